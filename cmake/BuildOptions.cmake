@@ -1,0 +1,30 @@
+option(SPRAY_BUILD_TESTS "Build the tests" ON)
+option(SPRAY_WARNINGS_AS_ERRORS "Treat compiler warnings as errors" OFF)
+set(SPRAY_SANITIZERS "" CACHE STRING "Value of -fsanitize, such as address,undefined")
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_POSITION_INDEPENDENT_CODE ON)
+set(CMAKE_CXX_VISIBILITY_PRESET hidden)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
+set(CMAKE_LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib)
+set(CMAKE_COMPILE_WARNING_AS_ERROR ${SPRAY_WARNINGS_AS_ERRORS})
+if(NOT CMAKE_BUILD_TYPE)
+  set(CMAKE_BUILD_TYPE Release)
+endif()
+
+# Fused multiply-add contraction would make the digest depend on the processor.
+add_compile_options(-Wall -Wextra -Wshadow -Wconversion -Wno-sign-conversion -ffp-contract=off)
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
+  add_compile_options(-march=x86-64-v2)
+endif()
+if(SPRAY_SANITIZERS)
+  add_compile_options(-fsanitize=${SPRAY_SANITIZERS} -fno-sanitize-recover=all
+                      -fno-omit-frame-pointer)
+  add_link_options(-fsanitize=${SPRAY_SANITIZERS})
+endif()
+
+find_package(Threads REQUIRED)
+find_package(fmt REQUIRED)

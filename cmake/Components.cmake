@@ -1,0 +1,28 @@
+# Adds every subdirectory of `parent` that has a CMakeLists.txt.
+function(spray_add_subdirectories parent)
+  file(GLOB list_files CONFIGURE_DEPENDS ${parent}/*/CMakeLists.txt)
+  foreach(list_file IN LISTS list_files)
+    get_filename_component(directory ${list_file} DIRECTORY)
+    add_subdirectory(${directory})
+  endforeach()
+endfunction()
+
+# Builds the current directory as the static library spray_<name>. The remaining arguments are
+# its public dependencies.
+function(spray_add_library name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  add_library(spray_${name} STATIC ${sources})
+  target_include_directories(spray_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
+  target_link_libraries(spray_${name} PUBLIC ${ARGN})
+endfunction()
+
+# Builds the current directory as the GoogleTest program <name>_test. The remaining arguments are
+# its dependencies.
+function(spray_add_test name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  add_executable(${name}_test ${sources})
+  target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_compile_definitions(${name}_test PRIVATE SPRAY_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")
+  target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
+  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST)
+endfunction()

@@ -1,0 +1,1 @@
+spray_add_library(base fmt::fmt-header-only)

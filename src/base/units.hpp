@@ -1,0 +1,56 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+
+namespace spray {
+
+// A duration, or an instant counted from the start of the run. The range is 106 days.
+using Picoseconds = std::chrono::duration<std::int64_t, std::pico>;
+
+// An instant later than every event. Adding to it overflows.
+inline constexpr Picoseconds kNever = Picoseconds::max();
+
+using NicId = std::uint32_t;
+
+// Bit p is set if plane p is in the set.
+using PlaneMask = std::uint32_t;
+inline constexpr std::uint32_t kMaxPlaneCount = 32;
+
+// Wire bytes of a data packet beyond its payload; also the size of a trimmed or control packet.
+inline constexpr std::uint32_t kHeaderSize = 64;
+
+// A link rate, held as time per byte so that a serialization delay needs no division.
+class LinkRate {
+ public:
+  // Requires `bits_per_second` >= 1 Mbit/s.
+  constexpr explicit LinkRate(std::uint64_t bits_per_second)
+      : bits_per_second_(bits_per_second),
+        scaled_byte_time_((kBitPicosecondsPerByte << kFractionBits) / bits_per_second) {}
+
+  [[nodiscard]] constexpr std::uint64_t get_bits_per_second() const { return bits_per_second_; }
+
+  [[nodiscard]] constexpr double get_bytes_per_picosecond() const {
+    return static_cast<double>(bits_per_second_) / static_cast<double>(kBitPicosecondsPerByte);
+  }
+
+  // Rounds up to one picosecond. Requires `size` <= 1 MiB.
+  [[nodiscard]] constexpr Picoseconds compute_serialization_delay(std::uint32_t size) const {
+    constexpr std::uint64_t kRoundUp = (std::uint64_t{1} << kFractionBits) - 1;
+    return Picoseconds{
+        static_cast<std::int64_t>((size * scaled_byte_time_ + kRoundUp) >> kFractionBits)};
+  }
+
+  constexpr bool operator==(const LinkRate&) const = default;
+
+ private:
+  static constexpr std::uint64_t kBitPicosecondsPerByte = 8'000'000'000'000;
+  static constexpr int kFractionBits = 20;
+
+  std::uint64_t bits_per_second_;
+  std::uint64_t scaled_byte_time_;
+};
+
+static_assert(LinkRate{400'000'000'000}.compute_serialization_delay(4096) == Picoseconds{81'920});
+
+}  // namespace spray

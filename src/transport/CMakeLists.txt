@@ -1,0 +1,1 @@
+spray_add_library(transport spray_base)

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/units.hpp"
+
+namespace spray::transport {
+
+enum class PathLabel : std::uint8_t { kSourceRoute, kEntropy };
+enum class PathSelection : std::uint8_t { kAdaptive, kReps, kOblivious, kSinglePath };
+enum class CongestionControl : std::uint8_t { kAdaptive, kNscc };
+
+inline constexpr std::uint32_t kMinMtu = 256;
+inline constexpr std::uint32_t kMaxMtu = 65'536;
+inline constexpr std::uint64_t kMaxWriteSize = std::uint64_t{64} << 30;
+
+// The [transport] table of a scenario. All endpoints that communicate need the same `mtu`.
+struct TransportConfig {
+  PathLabel path_label = PathLabel::kSourceRoute;
+  PathSelection path_selection = PathSelection::kAdaptive;
+  CongestionControl congestion_control = CongestionControl::kAdaptive;
+  std::uint32_t mtu = 4096;
+  Picoseconds timeout = std::chrono::milliseconds{100};
+  // First sequence number of every connection; a value near 2^32 exercises wraparound.
+  std::uint32_t initial_sequence = 0;
+
+  bool operator==(const TransportConfig&) const = default;
+};
+
+}  // namespace spray::transport

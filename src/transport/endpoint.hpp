@@ -1,0 +1,83 @@
+#pragma once
+
+#include <cstddef>
+#include <optional>
+
+#include "base/archive.hpp"
+#include "transport/packet.hpp"
+#include "transport/profile.hpp"
+#include "transport/work.hpp"
+
+namespace spray::transport {
+
+// One NIC's side of the protocol, with no I/O, clock or thread. Not thread-safe; movable.
+//
+// The driver passes each input with a time that never decreases. Whenever get_next_deadline() is
+// not later than the current time, it calls poll_stripe until that returns false, and sends each
+// member on its plane's port in FIFO order. Completions can appear after any call that takes `now`.
+// An endpoint with nothing outstanding has no deadline and allocates almost nothing.
+class Endpoint {
+ public:
+  // `profile` must outlive the endpoint.
+  Endpoint(const Profile& profile, NicId id);
+
+  // Lets peers write [0, `size`) with `key`. Returns false if `key` is in use. After reset() or a
+  // process restart the caller must not reuse a key: stale packets are rejected by their key.
+  [[nodiscard]] bool register_region(MemoryKey key, std::uint64_t base_address, std::uint64_t size);
+  // No placement refers to the region after this call. Returns false if `key` is unknown.
+  bool revoke_region(MemoryKey key);
+
+  // Sizes the tables for a known load, so that they do not grow in steps. Optional.
+  void reserve_connections(std::uint32_t send_count, std::uint32_t receive_count);
+
+  // Queues `request`, opening a connection if there is none, and returns the connection's
+  // incarnation: it rises after every error and reset(). The source range must stay unchanged
+  // until the completion. Requires size <= kMaxWriteSize and no overflow of remote_offset + size.
+  std::uint32_t post_write(const WriteRequest& request, Picoseconds now);
+
+  // Takes one received packet whose header checksum verified. If the result holds a placement,
+  // the driver must perform it before its next call to a poll function.
+  [[nodiscard]] std::optional<Placement> handle_packet(const PacketHeader& header, Member member,
+                                                       Picoseconds now);
+
+  // Takes the link-state signal of the NIC's own port in `plane`.
+  void handle_link_signal(std::uint32_t plane, bool is_up, Picoseconds now);
+
+  // Takes backpressure: the port in `plane` is busy until `idle_time`. Needed only when a port
+  // runs below the profile's link rate; the endpoint paces itself at that rate.
+  void handle_port_backlog(std::uint32_t plane, Picoseconds idle_time);
+
+  // Runs expired timers, and fills `stripe` if there is one to send now. Every byte of `stripe` is
+  // then defined. After it returns false, get_next_deadline() is later than `now`.
+  [[nodiscard]] bool poll_stripe(Picoseconds now, Stripe& stripe);
+
+  // Completions of one connection are in posting order, at both ends.
+  [[nodiscard]] bool has_completion() const;
+  [[nodiscard]] std::optional<Completion> poll_completion();
+
+  // Path events are kept, up to a small bound, until polled.
+  [[nodiscard]] std::optional<PathEvent> poll_path_event();
+
+  // kNever if no timer is set. A value in the past means now.
+  [[nodiscard]] Picoseconds get_next_deadline() const;
+
+  // A crash: drops connections, regions, writes and completions, and reports none of them. Keeps
+  // the counters, the link signals and the incarnation counter (a boot count).
+  void reset();
+
+  // Starts loading the state that handle_packet(`header`) will touch. No effect on results.
+  void prefetch_state(const PacketHeader& header) const;
+
+  // Whether member `member_index` of the data stripe `header` is already placed. For measurement.
+  [[nodiscard]] bool is_placed(const PacketHeader& header, std::uint32_t member_index) const;
+  // The congestion window towards `peer` in packets, or 0 without a connection. For measurement.
+  [[nodiscard]] double get_window(NicId peer) const;
+  [[nodiscard]] const Counters& get_counters() const;
+  // Bytes held: this object and the capacity of its tables, which shrink only in reset().
+  [[nodiscard]] std::size_t get_memory_size() const;
+
+  void visit_state(ArchiveWriter& archive);
+  void visit_state(ArchiveReader& archive);
+};
+
+}  // namespace spray::transport

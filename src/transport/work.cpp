@@ -1,0 +1,11 @@
+#include "transport/work.hpp"
+
+namespace spray::transport {
+
+std::string_view get_status_name(WriteStatus status) {
+  constexpr std::array<std::string_view, 5> kNames = {"ok", "timeout", "invalid_key",
+                                                      "out_of_bounds", "flushed"};
+  return kNames.at(static_cast<std::size_t>(status));
+}
+
+}  // namespace spray::transport

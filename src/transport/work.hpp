@@ -1,0 +1,78 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "transport/packet.hpp"
+
+// What an application gives to an endpoint and gets back. Addresses are opaque to the transport:
+// it adds offsets to them and never dereferences one.
+namespace spray::transport {
+
+struct WriteRequest {
+  NicId destination = 0;
+  MemoryKey key = 0;
+  std::uint64_t remote_offset = 0;  // In the region of `key`.
+  std::uint64_t source_address = 0;
+  std::uint64_t size = 0;     // At most kMaxWriteSize.
+  std::uint64_t context = 0;  // Returned in the sender's completion.
+  std::uint32_t immediate = 0;
+  bool has_immediate = false;  // The receiver gets a completion only if this is set.
+};
+
+enum class WriteStatus : std::uint8_t {
+  kOk,
+  kTimeout,      // The peer did not answer for TransportConfig::timeout.
+  kInvalidKey,   // The key is unknown or revoked, or the receiver restarted.
+  kOutOfBounds,  // The range is not inside the region.
+  kFlushed,      // An earlier write on the connection failed.
+};
+
+// The name in output files: "ok", "timeout", "invalid_key", "out_of_bounds" or "flushed".
+std::string_view get_status_name(WriteStatus status);
+
+enum class CompletionKind : std::uint8_t { kSend, kReceive };
+
+struct Completion {
+  CompletionKind kind;
+  WriteStatus status;  // Always kOk for kReceive.
+  NicId peer;
+  std::uint32_t incarnation;  // Of the connection.
+  std::uint32_t immediate;    // kReceive only.
+  std::uint64_t context;      // kSend only.
+  std::uint64_t size;
+};
+
+// An instruction to the driver: copy the packet's payload to `address`.
+struct Placement {
+  std::uint64_t address;  // The region's base address plus the offset of the payload.
+  std::uint32_t size;     // 0 for a 0-byte write.
+};
+
+// Totals since the endpoint was created; they survive Endpoint::reset.
+struct Counters {
+  std::uint64_t data_packets = 0;  // First transmissions.
+  std::uint64_t retransmitted_packets = 0;
+  std::uint64_t spurious_packets = 0;  // Data packets that arrived when already placed.
+  std::uint64_t control_packets = 0;   // ACKs, NACKs, probes and notices sent.
+  std::uint64_t timeouts =
+      0;  // Losses detected over 6 unloaded round trips after the transmission.
+  std::uint64_t rejected_packets = 0;    // Stale incarnation, bad key or bounds, or malformed.
+  std::uint64_t opened_connections = 0;  // As the sender.
+};
+
+// A change in an endpoint's opinion of a link.
+struct PathEvent {
+  enum class Scope : std::uint8_t {
+    kFabricLink,  // Between `spine` and leaf `node` in `plane`.
+    kNicLink,     // The port of NIC `node` in `plane`.
+  };
+  Picoseconds time;
+  std::uint32_t node;
+  std::uint16_t spine;
+  std::uint8_t plane;
+  Scope scope;
+  bool is_retired;  // False: back in use.
+};
+
+}  // namespace spray::transport
