@@ -1,7 +1,7 @@
 #pragma once
 
+#include <compare>
 #include <cstdint>
-#include <filesystem>
 #include <optional>
 #include <vector>
 
@@ -18,16 +18,29 @@ struct JobConfig {
   std::uint32_t step_count = 1;
   Picoseconds step_period = std::chrono::milliseconds{300};
   PayloadMode payload = PayloadMode::kSynthetic;
+
+  bool operator==(const JobConfig&) const = default;
 };
 
 enum class TrafficPattern : std::uint8_t { kAllToAll, kRing, kPermutation, kIncast, kList };
 enum class HostPlacement : std::uint8_t { kContiguous, kStrided, kRandom };
 
+inline constexpr std::uint32_t kNoTrigger = UINT32_MAX;
+
+// A row of a list file. A trigger is a counter that is zero at the start of each step. A write
+// with a `start_trigger` is posted one unloaded round trip after that counter reaches
+// `required_activations`; this expresses htsim's one-shot, multi-shot and barrier triggers.
 struct ListedWrite {
-  NicId source;
-  NicId destination;
-  std::uint64_t size;
-  Picoseconds start;
+  NicId source = 0;
+  NicId destination = 0;
+  std::uint64_t size = 0;
+  Picoseconds start{0};  // Zero if there is a start_trigger.
+  std::uint32_t start_trigger = kNoTrigger;
+  std::uint32_t required_activations = 0;
+  std::uint32_t send_done_trigger = kNoTrigger;     // Incremented by the sender's success.
+  std::uint32_t receive_done_trigger = kNoTrigger;  // Incremented by the receiver's completion.
+
+  auto operator<=>(const ListedWrite&) const = default;
 };
 
 struct TrafficBlock {
@@ -45,8 +58,17 @@ struct TrafficBlock {
   Picoseconds jitter{0};
   std::uint32_t sender_count = 512;
   NicId receiver = 0;
-  std::filesystem::path file;
-  std::vector<ListedWrite> listed_writes;  // In a canonical order, whatever the file's row order.
+  std::uint32_t trigger_count = 0;         // Trigger indices in listed_writes are below this.
+  std::vector<ListedWrite> listed_writes;  // Sorted, so the file's row order has no effect.
+
+  bool operator==(const TrafficBlock&) const = default;
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(pattern, min_size, max_size, first_host, last_host, group_size, placement, skew,
+            write_count, round_count, start, jitter, sender_count, receiver, trigger_count,
+            listed_writes);
+  }
 };
 
 enum class FaultTarget : std::uint8_t { kFabricLink, kNicLink, kNic, kLeaf, kSpine, kPlane, kHost };
@@ -81,6 +103,8 @@ struct Fault {
   double probability = 0.0;
   std::uint64_t bits_per_second = 0;
   Picoseconds extra_delay{0};
+
+  bool operator==(const Fault&) const = default;
 };
 
 struct OutputConfig {
@@ -89,6 +113,13 @@ struct OutputConfig {
   Picoseconds bin = std::chrono::microseconds{10};
   bool watches_all_nics = false;
   std::vector<NicId> watched_nics;  // Sorted.
+
+  bool operator==(const OutputConfig&) const = default;
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(write_share, bin, watches_all_nics, watched_nics);
+  }
 };
 
 struct Scenario {
@@ -99,6 +130,14 @@ struct Scenario {
   std::vector<TrafficBlock> traffic;
   std::vector<Fault> faults;
   OutputConfig output;
+
+  bool operator==(const Scenario&) const = default;
+
+  // The archive includes padding bytes: to identify a scenario, hash format_scenario's text.
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(seed, fabric, transport, job, traffic, faults, output);
+  }
 };
 
 }  // namespace spray

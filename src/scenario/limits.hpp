@@ -1,0 +1,31 @@
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+
+#include "base/units.hpp"
+
+// The parser refuses input past these limits. docs/scenario.md lists them.
+namespace spray {
+
+inline constexpr std::uint32_t kScenarioFormatVersion = 1;
+
+// A fault's start plus its duration stays far below the 106 days that Picoseconds can hold.
+inline constexpr Picoseconds kMaxRunTime = std::chrono::days{30};
+inline constexpr Picoseconds kMaxDelay = std::chrono::hours{1};
+inline constexpr Picoseconds kMaxHopDelay = std::chrono::milliseconds{100};
+
+inline constexpr std::uint64_t kMinLinkRate = 1'000'000;
+inline constexpr std::uint64_t kMaxLinkRate = 10'000'000'000'000;
+inline constexpr std::uint32_t kMaxBufferSize = 1 << 30;
+inline constexpr std::uint32_t kMaxNicsPerHost = 1024;
+inline constexpr std::uint32_t kMaxRepeatCount = 1'000'000;  // Of steps, writes and rounds.
+inline constexpr double kMaxSkew = 10.0;
+inline constexpr std::size_t kMaxTrafficBlockCount = 4096;
+inline constexpr std::uint32_t kMaxFaultCount = 100'000;
+inline constexpr std::size_t kMaxScenarioFileSize = std::size_t{64} << 20;
+inline constexpr std::size_t kMaxListFileSize = std::size_t{2} << 30;
+inline constexpr std::size_t kMaxListRowCount = 50'000'000;
+
+}  // namespace spray

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "scenario/scenario.hpp"
+
+// Every function here throws InputError, whose message names the file, line and value.
+namespace spray {
+
+// Reads, validates and resolves the scenario file at `path`. Each of `overrides` has the form
+// "fabric.hosts=64" or "traffic.0.size=1MiB"; an empty value removes the key.
+Scenario load_scenario(const std::filesystem::path& path,
+                       const std::vector<std::string>& overrides = {});
+
+// As load_scenario, for TOML `text`. `path` names it in messages and locates its list files.
+Scenario parse_scenario(std::string_view text, const std::vector<std::string>& overrides = {},
+                        const std::filesystem::path& path = "scenario.toml");
+
+// Resolves one [[fault]] table, given as `assignments` such as "target=plane" and "kind=down",
+// for the fabric of `scenario`. The result has `count` elements. Drawn coordinates depend on the
+// seed and on the number of faults that `scenario` already has.
+std::vector<Fault> parse_fault(const std::vector<std::string>& assignments,
+                               const Scenario& scenario);
+
+}  // namespace spray

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "scenario/scenario.hpp"
+
+namespace spray {
+
+struct ScenarioFile {
+  std::string name;
+  std::string contents;
+};
+
+// TOML with every key filled in, which parses back to `scenario`. List traffic refers to the files
+// that format_scenario_files returns.
+std::string format_scenario(const Scenario& scenario);
+
+// "scenario.toml", then one file for each list traffic block. They belong in one directory.
+std::vector<ScenarioFile> format_scenario_files(const Scenario& scenario);
+
+// One line for people, such as "drop 2% on fabric-link (plane 3, leaf 5, spine 9)".
+std::string describe_fault(const Fault& fault);
+
+}  // namespace spray
