@@ -1,0 +1,31 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+
+#include "transport/work.hpp"
+
+namespace spray::metrics {
+
+// A link, in both directions. The fields are those of transport::PathEvent.
+struct LinkId {
+  using Scope = transport::PathEvent::Scope;
+
+  std::uint32_t node;   // The leaf index of a fabric link, or the NIC id of a NIC link.
+  std::uint16_t spine;  // 0 for a NIC link.
+  std::uint8_t plane;
+  Scope scope;
+
+  auto operator<=>(const LinkId&) const = default;
+};
+
+constexpr LinkId make_fabric_link(std::uint32_t plane, std::uint32_t leaf, std::uint32_t spine) {
+  return {leaf, static_cast<std::uint16_t>(spine), static_cast<std::uint8_t>(plane),
+          LinkId::Scope::kFabricLink};
+}
+
+constexpr LinkId make_nic_link(std::uint32_t plane, NicId nic) {
+  return {nic, 0, static_cast<std::uint8_t>(plane), LinkId::Scope::kNicLink};
+}
+
+}  // namespace spray::metrics

@@ -1,0 +1,255 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "metrics/histogram.hpp"
+#include "metrics/keyed_table.hpp"
+#include "metrics/link_id.hpp"
+#include "metrics/write_record.hpp"
+
+// Mergeable results. Every value is an integer, and every merge is a sum, a minimum, a maximum or a
+// top-K under a total order, so the outcome does not depend on the partition or the merge order.
+namespace spray::metrics {
+
+// The value of a maximum over no instant or duration.
+inline constexpr Picoseconds kUnset{-1};
+
+inline constexpr std::size_t kSlowestWriteCount = 20;
+inline constexpr std::size_t kBusiestReceiverCount = 16;
+inline constexpr std::size_t kOutcomeCount = static_cast<std::size_t>(WriteOutcome::kCancelled) + 1;
+
+// The switch egress ports that a packet passes, in order. A spine port belongs to the leaf index
+// that it points at.
+enum class PortTier : std::uint8_t { kLeafUplink, kSpine, kLeafDownlink };
+inline constexpr std::size_t kPortTierCount = 3;
+
+// Totals over a set of switch ports.
+struct PortTotals {
+  std::uint64_t trimmed_packets = 0;
+  std::uint64_t dropped_data_packets = 0;     // By a full data buffer, with trimming off.
+  std::uint64_t dropped_headers = 0;          // Trimmed headers, by a full buffer.
+  std::uint64_t dropped_control_packets = 0;  // By a full buffer.
+  std::uint64_t peak_queue_size = 0;          // Bytes in the data class of one port.
+
+  void merge(const PortTotals& other);
+};
+
+struct PortGroup {
+  std::uint32_t leaf;
+  std::uint16_t plane;
+  std::uint16_t tier;  // A PortTier.
+
+  auto operator<=>(const PortGroup&) const = default;
+};
+
+struct LinkTotals {
+  std::uint64_t lost_packets = 0;  // Data packets destroyed on the link.
+  std::uint64_t retirement_count = 0;
+  std::uint64_t restoration_count = 0;
+  Picoseconds first_retirement_time = kNever;
+
+  void merge(const LinkTotals& other);
+};
+
+// The writes of one traffic block.
+struct WriteTotals {
+  std::array<std::uint64_t, kOutcomeCount> outcome_counts{};
+  std::uint64_t ok_size = 0;            // Payload bytes of the successful writes.
+  Picoseconds slowest_time = kUnset;    // From the step's start to a sender completion.
+  Picoseconds max_first_wait = kUnset;  // From a post to the first placement.
+  Picoseconds max_gap = kUnset;
+  Histogram completion_times;  // From a post to its successful sender completion.
+
+  void merge(const WriteTotals& other);
+  [[nodiscard]] std::uint64_t get_write_count() const;
+  [[nodiscard]] std::uint64_t get_ok_count() const { return outcome_counts[0]; }
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(outcome_counts, ok_size, slowest_time, max_first_wait, max_gap, completion_times);
+  }
+};
+
+// What one sender did on a link with a fault that loses packets.
+struct SenderExposure {
+  static constexpr std::size_t kMaxVerdictCount = 16;
+  struct Verdict {
+    Picoseconds time;
+    std::uint64_t is_retired;
+  };
+
+  Picoseconds first_loss_time = kNever;
+  Picoseconds last_use_time = kUnset;  // Of a data packet, while the fault lasts.
+  std::vector<Verdict> verdicts;       // The first ones, in time order; from the sender's leaf.
+
+  void merge(const SenderExposure& other);
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(first_loss_time, last_use_time, verdicts);
+  }
+};
+
+struct Counter {
+  std::uint64_t value = 0;
+
+  void merge(const Counter& other) { value += other.value; }
+};
+
+// The largest recovery time, and the lowest NIC id that has it.
+struct Recovery {
+  Picoseconds duration = kUnset;  // kUnset if no affected NIC was saturated.
+  std::uint64_t nic = 0;
+
+  void merge(const Recovery& other);
+};
+
+struct FaultTotals {
+  static constexpr Picoseconds kBaselineDuration = std::chrono::microseconds{40};
+  static constexpr Picoseconds kReuseBin = std::chrono::microseconds{10};
+  static constexpr Picoseconds kReuseHorizon = std::chrono::milliseconds{2};
+
+  std::uint64_t lost_packets = 0;
+  Picoseconds last_loss_time = kUnset;
+  Recovery recovery;
+  // As `recovery`, but judged only until the next fault starts.
+  Recovery isolated_recovery;
+  // Data packets on the target's links in the kBaselineDuration before the fault.
+  std::uint64_t baseline_packets = 0;
+  // The same in each kReuseBin after the fault's end, up to kReuseHorizon.
+  std::vector<std::uint64_t> reuse_packets;
+  KeyedTable<NicId, SenderExposure> senders;  // Only if the target is one link.
+
+  void merge(const FaultTotals& other);
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(lost_packets, last_loss_time, recovery, isolated_recovery, baseline_packets,
+            reuse_packets, senders);
+  }
+};
+
+// The data packets of one connection that faults destroyed in one step.
+struct ConnectionLosses {
+  std::uint32_t lost_packets = 0;
+  std::uint32_t last_repair_fault = 0;  // Index of the fault whose loss was repaired last.
+  Picoseconds last_repair_time = kUnset;
+  Picoseconds last_repair_duration = kUnset;
+};
+
+// A write, with the evidence about it that its receiver's leaf has.
+struct SlowWrite {
+  WriteRecord record;
+  Picoseconds step_start;
+  ConnectionLosses losses;
+  std::uint64_t receiver_trimmed_packets;  // Trimmed headers that reached the receiver in the step.
+};
+
+// Failed writes first, then by descending time from the step's start to the completion.
+bool is_slower(const SlowWrite& left, const SlowWrite& right);
+
+// One NIC's inbound traffic in one step.
+struct ReceiverLoad {
+  std::uint32_t step;
+  NicId nic;
+  std::uint64_t placed_size;
+  std::uint64_t trimmed_packets;
+  Picoseconds last_placement_offset;  // From the step's start.
+};
+
+bool is_busier(const ReceiverLoad& left, const ReceiverLoad& right);
+
+// Results that add up over leaves and over steps.
+struct Totals {
+  std::uint64_t digest = 0;
+  transport::Counters counters;
+  // The growth of each NIC's peak transport memory, so that the sum over steps is the peak.
+  std::uint64_t transport_memory_size = 0;
+  KeyedTable<std::uint32_t, WriteTotals> blocks;
+  KeyedTable<std::uint32_t, FaultTotals> faults;
+  KeyedTable<PortGroup, PortTotals> ports;
+  KeyedTable<LinkId, LinkTotals> links;
+  Histogram loss_repair_times;
+  std::vector<SlowWrite> slowest_writes;  // Sorted by is_slower.
+
+  void merge(const Totals& other);
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(digest, counters, transport_memory_size, blocks, faults, ports, links,
+            loss_repair_times, slowest_writes);
+  }
+};
+
+enum class ResourceKind : std::uint32_t {
+  kNicOutbound,
+  kNicInbound,
+  kLeafUplinks,
+  kLeafDownlinks,
+  kConnection,
+  kRingChain
+};
+
+// A lower bound on a step's duration, and the resource that sets it.
+struct IdealBound {
+  Picoseconds duration{0};  // kNever if the resource never has the capacity.
+  ResourceKind kind = ResourceKind::kNicOutbound;
+  std::uint32_t index = 0;  // A leaf index, or a NIC id (the sender, for a connection or a chain).
+
+  void merge(const IdealBound& other);
+};
+
+// The CSV rows of one leaf, formatted by its owner.
+struct LeafRows {
+  std::uint32_t leaf = 0;
+  std::string write_rows;
+  std::string throughput_rows;
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(leaf, write_rows, throughput_rows);
+  }
+};
+
+// The results of one step on a set of leaves. Its size follows those leaves' activity.
+struct ResultChunk {
+  std::uint32_t step = 0;
+  std::uint32_t leaf_count = 0;  // 0: an empty chunk, the identity of merge.
+  Picoseconds start_time{0};
+  IdealBound ideal;
+  IdealBound fault_free_ideal;
+  Totals totals;
+  std::uint64_t placed_size = 0;
+  std::uint64_t receiver_count = 0;
+  std::vector<ReceiverLoad> busiest_receivers;  // Sorted by is_busier.
+  KeyedTable<std::int64_t, Counter> goodput;    // Placed bytes, by the index of the output bin.
+  std::vector<LeafRows> rows;
+
+  // Requires the same step and disjoint leaves.
+  void merge(ResultChunk&& other);
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(step, leaf_count, start_time, ideal, fault_free_ideal, totals, placed_size,
+            receiver_count, busiest_receivers, goodput, rows);
+  }
+};
+
+// Inserts `element` into `elements`, which is sorted by `precedes` and keeps its first `limit`.
+template <typename Element, typename Compare>
+void insert_top_element(std::vector<Element>& elements, const Element& element, std::size_t limit,
+                        Compare precedes) {
+  if (elements.size() == limit) {
+    if (!precedes(element, elements.back())) {
+      return;
+    }
+    elements.pop_back();
+  }
+  elements.insert(std::upper_bound(elements.begin(), elements.end(), element, precedes), element);
+}
+
+}  // namespace spray::metrics

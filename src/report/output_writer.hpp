@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <string>
+
+#include "base/archive.hpp"
+#include "metrics/result_chunk.hpp"
+#include "scenario/scenario.hpp"
+
+namespace spray::report {
+
+enum class OpenMode : std::uint8_t {
+  kCreate,     // Refuses a directory that holds an earlier run's results.
+  kOverwrite,  // Deletes an earlier run's results.
+  kResume,     // Keeps them; visit_state(ArchiveReader&) must follow.
+};
+
+enum class RunStatus : std::uint8_t { kFinished, kInterrupted, kFailed };
+
+// The `run` object of summary.json.
+struct RunCost {
+  double wall_seconds = 0.0;
+  std::uint32_t worker_count = 0;  // 0: the run had no worker process.
+  std::uint32_t restart_count = 0;
+  std::uint64_t peak_rss_size = 0;  // The largest of the other processes; this one's is measured.
+};
+
+// Turns result chunks into the files that docs/outputs.md describes, apart from scenario.toml. A
+// step counts once the chunks of all its leaves are added; memory does not grow with the rows of
+// finished steps. Not thread-safe.
+class OutputWriter {
+ public:
+  // Creates `output_directory`. Throws InputError if it is not writable or `mode` refuses it.
+  // `scenario` must outlive the writer; faults may be appended to it between calls.
+  OutputWriter(const Scenario& scenario, const std::filesystem::path& output_directory,
+               OpenMode mode);
+  OutputWriter(OutputWriter&&) noexcept;
+  OutputWriter& operator=(OutputWriter&&) noexcept;
+  ~OutputWriter();
+
+  // Takes each leaf's chunk of each step exactly once, merged or not, in any order. Throws RunError
+  // if a file cannot be written or a step beats its fault-free ideal time.
+  void add_chunk(metrics::ResultChunk chunk);
+
+  // Writes summary.json and report.html for the finished steps, adding its own duration to `cost`.
+  void write_summary(RunStatus status, const RunCost& cost);
+
+  [[nodiscard]] std::uint32_t get_finished_step_count() const;
+  [[nodiscard]] std::uint64_t get_failed_write_count() const;
+  [[nodiscard]] std::uint64_t get_digest() const;
+  // The short table for a terminal. Requires write_summary.
+  [[nodiscard]] std::string format_result_table() const;
+
+  // Makes the CSV files durable, then saves their lengths and the totals.
+  void visit_state(ArchiveWriter& archive);
+  // Restores the totals and truncates the CSV files. Throws RunError if a file is too short.
+  void visit_state(ArchiveReader& archive);
+
+ private:
+  struct Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace spray::report
