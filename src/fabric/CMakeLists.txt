@@ -1,0 +1,1 @@
+spray_add_library(fabric spray_base)
