@@ -1,0 +1,76 @@
+#pragma once
+
+#include <bit>
+#include <cstddef>
+#include <cstdint>
+#include <vector>
+
+#include "fabric/fault_schedule.hpp"
+#include "transport/packet.hpp"
+
+namespace spray::fabric {
+
+struct PacketFlags {
+  static constexpr std::uint8_t kEcn = transport::PacketMarks::kEcn;
+  static constexpr std::uint8_t kTrimmed = transport::PacketMarks::kTrimmed;
+  static constexpr std::uint8_t kTrimmedAtLastHop = transport::PacketMarks::kTrimmedAtLastHop;
+  static constexpr std::uint8_t kMarks = kEcn | kTrimmed | kTrimmedAtLastHop;
+  static constexpr std::uint8_t kControl = 8;         // Queues in the control class.
+  static constexpr std::uint8_t kFullSize = 16;       // Carries an untrimmed payload of one MTU.
+  static constexpr std::uint8_t kHasAttachment = 32;  // Has its own stripe, with an Attachment.
+  static constexpr std::uint8_t kTraced = 64;         // Every hop goes to the trace observer.
+};
+
+// A packet's position in the order of arrivals at a port: the time modulo 2^48 ps (281 s) above a
+// 16-bit salt. The salt is a random draw for each stripe, which breaks ties without favouring a
+// NIC.
+using OrderKey = std::uint64_t;
+inline constexpr int kSaltBitCount = 16;
+inline constexpr OrderKey kSaltMask = (OrderKey{1} << kSaltBitCount) - 1;
+
+constexpr OrderKey make_order_key(Picoseconds time, std::uint64_t salt) {
+  return static_cast<OrderKey>(time.count()) << kSaltBitCount | salt;
+}
+
+// Requires that the time in `key` is within 140 s of `reference_time`.
+constexpr Picoseconds get_key_time(OrderKey key, Picoseconds reference_time) {
+  const auto difference = static_cast<std::int64_t>(key - make_order_key(reference_time, 0));
+  return reference_time + Picoseconds{difference >> kSaltBitCount};
+}
+
+// One member of a stripe on its way to a port. The header is stored once for each stripe.
+struct Packet {
+  OrderKey key;
+  std::uint32_t stripe;  // Index into the owner's table of stripes.
+  std::uint16_t port;    // The spine index, or the downlink of the destination's leaf.
+  std::uint8_t plane;
+  std::uint8_t flags;  // PacketFlags bits.
+};
+static_assert(sizeof(Packet) == 16);
+
+// What a packet carries beyond the header, if anything.
+struct Attachment {
+  std::uint32_t stripe = 0;
+  std::uint32_t flipped_bit = kNoFlippedBit;
+  std::vector<std::byte> payload;  // Empty if the payload is synthetic or trimmed.
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(stripe, flipped_bit, payload);
+  }
+};
+
+// Tells the destination's leaf, for measurement only, that a fault destroyed a data packet.
+struct LossNotice {
+  transport::PacketHeader header;
+  Picoseconds loss_time;
+  std::uint32_t member_index;
+  std::uint32_t fault_index;
+};
+
+inline std::uint32_t get_member_index(const transport::PacketHeader& header, std::uint32_t plane) {
+  return static_cast<std::uint32_t>(
+      std::popcount(header.plane_mask & ((PlaneMask{1} << plane) - 1)));
+}
+
+}  // namespace spray::fabric
