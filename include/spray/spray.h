@@ -1,0 +1,179 @@
+/* libspray: reliable one-sided writes over a packet-spraying transport. See libspray(3).
+ *
+ * Every function may be called from any thread, concurrently, except that no call on an endpoint
+ * may overlap or follow its spray_close_endpoint. A function that returns spray_result has no
+ * effect when it fails, and spray_get_last_error then describes the cause. */
+#ifndef SPRAY_SPRAY_H_
+#define SPRAY_SPRAY_H_
+
+/* NOLINTBEGIN: this header is C, to which the C++ checks do not apply. */
+
+#include <stddef.h>
+#include <stdint.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+#define SPRAY_EXPORT __attribute__((visibility("default")))
+
+#define SPRAY_ADDRESS_SIZE 192
+#define SPRAY_MAX_WRITE_SIZE (UINT64_C(64) << 30)
+/* Per endpoint: writes that were posted and whose completion has not been polled. */
+#define SPRAY_MAX_OUTSTANDING_WRITES (UINT32_C(1) << 20)
+#define SPRAY_WAIT_FOREVER INT64_C(-1)
+
+/* The immediate result of a call. Network failures arrive later, as a spray_write_status. */
+typedef enum spray_result {
+  SPRAY_SUCCESS = 0,
+  SPRAY_ERROR_INVALID_ARGUMENT, /* An argument, option or environment variable is invalid. */
+  SPRAY_ERROR_QUEUE_FULL,       /* Poll completions, then post again. */
+  SPRAY_ERROR_OUT_OF_MEMORY,
+  SPRAY_ERROR_SYSTEM /* A system call failed, or the simulated cluster is unreachable. */
+} spray_result;
+
+typedef enum spray_write_status {
+  SPRAY_WRITE_OK = 0,        /* Every byte is in the peer's memory. */
+  SPRAY_WRITE_TIMEOUT,       /* The peer did not answer for the timeout. */
+  SPRAY_WRITE_INVALID_KEY,   /* The peer has no region with this key. */
+  SPRAY_WRITE_OUT_OF_BOUNDS, /* The range is not inside the region. */
+  SPRAY_WRITE_FLUSHED,       /* An earlier write to this peer failed. */
+  SPRAY_WRITE_HOST_CRASHED   /* Simulated cluster only: the sender's own host crashed. */
+} spray_write_status;
+
+typedef struct spray_endpoint spray_endpoint;
+
+/* Names a peer on one endpoint. */
+typedef uint32_t spray_peer;
+
+/* Names a registered region. Whoever holds the endpoint's address and the key can write to it. */
+typedef uint32_t spray_key;
+
+/* Names an endpoint until it closes. The bytes are independent of the processor's byte order; send
+ * them to peers over any channel that you trust. */
+typedef struct spray_address {
+  uint8_t bytes[SPRAY_ADDRESS_SIZE];
+} spray_address;
+
+/* A field that is 0 or NULL takes the value of its environment variable, or else the default. */
+typedef struct spray_options {
+  /* SPRAY_CLUSTER: "HOST:PORT" of `spray serve`. Default: none, which selects UDP. */
+  const char* cluster;
+  /* SPRAY_NIC: simulated cluster only. The NIC id in decimal. Default: any free NIC. */
+  const char* nic;
+
+  /* The remaining fields apply to UDP only. */
+
+  /* SPRAY_ADDRESSES: comma-separated local IP addresses or interface names. Plane p uses entry
+   * p modulo their count. Default: "127.0.0.1". */
+  const char* addresses;
+  /* SPRAY_PLANES: 1 to 8, equal at both ends. Default: 8. */
+  uint32_t plane_count;
+  /* SPRAY_PORTS_PER_PLANE: source ports of one plane, 1 to 64. Default: 4. */
+  uint32_t ports_per_plane;
+  /* SPRAY_PORT: plane p receives on this port plus p. Default: ports that the kernel chooses. */
+  uint32_t port;
+  /* SPRAY_MTU: payload bytes of a packet, equal at both ends. Default: from the interfaces. */
+  uint32_t mtu;
+  /* SPRAY_TIMEOUT_MS: writes fail when the peer has not answered for this long. Default: 5000. */
+  uint32_t timeout_ms;
+} spray_options;
+
+/* The peer gets a SPRAY_COMPLETION_RECEIVE that carries `immediate`. */
+#define SPRAY_WRITE_WITH_IMMEDIATE 1U
+
+typedef struct spray_write {
+  spray_peer peer;
+  spray_key key;          /* Of a region of the peer. */
+  uint64_t remote_offset; /* From the start of that region. */
+  const void* source;     /* Needs no registration. Keep it unchanged until the completion. */
+  uint64_t size;          /* 0 to SPRAY_MAX_WRITE_SIZE. */
+  uint64_t context;       /* Returned in the sender's completion. */
+  uint32_t immediate;
+  uint32_t flags; /* 0 or SPRAY_WRITE_WITH_IMMEDIATE. */
+} spray_write;
+
+typedef enum spray_completion_kind {
+  SPRAY_COMPLETION_SEND,   /* A write that this endpoint posted has ended. */
+  SPRAY_COMPLETION_RECEIVE /* A peer's write with immediate, and its earlier writes, are placed. */
+} spray_completion_kind;
+
+typedef struct spray_completion {
+  spray_completion_kind kind;
+  spray_write_status status; /* Always SPRAY_WRITE_OK for SPRAY_COMPLETION_RECEIVE. */
+  spray_peer peer;           /* Valid for spray_post_writes, even without spray_connect_peer. */
+  uint32_t immediate;        /* SPRAY_COMPLETION_RECEIVE only. */
+  uint64_t context;          /* SPRAY_COMPLETION_SEND only. */
+  uint64_t size;
+} spray_completion;
+
+/* Totals since the endpoint opened. */
+typedef struct spray_counters {
+  uint64_t data_packets; /* First transmissions. */
+  uint64_t retransmitted_packets;
+  uint64_t spurious_packets;    /* Data packets that arrived when already placed. */
+  uint64_t control_packets;     /* Acknowledgements and probes sent. */
+  uint64_t rejected_packets;    /* Stale connection, unknown key or range out of bounds. */
+  uint64_t stray_datagrams;     /* UDP: not addressed to this endpoint, or from an unknown peer. */
+  uint64_t malformed_datagrams; /* UDP: wrong size, version or checksum. */
+  uint64_t send_errors;         /* UDP: packets that the kernel refused to send. */
+} spray_counters;
+
+/* Opens an endpoint. `options` may be NULL. */
+SPRAY_EXPORT spray_result spray_open_endpoint(const spray_options* options,
+                                              spray_endpoint** endpoint);
+
+/* Revokes all regions and abandons outstanding writes: the library touches none of their memory
+ * after this call. `endpoint` may be NULL. */
+SPRAY_EXPORT void spray_close_endpoint(spray_endpoint* endpoint);
+
+SPRAY_EXPORT spray_result spray_get_address(spray_endpoint* endpoint, spray_address* address);
+
+/* Lets peers write [`base`, `base` + `size`), under a new random `key`. The memory must stay valid
+ * until spray_revoke_memory or spray_close_endpoint returns. */
+SPRAY_EXPORT spray_result spray_register_memory(spray_endpoint* endpoint, void* base, size_t size,
+                                                spray_key* key);
+
+/* As spray_register_memory, so that several endpoints can expose a region under one `key`. The key
+ * must be random, and new to `endpoint`. */
+SPRAY_EXPORT spray_result spray_register_memory_with_key(spray_endpoint* endpoint, void* base,
+                                                         size_t size, spray_key key);
+
+/* No peer changes a byte of the region after this call. */
+SPRAY_EXPORT spray_result spray_revoke_memory(spray_endpoint* endpoint, spray_key key);
+
+/* Returns the handle of the endpoint at `address`, the same on every call, and takes that peer out
+ * of the error state. It does not wait for the network: an absent peer fails the first write. */
+SPRAY_EXPORT spray_result spray_connect_peer(spray_endpoint* endpoint, const spray_address* address,
+                                             spray_peer* peer);
+
+/* Queues `write_count` writes in order, all or none. Each yields one SPRAY_COMPLETION_SEND. A
+ * failed write puts its peer in the error state, in which every later write is flushed. */
+SPRAY_EXPORT spray_result spray_post_writes(spray_endpoint* endpoint, const spray_write* writes,
+                                            size_t write_count);
+
+/* Stores up to `capacity` completions, and their number in `count`. Waits for the first one for at
+ * most `timeout_ns` of wall-clock time: 0 returns at once, and SPRAY_WAIT_FOREVER has no limit. */
+SPRAY_EXPORT spray_result spray_poll_completions(spray_endpoint* endpoint,
+                                                 spray_completion* completions, size_t capacity,
+                                                 int64_t timeout_ns, size_t* count);
+
+SPRAY_EXPORT spray_result spray_get_counters(spray_endpoint* endpoint, spray_counters* counters);
+
+/* Reads the network's clock, which never decreases: CLOCK_MONOTONIC on UDP, and the simulated time
+ * on a simulated cluster. */
+SPRAY_EXPORT spray_result spray_get_time(spray_endpoint* endpoint, uint64_t* time_ns);
+
+/* Describes the calling thread's last failed call. Valid until its next failed call. */
+SPRAY_EXPORT const char* spray_get_last_error(void);
+
+/* Returns a static string, such as "ok" or "invalid_key". */
+SPRAY_EXPORT const char* spray_get_status_name(spray_write_status status);
+
+#ifdef __cplusplus
+}
+#endif
+
+/* NOLINTEND */
+
+#endif /* SPRAY_SPRAY_H_ */

@@ -1,0 +1,2 @@
+spray_add_library(backend spray_transport)
+target_include_directories(spray_backend PUBLIC ${PROJECT_SOURCE_DIR}/include)

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <spray/spray.h>
+
+#include <chrono>
+#include <cstdint>
+#include <optional>
+#include <string>
+
+namespace spray::backend {
+
+inline constexpr std::uint32_t kMaxUdpPlaneCount = 8;
+
+// spray_options, with the environment and the defaults applied.
+struct Options {
+  std::string cluster;  // Empty selects UDP.
+  std::optional<std::uint32_t> nic;
+  std::string addresses;
+  std::uint32_t plane_count = 0;
+  std::uint32_t ports_per_plane = 0;
+  std::uint32_t port = 0;  // 0: the kernel chooses.
+  std::uint32_t mtu = 0;   // 0: derived from the interfaces.
+  std::chrono::milliseconds timeout{0};
+};
+
+// Throws InputError if a field of `options` or an environment variable is invalid.
+Options resolve_options(const spray_options& options);
+
+}  // namespace spray::backend
