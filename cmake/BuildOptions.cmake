@@ -25,6 +25,3 @@ if(SPRAY_SANITIZERS)
                       -fno-omit-frame-pointer)
   add_link_options(-fsanitize=${SPRAY_SANITIZERS})
 endif()
-
-find_package(Threads REQUIRED)
-find_package(fmt REQUIRED)

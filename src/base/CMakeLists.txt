@@ -1,1 +1,1 @@
-spray_add_library(base fmt::fmt-header-only)
+spray_add_library(base spray::fmt)

@@ -21,6 +21,7 @@ inline constexpr std::uint64_t kMaxLinkRate = 10'000'000'000'000;
 inline constexpr std::uint32_t kMaxBufferSize = 1 << 30;
 inline constexpr std::uint32_t kMaxNicsPerHost = 1024;
 inline constexpr std::uint32_t kMaxRepeatCount = 1'000'000;  // Of steps, writes and rounds.
+inline constexpr std::uint32_t kMaxOverlappingWriteCount = 1024;
 inline constexpr double kMaxSkew = 10.0;
 inline constexpr std::size_t kMaxTrafficBlockCount = 4096;
 inline constexpr std::uint32_t kMaxFaultCount = 100'000;

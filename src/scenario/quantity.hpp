@@ -10,9 +10,12 @@
 // Numbers with units, converted exactly: no value passes through floating point.
 namespace spray {
 
+enum class Rounding : std::uint8_t { kExact, kNearest };
+
 // Returns `text` * `scale` for a decimal such as "12", "1.5" or "2e6", or nothing if `text` is
-// malformed or the product is negative, fractional or above 2^64 - 1.
-std::optional<std::uint64_t> parse_decimal(std::string_view text, std::uint64_t scale = 1);
+// malformed or the product is negative, above 2^64 - 1, or fractional under Rounding::kExact.
+std::optional<std::uint64_t> parse_decimal(std::string_view text, std::uint64_t scale = 1,
+                                           Rounding rounding = Rounding::kExact);
 
 // These throw InputError with the reason alone; the caller adds the location and the value.
 std::uint64_t parse_size(std::string_view text);    // "1MiB", "1 MB", "4096"; in bytes.

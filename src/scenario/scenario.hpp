@@ -53,6 +53,7 @@ struct TrafficBlock {
   HostPlacement placement = HostPlacement::kContiguous;
   double skew = 0.0;
   std::uint32_t write_count = 1;
+  bool overlaps = false;  // The `write_count` writes of a connection target one buffer.
   std::uint32_t round_count = 1;
   Picoseconds start{0};
   Picoseconds jitter{0};
@@ -66,8 +67,8 @@ struct TrafficBlock {
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(pattern, min_size, max_size, first_host, last_host, group_size, placement, skew,
-            write_count, round_count, start, jitter, sender_count, receiver, trigger_count,
-            listed_writes);
+            write_count, overlaps, round_count, start, jitter, sender_count, receiver,
+            trigger_count, listed_writes);
   }
 };
 

@@ -1,0 +1,1 @@
+spray_add_library(scenario spray_base spray::csv spray::toml)

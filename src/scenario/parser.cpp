@@ -1,0 +1,190 @@
+#include "scenario/parser.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/error.hpp"
+#include "scenario/fault_parser.hpp"
+#include "scenario/limits.hpp"
+#include "scenario/quantity.hpp"
+#include "scenario/table_reader.hpp"
+#include "scenario/text.hpp"
+#include "scenario/traffic_parser.hpp"
+
+namespace spray {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kTopLevelKeys = make_names("version", "seed", "fabric", "transport", "job",
+                                          "traffic", "fault", "fault_process", "output");
+constexpr auto kBlockKeys = make_names("traffic", "fault", "fault_process");
+
+transport::TransportConfig parse_transport(const ValueReader& value) {
+  const TableReader table(value, make_names("path_label", "path_selection", "congestion_control",
+                                            "mtu", "timeout", "initial_sequence"));
+  transport::TransportConfig config;
+  table.read_enum("path_label", config.path_label);
+  table.read_enum("path_selection", config.path_selection);
+  table.read_enum("congestion_control", config.congestion_control);
+  table.read_size("mtu", config.mtu, transport::kMinMtu, transport::kMaxMtu);
+  table.read_duration("timeout", config.timeout, 1us, kMaxDelay);
+  table.read_integer("initial_sequence", config.initial_sequence, 0, UINT32_MAX);
+  return config;
+}
+
+void parse_topology(const TableReader& table, FabricConfig& config) {
+  table.read_integer("nics_per_host", config.nics_per_host, 1, kMaxNicsPerHost);
+  config.host_count =
+      table.require_value("hosts").read_integer(1, kMaxNicCount / config.nics_per_host);
+  table.read_integer("planes", config.plane_count, 1, kMaxPlaneCount);
+  table.read_enum("nic_ports", config.nic_ports);
+  table.read_enum("cabling", config.cabling);
+  table.read_integer("nics_per_leaf", config.nics_per_leaf, 1, kMaxNicsPerLeaf);
+  config.spine_count = config.nics_per_leaf;
+  table.read_integer("spines", config.spine_count, 1, kMaxSpineCount);
+}
+
+void parse_queues(const TableReader& table, std::uint32_t mtu, FabricConfig& config) {
+  table.read_size("port_buffer", config.port_buffer_size, 0, kMaxBufferSize);
+  if (config.port_buffer_size < mtu + kHeaderSize) {
+    table.throw_error("port_buffer", fmt::format("must hold one packet of {} bytes (mtu + {})",
+                                                 mtu + kHeaderSize, kHeaderSize));
+  }
+  config.control_buffer_size = config.port_buffer_size;
+  table.read_size("control_buffer", config.control_buffer_size, kHeaderSize, kMaxBufferSize);
+  if (const auto ecn = table.find_value("ecn")) {
+    const auto [low, high] = ecn->read_bounds();
+    config.ecn_min_share = low.read_number(0.0, 1.0);
+    config.ecn_max_share = high.read_number(config.ecn_min_share, 1.0);
+  }
+  table.read_boolean("trimming", config.trimming);
+}
+
+FabricConfig parse_fabric(const ValueReader& value, std::uint32_t mtu) {
+  const TableReader table(
+      value, make_names("hosts", "nics_per_host", "planes", "nic_ports", "cabling", "nics_per_leaf",
+                        "spines", "link_rate", "link_delay", "switch_latency", "port_buffer",
+                        "control_buffer", "ecn", "trimming", "signal_delay"));
+  FabricConfig config;
+  parse_topology(table, config);
+  if (const auto rate = table.find_value("link_rate")) {
+    config.link_rate = LinkRate{rate->read_rate(kMinLinkRate, kMaxLinkRate)};
+  }
+  table.read_duration("link_delay", config.link_delay, 1ns, kMaxHopDelay);
+  table.read_duration("switch_latency", config.switch_latency, 0ns, kMaxHopDelay);
+  table.read_duration("signal_delay", config.signal_delay, 0ns, kMaxDelay);
+  parse_queues(table, mtu, config);
+  return config;
+}
+
+JobConfig parse_job(const ValueReader& value) {
+  const TableReader table(value, make_names("steps", "step_period", "payload"));
+  JobConfig config;
+  table.read_integer("steps", config.step_count, 1, kMaxRepeatCount);
+  table.read_duration("step_period", config.step_period, 0ns, kMaxRunTime / config.step_count);
+  table.read_enum("payload", config.payload);
+  return config;
+}
+
+OutputConfig parse_output(const ValueReader& value, const FabricConfig& fabric) {
+  const TableReader table(value, make_names("writes", "bin", "watch_nics"));
+  OutputConfig config;
+  if (const auto writes = table.find_value("writes"); writes && !writes->is_word("true")) {
+    config.write_share = writes->is_word("false") ? 0.0 : writes->read_number(0.0, 1.0);
+  }
+  table.read_duration("bin", config.bin, 1ns, kMaxDelay);
+  const auto watched = table.find_value("watch_nics");
+  config.watches_all_nics = watched && watched->is_word("all");
+  if (watched && !config.watches_all_nics) {
+    std::vector<NicId>& nics = config.watched_nics;
+    for (const ValueReader& element : watched->read_elements()) {
+      nics.push_back(element.read_integer(0, fabric.get_nic_count() - 1));
+    }
+    std::sort(nics.begin(), nics.end());
+    nics.erase(std::unique(nics.begin(), nics.end()), nics.end());
+  }
+  return config;
+}
+
+std::vector<ValueReader> read_blocks(const TableReader& root, std::string_view key,
+                                     std::size_t max_count) {
+  const std::optional<ValueReader> value = root.find_value(key);
+  std::vector<ValueReader> blocks = value ? value->read_elements() : std::vector<ValueReader>{};
+  if (blocks.size() > max_count) {
+    throw InputError(fmt::format("{}: more than the limit of {} [[{}]] tables",
+                                 blocks[max_count].get_node().location, max_count, key));
+  }
+  return blocks;
+}
+
+Scenario parse_root(const DocumentNode& document, const std::filesystem::path& directory) {
+  // The version comes first, since a newer format may have keys that this one refuses.
+  for (const DocumentNode& child : document.children) {
+    if (child.key == "version" && parse_decimal(child.text) != kScenarioFormatVersion) {
+      ValueReader(child).throw_error(
+          fmt::format("this build reads scenario format version {}", kScenarioFormatVersion));
+    }
+  }
+  const TableReader root(ValueReader(document), kTopLevelKeys);
+  Scenario scenario;
+  if (const auto seed = root.find_value("seed")) {
+    scenario.seed = seed->read_wide_integer(0, UINT64_MAX);
+  }
+  if (const auto transport = root.find_value("transport")) {
+    scenario.transport = parse_transport(*transport);
+  }
+  scenario.fabric = parse_fabric(root.require_value("fabric"), scenario.transport.mtu);
+  if (const auto job = root.find_value("job")) {
+    scenario.job = parse_job(*job);
+  }
+  if (const auto output = root.find_value("output")) {
+    scenario.output = parse_output(*output, scenario.fabric);
+  }
+  const Topology topology(scenario.fabric);
+  for (const ValueReader& block : read_blocks(root, "traffic", kMaxTrafficBlockCount)) {
+    scenario.traffic.push_back(parse_traffic_block(block, topology, directory));
+  }
+  FaultParser fault_parser(scenario, topology);
+  for (const ValueReader& block : read_blocks(root, "fault", kMaxFaultCount)) {
+    fault_parser.add_fault(block);
+  }
+  for (const ValueReader& block : read_blocks(root, "fault_process", kMaxFaultCount)) {
+    fault_parser.add_process(block);
+  }
+  scenario.faults = fault_parser.get_faults();
+  return scenario;
+}
+
+}  // namespace
+
+Scenario load_scenario(const std::filesystem::path& path,
+                       const std::vector<std::string>& overrides) {
+  return parse_scenario(read_text_file(path, kMaxScenarioFileSize), overrides, path);
+}
+
+Scenario parse_scenario(std::string_view text, const std::vector<std::string>& overrides,
+                        const std::filesystem::path& path) {
+  DocumentNode document = parse_document(text, path.string(), kBlockKeys);
+  for (const std::string& assignment : overrides) {
+    apply_assignment(document, assignment, "--set " + assignment);
+  }
+  return parse_root(document, path.parent_path());
+}
+
+std::vector<Fault> parse_fault(const std::vector<std::string>& assignments,
+                               const Scenario& scenario) {
+  DocumentNode table;
+  table.key = "fault";
+  table.location = "command line";
+  for (const std::string& assignment : assignments) {
+    apply_assignment(table, assignment, table.location);
+  }
+  const Topology topology(scenario.fabric);
+  FaultParser fault_parser(scenario, topology);
+  fault_parser.add_fault(ValueReader(table));
+  return fault_parser.get_faults();
+}
+
+}  // namespace spray

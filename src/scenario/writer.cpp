@@ -1,0 +1,236 @@
+#include "scenario/writer.hpp"
+
+#include <fmt/format.h>
+
+#include "scenario/connection_matrix.hpp"
+#include "scenario/fault_keys.hpp"
+#include "scenario/limits.hpp"
+#include "scenario/names.hpp"
+#include "scenario/quantity.hpp"
+#include "scenario/write_list.hpp"
+
+namespace spray {
+namespace {
+
+class TomlWriter {
+ public:
+  void begin_table(std::string_view header) { text_ += fmt::format("\n{}\n", header); }
+
+  template <typename Value>
+  void write_literal(std::string_view key, const Value& value) {
+    text_ += fmt::format("{} = {}\n", key, value);
+  }
+
+  // Requires a `value` with no character that needs an escape.
+  void write_string(std::string_view key, std::string_view value) {
+    write_literal(key, fmt::format("\"{}\"", value));
+  }
+
+  void write_duration(std::string_view key, Picoseconds value) {
+    write_string(key, format_duration(value));
+  }
+
+  template <typename Enum>
+  void write_enum(std::string_view key, Enum value) {
+    write_string(key, get_enum_name(value));
+  }
+
+  [[nodiscard]] const std::string& get_text() const { return text_; }
+
+ private:
+  std::string text_;
+};
+
+std::string get_list_file_name(const TrafficBlock& block, std::size_t block_index) {
+  return fmt::format("traffic-{}.{}", block_index, block.trigger_count == 0 ? "csv" : "cm");
+}
+
+void write_fabric(TomlWriter& writer, const FabricConfig& fabric) {
+  writer.begin_table("[fabric]");
+  writer.write_literal("hosts", fabric.host_count);
+  writer.write_literal("nics_per_host", fabric.nics_per_host);
+  writer.write_literal("planes", fabric.plane_count);
+  writer.write_enum("nic_ports", fabric.nic_ports);
+  writer.write_enum("cabling", fabric.cabling);
+  writer.write_literal("nics_per_leaf", fabric.nics_per_leaf);
+  writer.write_literal("spines", fabric.spine_count);
+  writer.write_string("link_rate", format_rate(fabric.link_rate.get_bits_per_second()));
+  writer.write_duration("link_delay", fabric.link_delay);
+  writer.write_duration("switch_latency", fabric.switch_latency);
+  writer.write_string("port_buffer", format_size(fabric.port_buffer_size));
+  writer.write_string("control_buffer", format_size(fabric.control_buffer_size));
+  writer.write_literal("ecn", fmt::format("[{}, {}]", fabric.ecn_min_share, fabric.ecn_max_share));
+  writer.write_literal("trimming", fabric.trimming);
+  writer.write_duration("signal_delay", fabric.signal_delay);
+}
+
+void write_transport(TomlWriter& writer, const transport::TransportConfig& config) {
+  writer.begin_table("[transport]");
+  writer.write_enum("path_label", config.path_label);
+  writer.write_enum("path_selection", config.path_selection);
+  writer.write_enum("congestion_control", config.congestion_control);
+  writer.write_literal("mtu", config.mtu);
+  writer.write_duration("timeout", config.timeout);
+  writer.write_literal("initial_sequence", config.initial_sequence);
+}
+
+void write_job(TomlWriter& writer, const JobConfig& job) {
+  writer.begin_table("[job]");
+  writer.write_literal("steps", job.step_count);
+  writer.write_duration("step_period", job.step_period);
+  writer.write_enum("payload", job.payload);
+}
+
+void write_generated_pattern(TomlWriter& writer, const TrafficBlock& block) {
+  if (block.min_size == block.max_size) {
+    writer.write_string("size", format_size(block.min_size));
+  } else {
+    writer.write_literal("size", fmt::format(R"(["{}", "{}"])", format_size(block.min_size),
+                                             format_size(block.max_size)));
+  }
+  writer.write_string("hosts", fmt::format("{}-{}", block.first_host, block.last_host));
+  writer.write_literal("writes", block.write_count);
+  writer.write_literal("overlap", block.overlaps);
+  if (block.pattern == TrafficPattern::kAllToAll || block.pattern == TrafficPattern::kRing) {
+    writer.write_literal("group_size", block.group_size);
+    writer.write_enum("placement", block.placement);
+  }
+  if (block.pattern == TrafficPattern::kAllToAll) {
+    writer.write_literal("skew", block.skew);
+  } else if (block.pattern == TrafficPattern::kRing) {
+    writer.write_literal("rounds", block.round_count);
+  } else if (block.pattern == TrafficPattern::kIncast) {
+    writer.write_literal("senders", block.sender_count);
+    writer.write_literal("receiver", block.receiver);
+  }
+}
+
+void write_traffic(TomlWriter& writer, const TrafficBlock& block, std::size_t block_index) {
+  writer.begin_table("[[traffic]]");
+  writer.write_enum("pattern", block.pattern);
+  if (block.pattern == TrafficPattern::kList) {
+    writer.write_string("file", get_list_file_name(block, block_index));
+    writer.write_string("format", block.trigger_count == 0 ? "csv" : "htsim");
+    if (block.trigger_count != 0) {
+      writer.write_string("start_unit", "ps");
+    }
+  } else {
+    write_generated_pattern(writer, block);
+  }
+  writer.write_duration("start", block.start);
+  writer.write_duration("jitter", block.jitter);
+}
+
+void write_fault(TomlWriter& writer, const Fault& fault) {
+  writer.begin_table("[[fault]]");
+  writer.write_enum("target", fault.target);
+  writer.write_enum("kind", fault.kind);
+  for (const FaultCoordinate& coordinate : kFaultCoordinates) {
+    if (coordinate.applies_to(fault.target)) {
+      writer.write_literal(coordinate.key, fault.*coordinate.member);
+    }
+  }
+  if (fault.kind == FaultKind::kFlap) {
+    writer.write_duration("period", fault.period);
+    writer.write_duration("down_time", fault.down_time);
+  } else if (has_probability(fault.kind)) {
+    writer.write_literal("probability", fault.probability);
+  } else if (fault.kind == FaultKind::kDegrade) {
+    writer.write_string("rate", format_rate(fault.bits_per_second));
+  }
+  if (fault.kind == FaultKind::kDelay || fault.kind == FaultKind::kDuplicate) {
+    writer.write_duration("extra_delay", fault.extra_delay);
+  }
+  writer.write_duration("at", fault.start);
+  writer.write_string("duration",
+                      fault.end == kNever ? "forever" : format_duration(fault.end - fault.start));
+  writer.write_enum("direction", fault.direction);
+  writer.write_literal("silent", fault.is_silent);
+}
+
+void write_output(TomlWriter& writer, const OutputConfig& output) {
+  writer.begin_table("[output]");
+  if (output.write_share.value_or(0.0) == 0.0) {
+    writer.write_literal("writes", !output.write_share.has_value());
+  } else {
+    writer.write_literal("writes", *output.write_share);
+  }
+  writer.write_duration("bin", output.bin);
+  if (output.watches_all_nics) {
+    writer.write_string("watch_nics", "all");
+  } else {
+    writer.write_literal("watch_nics", fmt::format("[{}]", fmt::join(output.watched_nics, ", ")));
+  }
+}
+
+std::string describe_kind(const Fault& fault) {
+  const std::string_view name = get_enum_name(fault.kind);
+  if (has_probability(fault.kind)) {
+    return fmt::format("{} {:g}%", name, 100 * fault.probability);
+  }
+  switch (fault.kind) {
+    case FaultKind::kFlap:
+      return fmt::format("{} {} in {}", name, format_duration(fault.down_time),
+                         format_duration(fault.period));
+    case FaultKind::kDegrade:
+      return fmt::format("{} to {}", name, format_rate(fault.bits_per_second));
+    case FaultKind::kDelay:
+      return fmt::format("{} by {}", name, format_duration(fault.extra_delay));
+    default:
+      return std::string(name);
+  }
+}
+
+}  // namespace
+
+std::string format_scenario(const Scenario& scenario) {
+  TomlWriter writer;
+  writer.write_literal("version", kScenarioFormatVersion);
+  if (scenario.seed <= INT64_MAX) {
+    writer.write_literal("seed", scenario.seed);
+  } else {
+    writer.write_string("seed", fmt::to_string(scenario.seed));  // TOML's integers are signed.
+  }
+  write_fabric(writer, scenario.fabric);
+  write_transport(writer, scenario.transport);
+  write_job(writer, scenario.job);
+  for (std::size_t index = 0; index < scenario.traffic.size(); ++index) {
+    write_traffic(writer, scenario.traffic[index], index);
+  }
+  for (const Fault& fault : scenario.faults) {
+    write_fault(writer, fault);
+  }
+  write_output(writer, scenario.output);
+  return writer.get_text();
+}
+
+std::vector<ScenarioFile> format_scenario_files(const Scenario& scenario) {
+  std::vector<ScenarioFile> files{{"scenario.toml", format_scenario(scenario)}};
+  for (std::size_t index = 0; index < scenario.traffic.size(); ++index) {
+    const TrafficBlock& block = scenario.traffic[index];
+    if (block.pattern == TrafficPattern::kList) {
+      files.push_back({get_list_file_name(block, index),
+                       block.trigger_count == 0
+                           ? format_write_list(block.listed_writes)
+                           : format_connection_matrix(block.listed_writes, block.trigger_count,
+                                                      scenario.fabric.get_nic_count())});
+    }
+  }
+  return files;
+}
+
+std::string describe_fault(const Fault& fault) {
+  std::vector<std::string> details;
+  for (const FaultCoordinate& coordinate : kFaultCoordinates) {
+    if (coordinate.applies_to(fault.target)) {
+      details.push_back(fmt::format("{} {}", coordinate.key, fault.*coordinate.member));
+    }
+  }
+  if (fault.direction != FaultDirection::kBoth) {
+    details.push_back(fmt::format("direction {}", get_enum_name(fault.direction)));
+  }
+  return fmt::format("{} on {} ({})", describe_kind(fault), get_enum_name(fault.target),
+                     fmt::join(details, ", "));
+}
+
+}  // namespace spray
