@@ -1,0 +1,32 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "base/topology.hpp"
+#include "scenario/scenario.hpp"
+#include "transport/profile.hpp"
+#include "workload/host_schedule.hpp"
+#include "workload/traffic_plan.hpp"
+#include "workload/trigger_table.hpp"
+
+namespace spray::nic {
+
+// The read-only inputs that all simulated NICs of a process share.
+struct Environment {
+  // `run_scenario` and `run_topology` must outlive the environment. Throws InputError if the
+  // traffic cannot be drawn.
+  Environment(const Scenario& run_scenario, const Topology& run_topology);
+
+  const Scenario* scenario;
+  const Topology* topology;
+  transport::Profile profile;
+  workload::TrafficPlan plan;
+  workload::TriggerTable triggers;
+  workload::HostSchedule host_schedule;
+};
+
+// Peak bytes that `nics` hold during a run: transport, write records and real buffers.
+std::uint64_t estimate_memory_size(const Environment& environment, std::span<const NicId> nics);
+
+}  // namespace spray::nic

@@ -1,0 +1,137 @@
+#pragma once
+
+#include <algorithm>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "metrics/leaf_recorder.hpp"
+#include "nic/simulated_nic.hpp"
+#include "nic/trigger_counters.hpp"
+#include "nic/write_join.hpp"
+#include "transport/endpoint.hpp"
+
+namespace spray::nic {
+
+// The NICs of one leaf index. Between two calls of handle_messages they are independent of each
+// other. Not thread-safe; movable.
+//
+// A step is: start_step; drive the NICs and move the outbox's messages until the open counts of all
+// leaves sum to 0; cancel_blocked_writes; move the last messages; finish_step. While writes are
+// blocked, the late delivery of a failed write can still release one, so the driver runs until
+// exactly one unloaded round trip after the last completion before it cancels.
+template <typename Endpoint, typename Recorder>
+class BasicLeafNics {
+ public:
+  using Nic = BasicSimulatedNic<Endpoint, Recorder>;
+
+  // `environment` and `recorder` must outlive the NICs.
+  BasicLeafNics(const Environment& environment, std::uint32_t leaf, Recorder& recorder)
+      : state_(std::make_unique<LeafState>()),
+        recorder_(&recorder),
+        triggers_(environment, environment.topology->get_leaf_nics(leaf)) {
+    state_->environment = &environment;
+    const std::span<const NicId> ids = environment.topology->get_leaf_nics(leaf);
+    nics_.reserve(ids.size());
+    for (const NicId id : ids) {
+      nics_.emplace_back(*state_, recorder, id);
+    }
+  }
+
+  [[nodiscard]] std::uint32_t get_nic_count() const {
+    return static_cast<std::uint32_t>(nics_.size());
+  }
+  // `index` is NicLocation::index.
+  [[nodiscard]] Nic& get_nic(std::uint32_t index) { return nics_[index]; }
+  [[nodiscard]] const Nic& get_nic(std::uint32_t index) const { return nics_[index]; }
+
+  // Schedules the writes of `step`, which changes deadlines. `start_time` may be in the future.
+  void start_step(std::uint32_t step, Picoseconds start_time) {
+    state_->step = step;
+    state_->step_start_time = start_time;
+    state_->progress = {.last_completion_time = start_time};
+    triggers_.reset_counts();
+    for (Nic& nic : nics_) {
+      nic.get_memory().start_step(step);
+      nic.get_ledger().start_step();
+    }
+  }
+
+  [[nodiscard]] const StepProgress& get_progress() const { return state_->progress; }
+
+  // The driver takes these messages to their leaves, this one included, and clears the vector.
+  [[nodiscard]] std::vector<LeafMessage>& get_outbox() { return state_->outbox; }
+
+  // Takes every message of one time window for this leaf, in any order, once the NICs have run to
+  // the window's end. Reorders `messages`. Returns whether a NIC's deadline changed.
+  bool handle_messages(std::span<LeafMessage> messages) {
+    const auto activations = std::ranges::partition(
+        messages, [](const LeafMessage& message) { return message.trigger_id == kNoTrigger; });
+    for (const LeafMessage& message : std::span(messages.begin(), activations.begin())) {
+      const NicLocation& location =
+          state_->environment->topology->get_location(message.half.destination);
+      recorder_->record_write(join_write(*state_, message, nics_[location.index].get_memory()));
+    }
+    std::ranges::sort(activations, {}, &LeafMessage::time);
+    for (const LeafMessage& activation : activations) {
+      handle_activation(activation);
+    }
+    return !activations.empty();
+  }
+
+  // Ends the ring rounds and triggered writes that were never released. Adds to the outbox.
+  void cancel_blocked_writes() {
+    for (Nic& nic : nics_) {
+      nic.get_ledger().cancel_blocked_writes();
+    }
+  }
+
+  // Checks that every incoming write was joined, and gives the recorder the endpoints' totals.
+  void finish_step() {
+    for (Nic& nic : nics_) {
+      SPRAY_CHECK(std::ranges::all_of(nic.get_memory().get_halves(), [](const auto& half) {
+        return (half.flags & workload::ReceiverHalf::kJoined) != 0;
+      }));
+      nic.record_endpoint();
+    }
+  }
+
+  // One line for each of the first `limit` writes that are scheduled or posted.
+  [[nodiscard]] std::vector<std::string> describe_open_writes(std::size_t limit) const {
+    std::vector<std::string> descriptions;
+    for (const Nic& nic : nics_) {
+      nic.get_ledger().describe_open_writes(limit, descriptions);
+    }
+    return descriptions;
+  }
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(*state_, triggers_);
+    for (Nic& nic : nics_) {
+      archive(nic);
+    }
+  }
+
+ private:
+  void handle_activation(const LeafMessage& activation) {
+    --state_->progress.open_count;
+    const Picoseconds release_time =
+        activation.time + state_->environment->scenario->fabric.get_unloaded_round_trip();
+    for (const TriggerCounters::Waiter& waiter :
+         triggers_.count_activation(activation.trigger_id)) {
+      nics_[waiter.nic_index].get_ledger().release_write(waiter.outgoing_index, release_time);
+    }
+  }
+
+  std::unique_ptr<LeafState> state_;  // The NICs point to it.
+  Recorder* recorder_;
+  TriggerCounters triggers_;
+  std::vector<Nic> nics_;
+};
+
+using LeafNics = BasicLeafNics<transport::Endpoint, metrics::LeafRecorder>;
+using SimulatedNic = LeafNics::Nic;
+
+}  // namespace spray::nic

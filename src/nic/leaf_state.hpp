@@ -1,0 +1,39 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <vector>
+
+#include "nic/environment.hpp"
+#include "nic/leaf_message.hpp"
+
+namespace spray::nic {
+
+// How far the current step is. Only the sum over all leaves has a meaning.
+struct StepProgress {
+  std::int64_t open_count = 0;     // Writes scheduled or posted, and activations in transit.
+  std::int64_t blocked_count = 0;  // Writes that wait for a ring round or a trigger.
+  Picoseconds last_completion_time{0};
+
+  void merge(const StepProgress& other) {
+    open_count += other.open_count;
+    blocked_count += other.blocked_count;
+    last_completion_time = std::max(last_completion_time, other.last_completion_time);
+  }
+};
+
+// The state that the NICs of one leaf share.
+struct LeafState {
+  const Environment* environment = nullptr;
+  std::uint32_t step = 0;
+  Picoseconds step_start_time{0};
+  StepProgress progress;
+  std::vector<LeafMessage> outbox;
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(step, step_start_time, progress, outbox);
+  }
+};
+
+}  // namespace spray::nic

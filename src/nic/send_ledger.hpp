@@ -1,0 +1,101 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "nic/leaf_state.hpp"
+#include "transport/work.hpp"
+
+namespace spray::nic {
+
+// The sending application of one NIC: decides when each planned write is posted, numbers
+// connections and messages, checks the order of send completions and emits the sender halves.
+class SendLedger {
+ public:
+  // `leaf` must outlive the ledger.
+  SendLedger(LeafState& leaf, NicId nic);
+
+  [[nodiscard]] std::uint32_t get_peer_count() const {
+    return static_cast<std::uint32_t>(connections_.size());
+  }
+
+  // Schedules the writes of the leaf's current step.
+  void start_step();
+
+  [[nodiscard]] Picoseconds get_next_post_time() const { return next_post_time_; }
+
+  // Removes the next write from the schedule. The caller then calls record_post.
+  workload::PlannedWrite pop_scheduled_write();
+  [[nodiscard]] transport::WriteRequest make_request(const workload::PlannedWrite& write,
+                                                     Picoseconds now) const;
+  // `incarnation` is the transport's, or empty if the host is crashed; the write then fails.
+  void record_post(const workload::PlannedWrite& write, std::optional<std::uint32_t> incarnation,
+                   Picoseconds now);
+
+  void handle_send_completion(const transport::Completion& completion, Picoseconds now);
+  // Releases whatever waits for the delivery of this NIC's incoming write `incoming_index`.
+  void handle_delivery(std::uint32_t incoming_index, Picoseconds now);
+
+  // Schedules blocked write `outgoing_index` at `time`, or at its own start if that is later.
+  void release_write(std::uint32_t outgoing_index, Picoseconds time);
+
+  // Ends every posted write as kHostCrashed.
+  void fail_posted_writes(Picoseconds now);
+  void cancel_blocked_writes();
+
+  // Appends a line for each unfinished write, until `descriptions` has `limit` lines.
+  void describe_open_writes(std::size_t limit, std::vector<std::string>& descriptions) const;
+
+  static std::uint64_t estimate_memory_size(const workload::TrafficLoad& outgoing_load);
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(next_post_time_, schedule_, writes_, states_, connections_);
+  }
+
+ private:
+  enum class WriteState : std::uint8_t { kBlocked, kScheduled, kPosted, kSucceeded, kFailed };
+
+  struct Write {
+    Picoseconds post_time{0};
+    std::uint32_t peer_index = 0;
+    std::uint32_t generation = 0;
+    std::uint32_t message = 0;
+    std::uint32_t previous_index = kNoIndex;  // Outgoing index of the previous message in the step.
+  };
+
+  // The current connection to one peer.
+  struct Connection {
+    std::uint32_t generation = 0;
+    std::uint32_t incarnation = 0;
+    std::uint32_t message_count = 0;
+    std::uint32_t last_index = kNoIndex;  // Outgoing index of the last message in the step.
+  };
+
+  // The writes [begin, end), all due at `time`.
+  struct PostBatch {
+    Picoseconds time;
+    std::uint32_t begin;
+    std::uint32_t end;
+
+    auto operator<=>(const PostBatch&) const = default;
+  };
+
+  [[nodiscard]] workload::PlannedWrite get_write(std::uint32_t outgoing_index) const;
+  static void close_connection(Connection& connection);
+  void complete_write(const workload::PlannedWrite& write, WriteOutcome outcome, Picoseconds now);
+  void activate_trigger(std::uint32_t traffic_block, std::uint32_t trigger, Picoseconds now);
+  void update_next_post_time();
+
+  Picoseconds next_post_time_ = kNever;
+  LeafState* leaf_;
+  NicId nic_;
+  std::vector<PostBatch> schedule_;      // A min-heap.
+  std::vector<Write> writes_;            // By outgoing index.
+  std::vector<WriteState> states_;       // By outgoing index.
+  std::vector<Connection> connections_;  // By peer index.
+};
+
+}  // namespace spray::nic

@@ -1,0 +1,290 @@
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+
+#include "base/error.hpp"
+#include "metrics/link_id.hpp"
+#include "nic/corruption.hpp"
+#include "nic/send_ledger.hpp"
+#include "workload/simulated_memory.hpp"
+#include "workload/source_memory.hpp"
+
+namespace spray::nic {
+
+// Whether the fabric must carry the bytes of read_payload with each member of `stripe`.
+inline bool has_real_payload(const transport::Stripe& stripe) {
+  return stripe.header.kind == transport::PacketKind::kData &&
+         (stripe.source_address & workload::kRealPayloadBit) != 0;
+}
+
+// Distinct sources of the writes to `nic`.
+std::uint32_t count_sources(const workload::TrafficPlan& plan, NicId nic);
+
+// One NIC and its share of a host: a transport endpoint, the application that posts the planned
+// writes, the memory that checks them, and the host's crashes and pauses.
+//
+// The driver passes times that never decrease, and calls poll_stripe until it returns false
+// whenever get_next_deadline() is not later than the current time. Any call can change the
+// deadline. A failed self-check throws RunError. The template parameters let tests substitute a
+// defective transport.
+template <typename Endpoint, typename Recorder>
+class BasicSimulatedNic {
+ public:
+  // `leaf` and `recorder` must outlive the NIC.
+  BasicSimulatedNic(LeafState& leaf, Recorder& recorder, NicId id)
+      : recorder_(&recorder),
+        environment_(leaf.environment),
+        id_(id),
+        index_(environment_->topology->get_location(id).index),
+        memory_(*environment_->scenario, environment_->plan, id),
+        ledger_(leaf, id),
+        endpoint_(environment_->profile, id) {
+    start_endpoint(Picoseconds{0});
+    update_host_deadline();
+  }
+
+  // `payload` holds the real bytes, if the stripe has them and the packet is not trimmed.
+  void handle_packet(const transport::Stripe& stripe, transport::Member member, Picoseconds now,
+                     std::span<const std::byte> payload = {}) {
+    receive_packet(stripe.header, member,
+                   {.source_address = get_member_address(stripe, member.index),
+                    .bytes = payload,
+                    .is_corrupt = false},
+                   now);
+  }
+
+  // As handle_packet, with bit `flipped_bit` of the wire bytes inverted.
+  void handle_corrupt_packet(const transport::Stripe& stripe, transport::Member member,
+                             std::uint32_t flipped_bit, Picoseconds now,
+                             std::span<const std::byte> payload = {}) {
+    if (!has_real_payload(stripe) && (member.marks & transport::PacketMarks::kTrimmed) == 0) {
+      payload = read_payload(stripe, member.index);
+    }
+    if (const auto packet =
+            corrupt_packet(stripe.header, member, payload, flipped_bit, get_mtu())) {
+      receive_packet(packet->header, packet->member,
+                     {.source_address = get_member_address(stripe, member.index),
+                      .bytes = has_real_payload(stripe) ? std::span(packet->payload)
+                                                        : std::span<const std::byte>(),
+                      .is_corrupt = packet->has_corrupt_payload},
+                     now);
+    }
+  }
+
+  // Takes note of a data packet to this NIC that a fault destroyed. For measurement only.
+  void handle_loss(const transport::PacketHeader& header, std::uint32_t member_index,
+                   std::uint32_t fault_index, Picoseconds loss_time) {
+    if (!endpoint_.is_placed(header, member_index)) {
+      recorder_->record_missing_packet(index_, header, member_index, fault_index, loss_time);
+    }
+  }
+
+  void handle_link_signal(std::uint32_t plane, bool is_up, Picoseconds now) {
+    const bool is_running = update_host_state(now);
+    endpoint_.handle_link_signal(plane, is_up, now);
+    if (is_running) {
+      drain_completions(now);
+    }
+  }
+
+  void handle_port_backlog(std::uint32_t plane, Picoseconds idle_time) {
+    endpoint_.handle_port_backlog(plane, idle_time);
+  }
+
+  // Posts the writes that are due, runs timers, and fills `stripe` if there is one to send now.
+  [[nodiscard]] bool poll_stripe(Picoseconds now, transport::Stripe& stripe) {
+    const bool is_running = update_host_state(now);
+    if (now >= ledger_.get_next_post_time()) [[unlikely]] {
+      post_due_writes(now);
+    }
+    if (!is_running) [[unlikely]] {
+      return false;
+    }
+    const bool has_stripe = endpoint_.poll_stripe(now, stripe);
+    drain_completions(now);
+    if (!has_stripe) {
+      drain_path_events();
+    }
+    return has_stripe;
+  }
+
+  // The payload of one member of a stripe that this NIC sends. Copy it before the next call.
+  [[nodiscard]] std::span<const std::byte> read_payload(const transport::Stripe& stripe,
+                                                        std::uint32_t member_index) const {
+    return workload::read_source_memory(
+        get_member_address(stripe, member_index),
+        transport::get_payload_size(stripe.header, member_index, get_mtu()));
+  }
+
+  // kNever if the NIC is idle. A value in the past means now.
+  [[nodiscard]] Picoseconds get_next_deadline() const {
+    if (host_state_ == workload::HostState::kPaused) [[unlikely]] {
+      return host_deadline_;
+    }
+    const Picoseconds deadline = std::min(host_deadline_, ledger_.get_next_post_time());
+    return host_state_ == workload::HostState::kCrashed
+               ? deadline
+               : std::min(deadline, endpoint_.get_next_deadline());
+  }
+
+  // Starts loading the state that a packet with `header` will touch. No effect on results.
+  void prefetch_state(const transport::PacketHeader& header) const {
+    endpoint_.prefetch_state(header);
+    if (header.kind == transport::PacketKind::kData) {
+      memory_.prefetch_buffer(header.data.remote_offset);
+    }
+  }
+
+  [[nodiscard]] const Endpoint& get_endpoint() const { return endpoint_; }
+  [[nodiscard]] workload::SimulatedMemory& get_memory() { return memory_; }
+  [[nodiscard]] SendLedger& get_ledger() { return ledger_; }
+  [[nodiscard]] const SendLedger& get_ledger() const { return ledger_; }
+
+  // Gives the recorder the endpoint's totals and remaining path events.
+  void record_endpoint() {
+    drain_path_events();
+    recorder_->record_endpoint(index_, endpoint_.get_counters(), endpoint_.get_memory_size());
+  }
+
+  // Call after Environment::host_schedule gained faults that start in the future.
+  void update_host_deadline() {
+    const auto transitions = environment_->host_schedule.get_transitions(id_);
+    host_deadline_ =
+        transition_count_ < transitions.size() ? transitions[transition_count_].time : kNever;
+  }
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(transition_count_, host_state_, memory_, ledger_, endpoint_);
+    update_host_deadline();
+  }
+
+ private:
+  [[nodiscard]] std::uint32_t get_mtu() const { return environment_->profile.config.mtu; }
+
+  [[nodiscard]] std::uint64_t get_member_address(const transport::Stripe& stripe,
+                                                 std::uint32_t member_index) const {
+    return stripe.source_address + std::uint64_t{member_index} * get_mtu();
+  }
+
+  void start_endpoint(Picoseconds now) {
+    if (memory_.get_region_size() != 0) {
+      SPRAY_CHECK(endpoint_.register_region(environment_->host_schedule.get_memory_key(id_, now), 0,
+                                            memory_.get_region_size()));
+    }
+    endpoint_.reserve_connections(ledger_.get_peer_count(), count_sources(environment_->plan, id_));
+  }
+
+  // Returns whether the host is running at `now`.
+  bool update_host_state(Picoseconds now) {
+    while (now >= host_deadline_)
+      [[unlikely]] { apply_host_transition(); }
+    return host_state_ == workload::HostState::kRunning;
+  }
+
+  [[gnu::noinline]] void apply_host_transition() {
+    const workload::HostTransition& transition =
+        environment_->host_schedule.get_transitions(id_)[transition_count_++];
+    const bool was_crashed = host_state_ == workload::HostState::kCrashed;
+    const bool is_crashed = transition.state == workload::HostState::kCrashed;
+    if (is_crashed && !was_crashed) {
+      record_endpoint();
+      endpoint_.reset();
+      ledger_.fail_posted_writes(transition.time);
+    } else if (was_crashed && !is_crashed) {
+      start_endpoint(transition.time);
+    }
+    host_state_ = transition.state;
+    update_host_deadline();
+    if (host_state_ == workload::HostState::kRunning) {
+      drain_completions(transition.time);
+    }
+  }
+
+  [[gnu::noinline]] void post_due_writes(Picoseconds now) {
+    while (now >= ledger_.get_next_post_time() && host_state_ != workload::HostState::kPaused) {
+      const workload::PlannedWrite write = ledger_.pop_scheduled_write();
+      if (host_state_ == workload::HostState::kCrashed) {
+        ledger_.record_post(write, std::nullopt, now);
+      } else {
+        ledger_.record_post(write, endpoint_.post_write(ledger_.make_request(write, now), now),
+                            now);
+        drain_completions(now);
+      }
+    }
+  }
+
+  void receive_packet(const transport::PacketHeader& header, transport::Member member,
+                      const workload::Payload& payload, Picoseconds now) {
+    if (!update_host_state(now)) [[unlikely]] {
+      drop_packet(header, member, now);
+      return;
+    }
+    if ((member.marks & transport::PacketMarks::kTrimmed) != 0) [[unlikely]] {
+      recorder_->record_trimmed_header(index_);
+    }
+    const std::optional<transport::Placement> placement =
+        endpoint_.handle_packet(header, member, now);
+    if (placement.has_value()) {
+      SPRAY_CHECK((member.marks & transport::PacketMarks::kTrimmed) == 0);
+      if (memory_.place_payload(*placement, payload, now)) [[likely]] {
+        recorder_->record_placement(index_, header, member.index, placement->size, now);
+      }
+    }
+    drain_completions(now);
+  }
+
+  // The host is paused or crashed.
+  [[gnu::noinline]] void drop_packet(const transport::PacketHeader& header,
+                                     transport::Member member, Picoseconds now) {
+    if (header.kind == transport::PacketKind::kData &&
+        (member.marks & transport::PacketMarks::kTrimmed) == 0) {
+      const std::uint32_t fault_index =
+          environment_->host_schedule.get_transitions(id_)[transition_count_ - 1].fault_index;
+      recorder_->record_fault_loss(fault_index, metrics::make_nic_link(member.plane, id_),
+                                   header.source, now);
+      handle_loss(header, member.index, fault_index, now);
+    }
+  }
+
+  void drain_completions(Picoseconds now) {
+    while (endpoint_.has_completion())
+      [[unlikely]] { handle_next_completion(now); }
+  }
+
+  [[gnu::noinline]] void handle_next_completion(Picoseconds now) {
+    const std::optional<transport::Completion> completion = endpoint_.poll_completion();
+    if (!completion.has_value()) {
+      return;
+    }
+    if (completion->kind == transport::CompletionKind::kSend) {
+      ledger_.handle_send_completion(*completion, now);
+    } else if (memory_.deliver_write(completion->immediate, completion->peer, completion->size,
+                                     now)) {
+      ledger_.handle_delivery(completion->immediate, now);
+    }
+  }
+
+  void drain_path_events() {
+    while (const std::optional<transport::PathEvent> event = endpoint_.poll_path_event()) {
+      recorder_->record_path_event(id_, *event);
+    }
+  }
+
+  Picoseconds host_deadline_ = kNever;  // Of the next transition.
+  Recorder* recorder_;
+  const Environment* environment_;
+  NicId id_;
+  std::uint32_t index_;                 // In the leaf.
+  std::uint32_t transition_count_ = 0;  // Host transitions applied.
+  workload::HostState host_state_ = workload::HostState::kRunning;
+  workload::SimulatedMemory memory_;
+  SendLedger ledger_;
+  Endpoint endpoint_;
+};
+
+}  // namespace spray::nic

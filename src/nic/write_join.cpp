@@ -1,0 +1,72 @@
+#include "nic/write_join.hpp"
+
+namespace spray::nic {
+namespace {
+
+using workload::ReceiverHalf;
+
+void check_write(const Environment& environment, const SenderHalf& sender,
+                 const WriteRecord& record, const workload::SimulatedMemory& memory) {
+  const auto require = [&](bool condition, std::string_view problem) {
+    if (!condition) {
+      memory.throw_violation(sender.incoming_index, problem, record.completion_time);
+    }
+  };
+  const ReceiverHalf& receiver = memory.get_halves()[sender.incoming_index];
+  require((receiver.flags & ReceiverHalf::kJoined) == 0, "it completed twice");
+  require(record.first_placement_time >= record.post_time, "it was placed before it was posted");
+  if (record.outcome == WriteOutcome::kOk) {
+    require(record.placement_time != kNever, "it succeeded before all its bytes were placed");
+    require(record.delivery_time != kNever, "it succeeded before the receiver's completion");
+  }
+  if (record.placement_time != kNever) {
+    const workload::HostSchedule& schedule = environment.host_schedule;
+    require(schedule.get_restart_count(record.destination, record.post_time) ==
+                schedule.get_restart_count(record.destination, record.placement_time),
+            "it was placed after a restart of its receiver, with the old key");
+  }
+  if (record.delivery_time != kNever && sender.previous_index != kNoIndex) {
+    const std::uint32_t previous_order = memory.get_halves()[sender.previous_index].delivery_order;
+    require(previous_order != 0 && previous_order < receiver.delivery_order,
+            "it was delivered out of order, before the previous message of its connection");
+  }
+}
+
+}  // namespace
+
+WriteRecord join_write(const LeafState& leaf, const LeafMessage& message,
+                       workload::SimulatedMemory& memory) {
+  const Environment& environment = *leaf.environment;
+  const SenderHalf& sender = message.half;
+  const ReceiverHalf& receiver = memory.get_halves()[sender.incoming_index];
+  const workload::PlannedWrite write =
+      environment.plan.get_incoming_write(leaf.step, sender.destination, sender.incoming_index);
+
+  const auto omit_if_late = [&](Picoseconds time) { return time < message.time ? time : kNever; };
+  const Picoseconds placement_time =
+      receiver.is_placed() ? omit_if_late(receiver.last_placement_time) : kNever;
+  const bool is_cancelled = sender.outcome == WriteOutcome::kCancelled;
+  const std::uint64_t nic_count = environment.scenario->fabric.get_nic_count();
+  const WriteRecord record{
+      .step = leaf.step,
+      .traffic_block = write.traffic_block,
+      .source = write.source,
+      .destination = write.destination,
+      .connection = is_cancelled ? UINT64_MAX
+                                 : (sender.generation * nic_count + write.source) * nic_count +
+                                       write.destination,
+      .message = is_cancelled ? UINT64_MAX : sender.message,
+      .size = write.size,
+      .post_time = sender.post_time,
+      .first_placement_time = omit_if_late(receiver.first_placement_time),
+      .placement_time = placement_time,
+      .delivery_time = omit_if_late(receiver.delivery_time),
+      .completion_time = message.time,
+      .max_gap = placement_time == kNever ? kNever : receiver.max_gap,
+      .outcome = sender.outcome};
+  check_write(environment, sender, record, memory);
+  memory.close_write(sender.incoming_index, sender.outcome == WriteOutcome::kOk);
+  return record;
+}
+
+}  // namespace spray::nic

@@ -1,0 +1,18 @@
+#pragma once
+
+#include "metrics/write_record.hpp"
+#include "nic/leaf_state.hpp"
+#include "workload/simulated_memory.hpp"
+
+namespace spray::nic {
+
+// Joins the sender half in `message` with its receiver half in `memory`, which must have seen every
+// event before the completion. Throws RunError if the write succeeded before its placement or
+// delivery, outlived a crash of its receiver, or was delivered out of order.
+//
+// The record of a failed write omits what reached the receiver after the completion, so it does not
+// depend on when the halves meet.
+WriteRecord join_write(const LeafState& leaf, const LeafMessage& message,
+                       workload::SimulatedMemory& memory);
+
+}  // namespace spray::nic

@@ -1,0 +1,1 @@
+spray_add_library(workload spray_scenario spray_transport)

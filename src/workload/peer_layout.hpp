@@ -1,0 +1,70 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "base/topology.hpp"
+#include "scenario/scenario.hpp"
+
+namespace spray::workload {
+
+enum class EdgeDirection : std::uint8_t { kOutgoing, kIncoming };
+
+// One (source, destination) entry of a traffic block.
+struct PeerEdge {
+  NicId source;
+  NicId destination;
+  std::uint32_t outgoing_index;  // Among the block's edges from `source`.
+  std::uint32_t incoming_index;  // Among the block's edges to `destination`.
+  // All-to-all and ring: the destination host's position in the placement. List: the row index.
+  std::uint32_t position;
+};
+
+// The positions of one group's hosts in the placement.
+struct HostGroup {
+  std::uint32_t begin;
+  std::uint32_t size;
+};
+
+// Who writes to whom in one traffic block; the same in every step. The edges of all-to-all and ring
+// are computed from the host placement, and those of the other patterns are stored.
+class PeerLayout {
+ public:
+  // Throws InputError if the block's hosts do not admit the pattern.
+  PeerLayout(const TrafficBlock& block, const Topology& topology, std::uint64_t seed);
+
+  // The members are the NICs that take part in the block.
+  [[nodiscard]] std::span<const NicId> get_members() const { return members_; }
+  [[nodiscard]] std::uint32_t get_edge_count(std::uint32_t member, EdgeDirection direction) const;
+  [[nodiscard]] PeerEdge get_edge(std::uint32_t member, EdgeDirection direction,
+                                  std::uint32_t index) const;
+
+  // These require all-to-all or ring.
+  [[nodiscard]] HostGroup get_group(std::uint32_t position) const;
+  [[nodiscard]] std::uint32_t get_host_count() const { return host_count_; }
+
+ private:
+  // Stored edges, grouped by one of their ends.
+  struct Adjacency {
+    std::vector<std::uint32_t> offsets;  // By member, into `edge_indexes`.
+    std::vector<std::uint32_t> edge_indexes;
+  };
+
+  [[nodiscard]] bool has_groups() const { return group_size_ != 0; }
+  [[nodiscard]] const Adjacency& get_adjacency(EdgeDirection direction) const {
+    return direction == EdgeDirection::kOutgoing ? outgoing_ : incoming_;
+  }
+  void index_edges(std::uint32_t nic_count);
+
+  bool is_ring_;
+  std::uint32_t nics_per_host_;
+  std::uint32_t host_count_ = 0;
+  std::uint32_t group_size_ = 0;
+  std::vector<NicId> members_;  // With groups: by position, then by index in the host.
+  std::vector<PeerEdge> edges_;
+  Adjacency outgoing_;
+  Adjacency incoming_;
+};
+
+}  // namespace spray::workload

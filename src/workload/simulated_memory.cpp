@@ -1,0 +1,165 @@
+#include "workload/simulated_memory.hpp"
+
+#include <fmt/format.h>
+
+#include <cstring>
+
+#include "base/error.hpp"
+#include "workload/source_memory.hpp"
+
+namespace spray::workload {
+
+SimulatedMemory::SimulatedMemory(const Scenario& scenario, const TrafficPlan& plan, NicId nic)
+    : halves_(plan.get_incoming_count(nic)),
+      buffers_(scenario.job.payload == PayloadMode::kBytes ? halves_.size() : 0),
+      scenario_(&scenario),
+      plan_(&plan),
+      nic_(nic) {}
+
+void SimulatedMemory::start_step(std::uint32_t step) {
+  step_ = step;
+  step_source_address_ = get_source_address(step, 0, !buffers_.empty());
+  delivery_count_ = 0;
+  for (std::uint32_t index = 0; index < halves_.size(); ++index) {
+    const PlannedWrite write = plan_->get_incoming_write(step, nic_, index);
+    std::uint32_t flags = halves_[index].flags & ReceiverHalf::kAfterFailure;
+    if (write.repetition != 0 && scenario_->traffic[write.traffic_block].overlaps) {
+      flags |= ReceiverHalf::kOverlapsPrevious;
+    }
+    halves_[index] = {.size = write.size, .missing_size = write.size, .flags = flags};
+  }
+}
+
+void SimulatedMemory::record_boundary_placement(std::uint32_t index, std::uint64_t offset,
+                                                std::uint32_t size, Picoseconds now) {
+  ReceiverHalf& half = halves_[index];
+  if (half.is_placed()) {
+    throw_violation(index, "a duplicate was placed into a complete buffer", now);
+  }
+  if (size > half.missing_size) {
+    throw_violation(index, "more bytes were placed than the write has", now);
+  }
+  if (!half.has_placement()) {
+    if ((half.flags & ReceiverHalf::kOverlapsPrevious) != 0 && !halves_[index - 1].is_placed()) {
+      throw_violation(index, "it was placed before an earlier write to the same range", now);
+    }
+    half.first_placement_time = now;
+    half.last_placement_time = now;
+  }
+  add_placement(half, offset, size, now);
+  if (half.missing_size == 0 && half.coverage_hash != mix_bits(half.size) - mix_bits(0)) {
+    throw_violation(index, "its placements overlap and leave a gap", now);
+  }
+}
+
+bool SimulatedMemory::place_irregular_payload(const transport::Placement& placement,
+                                              const Payload& payload, Picoseconds now) {
+  const std::uint64_t buffer_index = placement.address >> kOffsetBits;
+  if (buffer_index >= halves_.size()) {
+    throw RunError(
+        fmt::format("self-check failed: NIC {} placed a packet at address {:#x}, "
+                    "outside its region of {:#x} bytes",
+                    nic_, placement.address, get_region_size()));
+  }
+  // Overlapping writes share the buffer of the first, and differ in the index tag of their source.
+  const auto repetition = static_cast<std::uint32_t>(
+      ((payload.source_address >> kOffsetBits) - buffer_index) & kIndexTagMask);
+  auto index = static_cast<std::uint32_t>(buffer_index);
+  if (repetition != 0) {
+    if (index + repetition >= halves_.size() ||
+        (halves_[index + repetition].flags & ReceiverHalf::kOverlapsPrevious) == 0) {
+      throw_violation(index, "its buffer received another write's payload", now);
+    }
+    index += repetition;
+  }
+
+  const std::uint64_t offset = placement.address & kOffsetMask;
+  if (payload.is_corrupt) {
+    throw_violation(index, "a corrupt payload was placed", now);
+  }
+  if ((payload.source_address & kOffsetMask) != offset) {
+    throw_violation(index,
+                    fmt::format("the payload of offset {} was placed at offset {}",
+                                payload.source_address & kOffsetMask, offset),
+                    now);
+  }
+  if (payload.source_address != get_expected_source_address(index) + offset) {
+    if (!expects_stale_packets(index)) {
+      throw_violation(index, "a duplicate from an earlier step was placed", now);
+    }
+    return false;
+  }
+  record_placement(index, offset, placement.size, now);
+  if (!payload.bytes.empty()) {
+    copy_payload(index, offset, payload.bytes, now);
+  }
+  return true;
+}
+
+// An error leaves the range undefined until the next connection writes to it.
+bool SimulatedMemory::expects_stale_packets(std::uint32_t index) const {
+  return (halves_[index].flags & ReceiverHalf::kAfterFailure) != 0 &&
+         !halves_[index].has_placement();
+}
+
+void SimulatedMemory::copy_payload(std::uint32_t index, std::uint64_t offset,
+                                   std::span<const std::byte> bytes, Picoseconds now) {
+  const ReceiverHalf& half = halves_[index];
+  if (offset + bytes.size() > half.size) {
+    throw_violation(index, "a payload was placed past the end of the buffer", now);
+  }
+  if ((half.flags & ReceiverHalf::kJoined) == 0) {
+    buffers_[index].resize(half.size);
+    std::memcpy(&buffers_[index][offset], bytes.data(), bytes.size());
+  }
+}
+
+bool SimulatedMemory::deliver_write(std::uint32_t index, NicId source, std::uint64_t size,
+                                    Picoseconds now) {
+  if (index >= halves_.size()) {
+    throw RunError(
+        fmt::format("self-check failed: NIC {} received a completion with immediate {}, "
+                    "but has {} incoming writes",
+                    nic_, index, halves_.size()));
+  }
+  if (expects_stale_packets(index)) {
+    return false;
+  }
+  ReceiverHalf& half = halves_[index];
+  if (half.delivery_order != 0) {
+    throw_violation(index, "it was delivered twice", now);
+  }
+  if (!half.is_placed()) {
+    throw_violation(index, "it was delivered before all its bytes were placed", now);
+  }
+  if (size != half.size || source != plan_->get_incoming_write(step_, nic_, index).source) {
+    throw_violation(index, fmt::format("it was delivered as {} bytes from NIC {}", size, source),
+                    now);
+  }
+  if (!buffers_.empty() && (half.flags & ReceiverHalf::kJoined) == 0) {
+    const std::vector<std::byte> buffer = std::move(buffers_[index]);
+    if (buffer.size() != size ||
+        !matches_source_memory(get_expected_source_address(index), buffer)) {
+      throw_violation(index, "its bytes differ from the source buffer", now);
+    }
+  }
+  half.delivery_time = now;
+  half.delivery_order = ++delivery_count_;
+  return true;
+}
+
+void SimulatedMemory::close_write(std::uint32_t index, bool is_ok) {
+  std::uint32_t& flags = halves_[index].flags;
+  flags = (flags & ReceiverHalf::kOverlapsPrevious) | ReceiverHalf::kJoined |
+          (is_ok ? 0U : ReceiverHalf::kAfterFailure);
+  if (!buffers_.empty()) {
+    buffers_[index] = std::vector<std::byte>();
+  }
+}
+
+void SimulatedMemory::throw_violation(std::uint32_t index, std::string_view problem,
+                                      Picoseconds now) const {
+  throw_write_violation(step_, plan_->get_incoming_write(step_, nic_, index), problem, now);
+}
+
+}  // namespace spray::workload

@@ -1,0 +1,144 @@
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "base/hash.hpp"
+#include "transport/work.hpp"
+#include "workload/address.hpp"
+#include "workload/traffic_plan.hpp"
+
+namespace spray::workload {
+
+// The receiver's half of a write's record: one cache line.
+struct alignas(64) ReceiverHalf {
+  static constexpr std::uint8_t kJoined = 1;
+  // A write into this buffer failed, and none has succeeded since, so its packets may still arrive.
+  static constexpr std::uint8_t kAfterFailure = 2;
+  static constexpr std::uint8_t kOverlapsPrevious = 4;  // Uses the buffer of the previous index.
+
+  [[nodiscard]] bool has_placement() const { return first_placement_time != kNever; }
+  [[nodiscard]] bool is_placed() const { return has_placement() && missing_size == 0; }
+
+  std::uint64_t size = 0;
+  std::uint64_t missing_size = 0;
+  // The sum of mix(end) - mix(begin) over the placements. It telescopes to mix(size) - mix(0)
+  // exactly if they tile the buffer, in whatever order they came.
+  std::uint64_t coverage_hash = 0;
+  Picoseconds first_placement_time = kNever;
+  Picoseconds last_placement_time{0};
+  Picoseconds max_gap{0};
+  Picoseconds delivery_time = kNever;
+  std::uint32_t delivery_order = 0;  // Among the NIC's deliveries in the step, from 1.
+  std::uint32_t flags = 0;
+};
+static_assert(sizeof(ReceiverHalf) == 64);
+
+// What a placed packet held.
+struct Payload {
+  std::uint64_t source_address;
+  std::span<const std::byte> bytes;  // Empty if the payload is synthetic.
+  bool is_corrupt;
+};
+
+// The memory of one NIC, with one buffer for each incoming write, reused in every step. It checks
+// each placement and delivery without any of the transport's state, and throws RunError on a
+// violation.
+class SimulatedMemory {
+ public:
+  // `scenario` and `plan` must outlive the memory.
+  SimulatedMemory(const Scenario& scenario, const TrafficPlan& plan, NicId nic);
+
+  [[nodiscard]] std::uint64_t get_region_size() const {
+    return get_buffer_address(static_cast<std::uint32_t>(halves_.size()));
+  }
+
+  void start_step(std::uint32_t step);
+
+  // Returns false if the payload belongs to a write that failed in an earlier step.
+  bool place_payload(const transport::Placement& placement, const Payload& payload,
+                     Picoseconds now) {
+    const std::uint64_t index = placement.address >> kOffsetBits;
+    const std::uint64_t offset = placement.address & kOffsetMask;
+    if (index >= halves_.size() || payload.is_corrupt || !payload.bytes.empty() ||
+        payload.source_address != get_expected_source_address(index) + offset) [[unlikely]] {
+      return place_irregular_payload(placement, payload, now);
+    }
+    record_placement(static_cast<std::uint32_t>(index), offset, placement.size, now);
+    return true;
+  }
+
+  // Takes the receive completion whose immediate is `index`. Returns false if it belongs to a write
+  // that failed in an earlier step.
+  bool deliver_write(std::uint32_t index, NicId source, std::uint64_t size, Picoseconds now);
+
+  // Marks write `index` as joined with its sender's half, and frees its real buffer.
+  void close_write(std::uint32_t index, bool is_ok);
+
+  [[nodiscard]] std::span<const ReceiverHalf> get_halves() const { return halves_; }
+
+  void prefetch_buffer(std::uint64_t address) const {
+    const std::uint64_t index = address >> kOffsetBits;
+    if (index < halves_.size()) {
+      __builtin_prefetch(&halves_[index], 1);
+    }
+  }
+
+  // Throws the RunError of a failed check on incoming write `index`.
+  [[noreturn]] void throw_violation(std::uint32_t index, std::string_view problem,
+                                    Picoseconds now) const;
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(halves_, step_source_address_, step_, delivery_count_, buffers_);
+  }
+
+ private:
+  [[nodiscard]] std::uint64_t get_expected_source_address(std::uint64_t index) const {
+    return step_source_address_ | (index & kIndexTagMask) << kOffsetBits;
+  }
+
+  void record_placement(std::uint32_t index, std::uint64_t offset, std::uint32_t size,
+                        Picoseconds now) {
+    ReceiverHalf& half = halves_[index];
+    if (!half.has_placement() || size >= half.missing_size) [[unlikely]] {
+      record_boundary_placement(index, offset, size, now);
+      return;
+    }
+    add_placement(half, offset, size, now);
+  }
+
+  static void add_placement(ReceiverHalf& half, std::uint64_t offset, std::uint32_t size,
+                            Picoseconds now) {
+    half.missing_size -= size;
+    half.coverage_hash += mix_bits(offset + size) - mix_bits(offset);
+    half.max_gap = std::max(half.max_gap, now - half.last_placement_time);
+    half.last_placement_time = now;
+  }
+
+  // The first or last placement of a write, or one too many.
+  void record_boundary_placement(std::uint32_t index, std::uint64_t offset, std::uint32_t size,
+                                 Picoseconds now);
+  // Real bytes, an overlapping write, a packet of a failed write, or a violation.
+  bool place_irregular_payload(const transport::Placement& placement, const Payload& payload,
+                               Picoseconds now);
+  [[nodiscard]] bool expects_stale_packets(std::uint32_t index) const;
+  void copy_payload(std::uint32_t index, std::uint64_t offset, std::span<const std::byte> bytes,
+                    Picoseconds now);
+
+  std::vector<ReceiverHalf> halves_;  // By incoming index.
+  std::uint64_t step_source_address_ = 0;
+  std::uint32_t step_ = 0;
+  std::uint32_t delivery_count_ = 0;
+  // With real payloads, by incoming index: allocated from the first placement to the delivery.
+  std::vector<std::vector<std::byte>> buffers_;
+  const Scenario* scenario_;
+  const TrafficPlan* plan_;
+  NicId nic_;
+};
+
+}  // namespace spray::workload

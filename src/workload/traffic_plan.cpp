@@ -1,0 +1,233 @@
+#include "workload/traffic_plan.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <numeric>
+
+#include "base/error.hpp"
+#include "base/hash.hpp"
+#include "workload/address.hpp"
+
+namespace spray::workload {
+namespace {
+
+enum class DrawPurpose : std::uint32_t { kPeers = 0x7261'0001, kSizes, kJitter };
+
+std::uint32_t add_write_count(std::uint32_t begin, std::uint64_t edge_count,
+                              std::uint64_t writes_per_edge, NicId nic) {
+  const std::uint64_t end = begin + edge_count * writes_per_edge;
+  if (end > kMaxWritesPerNic) {
+    throw InputError(fmt::format("NIC {} has more than {} writes a step in one direction", nic,
+                                 kMaxWritesPerNic));
+  }
+  return static_cast<std::uint32_t>(end);
+}
+
+}  // namespace
+
+std::string format_write(std::uint32_t step, const PlannedWrite& write) {
+  return fmt::format(
+      "the write of {} bytes from NIC {} to NIC {} (step {}, traffic block {}, round {}, write {})",
+      write.size, write.source, write.destination, step, write.traffic_block, write.round,
+      write.repetition);
+}
+
+void throw_write_violation(std::uint32_t step, const PlannedWrite& write, std::string_view problem,
+                           Picoseconds now) {
+  throw RunError(fmt::format("self-check failed at {} ps for {}: {}", now.count(),
+                             format_write(step, write), problem));
+}
+
+TrafficLoad& TrafficLoad::operator+=(const TrafficLoad& other) {
+  write_count += other.write_count;
+  connection_count += other.connection_count;
+  payload_bytes += other.payload_bytes;
+  packet_count += other.packet_count;
+  return *this;
+}
+
+TrafficPlan::TrafficPlan(const Scenario& scenario, const Topology& topology)
+    : scenario_(&scenario) {
+  for (const TrafficBlock& block : scenario.traffic) {
+    const std::uint64_t seed = hash_values(scenario.seed, blocks_.size());
+    PeerLayout layout(block, topology, hash_values(seed, DrawPurpose::kPeers));
+    WriteSizes sizes(block, layout, hash_values(seed, DrawPurpose::kSizes));
+    // A product past the limit saturates, and index_segments refuses it.
+    const std::uint64_t writes_per_edge = std::min<std::uint64_t>(
+        std::uint64_t{block.write_count} * block.round_count, kMaxWritesPerNic + 1);
+    blocks_.push_back({.layout = std::move(layout),
+                       .sizes = std::move(sizes),
+                       .jitter_seed = hash_values(seed, DrawPurpose::kJitter),
+                       .writes_per_edge = static_cast<std::uint32_t>(writes_per_edge)});
+  }
+  index_segments(scenario.fabric.get_nic_count());
+}
+
+void TrafficPlan::index_segments(std::uint32_t nic_count) {
+  segment_offsets_.resize(nic_count + 1);
+  for (const Block& block : blocks_) {
+    for (const NicId nic : block.layout.get_members()) {
+      ++segment_offsets_[nic + 1];
+    }
+  }
+  std::partial_sum(segment_offsets_.begin(), segment_offsets_.end(), segment_offsets_.begin());
+  segments_.resize(segment_offsets_.back());
+
+  std::vector<std::uint32_t> next_indexes = segment_offsets_;
+  for (std::uint32_t block_index = 0; block_index < blocks_.size(); ++block_index) {
+    const Block& block = blocks_[block_index];
+    const std::span<const NicId> members = block.layout.get_members();
+    for (std::uint32_t member = 0; member < members.size(); ++member) {
+      const NicId nic = members[member];
+      const std::uint32_t index = next_indexes[nic]++;
+      const Segment previous = index == segment_offsets_[nic] ? Segment{} : segments_[index - 1];
+      const auto compute_end = [&](std::uint32_t begin, EdgeDirection direction) {
+        return add_write_count(begin, block.layout.get_edge_count(member, direction),
+                               block.writes_per_edge, nic);
+      };
+      segments_[index] = {
+          .traffic_block = block_index,
+          .member = member,
+          .outgoing_begin = previous.outgoing_end,
+          .outgoing_end = compute_end(previous.outgoing_end, EdgeDirection::kOutgoing),
+          .incoming_begin = previous.incoming_end,
+          .incoming_end = compute_end(previous.incoming_end, EdgeDirection::kIncoming)};
+    }
+  }
+}
+
+std::span<const TrafficPlan::Segment> TrafficPlan::get_segments(NicId nic) const {
+  return std::span(segments_).subspan(segment_offsets_[nic],
+                                      segment_offsets_[nic + 1] - segment_offsets_[nic]);
+}
+
+const TrafficPlan::Segment& TrafficPlan::find_segment(NicId nic,
+                                                      std::uint32_t traffic_block) const {
+  const std::span<const Segment> segments = get_segments(nic);
+  return *std::ranges::lower_bound(segments, traffic_block, {}, &Segment::traffic_block);
+}
+
+std::uint32_t TrafficPlan::get_outgoing_count(NicId nic) const {
+  const std::span<const Segment> segments = get_segments(nic);
+  return segments.empty() ? 0 : segments.back().outgoing_end;
+}
+
+std::uint32_t TrafficPlan::get_incoming_count(NicId nic) const {
+  const std::span<const Segment> segments = get_segments(nic);
+  return segments.empty() ? 0 : segments.back().incoming_end;
+}
+
+PlannedWrite TrafficPlan::get_outgoing_write(std::uint32_t step, NicId nic,
+                                             std::uint32_t outgoing_index) const {
+  const std::span<const Segment> segments = get_segments(nic);
+  const Segment& segment =
+      *std::ranges::upper_bound(segments, outgoing_index, {}, &Segment::outgoing_end);
+  return describe_write(step, segment, EdgeDirection::kOutgoing,
+                        outgoing_index - segment.outgoing_begin);
+}
+
+PlannedWrite TrafficPlan::get_incoming_write(std::uint32_t step, NicId nic,
+                                             std::uint32_t incoming_index) const {
+  const std::span<const Segment> segments = get_segments(nic);
+  const Segment& segment =
+      *std::ranges::upper_bound(segments, incoming_index, {}, &Segment::incoming_end);
+  return describe_write(step, segment, EdgeDirection::kIncoming,
+                        incoming_index - segment.incoming_begin);
+}
+
+PlannedWrite TrafficPlan::get_next_round_write(std::uint32_t step,
+                                               const PlannedWrite& received) const {
+  return describe_write(
+      step, find_segment(received.destination, received.traffic_block), EdgeDirection::kOutgoing,
+      (received.round + 1) * scenario_->traffic[received.traffic_block].write_count);
+}
+
+PlannedWrite TrafficPlan::describe_write(std::uint32_t step, const Segment& segment,
+                                         EdgeDirection direction, std::uint32_t index) const {
+  const std::uint32_t block_index = segment.traffic_block;
+  const TrafficBlock& config = scenario_->traffic[block_index];
+  const Block& block = blocks_[block_index];
+  const PeerEdge edge =
+      block.layout.get_edge(segment.member, direction, index / block.writes_per_edge);
+  const std::uint32_t ordinal = index % block.writes_per_edge;
+  const ListedWrite* row =
+      config.pattern == TrafficPattern::kList ? &config.listed_writes[edge.position] : nullptr;
+
+  Picoseconds start = row == nullptr ? config.start : config.start + row->start;
+  if (config.jitter.count() != 0) {
+    const std::uint32_t host = edge.source / scenario_->fabric.nics_per_host;
+    start += Picoseconds{static_cast<std::int64_t>(hash_values(block.jitter_seed, step, host) %
+                                                   (config.jitter.count() + 1))};
+  }
+  return {
+      .source = edge.source,
+      .destination = edge.destination,
+      .size = row == nullptr ? block.sizes.draw_size(step, block.layout, edge, ordinal) : row->size,
+      .start = start,
+      .traffic_block = block_index,
+      .round = ordinal / config.write_count,
+      .repetition = ordinal % config.write_count,
+      .outgoing_index = find_segment(edge.source, block_index).outgoing_begin +
+                        edge.outgoing_index * block.writes_per_edge + ordinal,
+      .incoming_index = find_segment(edge.destination, block_index).incoming_begin +
+                        edge.incoming_index * block.writes_per_edge + ordinal,
+      .row = row};
+}
+
+TrafficLoad TrafficPlan::compute_load(const Segment& segment, EdgeDirection direction) const {
+  const TrafficBlock& config = scenario_->traffic[segment.traffic_block];
+  const Block& block = blocks_[segment.traffic_block];
+  const std::uint32_t mtu = scenario_->transport.mtu;
+  const std::uint32_t edge_count = block.layout.get_edge_count(segment.member, direction);
+  TrafficLoad load{.write_count = std::uint64_t{edge_count} * block.writes_per_edge,
+                   .connection_count = edge_count};
+  if (config.pattern != TrafficPattern::kList) {
+    const auto write_count = static_cast<double>(load.write_count);
+    load.payload_bytes = write_count * block.sizes.get_mean_size();
+    load.packet_count = write_count * block.sizes.compute_mean_packet_count(mtu);
+    return load;
+  }
+  // Rows are sorted by source and destination, so the rows of one connection are adjacent.
+  const ListedWrite* previous = nullptr;
+  for (std::uint32_t index = 0; index < edge_count; ++index) {
+    const ListedWrite& row =
+        config.listed_writes[block.layout.get_edge(segment.member, direction, index).position];
+    load.payload_bytes += static_cast<double>(row.size) * block.writes_per_edge;
+    load.packet_count += static_cast<double>(count_packets(row.size, mtu)) * block.writes_per_edge;
+    if (previous != nullptr && previous->source == row.source &&
+        previous->destination == row.destination) {
+      --load.connection_count;
+    }
+    previous = &row;
+  }
+  return load;
+}
+
+TrafficLoad TrafficPlan::compute_load(std::span<const NicId> nics, EdgeDirection direction) const {
+  TrafficLoad load;
+  for (const NicId nic : nics) {
+    for (const Segment& segment : get_segments(nic)) {
+      load += compute_load(segment, direction);
+    }
+  }
+  return load;
+}
+
+TrafficLoad TrafficPlan::compute_outgoing_load(std::span<const NicId> nics) const {
+  return compute_load(nics, EdgeDirection::kOutgoing);
+}
+
+TrafficLoad TrafficPlan::compute_incoming_load(std::span<const NicId> nics) const {
+  return compute_load(nics, EdgeDirection::kIncoming);
+}
+
+TrafficLoad TrafficPlan::compute_total_load() const {
+  TrafficLoad load;
+  for (const Segment& segment : segments_) {
+    load += compute_load(segment, EdgeDirection::kOutgoing);
+  }
+  return load;
+}
+
+}  // namespace spray::workload

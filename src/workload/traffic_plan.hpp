@@ -1,0 +1,108 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/topology.hpp"
+#include "scenario/scenario.hpp"
+#include "workload/peer_layout.hpp"
+#include "workload/write_sizes.hpp"
+
+namespace spray::workload {
+
+// One write of one step. Only `size` and `start` depend on the step.
+struct PlannedWrite {
+  NicId source;
+  NicId destination;
+  std::uint64_t size;
+  Picoseconds start;  // Earliest post time as an offset in the step, jitter included.
+  std::uint32_t traffic_block;
+  std::uint32_t round;           // A ring round above 0 also waits for the previous round.
+  std::uint32_t repetition;      // Below TrafficBlock::write_count.
+  std::uint32_t outgoing_index;  // Among the writes of `source`.
+  std::uint32_t incoming_index;  // Among the writes to `destination`.
+  const ListedWrite* row;        // Null unless the pattern is a list.
+};
+
+// Such as "the write of 4096 bytes from NIC 3 to NIC 9 (step 0, traffic block 1, round 0, write
+// 0)".
+std::string format_write(std::uint32_t step, const PlannedWrite& write);
+
+// Throws the RunError of a failed self-check on `write`.
+[[noreturn]] void throw_write_violation(std::uint32_t step, const PlannedWrite& write,
+                                        std::string_view problem, Picoseconds now);
+
+// The load of one step. Where sizes are drawn or skewed, bytes and packets are expectations.
+struct TrafficLoad {
+  std::uint64_t write_count = 0;
+  std::uint64_t connection_count = 0;  // An upper bound: traffic blocks can share a connection.
+  double payload_bytes = 0.0;
+  double packet_count = 0.0;
+
+  TrafficLoad& operator+=(const TrafficLoad& other);
+};
+
+// The writes of a scenario, as pure functions of (seed, step, NIC). Immutable and thread-safe. Its
+// memory is proportional to the NICs of each traffic block and the list rows, not to the writes.
+class TrafficPlan {
+ public:
+  // `scenario` and `topology` must outlive the plan. Throws InputError if a pattern cannot be drawn
+  // or a NIC has more than kMaxWritesPerNic writes in one direction.
+  TrafficPlan(const Scenario& scenario, const Topology& topology);
+
+  [[nodiscard]] std::uint32_t get_outgoing_count(NicId nic) const;
+  [[nodiscard]] std::uint32_t get_incoming_count(NicId nic) const;
+
+  // Writes that become ready at the same instant are posted in `outgoing_index` order.
+  [[nodiscard]] PlannedWrite get_outgoing_write(std::uint32_t step, NicId nic,
+                                                std::uint32_t outgoing_index) const;
+  [[nodiscard]] PlannedWrite get_incoming_write(std::uint32_t step, NicId nic,
+                                                std::uint32_t incoming_index) const;
+
+  // The first write of the ring round after `received`, at the NIC that received it. Requires that
+  // the ring has such a round.
+  [[nodiscard]] PlannedWrite get_next_round_write(std::uint32_t step,
+                                                  const PlannedWrite& received) const;
+
+  // These do not enumerate the writes of a pattern.
+  [[nodiscard]] TrafficLoad compute_outgoing_load(std::span<const NicId> nics) const;
+  [[nodiscard]] TrafficLoad compute_incoming_load(std::span<const NicId> nics) const;
+  [[nodiscard]] TrafficLoad compute_total_load() const;
+
+ private:
+  // The part of one NIC in one traffic block.
+  struct Segment {
+    std::uint32_t traffic_block;
+    std::uint32_t member;  // In the block's PeerLayout.
+    std::uint32_t outgoing_begin;
+    std::uint32_t outgoing_end;
+    std::uint32_t incoming_begin;
+    std::uint32_t incoming_end;
+  };
+
+  struct Block {
+    PeerLayout layout;
+    WriteSizes sizes;
+    std::uint64_t jitter_seed;
+    std::uint32_t writes_per_edge;
+  };
+
+  [[nodiscard]] std::span<const Segment> get_segments(NicId nic) const;
+  [[nodiscard]] const Segment& find_segment(NicId nic, std::uint32_t traffic_block) const;
+  [[nodiscard]] PlannedWrite describe_write(std::uint32_t step, const Segment& segment,
+                                            EdgeDirection direction, std::uint32_t index) const;
+  [[nodiscard]] TrafficLoad compute_load(const Segment& segment, EdgeDirection direction) const;
+  [[nodiscard]] TrafficLoad compute_load(std::span<const NicId> nics,
+                                         EdgeDirection direction) const;
+  void index_segments(std::uint32_t nic_count);
+
+  const Scenario* scenario_;
+  std::vector<Block> blocks_;
+  std::vector<std::uint32_t> segment_offsets_;  // By NIC, into `segments_`.
+  std::vector<Segment> segments_;
+};
+
+}  // namespace spray::workload
