@@ -1,5 +1,6 @@
 option(SPRAY_BUILD_TESTS "Build the tests" ON)
 option(SPRAY_WARNINGS_AS_ERRORS "Treat compiler warnings as errors" OFF)
+option(SPRAY_LINK_TIME_OPTIMIZATION "Optimize across the libraries of the simulator" OFF)
 set(SPRAY_SANITIZERS "" CACHE STRING "Value of -fsanitize, such as address,undefined")
 
 set(CMAKE_CXX_STANDARD 20)
@@ -11,6 +12,7 @@ set(CMAKE_CXX_VISIBILITY_PRESET hidden)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 set(CMAKE_LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib)
 set(CMAKE_COMPILE_WARNING_AS_ERROR ${SPRAY_WARNINGS_AS_ERRORS})
+set(CMAKE_INTERPROCEDURAL_OPTIMIZATION ${SPRAY_LINK_TIME_OPTIMIZATION})
 if(NOT CMAKE_BUILD_TYPE)
   set(CMAKE_BUILD_TYPE Release)
 endif()
@@ -24,4 +26,9 @@ if(SPRAY_SANITIZERS)
   add_compile_options(-fsanitize=${SPRAY_SANITIZERS} -fno-sanitize-recover=all
                       -fno-omit-frame-pointer)
   add_link_options(-fsanitize=${SPRAY_SANITIZERS})
+endif()
+
+# A sanitizer's runtime intercepts the shared C++ library.
+if(NOT SPRAY_SANITIZERS)
+  set(SPRAY_STATIC_RUNTIME_OPTIONS -static-libstdc++ -static-libgcc)
 endif()

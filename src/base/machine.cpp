@@ -1,0 +1,73 @@
+#include "base/machine.hpp"
+
+#include <sched.h>
+#include <sys/resource.h>
+
+#include <algorithm>
+#include <fstream>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace spray {
+namespace {
+
+// The number after the word `key` in the file, or its first number if `key` is empty.
+std::optional<std::uint64_t> read_number(const std::string& path, std::string_view key = {}) {
+  std::ifstream file(path);
+  for (std::string word; word != key && file >> word;) {
+  }
+  std::uint64_t value = 0;
+  return file >> value ? std::optional{value} : std::nullopt;
+}
+
+// The directories of this process's control group (version 2) and of its ancestors.
+std::vector<std::string> list_control_groups() {
+  std::vector<std::string> directories;
+  std::ifstream file("/proc/self/cgroup");
+  for (std::string line; std::getline(file, line);) {
+    if (line.starts_with("0::/")) {
+      for (std::string group = line.substr(3); !group.empty(); group.erase(group.rfind('/'))) {
+        directories.push_back("/sys/fs/cgroup" + group);
+      }
+    }
+  }
+  directories.emplace_back("/sys/fs/cgroup");
+  return directories;
+}
+
+}  // namespace
+
+std::uint32_t get_usable_core_count() {
+  cpu_set_t cores{};
+  std::uint64_t count =
+      sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : CPU_SETSIZE;
+  for (const std::string& directory : list_control_groups()) {
+    std::uint64_t quota = 0;
+    std::uint64_t period = 0;
+    if (std::ifstream(directory + "/cpu.max") >> quota >> period) {
+      count = std::min(count, (quota + period - 1) / period);
+    }
+  }
+  return static_cast<std::uint32_t>(count);
+}
+
+std::uint64_t get_available_memory_size() {
+  rlimit address_space{};
+  getrlimit(RLIMIT_AS, &address_space);
+  std::uint64_t size = address_space.rlim_cur;
+  if (const auto kibibytes = read_number("/proc/meminfo", "MemAvailable:")) {
+    size = std::min(size, *kibibytes * 1024);
+  }
+  for (const std::string& directory : list_control_groups()) {
+    if (const auto limit = read_number(directory + "/memory.max")) {
+      // The rest of the group's usage is page cache, which the kernel reclaims.
+      const std::uint64_t used = read_number(directory + "/memory.stat", "anon").value_or(0);
+      size = std::min(size, *limit - std::min(*limit, used));
+    }
+  }
+  return size;
+}
+
+}  // namespace spray

@@ -1,0 +1,92 @@
+#include <fmt/core.h>
+
+#include <cerrno>
+#include <cstdio>
+#include <system_error>
+
+#include "base/error.hpp"
+#include "cli/command.hpp"
+
+namespace spray::cli {
+namespace {
+
+constexpr std::string_view kStarterScenario =
+    R"(# One training step on a small fabric with a gray link. A line that is commented out shows a
+# key's default. `spray check FILE` validates this file; `spray run FILE --output DIR` runs it.
+#seed = 1
+
+[fabric]                          # A two-tier Clos in each plane.
+hosts = 16
+#nics_per_host = 8
+#planes = 8
+#nic_ports = "all-planes"         # Or "one-plane".
+#cabling = "sequential"           # Or "rail-optimized".
+#nics_per_leaf = 32
+#spines = 32                      # Per plane. Fewer than nics_per_leaf: oversubscribed.
+#link_rate = "100Gbps"
+#link_delay = "1us"
+#port_buffer = "128KiB"
+#trimming = true                  # With false, a full buffer drops the packet.
+
+[transport]
+#path_label = "source-route"      # Or "entropy".
+#path_selection = "adaptive"      # Baselines: "reps", "oblivious", "single-path".
+#congestion_control = "adaptive"  # Baseline: "nscc".
+#mtu = 4096
+#timeout = "100ms"
+
+[job]
+#steps = 1
+#step_period = "300ms"
+
+[[traffic]]                       # Any number of these; all are posted in every step.
+pattern = "all-to-all"            # Or "ring", "permutation", "incast", "list".
+size = "1MiB"                     # Or a log-uniform range, ["1MiB", "64MiB"].
+#group_size = 0                   # Hosts in a group; 0 is all.
+#placement = "contiguous"         # Or "strided", "random".
+#jitter = "0us"
+
+[[fault]]                         # Any number of these. The link is drawn from the seed.
+target = "fabric-link"            # Or "nic-link", "nic", "leaf", "spine", "plane", "host".
+kind = "drop"                     # Or "down", "flap", "corrupt", "duplicate", "degrade", "delay".
+probability = 0.02
+silent = true                     # No link-state signal: the transport has to find the fault.
+#at = "0us"
+#duration = "forever"
+
+[output]
+#bin = "10us"                     # Resolution of throughput.csv.
+#watch_nics = []                  # NIC ids with their own rows there, or "all".
+)";
+
+class InitCommand : public Command {
+ public:
+  std::vector<Option> declare_options() override {
+    return {{.name = "FILE", .target = &path_, .help = "File to create (default: job.toml)"}};
+  }
+
+  ExitStatus execute() override {
+    std::FILE* file = std::fopen(path_.c_str(), "wx");
+    if (file == nullptr) {
+      throw InputError(fmt::format("cannot create {}: {}", path_.string(),
+                                   std::generic_category().message(errno)));
+    }
+    fmt::print(file, "{}", kStarterScenario);
+    if (std::fclose(file) != 0) {
+      throw std::system_error(errno, std::generic_category(), "cannot write " + path_.string());
+    }
+    fmt::print("Wrote {0}. Run it with: spray run {0} --output results\n", path_.string());
+    return ExitStatus::kSuccess;
+  }
+
+ private:
+  std::filesystem::path path_ = "job.toml";
+};
+
+const CommandRegistration<InitCommand> kRegistration{
+    {.name = "init",
+     .summary = "Write a commented starter scenario",
+     .examples = "spray init my-job.toml"}};
+
+}  // namespace
+}  // namespace spray::cli

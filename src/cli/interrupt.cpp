@@ -1,0 +1,35 @@
+#include "cli/interrupt.hpp"
+
+#include <unistd.h>
+
+#include <chrono>
+#include <csignal>
+
+#include "cli/command.hpp"
+
+namespace spray::cli {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+std::atomic<bool> is_interrupted{false};
+std::atomic<Clock::time_point> forced_exit_time{Clock::time_point::max()};
+
+// timeout(1) and batch systems signal both a process and its group, so a quick repeat is ignored.
+void handle_signal(int /*signal_number*/) {
+  if (!is_interrupted.exchange(true)) {
+    forced_exit_time = Clock::now() + std::chrono::seconds{1};
+  } else if (Clock::now() >= forced_exit_time.load()) {
+    _exit(static_cast<int>(ExitStatus::kRunFailed));
+  }
+}
+
+}  // namespace
+
+const std::atomic<bool>& install_interrupt_handler() {
+  std::signal(SIGINT, handle_signal);
+  std::signal(SIGTERM, handle_signal);
+  return is_interrupted;
+}
+
+}  // namespace spray::cli

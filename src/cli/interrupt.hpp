@@ -1,0 +1,11 @@
+#pragma once
+
+#include <atomic>
+
+namespace spray::cli {
+
+// Makes SIGINT and SIGTERM set the returned flag. Another signal, a second or more after the
+// first, ends the process at once.
+const std::atomic<bool>& install_interrupt_handler();
+
+}  // namespace spray::cli

@@ -1,0 +1,98 @@
+#include <CLI/App.hpp>
+#include <CLI/Config.hpp>
+#include <CLI/Formatter.hpp>
+#include <iostream>
+
+#include "base/error.hpp"
+#include "cli/command.hpp"
+#include "cli/manual.hpp"
+#include "scenario/text.hpp"
+
+namespace spray::cli {
+namespace {
+
+std::string format_help_section(std::string_view title, std::string_view text) {
+  std::string section = std::string(title) + ":";
+  while (!text.empty()) {
+    section.append("\n  ").append(pop_line(text));
+  }
+  return section;
+}
+
+void add_option(CLI::App& parser, const Option& option) {
+  const std::string name(option.name);
+  const std::string help(option.help);
+  if (bool* const* flag = std::get_if<bool*>(&option.target)) {
+    parser.add_flag_callback(
+        name, [target = *flag] { *target = true; }, help);
+    return;
+  }
+  const auto assign_values = [option](const CLI::results_t& values) {
+    for (const std::string& value : values) {
+      assign_option(option, value);
+    }
+    return true;
+  };
+  CLI::Option* added = parser.add_option(name, CLI::callback_t(assign_values), help);
+  added->type_name(std::string(option.value_name))->required(option.is_required);
+  if (std::holds_alternative<std::vector<std::string>*>(option.target)) {
+    added->take_all();
+    if (added->get_positional()) {
+      added->expected(1, -1)->allow_extra_args();
+    }
+  }
+}
+
+ExitStatus execute_command_line(int argument_count, char** arguments) {
+  CLI::App parser(std::string(kProgramSummary), "spray");
+  parser.require_subcommand(0, 1);
+  parser.get_formatter()->column_width(32);
+  for (const auto& [description, command] : get_commands()) {
+    CLI::App* subcommand =
+        parser.add_subcommand(std::string(description.name), std::string(description.summary));
+    subcommand->footer(format_help_section("Examples", description.examples));
+    for (const Option& option : command->declare_options()) {
+      add_option(*subcommand, option);
+    }
+  }
+  parser.set_version_flag("--version", "spray " SPRAY_VERSION, "Print the version and exit");
+  parser.add_flag_callback(
+      "--man-page", [] { throw CLI::CallForVersion(format_manual_page(SPRAY_VERSION), 0); },
+      "Print the manual page as roff and exit");
+  parser.footer(format_help_section("Examples", kProgramExamples) + "\n\n" +
+                format_help_section("Exit status", kExitStatusHelp));
+  try {
+    parser.parse(argument_count, arguments);
+  } catch (const CLI::ParseError& error) {
+    return parser.exit(error) == 0 ? ExitStatus::kSuccess : ExitStatus::kBadInput;
+  }
+  for (const auto& [description, command] : get_commands()) {
+    if (parser.got_subcommand(std::string(description.name))) {
+      return command->execute();
+    }
+  }
+  std::cerr << parser.help();
+  return ExitStatus::kBadInput;
+}
+
+int report_failure(std::string_view message, ExitStatus status) {
+  std::cerr << "spray: " << message << '\n';
+  return static_cast<int>(status);
+}
+
+}  // namespace
+}  // namespace spray::cli
+
+int main(int argument_count, char** arguments) {
+  using spray::cli::ExitStatus;
+  using spray::cli::report_failure;
+  try {
+    return static_cast<int>(spray::cli::execute_command_line(argument_count, arguments));
+  } catch (const spray::InputError& error) {
+    return report_failure(error.what(), ExitStatus::kBadInput);
+  } catch (const std::bad_alloc&) {
+    return report_failure("out of memory", ExitStatus::kRunFailed);
+  } catch (const std::exception& error) {
+    return report_failure(error.what(), ExitStatus::kRunFailed);
+  }
+}

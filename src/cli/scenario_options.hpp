@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <initializer_list>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/machine.hpp"
+#include "cli/command.hpp"
+#include "scenario/scenario.hpp"
+
+namespace spray::cli {
+
+inline constexpr std::uint32_t kMaxThreadCount = 4096;
+
+// The arguments that every command with a scenario has: SCENARIO, --set, --seed and --threads.
+struct ScenarioOptions {
+  // Returns those options, followed by `command_options`.
+  std::vector<Option> declare_options(std::initializer_list<Option> command_options);
+
+  [[nodiscard]] Scenario load_scenario() const;
+
+  std::filesystem::path path;
+  std::vector<std::string> overrides;
+  std::optional<std::uint64_t> seed;
+  std::optional<std::uint32_t> thread_count;
+
+  [[nodiscard]] std::uint32_t get_thread_count() const {
+    return thread_count.value_or(get_usable_core_count());
+  }
+};
+
+}  // namespace spray::cli
