@@ -1,0 +1,13 @@
+#pragma once
+
+#include <cstdint>
+
+#include "scenario/scenario.hpp"
+
+namespace spray::fuzz {
+
+// A small valid scenario, a pure function of `seed`: up to 48 NICs, a few thousand data packets,
+// any topology, policy and traffic pattern, and up to 6 faults of any kind. Its writes may fail.
+Scenario generate_scenario(std::uint64_t seed);
+
+}  // namespace spray::fuzz

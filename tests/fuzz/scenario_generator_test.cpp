@@ -1,0 +1,56 @@
+#include "fuzz/scenario_generator.hpp"
+
+#include <gtest/gtest.h>
+
+#include <filesystem>
+#include <fstream>
+#include <set>
+
+#include "scenario/parser.hpp"
+#include "scenario/writer.hpp"
+
+namespace spray::fuzz {
+namespace {
+
+constexpr std::uint64_t kSeedCount = 300;
+
+// A failure is reported as a scenario file, so the file must give the same scenario back.
+TEST(ScenarioGeneratorTest, ScenarioFilesParseBack) {
+  const std::filesystem::path directory =
+      std::filesystem::path(testing::TempDir()) / ("spray-generator-" + std::to_string(getpid()));
+  std::filesystem::create_directories(directory);
+  for (std::uint64_t seed = 1; seed <= kSeedCount; ++seed) {
+    const Scenario scenario = generate_scenario(seed);
+    for (const ScenarioFile& file : format_scenario_files(scenario)) {
+      std::ofstream(directory / file.name) << file.contents;
+    }
+    ASSERT_TRUE(load_scenario(directory / "scenario.toml") == scenario)
+        << format_scenario(scenario);
+  }
+  std::filesystem::remove_all(directory);
+}
+
+TEST(ScenarioGeneratorTest, CoversEveryPatternFaultAndPolicy) {
+  std::set<TrafficPattern> patterns;
+  std::set<FaultKind> kinds;
+  std::set<FaultTarget> targets;
+  std::set<transport::PathSelection> policies;
+  for (std::uint64_t seed = 1; seed <= kSeedCount; ++seed) {
+    const Scenario scenario = generate_scenario(seed);
+    policies.insert(scenario.transport.path_selection);
+    for (const TrafficBlock& block : scenario.traffic) {
+      patterns.insert(block.pattern);
+    }
+    for (const Fault& fault : scenario.faults) {
+      kinds.insert(fault.kind);
+      targets.insert(fault.target);
+    }
+  }
+  EXPECT_EQ(patterns.size(), 5);
+  EXPECT_EQ(kinds.size(), 9);
+  EXPECT_EQ(targets.size(), 7);
+  EXPECT_EQ(policies.size(), 4);
+}
+
+}  // namespace
+}  // namespace spray::fuzz
