@@ -6,6 +6,8 @@
 #include "base/archive.hpp"
 #include "transport/packet.hpp"
 #include "transport/profile.hpp"
+#include "transport/receiver.hpp"
+#include "transport/sender.hpp"
 #include "transport/work.hpp"
 
 namespace spray::transport {
@@ -15,7 +17,7 @@ namespace spray::transport {
 // The driver passes each input with a time that never decreases. Whenever get_next_deadline() is
 // not later than the current time, it calls poll_stripe until that returns false, and sends each
 // member on its plane's port in FIFO order. Completions can appear after any call that takes `now`.
-// An endpoint with nothing outstanding has no deadline and allocates almost nothing.
+// An endpoint with nothing outstanding has no deadline; a new one allocates nothing.
 class Endpoint {
  public:
   // `profile` must outlive the endpoint.
@@ -52,14 +54,14 @@ class Endpoint {
   [[nodiscard]] bool poll_stripe(Picoseconds now, Stripe& stripe);
 
   // Completions of one connection are in posting order, at both ends.
-  [[nodiscard]] bool has_completion() const;
+  [[nodiscard]] bool has_completion() const { return !nic_.completions.is_empty(); }
   [[nodiscard]] std::optional<Completion> poll_completion();
 
   // Path events are kept, up to a small bound, until polled.
   [[nodiscard]] std::optional<PathEvent> poll_path_event();
 
   // kNever if no timer is set. A value in the past means now.
-  [[nodiscard]] Picoseconds get_next_deadline() const;
+  [[nodiscard]] Picoseconds get_next_deadline() const { return next_deadline_; }
 
   // A crash: drops connections, regions, writes and completions, and reports none of them. Keeps
   // the counters, the link signals and the incarnation counter (a boot count).
@@ -72,12 +74,24 @@ class Endpoint {
   [[nodiscard]] bool is_placed(const PacketHeader& header, std::uint32_t member_index) const;
   // The congestion window towards `peer` in packets, or 0 without a connection. For measurement.
   [[nodiscard]] double get_window(NicId peer) const;
-  [[nodiscard]] const Counters& get_counters() const;
+  [[nodiscard]] const Counters& get_counters() const { return nic_.counters; }
   // Bytes held: this object and the capacity of its tables, which shrink only in reset().
   [[nodiscard]] std::size_t get_memory_size() const;
 
-  void visit_state(ArchiveWriter& archive);
-  void visit_state(ArchiveReader& archive);
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(next_deadline_, receiver_, health_, sender_, nic_);
+  }
+
+ private:
+  void handle_control_packet(const PacketHeader& header, Member member, Picoseconds now);
+  void update_deadline();
+
+  Picoseconds next_deadline_ = kNever;
+  Receiver receiver_;
+  PathHealth health_;
+  Sender sender_;
+  NicContext nic_;
 };
 
 }  // namespace spray::transport

@@ -16,7 +16,41 @@ using MemberMask = std::uint8_t;
 
 using MemoryKey = std::uint32_t;
 
-enum class PacketKind : std::uint8_t { kData, kProbe, kAck, kProbeReply, kReject, kNotice };
+enum class PacketKind : std::uint8_t {
+  kData,
+  kAck,          // The state of one stripe: also the NACK, and the reply to a query.
+  kQuery,        // Asks for an ACK of a stripe that is overdue.
+  kProbe,        // Tests a route. Needs no connection.
+  kProbeReply,   // Returns on the probe's route.
+  kLossReport,   // To the arbiter of a fabric link: a packet was lost on a route through it.
+  kLinkVerdict,  // From the arbiter to the NICs of its leaf: retire the link.
+};
+
+// Bits of PacketHeader::flags.
+struct HeaderFlags {
+  // Tells a stripe from earlier ones with the same `stripe_id`; echoed in its ACKs.
+  static constexpr std::uint8_t kGenerationMask = 0x0f;
+  static constexpr std::uint8_t kHasImmediate = 0x10;      // Data.
+  static constexpr std::uint8_t kTrimmedAtLastHop = 0x20;  // ACK.
+};
+
+// A link between a spine and a leaf that the context implies: the plane in the upper 5 bits and
+// the spine in the lower 11.
+using LinkCode = std::uint16_t;
+inline constexpr LinkCode kNoLink = 0xffff;
+inline constexpr std::uint32_t kLinkSpineBits = 11;
+inline constexpr std::uint32_t kLinkSpineMask = (1U << kLinkSpineBits) - 1;
+
+constexpr LinkCode encode_link(std::uint32_t plane, std::uint32_t spine) {
+  return static_cast<LinkCode>((plane << kLinkSpineBits) | (spine & kLinkSpineMask));
+}
+
+// The paths into a NIC that it has retired, as advertised to its senders.
+struct PathAdvertisement {
+  PlaneMask retired_planes;
+  std::array<LinkCode, 4> retired_links;  // Of its leaf; unused entries are kNoLink and come last.
+};
+inline constexpr PathAdvertisement kEmptyAdvertisement = {0, {kNoLink, kNoLink, kNoLink, kNoLink}};
 
 struct DataFields {
   std::uint64_t remote_offset;  // Of the write's first byte, in the region of `key`.
@@ -26,6 +60,43 @@ struct DataFields {
   std::uint32_t immediate;
   std::uint16_t unacknowledged_count;  // `sequence` minus the sender's cumulative sequence.
   std::uint16_t stripe_id;
+};
+
+// PacketHeader::sequence of an ACK is the cumulative sequence: every earlier packet is placed.
+struct AckFields {
+  std::uint32_t stripe_sequence;
+  std::uint16_t stripe_id;
+  std::uint16_t sender_count;  // Connections with an incomplete write at the receiver.
+  std::uint32_t hold_time_ns;  // From the mean arrival time of the `arrived` members to this ACK.
+  MemberMask placed;           // Now or earlier.
+  MemberMask arrived;          // Arrived whole since the stripe's previous ACK.
+  MemberMask marked;           // Of `arrived`: with an ECN mark.
+  MemberMask trimmed;
+  MemberMask corrupt;
+  std::uint8_t status;      // WriteStatus; any but kOk rejects the stripe's write.
+  std::uint8_t trim_share;  // Of the recent packets from all senders, in 1/255.
+  std::uint8_t mark_share;
+  PathAdvertisement advertisement;
+};
+
+// PacketHeader::sequence of a query is that of the stripe.
+struct QueryFields {
+  std::uint32_t end_sequence;  // Follows the last packet of the stripe's write.
+  std::uint16_t unacknowledged_count;
+  std::uint16_t stripe_id;
+  std::uint32_t member_count;
+};
+
+struct ProbeFields {
+  std::int64_t send_time_ps;  // On the prober's clock; echoed in the reply.
+};
+
+// Of a loss report or a link verdict.
+struct LinkFields {
+  std::uint32_t plane;
+  std::uint32_t spine;
+  NicId near_nic;          // Report: the route's end on the arbiter's leaf.
+  std::uint32_t far_leaf;  // Report: the leaf at the route's other end.
 };
 
 // The header that the members of a stripe share. Member m travels on the plane of the m-th lowest
@@ -40,8 +111,12 @@ struct PacketHeader {
   std::uint32_t incarnation;
   std::uint32_t sequence;
   union {
-    DataFields data;
     std::array<std::uint64_t, 4> words;
+    DataFields data;
+    AckFields ack;
+    QueryFields query;
+    ProbeFields probe;
+    LinkFields link;
   };
 };
 static_assert(sizeof(PacketHeader) == 56);
@@ -61,8 +136,8 @@ struct Member {
   std::uint8_t marks;  // PacketMarks bits.
 };
 
-// Data and probes queue in a port's data class; everything else, in its control class.
-inline bool is_data_class(const PacketHeader& header) { return header.kind <= PacketKind::kProbe; }
+// Data queues in a port's data class; everything else, in its control class.
+inline bool is_data_class(const PacketHeader& header) { return header.kind == PacketKind::kData; }
 
 // Offset of the payload of member `member_index` in its write. Requires a data packet.
 inline std::uint64_t get_write_offset(const PacketHeader& header, std::uint32_t member_index,

@@ -15,15 +15,66 @@ struct HostNetwork {
 };
 
 // The protocol's constants, derived from the network's rate, delay and buffer. Immutable, and
-// shared by all endpoints on that network.
+// shared by all endpoints on that network. Windows count packets.
 struct Profile {
-  // `topology` must outlive the profile.
+  // `fabric_topology` must outlive the profile.
   Profile(const TransportConfig& transport_config, const Topology& fabric_topology,
           std::uint64_t random_seed);
   Profile(const TransportConfig& transport_config, const HostNetwork& network,
           std::uint64_t random_seed);
 
+  [[nodiscard]] NicLocation get_location(NicId nic) const;
+
+  // Packets in a write of `size` bytes; a 0-byte write has one.
+  [[nodiscard]] std::uint32_t count_packets(std::uint64_t size) const {
+    return size == 0 ? 1 : static_cast<std::uint32_t>((size - 1) / config.mtu + 1);
+  }
+
   TransportConfig config;
+  const Topology* topology = nullptr;  // Null on a host network.
+  std::uint64_t seed;
+  LinkRate link_rate;
+  std::uint32_t plane_count;
+  std::uint32_t label_count = 1U << 16;  // The spine count, with source routes.
+  std::uint32_t stripe_size = 1;         // Members of a full stripe.
+  bool has_trimming = false;
+  bool has_ecn = false;
+  bool has_control_priority = false;  // A control packet can overtake queued data.
+  bool retires_planes = false;
+  bool retires_links = false;
+  bool recycles_labels = false;
+
+  Picoseconds packet_time{};       // Serialization of a full data packet.
+  Picoseconds header_time{};       // Serialization of a control packet.
+  Picoseconds send_ahead_time{};   // Port backlog up to which more data is handed over.
+  Picoseconds drain_time{};        // Of one full data queue.
+  Picoseconds round_trip{};        // Of a full packet and its ACK between leaves, with no queueing.
+  Picoseconds local_round_trip{};  // The same inside a leaf.
+
+  // Loss detection.
+  Picoseconds ack_delay{};           // Longest wait for the rest of a stripe.
+  Picoseconds reorder_margin{};      // Added to the longest delays seen, before a member is lost.
+  Picoseconds initial_skew{};        // Assumed difference between the delays of a stripe's members.
+  Picoseconds loss_deadline{};       // No packet that is still queued can be acknowledged later.
+  Picoseconds timeout_threshold{};   // Later loss detections count in Counters::timeouts.
+  std::uint32_t sequence_range = 0;  // Unacknowledged packets of a connection; a power of two.
+
+  // Congestion control.
+  float bandwidth_delay_product = 0;
+  float max_window = 0;
+  float max_nic_window = 0;
+  Picoseconds target_delay{};      // Queueing delay that a connection's window aims at.
+  Picoseconds nic_target_delay{};  // The same for the window over all of a NIC's connections.
+  float max_weight = 0;  // Backlog, in packets, beyond which a connection's share is constant.
+
+  // Path health.
+  Picoseconds probe_interval{};
+  Picoseconds hold_down_time{};  // A lossy link stays retired this long.
+  std::uint32_t max_lossy_route_count = 0;
+  std::uint32_t max_retired_route_count = 0;
+
+ private:
+  void derive_common_constants(std::uint32_t port_count);
 };
 
 }  // namespace spray::transport

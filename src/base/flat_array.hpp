@@ -1,0 +1,159 @@
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <cstdint>
+#include <vector>
+
+namespace spray {
+
+// A vector whose capacity is part of its saved state. Memory use is a result of a simulation, so
+// it must not change across a save and restore.
+template <typename Value>
+class FlatArray : public std::vector<Value> {
+ public:
+  [[nodiscard]] std::size_t get_memory_size() const { return this->capacity() * sizeof(Value); }
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    std::uint64_t capacity = this->capacity();
+    archive(capacity);
+    if constexpr (Archive::kIsReader) {
+      *this = {};
+      this->reserve(capacity);
+    }
+    archive(static_cast<std::vector<Value>&>(*this));
+  }
+};
+
+inline constexpr std::uint32_t kNoIndex = 0xffff'ffff;
+
+// Objects addressed by index. The slot released last is reused first, and keeps its contents.
+template <typename Value>
+class Pool {
+ public:
+  [[nodiscard]] std::uint32_t allocate() {
+    if (free_indices_.empty()) {
+      values_.emplace_back();
+      return static_cast<std::uint32_t>(values_.size() - 1);
+    }
+    const std::uint32_t index = free_indices_.back();
+    free_indices_.pop_back();
+    return index;
+  }
+
+  void release(std::uint32_t index) { free_indices_.push_back(index); }
+  void reserve(std::size_t count) { values_.reserve(count); }
+
+  Value& operator[](std::uint32_t index) { return values_[index]; }
+  const Value& operator[](std::uint32_t index) const { return values_[index]; }
+
+  // Slots ever allocated, released ones included.
+  [[nodiscard]] std::uint32_t get_slot_count() const {
+    return static_cast<std::uint32_t>(values_.size());
+  }
+  [[nodiscard]] std::size_t get_live_count() const { return values_.size() - free_indices_.size(); }
+  [[nodiscard]] std::size_t get_memory_size() const {
+    return values_.get_memory_size() + free_indices_.get_memory_size();
+  }
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(values_, free_indices_);
+  }
+
+ private:
+  FlatArray<Value> values_;
+  FlatArray<std::uint32_t> free_indices_;
+};
+
+// A FIFO queue in a ring buffer that doubles when full.
+template <typename Value>
+class RingQueue {
+ public:
+  [[nodiscard]] bool is_empty() const { return size_ == 0; }
+  [[nodiscard]] std::uint32_t get_size() const { return size_; }
+
+  // Position 0 is the front.
+  Value& operator[](std::uint32_t position) { return values_[(head_ + position) & mask_]; }
+  const Value& operator[](std::uint32_t position) const {
+    return values_[(head_ + position) & mask_];
+  }
+
+  // The returned element has unspecified contents.
+  Value& append() {
+    if (size_ == values_.size()) {
+      grow();
+    }
+    return (*this)[size_++];
+  }
+
+  // An emptied queue restarts at the first slot, which is likely to be cached.
+  void pop_front() { head_ = --size_ == 0 ? 0 : head_ + 1; }
+
+  [[nodiscard]] std::size_t get_memory_size() const { return values_.size() * sizeof(Value); }
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(values_, head_, size_, mask_);
+  }
+
+ private:
+  void grow() {
+    std::vector<Value> values(std::max<std::size_t>(1, 2 * values_.size()));
+    for (std::uint32_t position = 0; position < size_; ++position) {
+      values[position] = (*this)[position];
+    }
+    values_ = std::move(values);
+    head_ = 0;
+    mask_ = static_cast<std::uint32_t>(values_.size() - 1);
+  }
+
+  std::vector<Value> values_;
+  std::uint32_t head_ = 0;
+  std::uint32_t size_ = 0;
+  std::uint32_t mask_ = 0;
+};
+
+// A min-heap of indices, ordered by key and then by index.
+template <typename Key>
+class IndexHeap {
+ public:
+  struct Entry {
+    Key key;
+    std::uint32_t index;
+  };
+
+  [[nodiscard]] bool is_empty() const { return entries_.empty(); }
+  [[nodiscard]] const Entry& get_top() const { return entries_.front(); }
+
+  void push(Key key, std::uint32_t index) {
+    entries_.push_back({key, index});
+    std::push_heap(entries_.begin(), entries_.end(), IsLater{});
+  }
+
+  Entry pop() {
+    std::pop_heap(entries_.begin(), entries_.end(), IsLater{});
+    const Entry entry = entries_.back();
+    entries_.pop_back();
+    return entry;
+  }
+
+  [[nodiscard]] std::size_t get_memory_size() const { return entries_.get_memory_size(); }
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(entries_);
+  }
+
+ private:
+  struct IsLater {
+    bool operator()(const Entry& left, const Entry& right) const {
+      return left.key != right.key ? left.key > right.key : left.index > right.index;
+    }
+  };
+
+  FlatArray<Entry> entries_;
+};
+
+}  // namespace spray

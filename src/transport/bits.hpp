@@ -1,0 +1,53 @@
+#pragma once
+
+#include <bit>
+#include <cstdint>
+
+#include "transport/packet.hpp"
+
+// Sequence-number and mask arithmetic.
+namespace spray::transport {
+
+// Signed distance from `origin` to `sequence`, valid across wraparound.
+constexpr std::int32_t compute_distance(std::uint32_t origin, std::uint32_t sequence) {
+  return static_cast<std::int32_t>(sequence - origin);
+}
+
+constexpr std::uint32_t count_bits(std::uint32_t mask) {
+  return static_cast<std::uint32_t>(std::popcount(mask));
+}
+
+// Requires `mask` != 0.
+constexpr std::uint32_t find_lowest_bit(std::uint32_t mask) {
+  return static_cast<std::uint32_t>(std::countr_zero(mask));
+}
+
+// Members 0 to `count` - 1.
+constexpr MemberMask make_member_mask(std::uint32_t count) {
+  return static_cast<MemberMask>((1U << count) - 1);
+}
+
+// The planes of `members` in a stripe that spans `stripe_planes`.
+constexpr PlaneMask get_member_planes(PlaneMask stripe_planes, std::uint32_t members) {
+  if (members == make_member_mask(count_bits(stripe_planes))) {
+    return stripe_planes;
+  }
+  PlaneMask planes = 0;
+  for (; members != 0; members >>= 1, stripe_planes &= stripe_planes - 1) {
+    planes |= (members & 1) * (stripe_planes & -stripe_planes);
+  }
+  return planes;
+}
+
+// The first plane of `planes` at or after `start`, cyclically. Requires `planes` != 0.
+constexpr std::uint32_t find_next_plane(PlaneMask planes, std::uint32_t start) {
+  return (find_lowest_bit(std::rotr(planes, static_cast<int>(start % kMaxPlaneCount))) + start) %
+         kMaxPlaneCount;
+}
+
+// `preferred` if it is not empty, else `fallback`.
+constexpr PlaneMask select_nonempty(PlaneMask preferred, PlaneMask fallback) {
+  return preferred != 0 ? preferred : fallback;
+}
+
+}  // namespace spray::transport

@@ -1,0 +1,162 @@
+#include "transport/endpoint.hpp"
+
+namespace spray::transport {
+namespace {
+
+template <typename Value>
+std::optional<Value> poll_queue(RingQueue<Value>& queue) {
+  if (queue.is_empty()) {
+    return std::nullopt;
+  }
+  const Value value = queue[0];
+  queue.pop_front();
+  return value;
+}
+
+}  // namespace
+
+Endpoint::Endpoint(const Profile& profile, NicId id)
+    : receiver_(profile), health_(id), sender_(profile, 0), nic_(profile, id) {}
+
+bool Endpoint::register_region(MemoryKey key, std::uint64_t base_address, std::uint64_t size) {
+  return receiver_.register_region(key, base_address, size);
+}
+
+bool Endpoint::revoke_region(MemoryKey key) { return receiver_.revoke_region(key); }
+
+void Endpoint::reserve_connections(std::uint32_t send_count, std::uint32_t receive_count) {
+  sender_.reserve_connections(send_count);
+  receiver_.reserve_connections(receive_count);
+}
+
+std::uint32_t Endpoint::post_write(const WriteRequest& request, Picoseconds now) {
+  SPRAY_CHECK(request.size <= kMaxWriteSize &&
+              request.remote_offset + request.size >= request.size);
+  const std::uint32_t incarnation = sender_.post_write(nic_, request, now);
+  update_deadline();
+  return incarnation;
+}
+
+std::optional<Placement> Endpoint::handle_packet(const PacketHeader& header, Member member,
+                                                 Picoseconds now) {
+  std::optional<Placement> placement;
+  if (header.kind == PacketKind::kData) {
+    placement = receiver_.handle_data(nic_, health_, header, member, now);
+    if (health_.has_due_timer(now)) {
+      health_.run_timers(nic_, header.source, now);
+    }
+  } else {
+    handle_control_packet(header, member, now);
+  }
+  update_deadline();
+  return placement;
+}
+
+void Endpoint::handle_control_packet(const PacketHeader& header, Member member, Picoseconds now) {
+  switch (header.kind) {
+    case PacketKind::kAck:
+      sender_.handle_ack(nic_, health_, header, now);
+      break;
+    case PacketKind::kQuery:
+      receiver_.handle_query(nic_, health_, header, member, now);
+      break;
+    case PacketKind::kProbe:
+      nic_.queue_control_packet(PacketKind::kProbeReply, header.source,
+                                PlaneMask{1} << member.plane, header.label)
+          .probe = header.probe;
+      break;
+    case PacketKind::kProbeReply:
+      sender_.handle_probe_reply(nic_, health_, header, member.plane, now);
+      break;
+    default:
+      health_.handle_link_packet(nic_, header, now);
+  }
+}
+
+void Endpoint::handle_link_signal(std::uint32_t plane, bool is_up, Picoseconds /*now*/) {
+  const PlaneMask plane_bit = (PlaneMask{1} << plane) & nic_.location.plane_mask;
+  nic_.up_planes = is_up ? nic_.up_planes | plane_bit : nic_.up_planes & ~plane_bit;
+  sender_.wake_ports();
+  update_deadline();
+}
+
+void Endpoint::handle_port_backlog(std::uint32_t plane, Picoseconds idle_time) {
+  nic_.ports.extend_backlog(plane, idle_time);
+}
+
+bool Endpoint::poll_stripe(Picoseconds now, Stripe& stripe) {
+  if (next_deadline_ > now) {
+    return false;
+  }
+  const Profile& profile = *nic_.profile;
+  if (receiver_.get_next_deadline(profile) <= now) {
+    receiver_.send_expired_acks(nic_, health_, now);
+  }
+  if (sender_.get_next_timer_time() <= now) {
+    sender_.run_timers(nic_, health_, now);
+  }
+
+  bool has_stripe = false;
+  while (!has_stripe && !nic_.control_packets.is_empty()) {
+    stripe = {nic_.control_packets[0], 0};
+    nic_.control_packets.pop_front();
+    // A NIC can be the arbiter of its own loss report.
+    has_stripe =
+        stripe.header.destination != nic_.id || stripe.header.kind != PacketKind::kLossReport;
+    if (has_stripe) {
+      nic_.ports.occupy_ports(stripe.header.plane_mask, now, profile.header_time);
+      nic_.counters.control_packets += count_bits(stripe.header.plane_mask);
+    } else {
+      health_.handle_link_packet(nic_, stripe.header, now);
+    }
+  }
+  if (!has_stripe && sender_.get_next_send_time() <= now) {
+    has_stripe = sender_.poll_data(nic_, health_, now, stripe);
+    if (has_stripe && health_.has_due_timer(now)) {
+      health_.run_timers(nic_, nic_.id, now);
+    }
+  }
+  update_deadline();
+  return has_stripe;
+}
+
+std::optional<Completion> Endpoint::poll_completion() { return poll_queue(nic_.completions); }
+
+std::optional<PathEvent> Endpoint::poll_path_event() { return poll_queue(nic_.path_events); }
+
+void Endpoint::reset() {
+  Endpoint restarted(*nic_.profile, nic_.id);
+  restarted.sender_ = Sender(*nic_.profile, sender_.get_unused_incarnation());
+  restarted.nic_.up_planes = nic_.up_planes;
+  restarted.nic_.counters = nic_.counters;
+  restarted.nic_.ports = nic_.ports;
+  *this = std::move(restarted);
+}
+
+void Endpoint::prefetch_state(const PacketHeader& header) const {
+  if (header.kind == PacketKind::kData) {
+    receiver_.prefetch_connection(header.source);
+  } else if (header.kind == PacketKind::kAck) {
+    sender_.prefetch_stripe(header.ack.stripe_id);
+  }
+}
+
+bool Endpoint::is_placed(const PacketHeader& header, std::uint32_t member_index) const {
+  return receiver_.is_placed(header, member_index);
+}
+
+double Endpoint::get_window(NicId peer) const { return sender_.get_window(peer); }
+
+std::size_t Endpoint::get_memory_size() const {
+  return sizeof(*this) + receiver_.get_memory_size() + health_.get_memory_size() +
+         sender_.get_memory_size() + nic_.get_memory_size();
+}
+
+void Endpoint::update_deadline() {
+  next_deadline_ = !nic_.control_packets.is_empty()
+                       ? Picoseconds{0}
+                       : std::min({receiver_.get_next_deadline(*nic_.profile),
+                                   sender_.get_next_timer_time(), sender_.get_next_send_time()});
+}
+
+}  // namespace spray::transport

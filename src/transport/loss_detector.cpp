@@ -1,0 +1,117 @@
+#include "transport/loss_detector.hpp"
+
+#include "transport/congestion_feedback.hpp"
+
+namespace spray::transport {
+namespace {
+
+// A peak forgets its excess over the samples within about this many of them.
+constexpr float kPeakDecay = 1.0F / 256;
+
+void update_peak(float& peak, float sample) {
+  peak = std::max(sample, peak + kPeakDecay * (sample - peak));
+}
+
+Picoseconds convert_to_duration(float picoseconds) {
+  return Picoseconds{static_cast<std::int64_t>(picoseconds)};
+}
+
+}  // namespace
+
+LossDetector::LossDetector(const Profile& profile)
+    : overdue_margin_(profile.ack_delay + profile.reorder_margin / 2),
+      peak_round_trip_(convert_to_float(profile.round_trip + profile.drain_time / 2)),
+      peak_skew_(convert_to_float(profile.initial_skew)) {}
+
+std::uint32_t LossDetector::add_stripe(const SentStripe& stripe) {
+  const std::uint32_t stripe_id = stripes_.allocate();
+  const auto generation = static_cast<std::uint16_t>(stripes_[stripe_id].generation + 1);
+  stripes_[stripe_id] = stripe;
+  stripes_[stripe_id].generation = generation;
+  send_order_.append() = {static_cast<std::uint16_t>(stripe_id), generation};
+  next_deadline_ = std::min(next_deadline_, stripe.send_time + get_overdue_age());
+  return stripe_id;
+}
+
+void LossDetector::release_stripe(std::uint32_t stripe_id) {
+  stripes_.release(stripe_id);
+  update_deadline();
+}
+
+void LossDetector::record_round_trip(SentStripe& stripe, float round_trip) {
+  update_peak(peak_round_trip_, round_trip);
+  if (stripe.first_round_trip == 0) {
+    stripe.first_round_trip = round_trip;
+  }
+  // The constant keeps the peak from decaying into the slow subnormal range.
+  update_peak(peak_skew_, std::max(round_trip - stripe.first_round_trip, 1.0F));
+}
+
+void LossDetector::await_remaining_members(const Profile& profile, std::uint32_t stripe_id,
+                                           Picoseconds sibling_time) {
+  SentStripe& stripe = stripes_[stripe_id];
+  stripe.has_sibling = true;
+  const Picoseconds expected_time =
+      std::max(sibling_time + convert_to_duration(2 * peak_skew_),
+               stripe.send_time + convert_to_duration(peak_round_trip_));
+  const Picoseconds deadline = stripe.send_time + get_loss_deadline(profile);
+  set_timer(stripe_id, std::min(expected_time + profile.reorder_margin, deadline));
+}
+
+Picoseconds LossDetector::get_loss_deadline(const Profile& profile) const {
+  // Longer round trips than the queues allow come from a delay fault or a loaded host.
+  return std::max(profile.loss_deadline,
+                  convert_to_duration(1.25F * peak_round_trip_) + overdue_margin_);
+}
+
+std::optional<LossDetector::Expiry> LossDetector::poll_expiry(const Profile& profile,
+                                                              Picoseconds now) {
+  update_deadline();
+  if (next_deadline_ > now) {
+    return std::nullopt;
+  }
+  const bool has_own_timer = !timers_.is_empty() && timers_.get_top().key <= now;
+  const std::uint32_t stripe_id = has_own_timer ? timers_.pop().index : send_order_[0].stripe_id;
+  SentStripe& stripe = stripes_[stripe_id];
+  const Picoseconds deadline = stripe.send_time + get_loss_deadline(profile);
+  // A stripe that was never queried is asked about first, even past its deadline: the endpoint
+  // itself may have been paused.
+  if (has_own_timer && (stripe.has_sibling || now >= deadline)) {
+    return Expiry{stripe_id, Action::kDeclareLoss};
+  }
+  const Picoseconds reply_time = now + profile.round_trip + overdue_margin_;
+  const bool has_time_for_another =
+      stripe.query_count == 0 && reply_time + profile.round_trip <= deadline;
+  set_timer(stripe_id, has_time_for_another
+                           ? reply_time
+                           : std::max(deadline, stripe.query_count == 0 ? reply_time : now));
+  ++stripe.query_count;
+  return Expiry{stripe_id, Action::kQuery};
+}
+
+void LossDetector::set_timer(std::uint32_t stripe_id, Picoseconds due_time) {
+  stripes_[stripe_id].due_time = due_time;
+  timers_.push(due_time, stripe_id);
+  next_deadline_ = std::min(next_deadline_, due_time);
+}
+
+void LossDetector::update_deadline() {
+  next_deadline_ = kNever;
+  for (; !send_order_.is_empty(); send_order_.pop_front()) {
+    const SentStripe& stripe = stripes_[send_order_[0].stripe_id];
+    if (stripe.generation == send_order_[0].generation && stripe.outstanding != 0 &&
+        stripe.due_time == kNever) {
+      next_deadline_ = stripe.send_time + get_overdue_age();
+      break;
+    }
+  }
+  for (; !timers_.is_empty(); timers_.pop()) {
+    const SentStripe& stripe = stripes_[timers_.get_top().index];
+    if (stripe.outstanding != 0 && stripe.due_time == timers_.get_top().key) {
+      next_deadline_ = std::min(next_deadline_, stripe.due_time);
+      break;
+    }
+  }
+}
+
+}  // namespace spray::transport

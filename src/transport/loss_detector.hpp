@@ -1,0 +1,106 @@
+#pragma once
+
+#include <optional>
+
+#include "base/flat_array.hpp"
+#include "transport/bits.hpp"
+#include "transport/profile.hpp"
+
+namespace spray::transport {
+
+// A stripe with a member that is neither acknowledged nor retransmitted. Its index is the stripe
+// id.
+struct SentStripe {
+  Picoseconds send_time{0};
+  Picoseconds due_time = kNever;  // Of its own timer; kNever while it is not late.
+  std::uint32_t connection_index = 0;
+  std::uint32_t write_index = 0;
+  std::uint32_t sequence = 0;
+  PlaneMask planes = 0;
+  std::uint32_t next_repair = kNoIndex;  // In the connection's list.
+  float first_round_trip = 0;            // Of the members that arrived first; 0 until then.
+  std::uint16_t label = 0;
+  std::uint16_t generation = 0;
+  MemberMask outstanding = 0;
+  MemberMask lost = 0;  // Waiting for retransmission.
+  std::uint8_t query_count = 0;
+  bool is_in_repair_list : 1 = false;
+  bool has_sibling : 1 = false;     // A member is placed, so the others' delay is predictable.
+  bool has_congestion : 1 = false;  // A full queue explains a missing member.
+  bool is_in_nic_window : 1 = false;
+};
+
+// Decides when an outstanding packet is lost. Never from a sequence gap: only from the arrival of
+// its siblings, which met the same queues, or from the bound on the queueing delay.
+class LossDetector {
+ public:
+  enum class Action : std::uint8_t { kQuery, kDeclareLoss };
+  struct Expiry {
+    std::uint32_t stripe_id;
+    Action action;
+  };
+
+  explicit LossDetector(const Profile& profile);
+
+  // Stripe ids have 16 bits. Half of them are left for retransmissions, which split stripes.
+  [[nodiscard]] bool can_add_stripe(bool is_retransmission) const {
+    return stripes_.get_live_count() < (is_retransmission ? 0x10000 : 0x8000);
+  }
+  // Records `stripe`, starts its timer and returns its id.
+  std::uint32_t add_stripe(const SentStripe& stripe);
+  // Requires that the stripe has no outstanding or lost member.
+  void release_stripe(std::uint32_t stripe_id);
+
+  SentStripe& get_stripe(std::uint32_t stripe_id) { return stripes_[stripe_id]; }
+  [[nodiscard]] const SentStripe& get_stripe(std::uint32_t stripe_id) const {
+    return stripes_[stripe_id];
+  }
+  // Every id is below this; released stripes have no outstanding or lost member.
+  [[nodiscard]] std::uint32_t get_id_bound() const { return stripes_.get_slot_count(); }
+
+  // Members of `stripe` arrived, with this mean round trip.
+  void record_round_trip(SentStripe& stripe, float round_trip);
+  // Restarts the timer of a stripe that has both placed and outstanding members.
+  void await_remaining_members(const Profile& profile, std::uint32_t stripe_id,
+                               Picoseconds sibling_time);
+
+  // Returns the next stripe whose timer has expired.
+  std::optional<Expiry> poll_expiry(const Profile& profile, Picoseconds now);
+  [[nodiscard]] Picoseconds get_next_deadline() const { return next_deadline_; }
+  [[nodiscard]] Picoseconds get_loss_deadline(const Profile& profile) const;
+
+  [[nodiscard]] std::size_t get_memory_size() const {
+    return stripes_.get_memory_size() + send_order_.get_memory_size() + timers_.get_memory_size();
+  }
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(next_deadline_, peak_round_trip_, peak_skew_, overdue_margin_, stripes_, send_order_,
+            timers_);
+  }
+
+ private:
+  struct StripeReference {
+    std::uint16_t stripe_id;
+    std::uint16_t generation;
+  };
+
+  // The age at which a stripe is late.
+  [[nodiscard]] Picoseconds get_overdue_age() const {
+    return Picoseconds{static_cast<std::int64_t>(peak_round_trip_)} + overdue_margin_;
+  }
+  void set_timer(std::uint32_t stripe_id, Picoseconds due_time);
+  // Drops the references and timers that no longer apply.
+  void update_deadline();
+
+  Picoseconds next_deadline_ = kNever;
+  Picoseconds overdue_margin_;
+  float peak_round_trip_;  // Decaying maxima over all connections, in picoseconds.
+  float peak_skew_;
+  Pool<SentStripe> stripes_;
+  RingQueue<StripeReference>
+      send_order_;  // The timers of stripes that are not late expire in order.
+  IndexHeap<Picoseconds> timers_;
+};
+
+}  // namespace spray::transport

@@ -1,0 +1,75 @@
+#pragma once
+
+#include "base/flat_array.hpp"
+#include "base/hash.hpp"
+#include "transport/port_pacer.hpp"
+#include "transport/profile.hpp"
+#include "transport/work.hpp"
+
+namespace spray::transport {
+
+// What the mechanisms of one endpoint share: its identity, its ports and its output queues.
+struct NicContext {
+  NicContext(const Profile& shared_profile, NicId nic)
+      : profile(&shared_profile),
+        id(nic),
+        location(shared_profile.get_location(nic)),
+        up_planes(location.plane_mask),
+        random_state(hash_values(shared_profile.seed, nic)) {}
+
+  // Queues a control packet on each of `planes`, and returns its header for the remaining fields.
+  PacketHeader& queue_control_packet(PacketKind kind, NicId destination, PlaneMask planes,
+                                     std::uint32_t label) {
+    PacketHeader& header = control_packets.append();
+    header = {.source = id,
+              .destination = destination,
+              .plane_mask = planes,
+              .label = static_cast<std::uint16_t>(label),
+              .kind = kind,
+              .flags = 0,
+              .incarnation = 0,
+              .sequence = 0,
+              .words = {}};
+    return header;
+  }
+
+  void queue_probe(NicId destination, PlaneMask planes, std::uint32_t label, Picoseconds now) {
+    queue_control_packet(PacketKind::kProbe, destination, planes, label).probe = {now.count()};
+  }
+
+  void record_path_event(const PathEvent& event) {
+    constexpr std::uint32_t kMaxEventCount = 64;
+    if (path_events.get_size() == kMaxEventCount) {
+      path_events.pop_front();
+    }
+    path_events.append() = event;
+  }
+
+  // Uniform in [0, `bound`). The stream belongs to this NIC, so no partition can change it.
+  std::uint32_t draw_below(std::uint32_t bound) {
+    return reduce_to_range(mix_bits(++random_state), bound);
+  }
+
+  [[nodiscard]] std::size_t get_memory_size() const {
+    return control_packets.get_memory_size() + completions.get_memory_size() +
+           path_events.get_memory_size();
+  }
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(up_planes, random_state, control_packets, completions, path_events, counters, ports);
+  }
+
+  const Profile* profile;
+  NicId id;
+  NicLocation location;
+  PlaneMask up_planes;  // By the link signal.
+  std::uint64_t random_state;
+  RingQueue<PacketHeader> control_packets;
+  RingQueue<Completion> completions;
+  RingQueue<PathEvent> path_events;
+  Counters counters;
+  PortPacer ports;
+};
+
+}  // namespace spray::transport

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "transport/congestion_feedback.hpp"
+#include "transport/profile.hpp"
+
+namespace spray::transport {
+
+// The baseline congestion control: Ultra Ethernet's NSCC, for one connection, in packets.
+class NsccWindow {
+ public:
+  NsccWindow() = default;
+  explicit NsccWindow(const Profile& profile) : size_(get_max_size(profile)) {}
+
+  // Packets that may be sent as one stripe with `in_flight_count` outstanding; 0 if none.
+  [[nodiscard]] std::uint32_t get_burst_limit(const Profile& profile,
+                                              std::uint32_t in_flight_count) const;
+  void handle_feedback(const Profile& profile, const CongestionFeedback& feedback,
+                       std::uint32_t in_flight_count, Picoseconds now);
+  [[nodiscard]] float get_size() const { return size_; }
+
+ private:
+  struct Constants;
+
+  static float get_max_size(const Profile& profile) {
+    return std::max(1.5F * profile.bandwidth_delay_product, 1.0F);
+  }
+  // Returns true if the feedback is to be ignored.
+  bool run_quick_adapt(const Profile& profile, const Constants& constants,
+                       const CongestionFeedback& feedback, std::uint32_t in_flight_count,
+                       Picoseconds now);
+  void handle_arrivals(const Profile& profile, const Constants& constants,
+                       const CongestionFeedback& feedback, Picoseconds now);
+
+  Picoseconds last_adjustment_time_{0};
+  Picoseconds last_decrease_time_{0};
+  Picoseconds period_end_time_{0};  // Of quick adapt; 0 before the first feedback.
+  float size_ = 0;
+  float pending_increase_ = 0;
+  float average_delay_ = 0;
+  float uncongested_count_ = 0;
+  std::uint32_t unadjusted_count_ = 0;
+  std::uint32_t period_delivered_count_ = 0;
+  std::uint32_t ignored_count_ = 0;  // Packets in flight at the last quick adapt, yet to report.
+  bool is_quick_adapt_triggered_ = false;
+};
+
+}  // namespace spray::transport

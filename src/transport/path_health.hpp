@@ -1,0 +1,140 @@
+#pragma once
+
+#include "transport/link_arbiter.hpp"
+#include "transport/nic_context.hpp"
+#include "transport/route_table.hpp"
+
+namespace spray::transport {
+
+// A two-bit count of consecutive losses for each plane.
+class LossRuns {
+ public:
+  void record_deliveries(PlaneMask planes) {
+    lost_once_ &= ~planes;
+    lost_twice_ &= ~planes;
+  }
+
+  // Returns true on the third consecutive loss: the plane is down, not merely lossy.
+  [[nodiscard]] bool record_loss(PlaneMask plane_bit) {
+    const bool is_down = (lost_twice_ & plane_bit) != 0;
+    lost_twice_ |= lost_once_ & plane_bit;
+    lost_once_ |= plane_bit;
+    return is_down;
+  }
+
+  [[nodiscard]] PlaneMask get_suspect_planes() const { return lost_once_; }
+
+ private:
+  PlaneMask lost_once_ = 0;
+  PlaneMask lost_twice_ = 0;
+};
+
+// What a sender knows of the paths to one peer.
+struct PeerPaths {
+  NicId peer = 0;
+  std::uint32_t leaf = 0;
+  PlaneMask retired_planes = 0;
+  PathAdvertisement advertisement = kEmptyAdvertisement;  // From the peer's latest ACK.
+  LossRuns loss_runs;
+  Picoseconds next_probe_time{0};
+};
+
+// Retires and restores paths: a route on its first loss, and a plane, to one peer or to all, on a
+// run of losses. Probes are sent only beside other traffic, so an idle NIC has no timer.
+class PathHealth {
+ public:
+  explicit PathHealth(NicId nic) : recent_peer_(nic), remote_peer_(nic) {}
+
+  // Never empty: when every plane looks bad, the verdicts carry no information.
+  [[nodiscard]] PlaneMask get_usable_planes(const NicContext& nic) const {
+    return select_nonempty(nic.up_planes & ~retired_planes_,
+                           select_nonempty(nic.up_planes, nic.location.plane_mask));
+  }
+
+  // The subset of `planes` that reaches the peer. Never empty if `planes` is not.
+  [[nodiscard]] static PlaneMask get_usable_planes(const PeerPaths& paths, PlaneMask planes) {
+    return select_nonempty(planes & ~(paths.retired_planes | paths.advertisement.retired_planes),
+                           planes);
+  }
+
+  // The planes in which the route with `label` to the peer is retired, by this NIC or by the peer.
+  [[nodiscard]] PlaneMask find_retired_routes(const NicContext& nic, const PeerPaths& paths,
+                                              std::uint32_t label) const {
+    if (paths.leaf == nic.location.leaf) {
+      return 0;
+    }
+    PlaneMask planes = routes_.find_retired_planes(nic, paths.leaf, label);
+    if (paths.advertisement.retired_links[0] != kNoLink) {
+      for (const LinkCode link : paths.advertisement.retired_links) {
+        if (link != kNoLink && (link & kLinkSpineMask) == (label & kLinkSpineMask)) {
+          planes |= PlaneMask{1} << (link >> kLinkSpineBits);
+        }
+      }
+    }
+    return planes;
+  }
+
+  [[nodiscard]] std::size_t get_retired_route_count() const { return routes_.get_route_count(); }
+
+  [[nodiscard]] PathAdvertisement get_advertisement(const NicContext& nic) const {
+    if (!nic.profile->retires_planes) {
+      return kEmptyAdvertisement;
+    }
+    return {retired_planes_ | (nic.location.plane_mask & ~nic.up_planes),
+            routes_.get_advertised_links()};
+  }
+
+  // The peer acknowledged packets that were sent on `planes`.
+  void record_deliveries(const NicContext& nic, PeerPaths& paths, PlaneMask planes) {
+    paths.loss_runs.record_deliveries(planes);
+    loss_runs_.record_deliveries(planes);
+    recent_peer_ = paths.peer;
+    remote_peer_ = paths.leaf != nic.location.leaf ? paths.peer : remote_peer_;
+  }
+
+  // A packet was lost, and congestion does not explain it.
+  void record_loss(NicContext& nic, PeerPaths& paths, std::uint32_t plane, std::uint32_t label,
+                   Picoseconds now);
+
+  // Sends a probe if one is due for the planes that are retired towards this peer.
+  static void probe_peer_planes(NicContext& nic, PeerPaths& paths, Picoseconds now);
+
+  // `paths` is null if there is no connection to the source of the reply.
+  void handle_probe_reply(NicContext& nic, PeerPaths* paths, const PacketHeader& header,
+                          std::uint32_t plane, Picoseconds now);
+  // Takes a loss report or a link verdict.
+  void handle_link_packet(NicContext& nic, const PacketHeader& header, Picoseconds now);
+
+  [[nodiscard]] bool has_due_timer(Picoseconds now) const { return next_timer_time_ <= now; }
+  // `sender` has just sent data to this NIC, or is this NIC.
+  void run_timers(NicContext& nic, NicId sender, Picoseconds now);
+
+  [[nodiscard]] std::size_t get_memory_size() const {
+    return routes_.get_memory_size() + arbiter_.get_memory_size();
+  }
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(next_timer_time_, retired_planes_, loss_runs_, recent_peer_, remote_peer_, routes_,
+            last_loss_leaf_, next_plane_probe_time_, next_report_time_, arbiter_);
+  }
+
+ private:
+  void report_loss(NicContext& nic, const PeerPaths& paths, std::uint32_t plane,
+                   std::uint32_t spine, Picoseconds now);
+  void send_link_packet(NicContext& nic, PacketKind kind, NicId destination,
+                        const LinkFields& link) const;
+
+  Picoseconds next_timer_time_ = kNever;
+  PlaneMask retired_planes_ = 0;
+  LossRuns loss_runs_;  // Counts only losses to a different leaf than the one before.
+  NicId recent_peer_;   // Probe targets that answered lately; this NIC if there is none.
+  NicId remote_peer_;
+  RouteTable routes_;
+  std::uint32_t last_loss_leaf_ = kNoIndex;
+  Picoseconds next_plane_probe_time_{0};
+  Picoseconds next_report_time_{0};
+  LinkArbiter arbiter_;
+};
+
+}  // namespace spray::transport

@@ -1,0 +1,82 @@
+#include "transport/path_selector.hpp"
+
+namespace spray::transport {
+namespace {
+
+// Every NIC of a leaf steps through the spines once a packet time, each from its own port's offset,
+// so no two of them meet on an uplink. The common offset is drawn anew in each cycle: a fixed one
+// would resonate with the period of the peer order and load the same spine ports in every round.
+std::uint32_t get_scheduled_spine(const NicContext& nic, Picoseconds start_time) {
+  const Profile& profile = *nic.profile;
+  const auto slot = static_cast<std::uint64_t>(start_time / profile.packet_time);
+  const std::uint64_t cycle = slot / profile.label_count;
+  const std::uint32_t offset =
+      reduce_to_range(hash_values(profile.seed + nic.location.leaf, cycle), profile.label_count);
+  const auto position = static_cast<std::uint32_t>(slot - cycle * profile.label_count);
+  return (nic.location.port + position + offset) % profile.label_count;
+}
+
+}  // namespace
+
+Route PathSelector::select_route(NicContext& nic, const PathHealth& health,
+                                 std::uint32_t connection_index, const PeerPaths& paths,
+                                 PortPacer::ReadyPorts ready, Picoseconds now) {
+  const Profile& profile = *nic.profile;
+  if (profile.retires_links) {
+    return select_source_route(nic, health, paths, ready, now);
+  }
+  if (profile.config.path_selection == PathSelection::kSinglePath) {
+    return get_single_route(nic, paths, ready.planes);
+  }
+  if (profile.recycles_labels) {
+    if (const auto entry = caches_[connection_index].take_entry(ready.planes, now)) {
+      return {profile.stripe_size == 1 ? entry->planes : ready.planes, entry->label};
+    }
+  }
+  return {ready.planes, nic.draw_below(profile.label_count)};
+}
+
+Route PathSelector::get_single_route(const NicContext& nic, const PeerPaths& paths,
+                                     PlaneMask planes) {
+  const Profile& profile = *nic.profile;
+  const std::uint64_t hash = hash_values(profile.seed, nic.id, paths.peer);
+  const std::uint32_t plane = find_next_plane(planes, reduce_to_range(hash, profile.plane_count));
+  return {PlaneMask{1} << plane, reduce_to_range(mix_bits(hash), profile.label_count)};
+}
+
+Route PathSelector::select_source_route(NicContext& nic, const PathHealth& health,
+                                        const PeerPaths& paths, PortPacer::ReadyPorts ready,
+                                        Picoseconds now) {
+  const Profile& profile = *nic.profile;
+  const std::uint32_t scheduled_spine = get_scheduled_spine(nic, ready.latest_start_time);
+  const PlaneMask retired_planes =
+      health.find_retired_routes(nic, paths, scheduled_spine) & ready.planes;
+  if (retired_planes == 0) {
+    return {ready.planes, scheduled_spine};
+  }
+  if (retired_planes != ready.planes) {
+    // A port that idles for this slot gives up exactly the capacity that its plane has lost, where
+    // another spine would only move the excess to a queue. That is too costly if the fabric is not
+    // the bottleneck and the lost share is large; the next stripe then takes the port.
+    constexpr std::uint32_t kRoutesPerIdleSlot = 64;
+    if (std::max<std::size_t>(health.get_retired_route_count(), 1) * kRoutesPerIdleSlot <=
+        count_bits(nic.location.plane_mask) * profile.label_count) {
+      nic.ports.occupy_ports(retired_planes, now, profile.packet_time);
+    }
+    return {ready.planes & ~retired_planes, scheduled_spine};
+  }
+  // Random draws first, since a linear search would overload the spine after a retired one.
+  constexpr std::uint32_t kDrawCount = 4;
+  std::uint32_t spine = 0;
+  for (std::uint32_t attempt = 0; attempt < kDrawCount + profile.label_count; ++attempt) {
+    spine = attempt < kDrawCount ? nic.draw_below(profile.label_count)
+                                 : (spine + 1) % profile.label_count;
+    const PlaneMask planes = ready.planes & ~health.find_retired_routes(nic, paths, spine);
+    if (planes != 0) {
+      return {planes, spine};
+    }
+  }
+  return {ready.planes, spine};
+}
+
+}  // namespace spray::transport

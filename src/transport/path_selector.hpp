@@ -1,0 +1,63 @@
+#pragma once
+
+#include "transport/label_cache.hpp"
+#include "transport/path_health.hpp"
+
+namespace spray::transport {
+
+struct Route {
+  PlaneMask planes;
+  std::uint32_t label;
+};
+
+// Chooses the label and the planes of each data stripe, by the configured policy.
+class PathSelector {
+ public:
+  void add_connection(const Profile& profile) {
+    if (profile.recycles_labels) {
+      caches_.emplace_back();
+    }
+  }
+
+  // The subset of the NIC's `usable_planes` on which data may go to the peer. Never empty.
+  [[nodiscard]] static PlaneMask get_peer_planes(const NicContext& nic, const PeerPaths& paths,
+                                                 PlaneMask usable_planes) {
+    if (nic.profile->config.path_selection == PathSelection::kSinglePath) {
+      return get_single_route(nic, paths, usable_planes).planes;
+    }
+    return PathHealth::get_usable_planes(paths, usable_planes);
+  }
+
+  // Returns a label and the non-empty subset of `ready.planes` on which it may be used.
+  [[nodiscard]] Route select_route(NicContext& nic, const PathHealth& health,
+                                   std::uint32_t connection_index, const PeerPaths& paths,
+                                   PortPacer::ReadyPorts ready, Picoseconds now);
+
+  // A stripe sent on `route` arrived whole and without congestion.
+  void record_clean_route(std::uint32_t connection_index, Route route) {
+    caches_[connection_index].insert(route.planes, route.label);
+  }
+
+  void record_loss(const Profile& profile, std::uint32_t connection_index, Picoseconds now) {
+    if (profile.config.path_selection == PathSelection::kReps) {
+      caches_[connection_index].freeze_until(now + profile.hold_down_time);
+    }
+  }
+
+  [[nodiscard]] std::size_t get_memory_size() const { return caches_.get_memory_size(); }
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(caches_);
+  }
+
+ private:
+  static Route get_single_route(const NicContext& nic, const PeerPaths& paths, PlaneMask planes);
+  static Route select_source_route(NicContext& nic, const PathHealth& health,
+                                   const PeerPaths& paths, PortPacer::ReadyPorts ready,
+                                   Picoseconds now);
+
+  FlatArray<LabelCache> caches_;  // One for each connection, if the policy recycles labels.
+};
+
+}  // namespace spray::transport

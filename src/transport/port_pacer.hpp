@@ -1,0 +1,76 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+
+#include "transport/bits.hpp"
+
+namespace spray::transport {
+
+// Models when each of the NIC's ports becomes idle, so that data is handed over just in time and
+// the choice of peer and path is made as late as possible.
+class PortPacer {
+ public:
+  struct ReadyPorts {
+    PlaneMask planes;
+    Picoseconds latest_start_time;  // Of a packet given to one of `planes` now.
+  };
+
+  // The ports of `planes` whose backlog at `now` is below `max_backlog`.
+  [[nodiscard]] ReadyPorts find_ready_ports(PlaneMask planes, Picoseconds now,
+                                            Picoseconds max_backlog) const {
+    ReadyPorts ready = {0, now};
+    for (; planes != 0; planes &= planes - 1) {
+      const Picoseconds idle_time = idle_times_[find_lowest_bit(planes)];
+      if (idle_time < now + max_backlog) {
+        ready.planes |= planes & -planes;
+        ready.latest_start_time = std::max(ready.latest_start_time, idle_time);
+      }
+    }
+    return ready;
+  }
+
+  // kNever if `planes` is empty.
+  [[nodiscard]] Picoseconds find_earliest_idle_time(PlaneMask planes) const {
+    Picoseconds idle_time = kNever;
+    for (; planes != 0; planes &= planes - 1) {
+      idle_time = std::min(idle_time, idle_times_[find_lowest_bit(planes)]);
+    }
+    return idle_time;
+  }
+
+  void occupy_ports(PlaneMask planes, Picoseconds now, Picoseconds duration) {
+    for (; planes != 0; planes &= planes - 1) {
+      Picoseconds& idle_time = idle_times_[find_lowest_bit(planes)];
+      idle_time = std::max(idle_time, now) + duration;
+    }
+  }
+
+  void extend_backlog(std::uint32_t plane, Picoseconds idle_time) {
+    idle_times_[plane] = std::max(idle_times_[plane], idle_time);
+  }
+
+  // Takes up to `count` of `planes`, continuing after the plane taken last.
+  [[nodiscard]] PlaneMask take_in_rotation(PlaneMask planes, std::uint32_t count) {
+    return count_bits(planes) <= count ? planes : take_in_rotation(planes, count, next_plane_);
+  }
+
+  // The same with the caller's own position, `next_plane`.
+  template <typename Plane>
+  [[nodiscard]] static PlaneMask take_in_rotation(PlaneMask planes, std::uint32_t count,
+                                                  Plane& next_plane) {
+    PlaneMask taken_planes = 0;
+    for (; count != 0 && planes != taken_planes; --count) {
+      const std::uint32_t plane = find_next_plane(planes & ~taken_planes, next_plane);
+      taken_planes |= PlaneMask{1} << plane;
+      next_plane = static_cast<Plane>(plane + 1);
+    }
+    return taken_planes;
+  }
+
+ private:
+  std::uint32_t next_plane_ = 0;
+  std::array<Picoseconds, kMaxPlaneCount> idle_times_{};
+};
+
+}  // namespace spray::transport

@@ -1,0 +1,124 @@
+#include "transport/profile.hpp"
+
+#include <algorithm>
+#include <bit>
+
+#include "transport/packet.hpp"
+
+namespace spray::transport {
+namespace {
+
+float divide(Picoseconds dividend, Picoseconds divisor) {
+  return static_cast<float>(dividend.count()) / static_cast<float>(divisor.count());
+}
+
+}  // namespace
+
+Profile::Profile(const TransportConfig& transport_config, const Topology& fabric_topology,
+                 std::uint64_t random_seed)
+    : config(transport_config),
+      topology(&fabric_topology),
+      seed(random_seed),
+      link_rate(fabric_topology.get_config().link_rate),
+      plane_count(fabric_topology.get_config().plane_count),
+      has_trimming(fabric_topology.get_config().trimming),
+      has_ecn(true),
+      has_control_priority(true),
+      packet_time(link_rate.compute_serialization_delay(config.mtu + kHeaderSize)),
+      header_time(link_rate.compute_serialization_delay(kHeaderSize)) {
+  const FabricConfig& fabric = fabric_topology.get_config();
+  const bool is_source_routed = config.path_label == PathLabel::kSourceRoute;
+  if (is_source_routed) {
+    label_count = fabric.spine_count;
+  }
+  drain_time = packet_time * std::max(fabric.port_buffer_size, config.mtu + kHeaderSize) /
+               (config.mtu + kHeaderSize);
+  round_trip = fabric.get_unloaded_round_trip() + 4 * (packet_time + header_time);
+  local_round_trip =
+      4 * fabric.link_delay + 2 * fabric.switch_latency + 2 * (packet_time + header_time);
+
+  // Members leave their ports up to a packet time apart, and the last one may be short.
+  ack_delay = std::max(std::min(round_trip, drain_time) / 5, 4 * packet_time);
+  reorder_margin = 2 * ack_delay;
+  // Only a source route makes the members of a stripe meet the same traffic.
+  initial_skew = is_source_routed ? Picoseconds{0} : drain_time;
+  loss_deadline = round_trip + 3 * drain_time + ack_delay + 4 * packet_time;
+  timeout_threshold = 6 * fabric.get_unloaded_round_trip();
+
+  target_delay = drain_time * 5 / 8;
+  // Only oversubscription makes one queue the bottleneck of all of a NIC's traffic. Otherwise its
+  // delay is the sum of three queues, each of which must be deep enough never to run empty.
+  nic_target_delay = fabric.spine_count < fabric.nics_per_leaf ? target_delay : 2 * target_delay;
+
+  derive_common_constants(fabric.nic_ports == NicPorts::kOnePlane ? 1 : plane_count);
+}
+
+Profile::Profile(const TransportConfig& transport_config, const HostNetwork& network,
+                 std::uint64_t random_seed)
+    : config(transport_config),
+      seed(random_seed),
+      link_rate(network.link_rate),
+      plane_count(network.plane_count),
+      packet_time(link_rate.compute_serialization_delay(config.mtu + kHeaderSize)),
+      header_time(link_rate.compute_serialization_delay(kHeaderSize)) {
+  config.path_label = PathLabel::kEntropy;
+  // The nominal round trip makes the largest window half of the buffer.
+  drain_time = packet_time * std::max(network.buffer_size / (config.mtu + kHeaderSize), 4U);
+  round_trip = drain_time / 4;
+  local_round_trip = round_trip;
+
+  ack_delay = network.max_scheduling_delay / 50;
+  reorder_margin = 4 * ack_delay;
+  loss_deadline = 2 * network.max_scheduling_delay;
+  timeout_threshold = loss_deadline;
+  target_delay = network.max_scheduling_delay / 5;
+  nic_target_delay = target_delay;
+  send_ahead_time = drain_time;
+
+  derive_common_constants(plane_count);
+  max_window = 2 * bandwidth_delay_product;
+  max_nic_window = max_window;
+  probe_interval = network.max_scheduling_delay;
+}
+
+void Profile::derive_common_constants(std::uint32_t port_count) {
+  const bool is_adaptive = config.path_selection == PathSelection::kAdaptive;
+  const bool is_source_routed = config.path_label == PathLabel::kSourceRoute;
+  const bool is_striped = is_adaptive || config.path_selection == PathSelection::kOblivious;
+  stripe_size = is_striped ? std::min(port_count, kMaxStripeSize) : 1;
+  retires_planes = is_adaptive;
+  retires_links = is_adaptive && is_source_routed;
+  recycles_labels =
+      config.path_selection == PathSelection::kReps || (is_adaptive && !is_source_routed);
+
+  const auto count_sent_packets = [&](Picoseconds duration) {
+    return static_cast<float>(port_count) * divide(duration, packet_time);
+  };
+  // A loss and the loss of its retransmission must not stall the connection.
+  constexpr float kMaxSequenceRange = 32'768;
+  sequence_range = std::bit_ceil(static_cast<std::uint32_t>(
+      std::clamp(count_sent_packets(2 * loss_deadline + round_trip), 128.0F, kMaxSequenceRange)));
+
+  bandwidth_delay_product = count_sent_packets(round_trip);
+  max_window = count_sent_packets(round_trip + ack_delay + 3 * target_delay / 2);
+  max_nic_window = count_sent_packets(round_trip + ack_delay + 3 * nic_target_delay / 2);
+  max_weight = 128 * bandwidth_delay_product;
+
+  probe_interval = 4 * round_trip;
+  hold_down_time = 256 * round_trip;
+  const std::uint32_t route_count = port_count * label_count;
+  max_lossy_route_count = std::clamp(route_count / 64, 1U, 16U);
+  max_retired_route_count = std::clamp(route_count, 8U, 256U);
+}
+
+NicLocation Profile::get_location(NicId nic) const {
+  if (topology != nullptr) {
+    return topology->get_location(nic);
+  }
+  return {.leaf = nic,
+          .index = 0,
+          .port = 0,
+          .plane_mask = static_cast<PlaneMask>((std::uint64_t{1} << plane_count) - 1)};
+}
+
+}  // namespace spray::transport

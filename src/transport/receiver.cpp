@@ -1,0 +1,308 @@
+#include "transport/receiver.hpp"
+
+namespace spray::transport {
+namespace {
+
+PendingAck make_pending_ack(const PacketHeader& header, std::uint16_t stripe_id, Picoseconds now) {
+  PendingAck ack{};
+  ack.source = header.source;
+  ack.incarnation = header.incarnation;
+  ack.sequence = header.sequence;
+  ack.stripe_id = stripe_id;
+  ack.label = header.label;
+  ack.open_time = now;
+  ack.stripe_planes = header.plane_mask;
+  ack.flags = header.flags & HeaderFlags::kGenerationMask;
+  return ack;
+}
+
+std::uint8_t encode_share(float share) { return static_cast<std::uint8_t>(share * 255); }
+
+}  // namespace
+
+bool Receiver::register_region(MemoryKey key, std::uint64_t base_address, std::uint64_t size) {
+  if (regions_.find(key) != nullptr) {
+    return false;
+  }
+  regions_.insert(key, {base_address, size});
+  return true;
+}
+
+std::optional<Placement> Receiver::handle_data(NicContext& nic, const PathHealth& health,
+                                               const PacketHeader& header, Member member,
+                                               Picoseconds now) {
+  PendingAck* ack = acks_.find(header);
+  if (ack == nullptr) {
+    ack = open_ack(nic, health, header, now);
+  }
+  Connection* connection = connections_.find(header.source);
+  if (ack == nullptr || connection->incarnation != header.incarnation) {
+    ++nic.counters.rejected_packets;
+    return std::nullopt;
+  }
+
+  const auto member_bit = static_cast<MemberMask>(1U << member.index);
+  std::optional<Placement> placement;
+  if ((member.marks & PacketMarks::kTrimmed) != 0) {
+    ack->trimmed |= member_bit;
+    if ((member.marks & PacketMarks::kTrimmedAtLastHop) != 0) {
+      ack->flags |= HeaderFlags::kTrimmedAtLastHop;
+    }
+  } else if ((member.marks & PacketMarks::kCorruptPayload) != 0) {
+    ack->corrupt |= member_bit;
+  } else {
+    if ((ack->arrived & member_bit) == 0) {
+      ack->arrived |= member_bit;
+      ack->arrival_offset_sum += now - ack->open_time;
+    }
+    ack->marked |= (member.marks & PacketMarks::kEcn) != 0 ? member_bit : MemberMask{0};
+    placement = place_packet(nic, *connection, *ack, header, member.index);
+  }
+  ack->return_planes |= PlaneMask{1} << member.plane;
+  ack->awaited &= static_cast<MemberMask>(~member_bit);
+  if (ack->awaited == 0) {
+    close_ack(nic, health, *ack, now);
+  }
+  return placement;
+}
+
+void Receiver::handle_query(NicContext& nic, const PathHealth& health, const PacketHeader& header,
+                            Member member, Picoseconds now) {
+  const QueryFields& query = header.query;
+  const Connection* connection =
+      open_connection(nic, header, query.unacknowledged_count, query.end_sequence);
+  if (connection == nullptr) {
+    ++nic.counters.rejected_packets;
+    return;
+  }
+  // Without trimming, a stripe of which nothing arrived is the only sign of an overflowing queue.
+  if (!nic.profile->has_trimming &&
+      tracker_.find_members(connection->placed, header.sequence, query.member_count) == 0) {
+    record_congestion(query.member_count, query.member_count, 0);
+  }
+  PendingAck reply = make_pending_ack(header, query.stripe_id, now);
+  reply.return_planes = PlaneMask{1} << member.plane;
+  send_ack(nic, health, reply, query.member_count, now);
+}
+
+void Receiver::send_expired_acks(NicContext& nic, const PathHealth& health, Picoseconds now) {
+  while (get_next_deadline(*nic.profile) <= now) {
+    close_ack(nic, health, acks_.get_oldest(), now);
+  }
+}
+
+Receiver::Connection* Receiver::open_connection(NicContext& nic, const PacketHeader& header,
+                                                std::uint32_t unacknowledged_count,
+                                                std::uint32_t end_sequence) {
+  const std::uint32_t acknowledged_sequence = header.sequence - unacknowledged_count;
+  Connection* connection = connections_.find(header.source);
+  if (connection == nullptr) {
+    connection =
+        &connections_.insert(header.source, {.placed = {}, .incarnation = header.incarnation - 1});
+  }
+  const std::int32_t incarnation_distance =
+      compute_distance(connection->incarnation, header.incarnation);
+  if (incarnation_distance < 0 ||
+      unacknowledged_count + kMaxStripeSize > nic.profile->sequence_range) {
+    return nullptr;
+  }
+  if (incarnation_distance > 0) {
+    while (connection->last_delivery != kNoIndex) {
+      pop_delivery(*connection);
+    }
+    tracker_.reset(connection->placed, acknowledged_sequence);
+    connection->incarnation = header.incarnation;
+    connection->end_sequence = acknowledged_sequence;
+  }
+  // The sender knows of more than this end only if this end restarted after acknowledging it.
+  if (compute_distance(connection->placed.cumulative, acknowledged_sequence) > 0) {
+    tracker_.insert_prefix(connection->placed, acknowledged_sequence);
+    deliver_writes(nic, header.source, *connection);
+  }
+  if (compute_distance(connection->end_sequence, end_sequence) > 0) {
+    connection->end_sequence = end_sequence;
+  }
+  update_sender_count(*connection);
+  return connection;
+}
+
+PendingAck* Receiver::open_ack(NicContext& nic, const PathHealth& health,
+                               const PacketHeader& header, Picoseconds now) {
+  const DataFields& data = header.data;
+  const std::uint32_t end_sequence =
+      header.sequence - data.packet_index + nic.profile->count_packets(data.write_size);
+  const Connection* connection =
+      open_connection(nic, header, data.unacknowledged_count, end_sequence);
+  if (connection == nullptr) {
+    return nullptr;
+  }
+  if (acks_.is_full()) {
+    close_ack(nic, health, acks_.get_oldest(), now);
+  }
+  const std::uint32_t member_count = count_bits(header.plane_mask);
+  PendingAck& ack = acks_.open(make_pending_ack(header, data.stripe_id, now));
+  ack.awaited = make_member_mask(member_count) ^
+                tracker_.find_members(connection->placed, header.sequence, member_count);
+  return &ack;
+}
+
+std::optional<Placement> Receiver::place_packet(NicContext& nic, Connection& connection,
+                                                PendingAck& ack, const PacketHeader& header,
+                                                std::uint32_t member_index) {
+  // The duplicate check comes first: the region of a completed write may be revoked by now.
+  const std::uint32_t sequence = header.sequence + member_index;
+  if (tracker_.contains(connection.placed, sequence)) {
+    ++nic.counters.spurious_packets;
+    return std::nullopt;
+  }
+  // Every packet is checked against the whole write, so a rejected write changes no byte.
+  const DataFields& data = header.data;
+  const Region* region = regions_.find(data.key);
+  if (region == nullptr || data.remote_offset > region->size ||
+      data.write_size > region->size - data.remote_offset) {
+    ack.status = static_cast<std::uint8_t>(region == nullptr ? WriteStatus::kInvalidKey
+                                                             : WriteStatus::kOutOfBounds);
+    ++nic.counters.rejected_packets;
+    return std::nullopt;
+  }
+
+  const std::uint32_t mtu = nic.profile->config.mtu;
+  const std::uint64_t write_offset = get_write_offset(header, member_index, mtu);
+  const std::uint32_t size = get_payload_size(header, member_index, mtu);
+  tracker_.insert(connection.placed, sequence);
+  if (write_offset + size == data.write_size && (header.flags & HeaderFlags::kHasImmediate) != 0) {
+    queue_delivery(connection, {data.write_size, sequence + 1, data.immediate, kNoIndex});
+  }
+  deliver_writes(nic, header.source, connection);
+  return Placement{region->base_address + data.remote_offset + write_offset, size};
+}
+
+void Receiver::queue_delivery(Connection& connection, const Delivery& delivery) {
+  const std::uint32_t index = deliveries_.allocate();
+  deliveries_[index] = delivery;
+  const auto is_earlier = [&](std::uint32_t other) {
+    return compute_distance(deliveries_[other].end_sequence, delivery.end_sequence) > 0;
+  };
+  std::uint32_t previous = connection.last_delivery;
+  if (previous == kNoIndex) {
+    deliveries_[index].next = index;
+    connection.last_delivery = index;
+    return;
+  }
+  if (is_earlier(previous)) {
+    connection.last_delivery = index;
+  } else {
+    while (is_earlier(deliveries_[previous].next)) {
+      previous = deliveries_[previous].next;
+    }
+  }
+  deliveries_[index].next = deliveries_[previous].next;
+  deliveries_[previous].next = index;
+}
+
+std::uint32_t Receiver::pop_delivery(Connection& connection) {
+  Delivery& last = deliveries_[connection.last_delivery];
+  const std::uint32_t first = last.next;
+  last.next = deliveries_[first].next;
+  if (first == connection.last_delivery) {
+    connection.last_delivery = kNoIndex;
+  }
+  deliveries_.release(first);
+  return first;
+}
+
+void Receiver::deliver_writes(NicContext& nic, NicId source, Connection& connection) {
+  while (connection.last_delivery != kNoIndex) {
+    const Delivery& delivery = deliveries_[deliveries_[connection.last_delivery].next];
+    if (compute_distance(connection.placed.cumulative, delivery.end_sequence) > 0) {
+      return;
+    }
+    nic.completions.append() = {.kind = CompletionKind::kReceive,
+                                .status = WriteStatus::kOk,
+                                .peer = source,
+                                .incarnation = connection.incarnation,
+                                .immediate = delivery.immediate,
+                                .context = 0,
+                                .size = delivery.size};
+    pop_delivery(connection);
+  }
+}
+
+void Receiver::update_sender_count(Connection& connection) {
+  const bool is_active =
+      compute_distance(connection.placed.cumulative, connection.end_sequence) > 0;
+  sender_count_ +=
+      static_cast<std::uint32_t>(is_active) - static_cast<std::uint32_t>(connection.is_active);
+  connection.is_active = is_active;
+}
+
+void Receiver::record_congestion(std::uint32_t packet_count, std::uint32_t trimmed_count,
+                                 std::uint32_t marked_count) {
+  // 16 stripes: long enough that one full queue among many does not look like an overload.
+  constexpr float kGain = 1.0F / (16 * kMaxStripeSize);
+  const auto count = static_cast<float>(packet_count);
+  trim_share_ += kGain * (static_cast<float>(trimmed_count) - count * trim_share_);
+  mark_share_ += kGain * (static_cast<float>(marked_count + trimmed_count) - count * mark_share_);
+  // Subnormal operands are slow.
+  constexpr float kMinShare = 1e-6F;
+  trim_share_ = std::max(trim_share_, kMinShare);
+  mark_share_ = std::max(mark_share_, kMinShare);
+}
+
+void Receiver::send_ack(NicContext& nic, const PathHealth& health, const PendingAck& ack,
+                        std::uint32_t member_count, Picoseconds now) {
+  Connection& connection = *connections_.find(ack.source);
+  if (connection.incarnation != ack.incarnation) {
+    return;
+  }
+  update_sender_count(connection);
+  Picoseconds hold_time = now - ack.open_time;
+  if (ack.arrived != 0) {
+    hold_time -= ack.arrival_offset_sum / count_bits(ack.arrived);
+  }
+
+  // The ACK retraces a route that has just delivered a packet.
+  const PlaneMask planes =
+      select_nonempty(ack.return_planes & health.get_usable_planes(nic), ack.return_planes);
+  PacketHeader& header =
+      nic.queue_control_packet(PacketKind::kAck, ack.source,
+                               PortPacer::take_in_rotation(planes, 1, next_ack_plane_), ack.label);
+  header.flags = ack.flags;
+  header.incarnation = ack.incarnation;
+  header.sequence = connection.placed.cumulative;
+  header.ack = {.stripe_sequence = ack.sequence,
+                .stripe_id = ack.stripe_id,
+                .sender_count = static_cast<std::uint16_t>(std::clamp(sender_count_, 1U, 0xffffU)),
+                .hold_time_ns = static_cast<std::uint32_t>(
+                    std::min<std::int64_t>(hold_time.count() / 1000, 0xffff'ffff)),
+                .placed = tracker_.find_members(connection.placed, ack.sequence, member_count),
+                .arrived = ack.arrived,
+                .marked = ack.marked,
+                .trimmed = ack.trimmed,
+                .corrupt = ack.corrupt,
+                .status = ack.status,
+                .trim_share = encode_share(trim_share_),
+                .mark_share = encode_share(mark_share_),
+                .advertisement = health.get_advertisement(nic)};
+}
+
+void Receiver::close_ack(NicContext& nic, const PathHealth& health, PendingAck& ack,
+                         Picoseconds now) {
+  record_congestion(count_bits(ack.arrived | ack.trimmed), count_bits(ack.trimmed),
+                    count_bits(ack.marked & ~ack.trimmed));
+  send_ack(nic, health, ack, count_bits(ack.stripe_planes), now);
+  acks_.close(ack);
+}
+
+bool Receiver::is_placed(const PacketHeader& header, std::uint32_t member_index) const {
+  const Connection* connection = connections_.find(header.source);
+  return connection != nullptr && connection->incarnation == header.incarnation &&
+         tracker_.contains(connection->placed, header.sequence + member_index);
+}
+
+std::size_t Receiver::get_memory_size() const {
+  return connections_.get_memory_size() + regions_.get_memory_size() + acks_.get_memory_size() +
+         deliveries_.get_memory_size() + tracker_.get_memory_size();
+}
+
+}  // namespace spray::transport

@@ -1,0 +1,132 @@
+#include "transport/sender.hpp"
+
+namespace spray::transport {
+namespace {
+
+void report_completion(NicContext& nic, const SendConnection& connection, const QueuedWrite& write,
+                       WriteStatus status) {
+  nic.completions.append() = {.kind = CompletionKind::kSend,
+                              .status = status,
+                              .peer = connection.paths.peer,
+                              .incarnation = connection.incarnation,
+                              .immediate = 0,
+                              .context = write.context,
+                              .size = write.size};
+}
+
+}  // namespace
+
+void Sender::reserve_connections(std::uint32_t count) {
+  connections_.reserve(count);
+  connection_indices_.reserve(count);
+  writes_.reserve(count);
+}
+
+std::uint32_t Sender::post_write(NicContext& nic, const WriteRequest& request, Picoseconds now) {
+  const Profile& profile = *nic.profile;
+  const std::uint32_t index = open_connection(nic, request.destination);
+  SendConnection& connection = connections_[index];
+  if (connection.writes.is_empty()) {
+    connection.last_answer_time = now;
+    connection.last_progress_time = now;
+  }
+  if (!connection.writes.has_unsent_packets()) {
+    connection.weight = 0;
+  }
+  const std::uint32_t packet_count = profile.count_packets(request.size);
+  connection.weight =
+      std::min(connection.weight + static_cast<float>(packet_count), profile.max_weight);
+  connection.writes.push(writes_, request, packet_count);
+  if (!connection.is_scheduled) {
+    connection.is_scheduled = true;
+    posted_connections_.push_back(index);
+  }
+  wake_transmission();
+  return connection.incarnation;
+}
+
+std::uint32_t Sender::open_connection(NicContext& nic, NicId peer) {
+  if (const std::uint32_t* index = connection_indices_.find(peer)) {
+    return *index;
+  }
+  const Profile& profile = *nic.profile;
+  SendConnection& connection = connections_.emplace_back();
+  connection.writes = WriteQueue(profile.config.initial_sequence);
+  connection.incarnation = first_incarnation_;
+  connection.paths.peer = peer;
+  connection.paths.leaf = profile.get_location(peer).leaf;
+  connection.next_plane = static_cast<std::uint8_t>(nic.draw_below(profile.plane_count));
+  const Picoseconds round_trip =
+      connection.paths.leaf == nic.location.leaf ? profile.local_round_trip : profile.round_trip;
+  connection.window = AdaptiveWindow(profile, round_trip);
+  // On a host network this falls to the shortest round trip measured.
+  connection.base_round_trip =
+      convert_to_float(profile.topology != nullptr ? round_trip : profile.config.timeout);
+  path_selector_.add_connection(profile);
+  if (profile.config.congestion_control == CongestionControl::kNscc) {
+    nscc_windows_.emplace_back(profile);
+  }
+  unused_incarnation_ = std::max(unused_incarnation_, first_incarnation_ + 1);
+  ++nic.counters.opened_connections;
+  return connection_indices_.insert(peer, static_cast<std::uint32_t>(connections_.size() - 1));
+}
+
+void Sender::complete_writes(NicContext& nic, std::uint32_t connection_index) {
+  SendConnection& connection = connections_[connection_index];
+  WriteQueue& writes = connection.writes;
+  while (!writes.is_empty() &&
+         (writes.is_stopped() || writes.get_oldest_index() != writes.get_current_index())) {
+    const WriteStatus status = writes_[writes.get_oldest_index()].status;
+    if (status != WriteStatus::kOk) {
+      fail_connection(nic, connection_index, status);
+      return;
+    }
+    if (!writes.is_oldest_acknowledged(writes_)) {
+      return;
+    }
+    report_completion(nic, connection, writes.pop_oldest(writes_), WriteStatus::kOk);
+  }
+}
+
+void Sender::fail_connection(NicContext& nic, std::uint32_t connection_index, WriteStatus status) {
+  SendConnection& connection = connections_[connection_index];
+  for (std::uint32_t stripe_id = 0; stripe_id < loss_detector_.get_id_bound(); ++stripe_id) {
+    SentStripe& stripe = loss_detector_.get_stripe(stripe_id);
+    if (stripe.connection_index == connection_index &&
+        (stripe.outstanding != 0 || stripe.is_in_repair_list)) {
+      resolve_members(stripe, make_member_mask(kMaxStripeSize));
+      stripe.is_in_repair_list = false;
+      loss_detector_.release_stripe(stripe_id);
+    }
+  }
+  while (!connection.writes.is_empty()) {
+    report_completion(nic, connection, connection.writes.pop_oldest(writes_), status);
+    // A timeout is every write's own error; a rejection is only the first one's.
+    status = status == WriteStatus::kTimeout ? status : WriteStatus::kFlushed;
+  }
+  connection.writes = WriteQueue(nic.profile->config.initial_sequence);
+  connection.first_repair = kNoIndex;
+  connection.is_silent = false;
+  ++connection.incarnation;
+  unused_incarnation_ = std::max(unused_incarnation_, connection.incarnation + 1);
+  wake_transmission();
+}
+
+double Sender::get_window(NicId peer) const {
+  const std::uint32_t* index = connection_indices_.find(peer);
+  if (index == nullptr) {
+    return 0;
+  }
+  return nscc_windows_.empty() ? connections_[*index].window.get_size()
+                               : nscc_windows_[*index].get_size();
+}
+
+std::size_t Sender::get_memory_size() const {
+  return connections_.get_memory_size() + writes_.get_memory_size() + scheduler_.get_memory_size() +
+         repair_queue_.get_memory_size() + paced_connections_.get_memory_size() +
+         posted_connections_.get_memory_size() + loss_detector_.get_memory_size() +
+         silence_timers_.get_memory_size() + path_selector_.get_memory_size() +
+         nscc_windows_.get_memory_size() + connection_indices_.get_memory_size();
+}
+
+}  // namespace spray::transport

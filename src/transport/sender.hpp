@@ -1,0 +1,146 @@
+#pragma once
+
+#include "base/flat_map.hpp"
+#include "transport/adaptive_window.hpp"
+#include "transport/loss_detector.hpp"
+#include "transport/nscc_window.hpp"
+#include "transport/path_selector.hpp"
+#include "transport/scheduler.hpp"
+#include "transport/write_queue.hpp"
+
+namespace spray::transport {
+
+struct SendConnection {
+  WriteQueue writes;
+  std::uint32_t incarnation = 0;
+  PeerPaths paths;
+  AdaptiveWindow window;
+
+  // Each stripe advances `schedule_key` in inverse proportion to `weight`, the backlog at the
+  // latest post, so that writes posted together finish together and every receiver's load is even.
+  std::uint64_t schedule_key = 0;
+  float weight = 0;
+  float base_round_trip = 0;  // In picoseconds.
+
+  Picoseconds last_answer_time{0};
+  Picoseconds last_progress_time{0};
+  std::uint32_t first_repair = kNoIndex;  // Stripes with lost members.
+  std::uint32_t last_repair = kNoIndex;
+  std::uint16_t in_flight_count = 0;
+  std::int8_t turn_packet_count = 0;  // Sent since `schedule_key` last advanced, less a stripe.
+  std::uint8_t next_plane = 0;
+  bool is_scheduled = false;  // In the scheduler, or waiting to enter it.
+  bool is_in_repair_queue = false;
+  bool is_silent = false;  // The peer has stopped answering: only probes are sent.
+  bool has_silence_timer = false;
+};
+
+// The sending half of an endpoint. sender.cpp has the life cycle of writes and connections,
+// sender_transmit.cpp the choice of what to send, and sender_feedback.cpp ACKs and timers.
+class Sender {
+ public:
+  Sender(const Profile& profile, std::uint32_t first_incarnation)
+      : nic_window_(profile),
+        loss_detector_(profile),
+        first_incarnation_(first_incarnation),
+        unused_incarnation_(first_incarnation) {}
+
+  void reserve_connections(std::uint32_t count);
+  std::uint32_t post_write(NicContext& nic, const WriteRequest& request, Picoseconds now);
+
+  [[nodiscard]] bool poll_data(NicContext& nic, const PathHealth& health, Picoseconds now,
+                               Stripe& stripe);
+  // Something that may have blocked transmission has changed.
+  void wake_transmission() { next_send_time_ = std::min(next_send_time_, port_ready_time_); }
+  // The set of usable ports has changed.
+  void wake_ports() { next_send_time_ = port_ready_time_ = Picoseconds{0}; }
+  [[nodiscard]] Picoseconds get_next_send_time() const { return next_send_time_; }
+
+  void handle_ack(NicContext& nic, PathHealth& health, const PacketHeader& header, Picoseconds now);
+  void handle_probe_reply(NicContext& nic, PathHealth& health, const PacketHeader& header,
+                          std::uint32_t plane, Picoseconds now);
+  void run_timers(NicContext& nic, PathHealth& health, Picoseconds now);
+  [[nodiscard]] Picoseconds get_next_timer_time() const {
+    return std::min(loss_detector_.get_next_deadline(),
+                    silence_timers_.is_empty() ? kNever : silence_timers_.get_top().key);
+  }
+
+  void prefetch_stripe(std::uint32_t stripe_id) const {
+    if (stripe_id < loss_detector_.get_id_bound()) {
+      __builtin_prefetch(&loss_detector_.get_stripe(stripe_id));
+    }
+  }
+  [[nodiscard]] std::uint32_t get_unused_incarnation() const { return unused_incarnation_; }
+  [[nodiscard]] double get_window(NicId peer) const;
+  [[nodiscard]] std::size_t get_memory_size() const;
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(next_send_time_, port_ready_time_, virtual_time_, in_flight_count_, nic_window_,
+            connections_, writes_, scheduler_, repair_queue_, paced_connections_,
+            posted_connections_, loss_detector_, silence_timers_, path_selector_, nscc_windows_,
+            connection_indices_, first_incarnation_, unused_incarnation_);
+  }
+
+ private:
+  // Why a connection did or did not use its turn.
+  enum class Turn : std::uint8_t { kSent, kBlocked, kPaced, kNoPort, kNicWindowFull };
+  struct SendOpportunity {
+    Picoseconds now;
+    PlaneMask usable_planes;
+    PortPacer::ReadyPorts ready;
+  };
+
+  // sender.cpp
+  std::uint32_t open_connection(NicContext& nic, NicId peer);
+  void complete_writes(NicContext& nic, std::uint32_t connection_index);
+  void fail_connection(NicContext& nic, std::uint32_t connection_index, WriteStatus status);
+
+  // sender_transmit.cpp
+  void schedule_connection(std::uint32_t connection_index);
+  void admit_connections(const Profile& profile, Picoseconds now);
+  bool poll_repairs(NicContext& nic, const PathHealth& health, const SendOpportunity& opportunity,
+                    Stripe& stripe);
+  bool poll_scheduler(NicContext& nic, const PathHealth& health, const SendOpportunity& opportunity,
+                      Stripe& stripe);
+  Turn take_turn(NicContext& nic, const PathHealth& health, std::uint32_t connection_index,
+                 const SendOpportunity& opportunity, Stripe& stripe);
+  SentStripe* find_repair(SendConnection& connection);
+  void emit_stripe(NicContext& nic, const SentStripe& sent, Stripe& stripe);
+
+  // sender_feedback.cpp
+  void handle_stripe_ack(NicContext& nic, PathHealth& health, const PacketHeader& header,
+                         Picoseconds now);
+  void handle_congestion(NicContext& nic, std::uint32_t connection_index,
+                         CongestionFeedback feedback, Picoseconds now);
+  void resolve_members(SentStripe& stripe, MemberMask members);
+  void mark_lost(NicContext& nic, std::uint32_t stripe_id, MemberMask members, Picoseconds now);
+  void blame_paths(NicContext& nic, PathHealth& health, const SentStripe& stripe,
+                   MemberMask members, Picoseconds now);
+  void release_if_resolved(std::uint32_t stripe_id);
+  void repair_cumulative_sequence(std::uint32_t connection_index, Picoseconds now);
+  void send_query(NicContext& nic, const PathHealth& health, std::uint32_t stripe_id);
+  void declare_loss(NicContext& nic, PathHealth& health, std::uint32_t stripe_id, Picoseconds now);
+  void probe_silent_peer(NicContext& nic, std::uint32_t connection_index, Picoseconds now);
+
+  Picoseconds next_send_time_ = kNever;
+  Picoseconds port_ready_time_{0};  // No usable port takes data earlier.
+  std::uint64_t virtual_time_ = 0;
+  std::uint32_t in_flight_count_ = 0;  // Late stripes excluded, so a dead peer blocks no other.
+  NicWindow nic_window_;
+  FlatArray<SendConnection> connections_;
+  WritePool writes_;
+  Scheduler scheduler_;
+  RingQueue<std::uint32_t> repair_queue_;  // Connections with lost packets go first.
+  IndexHeap<Picoseconds> paced_connections_;
+  FlatArray<std::uint32_t> posted_connections_;  // Became busy since the last poll.
+  LossDetector loss_detector_;
+  IndexHeap<Picoseconds> silence_timers_;
+  PathSelector path_selector_;
+  FlatArray<NsccWindow> nscc_windows_;  // One for each connection, with that policy.
+  FlatMap<std::uint32_t> connection_indices_;
+  std::uint32_t first_incarnation_;
+  std::uint32_t unused_incarnation_;  // Above every incarnation so far.
+};
+
+}  // namespace spray::transport

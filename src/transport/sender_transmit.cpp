@@ -1,0 +1,285 @@
+#include "transport/sender.hpp"
+
+namespace spray::transport {
+namespace {
+
+// Virtual time between two stripes of `connection`.
+std::uint64_t compute_turn_interval(const SendConnection& connection) {
+  constexpr float kVirtualTimeScale = 1 << 28;
+  return static_cast<std::uint64_t>(kVirtualTimeScale /
+                                    std::max(connection.weight, float{kMaxStripeSize})) +
+         1;
+}
+
+}  // namespace
+
+bool Sender::poll_data(NicContext& nic, const PathHealth& health, Picoseconds now, Stripe& stripe) {
+  const Profile& profile = *nic.profile;
+  admit_connections(profile, now);
+  if (!scheduler_.is_empty() || !repair_queue_.is_empty()) {
+    const PlaneMask usable_planes = health.get_usable_planes(nic);
+    const auto update_ready_time = [&] {
+      port_ready_time_ = nic.ports.find_earliest_idle_time(usable_planes) - profile.send_ahead_time;
+      next_send_time_ = port_ready_time_;
+    };
+    update_ready_time();
+    if (port_ready_time_ > now) {
+      return false;
+    }
+    // Ports that are less than a packet behind join the stripe, which keeps them in step.
+    const Picoseconds max_backlog = profile.send_ahead_time + profile.packet_time * 7 / 8;
+    const SendOpportunity opportunity = {
+        now, usable_planes, nic.ports.find_ready_ports(usable_planes, now, max_backlog)};
+    if (poll_repairs(nic, health, opportunity, stripe) ||
+        poll_scheduler(nic, health, opportunity, stripe)) {
+      update_ready_time();
+      return true;
+    }
+    // Either poll may have given up the ready ports for this slot.
+    update_ready_time();
+    if (port_ready_time_ > now) {
+      return false;
+    }
+  }
+  next_send_time_ = paced_connections_.is_empty() ? kNever : paced_connections_.get_top().key;
+  return false;
+}
+
+void Sender::schedule_connection(std::uint32_t connection_index) {
+  SendConnection& connection = connections_[connection_index];
+  const bool has_repairs = connection.first_repair != kNoIndex;
+  if (has_repairs && !connection.is_in_repair_queue) {
+    connection.is_in_repair_queue = true;
+    repair_queue_.append() = connection_index;
+  }
+  if (!connection.is_scheduled && connection.writes.has_unsent_packets()) {
+    connection.is_scheduled = true;
+    scheduler_.push(connection.schedule_key, connection_index);
+  }
+  wake_transmission();
+}
+
+void Sender::admit_connections(const Profile& profile, Picoseconds now) {
+  // Connections that start together get evenly spaced phases, in posting order.
+  const std::size_t posted_count = posted_connections_.size();
+  for (std::size_t position = 0; position < posted_count; ++position) {
+    SendConnection& connection = connections_[posted_connections_[position]];
+    const bool is_one_stripe = connection.weight <= static_cast<float>(profile.stripe_size);
+    connection.schedule_key =
+        virtual_time_ +
+        (is_one_stripe ? 0 : compute_turn_interval(connection) * position / posted_count);
+    scheduler_.push(connection.schedule_key, posted_connections_[position]);
+  }
+  posted_connections_.clear();
+  while (!paced_connections_.is_empty() && paced_connections_.get_top().key <= now) {
+    const std::uint32_t index = paced_connections_.pop().index;
+    connections_[index].is_scheduled = false;
+    schedule_connection(index);
+  }
+}
+
+bool Sender::poll_repairs(NicContext& nic, const PathHealth& health,
+                          const SendOpportunity& opportunity, Stripe& stripe) {
+  while (!repair_queue_.is_empty()) {
+    const std::uint32_t index = repair_queue_[0];
+    SendConnection& connection = connections_[index];
+    const Turn turn = find_repair(connection) == nullptr
+                          ? Turn::kBlocked
+                          : take_turn(nic, health, index, opportunity, stripe);
+    if (turn == Turn::kSent) {
+      return true;
+    }
+    repair_queue_.pop_front();
+    connection.is_in_repair_queue = false;
+    if (turn != Turn::kBlocked && !connection.is_scheduled) {
+      connection.is_scheduled = true;
+      scheduler_.push(connection.schedule_key, index);
+    }
+  }
+  return false;
+}
+
+bool Sender::poll_scheduler(NicContext& nic, const PathHealth& health,
+                            const SendOpportunity& opportunity, Stripe& stripe) {
+  const Profile& profile = *nic.profile;
+  // Bounds the search for a peer that the ready ports reach.
+  constexpr std::uint32_t kMaxSkipCount = 4;
+  std::uint32_t skip_count = 0;
+  while (!scheduler_.is_empty()) {
+    const std::uint32_t index = scheduler_.get_first();
+    SendConnection& connection = connections_[index];
+    const std::uint32_t first_sequence = connection.writes.get_next_sequence();
+    const Turn turn = take_turn(nic, health, index, opportunity, stripe);
+    if (turn == Turn::kNicWindowFull) {
+      return false;
+    }
+    if (turn == Turn::kSent) {
+      // The key advances by whole stripes, so that a partial one leaves the order of the peers
+      // alone.
+      virtual_time_ = std::max(virtual_time_, connection.schedule_key);
+      auto turn_packet_count =
+          connection.turn_packet_count +
+          static_cast<int>(connection.writes.get_next_sequence() - first_sequence);
+      const auto stripe_size = static_cast<int>(profile.stripe_size);
+      if (2 * turn_packet_count > stripe_size) {
+        turn_packet_count -= stripe_size;
+        connection.schedule_key += compute_turn_interval(connection);
+        scheduler_.pop_first();
+        connection.is_scheduled = connection.writes.has_unsent_packets();
+        if (connection.is_scheduled) {
+          scheduler_.push(connection.schedule_key, index);
+        }
+      }
+      connection.turn_packet_count = static_cast<std::int8_t>(turn_packet_count);
+      return true;
+    }
+    if (turn == Turn::kNoPort && ++skip_count == kMaxSkipCount) {
+      nic.ports.occupy_ports(opportunity.ready.planes, opportunity.now, profile.packet_time);
+      return false;
+    }
+    scheduler_.pop_first();
+    if (turn == Turn::kBlocked) {
+      connection.is_scheduled = false;
+    } else if (turn == Turn::kPaced) {
+      paced_connections_.push(connection.window.get_next_send_time(), index);
+    } else {
+      const PlaneMask planes =
+          PathSelector::get_peer_planes(nic, connection.paths, opportunity.usable_planes);
+      paced_connections_.push(nic.ports.find_earliest_idle_time(planes) - profile.send_ahead_time,
+                              index);
+    }
+  }
+  return false;
+}
+
+Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
+                               std::uint32_t connection_index, const SendOpportunity& opportunity,
+                               Stripe& stripe) {
+  const Profile& profile = *nic.profile;
+  SendConnection& connection = connections_[connection_index];
+  SentStripe* repair = connection.first_repair == kNoIndex ? nullptr : find_repair(connection);
+  const std::uint32_t first_member = repair != nullptr ? find_lowest_bit(repair->lost) : 0;
+  const bool is_adaptive = nscc_windows_.empty();
+  const std::uint32_t max_count = std::min(
+      repair != nullptr
+          ? static_cast<std::uint32_t>(std::countr_one(std::uint32_t{repair->lost} >> first_member))
+          : connection.writes.count_sendable_packets(writes_, profile.sequence_range),
+      is_adaptive
+          ? connection.window.get_burst_limit(profile, connection.in_flight_count)
+          : nscc_windows_[connection_index].get_burst_limit(profile, connection.in_flight_count));
+  if (max_count == 0 || connection.is_silent) {
+    return Turn::kBlocked;
+  }
+  if (connection.window.get_next_send_time() > opportunity.now) {
+    return Turn::kPaced;
+  }
+  if (!loss_detector_.can_add_stripe(repair != nullptr) ||
+      (repair == nullptr && is_adaptive && !nic_window_.is_open(in_flight_count_))) {
+    return Turn::kNicWindowFull;
+  }
+  PortPacer::ReadyPorts ready = opportunity.ready;
+  ready.planes &= PathSelector::get_peer_planes(nic, connection.paths, opportunity.usable_planes);
+  if (ready.planes == 0) {
+    return Turn::kNoPort;
+  }
+  if (repair != nullptr) {
+    // A plane that has just lost a packet is the last choice for a retransmission.
+    ready.planes = select_nonempty(ready.planes & ~connection.paths.loss_runs.get_suspect_planes(),
+                                   ready.planes);
+  }
+
+  const Route route = path_selector_.select_route(nic, health, connection_index, connection.paths,
+                                                  ready, opportunity.now);
+  SentStripe sent;
+  sent.send_time = opportunity.now;
+  sent.connection_index = connection_index;
+  sent.planes = count_bits(route.planes) <= max_count
+                    ? route.planes
+                    : PortPacer::take_in_rotation(route.planes, max_count, connection.next_plane);
+  sent.label = static_cast<std::uint16_t>(route.label);
+  const std::uint32_t packet_count = count_bits(sent.planes);
+  if (repair != nullptr) {
+    sent.write_index = repair->write_index;
+    sent.sequence = repair->sequence + first_member;
+    repair->lost &= static_cast<MemberMask>(~(make_member_mask(packet_count) << first_member));
+    nic.counters.retransmitted_packets += packet_count;
+  } else {
+    sent.write_index = connection.writes.get_current_index();
+    sent.sequence = connection.writes.get_next_sequence();
+    if (!connection.writes.has_unacknowledged_packets()) {
+      connection.last_answer_time = opportunity.now;
+      connection.last_progress_time = opportunity.now;
+    }
+    connection.writes.record_transmission(writes_, packet_count);
+    nic.counters.data_packets += packet_count;
+  }
+  sent.outstanding = make_member_mask(packet_count);
+  sent.is_in_nic_window = true;
+  connection.in_flight_count =
+      static_cast<std::uint16_t>(connection.in_flight_count + packet_count);
+  in_flight_count_ += packet_count;
+  if (is_adaptive) {
+    connection.window.record_transmission(profile, packet_count, opportunity.now);
+  }
+  emit_stripe(nic, sent, stripe);
+  if (repair != nullptr && find_repair(connection) != nullptr) {
+    schedule_connection(connection_index);
+  }
+  if (connection.paths.retired_planes != 0) {
+    PathHealth::probe_peer_planes(nic, connection.paths, opportunity.now);
+  }
+  return Turn::kSent;
+}
+
+SentStripe* Sender::find_repair(SendConnection& connection) {
+  while (connection.first_repair != kNoIndex) {
+    const std::uint32_t stripe_id = connection.first_repair;
+    SentStripe& stripe = loss_detector_.get_stripe(stripe_id);
+    stripe.lost &=
+        static_cast<MemberMask>(~connection.writes.find_acknowledged_members(stripe.sequence));
+    if (stripe.lost != 0) {
+      return &stripe;
+    }
+    connection.first_repair = stripe.next_repair;
+    stripe.is_in_repair_list = false;
+    release_if_resolved(stripe_id);
+  }
+  return nullptr;
+}
+
+void Sender::emit_stripe(NicContext& nic, const SentStripe& sent, Stripe& stripe) {
+  const Profile& profile = *nic.profile;
+  const SendConnection& connection = connections_[sent.connection_index];
+  const QueuedWrite& write = writes_[sent.write_index];
+  const std::uint32_t stripe_id = loss_detector_.add_stripe(sent);
+  const std::uint32_t packet_index = sent.sequence - write.first_sequence;
+  const std::uint32_t generation =
+      loss_detector_.get_stripe(stripe_id).generation & HeaderFlags::kGenerationMask;
+  stripe.source_address = write.source_address + std::uint64_t{packet_index} * profile.config.mtu;
+  stripe.header = {.source = nic.id,
+                   .destination = connection.paths.peer,
+                   .plane_mask = sent.planes,
+                   .label = sent.label,
+                   .kind = PacketKind::kData,
+                   .flags = static_cast<std::uint8_t>(
+                       generation | (write.has_immediate ? HeaderFlags::kHasImmediate : 0U)),
+                   .incarnation = connection.incarnation,
+                   .sequence = sent.sequence,
+                   .data = {.remote_offset = write.remote_offset,
+                            .write_size = write.size,
+                            .packet_index = packet_index,
+                            .key = write.key,
+                            .immediate = write.immediate,
+                            .unacknowledged_count = static_cast<std::uint16_t>(
+                                sent.sequence - connection.writes.get_acknowledged_sequence()),
+                            .stripe_id = static_cast<std::uint16_t>(stripe_id)}};
+
+  const PlaneMask last_plane = std::bit_floor(sent.planes);
+  const std::uint32_t last_size =
+      get_payload_size(stripe.header, count_bits(sent.planes) - 1, profile.config.mtu);
+  nic.ports.occupy_ports(sent.planes ^ last_plane, sent.send_time, profile.packet_time);
+  nic.ports.occupy_ports(last_plane, sent.send_time,
+                         profile.link_rate.compute_serialization_delay(last_size + kHeaderSize));
+}
+
+}  // namespace spray::transport

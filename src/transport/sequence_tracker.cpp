@@ -1,0 +1,71 @@
+#include "transport/sequence_tracker.hpp"
+
+#include <utility>
+
+namespace spray::transport {
+
+MemberMask SequenceTracker::find_members(const SequenceSet& set, std::uint32_t first_sequence,
+                                         std::uint32_t count) const {
+  if (set.bits == 0) {
+    const std::int32_t placed_count = compute_distance(first_sequence, set.cumulative);
+    return make_member_mask(
+        std::clamp<std::int32_t>(placed_count, 0, static_cast<std::int32_t>(count)));
+  }
+  std::uint32_t members = 0;
+  for (std::uint32_t index = 0; index < count; ++index) {
+    members |= static_cast<std::uint32_t>(contains(set, first_sequence + index)) << index;
+  }
+  return static_cast<MemberMask>(members);
+}
+
+void SequenceTracker::insert_prefix(SequenceSet& set, std::uint32_t end_sequence) {
+  while (compute_distance(set.cumulative, end_sequence) > 0) {
+    if (set.bits == 0) {
+      set.cumulative = end_sequence;
+    } else {
+      insert(set, set.cumulative);
+    }
+  }
+}
+
+void SequenceTracker::reset(SequenceSet& set, std::uint32_t cumulative) {
+  if (set.bitmap_index != kNoIndex) {
+    std::fill_n(words_.begin() + set.bitmap_index, sequence_range_ / kWordBits, 0);
+    free_bitmaps_.push_back(set.bitmap_index);
+  }
+  set = {.cumulative = cumulative};
+}
+
+void SequenceTracker::borrow_bitmap(SequenceSet& set) {
+  if (free_bitmaps_.empty()) {
+    free_bitmaps_.push_back(static_cast<std::uint32_t>(words_.size()));
+    words_.resize(words_.size() + sequence_range_ / kWordBits);
+  }
+  set.bitmap_index = free_bitmaps_.back();
+  free_bitmaps_.pop_back();
+
+  const std::uint32_t shift = set.cumulative % kWordBits;
+  words_[get_word_index(set, set.cumulative)] = set.bits << shift;
+  if (shift != 0) {
+    words_[get_word_index(set, set.cumulative + kWordBits)] = set.bits >> (kWordBits - shift);
+  }
+  set.bits = std::popcount(set.bits);
+}
+
+void SequenceTracker::insert_in_bitmap(SequenceSet& set, std::uint32_t sequence) {
+  if (set.bitmap_index == kNoIndex) {
+    borrow_bitmap(set);
+  }
+  words_[get_word_index(set, sequence)] |= std::uint64_t{1} << (sequence % kWordBits);
+  ++set.bits;
+  while (contains(set, set.cumulative)) {
+    words_[get_word_index(set, set.cumulative)] ^= std::uint64_t{1} << (set.cumulative % kWordBits);
+    ++set.cumulative;
+    --set.bits;
+  }
+  if (set.bits == 0) {
+    free_bitmaps_.push_back(std::exchange(set.bitmap_index, kNoIndex));
+  }
+}
+
+}  // namespace spray::transport

@@ -1,0 +1,69 @@
+#include "transport/write_queue.hpp"
+
+namespace spray::transport {
+
+void WriteQueue::push(WritePool& pool, const WriteRequest& request, std::uint32_t packet_count) {
+  const std::uint32_t index = pool.allocate();
+  pool[index] = {.remote_offset = request.remote_offset,
+                 .source_address = request.source_address,
+                 .size = request.size,
+                 .context = request.context,
+                 .key = request.key,
+                 .immediate = request.immediate,
+                 .first_sequence = 0,
+                 .packet_count = packet_count,
+                 .next = kNoIndex,
+                 .has_immediate = request.has_immediate,
+                 .status = WriteStatus::kOk};
+  if (is_empty()) {
+    oldest_ = index;
+    newest_ = kNoIndex;
+  } else {
+    pool[newest_].next = index;
+  }
+  if (current_ == kNoIndex) {
+    start_write(pool, newest_, index);
+  }
+  newest_ = index;
+}
+
+const QueuedWrite& WriteQueue::pop_oldest(WritePool& pool) {
+  const QueuedWrite& write = pool[oldest_];
+  pool.release(oldest_);
+  oldest_ = write.next;
+  return write;
+}
+
+void WriteQueue::start_write(WritePool& pool, std::uint32_t previous_index, std::uint32_t index) {
+  current_ = index;
+  if (index == kNoIndex) {
+    return;
+  }
+  QueuedWrite& write = pool[index];
+  write.first_sequence = next_sequence_;
+  if (previous_index == kNoIndex || pool[previous_index].key != write.key ||
+      pool[previous_index].remote_offset + pool[previous_index].size > write.remote_offset) {
+    run_sequence_ = next_sequence_;
+  } else if (compute_distance(run_sequence_, acknowledged_sequence_) > 0) {
+    run_sequence_ = acknowledged_sequence_;  // Keeps it comparable across wraparound.
+  }
+}
+
+bool WriteQueue::overlaps_earlier_write(const WritePool& pool) const {
+  const QueuedWrite& write = pool[current_];
+  if (next_sequence_ != write.first_sequence) {
+    return false;
+  }
+  for (std::uint32_t index = oldest_;
+       compute_distance(pool[index].first_sequence, run_sequence_) > 0; index = pool[index].next) {
+    const QueuedWrite& earlier = pool[index];
+    if (earlier.key == write.key &&
+        std::max(earlier.remote_offset, write.remote_offset) <
+            std::min(earlier.remote_offset + earlier.size, write.remote_offset + write.size)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace spray::transport

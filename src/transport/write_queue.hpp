@@ -1,0 +1,116 @@
+#pragma once
+
+#include "base/flat_array.hpp"
+#include "transport/bits.hpp"
+#include "transport/work.hpp"
+
+namespace spray::transport {
+
+struct QueuedWrite {
+  std::uint64_t remote_offset;
+  std::uint64_t source_address;
+  std::uint64_t size;
+  std::uint64_t context;
+  MemoryKey key;
+  std::uint32_t immediate;
+  std::uint32_t first_sequence;  // Valid from when the write becomes the current one.
+  std::uint32_t packet_count;
+  std::uint32_t next;
+  bool has_immediate;
+  WriteStatus status;
+
+  [[nodiscard]] std::uint32_t get_end_sequence() const { return first_sequence + packet_count; }
+};
+
+using WritePool = Pool<QueuedWrite>;
+
+// One connection's incomplete writes, in posting order, and the sequence numbers that they take.
+class WriteQueue {
+ public:
+  WriteQueue() = default;
+  explicit WriteQueue(std::uint32_t initial_sequence)
+      : next_sequence_(initial_sequence),
+        acknowledged_sequence_(initial_sequence),
+        run_sequence_(initial_sequence) {}
+
+  void push(WritePool& pool, const WriteRequest& request, std::uint32_t packet_count);
+
+  // Packets of the current write that may be sent for the first time now.
+  [[nodiscard]] std::uint32_t count_sendable_packets(const WritePool& pool,
+                                                     std::uint32_t sequence_range) const {
+    if (current_ == kNoIndex || is_stopped_ ||
+        (has_overlap_candidates() && overlaps_earlier_write(pool))) {
+      return 0;
+    }
+    const std::uint32_t unacknowledged_count = next_sequence_ - acknowledged_sequence_;
+    return unacknowledged_count + 2 * kMaxStripeSize > sequence_range
+               ? 0
+               : pool[current_].get_end_sequence() - next_sequence_;
+  }
+
+  void record_transmission(WritePool& pool, std::uint32_t packet_count) {
+    next_sequence_ += packet_count;
+    if (next_sequence_ == pool[current_].get_end_sequence()) {
+      start_write(pool, current_, pool[current_].next);
+    }
+  }
+
+  // Ignores a `cumulative_sequence` that is stale or was never sent.
+  void record_acknowledgement(std::uint32_t cumulative_sequence) {
+    if (cumulative_sequence - acknowledged_sequence_ <= next_sequence_ - acknowledged_sequence_) {
+      acknowledged_sequence_ = cumulative_sequence;
+    }
+  }
+
+  // The members of the stripe at `sequence` that the cumulative sequence covers.
+  [[nodiscard]] MemberMask find_acknowledged_members(std::uint32_t sequence) const {
+    return make_member_mask(std::clamp<std::int32_t>(
+        compute_distance(sequence, acknowledged_sequence_), 0, kMaxStripeSize));
+  }
+
+  // The write at `index` fails when it becomes the oldest; no further packet is sent for the first
+  // time.
+  void reject_write(WritePool& pool, std::uint32_t index, WriteStatus status) {
+    pool[index].status = status;
+    is_stopped_ = true;
+  }
+
+  // Whether every packet of the oldest write is acknowledged. Requires !is_empty().
+  [[nodiscard]] bool is_oldest_acknowledged(const WritePool& pool) const {
+    return oldest_ != current_ &&
+           compute_distance(pool[oldest_].get_end_sequence(), acknowledged_sequence_) >= 0;
+  }
+  // Returns the removed write, which stays valid until the next push.
+  const QueuedWrite& pop_oldest(WritePool& pool);
+
+  [[nodiscard]] bool is_empty() const { return oldest_ == kNoIndex; }
+  [[nodiscard]] bool is_stopped() const { return is_stopped_; }
+  [[nodiscard]] bool has_unsent_packets() const { return current_ != kNoIndex; }
+  [[nodiscard]] bool has_unacknowledged_packets() const {
+    return acknowledged_sequence_ != next_sequence_;
+  }
+  [[nodiscard]] std::uint32_t get_oldest_index() const { return oldest_; }
+  [[nodiscard]] std::uint32_t get_current_index() const { return current_; }
+  [[nodiscard]] std::uint32_t get_next_sequence() const { return next_sequence_; }
+  [[nodiscard]] std::uint32_t get_acknowledged_sequence() const { return acknowledged_sequence_; }
+
+ private:
+  void start_write(WritePool& pool, std::uint32_t previous_index, std::uint32_t index);
+  [[nodiscard]] bool has_overlap_candidates() const {
+    return oldest_ != current_ && compute_distance(acknowledged_sequence_, run_sequence_) > 0;
+  }
+  // A write waits for the earlier ones that it overlaps, so that their retransmissions cannot
+  // overwrite it.
+  [[nodiscard]] bool overlaps_earlier_write(const WritePool& pool) const;
+
+  std::uint32_t oldest_ = kNoIndex;
+  std::uint32_t current_ = kNoIndex;  // The first write with an unsent packet.
+  std::uint32_t newest_ = kNoIndex;
+  std::uint32_t next_sequence_ = 0;
+  std::uint32_t acknowledged_sequence_ = 0;
+  // Start of the latest run of writes to ascending addresses, which cannot overlap each other.
+  std::uint32_t run_sequence_ = 0;
+  bool is_stopped_ = false;
+};
+
+}  // namespace spray::transport
