@@ -93,7 +93,9 @@ Picoseconds RouteTable::run_timers(NicContext& nic, NicId remote_peer, Picosecon
       const NicId target = route.leaf == nic.location.leaf ? remote_peer : route.probe_target;
       if (target != nic.id) {
         nic.queue_probe(target, PlaneMask{1} << route.plane, route.spine, now);
-        route.probe_count += route.probe_count <= kInitialProbeCount ? 1 : 0;
+        if (route.probe_count <= kInitialProbeCount) {
+          ++route.probe_count;
+        }
       }
       route.due_time = now + (route.probe_count <= kInitialProbeCount ? profile.round_trip
                                                                       : profile.probe_interval);
