@@ -1,0 +1,1 @@
+spray_add_test(transport spray_transport)

@@ -1,0 +1,122 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <utility>
+
+#include "transport/test_network.hpp"
+
+namespace spray::transport {
+namespace {
+
+using namespace std::chrono_literals;
+using ::testing::ElementsAre;
+
+constexpr NicId kSender = 0;
+constexpr NicId kReceiver = 2;
+constexpr std::uint64_t kMebibyte = 1 << 20;
+
+TEST(ErrorTest, RejectedWriteChangesNoByteAndFlushesLaterWrites) {
+  for (const WriteStatus expected : {WriteStatus::kInvalidKey, WriteStatus::kOutOfBounds}) {
+    TestNetwork network;
+    WriteRequest rejected = TestNetwork::make_request(kReceiver, 0, kMebibyte);
+    rejected.remote_offset = TestNetwork::kMemorySize - kMebibyte;
+    if (expected == WriteStatus::kInvalidKey) {
+      ++rejected.key;
+    } else {
+      ++rejected.remote_offset;
+    }
+    const std::vector<std::uint8_t> original = network.get_memory(kReceiver);
+    network.post_write(kSender, TestNetwork::make_request(kReceiver, 0, 0));
+    const std::uint32_t incarnation = network.post_write(kSender, rejected);
+    network.post_write(kSender, TestNetwork::make_request(kReceiver, 0, 0));
+    ASSERT_TRUE(network.run_until_idle());
+    EXPECT_TRUE(network.get_memory(kReceiver) == original);
+
+    EXPECT_GT(network.post_write(kSender, TestNetwork::make_request(kReceiver, 0, 100)),
+              incarnation);
+    ASSERT_TRUE(network.run_until_idle());
+    EXPECT_THAT(network.get_statuses(kSender),
+                ElementsAre(WriteStatus::kOk, expected, WriteStatus::kFlushed, WriteStatus::kOk));
+    EXPECT_EQ(network.get_completions(kReceiver).size(), 2);
+  }
+}
+
+TEST(ErrorTest, RevokedRegionRejectsWrites) {
+  TestNetwork network;
+  ASSERT_TRUE(network.get_endpoint(kReceiver).revoke_region(TestNetwork::kKey));
+  network.post_write(kSender, TestNetwork::make_request(kReceiver, 0, 100));
+  ASSERT_TRUE(network.run_until_idle());
+
+  EXPECT_THAT(network.get_statuses(kSender), ElementsAre(WriteStatus::kInvalidKey));
+}
+
+TEST(ErrorTest, SilentPeerTimesOutAfterFewProbesAndBlocksNoOtherPeer) {
+  TestNetwork network({}, 3);
+  network.set_filter(
+      [](TestPacket& packet) { return packet.stripe.header.destination != kReceiver; });
+  network.post_write(kSender, TestNetwork::make_request(kReceiver, 0, 4 * kMebibyte));
+  network.run_for(100us);
+  network.post_write(kSender, TestNetwork::make_request(4, 0, kMebibyte));
+  network.run_for(21us);
+  EXPECT_THAT(network.get_statuses(kSender), ElementsAre(WriteStatus::kOk));
+
+  ASSERT_TRUE(network.run_until_idle(200ms));
+  EXPECT_THAT(network.get_statuses(kSender), ElementsAre(WriteStatus::kOk, WriteStatus::kTimeout));
+  EXPECT_EQ(network.get_time(), 100ms);
+  EXPECT_LT(network.get_endpoint(kSender).get_counters().control_packets, 2000);
+}
+
+TEST(ErrorTest, OutageJustShorterThanTheTimeoutCausesNoError) {
+  TestNetwork network;
+  network.set_filter([&](TestPacket&) { return network.get_time() > 99'950us; });
+  network.post_write(kSender, TestNetwork::make_request(kReceiver, 0, kMebibyte));
+  ASSERT_TRUE(network.run_until_idle(200ms));
+
+  EXPECT_THAT(network.get_statuses(kSender), ElementsAre(WriteStatus::kOk));
+}
+
+TEST(ErrorTest, PeerThatAnswersButGetsNoDataTimesOut) {
+  TestNetwork network({.timeout = 1ms});
+  network.set_filter([](TestPacket& packet) { return !packet.is_data(); });
+  network.post_write(kSender, TestNetwork::make_request(kReceiver, 0, 100));
+  ASSERT_TRUE(network.run_until_idle(20ms));
+
+  EXPECT_THAT(network.get_statuses(kSender), ElementsAre(WriteStatus::kTimeout));
+}
+
+TEST(ErrorTest, ReceiverRestartFailsOnlyWritesWithTheOldKey) {
+  for (const Picoseconds crash_time : {8us, 100us}) {
+    TestNetwork network;
+    network.post_write(kSender, TestNetwork::make_request(kReceiver, 0, kMebibyte));
+    network.run_for(crash_time);
+    network.get_endpoint(kReceiver).reset();
+    ASSERT_TRUE(
+        network.get_endpoint(kReceiver).register_region(TestNetwork::kKey + 1, 0, kMebibyte));
+    ASSERT_TRUE(network.run_until_idle());
+    WriteRequest request = TestNetwork::make_request(kReceiver, 0, kMebibyte);
+    ++request.key;
+    network.post_write(kSender, request);
+    ASSERT_TRUE(network.run_until_idle());
+
+    EXPECT_THAT(network.get_statuses(kSender),
+                ElementsAre(crash_time == 8us ? WriteStatus::kInvalidKey : WriteStatus::kOk,
+                            WriteStatus::kOk));
+  }
+}
+
+TEST(ErrorTest, RestartedSenderIsNotConfusedWithItsEarlierConnection) {
+  TestNetwork network;
+  network.post_write(kSender, TestNetwork::make_request(kReceiver, 0, kMebibyte));
+  network.run_for(5us);
+  network.get_endpoint(kSender).reset();
+  network.post_write(kSender, TestNetwork::make_request(kReceiver, kMebibyte, kMebibyte));
+  ASSERT_TRUE(network.run_until_idle());
+
+  EXPECT_THAT(network.get_statuses(kSender), ElementsAre(WriteStatus::kOk));
+  EXPECT_TRUE(network.is_range_copied(kSender, kReceiver, kMebibyte, kMebibyte));
+  ASSERT_EQ(network.get_completions(kReceiver).size(), 1);
+  EXPECT_EQ(network.get_completions(kReceiver)[0].immediate, kMebibyte);
+}
+
+}  // namespace
+}  // namespace spray::transport

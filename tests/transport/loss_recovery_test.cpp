@@ -1,0 +1,98 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <utility>
+
+#include "transport/test_network.hpp"
+
+namespace spray::transport {
+namespace {
+
+using namespace std::chrono_literals;
+using ::testing::ElementsAre;
+
+constexpr NicId kSender = 0;
+constexpr NicId kReceiver = 2;
+constexpr std::uint64_t kMebibyte = 1 << 20;
+
+// Applies `change` to the first transmission of packet 11 of a 1 MiB write.
+Counters run_with_changed_packet(const std::function<bool(TestPacket&)>& change,
+                                 Picoseconds time_limit) {
+  TestNetwork network;
+  bool is_changed = false;
+  network.set_filter([&](TestPacket& packet) {
+    return !packet.is_data() || packet.get_packet_index() != 11 ||
+           std::exchange(is_changed, true) || change(packet);
+  });
+  network.post_write(kSender, TestNetwork::make_request(kReceiver, 0, kMebibyte));
+  network.run_for(time_limit);
+  EXPECT_THAT(network.get_statuses(kSender), ElementsAre(WriteStatus::kOk));
+  EXPECT_TRUE(network.is_range_copied(kSender, kReceiver, 0, kMebibyte));
+  return network.get_endpoint(kSender).get_counters();
+}
+
+TEST(LossRecoveryTest, RetransmitsOnlyTheDroppedPacketBeforeTheDeadline) {
+  const Counters counters = run_with_changed_packet([](TestPacket&) { return false; }, 30us);
+  EXPECT_EQ(counters.retransmitted_packets, 1);
+  EXPECT_EQ(counters.timeouts, 0);
+}
+
+TEST(LossRecoveryTest, RetransmitsATrimmedOrCorruptPacketAtOnce) {
+  for (const std::uint8_t marks : {PacketMarks::kTrimmed, PacketMarks::kCorruptPayload}) {
+    const auto mark_packet = [&](TestPacket& packet) {
+      packet.member.marks = marks;
+      return true;
+    };
+    EXPECT_EQ(run_with_changed_packet(mark_packet, 21us).retransmitted_packets, 1);
+  }
+}
+
+TEST(LossRecoveryTest, ReorderingWithinTheQueueBoundIsNotLoss) {
+  TestNetwork network;
+  network.set_filter([&](TestPacket& packet) {
+    if (packet.is_data()) {
+      packet.delay += 3 * network.get_profile().drain_time *
+                      reduce_to_range(hash_values(1, packet.stripe.header.sequence), 100) / 100;
+    }
+    return true;
+  });
+  network.post_write(kSender, TestNetwork::make_request(kReceiver, 0, 4 * kMebibyte));
+  ASSERT_TRUE(network.run_until_idle());
+
+  EXPECT_THAT(network.get_statuses(kSender), ElementsAre(WriteStatus::kOk));
+  EXPECT_EQ(network.get_endpoint(kSender).get_counters().retransmitted_packets, 0);
+}
+
+TEST(LossRecoveryTest, LostAckCausesAQueryAndNoRetransmission) {
+  TestNetwork network;
+  bool has_dropped = false;
+  network.set_filter([&](TestPacket& packet) {
+    return packet.stripe.header.kind != PacketKind::kAck || std::exchange(has_dropped, true);
+  });
+  network.post_write(kSender, TestNetwork::make_request(kReceiver, 0, 32'768));
+  ASSERT_TRUE(network.run_until_idle());
+
+  EXPECT_THAT(network.get_statuses(kSender), ElementsAre(WriteStatus::kOk));
+  EXPECT_EQ(network.get_endpoint(kSender).get_counters().retransmitted_packets, 0);
+}
+
+TEST(LossRecoveryTest, EveryPolicySurvivesHeavyLoss) {
+  for (const PathSelection selection : {PathSelection::kAdaptive, PathSelection::kReps,
+                                        PathSelection::kOblivious, PathSelection::kSinglePath}) {
+    for (const CongestionControl control :
+         {CongestionControl::kAdaptive, CongestionControl::kNscc}) {
+      TestNetwork network({.path_selection = selection, .congestion_control = control});
+      std::uint64_t packet_count = 0;
+      network.set_filter(
+          [&](TestPacket&) { return reduce_to_range(hash_values(2, ++packet_count), 3) != 0; });
+      network.post_write(kSender, TestNetwork::make_request(kReceiver, 0, kMebibyte));
+      ASSERT_TRUE(network.run_until_idle(100ms));
+
+      EXPECT_THAT(network.get_statuses(kSender), ElementsAre(WriteStatus::kOk));
+      EXPECT_TRUE(network.is_range_copied(kSender, kReceiver, 0, kMebibyte));
+    }
+  }
+}
+
+}  // namespace
+}  // namespace spray::transport

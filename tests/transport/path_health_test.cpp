@@ -1,0 +1,92 @@
+#include <gtest/gtest.h>
+
+#include "transport/test_network.hpp"
+
+namespace spray::transport {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr NicId kSender = 0;
+constexpr NicId kReceiver = 2;
+constexpr std::uint64_t kMebibyte = 1 << 20;
+
+// Each NIC of leaf 0 keeps writing to a different leaf. Returns the data packets for which
+// `is_on_path` held during `duration`; they and control packets are dropped if `is_down`.
+std::uint32_t count_path_packets(TestNetwork& network,
+                                 const std::function<bool(const TestPacket&)>& is_on_path,
+                                 bool is_down, Picoseconds duration) {
+  std::uint32_t packet_count = 0;
+  network.set_filter([&](TestPacket& packet) {
+    packet_count += is_on_path(packet) && packet.is_data() ? 1 : 0;
+    return !(is_down && is_on_path(packet));
+  });
+  for (Picoseconds time{0}; time < duration; time += 10us) {
+    for (const NicId sender : {kSender, kSender + 1}) {
+      const std::uint64_t offset = network.get_time() / 10us % 4 * kMebibyte;
+      network.post_write(sender,
+                         TestNetwork::make_request(kReceiver + 2 * sender, offset, kMebibyte));
+    }
+    network.run_for(10us);
+  }
+  network.set_filter([](TestPacket&) { return true; });
+  return packet_count;
+}
+
+void expect_retirement_and_restoration(const std::function<bool(const TestPacket&)>& is_on_path) {
+  TestNetwork network({}, 3);
+  EXPECT_GT(count_path_packets(network, is_on_path, true, 50us), 0);
+  EXPECT_EQ(count_path_packets(network, is_on_path, true, 200us), 0);
+  count_path_packets(network, is_on_path, false, 60us);
+  EXPECT_GT(count_path_packets(network, is_on_path, false, 50us), 0);
+  EXPECT_TRUE(network.run_until_idle());
+}
+
+bool is_on_link(const TestPacket& packet) {
+  const PacketHeader& header = packet.stripe.header;
+  return packet.member.plane == 3 && header.label == 9 &&
+         (header.source < 2) != (header.destination < 2);
+}
+
+TEST(PathHealthTest, RetiresAndRestoresADeadLink) { expect_retirement_and_restoration(is_on_link); }
+
+TEST(PathHealthTest, RetiresAndRestoresADeadPlane) {
+  expect_retirement_and_restoration(
+      [](const TestPacket& packet) { return packet.member.plane == 3; });
+}
+
+TEST(PathHealthTest, KeepsALossyLinkRetiredAlthoughProbesSucceed) {
+  TestNetwork network({}, 3);
+  const auto is_data_on_link = [](const TestPacket& packet) {
+    return packet.is_data() && is_on_link(packet);
+  };
+  count_path_packets(network, is_data_on_link, true, 50us);
+  EXPECT_EQ(count_path_packets(network, is_data_on_link, false, 500us), 0);
+  EXPECT_GT(
+      count_path_packets(network, is_data_on_link, false, network.get_profile().hold_down_time), 0);
+}
+
+TEST(PathHealthTest, SendsNothingOnAPortThatIsSignalledDown) {
+  TestNetwork network({}, 3);
+  network.get_endpoint(kSender).handle_link_signal(3, false, network.get_time());
+  const auto is_on_port = [](const TestPacket& packet) {
+    return packet.member.plane == 3 && packet.stripe.header.source == kSender;
+  };
+  EXPECT_EQ(count_path_packets(network, is_on_port, true, 50us), 0);
+}
+
+TEST(LinkArbiterTest, NeedsTwoRoutesThatShareOnlyTheLink) {
+  const TestNetwork network;
+  LinkArbiter arbiter;
+  const auto record_report = [&](std::uint32_t spine, NicId near_nic, std::uint32_t far_leaf) {
+    return arbiter.record_report(network.get_profile(), {3, spine, near_nic, far_leaf}, 0us);
+  };
+  EXPECT_FALSE(record_report(9, 0, 5));
+  EXPECT_FALSE(record_report(9, 0, 6));  // The NIC's own port may be at fault.
+  EXPECT_FALSE(record_report(8, 1, 7));
+  EXPECT_FALSE(record_report(8, 0, 7));  // The far leaf's link may be at fault.
+  EXPECT_TRUE(record_report(9, 1, 7));
+}
+
+}  // namespace
+}  // namespace spray::transport

@@ -1,0 +1,102 @@
+#include "transport/test_network.hpp"
+
+#include <algorithm>
+
+namespace spray::transport {
+
+TestNetwork::TestNetwork(const TransportConfig& config, std::uint32_t leaf_count)
+    : topology_({.host_count = 2 * leaf_count, .nics_per_host = 1, .nics_per_leaf = 2}),
+      profile_(config, topology_, 1),
+      completions_(std::size_t{2} * leaf_count) {
+  for (NicId nic = 0; nic < 2 * leaf_count; ++nic) {
+    SPRAY_CHECK(endpoints_.emplace_back(profile_, nic).register_region(kKey, 0, kMemorySize));
+    std::vector<std::uint8_t>& memory = memories_.emplace_back(kMemorySize);
+    for (std::size_t offset = 0; offset < kMemorySize; offset += sizeof(std::uint64_t)) {
+      const std::uint64_t word = hash_values(nic, offset);
+      std::memcpy(&memory[offset], &word, sizeof(word));
+    }
+  }
+}
+
+WriteRequest TestNetwork::make_request(NicId destination, std::uint64_t offset,
+                                       std::uint64_t size) {
+  return {.destination = destination,
+          .key = kKey,
+          .remote_offset = offset,
+          .source_address = offset,
+          .size = size,
+          .context = offset,
+          .immediate = static_cast<std::uint32_t>(offset),
+          .has_immediate = true};
+}
+
+void TestNetwork::run_for(Picoseconds duration) {
+  const Picoseconds end_time = now_ + duration;
+  static_cast<void>(run_until_idle(duration));
+  now_ = end_time;
+}
+
+bool TestNetwork::run_until_idle(Picoseconds timeout) {
+  const Picoseconds end_time = now_ + timeout;
+  for (Picoseconds time = find_next_event_time(); time <= end_time; time = find_next_event_time()) {
+    now_ = std::max(now_, time);
+    run_events();
+  }
+  return find_next_event_time() == kNever;
+}
+
+bool TestNetwork::is_range_copied(NicId source, NicId destination, std::uint64_t offset,
+                                  std::uint64_t size) const {
+  return std::ranges::equal(std::span(memories_[source]).subspan(offset, size),
+                            std::span(memories_[destination]).subspan(offset, size));
+}
+
+std::vector<WriteStatus> TestNetwork::get_statuses(NicId nic) const {
+  std::vector<WriteStatus> statuses;
+  for (const Completion& completion : completions_[nic]) {
+    statuses.push_back(completion.status);
+  }
+  return statuses;
+}
+
+Picoseconds TestNetwork::find_next_event_time() const {
+  Picoseconds time = packets_.empty() ? kNever : packets_.begin()->first;
+  for (const Endpoint& endpoint : endpoints_) {
+    time = std::min(time, endpoint.get_next_deadline());
+  }
+  return time;
+}
+
+void TestNetwork::run_events() {
+  while (!packets_.empty() && packets_.begin()->first <= now_) {
+    const TestPacket packet = packets_.extract(packets_.begin()).mapped();
+    const PacketHeader& header = packet.stripe.header;
+    if (const auto placement =
+            endpoints_[header.destination].handle_packet(header, packet.member, now_)) {
+      const std::uint64_t source_address =
+          packet.stripe.source_address + std::uint64_t{packet.member.index} * profile_.config.mtu;
+      std::copy_n(memories_[header.source].data() + source_address, placement->size,
+                  memories_[header.destination].data() + placement->address);
+    }
+  }
+  for (NicId nic = 0; nic < endpoints_.size(); ++nic) {
+    Stripe stripe{};
+    while (endpoints_[nic].poll_stripe(now_, stripe)) {
+      std::uint8_t index = 0;
+      for (PlaneMask planes = stripe.header.plane_mask; planes != 0; planes &= planes - 1) {
+        TestPacket packet = {stripe,
+                             {index++, static_cast<std::uint8_t>(find_lowest_bit(planes)), 0},
+                             profile_.round_trip / 2};
+        if (filter_(packet)) {
+          inject_packet(packet);
+        }
+      }
+    }
+    SPRAY_CHECK(endpoints_[nic].get_next_deadline() > now_);
+    while (const auto completion = endpoints_[nic].poll_completion()) {
+      completions_[nic].push_back(*completion);
+    }
+  }
+}
+
+}  // namespace spray::transport
