@@ -1,16 +1,16 @@
 #pragma once
 
 #include <cstdint>
+#include <vector>
 
-#include "base/topology.hpp"
+#include "metrics/leaf_context.hpp"
+#include "metrics/loss_tracker.hpp"
+#include "metrics/recovery_tracker.hpp"
 #include "metrics/result_chunk.hpp"
-#include "scenario/scenario.hpp"
+#include "metrics/throughput_tracker.hpp"
+#include "metrics/write_rows.hpp"
 #include "transport/packet.hpp"
 #include "transport/work.hpp"
-
-namespace spray::workload {
-class TrafficPlan;
-}
 
 namespace spray::metrics {
 
@@ -34,14 +34,24 @@ class LeafRecorder {
 
   // Takes the first placement of member `member_index` of `header`, with `size` payload bytes.
   void record_placement(std::uint32_t nic_index, const transport::PacketHeader& header,
-                        std::uint32_t member_index, std::uint32_t size, Picoseconds time);
+                        std::uint32_t member_index, std::uint32_t size, Picoseconds time) {
+    NicProgress& progress = progress_[nic_index];
+    if (time >= progress.next_boundary) [[unlikely]] {
+      advance_time(nic_index, time);
+    }
+    if (progress.missing_count != 0) [[unlikely]] {
+      record_repair(nic_index, header, member_index, time);
+    }
+    progress.placed_size += size;
+    progress.last_placement_time = time;
+  }
   // Takes, at the destination, a data packet that a fault destroyed at `loss_time` and whose bytes
   // are not placed yet. Its later placement gives a loss repair time.
   void record_missing_packet(std::uint32_t nic_index, const transport::PacketHeader& header,
                              std::uint32_t member_index, std::uint32_t fault_index,
                              Picoseconds loss_time);
   // Takes the arrival of a trimmed header.
-  void record_trimmed_header(std::uint32_t nic_index);
+  void record_trimmed_header(std::uint32_t nic_index) { ++progress_[nic_index].trimmed_count; }
   // Takes each write once, at its destination's leaf.
   void record_write(const WriteRecord& record);
   void record_path_event(NicId nic, const transport::PathEvent& event);
@@ -57,8 +67,41 @@ class LeafRecorder {
   // not. Needed from FaultTotals::kBaselineDuration before the fault to kReuseHorizon after it.
   void record_fault_crossing(std::uint32_t fault_index, NicId source, Picoseconds time);
 
-  void visit_state(ArchiveWriter& archive);
-  void visit_state(ArchiveReader& archive);
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(chunk_, progress_, endpoints_, sampled_writes_, throughput_, recovery_, losses_);
+  }
+
+ private:
+  // All that a placement touches. The sizes and counts are those of the current step.
+  struct alignas(32) NicProgress {
+    Picoseconds next_boundary{0};  // Of an output bin or a recovery slot.
+    Picoseconds last_placement_time{0};
+    std::uint64_t placed_size = 0;
+    std::uint32_t missing_count = 0;
+    std::uint32_t trimmed_count = 0;
+  };
+
+  struct EndpointTotals {
+    transport::Counters counters;
+    std::uint64_t peak_memory_size = 0;
+  };
+
+  void advance_time(std::uint32_t nic_index, Picoseconds time);
+  void record_repair(std::uint32_t nic_index, const transport::PacketHeader& header,
+                     std::uint32_t member_index, Picoseconds time);
+  void attach_evidence(std::vector<SlowWrite>& writes) const;
+
+  LeafContext context_;
+  WriteSampler sampler_;
+  FaultSelector fault_selector_;
+  ResultChunk chunk_;
+  std::vector<NicProgress> progress_;
+  std::vector<EndpointTotals> endpoints_;
+  std::vector<WriteRecord> sampled_writes_;
+  ThroughputTracker throughput_;
+  RecoveryTracker recovery_;
+  LossTracker losses_;
 };
 
 }  // namespace spray::metrics

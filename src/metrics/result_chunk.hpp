@@ -18,7 +18,7 @@ namespace spray::metrics {
 // The value of a maximum over no instant or duration.
 inline constexpr Picoseconds kUnset{-1};
 
-inline constexpr std::size_t kSlowestWriteCount = 20;
+inline constexpr std::size_t kSlowestWriteCount = 10;
 inline constexpr std::size_t kBusiestReceiverCount = 16;
 inline constexpr std::size_t kOutcomeCount = static_cast<std::size_t>(WriteOutcome::kCancelled) + 1;
 
@@ -36,6 +36,7 @@ struct PortTotals {
   std::uint64_t peak_queue_size = 0;          // Bytes in the data class of one port.
 
   void merge(const PortTotals& other);
+  bool operator==(const PortTotals&) const = default;
 };
 
 struct PortGroup {
@@ -133,8 +134,8 @@ struct FaultTotals {
   }
 };
 
-// The data packets of one connection that faults destroyed in one step.
-struct ConnectionLosses {
+// The data packets of one write that faults destroyed.
+struct WriteLosses {
   std::uint32_t lost_packets = 0;
   std::uint32_t last_repair_fault = 0;  // Index of the fault whose loss was repaired last.
   Picoseconds last_repair_time = kUnset;
@@ -143,14 +144,15 @@ struct ConnectionLosses {
 
 // A write, with the evidence about it that its receiver's leaf has.
 struct SlowWrite {
-  WriteRecord record;
-  Picoseconds step_start;
-  ConnectionLosses losses;
-  std::uint64_t receiver_trimmed_packets;  // Trimmed headers that reached the receiver in the step.
+  WriteRecord record{};
+  Picoseconds step_start{0};
+  WriteLosses losses;
+  std::uint64_t receiver_trimmed_packets = 0;  // Trimmed headers at the receiver in the step.
 };
 
-// Failed writes first, then by descending time from the step's start to the completion.
-bool is_slower(const SlowWrite& left, const SlowWrite& right);
+// Total orders over posted writes. Failed writes come first in both.
+bool has_longer_duration(const SlowWrite& left, const SlowWrite& right);   // From the post.
+bool has_later_completion(const SlowWrite& left, const SlowWrite& right);  // From the step's start.
 
 // One NIC's inbound traffic in one step.
 struct ReceiverLoad {
@@ -174,14 +176,15 @@ struct Totals {
   KeyedTable<PortGroup, PortTotals> ports;
   KeyedTable<LinkId, LinkTotals> links;
   Histogram loss_repair_times;
-  std::vector<SlowWrite> slowest_writes;  // Sorted by is_slower.
+  std::vector<SlowWrite> longest_writes;  // Sorted by has_longer_duration.
+  std::vector<SlowWrite> last_writes;     // Sorted by has_later_completion.
 
   void merge(const Totals& other);
 
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(digest, counters, transport_memory_size, blocks, faults, ports, links,
-            loss_repair_times, slowest_writes);
+            loss_repair_times, longest_writes, last_writes);
   }
 };
 
@@ -206,12 +209,13 @@ struct IdealBound {
 // The CSV rows of one leaf, formatted by its owner.
 struct LeafRows {
   std::uint32_t leaf = 0;
+  std::uint64_t write_row_count = 0;
   std::string write_rows;
   std::string throughput_rows;
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(leaf, write_rows, throughput_rows);
+    archive(leaf, write_row_count, write_rows, throughput_rows);
   }
 };
 

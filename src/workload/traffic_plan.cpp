@@ -62,6 +62,9 @@ TrafficPlan::TrafficPlan(const Scenario& scenario, const Topology& topology)
                        .writes_per_edge = static_cast<std::uint32_t>(writes_per_edge)});
   }
   index_segments(scenario.fabric.get_nic_count());
+  for (NicId nic = 0; nic < scenario.fabric.get_nic_count(); ++nic) {
+    write_count_ += get_outgoing_count(nic);
+  }
 }
 
 void TrafficPlan::index_segments(std::uint32_t nic_count) {

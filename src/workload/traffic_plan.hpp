@@ -53,6 +53,8 @@ class TrafficPlan {
   // or a NIC has more than kMaxWritesPerNic writes in one direction.
   TrafficPlan(const Scenario& scenario, const Topology& topology);
 
+  // Of one step.
+  [[nodiscard]] std::uint64_t get_write_count() const { return write_count_; }
   [[nodiscard]] std::uint32_t get_outgoing_count(NicId nic) const;
   [[nodiscard]] std::uint32_t get_incoming_count(NicId nic) const;
 
@@ -100,6 +102,7 @@ class TrafficPlan {
   void index_segments(std::uint32_t nic_count);
 
   const Scenario* scenario_;
+  std::uint64_t write_count_ = 0;
   std::vector<Block> blocks_;
   std::vector<std::uint32_t> segment_offsets_;  // By NIC, into `segments_`.
   std::vector<Segment> segments_;

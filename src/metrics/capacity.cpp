@@ -1,0 +1,126 @@
+#include "metrics/capacity.hpp"
+
+#include <algorithm>
+#include <map>
+#include <numeric>
+#include <utility>
+
+namespace spray::metrics {
+namespace {
+
+// The combined effect of the faults on one link.
+struct LinkState {
+  double rate_share = 1.0;
+  double delivery_probability = 1.0;
+
+  void apply_fault(const Fault& fault, LinkRate link_rate) {
+    if (fault.kind == FaultKind::kDegrade) {
+      rate_share = std::min(rate_share, static_cast<double>(fault.bits_per_second) /
+                                            static_cast<double>(link_rate.get_bits_per_second()));
+    } else if (fault.kind == FaultKind::kDrop || fault.kind == FaultKind::kCorrupt) {
+      delivery_probability *= 1.0 - fault.probability;
+    } else {
+      delivery_probability = 0.0;
+    }
+  }
+
+  [[nodiscard]] double get_capacity() const { return rate_share * delivery_probability; }
+};
+
+bool is_active(const Fault& fault, FaultDirection direction, Picoseconds time) {
+  return time >= fault.start && time < fault.end && reduces_capacity(fault, direction) &&
+         (fault.kind != FaultKind::kFlap || (time - fault.start) % fault.period < fault.down_time);
+}
+
+}  // namespace
+
+bool reduces_capacity(const Fault& fault, FaultDirection direction) {
+  return fault.kind != FaultKind::kDuplicate && fault.kind != FaultKind::kDelay &&
+         (fault.direction == FaultDirection::kBoth || fault.direction == direction);
+}
+
+Picoseconds get_next_change(const FaultList& faults, Picoseconds time) {
+  Picoseconds next_change = kNever;
+  for (const Fault* fault : faults) {
+    if (time < fault->start) {
+      next_change = std::min(next_change, fault->start);
+    } else if (time < fault->end) {
+      next_change = std::min(next_change, fault->end);
+      if (fault->kind == FaultKind::kFlap) {
+        const Picoseconds phase = (time - fault->start) % fault->period;
+        const Picoseconds edge = phase < fault->down_time ? fault->down_time : fault->period;
+        next_change = std::min(next_change, time - phase + edge);
+      }
+    }
+  }
+  return next_change;
+}
+
+PlaneCapacities compute_port_capacities(const Topology& topology, const FaultList& faults,
+                                        NicId nic, FaultDirection direction, Picoseconds time) {
+  const FabricConfig& fabric = topology.get_config();
+  std::array<LinkState, kMaxPlaneCount> ports;
+  for (const Fault* fault : faults) {
+    const PlaneMask planes = get_covered_ports(*fault, topology, nic);
+    if (planes == 0 || !is_active(*fault, direction, time)) {
+      continue;
+    }
+    for (std::uint32_t plane = 0; plane < fabric.plane_count; ++plane) {
+      if (((planes >> plane) & 1) != 0) {
+        ports[plane].apply_fault(*fault, fabric.link_rate);
+      }
+    }
+  }
+  PlaneCapacities capacities{};
+  for (std::uint32_t plane = 0; plane < fabric.plane_count; ++plane) {
+    if (((topology.get_location(nic).plane_mask >> plane) & 1) != 0) {
+      capacities[plane] = ports[plane].get_capacity();
+    }
+  }
+  return capacities;
+}
+
+PlaneCapacities compute_leaf_capacities(const Topology& topology, const FaultList& faults,
+                                        std::uint32_t leaf, FaultDirection direction,
+                                        Picoseconds time) {
+  const FabricConfig& fabric = topology.get_config();
+  std::array<LinkState, kMaxPlaneCount> planes;
+  FaultList link_faults;
+  for (const Fault* fault : faults) {
+    if (!covers_fabric_links(*fault, leaf) || !is_active(*fault, direction, time)) {
+      continue;
+    }
+    if (fault->target == FaultTarget::kFabricLink || fault->target == FaultTarget::kSpine) {
+      link_faults.push_back(fault);
+    } else {
+      planes[fault->plane].apply_fault(*fault, fabric.link_rate);
+    }
+  }
+  std::map<std::pair<std::uint32_t, std::uint32_t>, LinkState> links;  // By plane and spine.
+  for (const Fault* fault : link_faults) {
+    links.try_emplace({fault->plane, fault->spine}, planes[fault->plane])
+        .first->second.apply_fault(*fault, fabric.link_rate);
+  }
+
+  PlaneCapacities capacities{};
+  for (std::uint32_t plane = 0; plane < fabric.plane_count; ++plane) {
+    capacities[plane] = planes[plane].get_capacity() * fabric.spine_count;
+  }
+  for (const auto& [link, state] : links) {
+    const double deficit = planes[link.first].get_capacity() - state.get_capacity();
+    capacities[link.first] = std::max(0.0, capacities[link.first] - deficit);
+  }
+  return capacities;
+}
+
+void limit_capacities(PlaneCapacities& capacities, const PlaneCapacities& limits, double scale) {
+  for (std::uint32_t plane = 0; plane < kMaxPlaneCount; ++plane) {
+    capacities[plane] = std::min(capacities[plane], limits[plane] * scale);
+  }
+}
+
+double sum_capacities(const PlaneCapacities& capacities) {
+  return std::accumulate(capacities.begin(), capacities.end(), 0.0);
+}
+
+}  // namespace spray::metrics

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "metrics/fault_scope.hpp"
+
+// The capacity that survives a list of faults at one instant, in multiples of the link rate.
+namespace spray::metrics {
+
+using PlaneCapacities = std::array<double, kMaxPlaneCount>;
+
+// Whether `fault` can lower a link's capacity in `direction`, which is kUp or kDown.
+bool reduces_capacity(const Fault& fault, FaultDirection direction);
+
+// The first instant after `time` at which a fault starts, ends or flaps; kNever if there is none.
+Picoseconds get_next_change(const FaultList& faults, Picoseconds time);
+
+// Of the port of `nic` in each plane.
+PlaneCapacities compute_port_capacities(const Topology& topology, const FaultList& faults,
+                                        NicId nic, FaultDirection direction, Picoseconds time);
+
+// Of all the links between leaf index `leaf` and the spines of each plane.
+PlaneCapacities compute_leaf_capacities(const Topology& topology, const FaultList& faults,
+                                        std::uint32_t leaf, FaultDirection direction,
+                                        Picoseconds time);
+
+// Lowers each plane of `capacities` to `scale` times that of `limits`.
+void limit_capacities(PlaneCapacities& capacities, const PlaneCapacities& limits,
+                      double scale = 1.0);
+
+double sum_capacities(const PlaneCapacities& capacities);
+
+}  // namespace spray::metrics

@@ -1,0 +1,194 @@
+#include "metrics/leaf_recorder.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "metrics/counter_fields.hpp"
+#include "metrics/ideal_time.hpp"
+
+namespace spray::metrics {
+namespace {
+
+void add_write(WriteTotals& totals, const WriteRecord& record, Picoseconds step_start) {
+  ++totals.outcome_counts.at(static_cast<std::size_t>(record.outcome));
+  if (record.completion_time != kNever) {
+    totals.slowest_time = std::max(totals.slowest_time, record.completion_time - step_start);
+  }
+  if (record.first_placement_time != kNever) {
+    totals.max_first_wait =
+        std::max(totals.max_first_wait, record.first_placement_time - record.post_time);
+  }
+  if (record.max_gap != kNever) {
+    totals.max_gap = std::max(totals.max_gap, record.max_gap);
+  }
+  if (record.outcome == WriteOutcome::kOk) {
+    totals.ok_size += record.size;
+    totals.completion_times.add_value(record.completion_time - record.post_time);
+  }
+}
+
+}  // namespace
+
+LeafRecorder::LeafRecorder(const Scenario& scenario, const Topology& topology,
+                           const workload::TrafficPlan& plan, std::uint32_t leaf)
+    : context_{&scenario, &topology, &plan, leaf},
+      sampler_(scenario, plan),
+      fault_selector_(scenario.faults),
+      progress_(context_.get_nics().size()),
+      endpoints_(progress_.size()),
+      throughput_(context_),
+      recovery_(context_) {}
+
+void LeafRecorder::begin_step(std::uint32_t step, Picoseconds start_time) {
+  chunk_.step = step;
+  chunk_.start_time = start_time;
+}
+
+ResultChunk LeafRecorder::end_step(Picoseconds next_start_time) {
+  chunk_.leaf_count = 1;
+  const IdealBounds bounds =
+      compute_leaf_ideal(context_, {chunk_.step, chunk_.start_time, next_start_time});
+  chunk_.ideal = bounds.with_faults;
+  chunk_.fault_free_ideal = bounds.fault_free;
+  attach_evidence(chunk_.totals.longest_writes);
+  attach_evidence(chunk_.totals.last_writes);
+  losses_ = {};
+
+  LeafRows rows{context_.leaf, sampled_writes_.size(), format_write_rows(sampled_writes_), {}};
+  sampled_writes_ = std::vector<WriteRecord>();
+  for (std::uint32_t nic_index = 0; nic_index < progress_.size(); ++nic_index) {
+    const NicProgress progress = std::exchange(progress_[nic_index], {});
+    recovery_.end_step(nic_index, next_start_time, progress.placed_size, chunk_);
+    throughput_.end_step(nic_index, next_start_time, progress.placed_size, chunk_,
+                         rows.throughput_rows);
+    if (progress.placed_size != 0) {
+      chunk_.placed_size += progress.placed_size;
+      ++chunk_.receiver_count;
+      const ReceiverLoad load{chunk_.step, context_.get_nics()[nic_index], progress.placed_size,
+                              progress.trimmed_count,
+                              progress.last_placement_time - chunk_.start_time};
+      insert_top_element(chunk_.busiest_receivers, load, kBusiestReceiverCount, is_busier);
+    }
+  }
+  chunk_.rows.push_back(std::move(rows));
+
+  ResultChunk chunk = std::exchange(chunk_, {});
+  begin_step(chunk.step + 1, next_start_time);
+  return chunk;
+}
+
+void LeafRecorder::record_missing_packet(std::uint32_t nic_index,
+                                         const transport::PacketHeader& header,
+                                         std::uint32_t member_index, std::uint32_t fault_index,
+                                         Picoseconds loss_time) {
+  progress_[nic_index].missing_count +=
+      losses_.add_loss(header, member_index, fault_index, loss_time);
+}
+
+void LeafRecorder::record_write(const WriteRecord& record) {
+  Totals& totals = chunk_.totals;
+  totals.digest += hash_write(record);
+  add_write(totals.blocks[record.traffic_block], record, chunk_.start_time);
+  if (sampler_.is_sampled(record)) {
+    sampled_writes_.push_back(record);
+  }
+  if (record.completion_time != kNever && record.post_time != kNever) {
+    const SlowWrite write{.record = record, .step_start = chunk_.start_time, .losses = {}};
+    insert_top_element(totals.longest_writes, write, kSlowestWriteCount, has_longer_duration);
+    insert_top_element(totals.last_writes, write, kSlowestWriteCount, has_later_completion);
+  }
+}
+
+void LeafRecorder::record_path_event(NicId nic, const transport::PathEvent& event) {
+  const LinkId link = event.scope == LinkId::Scope::kFabricLink
+                          ? make_fabric_link(event.plane, event.node, event.spine)
+                          : make_nic_link(event.plane, event.node);
+  chunk_.totals.links[link].merge(
+      event.is_retired ? LinkTotals{.retirement_count = 1, .first_retirement_time = event.time}
+                       : LinkTotals{.restoration_count = 1});
+
+  for (const Fault* fault : fault_selector_.get_faults(chunk_.start_time, event.time)) {
+    if (event.time >= fault->start && event.time < fault->end && get_lossy_link(*fault) == link) {
+      auto& verdicts =
+          chunk_.totals.faults[fault_selector_.get_index(*fault)].senders[nic].verdicts;
+      if (verdicts.size() < SenderExposure::kMaxVerdictCount) {
+        verdicts.push_back({event.time, event.is_retired ? 1U : 0U});
+      }
+    }
+  }
+}
+
+void LeafRecorder::record_endpoint(std::uint32_t nic_index, const transport::Counters& counters,
+                                   std::uint64_t memory_size) {
+  EndpointTotals& endpoint = endpoints_[nic_index];
+  for (const CounterField& field : kCounterFields) {
+    chunk_.totals.counters.*field.member +=
+        counters.*field.member - endpoint.counters.*field.member;
+  }
+  endpoint.counters = counters;
+  if (memory_size > endpoint.peak_memory_size) {
+    chunk_.totals.transport_memory_size += memory_size - endpoint.peak_memory_size;
+    endpoint.peak_memory_size = memory_size;
+  }
+}
+
+void LeafRecorder::record_ports(std::uint32_t plane, PortTier tier, const PortTotals& totals) {
+  if (totals != PortTotals{}) {
+    const PortGroup group{context_.leaf, static_cast<std::uint16_t>(plane),
+                          static_cast<std::uint16_t>(tier)};
+    chunk_.totals.ports[group].merge(totals);
+  }
+}
+
+void LeafRecorder::record_fault_loss(std::uint32_t fault_index, LinkId link, NicId source,
+                                     Picoseconds time) {
+  ++chunk_.totals.links[link].lost_packets;
+  FaultTotals& totals = chunk_.totals.faults[fault_index];
+  ++totals.lost_packets;
+  totals.last_loss_time = std::max(totals.last_loss_time, time);
+  if (get_lossy_link(context_.scenario->faults[fault_index])) {
+    totals.senders[source].merge({time, time, {}});
+  }
+}
+
+void LeafRecorder::record_fault_crossing(std::uint32_t fault_index, NicId source,
+                                         Picoseconds time) {
+  const Fault& fault = context_.scenario->faults[fault_index];
+  if (time < fault.start) {
+    if (fault.end != kNever && time >= fault.start - FaultTotals::kBaselineDuration) {
+      ++chunk_.totals.faults[fault_index].baseline_packets;
+    }
+  } else if (time < fault.end) {
+    if (get_lossy_link(fault)) {
+      chunk_.totals.faults[fault_index].senders[source].merge({kNever, time, {}});
+    }
+  } else if (time - fault.end < FaultTotals::kReuseHorizon) {
+    std::vector<std::uint64_t>& bins = chunk_.totals.faults[fault_index].reuse_packets;
+    const auto bin = static_cast<std::size_t>((time - fault.end) / FaultTotals::kReuseBin);
+    bins.resize(std::max(bins.size(), bin + 1));
+    ++bins[bin];
+  }
+}
+
+void LeafRecorder::advance_time(std::uint32_t nic_index, Picoseconds time) {
+  NicProgress& progress = progress_[nic_index];
+  progress.next_boundary =
+      std::min(throughput_.advance_time(nic_index, time, progress.placed_size, chunk_),
+               recovery_.advance_time(nic_index, time, progress.placed_size, chunk_));
+}
+
+void LeafRecorder::record_repair(std::uint32_t nic_index, const transport::PacketHeader& header,
+                                 std::uint32_t member_index, Picoseconds time) {
+  progress_[nic_index].missing_count -=
+      losses_.repair_losses(header, member_index, time, chunk_.totals.loss_repair_times);
+}
+
+void LeafRecorder::attach_evidence(std::vector<SlowWrite>& writes) const {
+  for (SlowWrite& write : writes) {
+    write.losses = losses_.get_write_losses(write.record);
+    write.receiver_trimmed_packets =
+        progress_[context_.topology->get_location(write.record.destination).index].trimmed_count;
+  }
+}
+
+}  // namespace spray::metrics

@@ -1,0 +1,180 @@
+#include "metrics/recovery_tracker.hpp"
+
+#include <algorithm>
+#include <map>
+
+namespace spray::metrics {
+namespace {
+
+// The first of `faults`, which are sorted, that starts at or after `time`.
+FaultList::const_iterator find_first_start(const FaultList& faults, Picoseconds time) {
+  return std::partition_point(faults.begin(), faults.end(),
+                              [&](const Fault* fault) { return fault->start < time; });
+}
+
+// Payload bytes posted to `receiver` by `offset` in the step. A ring round above 0 counts once
+// `placed_size` covers everything before it.
+std::uint64_t compute_released_size(const workload::TrafficPlan& plan, std::uint32_t step,
+                                    NicId receiver, Picoseconds offset, std::uint64_t placed_size) {
+  std::map<std::uint32_t, std::uint64_t> round_sizes;
+  for (std::uint32_t index = 0; index < plan.get_incoming_count(receiver); ++index) {
+    const workload::PlannedWrite write = plan.get_incoming_write(step, receiver, index);
+    if (write.start <= offset) {
+      round_sizes[write.round] += write.size;
+    }
+  }
+  std::uint64_t released_size = 0;
+  for (const auto& [round, size] : round_sizes) {
+    if (released_size > placed_size) {
+      break;
+    }
+    released_size += size;
+  }
+  return released_size;
+}
+
+}  // namespace
+
+RecoveryTracker::RecoveryTracker(const LeafContext& context)
+    : context_(context),
+      fault_selector_(context.scenario->faults),
+      goodput_limit_(context),
+      receivers_(context.get_nics().size()) {}
+
+Picoseconds RecoveryTracker::advance_time(std::uint32_t nic_index, Picoseconds time,
+                                          std::uint64_t placed_size, ResultChunk& chunk) {
+  Receiver& receiver = receivers_[nic_index];
+  const std::int64_t last_slot = time / kSlot;
+  if (placed_size != 0) {
+    const FaultList& faults =
+        fault_selector_.get_faults(chunk.start_time, time + GoodputLimit::kLookahead);
+    // No byte was placed after the first of these boundaries, so later windows are empty.
+    const std::int64_t last_filled_slot =
+        std::min(last_slot, receiver.next_slot + kWindowSlotCount);
+    for (std::int64_t slot = receiver.next_slot; slot <= last_filled_slot; ++slot) {
+      std::uint32_t& history = receiver.history[slot % kWindowSlotCount];
+      const std::uint32_t size = static_cast<std::uint32_t>(placed_size) - history;
+      history = static_cast<std::uint32_t>(placed_size);
+      const Window window{nic_index, slot * kSlot, size, placed_size - size};
+      if (!receiver.judged_faults.empty()) {
+        judge_window(window, faults, chunk);
+      }
+      if (!faults.empty()) {
+        start_judging(window, faults, chunk);
+      }
+    }
+    if (last_slot > last_filled_slot) {
+      judge_empty_windows({nic_index, last_slot * kSlot, 0, placed_size}, faults, chunk);
+    }
+  }
+  receiver.next_slot = last_slot + 1;
+  return receiver.next_slot * kSlot;
+}
+
+void RecoveryTracker::end_step(std::uint32_t nic_index, Picoseconds next_start_time,
+                               std::uint64_t placed_size, ResultChunk& chunk) {
+  advance_time(nic_index, next_start_time, placed_size, chunk);
+  receivers_[nic_index] = Receiver{};
+}
+
+// Starts judging the faults whose last earlier window is `window`.
+void RecoveryTracker::start_judging(const Window& window, const FaultList& faults,
+                                    ResultChunk& chunk) {
+  const auto first_fault = find_first_start(faults, window.end_time);
+  if (first_fault == faults.end() || (*first_fault)->start >= window.end_time + kSlot) {
+    return;
+  }
+  const NicId nic = context_.get_nics()[window.nic_index];
+  std::vector<NicId> path_ends{nic};
+  for (std::uint32_t index = 0; index < context_.plan->get_incoming_count(nic); ++index) {
+    path_ends.push_back(context_.plan->get_incoming_write(chunk.step, nic, index).source);
+  }
+  const auto end_fault = find_first_start(faults, window.end_time + kSlot);
+  for (auto fault = first_fault; fault != end_fault; ++fault) {
+    const bool is_affected = std::any_of(path_ends.begin(), path_ends.end(), [&](NicId path_end) {
+      return covers_paths(**fault, *context_.topology, path_end);
+    });
+    if (is_affected && window.size != 0 && is_saturated(window, faults, chunk.step)) {
+      const std::uint32_t fault_index = fault_selector_.get_index(**fault);
+      receivers_[window.nic_index].judged_faults.push_back(fault_index);
+      FaultTotals& totals = chunk.totals.faults[fault_index];
+      totals.recovery.merge({Picoseconds{0}, nic});
+      totals.isolated_recovery.merge({Picoseconds{0}, nic});
+    }
+  }
+}
+
+void RecoveryTracker::judge_window(const Window& window, const FaultList& faults,
+                                   ResultChunk& chunk) {
+  const std::vector<Fault>& all_faults = context_.scenario->faults;
+  std::vector<std::uint32_t>& judged_faults = receivers_[window.nic_index].judged_faults;
+  std::erase_if(judged_faults,
+                [&](std::uint32_t index) { return all_faults[index].end < window.end_time; });
+  if (!judged_faults.empty() && !has_backlog(window, chunk)) {
+    judged_faults.clear();
+  }
+  if (judged_faults.empty() || is_saturated(window, faults, chunk.step)) {
+    return;
+  }
+  const Picoseconds start_time = window.end_time - kWindow;
+  for (const std::uint32_t fault_index : judged_faults) {
+    const Fault& fault = all_faults[fault_index];
+    if (start_time < fault.start) {
+      continue;
+    }
+    const Recovery recovery{start_time + kSlot - fault.start,
+                            context_.get_nics()[window.nic_index]};
+    FaultTotals& totals = chunk.totals.faults[fault_index];
+    totals.recovery.merge(recovery);
+    const auto next_fault = find_first_start(faults, fault.start + Picoseconds{1});
+    if (next_fault == faults.end() || (*next_fault)->start >= window.end_time) {
+      totals.isolated_recovery.merge(recovery);
+    }
+  }
+}
+
+// Only a fault's last failing window matters, so a long silence costs one window for each fault.
+void RecoveryTracker::judge_empty_windows(Window last_window, const FaultList& faults,
+                                          ResultChunk& chunk) {
+  const Receiver& receiver = receivers_[last_window.nic_index];
+  const Picoseconds judged_time = (receiver.next_slot + kWindowSlotCount) * kSlot;
+  std::vector<Picoseconds> end_times{last_window.end_time};
+  for (const std::uint32_t fault_index : receiver.judged_faults) {
+    const Picoseconds fault_end = context_.scenario->faults[fault_index].end;
+    if (fault_end > judged_time && fault_end < last_window.end_time) {
+      end_times.push_back(fault_end / kSlot * kSlot);
+    }
+  }
+  std::sort(end_times.begin(), end_times.end());
+  for (const Picoseconds end_time : end_times) {
+    last_window.end_time = end_time;
+    judge_window(last_window, faults, chunk);
+  }
+}
+
+bool RecoveryTracker::is_saturated(const Window& window, const FaultList& faults,
+                                   std::uint32_t step) {
+  const auto size = static_cast<double>(window.size);
+  return size >= kRequiredShare * goodput_limit_.get_line_size(kWindow) ||
+         size >= kRequiredShare * goodput_limit_.compute_allowed_size(
+                                      step, window.nic_index, faults, window.end_time - kWindow,
+                                      window.end_time);
+}
+
+// Whether a window's worth of bytes was unsent at the window's start. Those of one one-way delay
+// count as sent.
+bool RecoveryTracker::has_backlog(const Window& window, const ResultChunk& chunk) {
+  const Picoseconds one_way_delay = context_.scenario->fabric.get_unloaded_round_trip() / 2;
+  const std::uint64_t required_size =
+      window.earlier_size +
+      static_cast<std::uint64_t>(goodput_limit_.get_line_size(kWindow + one_way_delay));
+  std::uint64_t& released_size = receivers_[window.nic_index].released_size;
+  if (released_size < required_size) {
+    released_size =
+        compute_released_size(*context_.plan, chunk.step, context_.get_nics()[window.nic_index],
+                              window.end_time - kWindow - chunk.start_time, window.earlier_size);
+  }
+  return released_size >= required_size;
+}
+
+}  // namespace spray::metrics

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <vector>
+
+#include "metrics/fault_scope.hpp"
+#include "metrics/goodput_limit.hpp"
+#include "metrics/leaf_context.hpp"
+#include "metrics/result_chunk.hpp"
+
+namespace spray::metrics {
+
+// Measures each fault's recovery time on the receivers of one leaf, as docs/outputs.md defines it.
+// The windows slide by one slot.
+class RecoveryTracker {
+ public:
+  static constexpr Picoseconds kSlot = std::chrono::microseconds{1};
+  static constexpr std::int64_t kWindowSlotCount = 20;
+  static constexpr Picoseconds kWindow = kWindowSlotCount * kSlot;
+  static constexpr double kRequiredShare = 0.85;
+
+  explicit RecoveryTracker(const LeafContext& context);
+
+  // Judges the NIC's windows that end at or before `time` into `chunk`, and returns the end of the
+  // slot that holds `time`. `placed_size` counts the step's placements before `time`.
+  Picoseconds advance_time(std::uint32_t nic_index, Picoseconds time, std::uint64_t placed_size,
+                           ResultChunk& chunk);
+
+  // Ends the judging of the NIC's step at `next_start_time`. `placed_size` restarts from 0.
+  void end_step(std::uint32_t nic_index, Picoseconds next_start_time, std::uint64_t placed_size,
+                ResultChunk& chunk);
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(receivers_);
+  }
+
+ private:
+  struct Receiver {
+    std::int64_t next_slot = 0;  // The first slot boundary that is not judged yet.
+    // The step's placed bytes at the last boundaries, modulo 2^32, by slot modulo the array's size.
+    std::array<std::uint32_t, kWindowSlotCount> history{};
+    std::uint64_t released_size = 0;           // A lower bound on the bytes posted to the NIC.
+    std::vector<std::uint32_t> judged_faults;  // Affected and saturated; not over yet.
+
+    template <typename Archive>
+    void visit_state(Archive& archive) {
+      archive(next_slot, history, released_size, judged_faults);
+    }
+  };
+
+  // The goodput of one NIC in [end_time - kWindow, end_time).
+  struct Window {
+    std::uint32_t nic_index;
+    Picoseconds end_time;
+    std::uint64_t size;
+    std::uint64_t earlier_size;  // Placed in the step before the window.
+  };
+
+  void start_judging(const Window& window, const FaultList& faults, ResultChunk& chunk);
+  void judge_window(const Window& window, const FaultList& faults, ResultChunk& chunk);
+  void judge_empty_windows(Window last_window, const FaultList& faults, ResultChunk& chunk);
+  [[nodiscard]] bool is_saturated(const Window& window, const FaultList& faults,
+                                  std::uint32_t step);
+  [[nodiscard]] bool has_backlog(const Window& window, const ResultChunk& chunk);
+
+  LeafContext context_;
+  FaultSelector fault_selector_;
+  GoodputLimit goodput_limit_;
+  std::vector<Receiver> receivers_;
+};
+
+}  // namespace spray::metrics

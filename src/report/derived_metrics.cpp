@@ -1,0 +1,132 @@
+#include "report/derived_metrics.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <vector>
+
+namespace spray::report {
+namespace {
+
+std::optional<Picoseconds> compute_departure_time(const metrics::SenderExposure& sender) {
+  if (sender.first_loss_time == kNever) {
+    return std::nullopt;
+  }
+  Picoseconds retirement_time = kNever;
+  for (const metrics::SenderExposure::Verdict& verdict : sender.verdicts) {
+    if (verdict.time <= sender.first_loss_time) {
+      // The lost packet was already in flight if the link is retired at this point.
+      retirement_time = verdict.is_retired != 0 ? sender.first_loss_time : kNever;
+    } else if (verdict.is_retired != 0) {
+      retirement_time = std::min(retirement_time, verdict.time);
+    }
+  }
+  return std::min(retirement_time, sender.last_use_time) - sender.first_loss_time;
+}
+
+std::size_t count_list_senders(const TrafficBlock& block) {
+  std::size_t sender_count = 0;
+  for (std::size_t row = 0; row < block.listed_writes.size(); ++row) {
+    if (row == 0 || block.listed_writes[row].source != block.listed_writes[row - 1].source) {
+      ++sender_count;
+    }
+  }
+  return sender_count;
+}
+
+// A collective of nccl-tests: busbw = algbw * bus_factor, and busbw is the payload rate of each of
+// `nic_count` NICs.
+struct Collective {
+  std::string_view name;
+  double nic_count;
+  double bus_factor;
+};
+
+Collective classify_block(const TrafficBlock& block, std::uint32_t nics_per_host) {
+  const std::uint32_t host_count = block.last_host - block.first_host + 1;
+  const std::uint32_t rank_count =
+      block.group_size == 0 ? host_count : std::min(block.group_size, host_count);
+  const double nic_count = static_cast<double>(host_count) * nics_per_host;
+  const double peer_share = (rank_count - 1.0) / rank_count;
+  switch (block.pattern) {
+    case TrafficPattern::kAllToAll:
+      return {"alltoall", nic_count, peer_share};
+    case TrafficPattern::kIncast:
+      return {"gather", 1.0, block.sender_count / (block.sender_count + 1.0)};
+    case TrafficPattern::kList:
+      return {"sendrecv", static_cast<double>(count_list_senders(block)), 1.0};
+    case TrafficPattern::kRing:
+      if (block.round_count == 2 * (rank_count - 1)) {
+        return {"all_reduce", nic_count, 2 * peer_share};
+      }
+      if (block.round_count > 1 && block.round_count == rank_count - 1) {
+        return {"all_gather", nic_count, peer_share};
+      }
+      break;
+    case TrafficPattern::kPermutation:
+      break;
+  }
+  return {"sendrecv", nic_count, 1.0};
+}
+
+}  // namespace
+
+std::optional<Picoseconds> compute_reuse_time(const metrics::FaultTotals& fault) {
+  constexpr auto kBaselineBinCount =
+      metrics::FaultTotals::kBaselineDuration / metrics::FaultTotals::kReuseBin;
+  for (std::size_t bin = 0; fault.baseline_packets != 0 && bin < fault.reuse_packets.size();
+       ++bin) {
+    if (2 * kBaselineBinCount * fault.reuse_packets[bin] >= fault.baseline_packets) {
+      return static_cast<std::int64_t>(bin + 1) * metrics::FaultTotals::kReuseBin;
+    }
+  }
+  return std::nullopt;
+}
+
+metrics::Histogram compute_departure_times(const metrics::FaultTotals& fault) {
+  metrics::Histogram times;
+  for (const auto& [nic, sender] : fault.senders) {
+    if (const std::optional<Picoseconds> time = compute_departure_time(sender)) {
+      times.add_value(*time);
+    }
+  }
+  return times;
+}
+
+std::optional<BlockBandwidth> compute_bandwidth(const Scenario& scenario, const RunResults& results,
+                                                std::uint32_t block_index) {
+  const metrics::WriteTotals& writes = results.totals.blocks.get_value(block_index);
+  if (writes.get_ok_count() == 0 || writes.get_ok_count() != writes.get_write_count()) {
+    return std::nullopt;
+  }
+  const TrafficBlock& block = scenario.traffic[block_index];
+  std::chrono::duration<double> duration{0.0};
+  for (const StepResult& step : results.steps) {
+    duration += step.block_slowest_times[block_index] - block.start;
+  }
+  const Collective collective = classify_block(block, scenario.fabric.nics_per_host);
+  const double bus_bandwidth =
+      static_cast<double>(writes.ok_size) / collective.nic_count / duration.count();
+  return BlockBandwidth{collective.name, bus_bandwidth / collective.bus_factor, bus_bandwidth};
+}
+
+std::string describe_resource(const metrics::IdealBound& bound) {
+  constexpr std::array kPrefixes{"the ports out of NIC",  "the ports into NIC",
+                                 "the uplinks of leaf",   "the spine links into leaf",
+                                 "a connection from NIC", "the ring rounds from NIC"};
+  return fmt::format("{} {}", kPrefixes.at(static_cast<std::size_t>(bound.kind)), bound.index);
+}
+
+std::string format_time(Picoseconds time) {
+  if (time == kNever || time == metrics::kUnset) {
+    return "-";
+  }
+  const std::int64_t tenths = (time.count() + 50'000) / 100'000;
+  return fmt::format("{}.{} us", format_count(tenths / 10), tenths % 10);
+}
+
+std::string format_count(std::uint64_t count) {
+  return fmt::format("{}", fmt::group_digits(count));
+}
+
+}  // namespace spray::report

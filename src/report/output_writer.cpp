@@ -1,0 +1,196 @@
+#include "report/output_writer.hpp"
+
+#include <fmt/core.h>
+#include <sys/resource.h>
+
+#include <algorithm>
+#include <array>
+#include <chrono>
+#include <optional>
+#include <utility>
+
+#include "metrics/write_rows.hpp"
+#include "report/derived_metrics.hpp"
+#include "report/output_file.hpp"
+#include "report/result_table.hpp"
+#include "report/summary_json.hpp"
+
+namespace spray::report {
+namespace {
+
+constexpr const char* kSummaryName = "summary.json";
+constexpr const char* kReportName = "report.html";
+constexpr const char* kWritesName = "writes.csv";
+constexpr const char* kThroughputName = "throughput.csv";
+
+void prepare_directory(const std::filesystem::path& output_directory, OpenMode mode) {
+  std::filesystem::create_directories(output_directory);
+  for (const char* name :
+       {kSummaryName, kReportName, kWritesName, kThroughputName, "scenario.toml"}) {
+    if (mode == OpenMode::kCreate && std::filesystem::exists(output_directory / name)) {
+      throw InputError(fmt::format(
+          "output directory {} already has {}; choose another directory or pass --overwrite",
+          output_directory.string(), name));
+    }
+  }
+  if (mode == OpenMode::kOverwrite) {
+    for (const char* name : {kSummaryName, kReportName, kWritesName, kThroughputName}) {
+      std::filesystem::remove(output_directory / name);
+    }
+  }
+}
+
+std::uint64_t measure_peak_rss_size() {
+  rusage usage{};
+  ::getrusage(RUSAGE_SELF, &usage);
+  return static_cast<std::uint64_t>(usage.ru_maxrss) * 1024;
+}
+
+}  // namespace
+
+struct OutputWriter::Implementation {
+  Implementation(const Scenario& run_scenario, std::filesystem::path directory)
+      : scenario(&run_scenario),
+        output_directory(std::move(directory)),
+        topology(run_scenario.fabric),
+        throughput_file(output_directory / kThroughputName) {
+    if (scenario->output.write_share != 0.0) {
+      writes_file.emplace(output_directory / kWritesName);
+    }
+  }
+
+  void write_headers() {
+    throughput_file.append_text("time_ns,nic,bytes\n");
+    if (writes_file) {
+      writes_file->append_text(metrics::kWritesHeader);
+    }
+  }
+
+  void write_rows(metrics::ResultChunk& chunk) {
+    std::string total_rows;
+    for (const auto& [bin, size] : chunk.goodput) {
+      const auto time = std::chrono::floor<std::chrono::nanoseconds>(bin * scenario->output.bin);
+      total_rows += fmt::format("{},all,{}\n", time.count(), size.value);
+    }
+    throughput_file.append_text(total_rows);
+
+    std::sort(chunk.rows.begin(), chunk.rows.end(),
+              [](const auto& left, const auto& right) { return left.leaf < right.leaf; });
+    for (std::uint32_t leaf = 0; leaf < topology.get_leaf_count(); ++leaf) {
+      const metrics::LeafRows rows = std::move(chunk.rows.at(leaf));
+      SPRAY_CHECK(rows.leaf == leaf);
+      throughput_file.append_text(rows.throughput_rows);
+      if (writes_file &&
+          (scenario->output.write_share ||
+           results.write_row_count + rows.write_row_count <= metrics::kDefaultMaxRowCount)) {
+        writes_file->append_text(rows.write_rows);
+        results.write_row_count += rows.write_row_count;
+      }
+    }
+  }
+
+  void check_last_step() const {
+    const StepResult& step = results.steps.back();
+    if (step.get_slowdown() && step.slowest_time < step.fault_free_ideal) {
+      throw RunError(fmt::format(
+          "self-check failed: step {} took {} ps, less than its fault-free ideal time of {} ps",
+          results.steps.size() - 1, step.slowest_time.count(), step.fault_free_ideal.count()));
+    }
+  }
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(results, pending_chunks);
+    for (OutputFile* file : {&throughput_file, writes_file ? &*writes_file : nullptr}) {
+      if (file == nullptr) {
+        continue;
+      }
+      std::uint64_t size = file->get_size();
+      archive(size);
+      if constexpr (Archive::kIsReader) {
+        file->truncate_to(size);
+      } else {
+        file->sync_data();
+      }
+    }
+  }
+
+  const Scenario* scenario;
+  std::filesystem::path output_directory;
+  Topology topology;
+  OutputFile throughput_file;
+  std::optional<OutputFile> writes_file;
+  RunResults results;
+  metrics::KeyedTable<std::uint32_t, metrics::ResultChunk> pending_chunks;  // By step.
+  std::string result_table;
+};
+
+OutputWriter::OutputWriter(const Scenario& scenario, const std::filesystem::path& output_directory,
+                           OpenMode mode) {
+  try {
+    prepare_directory(output_directory, mode);
+    implementation_ = std::make_unique<Implementation>(scenario, output_directory);
+    if (mode != OpenMode::kResume) {
+      implementation_->write_headers();
+    }
+  } catch (const std::filesystem::filesystem_error& error) {
+    throw InputError(fmt::format("cannot use output directory {}: {}", output_directory.string(),
+                                 error.code().message()));
+  } catch (const RunError& error) {
+    throw InputError(error.what());
+  }
+}
+
+OutputWriter::OutputWriter(OutputWriter&&) noexcept = default;
+OutputWriter& OutputWriter::operator=(OutputWriter&&) noexcept = default;
+OutputWriter::~OutputWriter() = default;
+
+void OutputWriter::add_chunk(metrics::ResultChunk chunk) {
+  if (chunk.leaf_count == 0) {
+    return;
+  }
+  Implementation& state = *implementation_;
+  SPRAY_CHECK(chunk.step >= get_finished_step_count());
+  metrics::ResultChunk& pending_chunk = state.pending_chunks[chunk.step];
+  pending_chunk.merge(std::move(chunk));
+  SPRAY_CHECK(pending_chunk.leaf_count <= state.topology.get_leaf_count());
+  while (state.pending_chunks.get_value(get_finished_step_count()).leaf_count ==
+         state.topology.get_leaf_count()) {
+    auto entry = state.pending_chunks.extract(get_finished_step_count());
+    state.write_rows(entry.mapped());
+    state.results.add_step(entry.mapped(), state.scenario->traffic.size());
+    state.check_last_step();
+  }
+}
+
+void OutputWriter::write_summary(RunStatus status, const RunCost& cost) {
+  const auto start_time = std::chrono::steady_clock::now();
+  Implementation& state = *implementation_;
+  const workload::TrafficPlan plan(*state.scenario, state.topology);
+  RunSummary summary{*state.scenario, state.topology, plan, state.results, status, cost};
+
+  summary.cost.wall_seconds +=
+      std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count();
+  summary.cost.peak_rss_size = std::max(cost.peak_rss_size, measure_peak_rss_size());
+  replace_file(state.output_directory / kSummaryName, format_summary_json(summary));
+  state.result_table = report::format_result_table(summary);
+}
+
+std::uint32_t OutputWriter::get_finished_step_count() const {
+  return static_cast<std::uint32_t>(implementation_->results.steps.size());
+}
+
+std::uint64_t OutputWriter::get_failed_write_count() const {
+  const metrics::WriteTotals writes = implementation_->results.sum_writes();
+  return writes.get_write_count() - writes.get_ok_count();
+}
+
+std::uint64_t OutputWriter::get_digest() const { return implementation_->results.totals.digest; }
+
+std::string OutputWriter::format_result_table() const { return implementation_->result_table; }
+
+void OutputWriter::visit_state(ArchiveWriter& archive) { implementation_->visit_state(archive); }
+
+void OutputWriter::visit_state(ArchiveReader& archive) { implementation_->visit_state(archive); }
+
+}  // namespace spray::report

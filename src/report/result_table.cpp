@@ -1,0 +1,96 @@
+#include "report/result_table.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <numeric>
+#include <vector>
+
+#include "report/derived_metrics.hpp"
+#include "scenario/writer.hpp"
+
+namespace spray::report {
+namespace {
+
+constexpr std::size_t kMaxRowCount = 6;
+
+// The indices, ascending, of the kMaxRowCount elements with the largest `get_weight`.
+template <typename GetWeight>
+std::vector<std::uint32_t> select_rows(std::size_t count, GetWeight get_weight) {
+  std::vector<std::uint32_t> indices(count);
+  std::iota(indices.begin(), indices.end(), 0);
+  std::stable_sort(indices.begin(), indices.end(), [&](std::uint32_t left, std::uint32_t right) {
+    return get_weight(left) > get_weight(right);
+  });
+  indices.resize(std::min(count, kMaxRowCount));
+  std::sort(indices.begin(), indices.end());
+  return indices;
+}
+
+std::string format_steps(const std::vector<StepResult>& steps) {
+  constexpr std::string_view kRow = "{:>5}  {:>13}  {:>13}  {:>8}  {}\n";
+  std::string text =
+      fmt::format(kRow, "step", "slowest write", "ideal", "slowdown", "ideal set by");
+  for (const std::uint32_t index :
+       select_rows(steps.size(), [&](std::uint32_t step) { return steps[step].slowest_time; })) {
+    const StepResult& step = steps[index];
+    const std::optional<double> slowdown = step.get_slowdown();
+    text += fmt::format(
+        kRow, index, format_time(step.slowest_time), format_time(step.ideal.duration),
+        slowdown ? fmt::format("{:.3f}", *slowdown) : "-", describe_resource(step.ideal));
+  }
+  if (steps.size() > kMaxRowCount) {
+    text += fmt::format("       (the {} slowest of {} steps)\n", kMaxRowCount, steps.size());
+  }
+  return text + '\n';
+}
+
+std::string format_faults(const std::vector<Fault>& faults, const metrics::Totals& totals) {
+  constexpr std::string_view kRow = "{:>5}  {:>13}  {:>13}  {}\n";
+  std::string text = fmt::format(kRow, "fault", "lost packets", "recovery", "description");
+  for (const std::uint32_t index : select_rows(faults.size(), [&](std::uint32_t fault) {
+         return totals.faults.get_value(fault).lost_packets;
+       })) {
+    const metrics::FaultTotals& fault = totals.faults.get_value(index);
+    text += fmt::format(kRow, index, format_count(fault.lost_packets),
+                        format_time(fault.recovery.duration), describe_fault(faults[index]));
+  }
+  if (faults.size() > kMaxRowCount) {
+    text +=
+        fmt::format("       (the {} of {} faults that lost most)\n", kMaxRowCount, faults.size());
+  }
+  return text + '\n';
+}
+
+}  // namespace
+
+std::string format_result_table(const RunSummary& summary) {
+  const RunResults& results = summary.results;
+  if (results.steps.empty()) {
+    return "No step finished.\n";
+  }
+  std::string text = format_steps(results.steps);
+  if (!summary.scenario.faults.empty()) {
+    text += format_faults(summary.scenario.faults, results.totals);
+  }
+  const metrics::WriteTotals writes = results.sum_writes();
+  const transport::Counters& counters = results.totals.counters;
+  const metrics::PortTotals ports = results.sum_ports();
+  text += fmt::format("writes   {} ok, {} failed; completion p50 {}, p99 {}\n",
+                      format_count(writes.get_ok_count()),
+                      format_count(writes.get_write_count() - writes.get_ok_count()),
+                      format_time(writes.completion_times.get_percentile(50).value_or(kNever)),
+                      format_time(writes.completion_times.get_percentile(99).value_or(kNever)));
+  text +=
+      fmt::format("packets  {} data, {} retransmitted, {} trimmed, {} dropped\n",
+                  format_count(counters.data_packets), format_count(counters.retransmitted_packets),
+                  format_count(ports.trimmed_packets),
+                  format_count(ports.dropped_data_packets + results.sum_fault_losses()));
+  text += fmt::format("run      {:.2f} s, {:.2f} million data packets/s, peak RSS {} MiB\n",
+                      summary.cost.wall_seconds,
+                      static_cast<double>(counters.data_packets) / summary.cost.wall_seconds / 1e6,
+                      format_count(summary.cost.peak_rss_size >> 20));
+  return text + fmt::format("digest   {:016x}\n", results.totals.digest);
+}
+
+}  // namespace spray::report

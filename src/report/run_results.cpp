@@ -1,0 +1,61 @@
+#include "report/run_results.hpp"
+
+#include <algorithm>
+
+namespace spray::report {
+
+std::optional<double> StepResult::get_slowdown() const {
+  if (failed_write_count != 0 || slowest_time == metrics::kUnset || ideal.duration == kNever) {
+    return std::nullopt;
+  }
+  return static_cast<double>(slowest_time.count()) / static_cast<double>(ideal.duration.count());
+}
+
+void RunResults::add_step(const metrics::ResultChunk& chunk, std::size_t block_count) {
+  StepResult step{.start_time = chunk.start_time,
+                  .ideal = chunk.ideal,
+                  .fault_free_ideal = chunk.fault_free_ideal.duration,
+                  .block_slowest_times = std::vector(block_count, metrics::kUnset)};
+  for (const auto& [block, writes] : chunk.totals.blocks) {
+    step.block_slowest_times.at(block) = writes.slowest_time;
+    step.slowest_time = std::max(step.slowest_time, writes.slowest_time);
+    step.failed_write_count += writes.get_write_count() - writes.get_ok_count();
+  }
+  if (steps.empty() || step.slowest_time > steps[slowest_step.step].slowest_time) {
+    slowest_step = {chunk.step, chunk.placed_size, chunk.receiver_count, chunk.busiest_receivers,
+                    chunk.goodput};
+  }
+  if (steps.empty()) {
+    first_step = slowest_step;
+  }
+  steps.push_back(std::move(step));
+  totals.merge(chunk.totals);
+}
+
+metrics::WriteTotals RunResults::sum_writes() const {
+  metrics::WriteTotals sum;
+  for (const auto& [block, writes] : totals.blocks) {
+    sum.merge(writes);
+  }
+  return sum;
+}
+
+metrics::PortTotals RunResults::sum_ports(std::optional<metrics::PortTier> tier) const {
+  metrics::PortTotals sum;
+  for (const auto& [group, ports] : totals.ports) {
+    if (!tier || static_cast<metrics::PortTier>(group.tier) == *tier) {
+      sum.merge(ports);
+    }
+  }
+  return sum;
+}
+
+std::uint64_t RunResults::sum_fault_losses() const {
+  std::uint64_t sum = 0;
+  for (const auto& [index, fault] : totals.faults) {
+    sum += fault.lost_packets;
+  }
+  return sum;
+}
+
+}  // namespace spray::report

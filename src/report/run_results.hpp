@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "metrics/result_chunk.hpp"
+
+namespace spray::report {
+
+struct StepResult {
+  Picoseconds start_time{0};
+  Picoseconds slowest_time = metrics::kUnset;
+  metrics::IdealBound ideal;
+  Picoseconds fault_free_ideal{0};
+  std::uint64_t failed_write_count = 0;
+  std::vector<Picoseconds> block_slowest_times;  // By traffic block.
+
+  // Nothing if a write failed or the step had none.
+  [[nodiscard]] std::optional<double> get_slowdown() const;
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(start_time, slowest_time, ideal, fault_free_ideal, failed_write_count,
+            block_slowest_times);
+  }
+};
+
+// What is kept of a step that the report draws.
+struct StepDetail {
+  std::uint32_t step = 0;
+  std::uint64_t placed_size = 0;
+  std::uint64_t receiver_count = 0;
+  std::vector<metrics::ReceiverLoad> busiest_receivers;
+  metrics::KeyedTable<std::int64_t, metrics::Counter> goodput;
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(step, placed_size, receiver_count, busiest_receivers, goodput);
+  }
+};
+
+// The results of the finished steps.
+struct RunResults {
+  std::vector<StepResult> steps;
+  metrics::Totals totals;
+  StepDetail first_step;
+  StepDetail slowest_step;
+  std::uint64_t write_row_count = 0;
+
+  // Takes the merged chunk of all leaves, for the next step.
+  void add_step(const metrics::ResultChunk& chunk, std::size_t block_count);
+
+  // Over all traffic blocks.
+  [[nodiscard]] metrics::WriteTotals sum_writes() const;
+  // Over all ports, or those of one tier.
+  [[nodiscard]] metrics::PortTotals sum_ports(std::optional<metrics::PortTier> tier = {}) const;
+  [[nodiscard]] std::uint64_t sum_fault_losses() const;
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(steps, totals, first_step, slowest_step, write_row_count);
+  }
+};
+
+}  // namespace spray::report

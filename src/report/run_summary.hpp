@@ -1,0 +1,25 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/topology.hpp"
+#include "report/output_writer.hpp"
+#include "report/run_results.hpp"
+#include "workload/traffic_plan.hpp"
+
+namespace spray::report {
+
+// Of summary.json, the CSV files and the data in report.html.
+inline constexpr std::uint32_t kOutputFormatVersion = 1;
+
+// Everything that the summary, the report and the result table are made from. Not owned.
+struct RunSummary {
+  const Scenario& scenario;
+  const Topology& topology;
+  const workload::TrafficPlan& plan;
+  const RunResults& results;
+  RunStatus status;
+  RunCost cost;
+};
+
+}  // namespace spray::report

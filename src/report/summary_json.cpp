@@ -1,0 +1,190 @@
+#include "report/summary_json.hpp"
+
+#include <fmt/core.h>
+
+#include <array>
+
+#include "metrics/counter_fields.hpp"
+#include "metrics/write_rows.hpp"
+#include "report/derived_metrics.hpp"
+#include "report/json_values.hpp"
+#include "scenario/names.hpp"
+#include "scenario/writer.hpp"
+
+namespace spray::report {
+namespace {
+
+constexpr std::array kStatusNames{"finished", "interrupted", "failed"};
+constexpr std::array kTierNames{"leaf_uplink", "spine", "leaf_downlink"};
+constexpr std::array kResourceNames{"nic_outbound",   "nic_inbound", "leaf_uplinks",
+                                    "leaf_downlinks", "connection",  "ring_chain"};
+
+Json make_percentiles(const metrics::Histogram& histogram) {
+  return {{"count", histogram.get_count()},
+          {"p50", make_time_json(histogram.get_percentile(50))},
+          {"p99", make_time_json(histogram.get_percentile(99))},
+          {"max", make_time_json(histogram.get_percentile(100))}};
+}
+
+Json make_writes(const metrics::WriteTotals& writes) {
+  Json errors = Json::object();
+  for (std::size_t outcome = 1; outcome < metrics::kOutcomeCount; ++outcome) {
+    errors[std::string(metrics::get_outcome_name(static_cast<WriteOutcome>(outcome)))] =
+        writes.outcome_counts[outcome];
+  }
+  return {{"posted", writes.get_write_count()},
+          {"ok", writes.get_ok_count()},
+          {"failed", writes.get_write_count() - writes.get_ok_count()},
+          {"errors", errors},
+          {"ok_bytes", writes.ok_size},
+          {"completion_ns", make_percentiles(writes.completion_times)},
+          {"max_first_wait_ns", make_time_json(writes.max_first_wait)},
+          {"max_gap_ns", make_time_json(writes.max_gap)}};
+}
+
+Json make_steps(const RunResults& results) {
+  Json steps = Json::array();
+  for (const StepResult& step : results.steps) {
+    Json block_times = Json::array();
+    for (const Picoseconds time : step.block_slowest_times) {
+      block_times.push_back(make_time_json(time));
+    }
+    steps.push_back({{"start_ns", make_time_json(step.start_time)},
+                     {"slowest_ns", make_time_json(step.slowest_time)},
+                     {"ideal_ns", make_time_json(step.ideal.duration)},
+                     {"slowdown", make_optional_json(step.get_slowdown())},
+                     {"fault_free_ideal_ns", make_time_json(step.fault_free_ideal)},
+                     {"bottleneck",
+                      {{"resource", kResourceNames.at(static_cast<std::size_t>(step.ideal.kind))},
+                       {"index", step.ideal.index},
+                       {"description", describe_resource(step.ideal)}}},
+                     {"failed_writes", step.failed_write_count},
+                     {"traffic_slowest_ns", block_times}});
+  }
+  return steps;
+}
+
+Json make_step_percentiles(const RunResults& results) {
+  metrics::Histogram times;
+  for (const StepResult& step : results.steps) {
+    if (step.slowest_time != metrics::kUnset) {
+      times.add_value(step.slowest_time);
+    }
+  }
+  return make_percentiles(times);
+}
+
+Json make_traffic(const Scenario& scenario, const RunResults& results) {
+  Json blocks = Json::array();
+  for (std::uint32_t index = 0; index < scenario.traffic.size(); ++index) {
+    const metrics::WriteTotals& writes = results.totals.blocks.get_value(index);
+    const std::optional<BlockBandwidth> bandwidth = compute_bandwidth(scenario, results, index);
+    blocks.push_back(
+        {{"pattern", get_enum_name(scenario.traffic[index].pattern)},
+         {"slowest_ns", make_time_json(writes.slowest_time)},
+         {"writes", make_writes(writes)},
+         {"collective", bandwidth ? Json(bandwidth->collective) : Json()},
+         {"algbw_bytes_per_second", bandwidth ? Json(bandwidth->algorithm_bandwidth) : Json()},
+         {"busbw_bytes_per_second", bandwidth ? Json(bandwidth->bus_bandwidth) : Json()}});
+  }
+  return blocks;
+}
+
+Json make_packets(const RunResults& results) {
+  Json packets;
+  for (const metrics::CounterField& field : metrics::kCounterFields) {
+    if (field.key != nullptr) {
+      packets[field.key] = results.totals.counters.*field.member;
+    }
+  }
+  const metrics::PortTotals ports = results.sum_ports();
+  packets["trimmed"] = ports.trimmed_packets;
+  packets["dropped"] = ports.dropped_data_packets + results.sum_fault_losses();
+  packets["dropped_by_faults"] = results.sum_fault_losses();
+  packets["dropped_headers"] = ports.dropped_headers;
+  packets["dropped_control"] = ports.dropped_control_packets;
+  return packets;
+}
+
+Json make_tiers(const RunResults& results) {
+  Json tiers;
+  for (std::size_t tier = 0; tier < metrics::kPortTierCount; ++tier) {
+    const metrics::PortTotals ports = results.sum_ports(static_cast<metrics::PortTier>(tier));
+    tiers[kTierNames.at(tier)] = {{"trimmed", ports.trimmed_packets},
+                                  {"dropped", ports.dropped_data_packets},
+                                  {"dropped_headers", ports.dropped_headers},
+                                  {"dropped_control", ports.dropped_control_packets},
+                                  {"peak_queue_bytes", ports.peak_queue_size}};
+  }
+  return tiers;
+}
+
+Json make_faults(const Scenario& scenario, const RunResults& results) {
+  Json faults = Json::array();
+  for (std::uint32_t index = 0; index < scenario.faults.size(); ++index) {
+    const Fault& fault = scenario.faults[index];
+    const metrics::FaultTotals& totals = results.totals.faults.get_value(index);
+    const bool is_judged = totals.recovery.duration != metrics::kUnset;
+    faults.push_back({{"description", describe_fault(fault)},
+                      {"start_ns", make_time_json(fault.start)},
+                      {"end_ns", make_time_json(fault.end)},
+                      {"lost_packets", totals.lost_packets},
+                      {"last_loss_ns", make_time_json(totals.last_loss_time)},
+                      {"recovery_ns", make_time_json(totals.recovery.duration)},
+                      {"worst_nic", is_judged ? Json(totals.recovery.nic) : Json()},
+                      {"isolated_recovery_ns", make_time_json(totals.isolated_recovery.duration)},
+                      {"reuse_ns", make_time_json(compute_reuse_time(totals))},
+                      {"departure_ns", make_percentiles(compute_departure_times(totals))}});
+  }
+  return faults;
+}
+
+Json make_paths(const metrics::Totals& totals) {
+  metrics::LinkTotals sum;
+  std::uint64_t retired_link_count = 0;
+  for (const auto& [link, link_totals] : totals.links) {
+    sum.merge(link_totals);
+    retired_link_count += link_totals.retirement_count != 0 ? 1 : 0;
+  }
+  return {{"retired_links", retired_link_count},
+          {"retirements", sum.retirement_count},
+          {"restorations", sum.restoration_count}};
+}
+
+}  // namespace
+
+std::string format_summary_json(const RunSummary& summary) {
+  const RunResults& results = summary.results;
+  const std::uint64_t connection_count = results.totals.counters.opened_connections;
+  Json writes = make_writes(results.sum_writes());
+  writes["csv_share"] = metrics::compute_write_share(summary.scenario, summary.plan);
+  writes["csv_rows"] = results.write_row_count;
+
+  const Json document = {
+      {"format_version", kOutputFormatVersion},
+      {"status", kStatusNames.at(static_cast<std::size_t>(summary.status))},
+      {"seed", summary.scenario.seed},
+      {"digest", fmt::format("{:016x}", results.totals.digest)},
+      {"writes", writes},
+      {"steps", make_steps(results)},
+      {"step_ns", make_step_percentiles(results)},
+      {"traffic", make_traffic(summary.scenario, results)},
+      {"packets", make_packets(results)},
+      {"tiers", make_tiers(results)},
+      {"faults", make_faults(summary.scenario, results)},
+      {"loss_repair_ns", make_percentiles(results.totals.loss_repair_times)},
+      {"paths", make_paths(results.totals)},
+      {"connections", connection_count},
+      {"connection_state_bytes",
+       connection_count == 0 ? Json()
+                             : Json(static_cast<double>(results.totals.transport_memory_size) /
+                                    static_cast<double>(connection_count))},
+      {"run",
+       {{"wall_seconds", summary.cost.wall_seconds},
+        {"workers", summary.cost.worker_count},
+        {"restarts", summary.cost.restart_count},
+        {"peak_rss_bytes", summary.cost.peak_rss_size}}}};
+  return document.dump(2) + '\n';
+}
+
+}  // namespace spray::report
