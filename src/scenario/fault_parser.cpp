@@ -7,6 +7,7 @@
 #include <unordered_set>
 
 #include "base/hash.hpp"
+#include "base/portable_math.hpp"
 #include "scenario/fault_keys.hpp"
 #include "scenario/limits.hpp"
 #include "scenario/target_set.hpp"
@@ -36,21 +37,8 @@ class DrawStream {
     return static_cast<std::uint64_t>(static_cast<__uint128_t>(draw_bits()) * bound >> 64);
   }
 
-  // An exponential variate with mean 1, by von Neumann's method: it needs only comparisons, so
-  // the result cannot depend on the processor, as a logarithm's last bit can.
-  double draw_exponential() {
-    for (std::uint32_t integer_part = 0;; ++integer_part) {
-      const std::uint64_t first = draw_bits();
-      bool is_run_length_odd = true;
-      for (std::uint64_t last = first, next = draw_bits(); next < last; next = draw_bits()) {
-        last = next;
-        is_run_length_odd = !is_run_length_odd;
-      }
-      if (is_run_length_odd) {
-        return integer_part + convert_to_unit_interval(first);
-      }
-    }
-  }
+  // An exponential variate with mean 1.
+  double draw_exponential() { return -compute_log(1.0 - convert_to_unit_interval(draw_bits())); }
 
  private:
   std::uint64_t draw_bits() { return hash_values(key_, draw_count_++); }

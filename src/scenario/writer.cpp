@@ -38,7 +38,7 @@ class TomlWriter {
   [[nodiscard]] const std::string& get_text() const { return text_; }
 
  private:
-  std::string text_;
+  std::string text_{kResolvedScenarioHeading};
 };
 
 std::string get_list_file_name(const TrafficBlock& block, std::size_t block_index) {

@@ -1,11 +1,16 @@
 #pragma once
 
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "scenario/scenario.hpp"
 
 namespace spray {
+
+// The first line of format_scenario's text.
+inline constexpr std::string_view kResolvedScenarioHeading =
+    "# Written by spray: the scenario as it ran, with every default and drawn fault.\n";
 
 struct ScenarioFile {
   std::string name;

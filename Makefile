@@ -1,0 +1,38 @@
+# The common tasks. CMakePresets.json holds the build configurations.
+PREFIX ?= /usr/local
+JOBS ?= $(shell nproc)
+
+BUILD := cmake --build --preset release --parallel $(JOBS)
+
+.PHONY: build demo test lint bench install package clean configure
+.NOTPARALLEL:
+
+build: configure
+	$(BUILD) --target src/all
+
+demo: configure
+	$(BUILD) --target spray
+	build/bin/spray run scenarios/demo.toml --output results/demo --overwrite
+
+test: configure
+	@scripts/install-dependencies test
+	$(BUILD)
+	ctest --preset release --parallel $(JOBS)
+
+lint:
+	@scripts/install-dependencies build lint
+	scripts/lint $(JOBS)
+
+install: build
+	cmake --install build --prefix $(PREFIX)
+
+package: build
+	@scripts/install-dependencies package
+	cpack --config build/CPackConfig.cmake -B build
+
+clean:
+	rm -rf build build-asan build-tsan build-lint
+
+configure:
+	@scripts/install-dependencies build
+	cmake --preset release --log-level=WARNING >/dev/null
