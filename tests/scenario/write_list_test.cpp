@@ -1,0 +1,89 @@
+#include "scenario/limits.hpp"
+#include "scenario/scenario_testing.hpp"
+
+namespace spray::test {
+namespace {
+
+using namespace std::chrono_literals;
+using namespace std::string_literals;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+constexpr std::string_view kCleanList = "src,dst,bytes,start_ns\n0,9,1048576,0\n1200,3,4096,2.5\n";
+
+TEST(WriteListTest, ReadsRowsInCanonicalOrder) {
+  const Scenario scenario = load_list("src,dst,bytes,start_ns\n5,1,0,1.001\n2,3,1MiB,70\n", {});
+
+  EXPECT_THAT(
+      scenario.traffic.at(0).listed_writes,
+      ElementsAre(ListedWrite{2, 3, 1 << 20, 70ns}, ListedWrite{5, 1, 0, Picoseconds{1001}}));
+  EXPECT_EQ(write_and_reload(scenario), scenario);
+}
+
+TEST(WriteListTest, SavedVariantsEqualTheCleanFile) {
+  const Scenario expected = load_list(kCleanList, {});
+  std::string utf16 = "\xFF\xFE";
+  for (const char character : kCleanList) {
+    utf16 += {character, '\0'};
+  }
+  const std::vector<std::string> variants{
+      utf16,
+      "\xEF\xBB\xBFsrc,dst,bytes,start_ns\r\n0,9,1048576,0\r\n1200,3,4096,2.5",
+      "src,dst,bytes,start_ns\r0,9,1048576,0\r1200,3,4096,2.5\r",
+      "sep=;\nsrc;dst;bytes;start_ns\n0;9;1.048.576;0\n1.200;3;4096,00;2,5\n",
+      "START_NS\tBytes\tDst\tSrc\n2.5\t4096\t3\t1200\n0\t1048576\t9\t0\n",
+      " src , dst , bytes , Start ns \n\n 0 , 9 , 1048576 , 0 \n,,,\n  \n1200,3,4096,2.5,\n\n",
+      "# src  dst bytes start_ns\n0    9   1.048576e+06  0\n# next\n1200 3   4096.0  2.5\n",
+      "Writes of step 4,,,\n\nsrc,dst,bytes,start_ns\n0,9,1048576,0\n1200,3,4096,2.5\n",
+      R"(,"src","dst",note,"bytes","start_ns"
+0,"0","9","two
+lines, with ""quotes""","1,048,576","0"
+1,"1,200",3,,"4,096",2.500
+)"};
+  for (const std::string& variant : variants) {
+    EXPECT_EQ(load_list(variant, {}), expected) << variant;
+  }
+}
+
+TEST(WriteListTest, RefusesBadRowsWithLineAndValue) {
+  const std::string header = "src,dst,bytes,start_ns\n";
+  const std::vector<std::pair<std::string, std::string>> cases{
+      {header + "\n0,2048,1,0", R"(list.txt:3: dst = "2048": expected a NIC id from 0 to 2047)"},
+      {header + "4,4,1,0", "list.txt:2: source and destination are both NIC 4"},
+      {header + "0,1,-5,0", R"(bytes = "-5")"},
+      {header + "0,1,65GiB,0", "at most 64GiB"},
+      {header + "0,1,5,", R"(start_ns = "")"},
+      {header + "0,1,5,1e13", "from 0 to 3600000000000"},
+      {header + "0,1,5", "has 3 fields, but the header has 4"},
+      {header + "0,1,4,096,0", "has 5 fields"},
+      {header + "0,1,5,\"0\n", "no closing quote"},
+      {header + "0,1,\"1,000\",0", "decimal mark or a thousands separator"},
+      {"src;dst;bytes;start_ns\n0;1;5;1.500", "decimal mark or a thousands separator"},
+      {"src,dst,bytes,start_us\n", "0 columns named start_ns"},
+      {"src,dst,bytes,start_ns,SRC\n", "2 columns named src"},
+      {"0,1,5,0\n" + header, "comes before the header"},
+      {"Nodes 16\n", R"(set format = "htsim")"},
+      {"PK\3\4\0"s, "NUL bytes"},
+  };
+  for (const auto& [contents, expected_message] : cases) {
+    EXPECT_THAT(capture_input_error([&] { load_list(contents, {}); }), HasSubstr(expected_message));
+  }
+}
+
+TEST(WriteListTest, RefusesRowAcrossPlanes) {
+  EXPECT_THAT(capture_input_error([] { load_list(kCleanList, {"fabric.nic_ports=one-plane"}); }),
+              HasSubstr("list.txt:2: NICs 0 and 9 are in different planes"));
+}
+
+TEST(WriteListTest, RefusesMissingOrOversizedFile) {
+  const TemporaryDirectory directory;
+  const auto path = directory.get_path() / "writes.csv";
+  const auto load = [&] { load_list("", {"traffic.file=" + path.string()}); };
+  EXPECT_THAT(capture_input_error(load), HasSubstr("writes.csv: cannot read file"));
+
+  std::filesystem::resize_file(directory.write_file("writes.csv", ""), kMaxListFileSize + 1);
+  EXPECT_THAT(capture_input_error(load), HasSubstr("above the limit of 2048 MiB"));
+}
+
+}  // namespace
+}  // namespace spray::test
