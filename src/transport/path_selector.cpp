@@ -20,10 +20,11 @@ std::uint32_t get_scheduled_spine(const NicContext& nic, Picoseconds start_time)
 
 Route PathSelector::select_route(NicContext& nic, const PathHealth& health,
                                  std::uint32_t connection_index, const PeerPaths& paths,
-                                 PortPacer::ReadyPorts ready, Picoseconds now) {
+                                 PortPacer::ReadyPorts ready, std::uint32_t planned_spine,
+                                 Picoseconds now) {
   const Profile& profile = *nic.profile;
   if (profile.retires_links) {
-    return select_source_route(nic, health, paths, ready, now);
+    return select_source_route(nic, health, paths, ready, planned_spine, now);
   }
   if (profile.config.path_selection == PathSelection::kSinglePath) {
     return get_single_route(nic, paths, ready.planes);
@@ -46,9 +47,10 @@ Route PathSelector::get_single_route(const NicContext& nic, const PeerPaths& pat
 
 Route PathSelector::select_source_route(NicContext& nic, const PathHealth& health,
                                         const PeerPaths& paths, PortPacer::ReadyPorts ready,
-                                        Picoseconds now) {
+                                        std::uint32_t planned_spine, Picoseconds now) {
   const Profile& profile = *nic.profile;
-  const std::uint32_t scheduled_spine = get_scheduled_spine(nic, ready.latest_start_time);
+  const std::uint32_t scheduled_spine =
+      planned_spine != kNoIndex ? planned_spine : get_scheduled_spine(nic, ready.latest_start_time);
   const PlaneMask retired_planes =
       health.find_retired_routes(nic, paths, scheduled_spine) & ready.planes;
   if (retired_planes == 0) {

@@ -29,9 +29,11 @@ class PathSelector {
   }
 
   // Returns a label and the non-empty subset of `ready.planes` on which it may be used.
+  // `planned_spine` is kNoIndex unless the write has spines of its own.
   [[nodiscard]] Route select_route(NicContext& nic, const PathHealth& health,
                                    std::uint32_t connection_index, const PeerPaths& paths,
-                                   PortPacer::ReadyPorts ready, Picoseconds now);
+                                   PortPacer::ReadyPorts ready, std::uint32_t planned_spine,
+                                   Picoseconds now);
 
   // A stripe sent on `route` arrived whole and without congestion.
   void record_clean_route(std::uint32_t connection_index, Route route) {
@@ -55,7 +57,7 @@ class PathSelector {
   static Route get_single_route(const NicContext& nic, const PeerPaths& paths, PlaneMask planes);
   static Route select_source_route(NicContext& nic, const PathHealth& health,
                                    const PeerPaths& paths, PortPacer::ReadyPorts ready,
-                                   Picoseconds now);
+                                   std::uint32_t planned_spine, Picoseconds now);
 
   FlatArray<LabelCache> caches_;  // One for each connection, if the policy recycles labels.
 };

@@ -20,6 +20,7 @@ void Sender::reserve_connections(std::uint32_t count) {
   connections_.reserve(count);
   connection_indices_.reserve(count);
   writes_.reserve(count);
+  posted_writes_.reserve(count);
 }
 
 std::uint32_t Sender::post_write(NicContext& nic, const WriteRequest& request, Picoseconds now) {
@@ -36,11 +37,10 @@ std::uint32_t Sender::post_write(NicContext& nic, const WriteRequest& request, P
   const std::uint32_t packet_count = profile.count_packets(request.size);
   connection.weight =
       std::min(connection.weight + static_cast<float>(packet_count), profile.max_weight);
-  connection.writes.push(writes_, request, packet_count);
-  if (!connection.is_scheduled) {
-    connection.is_scheduled = true;
-    posted_connections_.push_back(index);
-  }
+  posted_writes_.push_back({.peer_offset = request.destination - nic.id,
+                            .write_index = connection.writes.push(writes_, request, packet_count),
+                            .started_connection = connection.is_scheduled ? kNoIndex : index});
+  connection.is_scheduled = true;
   wake_transmission();
   return connection.incarnation;
 }
@@ -124,7 +124,7 @@ double Sender::get_window(NicId peer) const {
 std::size_t Sender::get_memory_size() const {
   return connections_.get_memory_size() + writes_.get_memory_size() + scheduler_.get_memory_size() +
          repair_queue_.get_memory_size() + paced_connections_.get_memory_size() +
-         posted_connections_.get_memory_size() + loss_detector_.get_memory_size() +
+         posted_writes_.get_memory_size() + loss_detector_.get_memory_size() +
          silence_timers_.get_memory_size() + path_selector_.get_memory_size() +
          nscc_windows_.get_memory_size() + connection_indices_.get_memory_size();
 }

@@ -5,6 +5,7 @@
 #include "transport/loss_detector.hpp"
 #include "transport/nscc_window.hpp"
 #include "transport/path_selector.hpp"
+#include "transport/post_batch.hpp"
 #include "transport/scheduler.hpp"
 #include "transport/write_queue.hpp"
 
@@ -77,9 +78,9 @@ class Sender {
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(next_send_time_, port_ready_time_, virtual_time_, in_flight_count_, nic_window_,
-            connections_, writes_, scheduler_, repair_queue_, paced_connections_,
-            posted_connections_, loss_detector_, silence_timers_, path_selector_, nscc_windows_,
-            connection_indices_, first_incarnation_, unused_incarnation_);
+            connections_, writes_, scheduler_, repair_queue_, paced_connections_, posted_writes_,
+            loss_detector_, silence_timers_, path_selector_, nscc_windows_, connection_indices_,
+            first_incarnation_, unused_incarnation_);
   }
 
  private:
@@ -98,7 +99,7 @@ class Sender {
 
   // sender_transmit.cpp
   void schedule_connection(std::uint32_t connection_index);
-  void admit_connections(const Profile& profile, Picoseconds now);
+  void admit_posted_writes(const NicContext& nic);
   bool poll_repairs(NicContext& nic, const PathHealth& health, const SendOpportunity& opportunity,
                     Stripe& stripe);
   bool poll_scheduler(NicContext& nic, const PathHealth& health, const SendOpportunity& opportunity,
@@ -133,7 +134,7 @@ class Sender {
   Scheduler scheduler_;
   RingQueue<std::uint32_t> repair_queue_;  // Connections with lost packets go first.
   IndexHeap<Picoseconds> paced_connections_;
-  FlatArray<std::uint32_t> posted_connections_;  // Became busy since the last poll.
+  FlatArray<PostedWrite> posted_writes_;  // Since the last poll.
   LossDetector loss_detector_;
   IndexHeap<Picoseconds> silence_timers_;
   PathSelector path_selector_;

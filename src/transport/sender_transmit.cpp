@@ -15,7 +15,14 @@ std::uint64_t compute_turn_interval(const SendConnection& connection) {
 
 bool Sender::poll_data(NicContext& nic, const PathHealth& health, Picoseconds now, Stripe& stripe) {
   const Profile& profile = *nic.profile;
-  admit_connections(profile, now);
+  if (!posted_writes_.empty()) {
+    admit_posted_writes(nic);
+  }
+  while (!paced_connections_.is_empty() && paced_connections_.get_top().key <= now) {
+    const std::uint32_t index = paced_connections_.pop().index;
+    connections_[index].is_scheduled = false;
+    schedule_connection(index);
+  }
   if (!scheduler_.is_empty() || !repair_queue_.is_empty()) {
     const PlaneMask usable_planes = health.get_usable_planes(nic);
     const auto update_ready_time = [&] {
@@ -59,23 +66,24 @@ void Sender::schedule_connection(std::uint32_t connection_index) {
   wake_transmission();
 }
 
-void Sender::admit_connections(const Profile& profile, Picoseconds now) {
-  // Connections that start together get evenly spaced phases, in posting order.
-  const std::size_t posted_count = posted_connections_.size();
-  for (std::size_t position = 0; position < posted_count; ++position) {
-    SendConnection& connection = connections_[posted_connections_[position]];
-    const bool is_one_stripe = connection.weight <= static_cast<float>(profile.stripe_size);
-    connection.schedule_key =
-        virtual_time_ +
-        (is_one_stripe ? 0 : compute_turn_interval(connection) * position / posted_count);
-    scheduler_.push(connection.schedule_key, posted_connections_[position]);
+void Sender::admit_posted_writes(const NicContext& nic) {
+  sort_by_peer(posted_writes_);
+  if (nic.profile->retires_links) {
+    assign_latin_square(nic, posted_writes_, writes_);
   }
-  posted_connections_.clear();
-  while (!paced_connections_.is_empty() && paced_connections_.get_top().key <= now) {
-    const std::uint32_t index = paced_connections_.pop().index;
-    connections_[index].is_scheduled = false;
-    schedule_connection(index);
+  // Connections that start together get evenly spaced phases.
+  for (std::size_t position = 0; position < posted_writes_.size(); ++position) {
+    const std::uint32_t index = posted_writes_[position].started_connection;
+    if (index != kNoIndex) {
+      SendConnection& connection = connections_[index];
+      const bool is_one_stripe = connection.weight <= static_cast<float>(nic.profile->stripe_size);
+      const std::uint64_t phase =
+          compute_turn_interval(connection) * position / posted_writes_.size();
+      connection.schedule_key = virtual_time_ + (is_one_stripe ? 0 : phase);
+      scheduler_.push(connection.schedule_key, index);
+    }
   }
+  posted_writes_.clear();
 }
 
 bool Sender::poll_repairs(NicContext& nic, const PathHealth& health,
@@ -188,8 +196,10 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
                                    ready.planes);
   }
 
+  const std::uint32_t planned_spine =
+      repair != nullptr ? kNoIndex : connection.writes.get_planned_spine(writes_, profile);
   const Route route = path_selector_.select_route(nic, health, connection_index, connection.paths,
-                                                  ready, opportunity.now);
+                                                  ready, planned_spine, opportunity.now);
   SentStripe sent;
   sent.send_time = opportunity.now;
   sent.connection_index = connection_index;

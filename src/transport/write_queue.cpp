@@ -2,7 +2,8 @@
 
 namespace spray::transport {
 
-void WriteQueue::push(WritePool& pool, const WriteRequest& request, std::uint32_t packet_count) {
+std::uint32_t WriteQueue::push(WritePool& pool, const WriteRequest& request,
+                               std::uint32_t packet_count) {
   const std::uint32_t index = pool.allocate();
   pool[index] = {.remote_offset = request.remote_offset,
                  .source_address = request.source_address,
@@ -13,6 +14,7 @@ void WriteQueue::push(WritePool& pool, const WriteRequest& request, std::uint32_
                  .first_sequence = 0,
                  .packet_count = packet_count,
                  .next = kNoIndex,
+                 .spines = {},
                  .has_immediate = request.has_immediate,
                  .status = WriteStatus::kOk};
   if (is_empty()) {
@@ -25,6 +27,7 @@ void WriteQueue::push(WritePool& pool, const WriteRequest& request, std::uint32_
     start_write(pool, newest_, index);
   }
   newest_ = index;
+  return index;
 }
 
 const QueuedWrite& WriteQueue::pop_oldest(WritePool& pool) {

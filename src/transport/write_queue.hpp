@@ -2,9 +2,16 @@
 
 #include "base/flat_array.hpp"
 #include "transport/bits.hpp"
+#include "transport/profile.hpp"
 #include "transport/work.hpp"
 
 namespace spray::transport {
+
+// Stripe r of a write takes spine `first` + r * `stride`, modulo the spine count.
+struct SpineSequence {
+  std::uint16_t first = 0;
+  std::uint16_t stride = 0;  // 0: the write has no spines of its own.
+};
 
 struct QueuedWrite {
   std::uint64_t remote_offset;
@@ -16,6 +23,7 @@ struct QueuedWrite {
   std::uint32_t first_sequence;  // Valid from when the write becomes the current one.
   std::uint32_t packet_count;
   std::uint32_t next;
+  SpineSequence spines;
   bool has_immediate;
   WriteStatus status;
 
@@ -33,7 +41,8 @@ class WriteQueue {
         acknowledged_sequence_(initial_sequence),
         run_sequence_(initial_sequence) {}
 
-  void push(WritePool& pool, const WriteRequest& request, std::uint32_t packet_count);
+  // Returns the index of the write in `pool`.
+  std::uint32_t push(WritePool& pool, const WriteRequest& request, std::uint32_t packet_count);
 
   // Packets of the current write that may be sent for the first time now.
   [[nodiscard]] std::uint32_t count_sendable_packets(const WritePool& pool,
@@ -46,6 +55,19 @@ class WriteQueue {
     return unacknowledged_count + 2 * kMaxStripeSize > sequence_range
                ? 0
                : pool[current_].get_end_sequence() - next_sequence_;
+  }
+
+  // The spine of the current write's next stripe, or kNoIndex if it has none.
+  [[nodiscard]] std::uint32_t get_planned_spine(const WritePool& pool,
+                                                const Profile& profile) const {
+    const QueuedWrite& write = pool[current_];
+    if (write.spines.stride == 0) {
+      return kNoIndex;
+    }
+    const std::uint64_t stripe_index =
+        (next_sequence_ - write.first_sequence + profile.stripe_size / 2) / profile.stripe_size;
+    return static_cast<std::uint32_t>((write.spines.first + stripe_index * write.spines.stride) %
+                                      profile.label_count);
   }
 
   void record_transmission(WritePool& pool, std::uint32_t packet_count) {
