@@ -4,7 +4,7 @@ JOBS ?= $(shell nproc)
 
 BUILD := cmake --build --preset release --parallel $(JOBS)
 
-.PHONY: build demo test lint bench install package clean configure
+.PHONY: build demo test lint bench compare install package clean configure
 .NOTPARALLEL:
 
 build: configure
@@ -22,6 +22,9 @@ test: configure
 lint:
 	@scripts/install-dependencies build lint
 	scripts/lint $(JOBS)
+
+compare: build
+	bench/transport/compare.py --jobs $(JOBS) --update-docs
 
 install: build
 	cmake --install build --prefix $(PREFIX)
