@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/topology.hpp"
-#include "fabric/fault_schedule.hpp"
+#include "fabric/network.hpp"
 #include "fabric/trace.hpp"
 #include "nic/environment.hpp"
 #include "scenario/scenario.hpp"
@@ -22,15 +22,22 @@ struct Model {
 
   Scenario scenario;
   Topology topology;
-  fabric::FaultSchedule faults;
+  fabric::Network network;
   nic::Environment environment;
-  fabric::TraceOptions trace;
 };
 
 // Leaves exchange packets once a window. Windows start at multiples of this duration, which is at
 // most the latency between NICs on different leaves.
 inline Picoseconds get_window_duration(const FabricConfig& config) {
   return 4 * config.link_delay + 2 * config.switch_latency;
+}
+
+// A window looks up the link states before its start plus this duration. Packets that arrive
+// later are set aside, and RoundStatus::committed_time covers any later state that it reads.
+inline Picoseconds get_lookahead(const Scenario& scenario) {
+  return 3 * get_window_duration(scenario.fabric) +
+         scenario.fabric.link_rate.compute_serialization_delay(scenario.transport.mtu +
+                                                               kHeaderSize);
 }
 
 }  // namespace spray::engine

@@ -25,19 +25,6 @@ struct RoundCommand {
   Picoseconds time;
 };
 
-// Every packet that enters the fabric leaves it in one way. Totals since the start of the run.
-struct PacketCounts {
-  std::uint64_t sent = 0;
-  std::uint64_t duplicated = 0;
-  std::uint64_t delivered = 0;
-  std::uint64_t dropped = 0;         // By a full buffer.
-  std::uint64_t lost = 0;            // By a fault.
-  std::uint64_t delivered_data = 0;  // The untrimmed data packets among `delivered`.
-
-  void merge(const PacketCounts& other);
-  bool operator==(const PacketCounts&) const = default;
-};
-
 // The state of a set of leaves after a round. Trivially copyable, without padding. The default
 // value is the identity of merge, which is associative and commutative.
 struct RoundStatus {
@@ -46,7 +33,7 @@ struct RoundStatus {
   Picoseconds last_completion_time{0};
   std::int64_t open_count = 0;  // Only the sum over all leaves is meaningful.
   std::int64_t blocked_count = 0;
-  PacketCounts packets;
+  fabric::PacketCounts packets;
 
   void merge(const RoundStatus& other);
 };

@@ -16,7 +16,7 @@ struct Progress {
   std::uint32_t step;
   Picoseconds time;
   std::int64_t open_write_count;
-  PacketCounts packets;
+  fabric::PacketCounts packets;
 };
 
 // The callbacks run on the calling thread.

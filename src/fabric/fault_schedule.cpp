@@ -127,6 +127,24 @@ bool FaultSchedule::affects_leaf(const Fault& fault, std::uint32_t leaf) const {
   return false;
 }
 
+bool FaultSchedule::affects_hop(const Fault& fault, Hop hop, std::uint32_t plane) {
+  switch (fault.target) {
+    case FaultTarget::kFabricLink:
+    case FaultTarget::kSpine:
+      return fault.plane == plane && !is_nic_hop(hop);
+    case FaultTarget::kNicLink:
+      return fault.plane == plane && is_nic_hop(hop);
+    case FaultTarget::kNic:
+      return is_nic_hop(hop);
+    case FaultTarget::kLeaf:
+    case FaultTarget::kPlane:
+      return fault.plane == plane;
+    case FaultTarget::kHost:
+      break;
+  }
+  return false;
+}
+
 bool FaultSchedule::affects_link(const Fault& fault, const Link& link) {
   const std::array<std::uint64_t, 4> keys = get_target_keys(link);
   return std::find(keys.begin(), keys.end(), get_target_key(fault)) != keys.end() &&

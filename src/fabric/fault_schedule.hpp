@@ -44,6 +44,8 @@ class FaultSchedule {
 
   // Whether the target of `fault` includes a link of leaf index `leaf`, in any plane.
   [[nodiscard]] bool affects_leaf(const Fault& fault, std::uint32_t leaf) const;
+  // Whether the target of `fault` includes a link of `hop` in `plane`.
+  [[nodiscard]] static bool affects_hop(const Fault& fault, Hop hop, std::uint32_t plane);
   // Whether the target and direction of `fault` include `link`.
   [[nodiscard]] static bool affects_link(const Fault& fault, const Link& link);
 

@@ -32,6 +32,10 @@ constexpr OrderKey make_order_key(Picoseconds time, std::uint64_t salt) {
   return static_cast<OrderKey>(time.count()) << kSaltBitCount | salt;
 }
 
+constexpr bool is_key_lower(OrderKey left, OrderKey right) {
+  return static_cast<std::int64_t>(left - right) < 0;
+}
+
 // Requires that the time in `key` is within 140 s of `reference_time`.
 constexpr Picoseconds get_key_time(OrderKey key, Picoseconds reference_time) {
   const auto difference = static_cast<std::int64_t>(key - make_order_key(reference_time, 0));
@@ -68,9 +72,36 @@ struct LossNotice {
   std::uint32_t fault_index;
 };
 
+// Every packet that enters the fabric leaves it in one way. Totals since the start of the run.
+struct PacketCounts {
+  std::uint64_t sent = 0;
+  std::uint64_t duplicated = 0;
+  std::uint64_t delivered = 0;
+  std::uint64_t dropped = 0;         // By a full buffer.
+  std::uint64_t lost = 0;            // By a fault.
+  std::uint64_t delivered_data = 0;  // The untrimmed data packets among `delivered`.
+
+  void merge(const PacketCounts& other) {
+    sent += other.sent;
+    duplicated += other.duplicated;
+    delivered += other.delivered;
+    dropped += other.dropped;
+    lost += other.lost;
+    delivered_data += other.delivered_data;
+  }
+
+  bool operator==(const PacketCounts&) const = default;
+};
+
 inline std::uint32_t get_member_index(const transport::PacketHeader& header, std::uint32_t plane) {
   return static_cast<std::uint32_t>(
       std::popcount(header.plane_mask & ((PlaneMask{1} << plane) - 1)));
+}
+
+inline transport::Member get_member(const transport::PacketHeader& header, const Packet& packet) {
+  return {.index = static_cast<std::uint8_t>(get_member_index(header, packet.plane)),
+          .plane = packet.plane,
+          .marks = static_cast<std::uint8_t>(packet.flags & PacketFlags::kMarks)};
 }
 
 }  // namespace spray::fabric

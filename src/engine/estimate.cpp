@@ -1,0 +1,81 @@
+#include "engine/estimate.hpp"
+
+#include <algorithm>
+
+namespace spray::engine {
+namespace {
+
+// Bytes for each packet that a leaf sends and receives in one window: its share of the stripe
+// table, the outboxes and the queues, or of a thread's buffers.
+constexpr double kLeafBytesPerPacket = 130.0;
+constexpr double kThreadBytesPerPacket = 60.0;
+constexpr double kBytesPerPort = 24.0;
+constexpr std::uint64_t kLeafBaseSize = 16 << 10;
+constexpr std::uint64_t kThreadBaseSize = 256 << 10;
+constexpr std::uint64_t kProcessBaseSize = 8 << 20;
+constexpr std::uint64_t kModelBytesPerNic = 32;
+constexpr std::uint64_t kModelBytesPerNicAndBlock = 32;
+
+// The packets that the NICs of `leaf` send and receive in one window, at most.
+double estimate_window_packet_count(const Model& model, std::uint32_t leaf) {
+  const FabricConfig& config = model.scenario.fabric;
+  const double port_count = config.nic_ports == NicPorts::kAllPlanes ? config.plane_count : 1;
+  const double line_rate_count =
+      port_count * (1.0 + static_cast<double>(get_window_duration(config).count()) /
+                              static_cast<double>(model.network.full_packet_duration.count()));
+  const workload::TrafficPlan& plan = model.environment.plan;
+  double packet_count = 0.0;
+  for (const NicId& nic : model.topology.get_leaf_nics(leaf)) {
+    packet_count += std::min(line_rate_count, plan.compute_outgoing_load({&nic, 1}).packet_count) +
+                    std::min(line_rate_count, plan.compute_incoming_load({&nic, 1}).packet_count);
+  }
+  return packet_count;
+}
+
+}  // namespace
+
+double estimate_leaf_load(const Model& model, std::uint32_t leaf) {
+  const std::span<const NicId> nics = model.topology.get_leaf_nics(leaf);
+  const workload::TrafficPlan& plan = model.environment.plan;
+  return plan.compute_outgoing_load(nics).packet_count +
+         plan.compute_incoming_load(nics).packet_count;
+}
+
+std::uint64_t estimate_leaf_memory_size(const Model& model, std::uint32_t leaf) {
+  const FabricConfig& config = model.scenario.fabric;
+  const double port_count = 2.0 * config.plane_count * (config.nics_per_leaf + config.spine_count);
+  const double payload_size =
+      model.scenario.job.payload == PayloadMode::kBytes ? model.scenario.transport.mtu : 0;
+  return kLeafBaseSize +
+         nic::estimate_memory_size(model.environment, model.topology.get_leaf_nics(leaf)) +
+         static_cast<std::uint64_t>(kBytesPerPort * port_count +
+                                    (kLeafBytesPerPacket + payload_size) *
+                                        estimate_window_packet_count(model, leaf));
+}
+
+std::uint64_t estimate_model_memory_size(const Model& model) {
+  std::uint64_t row_count = 0;
+  for (const TrafficBlock& block : model.scenario.traffic) {
+    row_count += block.listed_writes.size();
+  }
+  return kProcessBaseSize + 2 * row_count * sizeof(ListedWrite) +
+         model.scenario.fabric.get_nic_count() *
+             (kModelBytesPerNic + kModelBytesPerNicAndBlock * model.scenario.traffic.size());
+}
+
+std::uint64_t estimate_thread_memory_size(const Model& model) {
+  return kThreadBaseSize +
+         static_cast<std::uint64_t>(kThreadBytesPerPacket * estimate_window_packet_count(model, 0));
+}
+
+std::uint64_t estimate_memory_size(const Model& model, std::uint32_t thread_count) {
+  const std::uint32_t leaf_count = model.topology.get_leaf_count();
+  std::uint64_t size = estimate_model_memory_size(model) +
+                       std::min(thread_count, leaf_count) * estimate_thread_memory_size(model);
+  for (std::uint32_t leaf = 0; leaf < leaf_count; ++leaf) {
+    size += estimate_leaf_memory_size(model, leaf);
+  }
+  return size;
+}
+
+}  // namespace spray::engine

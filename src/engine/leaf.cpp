@@ -1,0 +1,277 @@
+#include "engine/leaf.hpp"
+
+#include <algorithm>
+#include <cstring>
+#include <utility>
+
+namespace spray::engine {
+namespace {
+
+using fabric::Hop;
+using fabric::Packet;
+using metrics::PortTier;
+
+constexpr std::array<Hop, metrics::kPortTierCount> kTierHops = {Hop::kLeafToSpine,
+                                                                Hop::kSpineToLeaf, Hop::kLeafToNic};
+
+// A total order, so that the recorder sees the same sequence on every partition.
+bool is_earlier_loss(const fabric::LossNotice& left, const fabric::LossNotice& right) {
+  return left.loss_time != right.loss_time ? left.loss_time < right.loss_time
+                                           : std::memcmp(&left, &right, sizeof(left)) < 0;
+}
+
+metrics::LinkId make_link_id(const fabric::Link& link) {
+  return fabric::is_nic_hop(link.hop) ? metrics::make_nic_link(link.plane, link.peer)
+                                      : metrics::make_fabric_link(link.plane, link.leaf, link.peer);
+}
+
+}  // namespace
+
+Leaf::Leaf(const Model& model, std::uint32_t leaf)
+    : model_(&model),
+      window_duration_(get_window_duration(model.scenario.fabric)),
+      horizon_offsets_(),
+      recorder_(model.scenario, model.topology, model.environment.plan, leaf),
+      nics_(model.environment, leaf, recorder_),
+      links_(model.network, leaf),
+      nic_stage_(links_, nics_) {
+  const Picoseconds hop_delay = model.network.get_hop_delay(Hop::kNicToLeaf);
+  horizon_offsets_ = {window_duration_ + hop_delay, 2 * hop_delay,
+                      window_duration_ / 2 + hop_delay};
+  for (std::size_t tier = 0; tier < kTierCount; ++tier) {
+    for (std::uint32_t plane = 0; plane < model.scenario.fabric.plane_count; ++plane) {
+      ports_[tier].emplace_back(model.network, kTierHops[tier], plane);
+    }
+  }
+}
+
+void Leaf::receive_batches(std::span<const Batch> batches, Workspace& workspace) {
+  for (const Batch& batch : batches) {
+    receive_packets(batch, workspace);
+    loss_notices_.insert(loss_notices_.end(), batch.loss_notices.begin(), batch.loss_notices.end());
+    if (!batch.messages.empty()) {
+      workspace.message_batches.push_back(&batch);
+    }
+  }
+}
+
+void Leaf::receive_packets(const Batch& batch, Workspace& workspace) {
+  workspace.stripe_indices.resize(batch.stripes.size());
+  std::uint32_t* const indices = workspace.stripe_indices.begin();
+  for (std::size_t index = 0; index < batch.stripes.size(); ++index) {
+    const transport::Stripe& stripe = batch.stripes[index];
+    indices[index] = links_.stripes.add_stripe(
+        stripe, model_->topology.get_location(stripe.header.destination).port);
+  }
+  for (fabric::Attachment& attachment : batch.attachments) {
+    links_.stripes.add_attachment(indices[attachment.stripe]) = std::move(attachment);
+  }
+  for (Packet packet : batch.packets) {
+    packet.stripe = indices[packet.stripe];
+    workspace.spine_arrivals[packet.plane].push_back(packet);
+  }
+}
+
+void Leaf::finish_receiving(bool runs_window, Workspace& workspace) {
+  if (!runs_window) {
+    std::vector<fabric::SwitchPorts>& spines = get_ports(PortTier::kSpine);
+    for (std::size_t plane = 0; plane < spines.size(); ++plane) {
+      spines[plane].hold_packets(workspace.spine_arrivals[plane]);
+    }
+  }
+  if (workspace.message_batches.empty()) {
+    return;
+  }
+  std::ranges::sort(workspace.message_batches, {}, &Batch::source_leaf);
+  workspace.messages.clear();
+  for (const Batch* batch : workspace.message_batches) {
+    workspace.messages.insert(workspace.messages.end(), batch->messages.begin(),
+                              batch->messages.end());
+  }
+  workspace.message_batches.clear();
+  if (nics_.handle_messages(workspace.messages)) {
+    nic_stage_.refresh_deadlines();
+  }
+}
+
+void Leaf::start_step(std::uint32_t step, Picoseconds start_time) {
+  recorder_.begin_step(step, start_time);
+  nics_.start_step(step, start_time);
+  nic_stage_.refresh_deadlines();
+}
+
+// Each stage runs as far as its input is complete: one hop delay beyond the stage before it. Two
+// NICs of one leaf are only half a window apart, so the downlinks and the NICs run twice.
+void Leaf::run_window(Picoseconds start_time, const fabric::WindowFaults& faults,
+                      Workspace& workspace) {
+  select_faults(faults, workspace);
+  release_deferred_packets(workspace);
+  const auto get_horizon = [&](PortTier tier) {
+    return start_time + horizon_offsets_[static_cast<std::size_t>(tier)];
+  };
+  std::vector<fabric::SwitchPorts>& spines = get_ports(PortTier::kSpine);
+  std::vector<fabric::SwitchPorts>& downlinks = get_ports(PortTier::kLeafDownlink);
+  std::vector<fabric::SwitchPorts>& uplinks = get_ports(PortTier::kLeafUplink);
+  const std::size_t plane_count = spines.size();
+  const Picoseconds half_window = window_duration_ / 2;
+
+  for (std::size_t plane = 0; plane < plane_count; ++plane) {
+    spines[plane].run_until(get_horizon(PortTier::kSpine), window_duration_,
+                            workspace.spine_arrivals[plane], workspace.downlink_arrivals[plane],
+                            links_, workspace.ports);
+    downlinks[plane].run_until(get_horizon(PortTier::kLeafDownlink) - half_window, half_window,
+                               workspace.downlink_arrivals[plane], workspace.nic_arrivals, links_,
+                               workspace.ports);
+  }
+  deliver_loss_notices(start_time);
+  nic_stage_.run_interval(start_time, start_time + half_window, workspace);
+
+  for (std::size_t plane = 0; plane < plane_count; ++plane) {
+    downlinks[plane].run_until(get_horizon(PortTier::kLeafDownlink), half_window,
+                               workspace.downlink_arrivals[plane], workspace.nic_arrivals, links_,
+                               workspace.ports);
+  }
+  nic_stage_.run_interval(start_time + half_window, start_time + window_duration_, workspace);
+
+  for (std::size_t plane = 0; plane < plane_count; ++plane) {
+    downlinks[plane].hold_packets(workspace.downlink_arrivals[plane]);
+    uplinks[plane].run_until(get_horizon(PortTier::kLeafUplink), window_duration_,
+                             workspace.uplink_arrivals[plane], workspace.outbound_packets, links_,
+                             workspace.ports);
+  }
+  record_fault_events();
+}
+
+void Leaf::select_faults(const fabric::WindowFaults& faults, Workspace& workspace) {
+  const fabric::FaultSchedule& schedule = model_->network.faults;
+  const auto select_own_faults = [&](fabric::FaultSpan candidates, fabric::FaultList& result) {
+    result.clear();
+    std::ranges::copy_if(candidates, std::back_inserter(result), [&](std::uint32_t index) {
+      return schedule.affects_leaf(schedule.get_faults()[index], links_.leaf);
+    });
+    return fabric::FaultSpan(result);
+  };
+  links_.window_faults = {.active = select_own_faults(faults.active, workspace.active_faults),
+                          .measured = select_own_faults(faults.measured, workspace.measured_faults),
+                          .end = faults.end};
+  nic_stage_.begin_window();
+}
+
+void Leaf::release_deferred_packets(Workspace& workspace) {
+  links_.release_deferred_packets([&](const Packet& packet, fabric::Stage stage) {
+    const std::array<fabric::Buffer<Packet>*, 4> inputs = {
+        &workspace.uplink_arrivals[packet.plane], &workspace.outbound_packets,
+        &workspace.downlink_arrivals[packet.plane], &workspace.nic_arrivals};
+    inputs[static_cast<std::size_t>(stage)]->push_back(packet);
+  });
+}
+
+void Leaf::deliver_loss_notices(Picoseconds end) {
+  const auto due_notices = std::ranges::partition(
+      loss_notices_, [&](const fabric::LossNotice& notice) { return notice.loss_time >= end; });
+  std::ranges::sort(due_notices, is_earlier_loss);
+  for (const fabric::LossNotice& notice : due_notices) {
+    nics_.get_nic(model_->topology.get_location(notice.header.destination).index)
+        .handle_loss(notice.header, notice.member_index, notice.fault_index, notice.loss_time);
+  }
+  loss_notices_.erase(due_notices.begin(), due_notices.end());
+}
+
+void Leaf::record_fault_events() {
+  for (const fabric::LossEvent& loss : links_.losses) {
+    recorder_.record_fault_loss(loss.notice.fault_index, make_link_id(loss.link),
+                                loss.notice.header.source, loss.notice.loss_time);
+  }
+  for (const fabric::Crossing& crossing : links_.crossings) {
+    recorder_.record_fault_crossing(crossing.fault_index, crossing.source, crossing.time);
+  }
+  links_.crossings.clear();
+}
+
+metrics::ResultChunk Leaf::end_step(Picoseconds next_start_time) {
+  nics_.finish_step();
+  for (std::size_t tier = 0; tier < kTierCount; ++tier) {
+    for (std::uint32_t plane = 0; plane < ports_[tier].size(); ++plane) {
+      const fabric::PortCounters counters = ports_[tier][plane].take_counters();
+      if (counters != fabric::PortCounters{}) {
+        recorder_.record_ports(plane, static_cast<PortTier>(tier),
+                               {.trimmed_packets = counters.trimmed_packets,
+                                .dropped_data_packets = counters.dropped_data_packets,
+                                .dropped_headers = counters.dropped_headers,
+                                .dropped_control_packets = counters.dropped_control_packets,
+                                .peak_queue_size = counters.peak_queue_size});
+      }
+    }
+  }
+  return recorder_.end_step(next_start_time);
+}
+
+std::span<const Batch> Leaf::emit_batches(Workspace& workspace) {
+  outbox_index_ ^= 1;
+  const std::span<const Batch> batches = workspace.batch_builder.build_batches(
+      workspace.outbound_packets, links_, nics_.get_outbox(), outboxes_[outbox_index_]);
+  workspace.outbound_packets.clear();
+  links_.losses.clear();
+  nics_.get_outbox().clear();
+  if (links_.stripes.needs_sweep()) {
+    sweep_stripes();
+  }
+  return batches;
+}
+
+void Leaf::sweep_stripes() {
+  links_.stripes.begin_sweep();
+  for (const std::vector<fabric::SwitchPorts>& tier : ports_) {
+    for (const fabric::SwitchPorts& ports : tier) {
+      links_.stripes.mark_packets(ports.get_held_packets());
+    }
+  }
+  links_.stripes.mark_packets(nic_stage_.get_held_packets());
+  links_.mark_deferred_packets();
+  links_.stripes.finish_sweep();
+}
+
+RoundStatus Leaf::get_status() const {
+  Picoseconds next_event_time = nic_stage_.get_next_event_time();
+  // An event at `time` is due in the first window whose start plus `offset` is beyond it.
+  const auto add_event = [&](Picoseconds time, Picoseconds offset) {
+    if (time != kNever) {
+      next_event_time = std::min(next_event_time, time - offset + window_duration_);
+    }
+  };
+  for (std::size_t tier = 0; tier < kTierCount; ++tier) {
+    for (const fabric::SwitchPorts& ports : ports_[tier]) {
+      add_event(ports.get_next_event_time(), horizon_offsets_[tier]);
+    }
+  }
+  add_event(links_.get_next_deferred_time(), get_lookahead(model_->scenario));
+  for (const fabric::LossNotice& notice : loss_notices_) {
+    add_event(notice.loss_time, Picoseconds{0});
+  }
+  const nic::StepProgress& progress = nics_.get_progress();
+  return {.next_event_time = next_event_time,
+          .committed_time = nic_stage_.get_committed_time(),
+          .last_completion_time = progress.last_completion_time,
+          .open_count = progress.open_count,
+          .blocked_count = progress.blocked_count,
+          .packets = links_.counts};
+}
+
+template <typename Archive>
+void Leaf::visit_members(Archive& archive) {
+  archive(recorder_, nics_, links_, nic_stage_, loss_notices_);
+  for (std::vector<fabric::SwitchPorts>& tier : ports_) {
+    for (fabric::SwitchPorts& ports : tier) {
+      archive(ports);
+    }
+  }
+}
+
+void Leaf::visit_state(ArchiveWriter& archive) { visit_members(archive); }
+
+void Leaf::visit_state(ArchiveReader& archive) {
+  visit_members(archive);
+  invalidate_signals();
+}
+
+}  // namespace spray::engine

@@ -1,0 +1,136 @@
+#include "engine/outbox.hpp"
+
+#include <bit>
+#include <utility>
+
+namespace spray::engine {
+
+using fabric::Packet;
+
+std::span<const Batch> BatchBuilder::build_batches(std::span<const Packet> packets,
+                                                   fabric::LeafLinks& links,
+                                                   std::span<const nic::LeafMessage> messages,
+                                                   Outbox& outbox) {
+  batches_.clear();
+  if (packets.empty() && links.losses.empty() && messages.empty()) {
+    return batches_;
+  }
+  const auto get_destination_leaf = [&](const fabric::LossEvent& loss) {
+    return links.network->topology.get_location(loss.notice.header.destination).leaf;
+  };
+  used_destination_words_.assign(destinations_.size() / 64 + 1, 0);
+  count_packets(packets, links.stripes);
+  for (const fabric::LossEvent& loss : links.losses) {
+    ++touch_destination(get_destination_leaf(loss)).loss_notice;
+  }
+  for (const nic::LeafMessage& message : messages) {
+    ++touch_destination(message.leaf).message;
+  }
+
+  outbox.stripes.resize(used_stripes_.size());
+  outbox.packets.resize(packets.size());
+  outbox.attachments.resize(attached_packets_.size());
+  outbox.loss_notices.resize(links.losses.size());
+  outbox.messages.resize(messages.size());
+  lay_out_batches(links.leaf, outbox);
+
+  copy_packets(packets, links.stripes, outbox);
+  for (const fabric::LossEvent& loss : links.losses) {
+    outbox.loss_notices[destinations_[get_destination_leaf(loss)].loss_notice++] = loss.notice;
+  }
+  for (const nic::LeafMessage& message : messages) {
+    outbox.messages[destinations_[message.leaf].message++] = message;
+  }
+  for (const Batch& batch : batches_) {
+    destinations_[batch.destination_leaf] = {};
+  }
+  return batches_;
+}
+
+BatchBuilder::Destination& BatchBuilder::touch_destination(std::uint32_t leaf) {
+  used_destination_words_[leaf / 64] |= std::uint64_t{1} << leaf % 64;
+  return destinations_[leaf];
+}
+
+void BatchBuilder::count_packets(std::span<const Packet> packets,
+                                 const fabric::StripeTable& stripes) {
+  stripe_uses_.resize(std::max(stripe_uses_.size(), stripes.get_capacity()));
+  StripeUse* const uses = stripe_uses_.data();
+  used_stripes_.clear();
+  attached_packets_.clear();
+  std::uint32_t* used_stripe = used_stripes_.reserve_tail(packets.size());
+  for (const Packet& packet : packets) {
+    *used_stripe = packet.stripe;
+    used_stripe += uses[packet.stripe].packet++ == 0 ? 1 : 0;
+    if ((packet.flags & fabric::PacketFlags::kHasAttachment) != 0) [[unlikely]] {
+      attached_packets_.push_back(packet);
+    }
+  }
+  used_stripes_.set_end(used_stripe);
+
+  const std::uint32_t* const targets = stripes.get_targets();
+  for (const std::uint32_t stripe : used_stripes_) {
+    Destination& destination = touch_destination(targets[stripe]);
+    ++destination.stripe;
+    destination.packet += uses[stripe].packet;
+  }
+  for (const Packet& packet : attached_packets_) {
+    ++destinations_[targets[packet.stripe]].attachment;
+  }
+}
+
+void BatchBuilder::lay_out_batches(std::uint32_t source_leaf, Outbox& outbox) {
+  Destination offsets;
+  for (std::size_t word_index = 0; word_index < used_destination_words_.size(); ++word_index) {
+    for (std::uint64_t word = used_destination_words_[word_index]; word != 0; word &= word - 1) {
+      const auto leaf = static_cast<std::uint32_t>(64 * word_index + std::countr_zero(word));
+      const Destination sizes = std::exchange(destinations_[leaf], offsets);
+      batches_.push_back(
+          {.source_leaf = source_leaf,
+           .destination_leaf = leaf,
+           .stripes = {outbox.stripes.begin() + offsets.stripe, sizes.stripe},
+           .packets = {outbox.packets.begin() + offsets.packet, sizes.packet},
+           .attachments = {outbox.attachments.data() + offsets.attachment, sizes.attachment},
+           .loss_notices = {outbox.loss_notices.begin() + offsets.loss_notice, sizes.loss_notice},
+           .messages = {outbox.messages.begin() + offsets.message, sizes.message}});
+      offsets.stripe += sizes.stripe;
+      offsets.packet += sizes.packet;
+      offsets.attachment += sizes.attachment;
+      offsets.loss_notice += sizes.loss_notice;
+      offsets.message += sizes.message;
+      offsets.first_stripe = offsets.stripe;
+    }
+  }
+}
+
+void BatchBuilder::copy_packets(std::span<const Packet> packets, fabric::StripeTable& stripes,
+                                Outbox& outbox) {
+  StripeUse* const uses = stripe_uses_.data();
+  const std::uint32_t* const targets = stripes.get_targets();
+  for (const std::uint32_t stripe : used_stripes_) {
+    Destination& destination = destinations_[targets[stripe]];
+    const std::uint32_t packet_count = uses[stripe].packet;
+    uses[stripe] = {.packet = destination.packet,
+                    .batch_index = destination.stripe - destination.first_stripe};
+    destination.packet += packet_count;
+    outbox.stripes[destination.stripe++] = stripes.get_stripe(stripe);
+  }
+
+  Packet* const output = outbox.packets.begin();
+  for (Packet packet : packets) {
+    StripeUse& use = uses[packet.stripe];
+    packet.stripe = use.batch_index;
+    output[use.packet++] = packet;
+  }
+  for (const Packet& packet : attached_packets_) {
+    fabric::Attachment& attachment =
+        outbox.attachments[destinations_[targets[packet.stripe]].attachment++];
+    attachment = std::move(stripes.get_attachment(packet));
+    attachment.stripe = uses[packet.stripe].batch_index;
+  }
+  for (const std::uint32_t stripe : used_stripes_) {
+    uses[stripe].packet = 0;
+  }
+}
+
+}  // namespace spray::engine

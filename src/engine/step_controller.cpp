@@ -1,0 +1,90 @@
+#include "engine/step_controller.hpp"
+
+#include <algorithm>
+
+#include "engine/model.hpp"
+
+namespace spray::engine {
+namespace {
+
+// A run is stuck after this many windows with events but with no data delivered and no write
+// completed, beyond the windows that kStallTimeoutCount transport timeouts can hold.
+constexpr std::uint64_t kMaxStalledWindowCount = 1'000'000;
+constexpr int kStallTimeoutCount = 4;
+
+}  // namespace
+
+StepController::StepController(const Scenario& scenario)
+    : scenario_(&scenario), window_duration_(get_window_duration(scenario.fabric)) {
+  state_.fault_count = scenario.faults.size();
+}
+
+RoundCommand StepController::plan_round() {
+  const RoundStatus& status = state_.status;
+  if (state_.phase == Phase::kBeforeStep) {
+    if (state_.step == scenario_->job.step_count) {
+      return {RoundKind::kFinished, state_.step, state_.time};
+    }
+    state_.phase = Phase::kInStep;
+    return {RoundKind::kStartStep, state_.step, state_.step_start};
+  }
+
+  // A new fault can signal a NIC before the event that the status announced.
+  const bool has_new_fault = state_.fault_count != scenario_->faults.size();
+  const Picoseconds event_time =
+      has_new_fault ? state_.time : std::max(state_.time, status.next_event_time);
+  const Picoseconds window_start = get_window_start(event_time);
+  if (status.open_count != 0) {
+    const auto stall_limit =
+        kMaxStalledWindowCount +
+        static_cast<std::uint64_t>(kStallTimeoutCount * scenario_->transport.timeout /
+                                   window_duration_);
+    if (event_time == kNever || state_.stalled_window_count > stall_limit) {
+      return {RoundKind::kStuck, state_.step, state_.time};
+    }
+    return plan_window(window_start);
+  }
+
+  // Packets of failed writes and duplicates may still be in flight. They run for as long as the
+  // next action allows, which does not depend on how the windows before were skipped.
+  const Picoseconds settled_time =
+      status.last_completion_time + scenario_->fabric.get_unloaded_round_trip();
+  const Picoseconds next_start =
+      std::max(settled_time, state_.step_start + scenario_->job.step_period);
+  const bool has_blocked_writes = status.blocked_count != 0;
+  if (window_start <= (has_blocked_writes ? settled_time : next_start) - window_duration_) {
+    return plan_window(window_start);
+  }
+  if (has_blocked_writes) {
+    return {RoundKind::kCancelBlocked, state_.step, state_.time};
+  }
+  state_.phase = Phase::kBeforeStep;
+  state_.step_start = next_start;
+  return {RoundKind::kEndStep, state_.step++, next_start};
+}
+
+void StepController::handle_status(const RoundStatus& status) {
+  if (status.packets.delivered_data != state_.status.packets.delivered_data ||
+      status.last_completion_time != state_.status.last_completion_time) {
+    state_.stalled_window_count = 0;
+  }
+  state_.status = status;
+}
+
+Picoseconds StepController::get_fault_horizon() const {
+  return std::max(state_.time - window_duration_ + get_lookahead(*scenario_),
+                  state_.status.committed_time + Picoseconds{1});
+}
+
+Picoseconds StepController::get_window_start(Picoseconds time) const {
+  return time - time % window_duration_;
+}
+
+RoundCommand StepController::plan_window(Picoseconds window_start) {
+  state_.time = window_start + window_duration_;
+  state_.fault_count = scenario_->faults.size();
+  ++state_.stalled_window_count;
+  return {RoundKind::kRunWindow, state_.step, window_start};
+}
+
+}  // namespace spray::engine

@@ -1,0 +1,120 @@
+#include "engine/thread_pool.hpp"
+
+#include <sched.h>
+
+#include <chrono>
+#include <utility>
+
+namespace spray::engine {
+namespace {
+
+// Waking a sleeping thread takes about 50 us, and the threads of a window finish about this close.
+constexpr std::chrono::microseconds kSpinDuration{300};
+
+std::uint32_t count_usable_cores() {
+  cpu_set_t cores;
+  return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores)
+                                                          : std::thread::hardware_concurrency();
+}
+
+}  // namespace
+
+ThreadPool::ThreadPool(std::uint32_t thread_count)
+    : thread_count_(thread_count),
+      has_spare_cores_(thread_count <= count_usable_cores()),
+      queues_(thread_count) {
+  for (std::uint32_t thread = 1; thread < thread_count; ++thread) {
+    workers_.emplace_back([this, thread] { run_worker(thread); });
+  }
+}
+
+ThreadPool::~ThreadPool() {
+  is_stopping_ = true;
+  ++started_batch_count_;
+  started_batch_count_.notify_all();
+}
+
+void ThreadPool::add_task(std::uint32_t task, std::uint32_t home_thread) {
+  queues_[home_thread].tasks.push_back(task);
+}
+
+void ThreadPool::run_tasks(const TaskFunction& function, bool is_parallel) {
+  std::uint32_t task_count = 0;
+  for (const TaskQueue& queue : queues_) {
+    task_count += static_cast<std::uint32_t>(queue.tasks.size());
+  }
+  if (task_count == 0) {
+    return;
+  }
+  const std::uint32_t finished_count = finished_batch_count_;
+  function_ = &function;
+  unfinished_task_count_ = task_count;
+  for (TaskQueue& queue : queues_) {
+    if (!queue.tasks.empty()) {
+      queue.remaining_count = static_cast<std::int64_t>(queue.tasks.size());
+    }
+  }
+  if (is_parallel && task_count > 1) {
+    ++started_batch_count_;
+    started_batch_count_.notify_all();
+  }
+  drain_queues(0);
+  wait_for_change(finished_batch_count_, finished_count);
+  for (TaskQueue& queue : queues_) {
+    queue.tasks.clear();
+  }
+  if (error_) {
+    std::rethrow_exception(std::exchange(error_, nullptr));
+  }
+}
+
+void ThreadPool::run_worker(std::uint32_t thread) {
+  for (std::uint32_t batch_count = 0;;) {
+    wait_for_change(started_batch_count_, batch_count);
+    batch_count = started_batch_count_;
+    if (is_stopping_) {
+      return;
+    }
+    drain_queues(thread);
+  }
+}
+
+void ThreadPool::drain_queues(std::uint32_t thread) {
+  std::uint32_t task_count = 0;
+  for (std::uint32_t offset = 0; offset < thread_count_; ++offset) {
+    TaskQueue& queue = queues_[(thread + offset) % thread_count_];
+    while (queue.remaining_count > 0) {
+      const std::int64_t remaining_count = queue.remaining_count--;
+      if (remaining_count <= 0) {
+        break;
+      }
+      const std::uint32_t task = queue.tasks.end()[-remaining_count];
+      try {
+        (*function_)(task, thread);
+      } catch (...) {
+        const std::scoped_lock lock(error_mutex_);
+        if (!error_ || task < error_task_) {
+          error_ = std::current_exception();
+          error_task_ = task;
+        }
+      }
+      ++task_count;
+    }
+  }
+  if (task_count != 0 && unfinished_task_count_.fetch_sub(task_count) == task_count) {
+    ++finished_batch_count_;
+    finished_batch_count_.notify_one();
+  }
+}
+
+void ThreadPool::wait_for_change(const std::atomic<std::uint32_t>& value,
+                                 std::uint32_t old_value) const {
+  if (has_spare_cores_ && value == old_value) {
+    const auto deadline = std::chrono::steady_clock::now() + kSpinDuration;
+    while (value == old_value && std::chrono::steady_clock::now() < deadline) {
+    }
+  }
+  value.wait(old_value);
+}
+
+}  // namespace spray::engine

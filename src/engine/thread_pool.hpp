@@ -1,0 +1,62 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <exception>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <span>
+#include <thread>
+#include <vector>
+
+namespace spray::engine {
+
+// Runs many short batches of tasks on the calling thread and `thread_count` - 1 others. A batch
+// ends when its tasks have, so a thread that the operating system has not scheduled delays nothing.
+class ThreadPool {
+ public:
+  using TaskFunction = std::function<void(std::uint32_t task, std::uint32_t thread)>;
+
+  explicit ThreadPool(std::uint32_t thread_count);
+  ThreadPool(const ThreadPool&) = delete;
+  ThreadPool& operator=(const ThreadPool&) = delete;
+  ~ThreadPool();
+
+  [[nodiscard]] std::uint32_t get_thread_count() const { return thread_count_; }
+
+  // Queues `task` for the next batch. Thread `home_thread` runs its tasks in this order, and then
+  // takes other threads' tasks.
+  void add_task(std::uint32_t task, std::uint32_t home_thread);
+
+  // Runs the queued tasks, all on the calling thread unless `is_parallel`. If tasks throw, rethrows
+  // the exception of the lowest one.
+  void run_tasks(const TaskFunction& function, bool is_parallel);
+
+ private:
+  struct alignas(64) TaskQueue {
+    // The unclaimed tasks are the last `remaining_count`; zero or less between batches.
+    std::atomic<std::int64_t> remaining_count{0};
+    std::vector<std::uint32_t> tasks;
+  };
+
+  void run_worker(std::uint32_t thread);
+  void drain_queues(std::uint32_t thread);
+  // Returns once `value` differs from `old_value`.
+  void wait_for_change(const std::atomic<std::uint32_t>& value, std::uint32_t old_value) const;
+
+  std::uint32_t thread_count_;
+  bool has_spare_cores_;
+  std::vector<TaskQueue> queues_;
+  const TaskFunction* function_ = nullptr;
+  std::mutex error_mutex_;
+  std::exception_ptr error_;
+  std::uint32_t error_task_ = 0;
+  std::atomic<bool> is_stopping_{false};
+  alignas(64) std::atomic<std::uint32_t> started_batch_count_{0};
+  alignas(64) std::atomic<std::uint32_t> finished_batch_count_{0};
+  alignas(64) std::atomic<std::uint32_t> unfinished_task_count_{0};
+  std::vector<std::jthread> workers_;
+};
+
+}  // namespace spray::engine

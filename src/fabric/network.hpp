@@ -1,0 +1,75 @@
+#pragma once
+
+#include <cstdint>
+#include <mutex>
+#include <vector>
+
+#include "base/hash.hpp"
+#include "base/topology.hpp"
+#include "fabric/ecn_marker.hpp"
+#include "fabric/fault_schedule.hpp"
+#include "fabric/trace.hpp"
+#include "scenario/scenario.hpp"
+
+namespace spray::fabric {
+
+// The rules of the fabric that do not depend on any queue: constants, faults and routing. Shared by
+// all threads.
+class Network {
+ public:
+  // `fabric_topology` must outlive the network.
+  Network(const Scenario& scenario, const Topology& fabric_topology, TraceOptions trace_options);
+
+  // The salt of the stripes that NIC `source` sends at `time`.
+  [[nodiscard]] std::uint64_t draw_salt(NicId source, Picoseconds time) const {
+    return mix_bits(seed_ * (2 * std::uint64_t{source} + 1) + time.count()) & kSaltMask;
+  }
+
+  // What a leaf hashes to route an entropy label.
+  [[nodiscard]] std::uint64_t hash_flow(const transport::PacketHeader& header) const {
+    return hash_values(seed_ + header.label,
+                       std::uint64_t{header.source} << 32 | header.destination);
+  }
+
+  // The uplink that `leaf` picks in `plane` at `time`. A flow keeps its uplink unless that one is
+  // signalled down and another is not. `candidate_faults` must include every fault that signals an
+  // uplink of that switch down at `time`.
+  [[nodiscard]] std::uint32_t select_uplink(std::uint64_t flow_hash, std::uint32_t leaf,
+                                            std::uint32_t plane, FaultSpan candidate_faults,
+                                            Picoseconds time) const {
+    const std::uint64_t hash = mix_bits(flow_hash + plane);
+    return candidate_faults.empty() ? reduce_to_range(hash, config.spine_count)
+                                    : select_live_uplink(hash, leaf, plane, candidate_faults, time);
+  }
+
+  [[nodiscard]] bool is_traced(const transport::PacketHeader& header) const {
+    return trace_.observer && std::minmax(header.source, header.destination) ==
+                                  std::minmax(trace_.source, trace_.destination);
+  }
+  void report_hop(const HopEvent& event) const;
+
+  // From the end of a transmission on `hop` to the packet's arrival at the next port or NIC.
+  [[nodiscard]] Picoseconds get_hop_delay(Hop hop) const {
+    return config.link_delay + (hop == Hop::kLeafToNic ? Picoseconds{0} : config.switch_latency);
+  }
+
+  const Topology& topology;
+  const FabricConfig config;
+  const std::uint32_t mtu;
+  const bool has_entropy_labels;
+  const Picoseconds full_packet_duration;
+  const Picoseconds header_duration;
+  const EcnMarker ecn;
+  FaultSchedule faults;
+
+ private:
+  [[nodiscard]] std::uint32_t select_live_uplink(std::uint64_t hash, std::uint32_t leaf,
+                                                 std::uint32_t plane, FaultSpan candidate_faults,
+                                                 Picoseconds time) const;
+
+  std::uint64_t seed_;
+  TraceOptions trace_;
+  mutable std::mutex trace_mutex_;
+};
+
+}  // namespace spray::fabric

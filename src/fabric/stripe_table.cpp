@@ -1,0 +1,86 @@
+#include "fabric/stripe_table.hpp"
+
+#include <cstring>
+#include <utility>
+
+namespace spray::fabric {
+
+void StripeTable::grow_table() {
+  const std::size_t old_size = entries_.size();
+  const std::size_t new_size = old_size + old_size / 4 + kMinGrowth;
+  entries_.reserve(new_size);
+  entries_.resize(new_size);
+  targets_.resize(new_size);
+  for (std::size_t index = new_size; index > old_size; --index) {
+    free_indices_.push_back(static_cast<std::uint32_t>(index - 1));
+  }
+}
+
+std::uint32_t StripeTable::copy_stripe(std::uint32_t index) {
+  const transport::Stripe stripe = get_stripe(index);
+  return add_stripe(stripe, targets_[index]);
+}
+
+Attachment& StripeTable::add_attachment(std::uint32_t index) {
+  if (index >= attachments_.size()) {
+    attachments_.resize(entries_.size());
+  }
+  return attachments_[index] = Attachment{};
+}
+
+Attachment& StripeTable::ensure_attachment(Packet& packet) {
+  if ((packet.flags & PacketFlags::kHasAttachment) != 0) {
+    return get_attachment(packet);
+  }
+  packet.stripe = copy_stripe(packet.stripe);
+  packet.flags |= PacketFlags::kHasAttachment;
+  return add_attachment(packet.stripe);
+}
+
+Packet StripeTable::duplicate_packet(const Packet& packet) {
+  Packet copy = packet;
+  if ((packet.flags & PacketFlags::kHasAttachment) != 0) {
+    copy.stripe = copy_stripe(packet.stripe);
+    Attachment& attachment = add_attachment(copy.stripe);
+    attachment = get_attachment(packet);
+  }
+  return copy;
+}
+
+bool StripeTable::has_lower_content(const Packet& left, const Packet& right) const {
+  const int header_order =
+      std::memcmp(&get_stripe(left.stripe).header, &get_stripe(right.stripe).header,
+                  sizeof(transport::PacketHeader));
+  if (header_order != 0) {
+    return header_order < 0;
+  }
+  const auto get_damage = [this](const Packet& packet) {
+    return std::pair{packet.flags & PacketFlags::kMarks, get_flipped_bit(packet)};
+  };
+  return get_damage(left) < get_damage(right);
+}
+
+void StripeTable::mark_packets(std::span<const Packet> packets) {
+  std::uint8_t* const marks = marks_.data();
+  for (const Packet& packet : packets) {
+    marks[packet.stripe] = 1;
+  }
+}
+
+void StripeTable::finish_sweep() {
+  free_indices_.resize(entries_.size());
+  std::size_t free_count = 0;
+  for (std::size_t index = entries_.size(); index-- > 0;) {
+    free_indices_[free_count] = static_cast<std::uint32_t>(index);
+    free_count += 1U - marks_[index];
+  }
+  free_indices_.resize(free_count);
+  live_count_ = entries_.size() - free_count;
+  for (std::size_t index = 0; index < attachments_.size(); ++index) {
+    if (marks_[index] == 0) {
+      attachments_[index] = Attachment{};
+    }
+  }
+}
+
+}  // namespace spray::fabric

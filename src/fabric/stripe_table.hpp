@@ -1,0 +1,86 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "fabric/buffer.hpp"
+#include "fabric/packet.hpp"
+
+namespace spray::fabric {
+
+// The headers of the packets that one leaf index holds. Packets keep no reference count: unused
+// entries are reclaimed in bulk, by marking the packets that are left and sweeping.
+class StripeTable {
+ public:
+  // `target` is the destination's leaf index for a stripe that leaves this leaf index, and the
+  // destination's downlink for one that does not. Invalidates references into the table.
+  std::uint32_t add_stripe(const transport::Stripe& stripe, std::uint32_t target) {
+    if (free_indices_.empty()) [[unlikely]] {
+      grow_table();
+    }
+    const std::uint32_t index = free_indices_.back();
+    free_indices_.pop_back();
+    entries_[index].stripe = stripe;
+    targets_[index] = target;
+    return index;
+  }
+
+  [[nodiscard]] const transport::Stripe& get_stripe(std::uint32_t index) const {
+    return entries_[index].stripe;
+  }
+  [[nodiscard]] const std::uint32_t* get_targets() const { return targets_.data(); }
+  [[nodiscard]] std::size_t get_capacity() const { return entries_.size(); }
+
+  // Returns the attachment of `packet`, after giving it one, and its own stripe, if it had none.
+  Attachment& ensure_attachment(Packet& packet);
+  // Creates the attachment of a stripe that has one packet.
+  Attachment& add_attachment(std::uint32_t index);
+  // Requires PacketFlags::kHasAttachment.
+  [[nodiscard]] Attachment& get_attachment(const Packet& packet) {
+    return attachments_[packet.stripe];
+  }
+  [[nodiscard]] std::uint32_t get_flipped_bit(const Packet& packet) const {
+    return (packet.flags & PacketFlags::kHasAttachment) != 0
+               ? attachments_[packet.stripe].flipped_bit
+               : kNoFlippedBit;
+  }
+  // Returns a copy of `packet` that shares no attachment with it.
+  [[nodiscard]] Packet duplicate_packet(const Packet& packet);
+
+  // The order of two packets of one plane with equal keys: by content, never by index.
+  [[nodiscard]] bool has_lower_content(const Packet& left, const Packet& right) const;
+
+  // Whether enough entries were added since the last sweep to pay for another.
+  [[nodiscard]] bool needs_sweep() const {
+    return entries_.size() - free_indices_.size() > live_count_ + live_count_ / 2 + kMinGrowth;
+  }
+  // A sweep: begin_sweep, then mark_packets for every packet that is held, then finish_sweep.
+  void begin_sweep() { marks_.assign(entries_.size(), 0); }
+  void mark_packets(std::span<const Packet> packets);
+  void finish_sweep();
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(entries_, targets_, free_indices_, attachments_, live_count_);
+  }
+
+ private:
+  static constexpr std::size_t kMinGrowth = 32;
+
+  struct alignas(64) Entry {
+    transport::Stripe stripe;
+  };
+
+  void grow_table();
+  [[nodiscard]] std::uint32_t copy_stripe(std::uint32_t index);
+
+  std::vector<Entry> entries_;
+  std::vector<std::uint32_t> targets_;
+  std::vector<std::uint32_t> free_indices_;  // Descending, so that entries fill in address order.
+  std::vector<Attachment> attachments_;      // By stripe index; empty until a packet needs one.
+  std::vector<std::uint8_t> marks_;
+  std::uint64_t live_count_ = 0;  // After the last sweep.
+};
+
+}  // namespace spray::fabric
