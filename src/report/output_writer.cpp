@@ -176,6 +176,8 @@ void OutputWriter::write_summary(RunStatus status, const RunCost& cost) {
   state.result_table = report::format_result_table(summary);
 }
 
+const RunResults& OutputWriter::get_results() const { return implementation_->results; }
+
 std::uint32_t OutputWriter::get_finished_step_count() const {
   return static_cast<std::uint32_t>(implementation_->results.steps.size());
 }

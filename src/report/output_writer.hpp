@@ -7,6 +7,7 @@
 
 #include "base/archive.hpp"
 #include "metrics/result_chunk.hpp"
+#include "report/run_results.hpp"
 #include "scenario/scenario.hpp"
 
 namespace spray::report {
@@ -47,6 +48,7 @@ class OutputWriter {
   // Writes summary.json and report.html for the finished steps, adding its own duration to `cost`.
   void write_summary(RunStatus status, const RunCost& cost);
 
+  [[nodiscard]] const RunResults& get_results() const;
   [[nodiscard]] std::uint32_t get_finished_step_count() const;
   [[nodiscard]] std::uint64_t get_failed_write_count() const;
   [[nodiscard]] std::uint64_t get_digest() const;

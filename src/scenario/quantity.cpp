@@ -148,6 +148,18 @@ std::optional<std::uint64_t> parse_decimal(std::string_view text, std::uint64_t 
   return static_cast<std::uint64_t>(value);
 }
 
+std::optional<IntegerRange> parse_integer_range(std::string_view text) {
+  const std::size_t separator = text.find('-');
+  const auto first = parse_decimal(trim_whitespace(text.substr(0, separator)));
+  const auto last = separator == std::string_view::npos
+                        ? first
+                        : parse_decimal(trim_whitespace(text.substr(separator + 1)));
+  if (!first || !last || *first > *last) {
+    return std::nullopt;
+  }
+  return IntegerRange{*first, *last};
+}
+
 std::uint64_t parse_size(std::string_view text) {
   return parse_quantity(
       text, kSizeUnits,

@@ -17,6 +17,14 @@ enum class Rounding : std::uint8_t { kExact, kNearest };
 std::optional<std::uint64_t> parse_decimal(std::string_view text, std::uint64_t scale = 1,
                                            Rounding rounding = Rounding::kExact);
 
+struct IntegerRange {
+  std::uint64_t first;
+  std::uint64_t last;  // Inclusive, and not below `first`.
+};
+
+// Reads "3-7", or "3" for a range of one.
+std::optional<IntegerRange> parse_integer_range(std::string_view text);
+
 // These throw InputError with the reason alone; the caller adds the location and the value.
 std::uint64_t parse_size(std::string_view text);    // "1MiB", "1 MB", "4096"; in bytes.
 std::uint64_t parse_rate(std::string_view text);    // "100Gbps"; in bits per second.

@@ -27,17 +27,15 @@ void parse_host_range(const TableReader& table, const FabricConfig& fabric, Traf
   if (!value || value->is_word("all")) {
     return;
   }
+  // A bare number could be a count of hosts as well as one host's id.
   const std::string_view text = value->read_text();
-  const std::size_t separator = text.find('-');
-  const auto first = parse_decimal(trim_whitespace(text.substr(0, separator)));
-  const auto last = parse_decimal(trim_whitespace(text.substr(separator + 1)));
-  if (separator == std::string_view::npos || !first || !last || *first > *last ||
-      *last > block.last_host) {
+  const std::optional<IntegerRange> range = parse_integer_range(text);
+  if (!range || range->last > block.last_host || parse_decimal(text)) {
     value->throw_error(
         fmt::format(R"(expected "all" or an inclusive range within "0-{}")", block.last_host));
   }
-  block.first_host = static_cast<std::uint32_t>(*first);
-  block.last_host = static_cast<std::uint32_t>(*last);
+  block.first_host = static_cast<std::uint32_t>(range->first);
+  block.last_host = static_cast<std::uint32_t>(range->last);
 }
 
 // A key that the pattern ignores may only hold its default, so that no setting is silently lost.
