@@ -4,7 +4,8 @@ add_executable(spray ${sources})
 target_link_libraries(
   spray
   PRIVATE spray::cli11
-          spray_scenario
+          spray_engine
+          spray_report
 )
 target_link_options(spray PRIVATE ${SPRAY_STATIC_RUNTIME_OPTIONS})
 

@@ -18,11 +18,6 @@
 namespace spray::report {
 namespace {
 
-constexpr const char* kSummaryName = "summary.json";
-constexpr const char* kReportName = "report.html";
-constexpr const char* kWritesName = "writes.csv";
-constexpr const char* kThroughputName = "throughput.csv";
-
 void prepare_directory(const std::filesystem::path& output_directory, OpenMode mode) {
   std::filesystem::create_directories(output_directory);
   for (const char* name :
@@ -34,7 +29,7 @@ void prepare_directory(const std::filesystem::path& output_directory, OpenMode m
     }
   }
   if (mode == OpenMode::kOverwrite) {
-    for (const char* name : {kSummaryName, kReportName, kWritesName, kThroughputName}) {
+    for (const char* name : kOutputFileNames) {
       std::filesystem::remove(output_directory / name);
     }
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <filesystem>
 #include <memory>
@@ -11,6 +12,13 @@
 #include "scenario/scenario.hpp"
 
 namespace spray::report {
+
+inline constexpr const char* kSummaryName = "summary.json";
+inline constexpr const char* kReportName = "report.html";
+inline constexpr const char* kWritesName = "writes.csv";
+inline constexpr const char* kThroughputName = "throughput.csv";
+inline constexpr std::array kOutputFileNames{kSummaryName, kReportName, kWritesName,
+                                             kThroughputName};
 
 enum class OpenMode : std::uint8_t {
   kCreate,     // Refuses a directory that holds an earlier run's results.

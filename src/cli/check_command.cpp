@@ -1,0 +1,100 @@
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "cli/local_run.hpp"
+#include "cli/scenario_options.hpp"
+#include "engine/estimate.hpp"
+#include "report/derived_metrics.hpp"
+#include "scenario/quantity.hpp"
+#include "scenario/writer.hpp"
+
+namespace spray::cli {
+namespace {
+
+constexpr std::size_t kMaxListedFaultCount = 10;
+
+using report::format_count;
+
+std::string format_total(double count_per_step, std::uint32_t step_count) {
+  const double total = std::round(count_per_step * step_count);
+  return total < 0x1p64 ? format_count(static_cast<std::uint64_t>(total))
+                        : fmt::format("{}", total);
+}
+
+void print_row(std::string_view label, std::string_view value) {
+  fmt::print("{:<14}{}\n", label, value);
+}
+
+void print_fabric(const Topology& topology) {
+  const FabricConfig& fabric = topology.get_config();
+  print_row("hosts", format_count(fabric.host_count));
+  print_row("NICs", format_count(fabric.get_nic_count()));
+  print_row("planes", fmt::format("{}, each with {} leaves and {} spines, at {}",
+                                  fabric.plane_count, topology.get_leaf_count(), fabric.spine_count,
+                                  format_rate(fabric.link_rate.get_bits_per_second())));
+}
+
+void print_load(const engine::Model& model) {
+  const workload::TrafficLoad load = model.environment.plan.compute_total_load();
+  const std::uint32_t step_count = model.scenario.job.step_count;
+  print_row("steps", format_count(step_count));
+  print_row("connections", "at most " + format_count(load.connection_count));
+  print_row("writes", format_total(static_cast<double>(load.write_count), step_count));
+  print_row("payload", format_byte_count(step_count * load.payload_bytes));
+  print_row("data packets", format_total(load.packet_count, step_count));
+}
+
+void print_faults(const std::vector<Fault>& faults) {
+  print_row("faults", format_count(faults.size()));
+  for (std::size_t index = 0; index < std::min(faults.size(), kMaxListedFaultCount); ++index) {
+    print_row("", fmt::format("at {}: {}", format_duration(faults[index].start),
+                              describe_fault(faults[index])));
+  }
+  if (faults.size() > kMaxListedFaultCount) {
+    print_row("", "... (--print-scenario lists them all)");
+  }
+}
+
+class CheckCommand : public Command {
+ public:
+  std::vector<Option> declare_options() override {
+    return scenario_options_.declare_options(
+        {{"--print-scenario", &prints_scenario_, "",
+          "Print only the scenario, with every default and drawn fault"}});
+  }
+
+  ExitStatus execute() override {
+    const engine::Model model(scenario_options_.load_scenario());
+    if (prints_scenario_) {
+      fmt::print("{}", format_scenario(model.scenario));
+      return ExitStatus::kSuccess;
+    }
+    print_fabric(model.topology);
+    print_load(model);
+    print_faults(model.scenario.faults);
+    const std::uint32_t thread_count = scenario_options_.get_thread_count();
+    const auto required_size =
+        static_cast<double>(engine::estimate_memory_size(model, thread_count));
+    const auto available_size = static_cast<double>(get_available_memory_size());
+    print_row("memory", fmt::format("{} on {} threads; this machine has {}{}",
+                                    format_byte_count(required_size), thread_count,
+                                    required_size > available_size ? "only " : "",
+                                    format_byte_count(available_size)));
+    return ExitStatus::kSuccess;
+  }
+
+ private:
+  ScenarioOptions scenario_options_;
+  bool prints_scenario_ = false;
+};
+
+const CommandRegistration<CheckCommand> kRegistration{
+    {.name = "check",
+     .summary = "Validate a scenario; print its sizes and a memory estimate",
+     .examples = "spray check meridian.toml\n"
+                 "spray check step.toml --seed 2 --print-scenario"}};
+
+}  // namespace
+}  // namespace spray::cli
