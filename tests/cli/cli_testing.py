@@ -1,0 +1,70 @@
+"""The base class of the tests that run the spray program."""
+
+import csv
+import json
+import os
+import subprocess
+import tempfile
+import unittest
+from pathlib import Path
+from typing import Any
+
+PROGRAM = os.environ["SPRAY_PROGRAM"]
+SCENARIO_DIRECTORY = Path(__file__).resolve().parents[2] / "scenarios"
+
+# 16 NICs on 4 leaves.
+SMALL_FABRIC = """
+[fabric]
+hosts = 8
+nics_per_host = 2
+planes = 2
+nics_per_leaf = 4
+"""
+
+SMALL_SCENARIO = (
+    SMALL_FABRIC
+    + """
+[[traffic]]
+pattern = "all-to-all"
+size = ["16KiB", "128KiB"]
+
+[[fault]]
+target = "fabric-link"
+kind = "drop"
+probability = 0.1
+count = 2
+"""
+)
+
+
+class CliTestCase(unittest.TestCase):
+    """Runs each test in a new directory that holds SMALL_SCENARIO as job.toml."""
+
+    def setUp(self) -> None:
+        self.directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        self.write_file("job.toml", SMALL_SCENARIO)
+
+    def write_file(self, name: str, text: str) -> None:
+        (self.directory / name).write_bytes(text.encode())
+
+    def read_file(self, name: str) -> str:
+        return (self.directory / name).read_text()
+
+    def read_rows(self, name: str) -> list[dict[str, str]]:
+        return list(csv.DictReader(self.read_file(name).splitlines()))
+
+    def read_summary(self, output_directory: str) -> Any:
+        return json.loads(self.read_file(f"{output_directory}/summary.json"))
+
+    def run_spray(self, *arguments: str, expected_status: int = 0) -> str:
+        """Returns standard output if `expected_status` is 0 or 1, else standard error."""
+        result = subprocess.run(
+            [PROGRAM, *arguments], cwd=self.directory, capture_output=True, text=True, check=False
+        )
+        self.assertEqual(result.returncode, expected_status, result.stdout + result.stderr)
+        return result.stdout if expected_status <= 1 else result.stderr
+
+    def compute_digest(self, scenario: str, *options: str) -> str:
+        """Runs `scenario` into the directory "last"."""
+        self.run_spray("run", scenario, "--output=last", "--overwrite", "--threads=2", *options)
+        return str(self.read_summary("last")["digest"])

@@ -1,0 +1,113 @@
+"""spray init, check and sweep, and the help texts."""
+
+import re
+
+from cli_testing import SCENARIO_DIRECTORY, CliTestCase
+
+
+class HelpTest(CliTestCase):
+    def test_every_command_has_examples_and_a_manual_section(self) -> None:
+        manual = self.run_spray("--man-page")
+        commands = re.findall(r"^  ([a-z]+)  ", self.run_spray("--help"), re.MULTILINE)
+
+        self.assertLessEqual({"check", "init", "run", "sweep"}, set(commands))
+        for command in commands:
+            self.assertRegex(self.run_spray(command, "--help"), f"(?s)Examples:.*spray {command}")
+            self.assertIn(f".SS spray {command}\n", manual)
+
+    def test_prints_version(self) -> None:
+        self.assertRegex(self.run_spray("--version"), r"^spray \d+\.\d+\.\d+\n$")
+
+    def test_missing_or_unknown_command_is_bad_input(self) -> None:
+        self.assertIn("Usage:", self.run_spray(expected_status=2))
+        self.assertIn("simulate", self.run_spray("simulate", expected_status=2))
+
+
+class InitTest(CliTestCase):
+    def test_commented_keys_show_the_defaults(self) -> None:
+        self.run_spray("init", "new.toml")
+        uncommented, key_count = re.subn(r"(?m)^#(?=\w)", "", self.read_file("new.toml"))
+        self.write_file("explicit.toml", uncommented)
+
+        self.assertGreater(key_count, 20)
+        self.assertEqual(
+            self.run_spray("check", "explicit.toml", "--print-scenario"),
+            self.run_spray("check", "new.toml", "--print-scenario"),
+        )
+
+    def test_existing_file_is_kept(self) -> None:
+        expected_text = self.read_file("job.toml")
+
+        self.assertIn("File exists", self.run_spray("init", expected_status=2))
+        self.assertEqual(self.read_file("job.toml"), expected_text)
+
+
+class CheckTest(CliTestCase):
+    def test_prints_the_sizes_of_the_main_job(self) -> None:
+        text = self.run_spray("check", str(SCENARIO_DIRECTORY / "meridian.toml"))
+
+        self.assertRegex(text, r"NICs +131,072\n")
+        self.assertIn("8, each with 512 leaves and 256 spines", text)
+        self.assertRegex(text, f"data packets +{131_072 * (511 * 256 + 16_384):,}\n")
+        self.assertRegex(text, r"memory +[\d.]+ GiB")
+
+
+class SweepTest(CliTestCase):
+    def test_each_row_equals_a_single_run(self) -> None:
+        table = self.run_spray(
+            "sweep",
+            "job.toml",
+            "--output=out",
+            "--seeds=1-2,7",
+            "--threads=2",
+            "--set=transport.path_selection=adaptive,oblivious",
+            "--set=traffic.size=[8KiB,32KiB]",
+        )
+
+        rows = self.read_rows("out/sweep.csv")
+        self.assertRegex(table, r"\nadaptive +3 of 3 .*\noblivious +3 of 3 ")
+        self.assertEqual([row["seed"] for row in rows], ["1", "2", "7"] * 2)
+        for row in rows:
+            expected_digest = self.compute_digest(
+                "job.toml",
+                f"--seed={row['seed']}",
+                "--set=traffic.size=[8KiB,32KiB]",
+                f"--set=transport.path_selection={row['transport.path_selection']}",
+            )
+            self.assertEqual(row["digest"], expected_digest)
+            self.assertEqual(self.read_summary(f"out/{row['run']}")["digest"], expected_digest)
+
+    def test_bad_input_is_refused_before_any_run(self) -> None:
+        for option, expected_message in [
+            ("--set=fabric.planes=2,99", "planes = 99"),
+            ("--seeds=5-1", "--seeds"),
+            ("--seeds=0-18446744073709551615", "limit of 100000 runs"),
+        ]:
+            with self.subTest(option):
+                message = self.run_spray(
+                    "sweep", "job.toml", "--output=out", option, expected_status=2
+                )
+                self.assertIn(expected_message, message)
+                self.assertFalse((self.directory / "out").exists())
+
+    def test_earlier_results_are_kept(self) -> None:
+        self.run_spray("sweep", "job.toml", "--output=out")
+
+        self.run_spray("sweep", "job.toml", "--output=out", expected_status=2)
+        self.assertEqual(self.read_rows("out/sweep.csv")[0]["status"], "ok")
+
+    def test_user_text_is_not_a_formula(self) -> None:
+        for name in ["=a.csv", "b.csv"]:
+            self.write_file(name, "src,dst,bytes,start_ns\n0,9,1,0\n")
+
+        self.run_spray(
+            "sweep",
+            "job.toml",
+            "--output=out",
+            "--set=traffic.pattern=list",
+            "--set=traffic.size=",
+            "--set=traffic.file==a.csv,b.csv",
+        )
+
+        rows = self.read_rows("out/sweep.csv")
+        self.assertEqual([row["traffic.file"] for row in rows], ["'=a.csv", "b.csv"])

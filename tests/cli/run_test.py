@@ -1,0 +1,160 @@
+"""spray run: results, exit statuses, refusals and interrupts."""
+
+import os
+import pty
+import signal
+import subprocess
+import time
+from collections.abc import Callable
+
+from cli_testing import PROGRAM, SMALL_FABRIC, SMALL_SCENARIO, CliTestCase
+
+ENDLESS_RUN = [
+    PROGRAM,
+    "run",
+    "job.toml",
+    "--output=out",
+    "--threads=1",
+    "--set=job.steps=1000000",
+    "--set=output.writes=1.0",
+]
+
+
+def wait_until(condition: Callable[[], bool], timeout_seconds: float = 300) -> None:
+    deadline = time.monotonic() + timeout_seconds
+    while not condition():
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"condition is still false after {timeout_seconds} s")
+        time.sleep(0.01)
+
+
+class RunTest(CliTestCase):
+    def test_writes_every_output_file(self) -> None:
+        table = self.run_spray("run", "job.toml", "--output", "nested/out")
+
+        summary = self.read_summary("nested/out")
+        rows = self.read_rows("nested/out/writes.csv")
+        throughput = self.read_rows("nested/out/throughput.csv")
+        self.assertIn(summary["digest"], table)
+        self.assertEqual(summary["writes"]["ok"], 16 * 7)
+        self.assertEqual([row["status"] for row in rows], ["ok"] * 16 * 7)
+        self.assertEqual(
+            sum(int(row["bytes"]) for row in throughput), sum(int(row["bytes"]) for row in rows)
+        )
+
+    def test_resolved_scenario_gives_the_same_digest(self) -> None:
+        self.run_spray("run", "job.toml", "--output=first", "--seed=5", "--set", "fabric.hosts=7")
+
+        expected_digest = self.read_summary("first")["digest"]
+        self.assertEqual(self.compute_digest("first/scenario.toml"), expected_digest)
+        self.assertNotEqual(
+            self.compute_digest("job.toml", "--set=fabric.hosts=7"), expected_digest
+        )
+
+    def test_saved_list_files_give_the_clean_digest(self) -> None:
+        self.write_file("list.toml", SMALL_FABRIC + '[[traffic]]\npattern="list"\nfile="w.csv"')
+        digests = set()
+        for contents in [
+            "src,dst,bytes,start_ns\n0,9,100000,0\n0,5,70000,0\n7,2,1,500\n",
+            "\ufeffBYTES; Src ;DST;START_NS\r\n\r\n1;7;2;500\r\n70000;0;5;0\r\n;;;\r\n100000;0;9;0",
+            "dst\tsrc\tbytes\tstart_ns\n5\t0\t70000\t0\n9\t0\t100000\t0\n2\t7\t1\t500\n",
+        ]:
+            self.write_file("w.csv", contents)
+            digests.add(self.compute_digest("list.toml"))
+        (self.directory / "w.csv").unlink()
+        digests.add(self.compute_digest("last/scenario.toml"))
+
+        self.assertEqual(len(digests), 1)
+
+    def test_barrier_starts_a_write_one_round_trip_after_the_last_completion(self) -> None:
+        self.write_file(
+            "matrix.toml",
+            SMALL_FABRIC
+            + '[[traffic]]\npattern="list"\nfile="m.cm"\nformat="htsim"\nstart_unit="us"',
+        )
+        self.write_file(
+            "m.cm",
+            "Nodes 16\nConnections 3\nTriggers 1\n"
+            "0->9 id 1 start 0 size 50000 send_done_trigger 1\n"
+            "5->2 id 2 start 30 size 50000 send_done_trigger 1\n"
+            "12->1 id 3 trigger 1 size 1\n"
+            "trigger id 1 barrier count 2\n",
+        )
+
+        self.compute_digest("matrix.toml")
+
+        rows = {row["src"]: row for row in self.read_rows("last/writes.csv")}
+        self.assertEqual(int(rows["5"]["posted_ns"]), 30_000)
+        self.assertEqual(int(rows["12"]["posted_ns"]), int(rows["5"]["completed_ns"]) + 8_000)
+
+    def test_failed_write_gives_status_1(self) -> None:
+        self.run_spray(
+            "run",
+            "job.toml",
+            "--output=out",
+            "--set=fault.0={target='host', kind='crash', at='2us'}",
+            "--set=transport.timeout=1ms",
+            expected_status=1,
+        )
+
+        self.assertGreater(self.read_summary("out")["writes"]["failed"], 0)
+
+    def test_bad_input_is_refused_before_any_output(self) -> None:
+        self.write_file("typo.toml", "[fabric]\nhosts = 8\nplaens = 2\n")
+        for arguments, expected_message in [
+            (["typo.toml"], 'typo.toml:3: unknown key "plaens"'),
+            (["missing.toml"], "missing.toml: cannot read file"),
+            (["job.toml", "--threads=0"], "expected an integer from 1"),
+            (["job.toml", "--seed=-1"], "expected an integer from 0"),
+            (["job.toml", "--colour"], "--colour"),
+            (["job.toml", "--set=fabric.hosts=200000"], "of memory"),
+        ]:
+            with self.subTest(arguments):
+                message = self.run_spray("run", *arguments, "--output=out", expected_status=2)
+                self.assertIn(expected_message, message)
+                self.assertFalse((self.directory / "out").exists())
+
+    def test_unusable_output_directory_is_refused(self) -> None:
+        message = self.run_spray("run", "job.toml", "--output=job.toml/out", expected_status=2)
+
+        self.assertIn("job.toml/out", message)
+
+    def test_earlier_results_are_kept(self) -> None:
+        self.run_spray("run", "job.toml", "--output=out")
+        expected_summary = self.read_summary("out")
+
+        message = self.run_spray("run", "job.toml", "--output=out", "--seed=2", expected_status=2)
+
+        self.assertIn("--overwrite", message)
+        self.assertEqual(self.read_summary("out"), expected_summary)
+
+    def test_overwrite_keeps_files_that_the_user_wrote(self) -> None:
+        for name in ["writes.csv", "scenario.toml"]:
+            with self.subTest(name):
+                self.write_file(name, SMALL_SCENARIO)
+                self.run_spray("run", "job.toml", "--output=.", "--overwrite", expected_status=2)
+                self.assertEqual(self.read_file(name), SMALL_SCENARIO)
+
+    def test_interrupt_saves_the_finished_steps(self) -> None:
+        writes_path = self.directory / "out/writes.csv"
+        with subprocess.Popen(ENDLESS_RUN, cwd=self.directory, stderr=subprocess.PIPE) as process:
+            try:
+                wait_until(lambda: writes_path.exists() and writes_path.stat().st_size > 1000)
+            finally:
+                process.send_signal(signal.SIGINT)
+            _, message = process.communicate()
+
+        step_count = len(self.read_summary("out")["steps"])
+        self.assertEqual(process.returncode, 3)
+        self.assertIn(f"the results of {step_count} of 1000000 steps", message.decode())
+        self.assertEqual(len(self.read_rows("out/writes.csv")), step_count * 16 * 7)
+
+    def test_terminal_shows_a_progress_bar(self) -> None:
+        controller, terminal = pty.openpty()
+        self.addCleanup(os.close, controller)
+        with subprocess.Popen(ENDLESS_RUN, cwd=self.directory, stderr=terminal) as process:
+            os.close(terminal)
+            line = os.read(controller, 1000).decode()
+            process.terminate()
+
+        self.assertRegex(line, r"\[[#.]{20}\] +\d+%  step \d+/1000000")
