@@ -1,6 +1,6 @@
 #include "backend/options.hpp"
 
-#include <fmt/format.h>
+#include <fmt/core.h>
 
 #include <charconv>
 #include <cstdlib>
@@ -22,7 +22,7 @@ struct IntegerOption {
 
 std::string resolve_text(const char* value, const char* variable, const char* default_value = "") {
   if (value == nullptr || *value == '\0') {
-    value = std::getenv(variable);  // NOLINT(concurrency-mt-unsafe): libspray never calls setenv.
+    value = std::getenv(variable);
   }
   return value == nullptr || *value == '\0' ? default_value : value;
 }

@@ -1,0 +1,32 @@
+include(CMakePackageConfigHelpers)
+include(GNUInstallDirs)
+
+# The program and the tests link this archive; applications link the shared library.
+spray_add_library(api spray_udp)
+
+add_library(libspray SHARED $<TARGET_OBJECTS:spray_api>)
+add_library(spray::spray ALIAS libspray)
+set_target_properties(
+  libspray
+  PROPERTIES OUTPUT_NAME spray
+             EXPORT_NAME spray
+             VERSION ${PROJECT_VERSION}
+             SOVERSION ${PROJECT_VERSION_MAJOR})
+target_include_directories(libspray INTERFACE $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
+                                              $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
+target_link_libraries(libspray PRIVATE spray_api)
+target_link_options(libspray PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
+
+install(TARGETS libspray EXPORT spray)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/spray TYPE INCLUDE)
+
+set(package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/spray)
+install(EXPORT spray NAMESPACE spray:: FILE spray-config.cmake DESTINATION ${package_directory})
+write_basic_package_version_file(spray-config-version.cmake COMPATIBILITY SameMinorVersion)
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/spray-config-version.cmake
+        DESTINATION ${package_directory})
+
+# The paths in the pkg-config file are relative to it, so that any --prefix works.
+file(RELATIVE_PATH include_path ${CMAKE_INSTALL_FULL_LIBDIR} ${CMAKE_INSTALL_FULL_INCLUDEDIR})
+configure_file(spray.pc.in spray.pc @ONLY)
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/spray.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <sys/socket.h>
+
+#include <array>
+#include <span>
+#include <vector>
+
+#include "transport/packet.hpp"
+#include "udp/peer_table.hpp"
+#include "udp/plane_sockets.hpp"
+
+namespace spray::udp {
+
+// Collects stripes and sends them with one sendmmsg for each socket, in which the consecutive
+// packets to one peer form one message for segmentation offload.
+class BatchSender {
+ public:
+  // `sockets` must outlive the sender.
+  explicit BatchSender(const PlaneSockets& sockets);
+
+  // Adds every member of `stripe`. `peer` and the payload must stay valid until send_batch.
+  void add_stripe(const transport::Stripe& stripe, const Peer& peer);
+
+  // Whether another stripe would make a plane's batch longer than one offloaded message.
+  [[nodiscard]] bool is_full() const { return is_full_; }
+
+  // Sends and empties the batch, and returns the planes whose socket buffer was full. A packet that
+  // the kernel refuses is dropped, and the transport recovers it like any other loss.
+  PlaneMask send_batch();
+
+  [[nodiscard]] std::uint64_t get_error_count() const { return error_count_; }
+
+ private:
+  struct Packet {
+    const Peer* peer;
+    std::uint32_t port_index;
+    std::span<const std::byte> payload;
+    Envelope envelope;
+    std::array<std::byte, kHeaderSize> header;  // Follows `envelope`, in one iovec.
+  };
+
+  struct Plane {
+    std::vector<Packet> packets;
+    std::size_t size = 0;
+    bool has_segmentation_offload = true;
+  };
+
+  struct alignas(cmsghdr) ControlBuffer {
+    std::array<std::byte, CMSG_SPACE(sizeof(std::uint16_t))> bytes;
+  };
+
+  // Sends `packets`, which share a socket. Returns false if that socket's buffer was full.
+  bool send_packets(std::uint32_t plane, std::span<Packet> packets);
+  // Adds one message with a prefix of `packets`, and returns the length of that prefix.
+  std::size_t add_packet_message(std::uint32_t plane, std::span<Packet> packets);
+  msghdr& add_message(const SocketAddress& destination, std::size_t vector_count);
+
+  const PlaneSockets& sockets_;
+  const std::uint32_t mtu_;
+  const spray_address local_address_;
+  std::array<Plane, backend::kMaxUdpPlaneCount> planes_;
+  bool is_full_ = false;
+  std::uint64_t error_count_ = 0;
+
+  // The arguments of one sendmmsg. Their capacity is reserved, so pointers into them stay valid.
+  std::vector<mmsghdr> messages_;
+  std::vector<iovec> vectors_;
+  std::vector<ControlBuffer> controls_;
+  std::vector<Introduction> introductions_;
+};
+
+}  // namespace spray::udp

@@ -1,0 +1,43 @@
+#include "udp/datagram.hpp"
+
+#include <xxhash.h>
+
+#include "backend/backend.hpp"
+
+namespace spray::udp {
+namespace {
+
+// Covers the address, the Envelope and the Introduction.
+constexpr std::uint8_t kFormatVersion = 1;
+
+struct EncodedAddress {
+  backend::AddressKind kind = backend::AddressKind::kUdp;
+  std::uint8_t version = kFormatVersion;
+  std::array<std::uint8_t, 22> reserved{};
+  EndpointAddress content;
+  std::uint64_t checksum = 0;
+};
+static_assert(std::has_unique_object_representations_v<EncodedAddress>);
+
+std::uint64_t compute_checksum(const EncodedAddress& encoded) {
+  return XXH3_64bits(&encoded, offsetof(EncodedAddress, checksum));
+}
+
+}  // namespace
+
+spray_address encode_address(const EndpointAddress& address) {
+  EncodedAddress encoded{.content = address};
+  encoded.checksum = compute_checksum(encoded);
+  return std::bit_cast<spray_address>(encoded);
+}
+
+std::optional<EndpointAddress> decode_address(const spray_address& bytes) {
+  const auto encoded = std::bit_cast<EncodedAddress>(bytes);
+  if (encoded.kind != backend::AddressKind::kUdp || encoded.version != kFormatVersion ||
+      encoded.checksum != compute_checksum(encoded) || encoded.content.identity == 0) {
+    return std::nullopt;
+  }
+  return encoded.content;
+}
+
+}  // namespace spray::udp

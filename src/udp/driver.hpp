@@ -1,0 +1,73 @@
+#pragma once
+
+#include <deque>
+#include <span>
+
+#include "backend/options.hpp"
+#include "transport/endpoint.hpp"
+#include "udp/batch_receiver.hpp"
+#include "udp/batch_sender.hpp"
+#include "udp/peer_table.hpp"
+#include "udp/plane_sockets.hpp"
+#include "udp/protocol_clock.hpp"
+
+namespace spray::udp {
+
+// Runs one transport::Endpoint on UDP sockets. It never blocks, and is not thread-safe. The calls
+// that backend::Backend also has are documented there.
+class Driver {
+ public:
+  explicit Driver(const backend::Options& options);
+  Driver(const Driver&) = delete;
+  Driver& operator=(const Driver&) = delete;
+
+  [[nodiscard]] spray_address get_address() const { return encode_address(sockets_.get_address()); }
+  [[nodiscard]] bool register_region(spray_key key, std::span<std::byte> memory);
+  [[nodiscard]] bool revoke_region(spray_key key) { return endpoint_.revoke_region(key); }
+  [[nodiscard]] spray_peer connect_peer(const spray_address& address);
+  void post_writes(std::span<const spray_write> writes);
+  [[nodiscard]] spray_counters get_counters() const;
+
+  // Receives one batch from each plane, runs the timers and sends one batch. Returns whether it
+  // received or sent anything.
+  bool make_progress();
+
+  // make_progress is due at this time, or earlier if get_poll_descriptor() is readable.
+  [[nodiscard]] WallTime get_next_deadline() const {
+    return clock_.convert_to_wall_time(endpoint_.get_next_deadline());
+  }
+  [[nodiscard]] int get_poll_descriptor() const { return receiver_.get_poll_descriptor(); }
+
+  [[nodiscard]] bool has_completion() const { return !completions_.empty(); }
+  [[nodiscard]] std::size_t take_completions(std::span<spray_completion> completions);
+
+  // From now on the driver touches no application memory: it only repeats acknowledgements.
+  void begin_close() { is_closing_ = true; }
+
+  // When the last data packet arrived; WallTime::min() if none has.
+  [[nodiscard]] WallTime get_last_data_time() const { return last_data_time_; }
+
+ private:
+  void advance_clock();
+  void handle_datagram(const ReceivedDatagram& datagram, std::uint32_t plane);
+  void handle_introduction(std::span<const std::byte> bytes);
+  void handle_packet(NicId source, const ReceivedDatagram& datagram, std::uint32_t plane);
+  bool send_batch();
+  void collect_completions();
+
+  PlaneSockets sockets_;
+  PeerTable peers_;
+  BatchReceiver receiver_;
+  BatchSender sender_;
+  transport::Profile profile_;
+  transport::Endpoint endpoint_;
+  WallTime wall_time_;
+  ProtocolClock clock_;
+  std::deque<spray_completion> completions_;
+  WallTime last_data_time_ = WallTime::min();
+  bool is_closing_ = false;
+  std::uint64_t stray_count_ = 0;
+  std::uint64_t malformed_count_ = 0;
+};
+
+}  // namespace spray::udp

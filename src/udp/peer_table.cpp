@@ -1,0 +1,38 @@
+#include "udp/peer_table.hpp"
+
+#include <fmt/core.h>
+
+#include "base/error.hpp"
+
+namespace spray::udp {
+
+NicId PeerTable::add_peer(const EndpointAddress& address) {
+  if (const std::optional<NicId> id = find_peer(address.identity)) {
+    return *id;
+  }
+  if (address.plane_count != local_address_.plane_count || address.mtu != local_address_.mtu) {
+    throw InputError(fmt::format(
+        "the peer has plane_count {} and mtu {}, and this endpoint has {} and {}; give both the "
+        "same values (SPRAY_PLANES, SPRAY_MTU)",
+        address.plane_count, address.mtu, local_address_.plane_count, local_address_.mtu));
+  }
+  if (peers_.size() == kMaxPeerCount) {
+    throw InputError(fmt::format("the endpoint has reached its limit of {} peers", kMaxPeerCount));
+  }
+  Peer peer;
+  peer.identity = address.identity;
+  for (std::uint32_t plane = 0; plane < address.plane_count; ++plane) {
+    const IpAddress& remote = address.ip_addresses[plane];
+    const IpAddress& local = local_address_.ip_addresses[plane];
+    if (is_ipv4(remote) != is_ipv4(local)) {
+      throw InputError(
+          fmt::format("plane {}: the peer's address {} and the local address {} differ in family",
+                      plane, format_ip_address(remote), format_ip_address(local)));
+    }
+    peer.plane_addresses[plane] = SocketAddress(remote, address.ports[plane]);
+  }
+  peers_.push_back(peer);
+  return ids_[address.identity] = static_cast<NicId>(peers_.size());
+}
+
+}  // namespace spray::udp

@@ -1,0 +1,104 @@
+#include "udp/plane_sockets.hpp"
+
+#include <fmt/core.h>
+#include <netinet/ip.h>
+#include <netinet/ip6.h>
+#include <netinet/udp.h>
+
+#include <algorithm>
+
+#include "base/error.hpp"
+#include "transport/config.hpp"
+
+namespace spray::udp {
+namespace {
+
+// The kernel lowers a request to net.core.rmem_max or net.core.wmem_max.
+constexpr int kRequestedBufferSize = 4 << 20;
+
+// Larger packets gain nothing over segmentation offload (journal/udp-data-path.md).
+constexpr std::uint32_t kMaxDefaultMtu = 16'256;
+
+std::uint32_t choose_mtu(const std::vector<LocalInterface>& interfaces,
+                         std::uint32_t requested_mtu) {
+  std::uint32_t mtu = requested_mtu != 0 ? requested_mtu : kMaxDefaultMtu;
+  for (const LocalInterface& interface : interfaces) {
+    const auto overhead =
+        static_cast<std::uint32_t>((is_ipv4(interface.address) ? sizeof(iphdr) : sizeof(ip6_hdr)) +
+                                   sizeof(udphdr) + kDatagramHeaderSize);
+    const std::uint32_t minimum = std::max(requested_mtu, transport::kMinMtu);
+    if (interface.mtu < minimum + overhead) {
+      throw InputError(fmt::format(
+          "an mtu (SPRAY_MTU) of {} bytes and {} bytes of headers exceed the MTU {} of address {}",
+          minimum, overhead, interface.mtu, format_ip_address(interface.address)));
+    }
+    mtu = std::min(mtu, interface.mtu - overhead);
+  }
+  return mtu;
+}
+
+bool set_socket_option(const FileDescriptor& socket, int level, int name, int value) {
+  return setsockopt(socket.get_value(), level, name, &value, sizeof(value)) == 0;
+}
+
+std::uint32_t get_socket_option(int socket, int name) {
+  int value = 0;
+  socklen_t size = sizeof(value);
+  check_system_call(getsockopt(socket, SOL_SOCKET, name, &value, &size), "getsockopt");
+  return value;
+}
+
+// Every option is an optimization, so a kernel that refuses one is not an error.
+FileDescriptor open_socket(const IpAddress& ip_address, std::uint16_t port, bool is_receiver) {
+  const bool has_ipv4 = is_ipv4(ip_address);
+  FileDescriptor result(
+      socket(has_ipv4 ? AF_INET : AF_INET6, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
+      "socket");
+  const int ip_level = has_ipv4 ? IPPROTO_IP : IPPROTO_IPV6;
+  set_socket_option(result, ip_level, has_ipv4 ? IP_TOS : IPV6_TCLASS, IPTOS_ECN_ECT0);
+  set_socket_option(result, SOL_SOCKET, SO_SNDBUF, kRequestedBufferSize);
+  set_socket_option(result, SOL_SOCKET, SO_RCVBUF, is_receiver ? kRequestedBufferSize : 0);
+  if (is_receiver) {
+    set_socket_option(result, ip_level, has_ipv4 ? IP_RECVTOS : IPV6_RECVTCLASS, 1);
+    set_socket_option(result, SOL_UDP, UDP_GRO, 1);
+  }
+  const SocketAddress address(ip_address, port);
+  const std::string operation =
+      fmt::format("bind to UDP port {} of {}", port, format_ip_address(ip_address));
+  check_system_call(bind(result.get_value(), address.get_data(), address.get_size()),
+                    operation.c_str());
+  return result;
+}
+
+}  // namespace
+
+PlaneSockets::PlaneSockets(const backend::Options& options, Identity identity)
+    : ports_per_plane_(options.ports_per_plane) {
+  const std::vector<LocalInterface> interfaces = resolve_local_interfaces(options.addresses);
+  if (interfaces.size() > options.plane_count) {
+    throw InputError(
+        fmt::format("option addresses (SPRAY_ADDRESSES) has {} entries, more than plane_count "
+                    "(SPRAY_PLANES) {}",
+                    interfaces.size(), options.plane_count));
+  }
+  address_.identity = identity;
+  address_.mtu = choose_mtu(interfaces, options.mtu);
+  address_.plane_count = options.plane_count;
+  for (std::uint32_t plane = 0; plane < options.plane_count; ++plane) {
+    const IpAddress& ip_address = interfaces[plane % interfaces.size()].address;
+    const auto port = static_cast<std::uint16_t>(options.port == 0 ? 0 : options.port + plane);
+    for (std::uint32_t port_index = 0; port_index < ports_per_plane_; ++port_index) {
+      sockets_.push_back(open_socket(ip_address, port_index == 0 ? port : 0, port_index == 0));
+    }
+    address_.ip_addresses[plane] = ip_address;
+    address_.ports[plane] = SocketAddress::get_bound_address(get_socket(plane, 0)).get_port();
+  }
+}
+
+std::uint32_t PlaneSockets::get_buffer_size() const {
+  // The kernel reports twice the requested size; the other half is for its bookkeeping.
+  const int socket = get_socket(0, 0);
+  return std::min(get_socket_option(socket, SO_RCVBUF), get_socket_option(socket, SO_SNDBUF)) / 2;
+}
+
+}  // namespace spray::udp

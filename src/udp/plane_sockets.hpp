@@ -1,0 +1,34 @@
+#pragma once
+
+#include <vector>
+
+#include "backend/options.hpp"
+#include "socket/file_descriptor.hpp"
+#include "udp/datagram.hpp"
+
+namespace spray::udp {
+
+// The non-blocking sockets of one endpoint. Each plane has one for each source port, and receives
+// on the first.
+class PlaneSockets {
+ public:
+  // Throws InputError if `options` names no local address or too large an MTU, and
+  // std::system_error if a socket cannot be bound.
+  PlaneSockets(const backend::Options& options, Identity identity);
+
+  [[nodiscard]] const EndpointAddress& get_address() const { return address_; }
+  [[nodiscard]] std::uint32_t get_ports_per_plane() const { return ports_per_plane_; }
+  [[nodiscard]] int get_socket(std::uint32_t plane, std::uint32_t port_index) const {
+    return sockets_[plane * ports_per_plane_ + port_index].get_value();
+  }
+
+  // Bytes of datagrams that one plane's socket buffers hold.
+  [[nodiscard]] std::uint32_t get_buffer_size() const;
+
+ private:
+  std::uint32_t ports_per_plane_;
+  EndpointAddress address_;
+  std::vector<FileDescriptor> sockets_;
+};
+
+}  // namespace spray::udp

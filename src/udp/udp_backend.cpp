@@ -1,0 +1,214 @@
+#include "udp/udp_backend.hpp"
+
+#include <poll.h>
+#include <sys/eventfd.h>
+
+#include <atomic>
+#include <condition_variable>
+#include <exception>
+#include <mutex>
+#include <thread>
+
+#include "backend/library_thread.hpp"
+#include "udp/driver.hpp"
+
+namespace spray::udp {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+
+// A waiting call runs the driver itself until the network has been quiet for this long, and then
+// sleeps. It exceeds a local round trip, and the cost of a wake-up.
+constexpr auto kSpinTime = 200us;
+
+// The application counts as polling for this long after a poll returned.
+constexpr auto kPollingGap = 50us;
+
+// How often the progress thread checks that the application is still polling.
+constexpr auto kStandbyPeriod = 1ms;
+
+// A closing endpoint repeats acknowledgements until no data has arrived for kLingerQuietTime, which
+// exceeds a sender's loss deadline. Otherwise the loss of the last one would fail a placed write.
+constexpr auto kLingerQuietTime = 60ms;
+constexpr auto kMaxLingerTime = 500ms;
+
+// Makes a Driver thread-safe and keeps it running. While the application polls, its own thread runs
+// the driver, with no hand-over. At all other times the progress thread does.
+class UdpBackend final : public backend::Backend {
+ public:
+  explicit UdpBackend(const backend::Options& options)
+      : driver_(options),
+        wake_event_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "eventfd"),
+        thread_(backend::start_library_thread("spray-progress", [this] { run_thread(); })) {}
+
+  ~UdpBackend() override {
+    is_stopping_ = true;
+    wake_thread();
+    thread_.join();
+  }
+
+  spray_address get_address() override { return driver_.get_address(); }
+
+  bool register_region(spray_key key, std::span<std::byte> memory) override {
+    const auto lock = lock_driver();
+    return driver_.register_region(key, memory);
+  }
+
+  bool revoke_region(spray_key key) override {
+    const auto lock = lock_driver();
+    return driver_.revoke_region(key);
+  }
+
+  spray_peer connect_peer(const spray_address& address) override {
+    const auto lock = lock_driver();
+    return driver_.connect_peer(address);
+  }
+
+  void post_writes(std::span<const spray_write> writes) override {
+    const auto lock = lock_driver();
+    check_failure();
+    driver_.post_writes(writes);
+    notify_sleepers();
+  }
+
+  std::size_t poll_completions(std::span<spray_completion> completions,
+                               WallTime deadline) override {
+    for (WallTime spin_end = WallTime::min();;) {
+      auto lock = lock_driver();
+      check_failure();
+      polling_end_.store(WallTime::max(), std::memory_order_relaxed);
+      const bool has_progressed = !driver_.has_completion() && driver_.make_progress();
+      const std::size_t count = driver_.take_completions(completions);
+      const WallTime now = Clock::now();
+      polling_end_.store(now + kPollingGap, std::memory_order_relaxed);
+      notify_sleepers();
+      if (count != 0 || now >= deadline) {
+        return count;
+      }
+      if (has_progressed || spin_end == WallTime::min()) {
+        spin_end = now + kSpinTime;
+      } else if (now < spin_end) {
+        lock.unlock();
+        std::this_thread::yield();  // The peer may be waiting for this processor.
+      } else {
+        polling_end_.store(WallTime::min(), std::memory_order_relaxed);
+        wake_thread();
+        completion_event_.wait_until(lock, deadline,
+                                     [this] { return driver_.has_completion() || failure_; });
+      }
+    }
+  }
+
+  spray_counters get_counters() override {
+    const auto lock = lock_driver();
+    return driver_.get_counters();
+  }
+
+  std::chrono::nanoseconds get_time() override { return Clock::now().time_since_epoch(); }
+
+ private:
+  // std::mutex is not fair, so a thread that runs the driver in a loop would starve the others. A
+  // contended caller holds `turn_mutex_`, which the looping thread must pass to lock again.
+  std::unique_lock<std::mutex> lock_driver() {
+    const std::lock_guard turn(turn_mutex_);
+    return std::unique_lock(driver_mutex_);
+  }
+
+  void check_failure() const {
+    if (failure_) {
+      std::rethrow_exception(failure_);
+    }
+  }
+
+  void wake_thread() const { eventfd_write(wake_event_.get_value(), 1); }
+
+  // Wakes the threads that sleep on a state that the driver has left.
+  void notify_sleepers() {
+    if (driver_.has_completion()) {
+      completion_event_.notify_all();
+    }
+    if (driver_.get_next_deadline() < thread_deadline_) {
+      thread_deadline_ = WallTime::min();
+      wake_thread();
+    }
+  }
+
+  // Returns at `deadline`, after wake_thread or, if `watches_sockets`, when a datagram is there.
+  void sleep_until(WallTime deadline, bool watches_sockets) const {
+    std::array<pollfd, 2> descriptors = {
+        {{wake_event_.get_value(), POLLIN, 0}, {driver_.get_poll_descriptor(), POLLIN, 0}}};
+    const std::chrono::nanoseconds delay = std::max(deadline - Clock::now(), 0ns);
+    const timespec timeout{.tv_sec = delay / 1s, .tv_nsec = (delay % 1s).count()};
+    ppoll(descriptors.data(), watches_sockets ? 2 : 1,
+          deadline == WallTime::max() ? nullptr : &timeout, nullptr);
+    if (descriptors[0].revents != 0) {
+      eventfd_t wake_count = 0;
+      eventfd_read(wake_event_.get_value(), &wake_count);
+    }
+  }
+
+  void run_thread() {
+    try {
+      while (!is_stopping_) {
+        run_thread_step();
+      }
+      linger_after_close();
+    } catch (const std::exception&) {
+      const auto lock = lock_driver();
+      failure_ = std::current_exception();
+      completion_event_.notify_all();
+    }
+  }
+
+  void run_thread_step() {
+    const WallTime now = Clock::now();
+    if (now < polling_end_.load(std::memory_order_relaxed)) {
+      sleep_until(now + kStandbyPeriod, false);
+      return;
+    }
+    auto lock = lock_driver();
+    thread_deadline_ = WallTime::min();
+    const bool has_progressed = driver_.make_progress();
+    notify_sleepers();
+    if (!has_progressed) {
+      const WallTime deadline = thread_deadline_ = driver_.get_next_deadline();
+      lock.unlock();
+      sleep_until(deadline, true);
+    }
+  }
+
+  void linger_after_close() {
+    driver_.begin_close();
+    const WallTime limit = Clock::now() + kMaxLingerTime;
+    while (true) {
+      driver_.make_progress();
+      const WallTime end = std::min(limit, driver_.get_last_data_time() + kLingerQuietTime);
+      if (Clock::now() >= end) {
+        return;
+      }
+      sleep_until(std::min(end, driver_.get_next_deadline()), true);
+    }
+  }
+
+  std::mutex turn_mutex_;
+  std::mutex driver_mutex_;  // Guards the members from here to `failure_`.
+  Driver driver_;
+  // The progress thread may sleep until this time; WallTime::min() if it needs no wake-up.
+  WallTime thread_deadline_ = WallTime::min();
+  std::exception_ptr failure_;
+
+  std::condition_variable completion_event_;
+  std::atomic<WallTime> polling_end_ = WallTime::min();
+  std::atomic<bool> is_stopping_ = false;
+  FileDescriptor wake_event_;
+  std::thread thread_;
+};
+
+}  // namespace
+
+std::unique_ptr<backend::Backend> open_udp_backend(const backend::Options& options) {
+  return std::make_unique<UdpBackend>(options);
+}
+
+}  // namespace spray::udp
