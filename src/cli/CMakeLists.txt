@@ -6,6 +6,8 @@ target_link_libraries(
   PRIVATE spray::cli11
           spray_engine
           spray_report
+          spray_perf
+          spray_scenario
 )
 target_link_options(spray PRIVATE ${SPRAY_STATIC_RUNTIME_OPTIONS})
 

@@ -1,0 +1,1 @@
+spray_add_library(perf spray_api spray_socket)
