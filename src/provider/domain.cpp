@@ -1,0 +1,121 @@
+#include "provider/domain.hpp"
+
+#include <algorithm>
+
+#include "backend/random.hpp"
+#include "provider/address_vector.hpp"
+#include "provider/completion_queue.hpp"
+#include "provider/rdm_endpoint.hpp"
+
+namespace spray::provider {
+namespace {
+
+// Only FI_REMOTE_WRITE access needs a registration in libspray.
+class MemoryRegion : public Object<MemoryRegion, fid_mr> {
+ public:
+  MemoryRegion(Domain& domain, std::span<std::byte> memory, std::uint64_t access, void* context)
+      : Object(FI_CLASS_MR, context), domain_(domain) {
+    key = FI_KEY_NOTAVAIL;
+    if ((access & FI_REMOTE_WRITE) != 0) {
+      const auto lock = domain.lock_objects();
+      key = domain.add_region(memory);
+    }
+  }
+
+  ~MemoryRegion() {
+    if (key != FI_KEY_NOTAVAIL) {
+      const auto lock = domain_->lock_objects();
+      domain_->remove_region(static_cast<spray_key>(key));
+    }
+  }
+
+ private:
+  Reference<Domain> domain_;
+};
+
+int register_buffer(fid* domain, const void* buffer, std::size_t size, std::uint64_t access,
+                    std::uint64_t offset, std::uint64_t /*requested_key*/, std::uint64_t flags,
+                    fid_mr** output, void* context) {
+  if (flags != 0) {
+    return -FI_EBADFLAGS;
+  }
+  if (offset != 0) {
+    return -FI_EINVAL;
+  }
+  const std::span memory(static_cast<std::byte*>(const_cast<void*>(buffer)), size);
+  return open_object<MemoryRegion>(output, Domain::convert_handle(domain), memory, access, context);
+}
+
+int register_vector(fid* domain, const iovec* vectors, std::size_t count, std::uint64_t access,
+                    std::uint64_t offset, std::uint64_t requested_key, std::uint64_t flags,
+                    fid_mr** output, void* context) {
+  return count != 1 ? -FI_EINVAL
+                    : register_buffer(domain, vectors->iov_base, vectors->iov_len, access, offset,
+                                      requested_key, flags, output, context);
+}
+
+int register_attributes(fid* domain, const fi_mr_attr* attributes, std::uint64_t flags,
+                        fid_mr** output) {
+  return register_vector(domain, attributes->mr_iov, attributes->iov_count, attributes->access,
+                         attributes->offset, attributes->requested_key, flags, output,
+                         attributes->context);
+}
+
+}  // namespace
+
+int Domain::open_domain(fid_fabric* fabric, fi_info* /*info*/, fid_domain** output, void* context) {
+  return open_object<Domain>(output, Fabric::convert_handle(fabric), context);
+}
+
+Domain::Domain(Fabric& fabric, void* context) : Object(FI_CLASS_DOMAIN, context), fabric_(fabric) {
+  static fi_ops_domain operations = {.size = sizeof(fi_ops_domain),
+                                     .av_open = AddressVector::open_vector,
+                                     .cq_open = CompletionQueue::open_queue,
+                                     .endpoint = RdmEndpoint::open_endpoint,
+                                     .scalable_ep = kUnsupported,
+                                     .cntr_open = kUnsupported,
+                                     .poll_open = kUnsupported,
+                                     .stx_ctx = kUnsupported,
+                                     .srx_ctx = kUnsupported,
+                                     .query_atomic = kUnsupported,
+                                     .query_collective = kUnsupported,
+                                     .endpoint2 = kUnsupported};
+  static fi_ops_mr memory_operations = {sizeof(fi_ops_mr), register_buffer, register_vector,
+                                        register_attributes};
+  ops = &operations;
+  mr = &memory_operations;
+}
+
+void Domain::add_messenger(Messenger& messenger) {
+  for (const auto& [key, memory] : regions_) {
+    messenger.expose_region(key, memory);
+  }
+  messengers_.push_back(&messenger);
+}
+
+spray_key Domain::add_region(std::span<std::byte> memory) {
+  spray_key key = 0;
+  do {
+    key = backend::draw_secret<spray_key>();
+  } while (!regions_.emplace(key, memory).second);
+  try {
+    for (Messenger* messenger : messengers_) {
+      messenger->expose_region(key, memory);
+    }
+  } catch (...) {
+    remove_region(key);
+    throw;
+  }
+  return key;
+}
+
+void Domain::remove_region(spray_key key) {
+  for (Messenger* messenger : messengers_) {
+    messenger->revoke_region(key);
+  }
+  regions_.erase(key);
+}
+
+void Domain::make_progress() { std::ranges::for_each(messengers_, &Messenger::make_progress); }
+
+}  // namespace spray::provider

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <rdma/fi_domain.h>
+
+#include <map>
+#include <mutex>
+#include <span>
+#include <vector>
+
+#include "provider/fabric.hpp"
+#include "provider/messenger.hpp"
+
+namespace spray::provider {
+
+// Exposes each of its memory regions on each of its enabled endpoints, under one key.
+class Domain : public Object<Domain, fid_domain> {
+ public:
+  static int open_domain(fid_fabric* fabric, fi_info* info, fid_domain** output, void* context);
+
+  Domain(Fabric& fabric, void* context);
+
+  // Guards the domain and every object that belongs to it. All other members require it.
+  [[nodiscard]] std::unique_lock<std::mutex> lock_objects() { return std::unique_lock(mutex_); }
+
+  void add_messenger(Messenger& messenger);
+  void remove_messenger(Messenger& messenger) { std::erase(messengers_, &messenger); }
+
+  spray_key add_region(std::span<std::byte> memory);
+  void remove_region(spray_key key);
+
+  // Advances every endpoint, because an operation may depend on one that is not being polled.
+  void make_progress();
+
+ private:
+  Reference<Fabric> fabric_;
+  std::mutex mutex_;
+  std::vector<Messenger*> messengers_;
+  std::map<spray_key, std::span<std::byte>> regions_;
+};
+
+}  // namespace spray::provider

@@ -1,0 +1,231 @@
+#include "provider/info.hpp"
+
+#include <rdma/fi_domain.h>
+#include <strings.h>
+
+#include <cstdlib>
+#include <cstring>
+#include <memory>
+
+#include "provider/name.hpp"
+#include "provider/object.hpp"
+
+namespace spray::provider {
+namespace {
+
+constexpr std::uint64_t kMessageCapabilities = FI_MSG | FI_SEND | FI_RECV;
+constexpr std::uint64_t kRmaCapabilities = FI_RMA | FI_WRITE | FI_REMOTE_WRITE;
+constexpr std::uint64_t kDomainCapabilities = FI_LOCAL_COMM | FI_REMOTE_COMM;
+constexpr std::uint64_t kCapabilities =
+    kMessageCapabilities | kRmaCapabilities | kDomainCapabilities;
+constexpr std::uint64_t kMessageOrder = FI_ORDER_SAS | FI_ORDER_SAW;
+constexpr std::uint64_t kTransmitFlags =
+    FI_COMPLETION | FI_INJECT | FI_INJECT_COMPLETE | FI_TRANSMIT_COMPLETE | FI_DELIVERY_COMPLETE;
+constexpr std::size_t kObjectCount = 1024;
+constexpr std::size_t kRegionCount = 1 << 20;
+
+using InfoPointer = std::unique_ptr<fi_info, decltype(&fi_freeinfo)>;
+
+InfoPointer duplicate_info(const fi_info* info) {
+  InfoPointer result(fi_dupinfo(info), fi_freeinfo);
+  if (!result) {
+    throw std::bad_alloc();
+  }
+  return result;
+}
+
+// fi_freeinfo releases the result.
+void* duplicate_bytes(const void* bytes, std::size_t size) {
+  void* result = std::malloc(size);
+  if (result == nullptr) {
+    throw std::bad_alloc();
+  }
+  return std::memcpy(result, bytes, size);
+}
+
+char* duplicate_provider_name() {
+  return static_cast<char*>(duplicate_bytes(kProviderName, std::strlen(kProviderName) + 1));
+}
+
+bool is_provider_name(const char* name) {
+  return name != nullptr && strcasecmp(name, kProviderName) == 0;
+}
+
+bool is_subset(std::uint64_t bits, std::uint64_t allowed_bits) {
+  return (bits & ~allowed_bits) == 0;
+}
+
+InfoPointer make_default_info() {
+  InfoPointer info = duplicate_info(nullptr);
+  fi_tx_attr& transmit = *info->tx_attr;
+  transmit.msg_order = kMessageOrder;
+  transmit.inject_size = kMaxInjectSize;
+  transmit.size = kQueueSize;
+  transmit.iov_limit = transmit.rma_iov_limit = 1;
+
+  fi_rx_attr& receive = *info->rx_attr;
+  receive.msg_order = kMessageOrder;
+  receive.size = kQueueSize;
+  receive.iov_limit = 1;
+
+  fi_ep_attr& endpoint = *info->ep_attr;
+  endpoint.type = FI_EP_RDM;
+  endpoint.protocol = FI_PROV_SPECIFIC | 1;
+  endpoint.protocol_version = kProtocolVersion;
+  endpoint.max_msg_size = SPRAY_MAX_WRITE_SIZE;
+  endpoint.tx_ctx_cnt = endpoint.rx_ctx_cnt = 1;
+
+  fi_domain_attr& domain = *info->domain_attr;
+  domain.name = duplicate_provider_name();
+  domain.threading = FI_THREAD_SAFE;
+  domain.control_progress = FI_PROGRESS_AUTO;
+  domain.data_progress = FI_PROGRESS_MANUAL;
+  domain.resource_mgmt = FI_RM_ENABLED;
+  domain.av_type = FI_AV_TABLE;
+  domain.mr_key_size = sizeof(spray_key);
+  domain.cq_data_size = sizeof(std::uint32_t);
+  domain.cq_cnt = domain.ep_cnt = domain.tx_ctx_cnt = domain.rx_ctx_cnt = kObjectCount;
+  domain.max_ep_tx_ctx = domain.max_ep_rx_ctx = domain.mr_iov_limit = 1;
+  domain.mr_cnt = kRegionCount;
+  domain.caps = kDomainCapabilities;
+
+  info->fabric_attr->name = duplicate_provider_name();
+  return info;
+}
+
+// Each overload tells whether `offer` satisfies `hint`, in which 0 means no requirement.
+bool satisfies_hint(const fi_tx_attr& offer, const fi_tx_attr& hint) {
+  return is_subset(hint.caps, kCapabilities) && is_subset(hint.op_flags, kTransmitFlags) &&
+         is_subset(hint.msg_order, offer.msg_order) && hint.comp_order == FI_ORDER_NONE &&
+         hint.inject_size <= offer.inject_size && hint.size <= offer.size &&
+         hint.iov_limit <= offer.iov_limit && hint.rma_iov_limit <= offer.rma_iov_limit;
+}
+
+bool satisfies_hint(const fi_rx_attr& offer, const fi_rx_attr& hint) {
+  return is_subset(hint.caps, kCapabilities) && is_subset(hint.op_flags, FI_COMPLETION) &&
+         is_subset(hint.msg_order, offer.msg_order) && hint.comp_order == FI_ORDER_NONE &&
+         hint.size <= offer.size && hint.iov_limit <= offer.iov_limit;
+}
+
+bool satisfies_hint(const fi_ep_attr& offer, const fi_ep_attr& hint) {
+  return (hint.type == FI_EP_UNSPEC || hint.type == offer.type) &&
+         (hint.protocol == FI_PROTO_UNSPEC || hint.protocol == offer.protocol) &&
+         hint.protocol_version <= offer.protocol_version &&
+         hint.max_msg_size <= offer.max_msg_size && hint.max_order_raw_size == 0 &&
+         hint.max_order_war_size == 0 && hint.max_order_waw_size == 0 && hint.tx_ctx_cnt <= 1 &&
+         hint.rx_ctx_cnt <= 1 && hint.auth_key_size == 0;
+}
+
+bool satisfies_hint(const fi_domain_attr& offer, const fi_domain_attr& hint) {
+  return (hint.name == nullptr || is_provider_name(hint.name)) &&
+         hint.data_progress != FI_PROGRESS_AUTO && hint.cq_data_size <= offer.cq_data_size &&
+         hint.cq_cnt <= offer.cq_cnt && hint.ep_cnt <= offer.ep_cnt && hint.max_ep_tx_ctx <= 1 &&
+         hint.max_ep_rx_ctx <= 1 && hint.max_ep_stx_ctx == 0 && hint.max_ep_srx_ctx == 0 &&
+         hint.cntr_cnt == 0 && hint.mr_iov_limit <= offer.mr_iov_limit &&
+         hint.mr_cnt <= offer.mr_cnt && is_subset(hint.caps, offer.caps) && hint.auth_key_size == 0;
+}
+
+bool satisfies_hint(const fi_fabric_attr& /*offer*/, const fi_fabric_attr& hint) {
+  return hint.name == nullptr || is_provider_name(hint.name);
+}
+
+bool satisfies_hints(const fi_info& offer, const fi_info& hints) {
+  const auto satisfies_attributes = [&](auto member) {
+    return hints.*member == nullptr || satisfies_hint(*(offer.*member), *(hints.*member));
+  };
+  return is_subset(hints.caps, kCapabilities) && hints.addr_format == FI_FORMAT_UNSPEC &&
+         (hints.src_addr == nullptr || hints.src_addrlen == sizeof(SourceAddress)) &&
+         (hints.dest_addr == nullptr || hints.dest_addrlen == sizeof(Name)) &&
+         satisfies_attributes(&fi_info::tx_attr) && satisfies_attributes(&fi_info::rx_attr) &&
+         satisfies_attributes(&fi_info::ep_attr) && satisfies_attributes(&fi_info::domain_attr) &&
+         satisfies_attributes(&fi_info::fabric_attr);
+}
+
+// A primary capability without a modifier stands for all of its modifiers.
+std::uint64_t select_capabilities(std::uint64_t requested) {
+  if ((requested & (FI_MSG | FI_RMA)) == 0) {
+    return kCapabilities;
+  }
+  std::uint64_t result = requested | kDomainCapabilities;
+  result |= (requested & kMessageCapabilities) == FI_MSG ? kMessageCapabilities : 0;
+  result |= (requested & kRmaCapabilities) == FI_RMA ? kRmaCapabilities : 0;
+  return result;
+}
+
+// Returns false if the application needs RMA and insists on choosing keys, which could be guessed.
+bool apply_hints(const fi_info& hints, fi_info& info) {
+  info.caps = select_capabilities(hints.caps);
+  if (hints.tx_attr != nullptr) {
+    info.tx_attr->op_flags = hints.tx_attr->op_flags;
+  }
+  if (hints.rx_attr != nullptr) {
+    info.rx_attr->op_flags = hints.rx_attr->op_flags;
+  }
+  int supported_modes = FI_MR_PROV_KEY;
+  if (const fi_domain_attr* domain = hints.domain_attr) {
+    supported_modes = domain->mr_mode;
+    info.domain_attr->av_type = domain->av_type == FI_AV_MAP ? FI_AV_MAP : FI_AV_TABLE;
+  }
+  info.domain_attr->mr_mode = supported_modes & FI_MR_PROV_KEY;
+  if (info.domain_attr->mr_mode == 0) {
+    info.caps &= ~kRmaCapabilities;
+  }
+  info.tx_attr->caps = info.caps & (FI_MSG | FI_SEND | FI_RMA | FI_WRITE);
+  info.rx_attr->caps = info.caps & (FI_MSG | FI_RECV | FI_RMA | FI_REMOTE_WRITE);
+  return is_subset(hints.caps, info.caps);
+}
+
+void set_address(const void* address, void*& output, std::size_t& output_size) {
+  if (address != nullptr && output == nullptr) {
+    output = duplicate_bytes(address, sizeof(Name));
+    output_size = sizeof(Name);
+  }
+}
+
+// Returns false if `node` and `service` give no address.
+bool resolve_addresses(const char* node, const char* service, std::uint64_t flags,
+                       const fi_info& hints, fi_info& info) {
+  const bool has_node_or_service = node != nullptr || service != nullptr;
+  if (has_node_or_service && (flags & FI_SOURCE) != 0) {
+    const SourceAddress source = SourceAddress::make_address(node, service);
+    set_address(&source, info.src_addr, info.src_addrlen);
+  }
+  set_address(hints.src_addr, info.src_addr, info.src_addrlen);
+  if (has_node_or_service && (flags & FI_SOURCE) == 0) {
+    // The lookup opens a connection, which must not go to a port that is meant for another
+    // provider.
+    const bool is_selected =
+        (hints.fabric_attr != nullptr && is_provider_name(hints.fabric_attr->prov_name)) ||
+        is_provider_name(std::getenv("FI_PROVIDER"));
+    if (!is_selected || service == nullptr) {
+      return false;
+    }
+    const NameLookup lookup = look_up_name(node, service);
+    const SourceAddress source = SourceAddress::make_address(lookup.local_host.c_str(), nullptr);
+    set_address(&lookup.name, info.dest_addr, info.dest_addrlen);
+    set_address(&source, info.src_addr, info.src_addrlen);
+  }
+  set_address(hints.dest_addr, info.dest_addr, info.dest_addrlen);
+  return true;
+}
+
+}  // namespace
+
+int get_info(std::uint32_t version, const char* node, const char* service, std::uint64_t flags,
+             const fi_info* hints, fi_info** info) {
+  return run_operation([&] {
+    const fi_info no_hints{};
+    const fi_info& request = hints == nullptr ? no_hints : *hints;
+    InfoPointer result = make_default_info();
+    // Version 1.5 introduced the memory registration mode bits.
+    if (FI_VERSION_LT(version, FI_VERSION(1, 5)) || !satisfies_hints(*result, request) ||
+        !apply_hints(request, *result) ||
+        !resolve_addresses(node, service, flags, request, *result)) {
+      return -FI_ENODATA;
+    }
+    *info = result.release();
+    return 0;
+  });
+}
+
+}  // namespace spray::provider

@@ -1,0 +1,238 @@
+#include "provider/rdm_endpoint.hpp"
+
+#include <rdma/fi_cm.h>
+
+#include <cstdlib>
+#include <limits>
+
+namespace spray::provider {
+namespace {
+
+constexpr std::uint64_t kCommonFlags = FI_COMPLETION | FI_MORE | RdmEndpoint::kDefaultFlags;
+
+// A transmit completion always means that the bytes are in the peer's memory.
+constexpr std::uint64_t kTransmitFlags = kCommonFlags | RdmEndpoint::kNoCompletion | FI_INJECT |
+                                         FI_REMOTE_CQ_DATA | FI_INJECT_COMPLETE |
+                                         FI_TRANSMIT_COMPLETE | FI_DELIVERY_COMPLETE;
+
+SourceAddress read_source_address(const fi_info& info) {
+  SourceAddress source;
+  if (info.src_addr != nullptr && info.src_addrlen == sizeof(source)) {
+    std::memcpy(&source, info.src_addr, sizeof(source));
+    source.node.back() = source.service.back() = '\0';
+  }
+  // A name as the source address asks for nothing that an endpoint can choose.
+  return source.version == 0 ? source : SourceAddress{};
+}
+
+}  // namespace
+
+const fi_ops RdmEndpoint::kOperations = {sizeof(fi_ops), close_object, bind_object, run_command,
+                                         kUnsupported,   nullptr,      kUnsupported};
+
+int RdmEndpoint::open_endpoint(fid_domain* domain, fi_info* info, fid_ep** output, void* context) {
+  if (info == nullptr || info->ep_attr == nullptr || info->ep_attr->type != FI_EP_RDM) {
+    return -FI_EINVAL;
+  }
+  return open_object<RdmEndpoint>(output, Domain::convert_handle(domain), *info, context);
+}
+
+RdmEndpoint::RdmEndpoint(Domain& domain, const fi_info& info, void* context)
+    : Object(FI_CLASS_EP, context, kOperations),
+      domain_(domain),
+      source_(read_source_address(info)) {
+  static fi_ops_ep operations = {.size = sizeof(fi_ops_ep),
+                                 .cancel = cancel_operation,
+                                 .getopt = [](auto...) { return -FI_ENOPROTOOPT; },
+                                 .setopt = [](auto...) { return -FI_ENOPROTOOPT; },
+                                 .tx_ctx = kUnsupported,
+                                 .rx_ctx = kUnsupported,
+                                 .rx_size_left = kUnsupported,
+                                 .tx_size_left = kUnsupported};
+  static fi_ops_cm connection_operations = {
+      sizeof(fi_ops_cm), kUnsupported, copy_name,    kUnsupported, kUnsupported,
+      kUnsupported,      kUnsupported, kUnsupported, kUnsupported, kUnsupported};
+  ops = &operations;
+  cm = &connection_operations;
+  msg = get_message_operations();
+  rma = get_rma_operations();
+  transmit_.default_flags = info.tx_attr == nullptr ? 0 : info.tx_attr->op_flags;
+  receive_.default_flags = info.rx_attr == nullptr ? 0 : info.rx_attr->op_flags;
+}
+
+RdmEndpoint::~RdmEndpoint() {
+  if (messenger_) {
+    const auto lock = domain_->lock_objects();
+    domain_->remove_messenger(*messenger_);
+    run_operation([this] {
+      messenger_->drain_injected_operations();
+      return 0;
+    });
+    messenger_.reset();
+  }
+}
+
+int RdmEndpoint::Direction::bind_queue(CompletionQueue& new_queue, std::uint64_t flags) {
+  if (queue) {
+    return -FI_EINVAL;
+  }
+  queue.emplace(new_queue);
+  has_selective_completion = (flags & FI_SELECTIVE_COMPLETION) != 0;
+  return FI_SUCCESS;
+}
+
+int RdmEndpoint::bind_object(::fid* handle, ::fid* target, std::uint64_t flags) {
+  RdmEndpoint& endpoint = convert_handle(handle);
+  const Domain& domain = *endpoint.domain_;
+  const auto lock = endpoint.domain_->lock_objects();
+  if (endpoint.messenger_) {
+    return -FI_EOPBADSTATE;
+  }
+  if (target->fclass == FI_CLASS_AV) {
+    AddressVector& vector = AddressVector::convert_handle(target);
+    if (endpoint.address_vector_ || &vector.get_domain() != &domain) {
+      return -FI_EINVAL;
+    }
+    endpoint.address_vector_.emplace(vector);
+    return FI_SUCCESS;
+  }
+  if (target->fclass == FI_CLASS_CQ) {
+    CompletionQueue& queue = CompletionQueue::convert_handle(target);
+    if ((flags & (FI_TRANSMIT | FI_RECV)) == 0 || &queue.get_domain() != &domain) {
+      return -FI_EINVAL;
+    }
+    const int result = (flags & FI_TRANSMIT) != 0 ? endpoint.transmit_.bind_queue(queue, flags) : 0;
+    return result == 0 && (flags & FI_RECV) != 0 ? endpoint.receive_.bind_queue(queue, flags)
+                                                 : result;
+  }
+  return target->fclass == FI_CLASS_EQ ? FI_SUCCESS : -FI_ENOSYS;
+}
+
+int RdmEndpoint::run_command(::fid* handle, int command, void* /*argument*/) {
+  return command != FI_ENABLE
+             ? -FI_ENOSYS
+             : run_operation([&] { return convert_handle(handle).enable_endpoint(); });
+}
+
+int RdmEndpoint::enable_endpoint() {
+  const auto lock = domain_->lock_objects();
+  if (messenger_) {
+    return FI_SUCCESS;
+  }
+  if (!address_vector_ || (!transmit_.queue && !receive_.queue)) {
+    return address_vector_ ? -FI_ENOCQ : -FI_ENOAV;
+  }
+  spray_options options{};
+  // The variable can name an address for each plane, which the node cannot.
+  options.addresses = std::getenv("SPRAY_ADDRESSES") == nullptr ? source_.node.data() : nullptr;
+  const auto get_completions = [this](const Direction& direction) -> CompletionList& {
+    return direction.queue ? (*direction.queue)->get_entries() : unbound_completions_;
+  };
+  messenger_.emplace(options, get_completions(transmit_), get_completions(receive_));
+  try {
+    domain_->add_messenger(*messenger_);
+  } catch (...) {
+    messenger_.reset();
+    throw;
+  }
+  if (source_.service[0] != '\0') {
+    // A port in use is logged, not fatal: programs that exchange names out of band pass one default
+    // service at both ends, and never look it up.
+    run_operation([this] {
+      name_server_.emplace(source_, messenger_->get_name());
+      return 0;
+    });
+  }
+  return FI_SUCCESS;
+}
+
+int RdmEndpoint::copy_name(::fid* handle, void* output, std::size_t* size) {
+  return run_operation([&] {
+    RdmEndpoint& endpoint = convert_handle(handle);
+    const auto lock = endpoint.domain_->lock_objects();
+    if (!endpoint.messenger_) {
+      return -FI_EOPBADSTATE;
+    }
+    return export_name(endpoint.messenger_->get_name(), output, size) ? 0 : -FI_ETOOSMALL;
+  });
+}
+
+ssize_t RdmEndpoint::cancel_operation(::fid* handle, void* context) {
+  return run_operation([&] {
+    RdmEndpoint& endpoint = convert_handle(handle);
+    const auto lock = endpoint.domain_->lock_objects();
+    return endpoint.messenger_ && endpoint.messenger_->cancel_receive(context) ? 0 : -FI_ENOENT;
+  });
+}
+
+std::optional<Operation> RdmEndpoint::Direction::make_operation(const fi_msg& message,
+                                                                std::uint64_t flags) const {
+  if (message.iov_count > 1) {
+    return std::nullopt;
+  }
+  flags |= (flags & kDefaultFlags) != 0 ? default_flags : 0;
+  Operation operation;
+  if (message.iov_count == 1) {
+    operation.buffer = {static_cast<std::byte*>(message.msg_iov->iov_base),
+                        message.msg_iov->iov_len};
+  }
+  operation.context = message.context;
+  if ((flags & FI_REMOTE_CQ_DATA) != 0) {
+    operation.remote_data = static_cast<std::uint32_t>(message.data);
+  }
+  operation.reports_success =
+      (flags & kNoCompletion) == 0 && (!has_selective_completion || (flags & FI_COMPLETION) != 0);
+  operation.is_injected = (flags & FI_INJECT) != 0;
+  return operation;
+}
+
+ssize_t RdmEndpoint::post_receive(const fi_msg& message, std::uint64_t flags) {
+  return run_operation([&] {
+    const auto lock = domain_->lock_objects();
+    if (!messenger_ || !receive_.queue) {
+      return -FI_EOPBADSTATE;
+    }
+    std::optional<Operation> operation = receive_.make_operation(message, flags);
+    if (!operation || (flags & ~kCommonFlags) != 0) {
+      return operation ? -FI_EBADFLAGS : -FI_EINVAL;
+    }
+    operation->completion_flags = FI_MSG | FI_RECV;
+    return messenger_->post_receive(*operation) ? 0 : -FI_EAGAIN;
+  });
+}
+
+ssize_t RdmEndpoint::post_transmit(const fi_msg& message, const fi_rma_iov* target,
+                                   std::uint64_t flags) {
+  return run_operation([&] {
+    const auto lock = domain_->lock_objects();
+    if (!messenger_ || !transmit_.queue) {
+      return -FI_EOPBADSTATE;
+    }
+    std::optional<Operation> operation = transmit_.make_operation(message, flags);
+    const Name* name = (*address_vector_)->find_name(message.addr);
+    if (!operation || name == nullptr ||
+        (target != nullptr && (target->key > std::numeric_limits<spray_key>::max() ||
+                               target->len < operation->buffer.size()))) {
+      return -FI_EINVAL;
+    }
+    if ((flags & ~kTransmitFlags) != 0) {
+      return -FI_EBADFLAGS;
+    }
+    if (operation->buffer.size() >
+        (operation->is_injected ? kMaxInjectSize : SPRAY_MAX_WRITE_SIZE)) {
+      return -FI_EMSGSIZE;
+    }
+    operation->completion_flags = target == nullptr ? FI_MSG | FI_SEND : FI_RMA | FI_WRITE;
+    if (target == nullptr
+            ? messenger_->post_send(*name, *operation)
+            : messenger_->post_rma_write(*name, *operation, static_cast<spray_key>(target->key),
+                                         target->addr)) {
+      return 0;
+    }
+    // Some applications, fi_pingpong among them, retry without reading a completion queue.
+    domain_->make_progress();
+    return -FI_EAGAIN;
+  });
+}
+
+}  // namespace spray::provider
