@@ -63,13 +63,7 @@ report::OutputWriter open_output(const Scenario& scenario,
   const std::vector<ScenarioFile> files = format_scenario_files(scenario);
   check_file_ownership(output_directory, files);
   report::OutputWriter writer(scenario, output_directory, mode);
-  for (const ScenarioFile& file : files) {
-    const std::filesystem::path path = output_directory / file.name;
-    if (!(std::ofstream(path, std::ios::binary) << file.contents << std::flush)) {
-      throw InputError(fmt::format("cannot write {}: {}", path.string(),
-                                   std::generic_category().message(errno)));
-    }
-  }
+  save_scenario_files(files, output_directory);
   return writer;
 }
 

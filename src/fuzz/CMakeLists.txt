@@ -1,1 +1,1 @@
-spray_add_library(fuzz spray_workload)
+spray_add_library(fuzz spray_engine)

@@ -69,7 +69,11 @@ Fault generate_fault(RandomStream& random, const Scenario& scenario, const Topol
     fault.start = random.draw_index(scenario.job.step_count) * scenario.job.step_period;
     fault.start += busy_duration * random.draw_index(1000) / 1000;
   }
-  if (random.draw_boolean(0.8)) {
+  // Under heavy loss or a long delay a write can advance arbitrarily slowly without timing out, so
+  // such a fault must end for the run to have a time limit.
+  const bool must_end = (fault.kind != FaultKind::kDuplicate && fault.probability > 0.1) ||
+                        fault.extra_delay > 20 * scenario.fabric.get_unloaded_round_trip();
+  if (must_end || random.draw_boolean(0.8)) {
     const Picoseconds max_duration =
         random.draw_element({busy_duration, 4 * busy_duration, 2 * scenario.transport.timeout});
     fault.end = fault.start + random.draw_duration(busy_duration / 64, max_duration);

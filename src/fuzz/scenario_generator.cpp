@@ -6,6 +6,7 @@
 #include "base/topology.hpp"
 #include "fuzz/fault_generator.hpp"
 #include "fuzz/random_stream.hpp"
+#include "fuzz/time_bounds.hpp"
 #include "workload/traffic_plan.hpp"
 
 // Each statement holds at most one draw, or nests them: the order in which operands are evaluated
@@ -56,15 +57,6 @@ transport::TransportConfig generate_transport(RandomStream& random) {
     config.initial_sequence = UINT32_MAX - random.draw_index(200);
   }
   return config;
-}
-
-// Propagation, plus a full queue at each of the three switches.
-Picoseconds compute_loaded_round_trip(const Scenario& scenario) {
-  const FabricConfig& fabric = scenario.fabric;
-  const std::uint32_t packet_size = scenario.transport.mtu + kHeaderSize;
-  return fabric.get_unloaded_round_trip() +
-         fabric.link_rate.compute_serialization_delay(packet_size) *
-             (4 + 3 * fabric.port_buffer_size / packet_size);
 }
 
 // The NICs of other hosts that share a plane with `nic`.

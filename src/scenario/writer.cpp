@@ -2,6 +2,11 @@
 
 #include <fmt/format.h>
 
+#include <cerrno>
+#include <fstream>
+#include <system_error>
+
+#include "base/error.hpp"
 #include "scenario/connection_matrix.hpp"
 #include "scenario/fault_keys.hpp"
 #include "scenario/limits.hpp"
@@ -217,6 +222,17 @@ std::vector<ScenarioFile> format_scenario_files(const Scenario& scenario) {
     }
   }
   return files;
+}
+
+void save_scenario_files(const std::vector<ScenarioFile>& files,
+                         const std::filesystem::path& directory) {
+  for (const ScenarioFile& file : files) {
+    const std::filesystem::path path = directory / file.name;
+    if (!(std::ofstream(path, std::ios::binary) << file.contents << std::flush)) {
+      throw InputError(fmt::format("cannot write {}: {}", path.string(),
+                                   std::generic_category().message(errno)));
+    }
+  }
 }
 
 std::string describe_fault(const Fault& fault) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <filesystem>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -23,6 +24,10 @@ std::string format_scenario(const Scenario& scenario);
 
 // "scenario.toml", then one file for each list traffic block. They belong in one directory.
 std::vector<ScenarioFile> format_scenario_files(const Scenario& scenario);
+
+// Writes `files` into the existing `directory`. Throws InputError.
+void save_scenario_files(const std::vector<ScenarioFile>& files,
+                         const std::filesystem::path& directory);
 
 // One line for people, such as "drop 2% on fabric-link (plane 3, leaf 5, spine 9)".
 std::string describe_fault(const Fault& fault);

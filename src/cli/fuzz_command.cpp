@@ -1,0 +1,106 @@
+#include <fmt/core.h>
+
+#include <map>
+
+#include "base/machine.hpp"
+#include "cli/command.hpp"
+#include "cli/interrupt.hpp"
+#include "cli/progress_bar.hpp"
+#include "fuzz/campaign.hpp"
+#include "fuzz/record_checker.hpp"
+#include "scenario/writer.hpp"
+
+namespace spray::cli {
+namespace {
+
+constexpr std::size_t kMaxListedSeedCount = 12;
+constexpr std::uint64_t kMaxSeed = INT64_MAX / 2;
+
+class FuzzCommand : public Command {
+ public:
+  std::vector<Option> declare_options() override {
+    return {{.name = "--seeds",
+             .target = &options_.seed_count,
+             .value_name = "N",
+             .help = "Number of seeds to check (default: 1000)",
+             .min = 1,
+             .max = kMaxSeed},
+            {.name = "--first-seed",
+             .target = &options_.first_seed,
+             .value_name = "N",
+             .help = "First seed (default: 1)",
+             .max = kMaxSeed},
+            {.name = "--threads",
+             .target = &options_.thread_count,
+             .value_name = "N",
+             .help = "Seeds checked at once (default: the usable cores)",
+             .min = 1,
+             .max = 4096},
+            {.name = "--output",
+             .target = &output_directory_,
+             .value_name = "DIR",
+             .help = "Also save each printed scenario in DIR/seed-N"}};
+  }
+
+  ExitStatus execute() override {
+    const fuzz::CampaignResult result = check_seeds();
+    std::map<std::string, std::vector<fuzz::Failure>> failures_by_kind;
+    for (const fuzz::Failure& failure : result.failures) {
+      failures_by_kind[fuzz::get_violation_kind(failure.violation)].push_back(failure);
+    }
+    for (const auto& [kind, failures] : failures_by_kind) {
+      report_failures(failures);
+    }
+    fmt::print("# {} of {} seeds checked, from seed {}; {} failed\n", result.checked_count,
+               options_.seed_count, options_.first_seed, result.failures.size());
+    return result.failures.empty() && result.checked_count == options_.seed_count
+               ? ExitStatus::kSuccess
+               : ExitStatus::kRunFailed;
+  }
+
+ private:
+  fuzz::CampaignResult check_seeds() {
+    ProgressBar progress_bar;
+    fuzz::CampaignOptions options = options_;
+    options.interrupt_flag = &install_interrupt_handler();
+    options.handle_progress = [&](std::uint64_t count) {
+      progress_bar.draw_line(static_cast<double>(count) / static_cast<double>(options.seed_count),
+                             fmt::format("{} seeds", count));
+    };
+    return fuzz::run_campaign(options);
+  }
+
+  // Prints the minimized scenario of the first of `failures`, which are of one kind.
+  void report_failures(const std::vector<fuzz::Failure>& failures) const {
+    const Scenario scenario = fuzz::minimize_failure(failures.front());
+    const std::string violation = fuzz::find_violation(scenario).value_or("");
+    fmt::print("# VIOLATION: {}\n# {} seeds:", violation.substr(0, violation.find('\n')),
+               failures.size());
+    for (std::size_t index = 0; index < std::min(failures.size(), kMaxListedSeedCount); ++index) {
+      fmt::print(" {}", failures[index].seed);
+    }
+    fmt::print("\n");
+    const std::vector<ScenarioFile> files = format_scenario_files(scenario);
+    for (const ScenarioFile& file : files) {
+      fmt::print("# ---- {} ----\n{}\n", file.name, file.contents);
+    }
+    if (!output_directory_.empty()) {
+      const std::filesystem::path directory =
+          output_directory_ / fmt::format("seed-{}", scenario.seed);
+      std::filesystem::create_directories(directory);
+      save_scenario_files(files, directory);
+    }
+  }
+
+  fuzz::CampaignOptions options_{.seed_count = 1000, .thread_count = get_usable_core_count()};
+  std::filesystem::path output_directory_;
+};
+
+const CommandRegistration<FuzzCommand> kRegistration{
+    {.name = "fuzz",
+     .summary = "Check the transport's promises on random scenarios with faults",
+     .examples =
+         "spray fuzz --seeds 100000\nspray fuzz --first-seed 4711 --seeds 1 --output failures"}};
+
+}  // namespace
+}  // namespace spray::cli

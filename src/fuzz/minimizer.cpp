@@ -1,0 +1,111 @@
+#include "fuzz/minimizer.hpp"
+
+#include <algorithm>
+#include <vector>
+
+namespace spray::fuzz {
+namespace {
+
+// Collects valid variants of a scenario, each simpler in one respect.
+class Variants {
+ public:
+  explicit Variants(const Scenario& original) : original_(&original) {}
+
+  template <typename Edit>
+  void add_variant(Edit edit) {
+    Scenario variant = *original_;
+    edit(variant);
+    if (variant != *original_) {
+      variants_.push_back(std::move(variant));
+    }
+  }
+
+  template <typename Edit>
+  void add_block_variant(std::size_t index, Edit edit) {
+    add_variant([&](Scenario& scenario) { edit(scenario.traffic[index]); });
+  }
+
+  std::vector<Scenario> take_variants() { return std::move(variants_); }
+
+ private:
+  const Scenario* original_;
+  std::vector<Scenario> variants_;
+};
+
+void add_block_variants(const TrafficBlock& original, std::size_t index, Variants& variants) {
+  const auto add_variant = [&](auto edit) { variants.add_block_variant(index, edit); };
+  add_variant([](TrafficBlock& block) { block.start = block.jitter = Picoseconds{0}; });
+  add_variant([](TrafficBlock& block) { block.skew = 0.0; });
+  add_variant([](TrafficBlock& block) { block.overlaps = false; });
+  add_variant([](TrafficBlock& block) { block.round_count = (block.round_count + 1) / 2; });
+  add_variant([](TrafficBlock& block) { block.write_count = (block.write_count + 1) / 2; });
+  add_variant(
+      [](TrafficBlock& block) { block.min_size = block.max_size = (block.max_size + 1) / 2; });
+  if (original.pattern == TrafficPattern::kIncast) {
+    add_variant([](TrafficBlock& block) { block.sender_count = (block.sender_count + 1) / 2; });
+  } else if (original.pattern != TrafficPattern::kList) {
+    if (original.last_host - original.first_host > 1) {
+      add_variant([](TrafficBlock& block) { ++block.first_host; });
+      add_variant([](TrafficBlock& block) { --block.last_host; });
+    }
+  } else if (original.trigger_count != 0) {
+    add_variant([](TrafficBlock& block) {
+      block.trigger_count = 0;
+      for (ListedWrite& row : block.listed_writes) {
+        row = {row.source, row.destination, row.size, row.start};
+      }
+      std::sort(block.listed_writes.begin(), block.listed_writes.end());
+    });
+  } else if (original.listed_writes.size() > 1) {
+    for (std::size_t row = 0; row < original.listed_writes.size(); ++row) {
+      add_variant([&](TrafficBlock& block) {
+        block.listed_writes.erase(block.listed_writes.begin() + row);
+      });
+    }
+  }
+}
+
+std::vector<Scenario> list_variants(const Scenario& original) {
+  Variants variants(original);
+  for (std::size_t index = 0; index < original.faults.size(); ++index) {
+    variants.add_variant(
+        [&](Scenario& scenario) { scenario.faults.erase(scenario.faults.begin() + index); });
+  }
+  for (std::size_t index = 0; original.traffic.size() > 1 && index < original.traffic.size();
+       ++index) {
+    variants.add_variant(
+        [&](Scenario& scenario) { scenario.traffic.erase(scenario.traffic.begin() + index); });
+  }
+  variants.add_variant([](Scenario& scenario) {
+    scenario.job.step_count = std::max(scenario.job.step_count - 1, 1U);
+  });
+  variants.add_variant([](Scenario& scenario) { scenario.job.payload = PayloadMode::kSynthetic; });
+  variants.add_variant([](Scenario& scenario) { scenario.transport.initial_sequence = 0; });
+  variants.add_variant([](Scenario& scenario) { scenario.transport.path_label = {}; });
+  variants.add_variant([](Scenario& scenario) { scenario.transport.path_selection = {}; });
+  variants.add_variant([](Scenario& scenario) { scenario.transport.congestion_control = {}; });
+  variants.add_variant([](Scenario& scenario) { scenario.fabric.trimming = true; });
+  variants.add_variant([](Scenario& scenario) {
+    scenario.fabric.control_buffer_size = scenario.fabric.port_buffer_size;
+  });
+  for (std::size_t index = 0; index < original.traffic.size(); ++index) {
+    add_block_variants(original.traffic[index], index, variants);
+  }
+  return variants.take_variants();
+}
+
+}  // namespace
+
+Scenario minimize_scenario(Scenario scenario,
+                           const std::function<bool(const Scenario&)>& is_failing) {
+  while (true) {
+    std::vector<Scenario> variants = list_variants(scenario);
+    const auto failing = std::ranges::find_if(variants, is_failing);
+    if (failing == variants.end()) {
+      return scenario;
+    }
+    scenario = std::move(*failing);
+  }
+}
+
+}  // namespace spray::fuzz

@@ -1,0 +1,75 @@
+#include "fuzz/run_record.hpp"
+
+#include <atomic>
+
+#include "base/error.hpp"
+#include "engine/simulation.hpp"
+#include "scenario/quantity.hpp"
+#include "scenario/text.hpp"
+
+namespace spray::fuzz {
+namespace {
+
+constexpr std::size_t kWriteColumnCount = 13;
+
+WriteRow parse_write_row(const std::vector<std::string_view>& fields) {
+  SPRAY_CHECK(fields.size() == kWriteColumnCount);
+  const auto parse_integer = [&](std::size_t column) {
+    return parse_decimal(fields[column]).value_or(UINT64_MAX);
+  };
+  const auto parse_time = [&](std::size_t column) -> Picoseconds {
+    return fields[column].empty() ? kNever : std::chrono::nanoseconds{parse_integer(column)};
+  };
+  return {.step = static_cast<std::uint32_t>(parse_integer(0)),
+          .source = static_cast<NicId>(parse_integer(1)),
+          .destination = static_cast<NicId>(parse_integer(2)),
+          .connection = parse_integer(3),
+          .message = parse_integer(4),
+          .size = parse_integer(5),
+          .post_time = parse_time(6),
+          .first_placement_time = parse_time(7),
+          .placement_time = parse_time(8),
+          .delivery_time = parse_time(9),
+          .completion_time = parse_time(10),
+          .max_gap = parse_time(11),
+          .status = std::string(fields[12])};
+}
+
+}  // namespace
+
+std::vector<std::string_view> pop_csv_row(std::string_view& rows) {
+  std::string_view line = pop_line(rows);
+  std::vector<std::string_view> fields;
+  for (std::size_t comma = line.find(','); comma != std::string_view::npos;
+       comma = line.find(',')) {
+    fields.push_back(line.substr(0, comma));
+    line.remove_prefix(comma + 1);
+  }
+  fields.push_back(line);
+  return fields;
+}
+
+RunRecord record_run(const Scenario& scenario, Picoseconds time_limit, std::uint32_t thread_count) {
+  RunRecord record;
+  const auto handle_result = [&](const metrics::ResultChunk& chunk) {
+    record.totals.merge(chunk.totals);
+    for (const metrics::LeafRows& leaf_rows : chunk.rows) {
+      record.throughput_rows += leaf_rows.throughput_rows;
+      for (std::string_view rows = leaf_rows.write_rows; !rows.empty();) {
+        record.writes.push_back(parse_write_row(pop_csv_row(rows)));
+      }
+    }
+  };
+  std::atomic<bool> is_late = false;
+  const engine::Model model(scenario);
+  const engine::RunOutcome outcome = engine::run_simulation(
+      model, {.thread_count = thread_count,
+              .handle_result = handle_result,
+              .handle_progress =
+                  [&](const engine::Progress& progress) { is_late = progress.time > time_limit; },
+              .interrupt_flag = &is_late});
+  record.is_finished = outcome == engine::RunOutcome::kFinished;
+  return record;
+}
+
+}  // namespace spray::fuzz

@@ -1,0 +1,60 @@
+#include "fuzz/time_bounds.hpp"
+
+#include <algorithm>
+
+#include "base/topology.hpp"
+#include "workload/traffic_plan.hpp"
+
+namespace spray::fuzz {
+namespace {
+
+constexpr std::int64_t kLinksPerRoundTrip = 8;
+
+Picoseconds compute_packet_duration(const Scenario& scenario) {
+  return scenario.fabric.link_rate.compute_serialization_delay(scenario.transport.mtu +
+                                                               kHeaderSize);
+}
+
+}  // namespace
+
+Picoseconds compute_loaded_round_trip(const Scenario& scenario) {
+  const std::uint32_t queue_length =
+      scenario.fabric.port_buffer_size / (scenario.transport.mtu + kHeaderSize);
+  return scenario.fabric.get_unloaded_round_trip() +
+         compute_packet_duration(scenario) * (4 + 3 * queue_length);
+}
+
+Picoseconds compute_effect_end(const Scenario& scenario, const Fault& fault) {
+  if (fault.end == kNever) {
+    return kNever;
+  }
+  return fault.end + scenario.fabric.signal_delay + kLinksPerRoundTrip * fault.extra_delay;
+}
+
+Picoseconds compute_completion_allowance(const Scenario& scenario) {
+  constexpr std::int64_t kRoundTripCount = 100;
+  // Times the duration of a whole step's packets on one link.
+  constexpr double kSerializationFactor = 8;
+  const Topology topology(scenario.fabric);
+  const double packet_count =
+      workload::TrafficPlan(scenario, topology).compute_total_load().packet_count;
+  return kRoundTripCount * compute_loaded_round_trip(scenario) +
+         compute_packet_duration(scenario) *
+             static_cast<std::int64_t>(kSerializationFactor * packet_count);
+}
+
+Picoseconds compute_run_time_limit(const Scenario& scenario) {
+  // Dependent writes can time out one after the other.
+  constexpr std::int64_t kChainLength = 50;
+  Picoseconds last_fault_change{0};
+  for (const Fault& fault : scenario.faults) {
+    last_fault_change = std::max(
+        last_fault_change, fault.end == kNever ? fault.start : compute_effect_end(scenario, fault));
+  }
+  const Picoseconds chain_link =
+      scenario.transport.timeout + compute_completion_allowance(scenario);
+  return last_fault_change +
+         scenario.job.step_count * (scenario.job.step_period + kChainLength * chain_link);
+}
+
+}  // namespace spray::fuzz

@@ -1,0 +1,59 @@
+#include "promises/fabric_variants.hpp"
+
+// P4: under 512-to-1 incast every flow makes progress, and p99 completion is within 3x the ideal
+// fair-share time.
+namespace spray::promises {
+namespace {
+
+constexpr std::uint32_t kSenderCount = 512;
+
+const std::string kScenario = R"(
+  fabric = { hosts = 513, nics_per_host = 2 }
+  traffic = [{ pattern = "incast", senders = 512, size = 1 }]
+)";
+
+// The time in which all flows finish when they share the narrowest tier equally.
+Picoseconds compute_fair_share_time(const Scenario& scenario) {
+  const FabricConfig& fabric = scenario.fabric;
+  const std::uint64_t size = scenario.traffic[0].min_size;
+  const std::uint64_t packet_count = (size + scenario.transport.mtu - 1) / scenario.transport.mtu;
+  const auto wire_size = static_cast<double>(kSenderCount * (size + packet_count * kHeaderSize));
+  const double port_count = fabric.nic_ports == NicPorts::kOnePlane ? 1 : fabric.plane_count;
+  return fabric.get_unloaded_round_trip() +
+         Picoseconds{static_cast<std::int64_t>(
+             wire_size / (port_count * fabric.link_rate.get_bytes_per_picosecond()))};
+}
+
+class IncastTest : public PromiseTest {
+ protected:
+  // Returns the longest time that a flow waited for its first or next bytes, over the ideal time.
+  static double expect_bounded_completion(const std::string& size) {
+    const Scenario scenario = make_scenario(kScenario, {"traffic.0.size=" + size});
+    const fuzz::RunRecord record = run_scenario(scenario);
+    EXPECT_EQ(record.writes.size(), kSenderCount);
+    EXPECT_EQ(count_errors(record), 0);
+    const auto ideal_time = static_cast<double>(compute_fair_share_time(scenario).count());
+    std::vector<double> slowdowns;
+    Picoseconds max_wait{0};
+    for (const fuzz::WriteRow& write : record.writes) {
+      slowdowns.push_back(static_cast<double>(write.completion_time.count()) / ideal_time);
+      max_wait = std::max({max_wait, write.first_placement_time, write.max_gap});
+    }
+    std::ranges::sort(slowdowns);
+    EXPECT_LE(slowdowns.at(kSenderCount * 99 / 100), 3.0);
+    return static_cast<double>(max_wait.count()) / ideal_time;
+  }
+};
+
+// With a fair share, a flow of 1 MiB places a packet every 1/256 of the ideal time at the default
+// MTU.
+TEST_P(IncastTest, LongFlowsAllProgressAndFinishInTime) {
+  EXPECT_LE(expect_bounded_completion("1MiB"), 0.25);
+}
+
+TEST_P(IncastTest, ShortFlowsFinishInTime) { expect_bounded_completion("64KiB"); }
+
+SPRAY_INSTANTIATE_PROMISE_TEST(IncastTest);
+
+}  // namespace
+}  // namespace spray::promises
