@@ -70,8 +70,9 @@ Fault generate_fault(RandomStream& random, const Scenario& scenario, const Topol
     fault.start += busy_duration * random.draw_index(1000) / 1000;
   }
   // Under heavy loss or a long delay a write can advance arbitrarily slowly without timing out, so
-  // such a fault must end for the run to have a time limit.
-  const bool must_end = (fault.kind != FaultKind::kDuplicate && fault.probability > 0.1) ||
+  // such a fault must end for the run to have a time limit. A paused host's own writes never end.
+  const bool must_end = fault.kind == FaultKind::kPause ||
+                        (fault.kind != FaultKind::kDuplicate && fault.probability > 0.1) ||
                         fault.extra_delay > 20 * scenario.fabric.get_unloaded_round_trip();
   if (must_end || random.draw_boolean(0.8)) {
     const Picoseconds max_duration =
