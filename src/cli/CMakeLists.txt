@@ -5,6 +5,8 @@ target_link_libraries(
   spray
   PRIVATE spray::cli11
           spray_engine spray_fuzz
+          spray_cluster
+          spray_engine
           spray_report
           spray_perf
           spray_scenario

@@ -1,5 +1,6 @@
 #include <fmt/core.h>
 
+#include "cli/cluster_options.hpp"
 #include "cli/interrupt.hpp"
 #include "cli/local_run.hpp"
 #include "cli/progress_bar.hpp"
@@ -23,34 +24,60 @@ auto make_progress_handler(const engine::Model& model, ProgressBar& bar) {
   };
 }
 
+ExitStatus print_results(const std::string& result_table, std::uint64_t failed_write_count) {
+  fmt::print("{}", result_table);
+  return failed_write_count == 0 ? ExitStatus::kSuccess : ExitStatus::kWriteFailed;
+}
+
 class RunCommand : public Command {
  public:
   std::vector<Option> declare_options() override {
-    return scenario_options_.declare_options(
+    return cluster_options_.declare_options(scenario_options_.declare_options(
         {{"--output", &output_directory_, "DIR", "Directory for the results", true},
-         {"--overwrite", &overwrites_, "", "Replace an earlier run's results in that directory"}});
+         {"--overwrite", &overwrites_, "", "Replace an earlier run's results in that directory"}}));
   }
 
   ExitStatus execute() override {
     const auto start_time = std::chrono::steady_clock::now();
     const engine::Model model(scenario_options_.load_scenario());
+    if (cluster_options_.uses_workers()) {
+      const cluster::CoordinatorResult result = run_on_workers(model);
+      return print_results(result.result_table, result.failed_write_count);
+    }
     const std::uint32_t thread_count = scenario_options_.get_thread_count();
     check_memory_size(scenario_options_.path, engine::estimate_memory_size(model, thread_count));
     const std::atomic<bool>& interrupt_flag = install_interrupt_handler();
     report::OutputWriter writer =
         open_output(model.scenario, output_directory_,
                     overwrites_ ? report::OpenMode::kOverwrite : report::OpenMode::kCreate);
+    cluster::remove_cluster_directory(output_directory_);
     {
       ProgressBar bar;
       run_locally(model, writer,
                   {thread_count, start_time, &interrupt_flag, make_progress_handler(model, bar)});
     }
-    fmt::print("{}", writer.format_result_table());
-    return writer.get_failed_write_count() == 0 ? ExitStatus::kSuccess : ExitStatus::kWriteFailed;
+    return print_results(writer.format_result_table(), writer.get_failed_write_count());
   }
 
  private:
+  [[nodiscard]] cluster::CoordinatorResult run_on_workers(const engine::Model& model) const {
+    cluster::CoordinatorOptions options =
+        cluster_options_.make_coordinator_options(scenario_options_.thread_count, overwrites_);
+    if (options.local_worker_count == options.expected_worker_count) {
+      check_memory_size(scenario_options_.path, engine::estimate_memory_size(model, 1));
+    }
+    ProgressBar bar;
+    options.output_directory = output_directory_;
+    options.open_output = [this](const Scenario& scenario, report::OpenMode mode) {
+      return open_output(scenario, output_directory_, mode);
+    };
+    options.handle_progress = make_progress_handler(model, bar);
+    options.interrupt_flag = &install_interrupt_handler();
+    return cluster::run_coordinator(model, options);
+  }
+
   ScenarioOptions scenario_options_;
+  ClusterOptions cluster_options_;
   std::filesystem::path output_directory_;
   bool overwrites_ = false;
 };
@@ -58,8 +85,10 @@ class RunCommand : public Command {
 const CommandRegistration<RunCommand> kRegistration{
     {.name = "run",
      .summary = "Simulate a scenario and write its results",
-     .examples = "spray run step.toml --output results\n"
-                 "spray run step.toml --output small --seed 2 --set fabric.hosts=64"}};
+     .examples =
+         "spray run step.toml --output results\n"
+         "spray run step.toml --output small --seed 2 --set fabric.hosts=64\n"
+         "spray run meridian.toml --output results --listen 0.0.0.0:7000 --expect-workers 512"}};
 
 }  // namespace
 }  // namespace spray::cli

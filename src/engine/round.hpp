@@ -43,7 +43,7 @@ struct RoundStatus {
 // The packets are on their way to a spine: `port` is the spine index, and `key` holds the time of
 // arrival there, within 140 s of the window. `stripe` indexes `stripes`, here and in `attachments`.
 // A stripe with an attachment has exactly one packet, flagged kHasAttachment. The order of the
-// elements of each span does not affect the results.
+// elements of each span does not affect the results; a leaf emits `packets` sorted by `stripe`.
 struct Batch {
   std::uint32_t source_leaf = 0;
   std::uint32_t destination_leaf = 0;

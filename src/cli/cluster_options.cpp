@@ -1,0 +1,116 @@
+#include "cli/cluster_options.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "base/error.hpp"
+#include "base/machine.hpp"
+#include "cluster/authentication.hpp"
+#include "scenario/quantity.hpp"
+#include "scenario/text.hpp"
+
+namespace spray::cli {
+namespace {
+
+constexpr std::uint32_t kMaxWorkerCount = 4096;
+constexpr cluster::Milliseconds kMinWorkerTimeout{100};
+
+cluster::RoutingMode parse_routing_mode(const std::string& text) {
+  if (text.empty() || text == "auto") {
+    return cluster::RoutingMode::kAuto;
+  }
+  if (text != "direct" && text != "grid") {
+    throw InputError(fmt::format("--routing {}: expected auto, direct or grid", quote_text(text)));
+  }
+  return text == "direct" ? cluster::RoutingMode::kDirect : cluster::RoutingMode::kGrid;
+}
+
+}  // namespace
+
+cluster::Milliseconds parse_wall_duration(std::string_view option, const std::string& text,
+                                          cluster::Milliseconds default_value) {
+  try {
+    return text.empty() ? default_value
+                        : std::chrono::ceil<cluster::Milliseconds>(parse_duration(text));
+  } catch (const InputError& error) {
+    throw InputError(fmt::format("{} {}: {}", option, quote_text(text), error.what()));
+  }
+}
+
+Option declare_token_file_option(std::filesystem::path& token_file) {
+  return {"--token-file", &token_file, "FILE",
+          "File with the cluster's secret (default: $SPRAY_TOKEN)"};
+}
+
+Option declare_run_argument(std::string& run) {
+  return {.name = "RUN",
+          .target = &run,
+          .help = "The run's output directory, or its coordinator's HOST:PORT",
+          .is_required = true};
+}
+
+std::vector<Option> ClusterOptions::declare_options(std::vector<Option> options) {
+  options.insert(
+      options.end(),
+      {{"--workers", &local_worker_count, "N", "Start N worker processes on this machine", false, 1,
+        kMaxWorkerCount},
+       {"--listen", &listen_address, "HOST:PORT", "Accept workers at this address"},
+       {"--expect-workers", &expected_worker_count, "N",
+        "With --listen: start once N workers have joined", false, 1, kMaxWorkerCount},
+       {"--resume", &resumes, "", "Continue the interrupted run in the output directory"},
+       declare_token_file_option(token_file),
+       {"--routing", &routing, "MODE", "Paths between workers: auto (default), direct or grid"},
+       {"--checkpoint-interval", &checkpoint_interval, "TIME",
+        "Wall time between checkpoints; 0s: none (default: 12s, more if they are slow)"},
+       {"--worker-timeout", &worker_timeout, "TIME",
+        "Silence after which a worker is lost (default: 6s)"},
+       {"--join-timeout", &join_timeout, "TIME",
+        "Longest wait for workers at the start (default: 600s)"}});
+  return options;
+}
+
+bool ClusterOptions::uses_workers() const {
+  return local_worker_count != 0 || expected_worker_count != 0 || resumes ||
+         !(listen_address + routing + checkpoint_interval + worker_timeout + join_timeout).empty();
+}
+
+cluster::CoordinatorOptions ClusterOptions::make_coordinator_options(
+    std::optional<std::uint32_t> thread_count, bool overwrites) const {
+  if (resumes && overwrites) {
+    throw InputError("--resume and --overwrite exclude each other");
+  }
+  if (listen_address.empty() && expected_worker_count != 0) {
+    throw InputError("--expect-workers requires --listen");
+  }
+  if (!listen_address.empty() && expected_worker_count + local_worker_count == 0) {
+    throw InputError("--listen requires --expect-workers or --workers");
+  }
+  cluster::CoordinatorOptions options;
+  options.open_mode = resumes      ? report::OpenMode::kResume
+                      : overwrites ? report::OpenMode::kOverwrite
+                                   : report::OpenMode::kCreate;
+  if (!listen_address.empty()) {
+    options.listen_address = cluster::parse_address(listen_address, "--listen");
+    options.secret = cluster::load_secret(token_file);
+  }
+  options.local_worker_count = std::max(local_worker_count, listen_address.empty() ? 1U : 0U);
+  options.expected_worker_count = std::max(expected_worker_count, options.local_worker_count);
+  options.local_thread_count = thread_count.value_or(
+      std::max(1U, get_usable_core_count() / std::max(1U, options.local_worker_count)));
+  options.routing_mode = parse_routing_mode(routing);
+  if (!checkpoint_interval.empty()) {
+    options.checkpoint_interval =
+        parse_wall_duration("--checkpoint-interval", checkpoint_interval, {});
+  }
+  options.join_timeout = parse_wall_duration("--join-timeout", join_timeout, options.join_timeout);
+  options.worker_timeout =
+      parse_wall_duration("--worker-timeout", worker_timeout, options.worker_timeout);
+  if (options.worker_timeout < kMinWorkerTimeout) {
+    throw InputError(fmt::format("--worker-timeout {}: expected at least {}ms",
+                                 quote_text(worker_timeout), kMinWorkerTimeout.count()));
+  }
+  return options;
+}
+
+}  // namespace spray::cli

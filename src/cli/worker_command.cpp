@@ -1,0 +1,55 @@
+#include "cli/cluster_options.hpp"
+#include "cli/scenario_options.hpp"
+#include "cluster/authentication.hpp"
+#include "cluster/worker.hpp"
+
+namespace spray::cli {
+namespace {
+
+class WorkerCommand : public Command {
+ public:
+  std::vector<Option> declare_options() override {
+    return {{"--join", &coordinator_address_, "HOST:PORT", "The coordinator's address", true},
+            {"--listen", &listen_address_, "HOST:PORT",
+             "Accept other workers at this address (default: any free port)"},
+            {"--advertise", &options_.advertised_host, "HOST",
+             "The name under which other workers reach this one (default: its address as the "
+             "coordinator sees it)"},
+            {"--threads", &thread_count_, "N", "Simulation threads (default: all cores)", false, 1,
+             kMaxThreadCount},
+            {"--state-dir", &options_.state_directory, "DIR",
+             "Directory for checkpoints (default: spray-state-UID in the temporary directory)"},
+            declare_token_file_option(token_file_),
+            {"--join-timeout", &join_timeout_, "TIME",
+             "Longest wait for a coordinator, at the start or after losing it (default: 600s)"}};
+  }
+
+  ExitStatus execute() override {
+    options_.coordinator_address = cluster::parse_address(coordinator_address_, "--join");
+    if (!listen_address_.empty()) {
+      options_.listen_address = cluster::parse_address(listen_address_, "--listen");
+    }
+    options_.thread_count = thread_count_.value_or(get_usable_core_count());
+    options_.secret = cluster::load_secret(token_file_);
+    options_.join_timeout =
+        parse_wall_duration("--join-timeout", join_timeout_, options_.join_timeout);
+    cluster::run_worker(options_);
+    return ExitStatus::kSuccess;
+  }
+
+ private:
+  cluster::WorkerOptions options_;
+  std::string coordinator_address_;
+  std::string listen_address_;
+  std::optional<std::uint32_t> thread_count_;
+  std::filesystem::path token_file_;
+  std::string join_timeout_;
+};
+
+const CommandRegistration<WorkerCommand> kRegistration{
+    {.name = "worker",
+     .summary = "Serve a run that `spray run --listen` coordinates",
+     .examples = "spray worker --join head:7000 --token-file token --state-dir /var/tmp/spray"}};
+
+}  // namespace
+}  // namespace spray::cli

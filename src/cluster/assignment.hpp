@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+namespace spray::cluster {
+
+struct LeafDemand {
+  double load = 1.0;  // Expected computing time, in any unit; positive.
+  std::uint64_t memory_size = 0;
+  // Workers that would need no transfer to own the leaf, best first.
+  std::vector<std::uint32_t> preferred_workers;
+};
+
+struct WorkerCapacity {
+  double thread_speed = 1.0;  // Load per unit of time.
+  std::uint32_t thread_count = 1;
+  std::uint64_t memory_size = 0;  // Available for leaves.
+};
+
+struct Assignment {
+  std::vector<std::uint32_t> leaf_workers;
+  double makespan = 0.0;  // The expected time of the busiest worker.
+};
+
+// Balances the load, and keeps leaves with their preferred workers where that costs little.
+// Returns nothing if the leaves do not fit in the workers' memory.
+std::optional<Assignment> assign_leaves(std::span<const LeafDemand> leaves,
+                                        std::span<const WorkerCapacity> workers);
+
+}  // namespace spray::cluster

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "cluster/routing.hpp"
+#include "cluster/worker.hpp"
+#include "engine/simulation.hpp"
+#include "report/output_writer.hpp"
+
+namespace spray::cluster {
+
+inline constexpr Milliseconds kDefaultWorkerTimeout = std::chrono::seconds{6};
+
+struct CoordinatorOptions {
+  std::filesystem::path output_directory;
+  report::OpenMode open_mode = report::OpenMode::kCreate;
+  std::function<report::OutputWriter(const Scenario&, report::OpenMode)> open_output;
+  std::optional<Address> listen_address;  // Unset: any loopback port, with a secret drawn here.
+  std::string secret;
+  std::uint32_t expected_worker_count = 1;  // The local ones included.
+  std::uint32_t local_worker_count = 0;
+  std::uint32_t local_thread_count = 1;
+  RoutingMode routing_mode = RoutingMode::kAuto;
+  std::optional<Milliseconds> checkpoint_interval;  // 0: no checkpoints. Unset: adaptive.
+  Milliseconds worker_timeout = kDefaultWorkerTimeout;
+  Milliseconds join_timeout = kDefaultJoinTimeout;
+  std::function<void(const engine::Progress&)> handle_progress;  // Optional.
+  const std::atomic<bool>* interrupt_flag = nullptr;             // Optional.
+};
+
+struct CoordinatorResult {
+  std::uint64_t failed_write_count;
+  std::string result_table;
+};
+
+// Runs `model` on workers and writes every output file. Throws InputError before any work, and
+// RunError if the run is interrupted or cannot finish; it can then be resumed. Call on the main
+// thread.
+CoordinatorResult run_coordinator(const engine::Model& model, const CoordinatorOptions& options);
+
+// Removes what a coordinator left in `output_directory`, whose results have been replaced.
+void remove_cluster_directory(const std::filesystem::path& output_directory);
+
+}  // namespace spray::cluster

@@ -1,0 +1,254 @@
+#include "cluster/epoch_driver.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "cluster/log.hpp"
+#include "cluster/status_report.hpp"
+#include "engine/simulation.hpp"
+#include "scenario/quantity.hpp"
+
+namespace spray::cluster {
+namespace {
+
+constexpr std::uint32_t kMaxFruitlessEpochCount = 30;
+
+// Workers that joined late get leaves if that shortens the expected round to this share or less.
+constexpr double kRebalanceThreshold = 0.85;
+
+// Both ends of a failed link, and its neighbors, report within two keepalive intervals.
+constexpr int kLinkVerdictInKeepalives = 2;
+
+}  // namespace
+
+EpochDriver::EpochDriver(RunDirectory& directory, Membership& membership, RunDemand demand,
+                         RoutingMode routing_mode, std::optional<Milliseconds> checkpoint_interval)
+    : directory_(directory),
+      membership_(membership),
+      planner_(membership, std::move(demand), directory.get_record().run_id, routing_mode),
+      checkpoints_(checkpoint_interval, directory.get_record().checkpoint.sequence),
+      injections_(directory) {}
+
+std::optional<Proposal> EpochDriver::propose_plan(Clock::time_point now) const {
+  return planner_.propose_plan(directory_.get_record().checkpoint, plan_, now);
+}
+
+bool EpochDriver::start_epoch(Clock::time_point now) {
+  std::optional<Proposal> proposal = propose_plan(now);
+  if (!proposal) {
+    return false;
+  }
+  if (++fruitless_epoch_count_ > kMaxFruitlessEpochCount) {
+    throw RunError(fmt::format("{} attempts in a row failed before {} of simulated time",
+                               kMaxFruitlessEpochCount, format_duration(max_time_)));
+  }
+  if (proposal->plan.checkpoint.sequence != directory_.get_record().checkpoint.sequence) {
+    log_event("the workers do not hold every image of the last checkpoint");
+  }
+  adopt_proposal(std::move(*proposal), now);
+  return true;
+}
+
+void EpochDriver::adopt_proposal(Proposal proposal, Clock::time_point now) {
+  const bool is_recovery = !is_running_ && proposal.plan.checkpoint.sequence != 0;
+  plan_ = std::move(proposal.plan);
+  plan_.injected_faults = directory_.get_record().injected_faults;
+  plan_.committed_step_count = directory_.get_writer().get_finished_step_count();
+  makespan_ = proposal.makespan;
+  is_running_ = true;
+  ranks_.clear();
+  for (std::uint32_t rank = 0; rank < plan_.members.size(); ++rank) {
+    ranks_[plan_.members[rank].id] = rank;
+  }
+  step_reports_.clear();
+  stuck_reports_.clear();
+  failed_links_.clear();
+  checkpoints_.start_epoch(plan_, is_recovery, now);
+  injections_.start_epoch();
+  log_event(fmt::format("epoch {} starts at {}: {}", ++epoch_count_,
+                        format_duration(plan_.checkpoint.time), describe_roles(plan_)));
+
+  const auto message = std::make_shared<const Bytes>(
+      encode_message<Order>(StartEpoch{compress_bytes(serialize_values(plan_))}));
+  for (const WorkerRecord* worker : membership_.list_connected_workers()) {
+    membership_.get_worker(worker->description.id).progress = {.time = plan_.checkpoint.time};
+    worker->channel->send_shared_message(message);
+  }
+}
+
+void EpochDriver::end_epoch() {
+  is_running_ = false;
+  directory_.count_restart();
+}
+
+void EpochDriver::handle_tick(Clock::time_point now) {
+  if (!failed_links_.empty()) {
+    // No lost worker has explained the failures in the meantime.
+    if (now >= link_verdict_time_) {
+      log_event(fmt::format("{} link failures; the first: {}", failed_links_.size(),
+                            first_link_failure_));
+      for (const std::uint64_t id : membership_.quarantine_link_ends(failed_links_, now)) {
+        log_event(fmt::format("{} is quarantined", membership_.get_worker(id).format_name()));
+      }
+      end_epoch();
+    }
+    return;
+  }
+  if (const auto directive = injections_.poll_directive()) {
+    send_directive(*directive);
+  }
+  // Before the first round, a request would wait for the set-up and count that as its own cost.
+  if (get_member(0).progress.round_count != 0) {
+    if (const auto directive = checkpoints_.poll_request(now)) {
+      send_directive(*directive);
+    }
+  }
+}
+
+void EpochDriver::handle_worker_loss(std::uint64_t worker_id) {
+  const auto entry = ranks_.find(worker_id);
+  if (entry == ranks_.end()) {
+    return;
+  }
+  if (is_running_ && entry->second < plan_.routing.get_participant_count()) {
+    end_epoch();
+  }
+  ranks_.erase(entry);
+}
+
+void EpochDriver::handle_worker_join(Clock::time_point now) {
+  const Checkpoint& checkpoint = directory_.get_record().checkpoint;
+  if (!is_running_ || plan_.checkpoint.sequence != 0 ||
+      checkpoint.time <= get_member(0).progress.time) {
+    return;
+  }
+  std::optional<Proposal> proposal = propose_plan(now);
+  if (proposal && proposal->plan.checkpoint.sequence != 0) {
+    adopt_proposal(std::move(*proposal), now);
+  }
+}
+
+void EpochDriver::send_directive(const Directive& directive) {
+  broadcast_order(ApplyDirective{encode_message(directive)}, 1);
+}
+
+void EpochDriver::broadcast_order(const Order& order, std::size_t end_rank) {
+  const auto message = std::make_shared<const Bytes>(encode_message(order));
+  for (std::uint32_t rank = 0; rank < end_rank; ++rank) {
+    if (const ChannelPointer& channel = get_member(rank).channel) {
+      channel->send_shared_message(message);
+    }
+  }
+}
+
+WorkerRecord& EpochDriver::get_member(std::uint32_t rank) const {
+  SPRAY_CHECK(rank < plan_.members.size());
+  return membership_.get_worker(plan_.members[rank].id);
+}
+
+void EpochDriver::handle_report(std::uint64_t worker_id, std::uint64_t epoch, ReportBody body) {
+  const auto entry = ranks_.find(worker_id);
+  if (is_running_ && epoch == plan_.epoch && entry != ranks_.end()) {
+    std::visit([this, rank = entry->second](auto& report) { handle_body(rank, std::move(report)); },
+               body);
+  }
+}
+
+void EpochDriver::handle_body(std::uint32_t rank, const WorkerProgress& progress) {
+  get_member(rank).progress = progress;
+  if (progress.time > max_time_) {
+    max_time_ = progress.time;
+    fruitless_epoch_count_ = 0;
+  }
+}
+
+void EpochDriver::handle_body(std::uint32_t rank, StepFinished report) {
+  handle_body(rank, report.progress);
+  const std::uint32_t step = report.step;
+  step_reports_[step].push_back(std::move(report));
+  if (step_reports_[step].size() == plan_.routing.owner_count) {
+    directory_.commit_step(std::move(step_reports_.extract(step).mapped()));
+    broadcast_order(StepsCommitted{step + 1}, plan_.routing.owner_count);
+  }
+}
+
+void EpochDriver::handle_body(std::uint32_t /*rank*/, CheckpointSaved report) {
+  const Clock::time_point now = Clock::now();
+  const auto outcome = checkpoints_.add_report(std::move(report), now);
+  if (!outcome) {
+    return;
+  }
+  const Checkpoint& checkpoint = outcome->checkpoint;
+  if (outcome->min_copy_count == 0) {
+    log_event(
+        fmt::format("checkpoint {} failed: no disk took one of its images", checkpoint.sequence));
+    broadcast_order(RemoveImages{checkpoint.sequence, checkpoint.sequence + 1},
+                    plan_.members.size());
+    return;
+  }
+  for (const SavedImage& image : outcome->images) {
+    for (const std::uint32_t holder : image.holders) {
+      membership_.record_image(get_member(holder).description.storage_id,
+                               {plan_.run_id, checkpoint.sequence, image.checksum});
+    }
+  }
+  directory_.commit_checkpoint(checkpoint);
+  get_member(0).progress.time = std::max(get_member(0).progress.time, checkpoint.time);
+  membership_.forget_images_before(checkpoint.sequence);
+  broadcast_order(RemoveImages{0, checkpoint.sequence}, plan_.members.size());
+  log_event(
+      fmt::format("checkpoint {} at {}: paused for {:.2f} s, on disk after {:.2f} s, copies: {}",
+                  checkpoint.sequence, format_duration(checkpoint.time), outcome->pause_seconds,
+                  outcome->duration_seconds, outcome->min_copy_count));
+
+  // Now is when a change of roles loses the least work.
+  std::optional<Proposal> proposal = propose_plan(now);
+  if (proposal && proposal->plan.checkpoint.sequence != 0 &&
+      proposal->makespan <= kRebalanceThreshold * makespan_) {
+    adopt_proposal(std::move(*proposal), now);
+  }
+}
+
+void EpochDriver::handle_body(std::uint32_t /*rank*/, const FaultsInjected& report) {
+  injections_.commit_faults(report);
+}
+
+void EpochDriver::handle_body(std::uint32_t rank, const LinkFailed& report) {
+  const WorkerRecord& reporter = get_member(rank);
+  const WorkerRecord& peer = get_member(report.peer);
+  if (failed_links_.empty()) {
+    first_link_failure_ = fmt::format("from {} to {}: {}", reporter.format_name(),
+                                      peer.format_name(), report.description);
+    link_verdict_time_ =
+        Clock::now() + kLinkVerdictInKeepalives * plan_.members[rank].liveness.keepalive_interval;
+  }
+  failed_links_.emplace(reporter.description.id, peer.description.id);
+}
+
+void EpochDriver::handle_body(std::uint32_t rank, const RestoreFailed& report) {
+  log_event(fmt::format("{} found no intact image of leaf {}", get_member(rank).format_name(),
+                        report.leaf));
+  directory_.commit_checkpoint({});
+  end_epoch();
+}
+
+void EpochDriver::handle_body(std::uint32_t /*rank*/, const RunStuck& report) {
+  stuck_reports_.push_back(report);
+  if (stuck_reports_.size() < plan_.routing.owner_count) {
+    return;
+  }
+  std::vector<std::string> open_writes;
+  for (const RunStuck& stuck_report : stuck_reports_) {
+    std::ranges::copy(stuck_report.open_writes, std::back_inserter(open_writes));
+  }
+  open_writes.resize(std::min(open_writes.size(), engine::kMaxStuckWriteCount));
+  throw RunError(engine::format_stuck_message(report.command, open_writes));
+}
+
+void EpochDriver::handle_body(std::uint32_t rank, const SimulationFailed& report) {
+  throw RunError(fmt::format("{}: {}", get_member(rank).format_name(), report.description));
+}
+
+}  // namespace spray::cluster

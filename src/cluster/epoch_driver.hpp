@@ -1,0 +1,84 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "cluster/checkpoint_schedule.hpp"
+#include "cluster/injection_queue.hpp"
+#include "cluster/planner.hpp"
+#include "cluster/run_directory.hpp"
+
+namespace spray::cluster {
+
+// The coordinator's side of a sequence of epochs: starts them, issues directives, commits what the
+// owners report, and ends an epoch that cannot continue. It is never on a round's path.
+class EpochDriver {
+ public:
+  EpochDriver(RunDirectory& directory, Membership& membership, RunDemand demand,
+              RoutingMode routing_mode, std::optional<Milliseconds> checkpoint_interval);
+
+  [[nodiscard]] bool is_running() const { return is_running_; }
+  // The current or last plan; it has no members before the first epoch.
+  [[nodiscard]] const Plan& get_plan() const { return plan_; }
+  [[nodiscard]] const Planner& get_planner() const { return planner_; }
+  [[nodiscard]] InjectionQueue& get_injections() { return injections_; }
+
+  // Returns false if the connected workers lack the memory. Throws RunError if epoch after epoch
+  // has failed without progress.
+  bool start_epoch(Clock::time_point now);
+
+  // Ignores every later report.
+  void stop_epoch() { is_running_ = false; }
+
+  // Call often while an epoch runs.
+  void handle_tick(Clock::time_point now);
+
+  // Ignores a report from another epoch. Throws RunError if the run cannot finish.
+  void handle_report(std::uint64_t worker_id, std::uint64_t epoch, ReportBody body);
+
+  void handle_worker_loss(std::uint64_t worker_id);
+  // Jumps ahead if the new worker completes a checkpoint that the epoch could not start from.
+  void handle_worker_join(Clock::time_point now);
+
+ private:
+  void adopt_proposal(Proposal proposal, Clock::time_point now);
+  void end_epoch();
+  void send_directive(const Directive& directive);
+  // To the members with a rank below `end_rank`.
+  void broadcast_order(const Order& order, std::size_t end_rank);
+  [[nodiscard]] WorkerRecord& get_member(std::uint32_t rank) const;
+  [[nodiscard]] std::optional<Proposal> propose_plan(Clock::time_point now) const;
+
+  void handle_body(std::uint32_t rank, const WorkerProgress& progress);
+  void handle_body(std::uint32_t rank, StepFinished report);
+  void handle_body(std::uint32_t rank, CheckpointSaved report);
+  void handle_body(std::uint32_t rank, const FaultsInjected& report);
+  void handle_body(std::uint32_t rank, const LinkFailed& report);
+  void handle_body(std::uint32_t rank, const RestoreFailed& report);
+  void handle_body(std::uint32_t rank, const RunStuck& report);
+  void handle_body(std::uint32_t rank, const SimulationFailed& report);
+
+  RunDirectory& directory_;
+  Membership& membership_;
+  Planner planner_;
+  CheckpointSchedule checkpoints_;
+  InjectionQueue injections_;
+  std::uint32_t epoch_count_ = 0;
+  std::uint32_t fruitless_epoch_count_ = 0;
+  Picoseconds max_time_{0};  // The furthest that any epoch has come.
+
+  Plan plan_;
+  double makespan_ = 0.0;
+  bool is_running_ = false;
+  std::map<std::uint64_t, std::uint32_t> ranks_;                     // By worker id.
+  std::map<std::uint32_t, std::vector<StepFinished>> step_reports_;  // By step.
+  std::vector<RunStuck> stuck_reports_;
+  std::set<WorkerPair> failed_links_;  // The reporter, then its peer.
+  std::string first_link_failure_;
+  Clock::time_point link_verdict_time_;
+};
+
+}  // namespace spray::cluster

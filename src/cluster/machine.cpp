@@ -1,0 +1,57 @@
+#include "cluster/machine.hpp"
+
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <chrono>
+#include <climits>
+#include <fstream>
+#include <string>
+#include <vector>
+
+#include "base/hash.hpp"
+#include "cluster/serialization.hpp"
+
+namespace spray::cluster {
+
+std::uint64_t get_machine_id() {
+  // Virtual machines that start from one memory snapshot share the boot id.
+  std::array<char, HOST_NAME_MAX + 1> host_name{};
+  gethostname(host_name.data(), HOST_NAME_MAX);
+  std::string boot_id;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
+  return compute_checksum(serialize_values(host_name, boot_id));
+}
+
+double measure_thread_speed() {
+  // Hashing, sorting and scattered updates, which are what a leaf's window consists of.
+  constexpr std::uint32_t kTableSize = 1 << 20;
+  constexpr std::size_t kKeyCount = 1 << 15;
+  constexpr std::size_t kSampleCount = 15;
+  std::vector<std::uint64_t> table(kTableSize);
+  std::vector<std::uint64_t> keys(kKeyCount);
+  std::array<double, kSampleCount> durations{};
+  std::uint64_t counter = 0;
+  for (double& duration : durations) {
+    const auto start_time = std::chrono::steady_clock::now();
+    for (std::uint64_t& key : keys) {
+      const std::uint64_t hash = mix_bits(++counter);
+      key = table[reduce_to_range(hash, kTableSize)] += hash;
+    }
+    std::ranges::sort(keys);
+    counter += keys.front();
+    duration = std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count();
+  }
+  std::ranges::sort(durations);
+  return 1.0 / durations[kSampleCount / 2];
+}
+
+std::uint64_t get_peak_rss_size() {
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  return static_cast<std::uint64_t>(usage.ru_maxrss) * 1024;
+}
+
+}  // namespace spray::cluster

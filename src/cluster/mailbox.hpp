@@ -1,0 +1,51 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <optional>
+#include <stop_token>
+#include <utility>
+
+#include "cluster/channel.hpp"
+
+namespace spray::cluster {
+
+// An unbounded queue between threads.
+template <typename Value>
+class Mailbox {
+ public:
+  void push_value(Value value) {
+    {
+      const std::lock_guard lock(mutex_);
+      values_.push_back(std::move(value));
+    }
+    condition_.notify_one();
+  }
+
+  // Returns nothing if the queue is still empty at `deadline` or when `stop_token` is triggered.
+  std::optional<Value> wait_for_value(const std::stop_token& stop_token,
+                                      Clock::time_point deadline = Clock::time_point::max()) {
+    std::unique_lock lock(mutex_);
+    if (!condition_.wait_until(lock, stop_token, deadline, [this] { return !values_.empty(); })) {
+      return std::nullopt;
+    }
+    std::optional<Value> value = std::move(values_.front());
+    values_.pop_front();
+    return value;
+  }
+
+  std::deque<Value> take_values() {
+    const std::lock_guard lock(mutex_);
+    return std::exchange(values_, {});
+  }
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable_any condition_;
+  std::deque<Value> values_;
+};
+
+using TaskQueue = Mailbox<std::function<void()>>;
+
+}  // namespace spray::cluster

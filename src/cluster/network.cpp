@@ -1,0 +1,154 @@
+#include "cluster/network.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <pthread.h>
+#include <sys/resource.h>
+
+#include <asio/executor_work_guard.hpp>
+#include <asio/post.hpp>
+#include <thread>
+
+#include "cluster/log.hpp"
+#include "cluster/tcp_channel.hpp"
+
+namespace spray::cluster {
+namespace {
+
+using asio::ip::tcp;
+
+// A coordinator of 1,000 workers needs more descriptors than the usual soft limit of 1,024.
+void raise_descriptor_limit() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) == 0) {
+    limit.rlim_cur = limit.rlim_max;
+    setrlimit(RLIMIT_NOFILE, &limit);
+  }
+}
+
+class Listener : public std::enable_shared_from_this<Listener> {
+ public:
+  Listener(Network& network, asio::io_context& context, const Credentials& credentials,
+           const tcp::endpoint& endpoint, Network::AcceptHandler handle_accept)
+      : network_(network),
+        context_(context),
+        credentials_(credentials),
+        acceptor_(context, endpoint),
+        handle_accept_(std::move(handle_accept)) {
+    fcntl(acceptor_.native_handle(), F_SETFD, FD_CLOEXEC);
+  }
+
+  [[nodiscard]] Address get_address() const {
+    const tcp::endpoint endpoint = acceptor_.local_endpoint();
+    return {endpoint.address().to_string(), endpoint.port()};
+  }
+
+  void accept_connection() {
+    acceptor_.async_accept([self = shared_from_this()](std::error_code error, tcp::socket socket) {
+      if (error) {  // Typically out of descriptors, until handshakes time out.
+        self->network_.schedule_task(Milliseconds{100}, [self] { self->accept_connection(); });
+        return;
+      }
+      self->start_channel(std::move(socket));
+      self->accept_connection();
+    });
+  }
+
+ private:
+  void start_channel(tcp::socket socket) {
+    const auto channel =
+        std::make_shared<TcpChannel>(context_, credentials_, Liveness{}, ChannelHandlers{});
+    const auto log_refusal = [self = shared_from_this(), &accepted = *channel](
+                                 CloseReason reason, const std::string& description) {
+      constexpr int kMaxLoggedRefusalCount = 20;
+      if (reason == CloseReason::kRefused && self->refusal_count_++ < kMaxLoggedRefusalCount) {
+        log_event(fmt::format("refused a connection from {}: {}", accepted.get_remote_host(),
+                              description));
+      }
+    };
+    const auto hand_over = [self = shared_from_this(), &accepted = *channel](Bytes message) {
+      self->handle_accept_(accepted.shared_from_this(), std::move(message));
+    };
+    channel->set_handlers({hand_over, log_refusal});
+    channel->start_accepted(std::move(socket));
+  }
+
+  Network& network_;
+  asio::io_context& context_;
+  Credentials credentials_;
+  tcp::acceptor acceptor_;
+  Network::AcceptHandler handle_accept_;
+  std::int64_t refusal_count_ = 0;
+};
+
+}  // namespace
+
+struct Network::State {
+  Credentials credentials;
+  asio::io_context context{1};
+  asio::executor_work_guard<asio::io_context::executor_type> work_guard{context.get_executor()};
+  std::thread thread;
+};
+
+Network::Network(const Credentials& credentials) : state_(std::make_unique<State>()) {
+  raise_descriptor_limit();
+  state_->credentials = credentials;
+  state_->thread = std::thread([this] { state_->context.run(); });
+}
+
+Network::~Network() { stop_thread(); }
+
+Address Network::listen_at(const Address& address, AcceptHandler handle_accept) {
+  try {
+    const tcp::endpoint endpoint =
+        *tcp::resolver(state_->context)
+             .resolve(address.host, std::to_string(address.port), tcp::resolver::numeric_service)
+             .begin();
+    if (!endpoint.address().is_loopback() && !state_->credentials.has_secret) {
+      throw InputError(fmt::format(
+          "--listen {}: an address other than loopback requires SPRAY_TOKEN or --token-file",
+          format_address(address)));
+    }
+    const auto listener = std::make_shared<Listener>(*this, state_->context, state_->credentials,
+                                                     endpoint, std::move(handle_accept));
+    Address bound_address = listener->get_address();
+    post_task([listener] { listener->accept_connection(); });
+    return bound_address;
+  } catch (const std::system_error& error) {
+    throw InputError(fmt::format("--listen {}: {}", format_address(address), error.what()));
+  }
+}
+
+ChannelPointer Network::connect_to(const Address& address, const Liveness& liveness,
+                                   ChannelHandlers handlers) {
+  auto channel = std::make_shared<TcpChannel>(state_->context, state_->credentials, liveness,
+                                              std::move(handlers));
+  post_task([channel, address] { channel->start_connecting(address); });
+  return channel;
+}
+
+void Network::post_task(std::function<void()> task) {
+  asio::post(state_->context, std::move(task));
+}
+
+void Network::schedule_task(Milliseconds delay, std::function<void()> task) {
+  const auto timer = std::make_shared<asio::steady_timer>(state_->context, delay);
+  timer->async_wait([timer, task = std::move(task)](std::error_code) { task(); });
+}
+
+double Network::get_cpu_seconds() const {
+  clockid_t clock = 0;
+  timespec time{};
+  pthread_getcpuclockid(state_->thread.native_handle(), &clock);
+  clock_gettime(clock, &time);
+  return static_cast<double>(time.tv_sec) + 1e-9 * static_cast<double>(time.tv_nsec);
+}
+
+void Network::stop_thread() {
+  state_->context.stop();
+  if (state_->thread.joinable()) {
+    state_->thread.join();
+  }
+}
+
+}  // namespace spray::cluster

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "cluster/assignment.hpp"
+#include "cluster/membership.hpp"
+#include "cluster/plan.hpp"
+#include "engine/model.hpp"
+
+namespace spray::cluster {
+
+// What a scenario needs from the workers.
+struct RunDemand {
+  std::vector<LeafDemand> leaves;  // Without preferred workers.
+  std::uint64_t process_memory_size = 0;
+  std::uint64_t thread_memory_size = 0;
+};
+
+RunDemand estimate_run_demand(const engine::Model& model);
+
+struct Proposal {
+  Plan plan;  // Without injected_faults and committed_step_count.
+  double makespan = 0.0;
+};
+
+// Chooses the roles of an epoch, as close to the previous epoch's as the load allows.
+class Planner {
+ public:
+  Planner(const Membership& membership, RunDemand demand, std::uint64_t run_id,
+          RoutingMode routing_mode)
+      : membership_(membership),
+        demand_(std::move(demand)),
+        run_id_(run_id),
+        routing_mode_(routing_mode) {}
+
+  // Starts from `checkpoint` if the members hold all its images, else from time 0. Uses quarantined
+  // workers only if the others lack the memory. Returns nothing if all of them together do.
+  [[nodiscard]] std::optional<Proposal> propose_plan(const Checkpoint& checkpoint,
+                                                     const Plan& previous_plan,
+                                                     Clock::time_point now) const;
+
+  [[nodiscard]] std::uint64_t sum_leaf_memory_sizes() const;
+
+ private:
+  using Workers = std::vector<const WorkerRecord*>;
+  using IndexLists = std::vector<std::vector<std::uint32_t>>;
+
+  [[nodiscard]] std::optional<Proposal> propose_plan_for(const Workers& workers,
+                                                         const Checkpoint& checkpoint,
+                                                         const Plan& previous_plan) const;
+  [[nodiscard]] std::vector<WorkerCapacity> compute_capacities(const Workers& workers) const;
+  // Indices into `workers`, by leaf; empty unless every leaf has a holder.
+  [[nodiscard]] IndexLists find_image_holders(const Workers& workers,
+                                              const Checkpoint& checkpoint) const;
+
+  const Membership& membership_;
+  RunDemand demand_;
+  std::uint64_t run_id_;
+  RoutingMode routing_mode_;
+};
+
+}  // namespace spray::cluster

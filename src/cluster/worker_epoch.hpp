@@ -1,0 +1,55 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <thread>
+
+#include "cluster/owner_loop.hpp"
+#include "cluster/peer_mesh.hpp"
+
+namespace spray::cluster {
+
+// The parts of a worker that outlive its epochs.
+struct WorkerServices {
+  Network& network;
+  ImageService& images;
+  std::uint32_t thread_count;
+  // Ends this worker, on any thread, after an error that is not the simulation's own.
+  std::function<void(const std::string& description)> abort_worker;
+};
+
+// One worker's role in one epoch: owner, relay or spare. Destruction stops it.
+class WorkerEpoch {
+ public:
+  WorkerEpoch(const WorkerServices& services, ChannelPointer coordinator,
+              std::shared_ptr<const Scenario> scenario, std::shared_ptr<const Plan> plan,
+              std::uint32_t rank);
+  WorkerEpoch(const WorkerEpoch&) = delete;
+  WorkerEpoch& operator=(const WorkerEpoch&) = delete;
+  ~WorkerEpoch();
+
+  // For use on the network thread.
+  [[nodiscard]] std::shared_ptr<PeerMesh> get_mesh() const { return mesh_; }
+  [[nodiscard]] std::uint32_t get_rank() const { return context_->rank; }
+
+  void handle_order(ApplyDirective order);
+  void handle_order(StepsCommitted order);
+  void report_progress();
+
+ private:
+  void simulate_leaves(const Scenario& scenario, const std::stop_token& stop_token);
+  void send_report(ReportBody body);
+
+  WorkerServices services_;
+  std::function<void(const ReportBody&)> send_to_coordinator_;
+  std::shared_ptr<OwnerContext> context_ = std::make_shared<OwnerContext>();
+  std::shared_ptr<PeerMesh> mesh_;
+  Clock::time_point start_time_ = Clock::now();
+  double initial_socket_seconds_;
+  std::mutex progress_mutex_;
+  WorkerProgress progress_;
+  std::jthread simulation_thread_;
+};
+
+}  // namespace spray::cluster
