@@ -29,9 +29,8 @@ class IdealCalculator {
         schedule_{
             select_faults(context.scenario->faults, interval.start_time, interval.next_start_time),
             interval.start_time, interval.next_start_time},
-        remote_round_trip_(context.scenario->fabric.get_unloaded_round_trip()),
-        local_round_trip_(4 * context.scenario->fabric.link_delay +
-                          2 * context.scenario->fabric.switch_latency) {}
+        remote_round_trip_(metrics::get_round_trip(context.scenario->fabric, false)),
+        local_round_trip_(metrics::get_round_trip(context.scenario->fabric, true)) {}
 
   [[nodiscard]] const IdealBounds& get_bounds() const { return bounds_; }
 
@@ -122,13 +121,12 @@ class IdealCalculator {
   }
 
   [[nodiscard]] std::uint64_t get_wire_size(const PlannedWrite& write) const {
-    const std::uint64_t mtu = context_.scenario->transport.mtu;
-    return write.size + kHeaderSize * std::max<std::uint64_t>(1, (write.size + mtu - 1) / mtu);
+    return metrics::get_wire_size(write.size, context_.scenario->transport.mtu);
   }
 
   // Follows the data of a ring from `write` through every round.
   [[nodiscard]] IdealBound compute_ring_bound(PlannedWrite write,
-                                              const FaultSchedule& schedule) const {
+                                              const StepFaults& schedule) const {
     const TrafficBlock& block = get_block(write);
     IdealBound bound{Picoseconds{0}, ResourceKind::kRingChain, write.source};
     while (true) {
@@ -171,8 +169,8 @@ class IdealCalculator {
 
   LeafContext context_;
   std::uint32_t step_;
-  FaultSchedule schedule_;
-  FaultSchedule no_faults_;
+  StepFaults schedule_;
+  StepFaults no_faults_;
   Picoseconds remote_round_trip_;
   Picoseconds local_round_trip_;
   IdealBounds bounds_;

@@ -7,7 +7,7 @@
 
 namespace spray::metrics {
 
-ResourceTimeline::ResourceTimeline(const Topology& topology, const FaultSchedule& schedule,
+ResourceTimeline::ResourceTimeline(const Topology& topology, const StepFaults& schedule,
                                    Resource resource)
     : topology_(&topology), schedule_(&schedule), resource_(resource) {
   for (const Fault* fault : schedule.faults) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <span>
 
@@ -7,6 +8,17 @@
 #include "metrics/result_chunk.hpp"
 
 namespace spray::metrics {
+
+// Of a write of `size` payload bytes. A 0-byte write is one packet.
+constexpr std::uint64_t get_wire_size(std::uint64_t size, std::uint32_t mtu) {
+  return size + kHeaderSize * std::max<std::uint64_t>(1, (size + mtu - 1) / mtu);
+}
+
+// Without serialization, between NICs on one leaf (`is_local`) or on two.
+inline Picoseconds get_round_trip(const FabricConfig& fabric, bool is_local) {
+  return is_local ? 4 * fabric.link_delay + 2 * fabric.switch_latency
+                  : fabric.get_unloaded_round_trip();
+}
 
 // Wire bytes that must cross a resource.
 struct Demand {
@@ -25,7 +37,7 @@ struct Resource {
 };
 
 // The faults of one step.
-struct FaultSchedule {
+struct StepFaults {
   FaultList faults;
   Picoseconds step_start{0};
   // From here on a flap counts as repaired, which bounds the work for a resource that stays down.
@@ -35,7 +47,7 @@ struct FaultSchedule {
 // Serves demands in order at the capacity of one resource that survives at each instant.
 class ResourceTimeline {
  public:
-  ResourceTimeline(const Topology& topology, const FaultSchedule& schedule, Resource resource);
+  ResourceTimeline(const Topology& topology, const StepFaults& schedule, Resource resource);
 
   // Whether a fault in the schedule can lower the resource's capacity.
   [[nodiscard]] bool has_faults() const { return !faults_.empty(); }
@@ -53,7 +65,7 @@ class ResourceTimeline {
   void update_rate(Picoseconds offset);
 
   const Topology* topology_;
-  const FaultSchedule* schedule_;
+  const StepFaults* schedule_;
   Resource resource_;
   FaultList faults_;
   double bytes_per_picosecond_ = 0.0;

@@ -1,4 +1,27 @@
 spray_add_library(report spray_metrics spray::json)
 
 # These run once, on little data, and the JSON library dominates their compile time.
-set_source_files_properties(summary_json.cpp PROPERTIES COMPILE_OPTIONS -O0)
+set_source_files_properties(summary_json.cpp html_report.cpp PROPERTIES COMPILE_OPTIONS
+                                                                        "-O0;-fno-lto")
+
+# Reads the file at `path` into `variable`, and configures again when the file changes.
+function(read_page_part variable path)
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${path})
+  file(READ ${path} contents)
+  string(REGEX REPLACE "//# sourceMappingURL=[^\n]*" "" contents "${contents}")
+  set(${variable} "${contents}" PARENT_SCOPE)
+endfunction()
+
+set(third_party ${PROJECT_SOURCE_DIR}/third_party)
+read_page_part(CHART_LICENSE ${third_party}/chart.js/LICENSE.md)
+read_page_part(CHART_SCRIPT ${third_party}/chart.js/chart.umd.min.js)
+read_page_part(MATRIX_LICENSE ${third_party}/chartjs-chart-matrix/LICENSE)
+read_page_part(MATRIX_SCRIPT ${third_party}/chartjs-chart-matrix/chartjs-chart-matrix.min.js)
+read_page_part(PAGE_STYLE ${CMAKE_CURRENT_SOURCE_DIR}/page/style.css)
+read_page_part(FORMAT_SCRIPT ${CMAKE_CURRENT_SOURCE_DIR}/page/format.js)
+read_page_part(CHARTS_SCRIPT ${CMAKE_CURRENT_SOURCE_DIR}/page/charts.js)
+read_page_part(SECTIONS_SCRIPT ${CMAKE_CURRENT_SOURCE_DIR}/page/sections.js)
+read_page_part(page_template ${CMAKE_CURRENT_SOURCE_DIR}/page/report.html)
+string(CONFIGURE "${page_template}" PAGE @ONLY)
+configure_file(page/page.cpp.in page.cpp @ONLY)
+target_sources(spray_report PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/page.cpp)

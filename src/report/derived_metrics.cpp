@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <vector>
 
+#include "metrics/ideal_time.hpp"
+
 namespace spray::report {
 namespace {
 
@@ -108,6 +110,35 @@ std::optional<BlockBandwidth> compute_bandwidth(const Scenario& scenario, const 
   const double bus_bandwidth =
       static_cast<double>(writes.ok_size) / collective.nic_count / duration.count();
   return BlockBandwidth{collective.name, bus_bandwidth / collective.bus_factor, bus_bandwidth};
+}
+
+metrics::IdealBound compute_nic_bound(const RunSummary& summary, std::uint32_t step,
+                                      metrics::ResourceKind kind, NicId nic) {
+  const StepResult& result = summary.results.steps.at(step);
+  return metrics::compute_resource_bound(
+      {&summary.scenario, &summary.topology, &summary.plan,
+       summary.topology.get_location(nic).leaf},
+      {step, result.start_time, result.start_time + result.slowest_time}, kind, nic);
+}
+
+std::vector<std::uint32_t> select_largest_indices(
+    std::size_t count, std::size_t limit,
+    const std::function<std::int64_t(std::uint32_t)>& get_weight) {
+  std::vector<std::uint32_t> indices;
+  for (std::uint32_t index = 0; index < count; ++index) {
+    metrics::insert_top_element(indices, index, limit,
+                                [&](std::uint32_t left, std::uint32_t right) {
+                                  return get_weight(left) > get_weight(right);
+                                });
+  }
+  std::sort(indices.begin(), indices.end());
+  return indices;
+}
+
+std::string describe_link(const metrics::LinkId& link) {
+  return link.scope == metrics::LinkId::Scope::kNicLink
+             ? fmt::format("plane {}, NIC {}", link.plane, link.node)
+             : fmt::format("plane {}, leaf {}, spine {}", link.plane, link.node, link.spine);
 }
 
 std::string describe_resource(const metrics::IdealBound& bound) {

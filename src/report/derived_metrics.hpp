@@ -1,12 +1,13 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
-#include "report/run_results.hpp"
-#include "scenario/scenario.hpp"
+#include "report/run_summary.hpp"
 
 // Figures that follow from the merged results. docs/outputs.md defines them.
 namespace spray::report {
@@ -29,6 +30,18 @@ struct BlockBandwidth {
 // Nothing if a write of the block failed.
 std::optional<BlockBandwidth> compute_bandwidth(const Scenario& scenario, const RunResults& results,
                                                 std::uint32_t block_index);
+
+// The lower bound that the ports of `nic`, or the fabric links of its leaf, set on a finished step.
+metrics::IdealBound compute_nic_bound(const RunSummary& summary, std::uint32_t step,
+                                      metrics::ResourceKind kind, NicId nic);
+
+// The `limit` indices below `count` with the largest `get_weight`, in ascending order.
+std::vector<std::uint32_t> select_largest_indices(
+    std::size_t count, std::size_t limit,
+    const std::function<std::int64_t(std::uint32_t)>& get_weight);
+
+// For people, such as "plane 3, leaf 5, spine 9".
+std::string describe_link(const metrics::LinkId& link);
 
 // For people, such as "the ports into NIC 17".
 std::string describe_resource(const metrics::IdealBound& bound);

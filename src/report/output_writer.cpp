@@ -10,7 +10,7 @@
 #include <utility>
 
 #include "metrics/write_rows.hpp"
-#include "report/derived_metrics.hpp"
+#include "report/html_report.hpp"
 #include "report/output_file.hpp"
 #include "report/result_table.hpp"
 #include "report/summary_json.hpp"
@@ -163,6 +163,7 @@ void OutputWriter::write_summary(RunStatus status, const RunCost& cost) {
   Implementation& state = *implementation_;
   const workload::TrafficPlan plan(*state.scenario, state.topology);
   RunSummary summary{*state.scenario, state.topology, plan, state.results, status, cost};
+  replace_file(state.output_directory / kReportName, format_html_report(summary));
 
   summary.cost.wall_seconds +=
       std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count();

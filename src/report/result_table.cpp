@@ -2,8 +2,6 @@
 
 #include <fmt/core.h>
 
-#include <algorithm>
-#include <numeric>
 #include <vector>
 
 #include "report/derived_metrics.hpp"
@@ -14,25 +12,13 @@ namespace {
 
 constexpr std::size_t kMaxRowCount = 6;
 
-// The indices, ascending, of the kMaxRowCount elements with the largest `get_weight`.
-template <typename GetWeight>
-std::vector<std::uint32_t> select_rows(std::size_t count, GetWeight get_weight) {
-  std::vector<std::uint32_t> indices(count);
-  std::iota(indices.begin(), indices.end(), 0);
-  std::stable_sort(indices.begin(), indices.end(), [&](std::uint32_t left, std::uint32_t right) {
-    return get_weight(left) > get_weight(right);
-  });
-  indices.resize(std::min(count, kMaxRowCount));
-  std::sort(indices.begin(), indices.end());
-  return indices;
-}
-
 std::string format_steps(const std::vector<StepResult>& steps) {
   constexpr std::string_view kRow = "{:>5}  {:>13}  {:>13}  {:>8}  {}\n";
   std::string text =
       fmt::format(kRow, "step", "slowest write", "ideal", "slowdown", "ideal set by");
-  for (const std::uint32_t index :
-       select_rows(steps.size(), [&](std::uint32_t step) { return steps[step].slowest_time; })) {
+  for (const std::uint32_t index : select_largest_indices(
+           steps.size(), kMaxRowCount,
+           [&](std::uint32_t step) { return steps[step].slowest_time.count(); })) {
     const StepResult& step = steps[index];
     const std::optional<double> slowdown = step.get_slowdown();
     text += fmt::format(
@@ -48,9 +34,9 @@ std::string format_steps(const std::vector<StepResult>& steps) {
 std::string format_faults(const std::vector<Fault>& faults, const metrics::Totals& totals) {
   constexpr std::string_view kRow = "{:>5}  {:>13}  {:>13}  {}\n";
   std::string text = fmt::format(kRow, "fault", "lost packets", "recovery", "description");
-  for (const std::uint32_t index : select_rows(faults.size(), [&](std::uint32_t fault) {
-         return totals.faults.get_value(fault).lost_packets;
-       })) {
+  for (const std::uint32_t index : select_largest_indices(
+           faults.size(), kMaxRowCount,
+           [&](std::uint32_t fault) { return totals.faults.get_value(fault).lost_packets; })) {
     const metrics::FaultTotals& fault = totals.faults.get_value(index);
     text += fmt::format(kRow, index, format_count(fault.lost_packets),
                         format_time(fault.recovery.duration), describe_fault(faults[index]));

@@ -21,12 +21,14 @@ void RunResults::add_step(const metrics::ResultChunk& chunk, std::size_t block_c
     step.slowest_time = std::max(step.slowest_time, writes.slowest_time);
     step.failed_write_count += writes.get_write_count() - writes.get_ok_count();
   }
-  if (steps.empty() || step.slowest_time > steps[slowest_step.step].slowest_time) {
-    slowest_step = {chunk.step, chunk.placed_size, chunk.receiver_count, chunk.busiest_receivers,
+  constexpr std::size_t kDetailedStepCount = 4;
+  StepDetail detail{chunk.step, chunk.placed_size, chunk.receiver_count, chunk.busiest_receivers,
                     chunk.goodput};
+  if (steps.size() < kDetailedStepCount) {
+    first_steps.push_back(detail);
   }
-  if (steps.empty()) {
-    first_step = slowest_step;
+  if (steps.empty() || step.slowest_time > steps[slowest_step.step].slowest_time) {
+    slowest_step = std::move(detail);
   }
   steps.push_back(std::move(step));
   totals.merge(chunk.totals);

@@ -44,7 +44,7 @@ struct StepDetail {
 struct RunResults {
   std::vector<StepResult> steps;
   metrics::Totals totals;
-  StepDetail first_step;
+  std::vector<StepDetail> first_steps;
   StepDetail slowest_step;
   std::uint64_t write_row_count = 0;
 
@@ -59,7 +59,7 @@ struct RunResults {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(steps, totals, first_step, slowest_step, write_row_count);
+    archive(steps, totals, first_steps, slowest_step, write_row_count);
   }
 };
 

@@ -3,11 +3,12 @@
 #include <fmt/core.h>
 
 #include <array>
+#include <nlohmann/json.hpp>
 
 #include "metrics/counter_fields.hpp"
 #include "metrics/write_rows.hpp"
 #include "report/derived_metrics.hpp"
-#include "report/json_values.hpp"
+#include "report/promises.hpp"
 #include "scenario/names.hpp"
 #include "scenario/writer.hpp"
 
@@ -15,6 +16,7 @@ namespace spray::report {
 namespace {
 
 constexpr std::array kStatusNames{"finished", "interrupted", "failed"};
+constexpr std::array kVerdictNames{"held", "broken", "not_tested"};
 constexpr std::array kTierNames{"leaf_uplink", "spine", "leaf_downlink"};
 constexpr std::array kResourceNames{"nic_outbound",   "nic_inbound", "leaf_uplinks",
                                     "leaf_downlinks", "connection",  "ring_chain"};
@@ -42,28 +44,6 @@ Json make_writes(const metrics::WriteTotals& writes) {
           {"max_gap_ns", make_time_json(writes.max_gap)}};
 }
 
-Json make_steps(const RunResults& results) {
-  Json steps = Json::array();
-  for (const StepResult& step : results.steps) {
-    Json block_times = Json::array();
-    for (const Picoseconds time : step.block_slowest_times) {
-      block_times.push_back(make_time_json(time));
-    }
-    steps.push_back({{"start_ns", make_time_json(step.start_time)},
-                     {"slowest_ns", make_time_json(step.slowest_time)},
-                     {"ideal_ns", make_time_json(step.ideal.duration)},
-                     {"slowdown", make_optional_json(step.get_slowdown())},
-                     {"fault_free_ideal_ns", make_time_json(step.fault_free_ideal)},
-                     {"bottleneck",
-                      {{"resource", kResourceNames.at(static_cast<std::size_t>(step.ideal.kind))},
-                       {"index", step.ideal.index},
-                       {"description", describe_resource(step.ideal)}}},
-                     {"failed_writes", step.failed_write_count},
-                     {"traffic_slowest_ns", block_times}});
-  }
-  return steps;
-}
-
 Json make_step_percentiles(const RunResults& results) {
   metrics::Histogram times;
   for (const StepResult& step : results.steps) {
@@ -72,22 +52,6 @@ Json make_step_percentiles(const RunResults& results) {
     }
   }
   return make_percentiles(times);
-}
-
-Json make_traffic(const Scenario& scenario, const RunResults& results) {
-  Json blocks = Json::array();
-  for (std::uint32_t index = 0; index < scenario.traffic.size(); ++index) {
-    const metrics::WriteTotals& writes = results.totals.blocks.get_value(index);
-    const std::optional<BlockBandwidth> bandwidth = compute_bandwidth(scenario, results, index);
-    blocks.push_back(
-        {{"pattern", get_enum_name(scenario.traffic[index].pattern)},
-         {"slowest_ns", make_time_json(writes.slowest_time)},
-         {"writes", make_writes(writes)},
-         {"collective", bandwidth ? Json(bandwidth->collective) : Json()},
-         {"algbw_bytes_per_second", bandwidth ? Json(bandwidth->algorithm_bandwidth) : Json()},
-         {"busbw_bytes_per_second", bandwidth ? Json(bandwidth->bus_bandwidth) : Json()}});
-  }
-  return blocks;
 }
 
 Json make_packets(const RunResults& results) {
@@ -119,26 +83,6 @@ Json make_tiers(const RunResults& results) {
   return tiers;
 }
 
-Json make_faults(const Scenario& scenario, const RunResults& results) {
-  Json faults = Json::array();
-  for (std::uint32_t index = 0; index < scenario.faults.size(); ++index) {
-    const Fault& fault = scenario.faults[index];
-    const metrics::FaultTotals& totals = results.totals.faults.get_value(index);
-    const bool is_judged = totals.recovery.duration != metrics::kUnset;
-    faults.push_back({{"description", describe_fault(fault)},
-                      {"start_ns", make_time_json(fault.start)},
-                      {"end_ns", make_time_json(fault.end)},
-                      {"lost_packets", totals.lost_packets},
-                      {"last_loss_ns", make_time_json(totals.last_loss_time)},
-                      {"recovery_ns", make_time_json(totals.recovery.duration)},
-                      {"worst_nic", is_judged ? Json(totals.recovery.nic) : Json()},
-                      {"isolated_recovery_ns", make_time_json(totals.isolated_recovery.duration)},
-                      {"reuse_ns", make_time_json(compute_reuse_time(totals))},
-                      {"departure_ns", make_percentiles(compute_departure_times(totals))}});
-  }
-  return faults;
-}
-
 Json make_paths(const metrics::Totals& totals) {
   metrics::LinkTotals sum;
   std::uint64_t retired_link_count = 0;
@@ -151,39 +95,115 @@ Json make_paths(const metrics::Totals& totals) {
           {"restorations", sum.restoration_count}};
 }
 
+Json make_promises(const RunSummary& summary) {
+  Json promises = Json::array();
+  for (const PromiseResult& promise : judge_promises(summary)) {
+    promises.push_back({{"name", promise.name},
+                        {"statement", promise.statement},
+                        {"verdict", kVerdictNames.at(static_cast<std::size_t>(promise.verdict))},
+                        {"evidence", promise.evidence}});
+  }
+  return promises;
+}
+
 }  // namespace
 
-std::string format_summary_json(const RunSummary& summary) {
+Json make_time_json(std::optional<Picoseconds> time) {
+  if (!time || *time == kNever || *time == metrics::kUnset) {
+    return nullptr;
+  }
+  return std::chrono::floor<std::chrono::nanoseconds>(*time).count();
+}
+
+Json make_step_json(const StepResult& step) {
+  Json block_times = Json::array();
+  for (const Picoseconds time : step.block_slowest_times) {
+    block_times.push_back(make_time_json(time));
+  }
+  const std::optional<double> slowdown = step.get_slowdown();
+  return {{"start_ns", make_time_json(step.start_time)},
+          {"slowest_ns", make_time_json(step.slowest_time)},
+          {"ideal_ns", make_time_json(step.ideal.duration)},
+          {"slowdown", slowdown ? Json(*slowdown) : Json()},
+          {"fault_free_ideal_ns", make_time_json(step.fault_free_ideal)},
+          {"bottleneck",
+           {{"resource", kResourceNames.at(static_cast<std::size_t>(step.ideal.kind))},
+            {"index", step.ideal.index},
+            {"description", describe_resource(step.ideal)}}},
+          {"failed_writes", step.failed_write_count},
+          {"traffic_slowest_ns", block_times}};
+}
+
+Json make_block_json(const RunSummary& summary, std::uint32_t block_index) {
+  const metrics::WriteTotals& writes = summary.results.totals.blocks.get_value(block_index);
+  const std::optional<BlockBandwidth> bandwidth =
+      compute_bandwidth(summary.scenario, summary.results, block_index);
+  return {{"pattern", get_enum_name(summary.scenario.traffic[block_index].pattern)},
+          {"slowest_ns", make_time_json(writes.slowest_time)},
+          {"writes", make_writes(writes)},
+          {"collective", bandwidth ? Json(bandwidth->collective) : Json()},
+          {"algbw_bytes_per_second", bandwidth ? Json(bandwidth->algorithm_bandwidth) : Json()},
+          {"busbw_bytes_per_second", bandwidth ? Json(bandwidth->bus_bandwidth) : Json()}};
+}
+
+Json make_fault_json(const RunSummary& summary, std::uint32_t fault_index) {
+  const Fault& fault = summary.scenario.faults[fault_index];
+  const metrics::FaultTotals& totals = summary.results.totals.faults.get_value(fault_index);
+  const bool is_judged = totals.recovery.duration != metrics::kUnset;
+  return {{"description", describe_fault(fault)},
+          {"start_ns", make_time_json(fault.start)},
+          {"end_ns", make_time_json(fault.end)},
+          {"lost_packets", totals.lost_packets},
+          {"last_loss_ns", make_time_json(totals.last_loss_time)},
+          {"recovery_ns", make_time_json(totals.recovery.duration)},
+          {"worst_nic", is_judged ? Json(totals.recovery.nic) : Json()},
+          {"isolated_recovery_ns", make_time_json(totals.isolated_recovery.duration)},
+          {"reuse_ns", make_time_json(compute_reuse_time(totals))},
+          {"departure_ns", make_percentiles(compute_departure_times(totals))}};
+}
+
+Json make_totals_json(const RunSummary& summary) {
   const RunResults& results = summary.results;
   const std::uint64_t connection_count = results.totals.counters.opened_connections;
   Json writes = make_writes(results.sum_writes());
   writes["csv_share"] = metrics::compute_write_share(summary.scenario, summary.plan);
   writes["csv_rows"] = results.write_row_count;
+  return {{"format_version", kOutputFormatVersion},
+          {"status", kStatusNames.at(static_cast<std::size_t>(summary.status))},
+          {"seed", summary.scenario.seed},
+          {"digest", fmt::format("{:016x}", results.totals.digest)},
+          {"writes", writes},
+          {"step_ns", make_step_percentiles(results)},
+          {"packets", make_packets(results)},
+          {"tiers", make_tiers(results)},
+          {"loss_repair_ns", make_percentiles(results.totals.loss_repair_times)},
+          {"paths", make_paths(results.totals)},
+          {"connections", connection_count},
+          {"connection_state_bytes",
+           connection_count == 0 ? Json()
+                                 : Json(static_cast<double>(results.totals.transport_memory_size) /
+                                        static_cast<double>(connection_count))},
+          {"promises", make_promises(summary)}};
+}
 
-  const Json document = {
-      {"format_version", kOutputFormatVersion},
-      {"status", kStatusNames.at(static_cast<std::size_t>(summary.status))},
-      {"seed", summary.scenario.seed},
-      {"digest", fmt::format("{:016x}", results.totals.digest)},
-      {"writes", writes},
-      {"steps", make_steps(results)},
-      {"step_ns", make_step_percentiles(results)},
-      {"traffic", make_traffic(summary.scenario, results)},
-      {"packets", make_packets(results)},
-      {"tiers", make_tiers(results)},
-      {"faults", make_faults(summary.scenario, results)},
-      {"loss_repair_ns", make_percentiles(results.totals.loss_repair_times)},
-      {"paths", make_paths(results.totals)},
-      {"connections", connection_count},
-      {"connection_state_bytes",
-       connection_count == 0 ? Json()
-                             : Json(static_cast<double>(results.totals.transport_memory_size) /
-                                    static_cast<double>(connection_count))},
-      {"run",
-       {{"wall_seconds", summary.cost.wall_seconds},
-        {"workers", summary.cost.worker_count},
-        {"restarts", summary.cost.restart_count},
-        {"peak_rss_bytes", summary.cost.peak_rss_size}}}};
+std::string format_summary_json(const RunSummary& summary) {
+  Json document = make_totals_json(summary);
+  for (const char* key : {"steps", "traffic", "faults"}) {
+    document[key] = Json::array();
+  }
+  document["run"] = {{"wall_seconds", summary.cost.wall_seconds},
+                     {"workers", summary.cost.worker_count},
+                     {"restarts", summary.cost.restart_count},
+                     {"peak_rss_bytes", summary.cost.peak_rss_size}};
+  for (const StepResult& step : summary.results.steps) {
+    document["steps"].push_back(make_step_json(step));
+  }
+  for (std::uint32_t index = 0; index < summary.scenario.traffic.size(); ++index) {
+    document["traffic"].push_back(make_block_json(summary, index));
+  }
+  for (std::uint32_t index = 0; index < summary.scenario.faults.size(); ++index) {
+    document["faults"].push_back(make_fault_json(summary, index));
+  }
   return document.dump(2) + '\n';
 }
 

@@ -1,12 +1,26 @@
 #pragma once
 
+#include <cstdint>
+#include <nlohmann/json_fwd.hpp>
+#include <optional>
 #include <string>
 
 #include "report/run_summary.hpp"
 
 namespace spray::report {
 
+using Json = nlohmann::ordered_json;
+
 // The contents of summary.json.
 std::string format_summary_json(const RunSummary& summary);
+
+// Its parts, which the report shares. The totals are the keys whose size is bounded, without `run`.
+Json make_totals_json(const RunSummary& summary);
+Json make_step_json(const StepResult& step);
+Json make_block_json(const RunSummary& summary, std::uint32_t block_index);
+Json make_fault_json(const RunSummary& summary, std::uint32_t fault_index);
+
+// Whole nanoseconds, rounded down; null for a time that was not measured or never came.
+Json make_time_json(std::optional<Picoseconds> time);
 
 }  // namespace spray::report

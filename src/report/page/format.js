@@ -1,0 +1,82 @@
+// Number formats and DOM builders. Strings only ever become text nodes.
+
+const ABSENT = "–";
+
+function formatNumber(value, fractionDigits = 0) {
+  return value === null ? ABSENT : value.toLocaleString("en-US", {
+    minimumFractionDigits: fractionDigits,
+    maximumFractionDigits: fractionDigits,
+  });
+}
+
+function formatTime(nanoseconds) {
+  if (nanoseconds === null) {
+    return ABSENT;
+  }
+  return nanoseconds < 1e8 ? `${formatNumber(nanoseconds / 1e3, 1)} µs`
+                           : `${formatNumber(nanoseconds / 1e6, 1)} ms`;
+}
+
+// `units` rise by a factor of `base`.
+function formatQuantity(value, base, units) {
+  const exponent = Math.max(0, units.findLastIndex((_, index) => value >= base ** index));
+  return `${Number((value / base ** exponent).toPrecision(4))} ${units[exponent]}`;
+}
+
+function formatSize(bytes) {
+  return formatQuantity(bytes, 1024, ["B", "KiB", "MiB", "GiB", "TiB"]);
+}
+
+function formatRate(bitsPerSecond) {
+  return formatQuantity(bitsPerSecond, 1000, ["b/s", "kb/s", "Mb/s", "Gb/s", "Tb/s", "Pb/s"]);
+}
+
+function formatShare(part, whole) {
+  return `${whole === 0 ? 0 : Number((100 * part / whole).toPrecision(3))}%`;
+}
+
+function formatCount(count, noun, plural = `${noun}s`) {
+  return `${formatNumber(count)} ${count === 1 ? noun : plural}`;
+}
+
+// `descriptor` is a tag name and class names, such as "span.badge.held".
+function createElement(descriptor, ...children) {
+  const [tagName, ...classNames] = descriptor.split(".");
+  const element = document.createElement(tagName);
+  element.classList.add(...classNames);
+  element.append(...children);
+  return element;
+}
+
+function createNote(text) {
+  return createElement("p.note", text);
+}
+
+function setContent(id, ...children) {
+  document.getElementById(id).replaceChildren(...children);
+}
+
+// Each column is [heading, function from a row to its cell's content, whether it is text].
+function createTable(rows, columns, emptyText) {
+  if (rows.length === 0) {
+    return createNote(emptyText);
+  }
+  const createRow = (tagName, getContent) => createElement("tr", ...columns.map(
+      (column) => createElement(column[2] ? `${tagName}.text` : tagName, getContent(column))));
+  return createElement("div.scroll", createElement(
+      "table",
+      createElement("thead", createRow("th", ([heading]) => heading)),
+      createElement("tbody", ...rows.map((row) => createRow("td", (column) => column[1](row))))));
+}
+
+// Calls `handleSelection` with the index of a label: now with `initialIndex`, then on each click.
+function setSelector(id, labels, initialIndex, handleSelection) {
+  const buttons = labels.map((label) => createElement("button", label));
+  const selectIndex = (selectedIndex) => {
+    buttons.forEach((button, index) => button.setAttribute("aria-pressed", index === selectedIndex));
+    handleSelection(selectedIndex);
+  };
+  buttons.forEach((button, index) => button.addEventListener("click", () => selectIndex(index)));
+  setContent(id, ...(labels.length > 1 ? buttons : []));
+  selectIndex(initialIndex);
+}

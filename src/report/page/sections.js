@@ -1,0 +1,286 @@
+// Fills each section of the page from the run's data.
+
+const data = JSON.parse(document.getElementById("data").textContent);
+const {setup, packets} = data;
+const slowestStep = data.step_details.find(({step}) => step === data.slowest_step);
+
+// A receiver is hot if it takes this many times the mean of all receivers.
+const HOT_RECEIVER_RATIO = 1.25;
+const TIER_NAMES = ["leaf uplinks", "spine ports", "leaf downlinks"];
+
+function getHost(nic) {
+  return Math.floor(nic / setup.nics_per_host);
+}
+
+function getLoadRatio(step, receiver) {
+  return receiver.bytes * step.receiver_count / step.placed_bytes;
+}
+
+function showHeader() {
+  setContent("setup", [
+    `${formatCount(setup.hosts, "host")}, ${formatCount(setup.hosts * setup.nics_per_host, "NIC")}`,
+    `${formatCount(setup.planes, "plane")} of ${formatCount(setup.leaves, "leaf", "leaves")} and ` +
+        `${formatCount(setup.spines, "spine")} at ${formatRate(setup.link_bits_per_second)}`,
+    `${setup.path_label} labels, ${setup.path_selection} paths, ` +
+        `${setup.congestion_control} congestion control`,
+    formatCount(setup.fault_count, "fault"),
+  ].join(" · "));
+  setContent("footer", `Digest ${data.digest}. scenario.toml, beside this file, repeats the run.`);
+  if (data.status !== "finished") {
+    setContent("status", `The run ${data.status === "failed" ? "failed" : "was interrupted"}. ` +
+        `This page covers ${data.finished_step_count} of ${formatCount(setup.step_count, "step")}.`);
+    document.getElementById("status").hidden = false;
+  }
+}
+
+function showFigures() {
+  const {writes} = data;
+  const stepText = data.finished_step_count > 1 ? `in step ${slowestStep.step}, the slowest` : "";
+  const figures = [
+    ["Slowdown", formatNumber(slowestStep.slowdown, 3), stepText || "slowest write over ideal"],
+    ["Slowest write", formatTime(slowestStep.slowest_ns), `ideal ${formatTime(slowestStep.ideal_ns)}`],
+    ["Writes", formatNumber(writes.posted),
+      writes.failed ? createElement("b.broken", `${formatNumber(writes.failed)} failed`) : "all ok"],
+    ["Data packets", formatNumber(packets.data),
+      `${formatShare(packets.retransmitted, packets.data)} retransmitted`],
+    ["Trimmed", formatNumber(packets.trimmed), `${formatShare(packets.trimmed, packets.data)} of data packets`],
+    ["Dropped", formatNumber(packets.dropped), `${formatNumber(packets.dropped_by_faults)} by faults`],
+  ];
+  setContent("figures", ...figures.map(
+      ([label, value, detail]) => createElement("div.figure", label, createElement("strong", value), detail)));
+}
+
+// Each finding is [title, text], or null if the run has no evidence for it.
+function findErrors() {
+  const errors = Object.entries(data.writes.errors).filter(([, count]) => count > 0);
+  return errors.length === 0 ? null : [
+    `${formatCount(data.writes.failed, "write")} failed.`,
+    `${errors.map(([name, count]) => `${formatNumber(count)} ${name}`).join(", ")}.`,
+  ];
+}
+
+function findBottleneck() {
+  const {bottleneck, ideal_ns: ideal, fault_free_ideal_ns: faultFree, slowest_ns: slowest} = slowestStep;
+  if (slowestStep.slowdown === null) {
+    return null;
+  }
+  const faultText = ideal > faultFree ? `, lost capacity adds ${formatTime(ideal - faultFree)}` : "";
+  return [
+    `Bottleneck: ${bottleneck.description}.`,
+    `The load needs ${formatTime(faultFree)}${faultText}, and the step took ` +
+        `${formatTime(Math.abs(slowest - ideal))} ${slowest >= ideal ? "more" : "less"}.`,
+  ];
+}
+
+function findLastWrite() {
+  const write = data.last_writes[0];
+  return write && [
+    `${write.cause === "error" ? "Failed write" : "Last write"}: NIC ${write.src} to NIC ${write.dst}.`,
+    write.explanation,
+  ];
+}
+
+function findLossyLink() {
+  const {count, largest: [link]} = data.lossy_links;
+  if (!link) {
+    return null;
+  }
+  const retirements = link.retirements === 0 ? "No NIC retired it." :
+    `NICs retired it ${formatCount(link.retirements, "time")}, first at ${formatTime(link.first_retirement_ns)}.`;
+  return [
+    `${count === 1 ? "Lossy link" : `Worst of ${formatNumber(count)} lossy links`}: ${link.name}.`,
+    `It lost ${formatCount(link.lost_packets, "data packet")}, ` +
+        `${formatShare(link.lost_packets, packets.dropped_by_faults)} of all link losses. ${retirements}`,
+  ];
+}
+
+function findHotReceiver(step) {
+  const [receiver] = step.receivers;
+  if (!receiver || (step.receiver_count > 1 && getLoadRatio(step, receiver) < HOT_RECEIVER_RATIO)) {
+    return null;
+  }
+  const load = step.receiver_count === 1 ? "all of the traffic" :
+    `${formatNumber(getLoadRatio(step, receiver), 2)} times the mean`;
+  return [
+    `Hot receiver${data.finished_step_count > 1 ? ` in step ${step.step}` : ""}: ` +
+        `NIC ${receiver.nic} (host ${getHost(receiver.nic)}, leaf ${receiver.leaf}).`,
+    `It took ${formatSize(receiver.bytes)}, ${load}, until ${formatTime(receiver.last_placement_ns)}.`,
+  ];
+}
+
+function findCongestion() {
+  const counts = Object.values(data.tiers).map((tier) => tier.trimmed + tier.dropped);
+  const total = counts.reduce((sum, count) => sum + count);
+  const largest = Math.max(...counts);
+  return total === 0 ? null : [
+    `Full queues: ${TIER_NAMES[counts.indexOf(largest)]}.`,
+    `They had ${formatShare(largest, total)} of the ${formatNumber(total)} data packets that ` +
+        "were trimmed or dropped for lack of buffer.",
+  ];
+}
+
+function showFindings() {
+  const receiverSteps = data.step_details.length <= 2 ? data.step_details : [slowestStep];
+  const findings = [findErrors(), findBottleneck(), findLastWrite(), findLossyLink(),
+    ...receiverSteps.map(findHotReceiver), findCongestion()];
+  setContent("findings", ...findings.filter(Boolean).map(
+      ([title, text]) => createElement("li", createElement("strong", title), " ", text)));
+}
+
+function showPromises() {
+  setContent("promises", ...data.promises.map(({name, statement, verdict, evidence}) => createElement(
+      "div.promise",
+      createElement("strong", name),
+      createElement("div", statement, createNote(evidence)),
+      createElement(`span.badge.${verdict}`, verdict.replace("_", " ")))));
+}
+
+function showReceivers(step) {
+  const createLoadBar = (receiver) => {
+    const bar = createElement("span.bar");
+    bar.style.width = `${80 * receiver.bytes / step.receivers[0].bytes}px`;
+    return createElement("span", bar, formatNumber(getLoadRatio(step, receiver), 2));
+  };
+  setContent("receivers-heading", `Busiest receivers in step ${step.step}`);
+  setContent("receivers", createTable(step.receivers, [
+    ["NIC", (receiver) => receiver.nic],
+    ["Host", (receiver) => getHost(receiver.nic)],
+    ["Leaf", (receiver) => receiver.leaf],
+    ["Received", (receiver) => formatSize(receiver.bytes)],
+    ["Over the mean", createLoadBar],
+    ["Trims", (receiver) => formatNumber(receiver.trimmed)],
+    ["Last byte", (receiver) => formatTime(receiver.last_placement_ns)],
+  ], "No NIC received a byte."));
+}
+
+function showStepDetails() {
+  const details = data.step_details;
+  const labels = details.map((step) => `step ${step.step}${step === slowestStep ? " (slowest)" : ""}`);
+  setSelector("step-selector", labels, details.indexOf(slowestStep), (index) => {
+    drawGoodput(document.getElementById("goodput"), details[index], data.faults);
+    showReceivers(details[index]);
+  });
+}
+
+function showTimeCharts() {
+  const formatPercentiles = ({p50, p99, max}) =>
+    `p50 ${formatTime(p50)}, p99 ${formatTime(p99)}, maximum ${formatTime(max)}.`;
+  const steps = document.getElementById("steps");
+  drawSteps(steps, data.steps);
+  steps.append(createNote(data.finished_step_count > 1 ?
+    `${formatCount(data.finished_step_count, "step")}: ${formatPercentiles(data.step_ns)}` :
+    `The ideal time is a lower bound, set by ${slowestStep.bottleneck.description}.`));
+  const distribution = document.getElementById("distribution");
+  drawDistribution(distribution, data.traffic);
+  distribution.append(createNote(`All writes: ${formatPercentiles(data.writes.completion_ns)}`));
+}
+
+function showWrites() {
+  const lists = [data.last_writes, data.longest_writes];
+  setSelector("write-selector", ["last to complete", "longest from the post"], 0, (index) => {
+    setContent("writes", createTable(lists[index], [
+      ["Step", (write) => write.step],
+      ["From", (write) => write.src],
+      ["To", (write) => write.dst],
+      ["Size", (write) => formatSize(write.bytes)],
+      ["Posted", (write) => formatTime(write.posted_ns)],
+      ["Completed", (write) => formatTime(write.completed_ns)],
+      ["Took", (write) => formatTime(write.completed_ns - write.posted_ns)],
+      ["Cause", (write) => createElement("span.badge.cause", write.cause), true],
+      ["Evidence", (write) => write.explanation, true],
+    ], "No write completed."));
+  });
+}
+
+function showMaps() {
+  const {tiers, fault_losses: faultLosses, leaves_per_column: leavesPerColumn} = data.maps;
+  const container = document.getElementById("maps");
+  setSelector("tier-selector", ["all switch ports", ...TIER_NAMES], 0, (index) => {
+    const selectedTiers = index === 0 ? tiers : [tiers[index - 1]];
+    const combineTiers = (key, combine) => faultLosses.map(
+        (_, cell) => selectedTiers.reduce((result, tier) => combine(result, tier[key][cell]), 0));
+    const makeCountMap = (title, values) => ({title, values, formatValue: formatNumber});
+    const addCounts = (left, right) => left + right;
+    clearCharts(container);
+    [
+      makeCountMap("Data packets lost to faults, on any link of the leaf", faultLosses),
+      makeCountMap("Trimmed packets", combineTiers("trimmed", addCounts)),
+      makeCountMap("Data packets dropped by a full buffer", combineTiers("dropped", addCounts)),
+      {
+        title: "Peak queue",
+        values: combineTiers("peak_queue", Math.max),
+        formatValue: formatSize,
+        limit: setup.port_buffer_bytes,
+      },
+    ].forEach((map) => drawMap(container, setup, leavesPerColumn, map));
+    container.append(createNote("A spine port counts towards the leaf that it points at."));
+  });
+}
+
+// A note if a table has only `rowCount` of `totalCount` rows.
+function describeOmission(rowCount, totalCount, order) {
+  return rowCount < totalCount ?
+    createNote(`The ${rowCount} of ${formatNumber(totalCount)} ${order}.`) : "";
+}
+
+function showLinks(id, {count, largest}, order, emptyText) {
+  setContent(id, createTable(largest, [
+    ["Link", (link) => link.name, true],
+    ["Lost packets", (link) => formatNumber(link.lost_packets)],
+    ["Retired", (link) => formatNumber(link.retirements)],
+    ["Restored", (link) => formatNumber(link.restorations)],
+    ["First retired", (link) => formatTime(link.first_retirement_ns)],
+  ], emptyText), describeOmission(largest.length, count, order));
+}
+
+function showTraffic() {
+  const formatBandwidth = (rate) => rate === null ? ABSENT : `${formatNumber(rate / 1e9, 2)} GB/s`;
+  setContent("traffic", createTable(data.traffic, [
+    ["Block", (block) => `${block.index}: ${block.pattern}`, true],
+    ["Writes", (block) => formatNumber(block.writes.posted)],
+    ["Failed", (block) => formatNumber(block.writes.failed)],
+    ["Payload", (block) => formatSize(block.writes.ok_bytes)],
+    ["p50", (block) => formatTime(block.writes.completion_ns.p50)],
+    ["p99", (block) => formatTime(block.writes.completion_ns.p99)],
+    ["Slowest write", (block) => formatTime(block.slowest_ns)],
+    ["algbw", (block) => formatBandwidth(block.algbw_bytes_per_second)],
+    ["busbw", (block) => formatBandwidth(block.busbw_bytes_per_second)],
+    ["As in nccl-tests'", (block) => block.collective ?? ABSENT],
+  ], "The scenario has no traffic."),
+  describeOmission(data.traffic.length, setup.block_count, "blocks that ended last"));
+}
+
+function showFaults() {
+  const repair = data.loss_repair_ns;
+  setContent("faults", createTable(data.faults, [
+    ["Fault", (fault) => `${fault.index}: ${fault.description}`, true],
+    ["From", (fault) => formatTime(fault.start_ns)],
+    ["Until", (fault) => formatTime(fault.end_ns)],
+    ["Lost packets", (fault) => formatNumber(fault.lost_packets)],
+    ["Last loss", (fault) => formatTime(fault.last_loss_ns)],
+    ["Recovery", (fault) => formatTime(fault.recovery_ns)],
+    ["Worst NIC", (fault) => fault.worst_nic ?? ABSENT],
+    ["Until the next fault", (fault) => formatTime(fault.isolated_recovery_ns)],
+    ["In use again after", (fault) => formatTime(fault.reuse_ns)],
+  ], "The scenario has no fault."),
+  describeOmission(data.faults.length, setup.fault_count, "faults that lost most packets"),
+  repair.count === 0 ? "" : createNote("From a loss to the placement of its bytes: " +
+      `p50 ${formatTime(repair.p50)}, p99 ${formatTime(repair.p99)}, maximum ${formatTime(repair.max)}.`));
+}
+
+showHeader();
+if (slowestStep) {
+  showFigures();
+  showFindings();
+  showPromises();
+  showStepDetails();
+  showTimeCharts();
+  showWrites();
+  showMaps();
+  showLinks("lossy-links", data.lossy_links, "links that lost most", "No link lost a data packet.");
+  showLinks("retired-links", data.retired_links, "links retired most often", "No NIC retired a link.");
+  showTraffic();
+  showFaults();
+} else {
+  document.querySelectorAll("section").forEach((section) => section.remove());
+}

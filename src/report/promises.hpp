@@ -1,0 +1,24 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "report/run_summary.hpp"
+
+namespace spray::report {
+
+enum class Verdict : std::uint8_t { kHeld, kBroken, kNotTested };
+
+struct PromiseResult {
+  std::string_view name;
+  std::string_view statement;
+  Verdict verdict;
+  std::string evidence;
+};
+
+// What this run shows about each of the transport's promises.
+std::vector<PromiseResult> judge_promises(const RunSummary& summary);
+
+}  // namespace spray::report

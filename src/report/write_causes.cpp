@@ -1,0 +1,174 @@
+#include "report/write_causes.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "metrics/resource_bound.hpp"
+#include "metrics/write_rows.hpp"
+#include "report/derived_metrics.hpp"
+#include "scenario/writer.hpp"
+
+namespace spray::report {
+namespace {
+
+using metrics::ResourceKind;
+
+// A lower bound explains a time if it is at least this share of it.
+constexpr double kExplainedShare = 0.8;
+
+bool explains_time(Picoseconds bound, Picoseconds time) {
+  return static_cast<double>(bound.count()) >= kExplainedShare * static_cast<double>(time.count());
+}
+
+class CauseFinder {
+ public:
+  CauseFinder(const RunSummary& summary, const metrics::SlowWrite& write)
+      : summary_(&summary),
+        write_(write),
+        record_(write.record),
+        is_local_(summary.topology.get_location(record_.source).leaf ==
+                  summary.topology.get_location(record_.destination).leaf) {}
+
+  [[nodiscard]] WriteCause find_cause() const {
+    const metrics::WriteLosses& losses = write_.losses;
+    if (record_.outcome != WriteOutcome::kOk) {
+      return {"error", fmt::format("It ended as {}.{}", metrics::get_outcome_name(record_.outcome),
+                                   describe_faults())};
+    }
+    if (losses.lost_packets != 0 && losses.last_repair_time >= record_.placement_time) {
+      return {"packet loss",
+              fmt::format("Its last bytes replaced a packet lost {} earlier to the {}.",
+                          format_time(losses.last_repair_duration), describe_loss_fault())};
+    }
+    const Picoseconds duration = record_.completion_time - record_.post_time;
+    const Picoseconds own_time = compute_own_time();
+    const std::string own_text = fmt::format("Alone it needs {}", format_time(own_time));
+    if (explains_time(own_time, duration)) {
+      return {"own size", own_text + " at line rate." + describe_losses()};
+    }
+    const metrics::IdealBound bound = find_largest_bound();
+    if (explains_time(bound.duration, get_busy_time())) {
+      const bool is_port = bound.kind <= ResourceKind::kNicInbound;
+      const bool is_outbound =
+          bound.kind == ResourceKind::kNicOutbound || bound.kind == ResourceKind::kLeafUplinks;
+      return {is_port ? (is_outbound ? "busy sender" : "busy receiver") : "busy leaf",
+              fmt::format("It shares {}, whose load needs {}.{}", describe_resource(bound),
+                          format_time(bound.duration), describe_losses())};
+    }
+    if (losses.lost_packets != 0) {
+      return {"packet loss", own_text + "." + describe_losses()};
+    }
+    if (const std::string faults = describe_faults(); !faults.empty()) {
+      return {"fault on path", own_text + "; it lost no packet to a fault." + faults};
+    }
+    if (write_.receiver_trimmed_packets != 0) {
+      return {"congestion", fmt::format("{}. Full queues trimmed {} packets to its receiver.",
+                                        own_text, format_count(write_.receiver_trimmed_packets))};
+    }
+    return {"queueing", own_text + "; no fault, trim or overloaded link explains the rest."};
+  }
+
+  // Empty unless the write spent most of the step waiting to be posted.
+  [[nodiscard]] std::string describe_late_post() const {
+    const Picoseconds wait = record_.post_time - write_.step_start;
+    if (wait <= record_.completion_time - record_.post_time) {
+      return {};
+    }
+    return fmt::format(" It was posted {} into the step{}.", format_time(wait),
+                       get_block().round_count > 1 ? ", after earlier ring rounds" : "");
+  }
+
+ private:
+  [[nodiscard]] const TrafficBlock& get_block() const {
+    return summary_->scenario.traffic[record_.traffic_block];
+  }
+
+  [[nodiscard]] Picoseconds compute_own_time() const {
+    const Topology& topology = summary_->topology;
+    const metrics::Demand demand{
+        Picoseconds{0}, metrics::get_round_trip(topology.get_config(), is_local_),
+        metrics::get_wire_size(record_.size, summary_->scenario.transport.mtu)};
+    const metrics::StepFaults no_faults;
+    return metrics::ResourceTimeline(topology, no_faults,
+                                     {ResourceKind::kNicOutbound, record_.source})
+        .compute_bound({&demand, 1});
+  }
+
+  // How long a resource's load must last to have held this write up. Ring rounds spread their load
+  // over the whole step.
+  [[nodiscard]] Picoseconds get_busy_time() const {
+    return get_block().round_count > 1 ? summary_->results.steps[record_.step].slowest_time
+                                       : record_.completion_time - write_.step_start;
+  }
+
+  [[nodiscard]] metrics::IdealBound find_largest_bound() const {
+    metrics::IdealBound bound;
+    const auto add_bound = [&](ResourceKind kind, NicId nic) {
+      bound.merge(compute_nic_bound(*summary_, record_.step, kind, nic));
+    };
+    add_bound(ResourceKind::kNicOutbound, record_.source);
+    add_bound(ResourceKind::kNicInbound, record_.destination);
+    if (!is_local_) {
+      add_bound(ResourceKind::kLeafUplinks, record_.source);
+      add_bound(ResourceKind::kLeafDownlinks, record_.destination);
+    }
+    return bound;
+  }
+
+  [[nodiscard]] std::string describe_loss_fault() const {
+    return "fault " + describe_fault(summary_->scenario.faults.at(write_.losses.last_repair_fault));
+  }
+
+  [[nodiscard]] std::string describe_losses() const {
+    if (write_.losses.lost_packets == 0) {
+      return {};
+    }
+    return fmt::format(" It lost {} of its packets, the last to the {}, repaired in {}.",
+                       format_count(write_.losses.lost_packets), describe_loss_fault(),
+                       format_time(write_.losses.last_repair_duration));
+  }
+
+  // The faults on the write's paths while it was open; those on an end's own ports come first.
+  [[nodiscard]] std::string describe_faults() const {
+    const Topology& topology = summary_->topology;
+    const auto covers_ports = [&](const Fault* fault) {
+      return (metrics::get_covered_ports(*fault, topology, record_.source) |
+              metrics::get_covered_ports(*fault, topology, record_.destination)) != 0;
+    };
+    metrics::FaultList faults = metrics::select_faults(summary_->scenario.faults, record_.post_time,
+                                                       record_.completion_time + Picoseconds{1});
+    std::erase_if(faults, [&](const Fault* fault) {
+      return is_local_ ? !covers_ports(fault)
+                       : !metrics::covers_paths(*fault, topology, record_.source) &&
+                             !metrics::covers_paths(*fault, topology, record_.destination);
+    });
+    if (faults.empty()) {
+      return {};
+    }
+    const auto port_fault = std::find_if(faults.begin(), faults.end(), covers_ports);
+    return fmt::format(" On its paths: {}{}.",
+                       describe_fault(port_fault == faults.end() ? *faults.front() : **port_fault),
+                       faults.size() > 1 ? fmt::format(", and {} more", faults.size() - 1) : "");
+  }
+
+  const RunSummary* summary_;
+  metrics::SlowWrite write_;
+  WriteRecord record_;
+  bool is_local_;
+};
+
+}  // namespace
+
+WriteCause find_write_cause(const RunSummary& summary, const metrics::SlowWrite& write) {
+  const CauseFinder finder(summary, write);
+  WriteCause cause = finder.find_cause();
+  const std::string late_post = finder.describe_late_post();
+  if (!late_post.empty() && (cause.category == "own size" || cause.category == "queueing")) {
+    cause.category = "late post";
+  }
+  cause.explanation += late_post;
+  return cause;
+}
+
+}  // namespace spray::report
