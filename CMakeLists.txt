@@ -6,6 +6,7 @@ include(cmake/Dependencies.cmake)
 include(cmake/Components.cmake)
 
 spray_add_subdirectories(src)
+include(cmake/Install.cmake)
 add_subdirectory(examples)
 if(SPRAY_BUILD_TESTS)
   enable_testing()

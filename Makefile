@@ -8,7 +8,7 @@ BUILD := cmake --build --preset release --parallel $(JOBS)
 .NOTPARALLEL:
 
 build: configure
-	$(BUILD) --target src/all
+	$(BUILD) --target products
 
 demo: configure
 	$(BUILD) --target spray

@@ -14,6 +14,13 @@ function(spray_add_library name)
   add_library(spray_${name} STATIC ${sources})
   target_include_directories(spray_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
   target_link_libraries(spray_${name} PUBLIC ${ARGN})
+  set_target_properties(spray_${name} PROPERTIES UNITY_BUILD ${SPRAY_UNITY_BUILD})
+endfunction()
+
+# For a target that no packet passes through. -O1 compiles as quickly as -O0, in a third of the
+# time that -O3 takes; journal/build-time.md has the measurements.
+function(spray_optimize_for_build_time target)
+  target_compile_options(${target} PRIVATE $<$<CONFIG:Release>:-O1 -fno-lto>)
 endfunction()
 
 # Builds the current directory as the GoogleTest program <name>_test. The remaining arguments are

@@ -9,11 +9,8 @@ target_link_libraries(
           spray_engine
           spray_report
           spray_perf
-          spray_scenario
 )
 target_link_options(spray PRIVATE ${SPRAY_STATIC_RUNTIME_OPTIONS})
-
-# The argument parser runs once; optimizing it would double the time to compile it.
-set_source_files_properties(
-  main.cpp PROPERTIES COMPILE_OPTIONS "-O0;-fno-lto"
-                      COMPILE_DEFINITIONS SPRAY_VERSION="${PROJECT_VERSION}")
+set_target_properties(spray PROPERTIES UNITY_BUILD ${SPRAY_UNITY_BUILD})
+spray_optimize_for_build_time(spray)
+target_compile_definitions(spray PRIVATE SPRAY_VERSION="${PROJECT_VERSION}")

@@ -90,7 +90,7 @@ class CheckCommand : public Command {
   bool prints_scenario_ = false;
 };
 
-const CommandRegistration<CheckCommand> kRegistration{
+const CommandRegistration<CheckCommand> kCheckRegistration{
     {.name = "check",
      .summary = "Validate a scenario; print its sizes and a memory estimate",
      .examples = "spray check meridian.toml\n"

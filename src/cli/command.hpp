@@ -11,7 +11,7 @@
 
 // A subcommand is one file, <name>_command.cpp, with a Command and its registration:
 //
-//   const CommandRegistration<InitCommand> kRegistration{{.name = "init", .summary = "..."}};
+//   const CommandRegistration<InitCommand> kInitRegistration{{.name = "init", ...}};
 namespace spray::cli {
 
 enum class ExitStatus : std::uint8_t { kSuccess, kWriteFailed, kBadInput, kRunFailed };

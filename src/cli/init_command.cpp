@@ -83,7 +83,7 @@ class InitCommand : public Command {
   std::filesystem::path path_ = "job.toml";
 };
 
-const CommandRegistration<InitCommand> kRegistration{
+const CommandRegistration<InitCommand> kInitRegistration{
     {.name = "init",
      .summary = "Write a commented starter scenario",
      .examples = "spray init my-job.toml"}};

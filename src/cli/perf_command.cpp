@@ -166,7 +166,7 @@ class PerfCommand : public Command {
   std::string cluster_address_;
 };
 
-const CommandRegistration<PerfCommand> kRegistration{
+const CommandRegistration<PerfCommand> kPerfRegistration{
     {.name = "perf",
      .summary = "Measure the bandwidth or latency of writes, over UDP or a simulated cluster",
      .examples = "spray perf bandwidth --tcp\n"

@@ -82,7 +82,7 @@ class RunCommand : public Command {
   bool overwrites_ = false;
 };
 
-const CommandRegistration<RunCommand> kRegistration{
+const CommandRegistration<RunCommand> kRunRegistration{
     {.name = "run",
      .summary = "Simulate a scenario and write its results",
      .examples =

@@ -150,7 +150,7 @@ class SweepCommand : public Command {
   std::vector<std::string> errors_;
 };
 
-const CommandRegistration<SweepCommand> kRegistration{
+const CommandRegistration<SweepCommand> kSweepRegistration{
     {.name = "sweep",
      .summary = "Run a scenario over seeds and comma-separated --set values; print one table",
      .examples = "spray sweep gray-ring.toml --output policies --seeds 1-5 \\\n"

@@ -1,8 +1,5 @@
 spray_add_library(report spray_metrics spray::json)
-
-# These run once, on little data, and the JSON library dominates their compile time.
-set_source_files_properties(summary_json.cpp html_report.cpp PROPERTIES COMPILE_OPTIONS
-                                                                        "-O0;-fno-lto")
+spray_optimize_for_build_time(spray_report)
 
 # Reads the file at `path` into `variable`, and configures again when the file changes.
 function(read_page_part variable path)

@@ -1,1 +1,2 @@
 spray_add_library(scenario spray_base spray::csv spray::toml)
+spray_optimize_for_build_time(spray_scenario)
