@@ -8,7 +8,7 @@ BUILD := cmake --build --preset release --parallel $(JOBS)
 .NOTPARALLEL:
 
 build: configure
-	$(BUILD) --target products
+	$(BUILD) --target products examples/all
 
 demo: configure
 	$(BUILD) --target spray

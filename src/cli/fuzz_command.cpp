@@ -96,7 +96,7 @@ class FuzzCommand : public Command {
   std::filesystem::path output_directory_;
 };
 
-const CommandRegistration<FuzzCommand> kRegistration{
+const CommandRegistration<FuzzCommand> kFuzzRegistration{
     {.name = "fuzz",
      .summary = "Check the transport's promises on random scenarios with faults",
      .examples =
