@@ -29,7 +29,7 @@ class InjectCommand : public Command {
   std::filesystem::path token_file_;
 };
 
-const CommandRegistration<InjectCommand> kRegistration{
+const CommandRegistration<InjectCommand> kInjectRegistration{
     {.name = "inject",
      .summary = "Add a fabric fault to a running simulation with workers",
      .examples = "spray inject results target=plane plane=3 kind=down duration=1ms"}};

@@ -23,7 +23,7 @@ class StatusCommand : public Command {
   std::filesystem::path token_file_;
 };
 
-const CommandRegistration<StatusCommand> kRegistration{
+const CommandRegistration<StatusCommand> kStatusRegistration{
     {.name = "status",
      .summary = "Show the progress and the workers of a run with workers",
      .examples = "spray status results\nspray status head:7000 --token-file token"}};

@@ -46,7 +46,7 @@ class WorkerCommand : public Command {
   std::string join_timeout_;
 };
 
-const CommandRegistration<WorkerCommand> kRegistration{
+const CommandRegistration<WorkerCommand> kWorkerRegistration{
     {.name = "worker",
      .summary = "Serve a run that `spray run --listen` coordinates",
      .examples = "spray worker --join head:7000 --token-file token --state-dir /var/tmp/spray"}};
