@@ -21,7 +21,11 @@ std::uint64_t estimate_memory_size(const Environment& environment, std::span<con
       incoming.write_count * sizeof(workload::ReceiverHalf) +
       (outgoing.connection_count + incoming.connection_count) * kTransportBytesPerConnectionEnd;
   if (environment.scenario->job.payload == PayloadMode::kBytes) {
-    size += static_cast<std::uint64_t>(incoming.payload_bytes);
+    // A write in progress usually has one open page.
+    size += std::min(static_cast<std::uint64_t>(incoming.payload_bytes),
+                     incoming.connection_count * workload::PagedBuffer::get_page_size(
+                                                     environment.scenario->transport.mtu)) +
+            incoming.write_count * sizeof(workload::PagedBuffer);
   }
   return size;
 }

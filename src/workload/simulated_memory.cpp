@@ -2,10 +2,7 @@
 
 #include <fmt/format.h>
 
-#include <cstring>
-
 #include "base/error.hpp"
-#include "workload/source_memory.hpp"
 
 namespace spray::workload {
 
@@ -90,7 +87,8 @@ bool SimulatedMemory::place_irregular_payload(const transport::Placement& placem
     return false;
   }
   record_placement(index, offset, placement.size, now);
-  if (!payload.bytes.empty()) {
+  if (!buffers_.empty() && placement.size != 0) {
+    SPRAY_CHECK(payload.bytes.size() == placement.size);
     copy_payload(index, offset, payload.bytes, now);
   }
   return true;
@@ -105,12 +103,12 @@ bool SimulatedMemory::expects_stale_packets(std::uint32_t index) const {
 void SimulatedMemory::copy_payload(std::uint32_t index, std::uint64_t offset,
                                    std::span<const std::byte> bytes, Picoseconds now) {
   const ReceiverHalf& half = halves_[index];
-  if (offset + bytes.size() > half.size) {
-    throw_violation(index, "a payload was placed past the end of the buffer", now);
-  }
-  if ((half.flags & ReceiverHalf::kJoined) == 0) {
-    buffers_[index].resize(half.size);
-    std::memcpy(&buffers_[index][offset], bytes.data(), bytes.size());
+  const PagedBuffer::Layout layout{.source_address = get_expected_source_address(index),
+                                   .size = half.size,
+                                   .mtu = scenario_->transport.mtu};
+  if ((half.flags & ReceiverHalf::kJoined) == 0 &&
+      !buffers_[index].copy_packet(layout, offset, bytes)) {
+    throw_violation(index, "its bytes differ from the source buffer", now);
   }
 }
 
@@ -136,13 +134,7 @@ bool SimulatedMemory::deliver_write(std::uint32_t index, NicId source, std::uint
     throw_violation(index, fmt::format("it was delivered as {} bytes from NIC {}", size, source),
                     now);
   }
-  if (!buffers_.empty() && (half.flags & ReceiverHalf::kJoined) == 0) {
-    const std::vector<std::byte> buffer = std::move(buffers_[index]);
-    if (buffer.size() != size ||
-        !matches_source_memory(get_expected_source_address(index), buffer)) {
-      throw_violation(index, "its bytes differ from the source buffer", now);
-    }
-  }
+  SPRAY_CHECK(buffers_.empty() || !buffers_[index].has_open_page());
   half.delivery_time = now;
   half.delivery_order = ++delivery_count_;
   return true;
@@ -153,7 +145,7 @@ void SimulatedMemory::close_write(std::uint32_t index, bool is_ok) {
   flags = (flags & ReceiverHalf::kOverlapsPrevious) | ReceiverHalf::kJoined |
           (is_ok ? 0U : ReceiverHalf::kAfterFailure);
   if (!buffers_.empty()) {
-    buffers_[index] = std::vector<std::byte>();
+    buffers_[index] = PagedBuffer();
   }
 }
 

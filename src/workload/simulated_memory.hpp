@@ -10,6 +10,7 @@
 #include "base/hash.hpp"
 #include "transport/work.hpp"
 #include "workload/address.hpp"
+#include "workload/paged_buffer.hpp"
 #include "workload/traffic_plan.hpp"
 
 namespace spray::workload {
@@ -64,7 +65,8 @@ class SimulatedMemory {
                      Picoseconds now) {
     const std::uint64_t index = placement.address >> kOffsetBits;
     const std::uint64_t offset = placement.address & kOffsetMask;
-    if (index >= halves_.size() || payload.is_corrupt || !payload.bytes.empty() ||
+    if (index >= halves_.size() || payload.is_corrupt ||
+        (payload.source_address & kRealPayloadBit) != 0 ||
         payload.source_address != get_expected_source_address(index) + offset) [[unlikely]] {
       return place_irregular_payload(placement, payload, now);
     }
@@ -134,8 +136,7 @@ class SimulatedMemory {
   std::uint64_t step_source_address_ = 0;
   std::uint32_t step_ = 0;
   std::uint32_t delivery_count_ = 0;
-  // With real payloads, by incoming index: allocated from the first placement to the delivery.
-  std::vector<std::vector<std::byte>> buffers_;
+  std::vector<PagedBuffer> buffers_;  // By incoming index; empty with synthetic payloads.
   const Scenario* scenario_;
   const TrafficPlan* plan_;
   NicId nic_;

@@ -201,10 +201,11 @@ TEST_P(DefectiveTransportTest, CatchesLateDuplicateInReusedBuffer) {
               HasSubstr("a duplicate from an earlier step was placed"));
 }
 
-// The byte count is right, so only the coverage hash can tell.
+// The byte count is right, so only the coverage hash or the real bytes can tell.
 TEST_P(DefectiveTransportTest, CatchesDuplicateThatHidesSkippedPacket) {
   EXPECT_THAT(run_with_defect(Defect::kPlacedDuplicateAndSkippedPacket, {.duplication_period = 4}),
-              HasSubstr("its placements overlap and leave a gap"));
+              HasSubstr(GetParam() == "bytes" ? "its bytes differ from the source buffer"
+                                              : "its placements overlap and leave a gap"));
 }
 
 TEST_P(DefectiveTransportTest, CatchesIgnoredChecksum) {

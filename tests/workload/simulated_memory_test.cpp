@@ -74,13 +74,12 @@ TEST(SimulatedMemoryTest, RecordsPlacementTimesInAnyOrder) {
   EXPECT_EQ(half.max_gap, 7us);
 }
 
-TEST(SimulatedMemoryTest, ComparesRealBytesAtDelivery) {
+TEST(SimulatedMemoryTest, ComparesRealBytesWithTheSource) {
   MemoryFixture fixture({"job.payload=bytes"});
   fixture.place_write(0, 0);
   EXPECT_TRUE(fixture.deliver_write(0));
   fixture.content_shift = 1;
-  fixture.place_write(0, 1);
-  EXPECT_THAT([&] { fixture.deliver_write(1); }, throws_violation("bytes differ"));
+  EXPECT_THAT([&] { fixture.place_write(0, 1); }, throws_violation("bytes differ"));
 }
 
 TEST(SimulatedMemoryTest, OverlappingWritesMustEndWithTheLastPosted) {
