@@ -1,9 +1,9 @@
 #include "engine/thread_pool.hpp"
 
-#include <sched.h>
-
 #include <chrono>
 #include <utility>
+
+#include "base/machine.hpp"
 
 namespace spray::engine {
 namespace {
@@ -11,17 +11,11 @@ namespace {
 // Waking a sleeping thread takes about 50 us, and the threads of a window finish about this close.
 constexpr std::chrono::microseconds kSpinDuration{300};
 
-std::uint32_t count_usable_cores() {
-  cpu_set_t cores;
-  return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores)
-                                                          : std::thread::hardware_concurrency();
-}
-
 }  // namespace
 
 ThreadPool::ThreadPool(std::uint32_t thread_count)
     : thread_count_(thread_count),
-      has_spare_cores_(thread_count <= count_usable_cores()),
+      has_spare_cores_(thread_count <= get_usable_core_count()),
       queues_(thread_count) {
   for (std::uint32_t thread = 1; thread < thread_count; ++thread) {
     workers_.emplace_back([this, thread] { run_worker(thread); });

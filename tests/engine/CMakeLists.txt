@@ -1,0 +1,1 @@
+spray_add_test(engine spray_engine spray_fuzz spray_scenario)

@@ -1,0 +1,170 @@
+#include <gtest/gtest.h>
+
+#include <cstdlib>
+#include <functional>
+#include <string>
+
+#include "base/hash.hpp"
+#include "engine/oracle.hpp"
+#include "engine/partitioned_run.hpp"
+#include "fuzz/scenario_generator.hpp"
+#include "scenario/parser.hpp"
+
+namespace spray::engine {
+namespace {
+
+// Calls `check` with `count` random scenarios, or as many as SPRAY_TEST_SEED_COUNT says.
+void check_random_scenarios(std::uint64_t first_seed, std::uint64_t count,
+                            const std::function<void(const Scenario&)>& check) {
+  if (const char* text = std::getenv("SPRAY_TEST_SEED_COUNT")) {
+    count = std::stoull(text);
+  }
+  for (std::uint64_t seed = first_seed; seed < first_seed + count; ++seed) {
+    SCOPED_TRACE("fuzz::generate_scenario(" + std::to_string(seed) + ")");
+    EXPECT_NO_THROW(check(fuzz::generate_scenario(seed)));
+  }
+}
+
+std::vector<std::byte> serialize_totals(metrics::Totals totals) {
+  // The digest covers the writes, and the bytes of a WriteRecord include padding.
+  totals.slowest_writes.clear();
+  std::vector<std::byte> bytes;
+  ArchiveWriter writer(bytes);
+  writer(totals);
+  return bytes;
+}
+
+void expect_same_results(const RunSummary& actual, const RunSummary& expected) {
+  EXPECT_FALSE(actual.is_stuck);
+  EXPECT_EQ(actual.totals.digest, expected.totals.digest);
+  EXPECT_EQ(actual.packets, expected.packets);
+  EXPECT_TRUE(serialize_totals(actual.totals) == serialize_totals(expected.totals));
+}
+
+void expect_oracle_results(const Scenario& scenario) {
+  const RunSummary expected = run_oracle(scenario);
+  const RunSummary actual = run_staged(scenario);
+  EXPECT_EQ(actual.totals.digest, expected.totals.digest);
+  EXPECT_EQ(actual.packets.delivered, expected.packets.delivered);
+  // The switch stages run ahead of the NICs, so they count more if the last step ends early.
+  if (expected.is_fabric_empty()) {
+    EXPECT_EQ(actual.packets, expected.packets);
+    for (const auto& [group, ports] : expected.totals.ports) {
+      EXPECT_EQ(std::memcmp(&ports, &actual.totals.ports.get_value(group), sizeof(ports)), 0);
+    }
+  }
+}
+
+// 40 leaves, so that 32 threads all have work, and enough load to mark, trim and sort in bulk.
+Scenario make_congested_scenario(const std::vector<std::string>& overrides = {}) {
+  return parse_scenario(R"(
+    fabric = { hosts = 80, nics_per_host = 2, nics_per_leaf = 4, spines = 3, planes = 3, port_buffer = "40KiB", control_buffer = "2KiB" }
+    traffic = [
+      { pattern = "all-to-all", size = ["16KiB", "100KiB"], group_size = 10, placement = "random", skew = 0.8 },
+      { pattern = "incast", size = "32KiB", senders = 120 },
+    ]
+    fault = [
+      { target = "fabric-link", kind = "drop", probability = 0.05, count = 20, silent = true },
+      { target = "spine", kind = "flap", period = "30us", down_time = "2us" },
+      { target = "leaf", kind = "down", at = "10us", duration = "20us", count = 2 },
+      { target = "nic-link", kind = "degrade", rate = "10Gbps", count = 4 },
+    ])",
+                        overrides);
+}
+
+TEST(DeterminismTest, MatchesOracleOnRandomScenarios) {
+  check_random_scenarios(0, 150, expect_oracle_results);
+}
+
+TEST(DeterminismTest, MatchesOracleUnderCongestion) {
+  expect_oracle_results(make_congested_scenario());
+  expect_oracle_results(make_congested_scenario({"fabric.trimming=false"}));
+  expect_oracle_results(make_congested_scenario(
+      {"transport.path_label=entropy", "fabric.nics_per_leaf=70", "fabric.spines=40"}));
+}
+
+TEST(DeterminismTest, MatchesOracleWhereOrderKeysWrapAround) {
+  Scenario scenario = make_congested_scenario({"fabric.hosts=62"});
+  const Picoseconds offset = Picoseconds{std::int64_t{1} << 48} - std::chrono::microseconds{15};
+  for (TrafficBlock& block : scenario.traffic) {
+    block.start += offset;
+  }
+  expect_oracle_results(scenario);
+}
+
+TEST(DeterminismTest, ThreadCountDoesNotChangeResults) {
+  const auto check = [](const Scenario& scenario) {
+    const RunSummary expected = run_staged(scenario, 1);
+    expect_same_results(run_staged(scenario, 3), expected);
+    expect_same_results(run_staged(scenario, 32), expected);
+  };
+  check(make_congested_scenario());
+  check_random_scenarios(1'000'000, 60, check);
+}
+
+TEST(DeterminismTest, PayloadModeDoesNotChangeResults) {
+  check_random_scenarios(2'000'000, 100, [](Scenario scenario) {
+    scenario.job.payload = PayloadMode::kSynthetic;
+    const RunSummary expected = run_staged(scenario);
+    scenario.job.payload = PayloadMode::kBytes;
+    expect_same_results(run_staged(scenario), expected);
+  });
+}
+
+TEST(DeterminismTest, TracingDoesNotChangeResults) {
+  const Scenario scenario = make_congested_scenario({"traffic.1.senders=158"});
+  std::uint64_t event_count = 0;
+  expect_same_results(
+      run_staged(scenario, 3,
+                 {.source = 17, .destination = 0, .observer = [&](const auto&) { ++event_count; }}),
+      run_staged(scenario));
+  EXPECT_GE(event_count, 8 * 4);
+}
+
+TEST(DeterminismTest, LeavesMoveBetweenPartitionsAtAnyRound) {
+  const auto check = [](const Scenario& scenario) {
+    PartitionedRun run(scenario, 2);
+    for (std::uint64_t round = 1; run.run_round(); ++round) {
+      const std::uint64_t draw = hash_values(scenario.seed, round);
+      if (reduce_to_range(draw, static_cast<std::uint32_t>(2 + round / 8)) == 0) {
+        run.move_leaves(1 + draw % 5);
+      }
+    }
+    expect_same_results(run.get_summary(), run_staged(scenario));
+  };
+  check(make_congested_scenario());
+  check_random_scenarios(3'000'000, 100, check);
+}
+
+TEST(DeterminismTest, InjectedFaultsEqualScenarioFaults) {
+  check_random_scenarios(4'000'000, 100, [](Scenario scenario) {
+    std::vector<Fault> pending_faults;
+    std::erase_if(scenario.faults, [&](const Fault& fault) {
+      if (fault.target == FaultTarget::kHost) {
+        return false;
+      }
+      pending_faults.push_back(fault);
+      return true;
+    });
+    PartitionedRun run(scenario, 2);
+    for (std::uint64_t round = 1; run.run_round(); ++round) {
+      const std::uint64_t draw = hash_values(scenario.seed, round);
+      if (!pending_faults.empty() && draw % 3 == 0) {
+        Fault fault = pending_faults.back();
+        pending_faults.pop_back();
+        const Picoseconds start = run.get_controller().get_fault_horizon();
+        fault.end = fault.end == kNever ? kNever : start + (fault.end - fault.start);
+        fault.start = start;
+        run.get_model().add_fault(fault);
+        if (draw % 2 == 0) {
+          run.move_leaves(3);
+        }
+      }
+    }
+    EXPECT_FALSE(run.get_summary().is_stuck);
+    EXPECT_EQ(run.get_summary().totals.digest, run_staged(run.get_model().scenario).totals.digest);
+  });
+}
+
+}  // namespace
+}  // namespace spray::engine

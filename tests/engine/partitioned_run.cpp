@@ -1,0 +1,85 @@
+#include "engine/partitioned_run.hpp"
+
+#include <ranges>
+#include <utility>
+
+namespace spray::engine {
+
+// Reverses the packets, because their order in a batch must not matter.
+PartitionedRun::BatchCopy::BatchCopy(const Batch& original)
+    : stripes(original.stripes.begin(), original.stripes.end()),
+      packets(original.packets.rbegin(), original.packets.rend()),
+      attachments(original.attachments.begin(), original.attachments.end()),
+      loss_notices(original.loss_notices.begin(), original.loss_notices.end()),
+      messages(original.messages.begin(), original.messages.end()),
+      batch{original.source_leaf,
+            original.destination_leaf,
+            stripes,
+            packets,
+            attachments,
+            loss_notices,
+            messages} {}
+
+PartitionedRun::PartitionedRun(const Scenario& scenario, std::uint32_t partition_count)
+    : model_(scenario), controller_(model_.scenario) {
+  create_partitions(partition_count);
+}
+
+void PartitionedRun::create_partitions(std::uint32_t partition_count) {
+  partitions_.clear();
+  for (std::uint32_t index = 0; index < partition_count; ++index) {
+    std::vector<std::uint32_t> leaves;
+    for (std::uint32_t leaf = index; leaf < model_.topology.get_leaf_count();
+         leaf += partition_count) {
+      leaves.push_back(leaf);
+    }
+    partitions_.push_back(std::make_unique<Partition>(model_, leaves, /*thread_count=*/1));
+  }
+}
+
+bool PartitionedRun::run_round() {
+  const RoundCommand command = controller_.plan_round();
+  if (command.kind >= RoundKind::kFinished) {
+    summary_.is_stuck = command.kind == RoundKind::kStuck;
+    return false;
+  }
+  std::deque<BatchCopy> outbound;
+  RoundStatus status;
+  for (const auto& partition : partitions_) {
+    status.merge(partition->run_round(command, [&](std::span<const Batch> batches) {
+      for (const Batch& batch : batches) {
+        outbound.emplace_front(batch);
+      }
+    }));
+    for (const metrics::ResultChunk& chunk : partition->take_results()) {
+      summary_.add_chunk(chunk);
+    }
+  }
+  inbound_ = std::move(outbound);
+  for (const BatchCopy& copy : inbound_) {
+    get_owner(copy.batch.destination_leaf).add_inbound(copy.batch);
+  }
+  controller_.handle_status(status);
+  summary_.packets = status.packets;
+  ++summary_.round_count;
+  return true;
+}
+
+void PartitionedRun::move_leaves(std::uint32_t partition_count) {
+  std::vector<std::byte> state;
+  ArchiveWriter writer(state);
+  writer(controller_);
+  for (std::uint32_t leaf = 0; leaf < model_.topology.get_leaf_count(); ++leaf) {
+    get_owner(leaf).save_leaf(leaf, writer);
+  }
+  create_partitions(partition_count);
+  controller_ = StepController(model_.scenario);
+  ArchiveReader reader(state);
+  reader(controller_);
+  for (std::uint32_t leaf = 0; leaf < model_.topology.get_leaf_count(); ++leaf) {
+    get_owner(leaf).restore_leaf(leaf, reader);
+  }
+  SPRAY_CHECK(reader.get_remaining_size() == 0);
+}
+
+}  // namespace spray::engine

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <cstdint>
+#include <utility>
+
+#include "engine/simulation.hpp"
+#include "metrics/result_chunk.hpp"
+
+namespace spray::engine {
+
+// The results of all leaves and steps of one run.
+struct RunSummary {
+  metrics::Totals totals;
+  fabric::PacketCounts packets;
+  std::uint64_t round_count = 0;
+  bool is_stuck = false;
+
+  void add_chunk(const metrics::ResultChunk& chunk) { totals.merge(chunk.totals); }
+
+  [[nodiscard]] bool is_fabric_empty() const {
+    return packets.sent + packets.duplicated == packets.delivered + packets.dropped + packets.lost;
+  }
+
+  [[nodiscard]] metrics::WriteTotals sum_writes() const {
+    metrics::WriteTotals sum;
+    for (const auto& [block, writes] : totals.blocks) {
+      sum.merge(writes);
+    }
+    return sum;
+  }
+
+  [[nodiscard]] metrics::PortTotals sum_ports() const {
+    metrics::PortTotals sum;
+    for (const auto& [group, ports] : totals.ports) {
+      sum.merge(ports);
+    }
+    return sum;
+  }
+};
+
+inline RunSummary run_staged(const Scenario& scenario, std::uint32_t thread_count = 1,
+                             fabric::TraceOptions trace = {}) {
+  const Model model(scenario, std::move(trace));
+  RunSummary summary;
+  run_simulation(
+      model, {.thread_count = thread_count,
+              .handle_result = [&](const metrics::ResultChunk& chunk) { summary.add_chunk(chunk); },
+              .handle_progress =
+                  [&](const Progress& progress) {
+                    summary.packets = progress.packets;
+                    ++summary.round_count;
+                  }});
+  return summary;
+}
+
+}  // namespace spray::engine
