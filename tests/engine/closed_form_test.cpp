@@ -8,7 +8,6 @@
 
 #include "base/error.hpp"
 #include "engine/run_summary.hpp"
-#include "fuzz/scenario_generator.hpp"
 #include "scenario/parser.hpp"
 
 namespace spray::engine {
@@ -38,7 +37,7 @@ Scenario make_single_write(NicId destination, std::uint64_t size,
 }
 
 WriteRecord run_single_write(const Scenario& scenario) {
-  return run_staged(scenario).totals.slowest_writes.at(0).record;
+  return run_staged(scenario).totals.longest_writes.at(0).record;
 }
 
 std::vector<HopEvent> trace_packets(const Scenario& scenario, NicId source, NicId destination) {
@@ -84,7 +83,7 @@ TEST(ClosedFormTest, LongWriteRunsAtLineRate) {
 TEST(ClosedFormTest, PacketsAreConservedAndQueuesStayWithinTheirLimits) {
   for (std::uint64_t seed = 5'000'000; seed < 5'000'100; ++seed) {
     SCOPED_TRACE(seed);
-    Scenario scenario = fuzz::generate_scenario(seed);
+    Scenario scenario = generate_finite_scenario(seed);
     scenario.job.step_period = 10s;
     const RunSummary summary = run_staged(scenario);
     const metrics::PortTotals ports = summary.sum_ports();

@@ -7,7 +7,6 @@
 #include "base/hash.hpp"
 #include "engine/oracle.hpp"
 #include "engine/partitioned_run.hpp"
-#include "fuzz/scenario_generator.hpp"
 #include "scenario/parser.hpp"
 
 namespace spray::engine {
@@ -20,14 +19,14 @@ void check_random_scenarios(std::uint64_t first_seed, std::uint64_t count,
     count = std::stoull(text);
   }
   for (std::uint64_t seed = first_seed; seed < first_seed + count; ++seed) {
-    SCOPED_TRACE("fuzz::generate_scenario(" + std::to_string(seed) + ")");
-    EXPECT_NO_THROW(check(fuzz::generate_scenario(seed)));
+    SCOPED_TRACE("generate_finite_scenario(" + std::to_string(seed) + ")");
+    EXPECT_NO_THROW(check(generate_finite_scenario(seed)));
   }
 }
 
 std::vector<std::byte> serialize_totals(metrics::Totals totals) {
   // The digest covers the writes, and the bytes of a WriteRecord include padding.
-  totals.slowest_writes.clear();
+  totals.longest_writes.clear();
   std::vector<std::byte> bytes;
   ArchiveWriter writer(bytes);
   writer(totals);
@@ -127,7 +126,7 @@ TEST(DeterminismTest, LeavesMoveBetweenPartitionsAtAnyRound) {
     for (std::uint64_t round = 1; run.run_round(); ++round) {
       const std::uint64_t draw = hash_values(scenario.seed, round);
       if (reduce_to_range(draw, static_cast<std::uint32_t>(2 + round / 8)) == 0) {
-        run.move_leaves(1 + draw % 5);
+        run.move_leaves(1 + static_cast<std::uint32_t>(draw % 5));
       }
     }
     expect_same_results(run.get_summary(), run_staged(scenario));
