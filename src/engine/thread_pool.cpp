@@ -57,7 +57,7 @@ void ThreadPool::run_tasks(const TaskFunction& function, bool is_parallel) {
   for (TaskQueue& queue : queues_) {
     queue.tasks.clear();
   }
-  if (error_) {
+  if (has_error_.exchange(false)) {
     std::rethrow_exception(std::exchange(error_, nullptr));
   }
 }
@@ -82,14 +82,13 @@ void ThreadPool::drain_queues(std::uint32_t thread) {
       if (remaining_count <= 0) {
         break;
       }
-      const std::uint32_t task = queue.tasks.end()[-remaining_count];
       try {
-        (*function_)(task, thread);
+        if (!has_error_) {
+          (*function_)(queue.tasks.end()[-remaining_count], thread);
+        }
       } catch (...) {
-        const std::scoped_lock lock(error_mutex_);
-        if (!error_ || task < error_task_) {
+        if (!has_error_.exchange(true)) {
           error_ = std::current_exception();
-          error_task_ = task;
         }
       }
       ++task_count;

@@ -5,7 +5,6 @@
 #include <exception>
 #include <functional>
 #include <memory>
-#include <mutex>
 #include <span>
 #include <thread>
 #include <vector>
@@ -29,8 +28,8 @@ class ThreadPool {
   // takes other threads' tasks.
   void add_task(std::uint32_t task, std::uint32_t home_thread);
 
-  // Runs the queued tasks, all on the calling thread unless `is_parallel`. If tasks throw, rethrows
-  // the exception of the lowest one.
+  // Runs the queued tasks, all on the calling thread unless `is_parallel`. If a task throws, skips
+  // those that have not started and rethrows the exception.
   void run_tasks(const TaskFunction& function, bool is_parallel);
 
  private:
@@ -49,9 +48,8 @@ class ThreadPool {
   bool has_spare_cores_;
   std::vector<TaskQueue> queues_;
   const TaskFunction* function_ = nullptr;
-  std::mutex error_mutex_;
   std::exception_ptr error_;
-  std::uint32_t error_task_ = 0;
+  std::atomic<bool> has_error_{false};
   std::atomic<bool> is_stopping_{false};
   alignas(64) std::atomic<std::uint32_t> started_batch_count_{0};
   alignas(64) std::atomic<std::uint32_t> finished_batch_count_{0};

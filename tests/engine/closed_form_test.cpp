@@ -8,6 +8,7 @@
 
 #include "base/error.hpp"
 #include "engine/run_summary.hpp"
+#include "fuzz/scenario_generator.hpp"
 #include "scenario/parser.hpp"
 
 namespace spray::engine {
@@ -83,7 +84,7 @@ TEST(ClosedFormTest, LongWriteRunsAtLineRate) {
 TEST(ClosedFormTest, PacketsAreConservedAndQueuesStayWithinTheirLimits) {
   for (std::uint64_t seed = 5'000'000; seed < 5'000'100; ++seed) {
     SCOPED_TRACE(seed);
-    Scenario scenario = generate_finite_scenario(seed);
+    Scenario scenario = fuzz::generate_scenario(seed);
     scenario.job.step_period = 10s;
     const RunSummary summary = run_staged(scenario);
     const metrics::PortTotals ports = summary.sum_ports();

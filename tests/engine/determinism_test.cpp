@@ -7,6 +7,7 @@
 #include "base/hash.hpp"
 #include "engine/oracle.hpp"
 #include "engine/partitioned_run.hpp"
+#include "fuzz/scenario_generator.hpp"
 #include "scenario/parser.hpp"
 
 namespace spray::engine {
@@ -19,14 +20,15 @@ void check_random_scenarios(std::uint64_t first_seed, std::uint64_t count,
     count = std::stoull(text);
   }
   for (std::uint64_t seed = first_seed; seed < first_seed + count; ++seed) {
-    SCOPED_TRACE("generate_finite_scenario(" + std::to_string(seed) + ")");
-    EXPECT_NO_THROW(check(generate_finite_scenario(seed)));
+    SCOPED_TRACE("fuzz::generate_scenario(" + std::to_string(seed) + ")");
+    EXPECT_NO_THROW(check(fuzz::generate_scenario(seed)));
   }
 }
 
 std::vector<std::byte> serialize_totals(metrics::Totals totals) {
   // The digest covers the writes, and the bytes of a WriteRecord include padding.
   totals.longest_writes.clear();
+  totals.last_writes.clear();
   std::vector<std::byte> bytes;
   ArchiveWriter writer(bytes);
   writer(totals);

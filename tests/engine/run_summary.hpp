@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "engine/simulation.hpp"
-#include "fuzz/scenario_generator.hpp"
 #include "metrics/result_chunk.hpp"
 
 namespace spray::engine {
@@ -38,15 +37,6 @@ struct RunSummary {
     return sum;
   }
 };
-
-// A random scenario without the one fault that leaves a run stuck: a host that stays paused.
-inline Scenario generate_finite_scenario(std::uint64_t seed) {
-  Scenario scenario = fuzz::generate_scenario(seed);
-  std::erase_if(scenario.faults, [](const Fault& fault) {
-    return fault.kind == FaultKind::kPause && fault.end == kNever;
-  });
-  return scenario;
-}
 
 inline RunSummary run_staged(const Scenario& scenario, std::uint32_t thread_count = 1,
                              fabric::TraceOptions trace = {}) {
