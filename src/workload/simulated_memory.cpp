@@ -37,7 +37,8 @@ void SimulatedMemory::record_boundary_placement(std::uint32_t index, std::uint64
     throw_violation(index, "more bytes were placed than the write has", now);
   }
   if (!half.has_placement()) {
-    if ((half.flags & ReceiverHalf::kOverlapsPrevious) != 0 && !halves_[index - 1].is_placed()) {
+    if ((half.flags & ReceiverHalf::kOverlapsPrevious) != 0 && size != 0 &&
+        !halves_[index - 1].is_placed()) {
       throw_violation(index, "it was placed before an earlier write to the same range", now);
     }
     half.first_placement_time = now;
