@@ -143,7 +143,9 @@ Scenario parse_root(const DocumentNode& document, const std::filesystem::path& d
     scenario.output = parse_output(*output, scenario.fabric);
   }
   const Topology topology(scenario.fabric);
-  for (const ValueReader& block : read_blocks(root, "traffic", kMaxTrafficBlockCount)) {
+  const std::size_t max_block_count =
+      std::min(kMaxTrafficBlockCount, kMaxBlockNicCount / scenario.fabric.get_nic_count());
+  for (const ValueReader& block : read_blocks(root, "traffic", max_block_count)) {
     scenario.traffic.push_back(parse_traffic_block(block, topology, directory));
   }
   FaultParser fault_parser(scenario, topology);

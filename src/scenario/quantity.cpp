@@ -114,6 +114,12 @@ std::optional<int> pop_exponent(std::string_view& text) {
 
 std::optional<std::uint64_t> parse_decimal(std::string_view text, std::uint64_t scale,
                                            Rounding rounding) {
+  std::uint64_t integer = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), integer);
+  if (error == std::errc{} && end == text.end() &&
+      !__builtin_mul_overflow(integer, scale, &integer)) {
+    return integer;  // Nearly every field of a list file.
+  }
   if (text.starts_with('+')) {
     text.remove_prefix(1);
   }

@@ -17,6 +17,7 @@ namespace {
 constexpr auto kColumnNames = make_names("src", "dst", "bytes", "start_ns");
 constexpr std::string_view kSeparators = ",;\t|";
 constexpr std::size_t kMaxTitleLineCount = 1000;
+constexpr std::size_t kMaxNumberLength = 64;
 
 // Splits lines into CSV records; a quoted field may span lines.
 class RecordSplitter {
@@ -128,6 +129,8 @@ Header pop_header(std::string_view& text, ListRowReader& reader) {
       fmt::join(kColumnNames, ","), quote_text(first_line)));
 }
 
+bool is_digit(char character) { return character >= '0' && character <= '9'; }
+
 // Whether `number` is 1 to 3 digits, then groups of `mark` and 3 digits, as in "1,048,576".
 bool has_digit_groups(std::string_view number, char mark) {
   if (number.size() < 5 || number.size() % 4 == 0 || number.front() == '0') {
@@ -135,7 +138,7 @@ bool has_digit_groups(std::string_view number, char mark) {
   }
   for (std::size_t index = 0; index < number.size(); ++index) {
     const char character = number[number.size() - 1 - index];
-    if (index % 4 == 3 ? character != mark : (character < '0' || character > '9')) {
+    if (index % 4 == 3 ? character != mark : !is_digit(character)) {
       return false;
     }
   }
@@ -145,8 +148,14 @@ bool has_digit_groups(std::string_view number, char mark) {
 // Rewrites a spreadsheet's number with no thousands separators and with a decimal point.
 void normalize_number(std::string& number, std::string_view column_name, char separator,
                       const ListRowReader& reader) {
-  if (number.find_first_of(",. '") == std::string::npos) {
+  if (std::all_of(number.begin(), number.end(), is_digit)) {
     return;
+  }
+  for (const std::string_view no_break_space : {"\u00a0", "\u202f"}) {
+    for (std::size_t position = number.find(no_break_space); position < kMaxNumberLength;
+         position = number.find(no_break_space)) {
+      number.replace(position, no_break_space.size(), " ");
+    }
   }
   const std::size_t last_position = number.find_last_of(",.");
   for (const char mark : {',', '.', ' ', '\''}) {

@@ -113,6 +113,16 @@ TEST(ParserTest, RefusesInvalidValues) {
   }
 }
 
+TEST(ParserTest, LimitsTrafficBlocksByFabricSize) {
+  std::string text = "[fabric]\nhosts = 16384\n";
+  for (int index = 0; index < 513; ++index) {
+    text += "[[traffic]]\npattern = 'ring'\nsize = 1\n";
+  }
+
+  EXPECT_EQ(capture_text_error(text),
+            "job.toml:1539: more than the limit of 512 [[traffic]] tables");
+}
+
 TEST(WriterTest, SampleScenariosParseBackUnchanged) {
   std::size_t scenario_count = 0;
   for (const auto& entry :
