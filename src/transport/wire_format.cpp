@@ -2,10 +2,8 @@
 
 #include <cstring>
 
-#define XXH_INLINE_ALL
-#include <xxhash.h>
-
 #include "transport/bits.hpp"
+#include "transport/checksum.hpp"
 #include "transport/config.hpp"
 #include "transport/work.hpp"
 
@@ -26,19 +24,15 @@ constexpr int kVersionShift = 6;
 constexpr int kMemberShift = 3;
 constexpr std::uint32_t kFieldMask = 7;
 
-std::uint32_t compute_checksum(std::span<const std::byte> bytes) {
-  return static_cast<std::uint32_t>(XXH3_64bits(bytes.data(), bytes.size()));
-}
-
 bool has_checksum(std::span<const std::byte> header_bytes, std::size_t offset,
                   std::span<const std::byte> covered_bytes) {
-  const std::uint32_t checksum = compute_checksum(covered_bytes);
+  const std::uint32_t checksum = compute_checksum(covered_bytes.data(), covered_bytes.size());
   return std::memcmp(&header_bytes[offset], &checksum, sizeof(checksum)) == 0;
 }
 
 void store_checksum(std::span<std::byte> header_bytes, std::size_t offset,
                     std::span<const std::byte> covered_bytes) {
-  const std::uint32_t checksum = compute_checksum(covered_bytes);
+  const std::uint32_t checksum = compute_checksum(covered_bytes.data(), covered_bytes.size());
   std::memcpy(&header_bytes[offset], &checksum, sizeof(checksum));
 }
 

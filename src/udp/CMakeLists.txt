@@ -1,1 +1,1 @@
-spray_add_library(udp spray_backend spray_socket spray::xxhash Threads::Threads)
+spray_add_library(udp spray_backend spray_socket Threads::Threads)

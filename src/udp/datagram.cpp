@@ -1,8 +1,7 @@
 #include "udp/datagram.hpp"
 
-#include <xxhash.h>
-
 #include "backend/backend.hpp"
+#include "transport/checksum.hpp"
 
 namespace spray::udp {
 namespace {
@@ -20,7 +19,7 @@ struct EncodedAddress {
 static_assert(std::has_unique_object_representations_v<EncodedAddress>);
 
 std::uint64_t compute_checksum(const EncodedAddress& encoded) {
-  return XXH3_64bits(&encoded, offsetof(EncodedAddress, checksum));
+  return transport::compute_checksum(&encoded, offsetof(EncodedAddress, checksum));
 }
 
 }  // namespace

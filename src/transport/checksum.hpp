@@ -1,0 +1,14 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+namespace spray::transport {
+
+// The low 32 bits of XXH3. Every instruction set gives the same value.
+std::uint32_t compute_checksum(const void* bytes, std::size_t size);
+
+// Requires an x86-64 processor with AVX2.
+std::uint32_t compute_checksum_avx2(const void* bytes, std::size_t size);
+
+}  // namespace spray::transport
