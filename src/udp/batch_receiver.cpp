@@ -43,12 +43,17 @@ PlaneMask BatchReceiver::poll_planes() const {
 std::span<const ReceivedDatagram> BatchReceiver::receive_batch(std::uint32_t plane) {
   datagrams_.clear();
   // An error on a datagram socket is transient, and equivalent to an empty queue.
-  const int message_count =
-      recvmmsg(sockets_.get_socket(plane, 0), messages_.data(), kMessageCount, 0, nullptr);
+  const int message_count = recvmmsg(sockets_.get_socket(plane, 0), messages_.data(),
+                                     static_cast<unsigned>(message_limit_), 0, nullptr);
+  std::size_t largest_size = 1;
   for (int index = 0; index < message_count; ++index) {
+    largest_size = std::max<std::size_t>(largest_size, messages_[index].msg_len);
     split_message(messages_[index]);
     messages_[index].msg_hdr.msg_controllen = sizeof(MessageBuffer::control);
   }
+  // About one offloaded message from each plane in turn keeps the bytes in the cache until they are
+  // placed, and brings the members of a stripe together.
+  message_limit_ = std::clamp<std::size_t>(kMaxDatagramSize / largest_size, 1, kMessageCount);
   return datagrams_;
 }
 

@@ -32,7 +32,7 @@ class BatchReceiver {
   [[nodiscard]] std::span<const ReceivedDatagram> receive_batch(std::uint32_t plane);
 
  private:
-  static constexpr std::size_t kMessageCount = 8;
+  static constexpr std::size_t kMessageCount = 32;
 
   struct MessageBuffer {
     iovec vector;
@@ -49,6 +49,7 @@ class BatchReceiver {
   std::unique_ptr<std::array<MessageBuffer, kMessageCount>> buffers_;
   std::array<mmsghdr, kMessageCount> messages_{};
   std::vector<ReceivedDatagram> datagrams_;
+  std::size_t message_limit_ = 1;  // Of the next batch.
 };
 
 }  // namespace spray::udp

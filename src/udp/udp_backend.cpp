@@ -18,8 +18,8 @@ namespace {
 using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 
-// A waiting call runs the driver itself until the network has been quiet for this long, and then
-// sleeps. It exceeds a local round trip, and the cost of a wake-up.
+// A thread that runs the driver sleeps once the network has been quiet for this long. It exceeds a
+// local round trip, and the cost of a wake-up.
 constexpr auto kSpinTime = 200us;
 
 // The application counts as polling for this long after a poll returned.
@@ -171,7 +171,12 @@ class UdpBackend final : public backend::Backend {
     thread_deadline_ = WallTime::min();
     const bool has_progressed = driver_.make_progress();
     notify_sleepers();
-    if (!has_progressed) {
+    if (has_progressed) {
+      thread_spin_end_ = Clock::now() + kSpinTime;
+    } else if (now < thread_spin_end_) {
+      lock.unlock();
+      std::this_thread::yield();
+    } else {
       const WallTime deadline = thread_deadline_ = driver_.get_next_deadline();
       lock.unlock();
       sleep_until(deadline, true);
@@ -196,6 +201,7 @@ class UdpBackend final : public backend::Backend {
   Driver driver_;
   // The progress thread may sleep until this time; WallTime::min() if it needs no wake-up.
   WallTime thread_deadline_ = WallTime::min();
+  WallTime thread_spin_end_ = WallTime::min();
   std::exception_ptr failure_;
 
   std::condition_variable completion_event_;
