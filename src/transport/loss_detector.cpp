@@ -55,7 +55,17 @@ void LossDetector::await_remaining_members(const Profile& profile, std::uint32_t
       std::max(sibling_time + convert_to_duration(2 * peak_skew_),
                stripe.send_time + convert_to_duration(peak_round_trip_));
   const Picoseconds deadline = stripe.send_time + get_loss_deadline(profile);
-  set_timer(stripe_id, std::min(expected_time + profile.reorder_margin, deadline));
+  const Picoseconds due_time = expected_time + profile.reorder_margin;
+  // A host that has just resumed reports a stripe as it works through its backlog, at any age.
+  set_timer(stripe_id, profile.topology == nullptr ? due_time : std::min(due_time, deadline));
+}
+
+void LossDetector::await_query_reply(const Profile& profile, std::uint32_t stripe_id,
+                                     Picoseconds now) {
+  SentStripe& stripe = stripes_[stripe_id];
+  stripe.has_sibling = false;
+  stripe.query_count = stripe.query_count == 0 ? 1 : 2;
+  set_timer(stripe_id, now + get_loss_deadline(profile));
 }
 
 Picoseconds LossDetector::get_loss_deadline(const Profile& profile) const {

@@ -63,6 +63,8 @@ class LossDetector {
   // Restarts the timer of a stripe that has both placed and outstanding members.
   void await_remaining_members(const Profile& profile, std::uint32_t stripe_id,
                                Picoseconds sibling_time);
+  // Restarts the timer of a stripe about which the peer has just been asked again.
+  void await_query_reply(const Profile& profile, std::uint32_t stripe_id, Picoseconds now);
 
   // Returns the next stripe whose timer has expired.
   std::optional<Expiry> poll_expiry(const Profile& profile, Picoseconds now);

@@ -29,6 +29,11 @@ Route PathSelector::select_route(NicContext& nic, const PathHealth& health,
   if (profile.config.path_selection == PathSelection::kSinglePath) {
     return get_single_route(nic, paths, ready.planes);
   }
+  // The stripes of one instant share a label, so that the driver can send them as one batch.
+  if (profile.topology == nullptr) {
+    return {ready.planes,
+            reduce_to_range(hash_values(profile.seed, now.count()), profile.label_count)};
+  }
   if (profile.recycles_labels) {
     if (const auto entry = caches_[connection_index].take_entry(ready.planes, now)) {
       return {profile.stripe_size == 1 ? entry->planes : ready.planes, entry->label};

@@ -79,6 +79,7 @@ Profile::Profile(const TransportConfig& transport_config, const HostNetwork& net
   max_window = 2 * bandwidth_delay_product;
   max_nic_window = max_window;
   probe_interval = network.max_scheduling_delay;
+  recycles_labels = false;
 }
 
 void Profile::derive_common_constants(std::uint32_t port_count) {

@@ -63,7 +63,9 @@ std::uint32_t Sender::open_connection(NicContext& nic, NicId peer) {
   connection.base_round_trip =
       convert_to_float(profile.topology != nullptr ? round_trip : profile.config.timeout);
   path_selector_.add_connection(profile);
-  if (profile.config.congestion_control == CongestionControl::kNscc) {
+  if (profile.topology == nullptr) {
+    host_windows_.emplace_back(profile);
+  } else if (profile.config.congestion_control == CongestionControl::kNscc) {
     nscc_windows_.emplace_back(profile);
   }
   unused_incarnation_ = std::max(unused_incarnation_, first_incarnation_ + 1);
@@ -117,6 +119,9 @@ double Sender::get_window(NicId peer) const {
   if (index == nullptr) {
     return 0;
   }
+  if (!host_windows_.empty()) {
+    return host_windows_[*index].get_size();
+  }
   return nscc_windows_.empty() ? connections_[*index].window.get_size()
                                : nscc_windows_[*index].get_size();
 }
@@ -126,7 +131,8 @@ std::size_t Sender::get_memory_size() const {
          repair_queue_.get_memory_size() + paced_connections_.get_memory_size() +
          posted_writes_.get_memory_size() + loss_detector_.get_memory_size() +
          silence_timers_.get_memory_size() + path_selector_.get_memory_size() +
-         nscc_windows_.get_memory_size() + connection_indices_.get_memory_size();
+         nscc_windows_.get_memory_size() + host_windows_.get_memory_size() +
+         connection_indices_.get_memory_size();
 }
 
 }  // namespace spray::transport

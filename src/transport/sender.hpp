@@ -2,6 +2,7 @@
 
 #include "base/flat_map.hpp"
 #include "transport/adaptive_window.hpp"
+#include "transport/host_window.hpp"
 #include "transport/loss_detector.hpp"
 #include "transport/nscc_window.hpp"
 #include "transport/path_selector.hpp"
@@ -79,8 +80,8 @@ class Sender {
   void visit_state(Archive& archive) {
     archive(next_send_time_, port_ready_time_, virtual_time_, in_flight_count_, nic_window_,
             connections_, writes_, scheduler_, repair_queue_, paced_connections_, posted_writes_,
-            loss_detector_, silence_timers_, path_selector_, nscc_windows_, connection_indices_,
-            first_incarnation_, unused_incarnation_);
+            loss_detector_, silence_timers_, path_selector_, nscc_windows_, host_windows_,
+            connection_indices_, first_incarnation_, unused_incarnation_);
   }
 
  private:
@@ -106,6 +107,8 @@ class Sender {
                       Stripe& stripe);
   Turn take_turn(NicContext& nic, const PathHealth& health, std::uint32_t connection_index,
                  const SendOpportunity& opportunity, Stripe& stripe);
+  [[nodiscard]] std::uint32_t get_burst_limit(const Profile& profile,
+                                              std::uint32_t connection_index) const;
   SentStripe* find_repair(SendConnection& connection);
   void emit_stripe(NicContext& nic, const SentStripe& sent, Stripe& stripe);
 
@@ -122,6 +125,9 @@ class Sender {
   void repair_cumulative_sequence(std::uint32_t connection_index, Picoseconds now);
   void send_query(NicContext& nic, const PathHealth& health, std::uint32_t stripe_id);
   void declare_loss(NicContext& nic, PathHealth& health, std::uint32_t stripe_id, Picoseconds now);
+  void confirm_host_loss(NicContext& nic, PathHealth& health, std::uint32_t stripe_id,
+                         Picoseconds now);
+  void begin_silence(std::uint32_t connection_index, Picoseconds now);
   void probe_silent_peer(NicContext& nic, std::uint32_t connection_index, Picoseconds now);
 
   Picoseconds next_send_time_ = kNever;
@@ -139,6 +145,7 @@ class Sender {
   IndexHeap<Picoseconds> silence_timers_;
   PathSelector path_selector_;
   FlatArray<NsccWindow> nscc_windows_;  // One for each connection, with that policy.
+  FlatArray<HostWindow> host_windows_;  // The same, on a host network.
   FlatMap<std::uint32_t> connection_indices_;
   std::uint32_t first_incarnation_;
   std::uint32_t unused_incarnation_;  // Above every incarnation so far.

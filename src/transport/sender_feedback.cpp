@@ -39,6 +39,8 @@ void Sender::handle_ack(NicContext& nic, PathHealth& health, const PacketHeader&
   }
   if (is_stripe_known) {
     handle_stripe_ack(nic, health, header, now);
+  } else if (!host_windows_.empty()) {
+    host_windows_[index].record_late_arrivals(count_bits(ack.arrived));
   }
   complete_writes(nic, index);
   repair_cumulative_sequence(index, now);
@@ -113,7 +115,10 @@ void Sender::handle_congestion(NicContext& nic, std::uint32_t connection_index,
                                CongestionFeedback feedback, Picoseconds now) {
   SendConnection& connection = connections_[connection_index];
   feedback.base_round_trip = connection.base_round_trip;
-  if (nscc_windows_.empty()) {
+  if (!host_windows_.empty()) {
+    host_windows_[connection_index].handle_feedback(*nic.profile, feedback,
+                                                    connection.in_flight_count, now);
+  } else if (nscc_windows_.empty()) {
     connection.window.handle_feedback(nic, feedback, now);
     nic_window_.handle_feedback(*nic.profile, feedback);
   } else {
@@ -265,14 +270,14 @@ void Sender::declare_loss(NicContext& nic, PathHealth& health, std::uint32_t str
     fail_connection(nic, index, WriteStatus::kTimeout);
     return;
   }
+  if (profile.topology == nullptr) {
+    confirm_host_loss(nic, health, stripe_id, now);
+    return;
+  }
   const bool is_whole_stripe = count_bits(stripe.outstanding) > 1 &&
                                stripe.outstanding == make_member_mask(count_bits(stripe.planes));
   if (connection.last_answer_time <= stripe.send_time) {
-    connection.is_silent = true;
-    if (!connection.has_silence_timer) {
-      connection.has_silence_timer = true;
-      silence_timers_.push(now, index);
-    }
+    begin_silence(index, now);
   } else if (stripe.has_congestion || connection.window.is_receiver_overloaded() ||
              (is_whole_stripe && !profile.has_trimming)) {
     handle_congestion(
@@ -282,6 +287,38 @@ void Sender::declare_loss(NicContext& nic, PathHealth& health, std::uint32_t str
     blame_paths(nic, health, stripe, stripe.outstanding, now);
   }
   mark_lost(nic, stripe_id, stripe.outstanding, now);
+}
+
+// A host's delay has no bound, since the peer may not be running. A packet is therefore lost only
+// if the peer has reported it missing, and either was asked or has been answering since.
+void Sender::confirm_host_loss(NicContext& nic, PathHealth& health, std::uint32_t stripe_id,
+                               Picoseconds now) {
+  const Profile& profile = *nic.profile;
+  const SentStripe& stripe = loss_detector_.get_stripe(stripe_id);
+  const std::uint32_t index = stripe.connection_index;
+  const Picoseconds silent_time = now - connections_[index].last_answer_time;
+  if (stripe.has_sibling && (stripe.query_count != 0 || silent_time < profile.ack_delay)) {
+    handle_congestion(
+        nic, index,
+        {.send_time = stripe.send_time, .dropped_count = count_bits(stripe.outstanding)}, now);
+    blame_paths(nic, health, stripe, stripe.outstanding, now);
+    mark_lost(nic, stripe_id, stripe.outstanding, now);
+    return;
+  }
+  if (silent_time >= profile.loss_deadline) {
+    begin_silence(index, now);
+  }
+  send_query(nic, health, stripe_id);
+  loss_detector_.await_query_reply(profile, stripe_id, now);
+}
+
+void Sender::begin_silence(std::uint32_t connection_index, Picoseconds now) {
+  SendConnection& connection = connections_[connection_index];
+  connection.is_silent = true;
+  if (!connection.has_silence_timer) {
+    connection.has_silence_timer = true;
+    silence_timers_.push(now, connection_index);
+  }
 }
 
 void Sender::probe_silent_peer(NicContext& nic, std::uint32_t connection_index, Picoseconds now) {

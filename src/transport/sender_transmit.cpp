@@ -167,14 +167,12 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
   SendConnection& connection = connections_[connection_index];
   SentStripe* repair = connection.first_repair == kNoIndex ? nullptr : find_repair(connection);
   const std::uint32_t first_member = repair != nullptr ? find_lowest_bit(repair->lost) : 0;
-  const bool is_adaptive = nscc_windows_.empty();
+  const bool is_adaptive = nscc_windows_.empty() && host_windows_.empty();
   const std::uint32_t max_count = std::min(
       repair != nullptr
           ? static_cast<std::uint32_t>(std::countr_one(std::uint32_t{repair->lost} >> first_member))
           : connection.writes.count_sendable_packets(writes_, profile.sequence_range),
-      is_adaptive
-          ? connection.window.get_burst_limit(profile, connection.in_flight_count)
-          : nscc_windows_[connection_index].get_burst_limit(profile, connection.in_flight_count));
+      get_burst_limit(profile, connection_index));
   if (max_count == 0 || connection.is_silent) {
     return Turn::kBlocked;
   }
@@ -182,7 +180,7 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
     return Turn::kPaced;
   }
   if (!loss_detector_.can_add_stripe(repair != nullptr) ||
-      (repair == nullptr && is_adaptive && !nic_window_.is_open(in_flight_count_))) {
+      (repair == nullptr && nscc_windows_.empty() && !nic_window_.is_open(in_flight_count_))) {
     return Turn::kNicWindowFull;
   }
   PortPacer::ReadyPorts ready = opportunity.ready;
@@ -239,6 +237,17 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
     PathHealth::probe_peer_planes(nic, connection.paths, opportunity.now);
   }
   return Turn::kSent;
+}
+
+std::uint32_t Sender::get_burst_limit(const Profile& profile,
+                                      std::uint32_t connection_index) const {
+  const SendConnection& connection = connections_[connection_index];
+  if (!host_windows_.empty()) {
+    return host_windows_[connection_index].get_burst_limit(profile, connection.in_flight_count);
+  }
+  return nscc_windows_.empty()
+             ? connection.window.get_burst_limit(profile, connection.in_flight_count)
+             : nscc_windows_[connection_index].get_burst_limit(profile, connection.in_flight_count);
 }
 
 SentStripe* Sender::find_repair(SendConnection& connection) {

@@ -1,0 +1,74 @@
+#include "transport/host_window.hpp"
+
+#include <algorithm>
+#include <limits>
+
+#include "transport/packet.hpp"
+
+namespace spray::transport {
+namespace {
+
+constexpr float kUnmeasured = std::numeric_limits<float>::max();
+constexpr float kMinSize = 2 * kMaxStripeSize;
+constexpr float kInitialSize = 8 * kMaxStripeSize;
+
+// Three times the loss of a gray link.
+constexpr float kToleratedLossShare = 0.06F;
+constexpr std::uint32_t kMinSampleCount = 128;
+
+// After a cut the growth restarts here, and recovers by kGrowthRecovery in each round.
+constexpr float kMinGrowth = 1.0F / 256;
+constexpr float kGrowthRecovery = 1.25F;
+
+}  // namespace
+
+HostWindow::HostWindow(const Profile& profile)
+    : size_(std::min(kInitialSize, profile.max_window)),
+      base_round_trip_(kUnmeasured),
+      shortest_round_trip_(kUnmeasured) {}
+
+void HostWindow::handle_feedback(const Profile& profile, const CongestionFeedback& feedback,
+                                 std::uint32_t in_flight_count, Picoseconds now) {
+  peak_in_flight_ = std::max(peak_in_flight_, in_flight_count);
+  sample_count_ += feedback.arrived_count + feedback.dropped_count;
+  lost_count_ += feedback.dropped_count;
+  marked_count_ += feedback.is_marked ? feedback.arrived_count : 0;
+  if (feedback.arrived_count == 0) {
+    return;
+  }
+  shortest_round_trip_ =
+      std::min(shortest_round_trip_, feedback.base_round_trip + feedback.queueing_delay);
+  if (feedback.send_time >= round_start_time_) {
+    finish_round(profile);
+    round_start_time_ = now;
+    shortest_round_trip_ = kUnmeasured;
+    peak_in_flight_ = 0;
+  }
+}
+
+void HostWindow::finish_round(const Profile& profile) {
+  // A delay that persists at the smallest window is not this connection's queue: the route changed.
+  base_round_trip_ =
+      size_ <= kMinSize ? shortest_round_trip_ : std::min(base_round_trip_, shortest_round_trip_);
+  const float target_round_trip =
+      base_round_trip_ + std::max(convert_to_float(profile.target_delay), base_round_trip_ / 4);
+  // Half of the correction, since its effect shows a round later.
+  float change = std::min((target_round_trip / shortest_round_trip_ - 1) / 2, max_growth_);
+  max_growth_ = std::min(max_growth_ * kGrowthRecovery, 1.0F);
+
+  if (sample_count_ >= kMinSampleCount) {
+    const float loss_share = static_cast<float>(lost_count_) / static_cast<float>(sample_count_);
+    const float mark_share = static_cast<float>(marked_count_) / static_cast<float>(sample_count_);
+    const float cut = std::max(loss_share > kToleratedLossShare ? loss_share : 0, mark_share / 2);
+    if (cut > 0) {
+      change = std::min(change, -std::min(cut, 0.5F));
+      max_growth_ = kMinGrowth;
+    }
+    sample_count_ = lost_count_ = marked_count_ = 0;
+  }
+  // One packet more equalizes competing windows. A window that is not used does not grow.
+  const float size_limit = std::max(size_, 2 * static_cast<float>(peak_in_flight_));
+  size_ = std::min({std::max(size_ * (1 + change) + 1, kMinSize), size_limit, profile.max_window});
+}
+
+}  // namespace spray::transport

@@ -1,0 +1,49 @@
+#pragma once
+
+#include "transport/congestion_feedback.hpp"
+#include "transport/profile.hpp"
+
+namespace spray::transport {
+
+// One connection's congestion window on a host network, whose rate, delay and buffers are unknown.
+// Once a round trip, it moves to the size at which the measured rate fills the target delay. It
+// uses the round's shortest delay, which scheduling noise and reordering do not raise. Losses count
+// only above a share that a faulty link would not explain (journal/udp-congestion-control.md).
+class HostWindow {
+ public:
+  HostWindow() = default;
+  explicit HostWindow(const Profile& profile);
+
+  // Packets that may be sent as one stripe with `in_flight_count` outstanding; 0 if none.
+  [[nodiscard]] std::uint32_t get_burst_limit(const Profile& profile,
+                                              std::uint32_t in_flight_count) const {
+    return static_cast<float>(in_flight_count) < size_ ? profile.stripe_size : 0;
+  }
+
+  // The round trip of `feedback` is its base round trip plus its queueing delay.
+  void handle_feedback(const Profile& profile, const CongestionFeedback& feedback,
+                       std::uint32_t in_flight_count, Picoseconds now);
+
+  // Packets that had been declared lost arrived after all.
+  void record_late_arrivals(std::uint32_t packet_count) {
+    lost_count_ -= std::min(lost_count_, packet_count);
+  }
+
+  [[nodiscard]] float get_size() const { return size_; }
+
+ private:
+  void finish_round(const Profile& profile);
+
+  Picoseconds round_start_time_{0};
+  float size_ = 0;
+  float max_growth_ = 1;  // Share of `size_` in one round.
+  float base_round_trip_ = 0;
+  float shortest_round_trip_ = 0;     // In this round.
+  std::uint32_t peak_in_flight_ = 0;  // In this round.
+  // Since the share of losses was last judged.
+  std::uint32_t sample_count_ = 0;
+  std::uint32_t lost_count_ = 0;
+  std::uint32_t marked_count_ = 0;
+};
+
+}  // namespace spray::transport
