@@ -33,6 +33,8 @@ if(SPRAY_SANITIZERS)
   add_compile_options(-fsanitize=${SPRAY_SANITIZERS} -fno-sanitize-recover=all
                       -fno-omit-frame-pointer)
   add_link_options(-fsanitize=${SPRAY_SANITIZERS})
+  # Asio has atomic fences. ThreadSanitizer ignores them, which can add reports but hide none.
+  add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-tsan>)
 endif()
 
 # A sanitizer's runtime intercepts the shared C++ library.
