@@ -59,7 +59,14 @@ bool is_outage(const Fault& fault) {
 
 bool is_signalled(const Fault& fault) { return is_outage(fault) && !fault.is_silent; }
 
-// A flap is in effect only while its link is down.
+// Whether the target of `fault`, which affects a link of `hop`, contains the switch that feeds it.
+bool contains_feeding_switch(const Fault& fault, Hop hop) {
+  const FaultTarget feeder = hop == Hop::kSpineToLeaf ? FaultTarget::kSpine : FaultTarget::kLeaf;
+  return hop != Hop::kNicToLeaf && (fault.target == feeder || fault.target == FaultTarget::kPlane);
+}
+
+}  // namespace
+
 bool is_in_effect(const Fault& fault, Picoseconds time) {
   return time >= fault.start && time < fault.end &&
          (fault.kind != FaultKind::kFlap || (time - fault.start) % fault.period < fault.down_time);
@@ -79,14 +86,6 @@ Picoseconds find_next_change(const Fault& fault, Picoseconds time) {
   return std::min(fault.end,
                   time - phase + (phase < fault.down_time ? fault.down_time : fault.period));
 }
-
-// Whether the target of `fault`, which affects a link of `hop`, contains the switch that feeds it.
-bool contains_feeding_switch(const Fault& fault, Hop hop) {
-  const FaultTarget feeder = hop == Hop::kSpineToLeaf ? FaultTarget::kSpine : FaultTarget::kLeaf;
-  return hop != Hop::kNicToLeaf && (fault.target == feeder || fault.target == FaultTarget::kPlane);
-}
-
-}  // namespace
 
 FaultSchedule::FaultSchedule(const Topology& topology, std::span<const Fault> faults,
                              std::uint64_t seed)

@@ -19,6 +19,11 @@ using FaultSpan = std::span<const std::uint32_t>;
 inline constexpr std::uint32_t kNoFault = std::numeric_limits<std::uint32_t>::max();
 inline constexpr std::uint32_t kNoFlippedBit = std::numeric_limits<std::uint32_t>::max();
 
+// A flap is in effect only while its link is down.
+bool is_in_effect(const Fault& fault, Picoseconds time);
+// The first instant after `time` at which is_in_effect can change, or kNever.
+Picoseconds find_next_change(const Fault& fault, Picoseconds time);
+
 // What a link does to one packet. The link's state at the start of the transmission decides.
 struct Transmission {
   Picoseconds duration;

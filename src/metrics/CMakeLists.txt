@@ -1,1 +1,1 @@
-spray_add_library(metrics spray_workload)
+spray_add_library(metrics spray_fabric spray_workload)

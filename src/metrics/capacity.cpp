@@ -5,6 +5,8 @@
 #include <numeric>
 #include <utility>
 
+#include "fabric/fault_schedule.hpp"
+
 namespace spray::metrics {
 namespace {
 
@@ -28,8 +30,7 @@ struct LinkState {
 };
 
 bool is_active(const Fault& fault, FaultDirection direction, Picoseconds time) {
-  return time >= fault.start && time < fault.end && reduces_capacity(fault, direction) &&
-         (fault.kind != FaultKind::kFlap || (time - fault.start) % fault.period < fault.down_time);
+  return reduces_capacity(fault, direction) && fabric::is_in_effect(fault, time);
 }
 
 }  // namespace
@@ -42,16 +43,7 @@ bool reduces_capacity(const Fault& fault, FaultDirection direction) {
 Picoseconds get_next_change(const FaultList& faults, Picoseconds time) {
   Picoseconds next_change = kNever;
   for (const Fault* fault : faults) {
-    if (time < fault->start) {
-      next_change = std::min(next_change, fault->start);
-    } else if (time < fault->end) {
-      next_change = std::min(next_change, fault->end);
-      if (fault->kind == FaultKind::kFlap) {
-        const Picoseconds phase = (time - fault->start) % fault->period;
-        const Picoseconds edge = phase < fault->down_time ? fault->down_time : fault->period;
-        next_change = std::min(next_change, time - phase + edge);
-      }
-    }
+    next_change = std::min(next_change, fabric::find_next_change(*fault, time));
   }
   return next_change;
 }

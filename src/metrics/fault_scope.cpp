@@ -37,6 +37,15 @@ bool covers_paths(const Fault& fault, const Topology& topology, NicId nic) {
           ((location.plane_mask >> fault.plane) & 1) != 0);
 }
 
+bool covers_connection(const Fault& fault, const Topology& topology, NicId source,
+                       NicId destination) {
+  if (topology.get_location(source).leaf == topology.get_location(destination).leaf) {
+    return (get_covered_ports(fault, topology, source) |
+            get_covered_ports(fault, topology, destination)) != 0;
+  }
+  return covers_paths(fault, topology, source) || covers_paths(fault, topology, destination);
+}
+
 std::optional<LinkId> get_lossy_link(const Fault& fault) {
   const bool is_lossy = fault.kind == FaultKind::kDown || fault.kind == FaultKind::kFlap ||
                         fault.kind == FaultKind::kDrop || fault.kind == FaultKind::kCorrupt;

@@ -19,6 +19,9 @@ PlaneMask get_covered_ports(const Fault& fault, const Topology& topology, NicId 
 bool covers_fabric_links(const Fault& fault, std::uint32_t leaf);
 // Whether `fault` covers a link of `nic`, or a fabric link of its leaf in one of its planes.
 bool covers_paths(const Fault& fault, const Topology& topology, NicId nic);
+// Whether `fault` covers a link that packets between the two NICs can take.
+bool covers_connection(const Fault& fault, const Topology& topology, NicId source,
+                       NicId destination);
 
 // The link of `fault`, if its target is one link and its kind loses packets.
 std::optional<LinkId> get_lossy_link(const Fault& fault);

@@ -85,14 +85,14 @@ void RecoveryTracker::start_judging(const Window& window, const FaultList& fault
     return;
   }
   const NicId nic = context_.get_nics()[window.nic_index];
-  std::vector<NicId> path_ends{nic};
+  std::vector<NicId> sources;
   for (std::uint32_t index = 0; index < context_.plan->get_incoming_count(nic); ++index) {
-    path_ends.push_back(context_.plan->get_incoming_write(chunk.step, nic, index).source);
+    sources.push_back(context_.plan->get_incoming_write(chunk.step, nic, index).source);
   }
   const auto end_fault = find_first_start(faults, window.end_time + kSlot);
   for (auto fault = first_fault; fault != end_fault; ++fault) {
-    const bool is_affected = std::any_of(path_ends.begin(), path_ends.end(), [&](NicId path_end) {
-      return covers_paths(**fault, *context_.topology, path_end);
+    const bool is_affected = std::any_of(sources.begin(), sources.end(), [&](NicId source) {
+      return covers_connection(**fault, *context_.topology, source, nic);
     });
     if (is_affected && window.size != 0 && is_saturated(window, faults, chunk.step)) {
       const std::uint32_t fault_index = fault_selector_.get_index(**fault);

@@ -135,12 +135,6 @@ std::vector<std::uint32_t> select_largest_indices(
   return indices;
 }
 
-std::string describe_link(const metrics::LinkId& link) {
-  return link.scope == metrics::LinkId::Scope::kNicLink
-             ? fmt::format("plane {}, NIC {}", link.plane, link.node)
-             : fmt::format("plane {}, leaf {}, spine {}", link.plane, link.node, link.spine);
-}
-
 std::string describe_resource(const metrics::IdealBound& bound) {
   constexpr std::array kPrefixes{"the ports out of NIC",  "the ports into NIC",
                                  "the uplinks of leaf",   "the spine links into leaf",

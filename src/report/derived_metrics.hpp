@@ -40,9 +40,6 @@ std::vector<std::uint32_t> select_largest_indices(
     std::size_t count, std::size_t limit,
     const std::function<std::int64_t(std::uint32_t)>& get_weight);
 
-// For people, such as "plane 3, leaf 5, spine 9".
-std::string describe_link(const metrics::LinkId& link);
-
 // For people, such as "the ports into NIC 17".
 std::string describe_resource(const metrics::IdealBound& bound);
 

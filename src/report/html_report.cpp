@@ -3,9 +3,11 @@
 #include <algorithm>
 #include <array>
 #include <nlohmann/json.hpp>
+#include <span>
 #include <vector>
 
 #include "report/derived_metrics.hpp"
+#include "report/link_groups.hpp"
 #include "report/summary_json.hpp"
 #include "report/write_causes.hpp"
 #include "scenario/names.hpp"
@@ -20,7 +22,7 @@ constexpr std::size_t kMaxPointCount = 1000;
 constexpr std::size_t kMaxDistributionPointCount = 250;
 constexpr std::size_t kMaxFaultCount = 200;
 constexpr std::size_t kMaxBlockCount = 32;
-constexpr std::size_t kMaxLinkCount = 12;
+constexpr std::size_t kMaxLinkCount = 50;
 constexpr std::size_t kMaxMapCellCount = 4096;
 
 constexpr std::size_t divide_rounding_up(std::size_t dividend, std::size_t divisor) {
@@ -191,29 +193,19 @@ Json make_maps(const RunSummary& summary) {
   return {{"leaves_per_column", group_size}, {"tiers", tier_maps}, {"fault_losses", losses}};
 }
 
-// The links with the largest non-zero `member`.
-Json make_links(const metrics::Totals& totals, std::uint64_t metrics::LinkTotals::*member) {
-  using Entry = std::pair<metrics::LinkId, metrics::LinkTotals>;
-  std::vector<Entry> largest;
-  std::uint64_t link_count = 0;
-  for (const auto& [link, link_totals] : totals.links) {
-    if (link_totals.*member != 0) {
-      ++link_count;
-      metrics::insert_top_element(largest, Entry{link, link_totals}, kMaxLinkCount,
-                                  [&](const Entry& left, const Entry& right) {
-                                    return left.second.*member > right.second.*member;
-                                  });
-    }
+Json make_links(const RunSummary& summary, LinkCounter counter) {
+  const std::vector<LinkGroup> groups =
+      group_links(summary.topology, summary.results.totals.links, counter);
+  Json rows = Json::array();
+  for (const LinkGroup& group : std::span(groups).first(std::min(groups.size(), kMaxLinkCount))) {
+    rows.push_back({{"name", group.name},
+                    {"links", group.link_count},
+                    {"lost_packets", group.totals.lost_packets},
+                    {"retirements", group.totals.retirement_count},
+                    {"restorations", group.totals.restoration_count},
+                    {"first_retirement_ns", make_time_json(group.totals.first_retirement_time)}});
   }
-  Json links = Json::array();
-  for (const auto& [link, link_totals] : largest) {
-    links.push_back({{"name", describe_link(link)},
-                     {"lost_packets", link_totals.lost_packets},
-                     {"retirements", link_totals.retirement_count},
-                     {"restorations", link_totals.restoration_count},
-                     {"first_retirement_ns", make_time_json(link_totals.first_retirement_time)}});
-  }
-  return {{"count", link_count}, {"largest", links}};
+  return {{"count", groups.size()}, {"largest", rows}};
 }
 
 Json make_slow_writes(const RunSummary& summary, const std::vector<metrics::SlowWrite>& writes) {
@@ -246,8 +238,8 @@ std::string format_html_report(const RunSummary& summary) {
   data["traffic"] = make_traffic(summary);
   data["faults"] = make_faults(summary);
   data["maps"] = make_maps(summary);
-  data["lossy_links"] = make_links(totals, &metrics::LinkTotals::lost_packets);
-  data["retired_links"] = make_links(totals, &metrics::LinkTotals::retirement_count);
+  data["lossy_links"] = make_links(summary, &metrics::LinkTotals::lost_packets);
+  data["retired_links"] = make_links(summary, &metrics::LinkTotals::retirement_count);
   data["last_writes"] = make_slow_writes(summary, totals.last_writes);
   data["longest_writes"] = make_slow_writes(summary, totals.longest_writes);
 

@@ -12,6 +12,13 @@
 #include "base/error.hpp"
 
 namespace spray::report {
+namespace {
+
+std::filesystem::path get_temporary_path(const std::filesystem::path& path) {
+  return path.string() + ".partial";
+}
+
+}  // namespace
 
 OutputFile::OutputFile(std::filesystem::path path)
     : path_(std::move(path)),
@@ -64,7 +71,7 @@ void OutputFile::throw_system_error() const {
 }
 
 void replace_file(const std::filesystem::path& path, std::string_view contents) {
-  const std::filesystem::path temporary_path = path.string() + ".tmp";
+  const std::filesystem::path temporary_path = get_temporary_path(path);
   OutputFile file(temporary_path);
   file.truncate_to(0);
   file.append_text(contents);
@@ -73,6 +80,15 @@ void replace_file(const std::filesystem::path& path, std::string_view contents) 
   if (error) {
     throw RunError(fmt::format("cannot write {}: {}", path.string(), error.message()));
   }
+}
+
+void check_file_replaceable(const std::filesystem::path& path) {
+  try {
+    const OutputFile file(get_temporary_path(path));
+  } catch (const RunError& error) {
+    throw InputError(error.what());
+  }
+  std::filesystem::remove(get_temporary_path(path));
 }
 
 }  // namespace spray::report

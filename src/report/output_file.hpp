@@ -32,4 +32,7 @@ class OutputFile {
 // Replaces the file at `path` in one step, so that a reader never sees a part of `contents`.
 void replace_file(const std::filesystem::path& path, std::string_view contents);
 
+// Throws InputError unless replace_file can create its temporary file beside `path`.
+void check_file_replaceable(const std::filesystem::path& path);
+
 }  // namespace spray::report

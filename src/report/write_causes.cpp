@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <array>
 
 #include "metrics/resource_bound.hpp"
 #include "metrics/write_rows.hpp"
@@ -14,11 +15,12 @@ namespace {
 
 using metrics::ResourceKind;
 
-// A lower bound explains a time if it is at least this share of it.
-constexpr double kExplainedShare = 0.8;
+// A lower bound explains a write's time if it is at least this share of it.
+constexpr double kOwnSizeShare = 0.8;
+constexpr double kSharedLoadShare = 0.6;
 
-bool explains_time(Picoseconds bound, Picoseconds time) {
-  return static_cast<double>(bound.count()) >= kExplainedShare * static_cast<double>(time.count());
+bool explains_time(Picoseconds bound, Picoseconds time, double share) {
+  return static_cast<double>(bound.count()) >= share * static_cast<double>(time.count());
 }
 
 class CauseFinder {
@@ -38,23 +40,18 @@ class CauseFinder {
     }
     if (losses.lost_packets != 0 && losses.last_repair_time >= record_.placement_time) {
       return {"packet loss",
-              fmt::format("Its last bytes replaced a packet lost {} earlier to the {}.",
+              fmt::format("Its last bytes replaced a packet lost {} earlier to {}.",
                           format_time(losses.last_repair_duration), describe_loss_fault())};
     }
     const Picoseconds duration = record_.completion_time - record_.post_time;
     const Picoseconds own_time = compute_own_time();
     const std::string own_text = fmt::format("Alone it needs {}", format_time(own_time));
-    if (explains_time(own_time, duration)) {
+    if (explains_time(own_time, duration, kOwnSizeShare)) {
       return {"own size", own_text + " at line rate." + describe_losses()};
     }
     const metrics::IdealBound bound = find_largest_bound();
-    if (explains_time(bound.duration, get_busy_time())) {
-      const bool is_port = bound.kind <= ResourceKind::kNicInbound;
-      const bool is_outbound =
-          bound.kind == ResourceKind::kNicOutbound || bound.kind == ResourceKind::kLeafUplinks;
-      return {is_port ? (is_outbound ? "busy sender" : "busy receiver") : "busy leaf",
-              fmt::format("It shares {}, whose load needs {}.{}", describe_resource(bound),
-                          format_time(bound.duration), describe_losses())};
+    if (explains_time(bound.duration, get_busy_time(), kSharedLoadShare)) {
+      return describe_shared_load(bound);
     }
     if (losses.lost_packets != 0) {
       return {"packet loss", own_text + "." + describe_losses()};
@@ -63,8 +60,7 @@ class CauseFinder {
       return {"fault on path", own_text + "; it lost no packet to a fault." + faults};
     }
     if (write_.receiver_trimmed_packets != 0) {
-      return {"congestion", fmt::format("{}. Full queues trimmed {} packets to its receiver.",
-                                        own_text, format_count(write_.receiver_trimmed_packets))};
+      return {"congestion", own_text + "." + describe_trims()};
     }
     return {"queueing", own_text + "; no fault, trim or overloaded link explains the rest."};
   }
@@ -116,17 +112,36 @@ class CauseFinder {
     return bound;
   }
 
+  [[nodiscard]] WriteCause describe_shared_load(const metrics::IdealBound& bound) const {
+    constexpr std::array kCategories{"busy sender", "busy receiver", "busy uplinks",
+                                     "busy downlinks"};
+    std::string text = fmt::format("It shares {}, whose load needs {}.", describe_resource(bound),
+                                   format_time(bound.duration));
+    if (bound.kind != ResourceKind::kNicOutbound && write_.receiver_trimmed_packets != 0) {
+      text += describe_trims();
+    }
+    return {kCategories.at(static_cast<std::size_t>(bound.kind)), text + describe_losses()};
+  }
+
+  [[nodiscard]] std::string describe_trims() const {
+    return fmt::format(" Its receiver got {} trimmed packets.",
+                       format_count(write_.receiver_trimmed_packets));
+  }
+
   [[nodiscard]] std::string describe_loss_fault() const {
-    return "fault " + describe_fault(summary_->scenario.faults.at(write_.losses.last_repair_fault));
+    const std::uint32_t index = write_.losses.last_repair_fault;
+    return fmt::format("fault {}, {}", index, describe_fault(summary_->scenario.faults.at(index)));
   }
 
   [[nodiscard]] std::string describe_losses() const {
     if (write_.losses.lost_packets == 0) {
       return {};
     }
-    return fmt::format(" It lost {} of its packets, the last to the {}, repaired in {}.",
-                       format_count(write_.losses.lost_packets), describe_loss_fault(),
-                       format_time(write_.losses.last_repair_duration));
+    return fmt::format(" It lost {} of its packets, the last at {} to {}.",
+                       format_count(write_.losses.lost_packets),
+                       format_time(write_.losses.last_repair_time -
+                                   write_.losses.last_repair_duration - write_.step_start),
+                       describe_loss_fault());
   }
 
   // The faults on the write's paths while it was open; those on an end's own ports come first.
@@ -139,9 +154,7 @@ class CauseFinder {
     metrics::FaultList faults = metrics::select_faults(summary_->scenario.faults, record_.post_time,
                                                        record_.completion_time + Picoseconds{1});
     std::erase_if(faults, [&](const Fault* fault) {
-      return is_local_ ? !covers_ports(fault)
-                       : !metrics::covers_paths(*fault, topology, record_.source) &&
-                             !metrics::covers_paths(*fault, topology, record_.destination);
+      return !metrics::covers_connection(*fault, topology, record_.source, record_.destination);
     });
     if (faults.empty()) {
       return {};

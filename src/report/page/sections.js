@@ -1,11 +1,12 @@
 // Fills each section of the page from the run's data.
 
-const data = JSON.parse(document.getElementById("data").textContent);
+const data = JSON.parse(document.getElementById("data").textContent.replace(/(\d) ?us\b/g, "$1\u00a0µs"));
 const {setup, packets} = data;
 const slowestStep = data.step_details.find(({step}) => step === data.slowest_step);
 
 // A receiver is hot if it takes this many times the mean of all receivers.
 const HOT_RECEIVER_RATIO = 1.25;
+const MAX_LOSS_FINDING_COUNT = 3;
 const TIER_NAMES = ["leaf uplinks", "spine ports", "leaf downlinks"];
 
 function getHost(nic) {
@@ -80,18 +81,19 @@ function findLastWrite() {
   ];
 }
 
-function findLossyLink() {
-  const {count, largest: [link]} = data.lossy_links;
-  if (!link) {
-    return null;
-  }
-  const retirements = link.retirements === 0 ? "No NIC retired it." :
-    `NICs retired it ${formatCount(link.retirements, "time")}, first at ${formatTime(link.first_retirement_ns)}.`;
-  return [
-    `${count === 1 ? "Lossy link" : `Worst of ${formatNumber(count)} lossy links`}: ${link.name}.`,
+function findLossyLinks() {
+  const {count, largest} = data.lossy_links;
+  const findings = largest.slice(0, MAX_LOSS_FINDING_COUNT).map((link) => [
+    `Lossy ${link.name}.`,
     `It lost ${formatCount(link.lost_packets, "data packet")}, ` +
-        `${formatShare(link.lost_packets, packets.dropped_by_faults)} of all link losses. ${retirements}`,
-  ];
+        `${formatShare(link.lost_packets, packets.dropped_by_faults)} of all losses on links. ` +
+        (link.retirements === 0 ? "No NIC retired it." :
+          `NICs first retired ${link.links > 1 ? "a link of it" : "it"} at ${formatTime(link.first_retirement_ns)}.`),
+  ]);
+  if (count > findings.length) {
+    findings.at(-1)[1] += ` ${formatCount(count - findings.length, "other location")} lost fewer.`;
+  }
+  return findings;
 }
 
 function findHotReceiver(step) {
@@ -121,7 +123,7 @@ function findCongestion() {
 
 function showFindings() {
   const receiverSteps = data.step_details.length <= 2 ? data.step_details : [slowestStep];
-  const findings = [findErrors(), findBottleneck(), findLastWrite(), findLossyLink(),
+  const findings = [findErrors(), findBottleneck(), findLastWrite(), ...findLossyLinks(),
     ...receiverSteps.map(findHotReceiver), findCongestion()];
   setContent("findings", ...findings.filter(Boolean).map(
       ([title, text]) => createElement("li", createElement("strong", title), " ", text)));
@@ -225,12 +227,36 @@ function describeOmission(rowCount, totalCount, order) {
 
 function showLinks(id, {count, largest}, order, emptyText) {
   setContent(id, createTable(largest, [
-    ["Link", (link) => link.name, true],
-    ["Lost packets", (link) => formatNumber(link.lost_packets)],
+    ["Location", (link) => link.name, true],
+    ["Links", (link) => formatNumber(link.links)],
+    ["Lost", (link) => formatNumber(link.lost_packets)],
     ["Retired", (link) => formatNumber(link.retirements)],
     ["Restored", (link) => formatNumber(link.restorations)],
     ["First retired", (link) => formatTime(link.first_retirement_ns)],
   ], emptyText), describeOmission(largest.length, count, order));
+}
+
+function showCounters() {
+  const tiers = Object.values(data.tiers).map((tier, index) => ({name: TIER_NAMES[index], ...tier}));
+  const counters = [
+    ["Data packets, first transmissions", packets.data],
+    ["Retransmissions", packets.retransmitted],
+    ["Arrived when already placed", packets.spurious],
+    ["Losses detected after 6 round trips", packets.timeouts],
+    ["Control packets", packets.control],
+    ["Connections", data.connections],
+    ["Bytes of transport state for each", data.connection_state_bytes],
+  ];
+  setContent("counters", createTable(counters, [
+    ["Transport", ([label]) => label, true],
+    ["Total", ([, value]) => formatNumber(value)],
+  ]), createTable(tiers, [
+    ["Switch ports", (tier) => tier.name, true],
+    ["Trimmed", (tier) => formatNumber(tier.trimmed)],
+    ["Dropped data", (tier) => formatNumber(tier.dropped)],
+    ["Dropped headers", (tier) => formatNumber(tier.dropped_headers + tier.dropped_control)],
+    ["Peak queue", (tier) => formatSize(tier.peak_queue_bytes)],
+  ]));
 }
 
 function showTraffic() {
@@ -277,8 +303,9 @@ if (slowestStep) {
   showTimeCharts();
   showWrites();
   showMaps();
-  showLinks("lossy-links", data.lossy_links, "links that lost most", "No link lost a data packet.");
-  showLinks("retired-links", data.retired_links, "links retired most often", "No NIC retired a link.");
+  showLinks("lossy-links", data.lossy_links, "locations that lost most", "No link lost a data packet.");
+  showLinks("retired-links", data.retired_links, "locations retired most often", "No NIC retired a link.");
+  showCounters();
   showTraffic();
   showFaults();
 } else {

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/topology.hpp"
+#include "metrics/result_chunk.hpp"
+
+namespace spray::report {
+
+// One link, or the links of one switch or plane.
+struct LinkGroup {
+  std::string name;  // Such as "link (plane 3, leaf 5, spine 9)" or "spine (plane 3, spine 9)".
+  std::uint64_t link_count = 0;
+  metrics::LinkTotals totals;
+};
+
+using LinkCounter = std::uint64_t metrics::LinkTotals::*;
+
+// Locates the links with a non-zero `counter`, without looking at the scenario's faults. Where most
+// links of a plane, spine or leaf have one, they form one group, so that a failed switch does not
+// hide a gray link. Sorted by descending `counter`.
+std::vector<LinkGroup> group_links(
+    const Topology& topology,
+    const metrics::KeyedTable<metrics::LinkId, metrics::LinkTotals>& links, LinkCounter counter);
+
+}  // namespace spray::report
