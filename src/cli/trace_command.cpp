@@ -84,9 +84,8 @@ class TraceCommand : public Command {
   void record_trace(const engine::Model& model, const report::PacketTrace& trace) const {
     std::atomic<bool> is_done = false;
     const auto handle_progress = [&](const engine::Progress& progress) {
-      // A packet that is queued at the end time is reported when it leaves its port.
-      const Picoseconds queue_margin = model.scenario.fabric.get_unloaded_round_trip() * 8;
-      is_done = trace.has_overflowed() || progress.time - queue_margin >= selection_.end_time;
+      is_done = trace.has_overflowed() ||
+                progress.time - engine::get_lookahead(model.scenario) >= selection_.end_time;
     };
     engine::run_simulation(model, {.thread_count = scenario_options_.get_thread_count(),
                                    .handle_result = [](const metrics::ResultChunk&) {},

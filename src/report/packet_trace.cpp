@@ -248,7 +248,7 @@ void PacketTrace::add_event(const HopEvent& event) {
   const bool is_reply =
       event.header.kind == PacketKind::kAck || event.header.kind == PacketKind::kProbeReply;
   if (event.header.source != (is_reply ? selection_.destination : selection_.source) ||
-      event.enqueue_time >= selection_.end_time) {
+      event.start_time >= selection_.end_time) {
     return;
   }
   if (event.enqueue_time < selection_.start_time) {

@@ -1,0 +1,69 @@
+"""Opens report.html in Chromium, and reads what the page shows."""
+
+import os
+import re
+import shutil
+import subprocess
+import unittest
+from collections import Counter
+
+from cli_testing import SCENARIO_DIRECTORY, CliTestCase
+
+BROWSER = shutil.which("chromium") or shutil.which("google-chrome")
+BROWSER_OPTIONS = [
+    "--headless",
+    "--disable-gpu",
+    "--disable-quic",
+    "--no-first-run",
+    "--disable-background-networking",
+    "--disable-component-update",
+    "--disable-sync",
+    "--enable-logging=stderr",
+    *(["--no-sandbox"] if os.geteuid() == 0 else []),
+]
+
+
+@unittest.skipUnless(BROWSER, "needs chromium on PATH")
+class ReportTest(CliTestCase):
+    def render_report(self) -> str:
+        """Returns the DOM of last/report.html after its scripts ran, without those scripts."""
+        profile = f"--user-data-dir={self.directory / 'profile'}"
+        page = (self.directory / "last" / "report.html").as_uri()
+        result = subprocess.run(
+            [str(BROWSER), *BROWSER_OPTIONS, profile, "--dump-dom", page],
+            capture_output=True,
+            text=True,
+            check=True,
+        )
+        # A script error and a blocked request both print to the console.
+        self.assertNotIn(":CONSOLE", result.stderr)
+        return result.stdout.partition("<script")[0]
+
+    def test_report_names_the_gray_link(self) -> None:
+        scenario = str(SCENARIO_DIRECTORY / "gray-ring.toml")
+        self.compute_digest(scenario, "--set=fabric.hosts=32", "--set=traffic.0.rounds=16")
+        page = self.render_report()
+
+        self.assertIn("<strong>Lossy link (plane 3, leaf 5, spine 9).</strong>", page)
+        self.assertGreaterEqual(page.count("<canvas"), 5)
+        self.assertEqual(len(re.findall('class="badge (?:held|broken|not_tested)"', page)), 5)
+
+    def test_report_names_the_hot_receiver(self) -> None:
+        scenario = str(SCENARIO_DIRECTORY / "moe.toml")
+        sizes = '--set=traffic.0.size=["100kB", "800kB"]'
+        self.compute_digest(scenario, "--set=fabric.hosts=32", "--set=job.steps=1", sizes)
+        received_sizes: Counter[str] = Counter()
+        for row in self.read_rows("last/writes.csv"):
+            received_sizes[row["dst"]] += int(row["bytes"])
+
+        [(expected_nic, _)] = received_sizes.most_common(1)
+        self.assertIn(f"Hot receiver: NIC {expected_nic} (", self.render_report())
+
+    def test_report_names_the_fault_behind_failed_writes(self) -> None:
+        crash = '[[fault]]\ntarget = "host"\nkind = "crash"\nhost = 3\nat = "5us"\n'
+        self.write_file("crash.toml", self.read_file("job.toml") + crash)
+        self.run_spray("run", "crash.toml", "--output=last", expected_status=1)
+        page = self.render_report()
+
+        self.assertRegex(page, r"<strong>\d+ writes failed\.</strong>")
+        self.assertIn("On its paths: crash on host (host 3)", page)

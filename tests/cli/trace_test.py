@@ -1,0 +1,96 @@
+"""Tests of `spray trace`."""
+
+import json
+from collections import defaultdict
+from typing import Any
+
+from cli_testing import SMALL_FABRIC, CliTestCase
+
+# One connection, from leaf 0 to leaf 3, over a plane that loses packets.
+LOSSY_SCENARIO = (
+    SMALL_FABRIC
+    + """
+[[traffic]]
+pattern = "list"
+file = "writes.csv"
+
+[[fault]]
+target = "plane"
+kind = "drop"
+probability = 0.05
+"""
+)
+CONNECTION = ("trace", "lossy.toml", "--src=0", "--dst=15")
+
+
+def get_interval(event: Any) -> tuple[int, int]:
+    start_time = round(1000 * event["ts"])
+    return start_time, start_time + round(1000 * event["dur"])
+
+
+class TraceTest(CliTestCase):
+    def setUp(self) -> None:
+        super().setUp()
+        self.write_file("lossy.toml", LOSSY_SCENARIO)
+        self.write_file("writes.csv", "src,dst,bytes,start_ns\n0,15,1048576,0\n")
+
+    def record_events(self, *options: str) -> list[Any]:
+        self.run_spray(*CONNECTION, "--output=trace.json", "--overwrite", *options)
+        return list(json.loads(self.read_file("trace.json"))["traceEvents"])
+
+    def test_trace_has_every_transmission_of_the_run(self) -> None:
+        self.compute_digest("lossy.toml")
+        counts = self.read_summary("last")["packets"]
+        events = self.record_events()
+
+        packets = [event for event in events if event["ph"] == "X" and "fate" in event["args"]]
+        data = [packet for packet in packets if packet["name"].startswith(("data", "repeat"))]
+        repeats = [packet for packet in data if packet["name"].startswith("repeat")]
+        self.assertEqual(len(data) - len(repeats), 256)
+        self.assertEqual(len(repeats), counts["retransmitted"])
+        self.assertEqual(sum(packet["args"]["fate"] == "lost" for packet in data), counts["dropped"])
+        self.assertGreater(counts["dropped"], 0)
+        counters = {event["name"] for event in events if event["ph"] == "C"}
+        self.assertLessEqual({"window", "queueing at spine port"}, counters)
+
+    def test_slices_on_a_track_nest(self) -> None:
+        tracks = defaultdict(list)
+        for event in self.record_events():
+            if event["ph"] == "X":
+                tracks[event["tid"]].append(event)
+
+        self.assertGreater(len(tracks), 2)
+        for events in tracks.values():
+            packet_end_time = hop_end_time = 0
+            for event in events:
+                start_time, end_time = get_interval(event)
+                if "fate" in event["args"]:
+                    self.assertGreaterEqual(start_time, packet_end_time)
+                    packet_end_time, hop_end_time = end_time, start_time
+                else:
+                    self.assertEqual(start_time, hop_end_time)
+                    self.assertLessEqual(end_time, packet_end_time)
+                    hop_end_time = end_time
+
+    def test_trace_does_not_depend_on_the_thread_count(self) -> None:
+        self.assertEqual(self.record_events("--threads=1"), self.record_events("--threads=3"))
+
+    def test_a_time_range_keeps_the_hops_that_start_in_it(self) -> None:
+        def select_hop_times(events: list[Any]) -> list[float]:
+            return sorted(event["ts"] for event in events if event["name"] == "NIC port")
+
+        expected_times = [time for time in select_hop_times(self.record_events()) if time < 20]
+        self.assertEqual(select_hop_times(self.record_events("--until=20us")), expected_times)
+        self.assertGreaterEqual(select_hop_times(self.record_events("--from=20us"))[0], 20)
+
+    def test_bad_input_is_refused(self) -> None:
+        self.write_file("kept.json", "text")
+        for arguments, expected_text in [
+            ((*CONNECTION, "--output=kept.json"), "--overwrite"),
+            ((*CONNECTION, "--output=missing/trace.json"), "missing/trace.json"),
+            ((*CONNECTION, "--output=new.json", "--until=5"), "--until 5"),
+            (("trace", "lossy.toml", "--src=0", "--dst=3", "--output=new.json"), "NIC 15"),
+            (("trace", "lossy.toml", "--src=99", "--dst=3", "--output=new.json"), "--src 99"),
+        ]:
+            self.assertIn(expected_text, self.run_spray(*arguments, expected_status=2))
+        self.assertEqual(self.read_file("kept.json"), "text")

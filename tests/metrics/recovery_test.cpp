@@ -1,0 +1,112 @@
+#include <gtest/gtest.h>
+
+#include <functional>
+
+#include "metrics/metrics_testing.hpp"
+
+namespace spray::metrics {
+namespace {
+
+using namespace std::chrono_literals;
+using test::MeasuredScenario;
+
+// Payload bytes in a microsecond at 800 Gbit/s.
+constexpr double kLineSize = 1e5 * 4096 / 4160;
+
+// The share of the line rate at which NIC 0 receives in a microsecond.
+using RateProfile = std::function<double(int)>;
+
+constexpr std::string_view kSenderLinkDown = R"(
+[[fault]]
+target = "nic-link"
+nic = 3
+plane = 0
+kind = "down"
+at = "100us"
+duration = "300us"
+)";
+
+// Places the 64 MiB of NIC 0, or what fits in 1 ms, at the rate of `get_share`.
+FaultTotals measure_fault(std::string_view faults, const RateProfile& get_share,
+                          const std::vector<std::string>& overrides = {}) {
+  const MeasuredScenario model(std::string(test::kSmallRing).append(faults), overrides);
+  LeafRecorder recorder = model.make_recorder(0);
+  std::uint32_t remaining_size = 64 << 20;
+  for (int time = 0; time < 1000 && remaining_size != 0; ++time) {
+    const auto size =
+        std::min(remaining_size, static_cast<std::uint32_t>(get_share(time) * kLineSize));
+    if (size != 0) {
+      recorder.record_placement(0, {}, 0, size, time * 1us + 500ns);
+    }
+    remaining_size -= size;
+    if (time == 130) {
+      LeafRecorder restored = model.make_recorder(0);
+      test::restore_state(restored, test::save_state(recorder));
+      recorder = std::move(restored);
+    }
+  }
+  return recorder.end_step(300ms).totals.faults.get_value(0);
+}
+
+// The line rate, then nothing in [100, `outage_end`), then `later_share`.
+RateProfile make_outage(int outage_end, double later_share) {
+  return [=](int time) { return time < 100 ? 1.0 : (time < outage_end ? 0.0 : later_share); };
+}
+
+TEST(RecoveryTest, IsZeroIfGoodputStaysAboveTheShareOfTheSurvivingCapacity) {
+  // 85% of seven planes is 74.4% of the line rate.
+  EXPECT_EQ(measure_fault(kSenderLinkDown, make_outage(100, 0.75)).recovery.duration, 0us);
+}
+
+TEST(RecoveryTest, EndsAtTheFirstWindowAfterWhichAllPass) {
+  // A window passes with 17 of its 20 us at the surviving rate, so it may start 3 us early.
+  const Recovery recovery = measure_fault(kSenderLinkDown, make_outage(150, 0.876)).recovery;
+  EXPECT_EQ(recovery.duration, 47us);
+  EXPECT_EQ(recovery.nic, 0);
+}
+
+TEST(RecoveryTest, DoesNotDependOnTheOutputBins) {
+  EXPECT_EQ(measure_fault(kSenderLinkDown, make_outage(150, 0.876),
+                          {"output.bin=333ns", "output.watch_nics=all"})
+                .recovery.duration,
+            47us);
+}
+
+TEST(RecoveryTest, LastsUntilTheFaultEndsIfGoodputNeverReturns) {
+  EXPECT_EQ(measure_fault(kSenderLinkDown, make_outage(100, 0.74)).recovery.duration, 281us);
+  EXPECT_EQ(measure_fault(kSenderLinkDown, make_outage(1000, 0.0)).recovery.duration, 281us);
+}
+
+TEST(RecoveryTest, CountsARelapseUnlessAnotherFaultCameFirst) {
+  const std::string faults =
+      std::string(kSenderLinkDown) + "[[fault]]\ntarget = 'spine'\nkind = 'down'\nat = '200us'\n";
+  const FaultTotals totals =
+      measure_fault(faults, [](int time) { return time >= 250 && time < 270 ? 0.0 : 1.0; });
+  EXPECT_GT(totals.recovery.duration, 150us);
+  EXPECT_EQ(totals.isolated_recovery.duration, 0us);
+}
+
+TEST(RecoveryTest, IgnoresTheTailOfTheTraffic) {
+  const auto get_share = [](int time) { return time < 670 ? 1.0 : 0.05; };
+  EXPECT_EQ(
+      measure_fault(kSenderLinkDown, get_share, {"fault.0.duration=forever"}).recovery.duration,
+      0us);
+}
+
+TEST(RecoveryTest, IsNotMeasuredOnANicThatWasNotSaturated) {
+  EXPECT_EQ(measure_fault(kSenderLinkDown, [](int) { return 0.8; }).recovery.duration, kUnset);
+}
+
+TEST(RecoveryTest, JudgesSaturationAgainstAnOversubscribedLeafsShare) {
+  const auto get_share = [](int) { return 0.45; };
+  EXPECT_EQ(measure_fault(kSenderLinkDown, get_share, {"fabric.spines=1"}).recovery.duration, 0us);
+}
+
+TEST(RecoveryTest, IsNotMeasuredOnANicThatTheFaultDoesNotAffect) {
+  EXPECT_EQ(
+      measure_fault(kSenderLinkDown, make_outage(150, 1.0), {"fault.0.nic=2"}).recovery.duration,
+      kUnset);
+}
+
+}  // namespace
+}  // namespace spray::metrics

@@ -1,0 +1,153 @@
+#include "report/output_writer.hpp"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "metrics/metrics_testing.hpp"
+#include "support/temporary_directory.hpp"
+
+namespace spray::report {
+namespace {
+
+using namespace std::chrono_literals;
+using metrics::ResultChunk;
+using test::TemporaryDirectory;
+
+class OutputWriterTest : public testing::Test {
+ protected:
+  // The chunks of two steps on two leaves, in that order.
+  [[nodiscard]] std::vector<ResultChunk> make_chunks(Picoseconds write_duration = 700us) const {
+    std::vector<metrics::LeafRecorder> recorders{model_.make_recorder(0), model_.make_recorder(1)};
+    std::vector<ResultChunk> chunks;
+    for (std::uint32_t step = 0; step < 2; ++step) {
+      for (NicId nic = 0; nic < 4; ++nic) {
+        metrics::LeafRecorder& recorder = recorders[nic / 2];
+        recorder.record_placement(nic % 2, {}, 0, 4096, step * 300ms + 20us);
+        recorder.record_ports(nic, metrics::PortTier::kSpine, {.trimmed_packets = 1});
+        recorder.record_write(test::make_ring_write(step, nic, step * 300ms, write_duration));
+        if (nic % 2 == 1) {
+          chunks.push_back(recorder.end_step((step + 1) * 300ms));
+        }
+      }
+    }
+    return chunks;
+  }
+
+  [[nodiscard]] OutputWriter open_writer(const TemporaryDirectory& directory,
+                                         OpenMode mode = OpenMode::kCreate) const {
+    return {model_.scenario, directory.get_path(), mode};
+  }
+
+  // Every file's contents, without the cost of the run.
+  static std::vector<std::string> finish_run(OutputWriter& writer,
+                                             const TemporaryDirectory& directory) {
+    writer.write_summary(RunStatus::kFinished, {});
+    auto summary = nlohmann::json::parse(directory.read_file("summary.json"));
+    summary.erase("run");
+    return {summary.dump(), directory.read_file("writes.csv"),
+            directory.read_file("throughput.csv"), directory.read_file("report.html")};
+  }
+
+  [[nodiscard]] std::vector<std::string> write_files(std::vector<ResultChunk> chunks) const {
+    const TemporaryDirectory directory;
+    OutputWriter writer = open_writer(directory);
+    for (ResultChunk& chunk : chunks) {
+      writer.add_chunk(std::move(chunk));
+    }
+    return finish_run(writer, directory);
+  }
+
+  test::MeasuredScenario model_{test::kSmallRing, {"job.steps=2", "output.watch_nics=all"}};
+  TemporaryDirectory directory_;
+};
+
+TEST_F(OutputWriterTest, FilesDoNotDependOnOrderMergingOrSerialization) {
+  const std::vector<std::string> expected = write_files(make_chunks());
+
+  std::vector<ResultChunk> chunks = make_chunks();
+  std::reverse(chunks.begin(), chunks.end());
+  EXPECT_EQ(write_files(chunks), expected);
+
+  chunks[0].merge(std::move(chunks[1]));
+  test::restore_state(chunks[1], test::save_state(chunks[0]));
+  chunks[0] = {};
+  EXPECT_EQ(write_files(chunks), expected);
+}
+
+TEST_F(OutputWriterTest, ResumingDiscardsTheRowsAfterTheSavedState) {
+  const std::vector<ResultChunk> chunks = make_chunks();
+  std::vector<std::byte> state;
+  {
+    OutputWriter writer = open_writer(directory_);
+    for (std::size_t index = 0; index < chunks.size(); ++index) {
+      state = test::save_state(writer);
+      writer.add_chunk(chunks[index]);
+    }
+  }
+  OutputWriter writer = open_writer(directory_, OpenMode::kResume);
+  test::restore_state(writer, state);
+  writer.add_chunk(chunks.back());
+
+  EXPECT_EQ(finish_run(writer, directory_), write_files(chunks));
+
+  directory_.write_file("writes.csv", "step");
+  EXPECT_THROW(test::restore_state(writer, state), RunError);
+}
+
+TEST_F(OutputWriterTest, AnInterruptLeavesOnlyTheFinishedSteps) {
+  const std::vector<ResultChunk> chunks = make_chunks();
+  OutputWriter writer = open_writer(directory_);
+  for (std::size_t index = 0; index < 3; ++index) {
+    writer.add_chunk(chunks[index]);
+  }
+  writer.write_summary(RunStatus::kInterrupted, {});
+
+  const auto summary = nlohmann::json::parse(directory_.read_file("summary.json"));
+  EXPECT_EQ(summary["status"], "interrupted");
+  EXPECT_EQ(summary["steps"].size(), 1);
+  EXPECT_EQ(summary["writes"]["ok"], 4);
+  EXPECT_EQ(summary["packets"]["trimmed"], 4);
+  EXPECT_EQ(summary["loss_repair_ns"]["max"], nullptr);
+  EXPECT_EQ(std::ranges::count(directory_.read_file("writes.csv"), '\n'), 1 + 4);
+}
+
+TEST_F(OutputWriterTest, WritesASummaryWhenNoStepFinished) {
+  open_writer(directory_).write_summary(RunStatus::kFailed, {});
+
+  const auto summary = nlohmann::json::parse(directory_.read_file("summary.json"));
+  EXPECT_EQ(summary["steps"], nlohmann::json::array());
+  EXPECT_EQ(summary["connection_state_bytes"], nullptr);
+  EXPECT_EQ(summary["promises"][0]["verdict"], "not_tested");
+}
+
+TEST_F(OutputWriterTest, RefusesAChunkThatItAlreadyHas) {
+  const std::vector<ResultChunk> chunks = make_chunks();
+  OutputWriter writer = open_writer(directory_);
+  writer.add_chunk(chunks[0]);
+  EXPECT_THROW(writer.add_chunk(chunks[0]), RunError);
+}
+
+TEST_F(OutputWriterTest, AStepThatBeatsItsFaultFreeIdealFailsTheSelfCheck) {
+  EXPECT_THAT([&] { static_cast<void>(write_files(make_chunks(689us))); },
+              testing::ThrowsMessage<RunError>(testing::HasSubstr("fault-free ideal")));
+}
+
+TEST_F(OutputWriterTest, ReplacesEarlierResultsOnlyOnRequest) {
+  directory_.write_file("summary.json", "{}");
+  EXPECT_THROW(static_cast<void>(open_writer(directory_)), InputError);
+  EXPECT_EQ(directory_.read_file("summary.json"), "{}");
+
+  static_cast<void>(open_writer(directory_, OpenMode::kOverwrite));
+  EXPECT_FALSE(std::filesystem::exists(directory_.get_path() / "summary.json"));
+}
+
+TEST_F(OutputWriterTest, RefusesAnOutputDirectoryThatIsAFile) {
+  EXPECT_THROW(OutputWriter(model_.scenario, directory_.write_file("file", ""), OpenMode::kCreate),
+               InputError);
+}
+
+}  // namespace
+}  // namespace spray::report
