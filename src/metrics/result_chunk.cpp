@@ -98,8 +98,8 @@ bool has_later_completion(const SlowWrite& left, const SlowWrite& right) {
 }
 
 bool is_busier(const ReceiverLoad& left, const ReceiverLoad& right) {
-  return std::tie(right.placed_size, left.step, left.nic) <
-         std::tie(left.placed_size, right.step, right.nic);
+  return std::tie(right.placed_size, right.last_placement_offset, left.step, left.nic) <
+         std::tie(left.placed_size, left.last_placement_offset, right.step, right.nic);
 }
 
 void Totals::merge(const Totals& other) {

@@ -3,7 +3,9 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <array>
 #include <map>
+#include <optional>
 #include <utility>
 
 namespace spray::report {
@@ -11,10 +13,13 @@ namespace {
 
 using metrics::LinkId;
 
-// In the order in which they claim a link.
-enum class Component : std::uint8_t { kPlane, kSpine, kLeaf };
+enum class Component : std::uint8_t { kPlane, kHost, kNic, kSpine, kLeaf };
 
-// A plane and, unless the component is that plane, the index of a switch in it.
+// In the order in which they claim a link.
+constexpr std::array kComponents{Component::kPlane, Component::kHost, Component::kNic,
+                                 Component::kSpine, Component::kLeaf};
+
+// A plane and the index of a switch in it. A plane has index 0; a host or a NIC has plane 0.
 using ComponentId = std::pair<std::uint32_t, std::uint32_t>;
 
 struct Link {
@@ -24,12 +29,22 @@ struct Link {
   [[nodiscard]] bool is_nic_link() const { return id.scope == LinkId::Scope::kNicLink; }
 };
 
-ComponentId get_component_id(const Topology& topology, Component component, const Link& link) {
-  if (component == Component::kLeaf) {
-    return {link.id.plane,
-            link.is_nic_link() ? topology.get_location(link.id.node).leaf : link.id.node};
+// Nothing if no `component` contains `link`.
+std::optional<ComponentId> find_component(const Topology& topology, Component component,
+                                          const Link& link) {
+  const auto [node, spine, plane, scope] = link.id;
+  switch (component) {
+    case Component::kPlane:
+      return ComponentId{plane, 0};
+    case Component::kLeaf:
+      return ComponentId{plane, link.is_nic_link() ? topology.get_location(node).leaf : node};
+    case Component::kSpine:
+      return link.is_nic_link() ? std::nullopt : std::optional(ComponentId{plane, spine});
+    default:
+      const std::uint32_t nic_count =
+          component == Component::kHost ? topology.get_config().nics_per_host : 1;
+      return link.is_nic_link() ? std::optional(ComponentId{0, node / nic_count}) : std::nullopt;
   }
-  return {link.id.plane, component == Component::kSpine ? link.id.spine : 0};
 }
 
 // Two links could share a switch by chance.
@@ -41,25 +56,32 @@ bool is_majority(std::uint64_t count, std::uint64_t total_count) {
 bool is_at_fault(const Topology& topology, Component component, ComponentId id,
                  std::uint64_t nic_link_count, std::uint64_t fabric_link_count) {
   const FabricConfig& fabric = topology.get_config();
-  const std::uint64_t leaf_count = topology.get_leaf_count();
-  if (component == Component::kSpine) {
-    return is_majority(fabric_link_count, leaf_count);
+  const std::uint64_t port_count = fabric.nic_ports == NicPorts::kOnePlane ? 1 : fabric.plane_count;
+  const auto count_plane_links = [&](std::uint64_t nic_count) {
+    return nic_count * port_count / fabric.plane_count;
+  };
+  switch (component) {
+    case Component::kPlane:
+      return is_majority(nic_link_count, count_plane_links(fabric.get_nic_count()));
+    case Component::kHost:
+      return is_majority(nic_link_count, fabric.nics_per_host * port_count);
+    case Component::kNic:
+      return is_majority(nic_link_count, port_count);
+    case Component::kSpine:
+      return is_majority(fabric_link_count, topology.get_leaf_count());
+    default:
+      return is_majority(nic_link_count,
+                         count_plane_links(topology.get_leaf_nics(id.second).size())) ||
+             is_majority(fabric_link_count, fabric.spine_count);
   }
-  const std::uint64_t plane_share =
-      fabric.nic_ports == NicPorts::kOnePlane ? fabric.plane_count : 1;
-  if (component == Component::kLeaf) {
-    return is_majority(nic_link_count, topology.get_leaf_nics(id.second).size() / plane_share) ||
-           is_majority(fabric_link_count, fabric.spine_count);
-  }
-  return is_majority(nic_link_count, fabric.get_nic_count() / plane_share);
 }
 
 std::string describe_component(Component component, ComponentId id) {
-  if (component == Component::kPlane) {
-    return fmt::format("plane {}", id.first);
-  }
-  return fmt::format("{0} switch (plane {1}, {0} {2})",
-                     component == Component::kSpine ? "spine" : "leaf", id.first, id.second);
+  constexpr std::array kFormats{"plane {0}", "host {1}", "NIC {1}",
+                                "spine switch (plane {0}, spine {1})",
+                                "leaf switch (plane {0}, leaf {1})"};
+  return fmt::format(fmt::runtime(kFormats.at(static_cast<std::size_t>(component))), id.first,
+                     id.second);
 }
 
 std::string describe_link(const Link& link) {
@@ -71,9 +93,6 @@ std::string describe_link(const Link& link) {
 // Moves the links of each `component` that is at fault from `links` to a new element of `groups`.
 void extract_groups(const Topology& topology, Component component, std::vector<Link>& links,
                     std::vector<LinkGroup>& groups) {
-  const auto is_candidate = [&](const Link& link) {
-    return component != Component::kSpine || !link.is_nic_link();
-  };
   struct Candidate {
     std::uint64_t nic_link_count = 0;
     std::uint64_t fabric_link_count = 0;
@@ -81,8 +100,8 @@ void extract_groups(const Topology& topology, Component component, std::vector<L
   };
   std::map<ComponentId, Candidate> candidates;
   for (const Link& link : links) {
-    if (is_candidate(link)) {
-      Candidate& candidate = candidates[get_component_id(topology, component, link)];
+    if (const std::optional<ComponentId> id = find_component(topology, component, link)) {
+      Candidate& candidate = candidates[*id];
       ++(link.is_nic_link() ? candidate.nic_link_count : candidate.fabric_link_count);
       candidate.totals.merge(*link.totals);
     }
@@ -96,7 +115,8 @@ void extract_groups(const Topology& topology, Component component, std::vector<L
                       candidate.nic_link_count + candidate.fabric_link_count, candidate.totals});
   }
   std::erase_if(links, [&](const Link& link) {
-    return is_candidate(link) && candidates.contains(get_component_id(topology, component, link));
+    const std::optional<ComponentId> id = find_component(topology, component, link);
+    return id && candidates.contains(*id);
   });
 }
 
@@ -112,7 +132,7 @@ std::vector<LinkGroup> group_links(const Topology& topology,
     }
   }
   std::vector<LinkGroup> groups;
-  for (const Component component : {Component::kPlane, Component::kSpine, Component::kLeaf}) {
+  for (const Component component : kComponents) {
     extract_groups(topology, component, remaining_links, groups);
   }
   for (const Link& link : remaining_links) {

@@ -9,7 +9,7 @@
 
 namespace spray::report {
 
-// One link, or the links of one switch or plane.
+// One link, or the links of one NIC, host, switch or plane.
 struct LinkGroup {
   std::string name;  // Such as "link (plane 3, leaf 5, spine 9)" or "spine (plane 3, spine 9)".
   std::uint64_t link_count = 0;
@@ -19,7 +19,7 @@ struct LinkGroup {
 using LinkCounter = std::uint64_t metrics::LinkTotals::*;
 
 // Locates the links with a non-zero `counter`, without looking at the scenario's faults. Where most
-// links of a plane, spine or leaf have one, they form one group, so that a failed switch does not
+// links of a component have one, they form one group, so that a failed switch does not
 // hide a gray link. Sorted by descending `counter`.
 std::vector<LinkGroup> group_links(
     const Topology& topology,

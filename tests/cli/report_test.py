@@ -66,4 +66,5 @@ class ReportTest(CliTestCase):
         page = self.render_report()
 
         self.assertRegex(page, r"<strong>\d+ writes failed\.</strong>")
+        self.assertIn("<strong>Lossy host 3.</strong>", page)
         self.assertIn("On its paths: crash on host (host 3)", page)

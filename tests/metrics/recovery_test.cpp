@@ -87,7 +87,7 @@ TEST(RecoveryTest, CountsARelapseUnlessAnotherFaultCameFirst) {
 }
 
 TEST(RecoveryTest, IgnoresTheTailOfTheTraffic) {
-  const auto get_share = [](int time) { return time < 670 ? 1.0 : 0.05; };
+  const auto get_share = [](int time) { return time < 678 ? 1.0 : 0.05; };
   EXPECT_EQ(
       measure_fault(kSenderLinkDown, get_share, {"fault.0.duration=forever"}).recovery.duration,
       0us);

@@ -67,6 +67,9 @@ TEST(LinkGroupsTest, AFailedSwitchOrPlaneDoesNotHideAGrayLink) {
   for (NicId nic = 0; nic < 64; ++nic) {
     links[metrics::make_nic_link(2, nic)].lost_packets = 10;
   }
+  for (std::uint32_t plane = 3; plane < 8; ++plane) {
+    links[metrics::make_nic_link(plane, 9)].lost_packets = 1;
+  }
   links[metrics::make_fabric_link(3, 5, 1)].lost_packets = 3;
   links[metrics::make_fabric_link(4, 5, 1)].retirement_count = 1;
 
@@ -76,10 +79,10 @@ TEST(LinkGroupsTest, AFailedSwitchOrPlaneDoesNotHideAGrayLink) {
   }
 
   using testing::Pair;
-  EXPECT_THAT(losses, testing::ElementsAre(Pair("plane 2", 640),
-                                           Pair("spine switch (plane 0, spine 4)", 160),
-                                           Pair("leaf switch (plane 1, leaf 6)", 120),
-                                           Pair("link (plane 3, leaf 5, spine 1)", 3)));
+  EXPECT_THAT(losses, testing::ElementsAre(
+                          Pair("plane 2", 640), Pair("spine switch (plane 0, spine 4)", 160),
+                          Pair("leaf switch (plane 1, leaf 6)", 120), Pair("NIC 9", 5),
+                          Pair("link (plane 3, leaf 5, spine 1)", 3)));
 }
 
 }  // namespace

@@ -32,7 +32,8 @@ function formatRate(bitsPerSecond) {
 }
 
 function formatShare(part, whole) {
-  return `${whole === 0 ? 0 : Number((100 * part / whole).toPrecision(3))}%`;
+  const percent = whole === 0 ? 0 : 100 * part / whole;
+  return percent > 0 && percent < 0.01 ? "under 0.01%" : `${Number(percent.toPrecision(3))}%`;
 }
 
 function formatCount(count, noun, plural = `${noun}s`) {
@@ -43,7 +44,7 @@ function formatCount(count, noun, plural = `${noun}s`) {
 function createElement(descriptor, ...children) {
   const [tagName, ...classNames] = descriptor.split(".");
   const element = document.createElement(tagName);
-  element.classList.add(...classNames);
+  classNames.forEach((className) => element.classList.add(className));
   element.append(...children);
   return element;
 }

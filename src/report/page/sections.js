@@ -179,7 +179,8 @@ function showTimeCharts() {
 
 function showWrites() {
   const lists = [data.last_writes, data.longest_writes];
-  setSelector("write-selector", ["last to complete", "longest from the post"], 0, (index) => {
+  const initialIndex = data.last_writes[0]?.cause === "late post" ? 1 : 0;
+  setSelector("write-selector", ["last to complete", "longest from the post"], initialIndex, (index) => {
     setContent("writes", createTable(lists[index], [
       ["Step", (write) => write.step],
       ["From", (write) => write.src],
