@@ -1,36 +1,25 @@
 #include "transport/adaptive_window.hpp"
 
+#include <utility>
+
 namespace spray::transport {
 namespace {
 
-// Share of the relative delay error that a window corrects in one round trip.
-constexpr float kDelayGain = 0.5F;
-// Share of the fair window that is added in one round trip; this equalizes competing windows.
-constexpr float kAdditiveGain = 0.03F;
 constexpr float kAverageGain = 0.25F;
-constexpr float kMinWindow = 1.0F / 256;
-
-// Receiver reports above which a window jumps to the fair share, or to the rate in use.
+// Trim share from which a window jumps to the fair share.
 constexpr float kOverloadTrimShare = 0.25F;
-constexpr float kCongestedTrimShare = 0.08F;
-constexpr float kCongestedMarkShare = 0.9F;
+// The multiple of the fair share beyond which a window is open again.
+constexpr float kMaxShareMultiple = 4;
 
-// The relative window change, per round trip, that moves the queueing delay to `target_delay`.
-float compute_correction(const Profile& profile, const CongestionFeedback& feedback,
-                         std::uint32_t dropped_count, Picoseconds target_delay) {
-  const float target = convert_to_float(target_delay);
-  float arrived_error = target - feedback.queueing_delay;
-  // Without a mark the delay is spread over several short queues, or is not queueing at all.
-  if (profile.has_ecn && !feedback.is_marked) {
-    arrived_error = std::max(arrived_error, 0.0F);
-  }
-  const float target_round_trip = feedback.base_round_trip + target;
-  const float arrived_correction = std::max(arrived_error / target_round_trip, -1.0F);
-  constexpr float kDropCorrection = -0.5F;
-  const auto arrived = static_cast<float>(feedback.arrived_count);
-  const auto dropped = static_cast<float>(dropped_count);
-  return kDelayGain * (arrived * arrived_correction + dropped * kDropCorrection) /
-         (arrived + dropped);
+// Trim shares, as multiples of Profile::target_trim_share. An open window starts to bind at the
+// first. The fair share is in equilibrium at the second. The decrease stops growing at the third,
+// since the report lags and a larger step would empty the queues.
+constexpr float kBindingTrimLevel = 2;
+constexpr float kFairTrimLevel = 0.5F;
+constexpr float kMaxTrimLevel = 4;
+
+Picoseconds scale_duration(Picoseconds duration, float factor) {
+  return convert_to_duration(convert_to_float(duration) * factor);
 }
 
 }  // namespace
@@ -38,73 +27,110 @@ float compute_correction(const Profile& profile, const CongestionFeedback& feedb
 void AdaptiveWindow::record_transmission(const Profile& profile, std::uint32_t packet_count,
                                          Picoseconds now) {
   const auto count = static_cast<float>(packet_count);
-  const float gap = packet_gap_ == 0 ? 1 : convert_to_float(now - last_send_time_) / count;
+  const float gap = packet_gap_ == 0 ? 1 : convert_to_float(now - last_send_time_);
   packet_gap_ +=
-      kAverageGain * (gap - packet_gap_) * count / static_cast<float>(profile.stripe_size);
+      kAverageGain * (gap - count * packet_gap_) / static_cast<float>(profile.stripe_size);
   last_send_time_ = now;
+  if (fair_size_ == 0) {
+    return;
+  }
   // A wait for a port or for another connection is made up, to a bound.
   next_send_time_ = std::max(next_send_time_, now - profile.ack_delay - profile.send_ahead_time) +
-                    Picoseconds{static_cast<std::int64_t>(count * round_trip_ / size_)};
+                    convert_to_duration(count * round_trip_ / size_);
 }
 
 void AdaptiveWindow::handle_feedback(NicContext& nic, const CongestionFeedback& feedback,
                                      Picoseconds now) {
   const Profile& profile = *nic.profile;
-  if (feedback.arrived_count != 0) {
-    const float gain = size_ < static_cast<float>(2 * kMaxStripeSize) ? 1 : kAverageGain;
-    round_trip_ += gain * (feedback.base_round_trip + feedback.queueing_delay - round_trip_);
-  }
-  if (feedback.sender_count != 0) {
-    // The senders that have finished leave their share to the rest.
-    if (feedback.sender_count < sender_count_) {
-      size_ *= static_cast<float>(sender_count_) / static_cast<float>(feedback.sender_count);
-    }
-    sender_count_ = static_cast<std::uint16_t>(feedback.sender_count);
-    is_receiver_overloaded_ = feedback.trim_share >= kOverloadTrimShare;
-  }
-  const float target_round_trip = feedback.base_round_trip + convert_to_float(profile.target_delay);
-  const float fair_size = std::max(
-      kMinWindow, profile.bandwidth_delay_product * target_round_trip /
-                      (convert_to_float(profile.round_trip) * static_cast<float>(sender_count_)));
-  const bool is_congested =
-      feedback.is_marked || feedback.arrived_count == 0 || feedback.dropped_count != 0;
 
-  const std::uint32_t packet_count = feedback.arrived_count + feedback.dropped_count;
-  if (is_receiver_overloaded_ && is_congested && size_ > 1.25F * fair_size) {
-    size_ = fair_size;
-    round_trip_ = target_round_trip;
-    last_cut_time_ = now;
-    // All senders cut at once; a random phase keeps them from sending at once too.
-    constexpr std::uint32_t kPhaseCount = 1024;
-    const float interval = static_cast<float>(get_burst_limit(profile, 0)) * round_trip_ / size_;
-    next_send_time_ = now + Picoseconds{static_cast<std::int64_t>(interval)} *
-                                nic.draw_below(kPhaseCount) / kPhaseCount;
-  } else if (packet_count != 0 && feedback.send_time >= last_cut_time_) {
-    const float correction =
-        compute_correction(profile, feedback, feedback.dropped_count, profile.target_delay);
-    // A connection that shares its NIC with many uses a small part of its window, which would
-    // take many round trips to start binding.
-    if (correction < 0 && (feedback.trim_share >= kCongestedTrimShare ||
-                           feedback.mark_share >= kCongestedMarkShare)) {
-      size_ = std::min(size_, std::max(fair_size, round_trip_ / packet_gap_));
-    }
-    const float acknowledged_share = std::min(static_cast<float>(packet_count) / size_, 1.0F);
-    size_ += acknowledged_share * (size_ * correction + kAdditiveGain * fair_size);
-  }
-  size_ = std::clamp(size_, kMinWindow, std::max(profile.max_window, kMinWindow));
-}
-
-void NicWindow::handle_feedback(const Profile& profile, const CongestionFeedback& feedback) {
-  const std::uint32_t dropped_count = feedback.is_dropped_at_last_hop ? 0 : feedback.dropped_count;
-  const auto packet_count = static_cast<float>(feedback.arrived_count + dropped_count);
-  if (packet_count == 0) {
+  const bool is_open = fair_size_ == 0;
+  if (feedback.sender_count == 0 ||
+      (is_open && feedback.trim_share < kBindingTrimLevel * profile.target_trim_share)) {
     return;
   }
-  const float correction =
-      compute_correction(profile, feedback, dropped_count, profile.nic_target_delay);
-  // One packet more in each round trip equalizes the NICs that share a bottleneck.
-  size_ += std::min(packet_count / size_, 1.0F) * (size_ * correction + 1);
-  size_ = std::clamp(size_, 1.0F, profile.max_nic_window);
+  if (feedback.arrived_count != 0) {
+    update_round_trip(profile, feedback);
+  }
+  const float fair_size = profile.packet_rate *
+                          (feedback.base_round_trip + convert_to_float(profile.target_delay)) *
+                          feedback.relative_weight / static_cast<float>(feedback.sender_count);
+  if (is_open) {
+    // A connection that shares its NIC with many uses a small part of its window.
+    size_ = std::min(size_, std::max(fair_size, round_trip_ / packet_gap_));
+    fair_size_ = fair_size;
+  }
+  follow_fair_size(fair_size, now);
+
+  const bool is_overloaded = feedback.trim_share >= kOverloadTrimShare;
+  last_overload_time_ = is_overloaded ? now : last_overload_time_;
+
+  if (is_overloaded && (size_ > 1.25F * fair_size || !has_seen_overload())) {
+    cut_to_fair_size(nic, feedback, fair_size, now);
+  } else if (feedback.send_time >= hold_end_time_) {
+    adjust_size(profile, feedback);
+  }
+  // A flow whose packet was trimmed by chance would otherwise fall behind the others.
+  if (feedback.dropped_count != 0 && feedback.trim_share < kOverloadTrimShare && size_ < 1) {
+    next_send_time_ = std::min(next_send_time_, now);
+  }
+  size_ = std::min(std::max(size_, profile.min_share_multiple * fair_size), profile.max_window);
+  if (feedback.trim_share < profile.target_trim_share &&
+      size_ >= std::min(kMaxShareMultiple * fair_size, profile.max_window)) {
+    size_ = profile.max_window;
+    fair_size_ = 0;
+    hold_end_time_ = Picoseconds{0};
+  }
+}
+
+// In equilibrium the multiple of the fair share is inversely proportional to the trim share, and so
+// the same for every connection through a bottleneck.
+void AdaptiveWindow::adjust_size(const Profile& profile, const CongestionFeedback& feedback) {
+  const float fair_trim_share = kFairTrimLevel * profile.target_trim_share;
+  float trim_share = std::min(feedback.trim_share, kMaxTrimLevel * profile.target_trim_share);
+  float increase = kLossGain * fair_trim_share * fair_size_;
+  // After an overload the fair share is known to fill the link, and only short queues raise it.
+  if (has_seen_overload() && size_ >= fair_size_) {
+    trim_share = std::max(trim_share - fair_trim_share, 0.0F);
+    increase = 0;
+  }
+  const float change =
+      size_ * compute_window_correction(trim_share, feedback.mark_share) + increase;
+  const auto packet_count = static_cast<float>(feedback.arrived_count + feedback.dropped_count);
+  size_ += std::min(packet_count / size_, 1.0F) * change;
+}
+
+void AdaptiveWindow::update_round_trip(const Profile& profile, const CongestionFeedback& feedback) {
+  // The interval must follow the delay, or fixed periods trim the same flow every time. But a
+  // sample acts two intervals late, and following it fully makes the senders oscillate together.
+  constexpr float kDelayResponse = 0.3F;
+  const float response =
+      kDelayResponse * std::min(1.0F, size_ / static_cast<float>(get_burst_limit(profile, 0)));
+  const float target_delay = convert_to_float(profile.target_delay);
+  round_trip_ =
+      feedback.base_round_trip + target_delay + response * (feedback.queueing_delay - target_delay);
+}
+
+void AdaptiveWindow::follow_fair_size(float fair_size, Picoseconds now) {
+  const float ratio = fair_size / std::exchange(fair_size_, fair_size);
+  size_ *= ratio;
+  if (next_send_time_ > now && ratio > 1) {
+    next_send_time_ =
+        last_send_time_ + scale_duration(next_send_time_ - last_send_time_, 1 / ratio);
+  }
+}
+
+void AdaptiveWindow::cut_to_fair_size(NicContext& nic, const CongestionFeedback& feedback,
+                                      float fair_size, Picoseconds now) {
+  const Profile& profile = *nic.profile;
+  size_ = fair_size;
+  round_trip_ = feedback.base_round_trip + convert_to_float(profile.target_delay);
+  hold_end_time_ = now + profile.overload_hold_time;
+  // All senders cut at once; a random phase keeps them from sending at once too.
+  constexpr std::uint32_t kPhaseCount = 1024;
+  const float interval = static_cast<float>(get_burst_limit(profile, 0)) * round_trip_ / size_;
+  next_send_time_ =
+      now +
+      convert_to_duration(interval * static_cast<float>(nic.draw_below(kPhaseCount)) / kPhaseCount);
 }
 
 }  // namespace spray::transport

@@ -5,9 +5,13 @@
 
 namespace spray::transport {
 
-// One connection's congestion window, paced over its round trip so that it can be far below one
-// packet. It follows the queueing delay, and jumps to the fair share when the receiver reports an
-// overload.
+// One connection's congestion window, for congestion at the receiver and on the links into its
+// leaf. It is paced over the round trip, so it can be far below one packet.
+//
+// Long queues are no reason to slow down: at full load every queue wanders between empty and full,
+// and a sender never makes up time that it gave away. The window therefore stays open until the
+// receiver reports sustained trimming. From then on it is a multiple of the fair share, which
+// follows the receiver's sender count, and only that multiple is adjusted.
 class AdaptiveWindow {
  public:
   AdaptiveWindow() = default;
@@ -17,11 +21,14 @@ class AdaptiveWindow {
   // Packets that may be sent as one stripe with `in_flight_count` outstanding; 0 if none.
   [[nodiscard]] std::uint32_t get_burst_limit(const Profile& profile,
                                               std::uint32_t in_flight_count) const {
-    // A small window is enforced by pacing alone: one lost packet would otherwise close it.
-    if (size_ < static_cast<float>(2 * kMaxStripeSize)) {
-      return size_ < 1 ? 1 : profile.stripe_size;
+    // Pacing enforces the window. The in-flight count is only a backstop, with room for lost
+    // packets.
+    if (static_cast<float>(in_flight_count) >=
+            std::min(2 * (size_ + kMaxStripeSize), profile.max_window) &&
+        size_ >= 2 * kMaxStripeSize) {
+      return 0;
     }
-    return static_cast<float>(in_flight_count) < size_ ? profile.stripe_size : 0;
+    return std::clamp(static_cast<std::uint32_t>(2 * size_), 1U, profile.stripe_size);
   }
 
   void record_transmission(const Profile& profile, std::uint32_t packet_count, Picoseconds now);
@@ -29,33 +36,28 @@ class AdaptiveWindow {
 
   [[nodiscard]] float get_size() const { return size_; }
   [[nodiscard]] Picoseconds get_next_send_time() const { return next_send_time_; }
-  // The receiver's queues overflow so far that trimmed headers may be lost too.
-  [[nodiscard]] bool is_receiver_overloaded() const { return is_receiver_overloaded_; }
+  // Whether the receiver's queues have overflowed so far since `time` that even trimmed headers
+  // may be lost.
+  [[nodiscard]] bool has_overload_since(Picoseconds time) const {
+    return last_overload_time_ >= time;
+  }
 
  private:
+  [[nodiscard]] bool has_seen_overload() const { return hold_end_time_.count() != 0; }
+  void adjust_size(const Profile& profile, const CongestionFeedback& feedback);
+  void update_round_trip(const Profile& profile, const CongestionFeedback& feedback);
+  void follow_fair_size(float fair_size, Picoseconds now);
+  void cut_to_fair_size(NicContext& nic, const CongestionFeedback& feedback, float fair_size,
+                        Picoseconds now);
+
   Picoseconds next_send_time_{0};
   Picoseconds last_send_time_{0};
-  Picoseconds last_cut_time_{-1};
+  Picoseconds last_overload_time_{-1};
+  Picoseconds hold_end_time_{0};  // Reports on earlier packets still reflect the last overload.
   float size_ = 0;
-  float round_trip_ = 0;  // Moving average.
+  float fair_size_ = 0;   // 0 while the window is open.
+  float round_trip_ = 0;  // Over which the window is paced.
   float packet_gap_ = 0;  // Moving average of the time between packets sent.
-  std::uint16_t sender_count_ = 1;
-  bool is_receiver_overloaded_ = false;
-};
-
-// The window over all of a NIC's connections. It responds to congestion that they share, which no
-// connection of many could measure in time.
-class NicWindow {
- public:
-  explicit NicWindow(const Profile& profile) : size_(profile.max_nic_window) {}
-
-  [[nodiscard]] bool is_open(std::uint32_t in_flight_count) const {
-    return static_cast<float>(in_flight_count) < size_;
-  }
-  void handle_feedback(const Profile& profile, const CongestionFeedback& feedback);
-
- private:
-  float size_;
 };
 
 }  // namespace spray::transport

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "base/units.hpp"
@@ -8,11 +9,29 @@ namespace spray::transport {
 
 inline float convert_to_float(Picoseconds duration) { return static_cast<float>(duration.count()); }
 
+inline Picoseconds convert_to_duration(float picoseconds) {
+  return Picoseconds{static_cast<std::int64_t>(picoseconds)};
+}
+
+// Floor of a moving average, since subnormal operands are slow.
+inline constexpr float kMinShare = 1e-6F;
+// Part of the lost share that a window gives up in one round trip.
+inline constexpr float kLossGain = 0.5F;
+// Mark share from which the queues are long enough not to run empty.
+inline constexpr float kBusyMarkShare = 0.4F;
+
+// The relative change of a window in one round trip.
+inline float compute_window_correction(float drop_share, float mark_share) {
+  constexpr float kIdleGain = 0.2F;
+  return kIdleGain * std::max(1 - mark_share / kBusyMarkShare, 0.0F) - kLossGain * drop_share;
+}
+
 // What one ACK, or one loss to congestion, says about the path. Times are in picoseconds.
 struct CongestionFeedback {
   Picoseconds send_time;
   float base_round_trip = 0;
-  float queueing_delay = 0;  // Mean over the arrived packets.
+  float relative_weight = 1;  // Of the connection, over the mean of the NIC's connections.
+  float queueing_delay = 0;   // Mean over the arrived packets.
   std::uint32_t arrived_count = 0;
   std::uint32_t dropped_count = 0;  // Trimmed, or lost to a full queue.
   bool is_marked = false;

@@ -12,10 +12,6 @@ void update_peak(float& peak, float sample) {
   peak = std::max(sample, peak + kPeakDecay * (sample - peak));
 }
 
-Picoseconds convert_to_duration(float picoseconds) {
-  return Picoseconds{static_cast<std::int64_t>(picoseconds)};
-}
-
 }  // namespace
 
 LossDetector::LossDetector(const Profile& profile)

@@ -3,12 +3,12 @@
 namespace spray::transport {
 namespace {
 
-// Every NIC of a leaf steps through the spines once a packet time, each from its own port's offset,
-// so no two of them meet on an uplink. The common offset is drawn anew in each cycle: a fixed one
+// Every NIC of a leaf steps through the spines once a slot, each from its own port's offset,
+// so they load the uplinks evenly. The common offset is drawn anew in each cycle: a fixed one
 // would resonate with the period of the peer order and load the same spine ports in every round.
 std::uint32_t get_scheduled_spine(const NicContext& nic, Picoseconds start_time) {
   const Profile& profile = *nic.profile;
-  const auto slot = static_cast<std::uint64_t>(start_time / profile.packet_time);
+  const auto slot = static_cast<std::uint64_t>(start_time / profile.slot_time);
   const std::uint64_t cycle = slot / profile.label_count;
   const std::uint32_t offset =
       reduce_to_range(hash_values(profile.seed + nic.location.leaf, cycle), profile.label_count);
@@ -18,28 +18,28 @@ std::uint32_t get_scheduled_spine(const NicContext& nic, Picoseconds start_time)
 
 }  // namespace
 
-Route PathSelector::select_route(NicContext& nic, const PathHealth& health,
-                                 std::uint32_t connection_index, const PeerPaths& paths,
-                                 PortPacer::ReadyPorts ready, std::uint32_t planned_spine,
-                                 Picoseconds now) {
+Route PathSelector::select_route(NicContext& nic, const PathHealth& health, const PeerPaths& paths,
+                                 const RouteRequest& request) {
+  const PlaneMask ready_planes = request.ready.planes;
   const Profile& profile = *nic.profile;
   if (profile.retires_links) {
-    return select_source_route(nic, health, paths, ready, planned_spine, now);
+    return select_source_route(nic, health, paths, request);
   }
   if (profile.config.path_selection == PathSelection::kSinglePath) {
-    return get_single_route(nic, paths, ready.planes);
+    return get_single_route(nic, paths, ready_planes);
   }
   // The stripes of one instant share a label, so that the driver can send them as one batch.
   if (profile.topology == nullptr) {
-    return {ready.planes,
-            reduce_to_range(hash_values(profile.seed, now.count()), profile.label_count)};
+    return {ready_planes,
+            reduce_to_range(hash_values(profile.seed, request.now.count()), profile.label_count)};
   }
   if (profile.recycles_labels) {
-    if (const auto entry = caches_[connection_index].take_entry(ready.planes, now)) {
-      return {profile.stripe_size == 1 ? entry->planes : ready.planes, entry->label};
+    if (const auto entry =
+            caches_[request.connection_index].take_entry(ready_planes, request.now)) {
+      return {profile.stripe_size == 1 ? entry->planes : ready_planes, entry->label};
     }
   }
-  return {ready.planes, nic.draw_below(profile.label_count)};
+  return {ready_planes, nic.draw_below(profile.label_count)};
 }
 
 Route PathSelector::get_single_route(const NicContext& nic, const PeerPaths& paths,
@@ -51,26 +51,27 @@ Route PathSelector::get_single_route(const NicContext& nic, const PeerPaths& pat
 }
 
 Route PathSelector::select_source_route(NicContext& nic, const PathHealth& health,
-                                        const PeerPaths& paths, PortPacer::ReadyPorts ready,
-                                        std::uint32_t planned_spine, Picoseconds now) {
+                                        const PeerPaths& paths, const RouteRequest& request) {
+  const PlaneMask ready_planes = request.ready.planes;
   const Profile& profile = *nic.profile;
   const std::uint32_t scheduled_spine =
-      planned_spine != kNoIndex ? planned_spine : get_scheduled_spine(nic, ready.latest_start_time);
+      request.planned_spine != kNoIndex ? request.planned_spine
+                                        : get_scheduled_spine(nic, request.ready.latest_start_time);
   const PlaneMask retired_planes =
-      health.find_retired_routes(nic, paths, scheduled_spine) & ready.planes;
+      health.find_retired_routes(nic, paths, scheduled_spine) & ready_planes;
   if (retired_planes == 0) {
-    return {ready.planes, scheduled_spine};
+    return {ready_planes, scheduled_spine};
   }
-  if (retired_planes != ready.planes) {
-    // A port that idles for this slot gives up exactly the capacity that its plane has lost, where
-    // another spine would only move the excess to a queue. That is too costly if the fabric is not
-    // the bottleneck and the lost share is large; the next stripe then takes the port.
-    constexpr std::uint32_t kRoutesPerIdleSlot = 64;
-    if (std::max<std::size_t>(health.get_retired_route_count(), 1) * kRoutesPerIdleSlot <=
-        count_bits(nic.location.plane_mask) * profile.label_count) {
-      nic.ports.occupy_ports(retired_planes, now, profile.packet_time);
-    }
-    return {ready.planes & ~retired_planes, scheduled_spine};
+  // A port that idles for this slot gives up exactly the capacity that its plane has lost, where
+  // another spine would only move the excess to a queue. That is too costly if the fabric is not
+  // the bottleneck and the lost share is large; the next stripe then takes the port.
+  constexpr std::uint32_t kRoutesPerIdleSlot = 64;
+  const bool is_loss_small =
+      std::max<std::size_t>(health.get_retired_route_count(), 1) * kRoutesPerIdleSlot <=
+      std::size_t{count_bits(nic.location.plane_mask)} * profile.label_count;
+  if (retired_planes != ready_planes) {
+    return {ready_planes & ~retired_planes, scheduled_spine,
+            is_loss_small || request.is_congested ? retired_planes : 0};
   }
   // Random draws first, since a linear search would overload the spine after a retired one.
   constexpr std::uint32_t kDrawCount = 4;
@@ -78,12 +79,14 @@ Route PathSelector::select_source_route(NicContext& nic, const PathHealth& healt
   for (std::uint32_t attempt = 0; attempt < kDrawCount + profile.label_count; ++attempt) {
     spine = attempt < kDrawCount ? nic.draw_below(profile.label_count)
                                  : (spine + 1) % profile.label_count;
-    const PlaneMask planes = ready.planes & ~health.find_retired_routes(nic, paths, spine);
+    const PlaneMask planes = ready_planes & ~health.find_retired_routes(nic, paths, spine);
     if (planes != 0) {
-      return {planes, spine};
+      // A later slot has this usable spine, unless the write's own sequence fixes the spine.
+      const bool is_idling = request.is_congested && request.planned_spine == kNoIndex;
+      return is_idling ? Route{0, spine, ready_planes} : Route{planes, spine};
     }
   }
-  return {ready.planes, spine};
+  return {ready_planes, spine};
 }
 
 }  // namespace spray::transport

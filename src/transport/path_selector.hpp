@@ -5,9 +5,18 @@
 
 namespace spray::transport {
 
+struct RouteRequest {
+  std::uint32_t connection_index;
+  PortPacer::ReadyPorts ready;
+  std::uint32_t planned_spine;  // kNoIndex unless the write has spines of its own.
+  bool is_congested;
+  Picoseconds now;
+};
+
 struct Route {
   PlaneMask planes;
   std::uint32_t label;
+  PlaneMask idle_planes = 0;  // Ports that skip this slot. Not empty if `planes` is.
 };
 
 // Chooses the label and the planes of each data stripe, by the configured policy.
@@ -28,12 +37,9 @@ class PathSelector {
     return PathHealth::get_usable_planes(paths, usable_planes);
   }
 
-  // Returns a label and the non-empty subset of `ready.planes` on which it may be used.
-  // `planned_spine` is kNoIndex unless the write has spines of its own.
+  // Returns a label and the subset of the ready planes on which it may be used.
   [[nodiscard]] Route select_route(NicContext& nic, const PathHealth& health,
-                                   std::uint32_t connection_index, const PeerPaths& paths,
-                                   PortPacer::ReadyPorts ready, std::uint32_t planned_spine,
-                                   Picoseconds now);
+                                   const PeerPaths& paths, const RouteRequest& request);
 
   // A stripe sent on `route` arrived whole and without congestion.
   void record_clean_route(std::uint32_t connection_index, Route route) {
@@ -56,8 +62,7 @@ class PathSelector {
  private:
   static Route get_single_route(const NicContext& nic, const PeerPaths& paths, PlaneMask planes);
   static Route select_source_route(NicContext& nic, const PathHealth& health,
-                                   const PeerPaths& paths, PortPacer::ReadyPorts ready,
-                                   std::uint32_t planned_spine, Picoseconds now);
+                                   const PeerPaths& paths, const RouteRequest& request);
 
   FlatArray<LabelCache> caches_;  // One for each connection, if the policy recycles labels.
 };

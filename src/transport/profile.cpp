@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "transport/congestion_feedback.hpp"
 #include "transport/packet.hpp"
 
 namespace spray::transport {
@@ -46,11 +47,18 @@ Profile::Profile(const TransportConfig& transport_config, const Topology& fabric
   timeout_threshold = 6 * fabric.get_unloaded_round_trip();
 
   target_delay = drain_time * 5 / 8;
-  // Only oversubscription makes one queue the bottleneck of all of a NIC's traffic. Otherwise its
-  // delay is the sum of three queues, each of which must be deep enough never to run empty.
-  nic_target_delay = fabric.spine_count < fabric.nics_per_leaf ? target_delay : 2 * target_delay;
-
   derive_common_constants(fabric.nic_ports == NicPorts::kOnePlane ? 1 : plane_count);
+
+  if (fabric.spine_count < fabric.nics_per_leaf) {
+    slot_time = packet_time * fabric.nics_per_leaf / fabric.spine_count;
+    fair_packet_time =
+        (packet_time + header_time / stripe_size) * fabric.nics_per_leaf / fabric.spine_count;
+    const float uplink_share = divide(packet_time, slot_time);
+    min_share_multiple *= uplink_share;
+    min_nic_window = std::max(bandwidth_delay_product * uplink_share / 2, 1.0F);
+    initial_nic_window = std::max(
+        packet_rate * convert_to_float(round_trip + target_delay) * uplink_share, min_nic_window);
+  }
 }
 
 Profile::Profile(const TransportConfig& transport_config, const HostNetwork& network,
@@ -72,12 +80,13 @@ Profile::Profile(const TransportConfig& transport_config, const HostNetwork& net
   loss_deadline = 2 * network.max_scheduling_delay;
   timeout_threshold = loss_deadline;
   target_delay = network.max_scheduling_delay / 5;
-  nic_target_delay = target_delay;
+
   send_ahead_time = drain_time;
 
   derive_common_constants(plane_count);
   max_window = 2 * bandwidth_delay_product;
-  max_nic_window = max_window;
+  min_nic_window = max_window;
+  initial_nic_window = max_window;
   probe_interval = network.max_scheduling_delay;
   recycles_labels = false;
 }
@@ -101,9 +110,18 @@ void Profile::derive_common_constants(std::uint32_t port_count) {
       std::clamp(count_sent_packets(2 * loss_deadline + round_trip), 128.0F, kMaxSequenceRange)));
 
   bandwidth_delay_product = count_sent_packets(round_trip);
-  max_window = count_sent_packets(round_trip + ack_delay + 3 * target_delay / 2);
-  max_nic_window = count_sent_packets(round_trip + ack_delay + 3 * nic_target_delay / 2);
-  max_weight = 128 * bandwidth_delay_product;
+  packet_rate = count_sent_packets(Picoseconds{1});
+  max_window = std::max(count_sent_packets(round_trip + ack_delay + 2 * drain_time), 1.0F);
+  target_trim_share = std::min(divide(packet_time, drain_time), 0.1F);
+  min_share_multiple = 0.125F;
+  // Enough stripes that one full queue among many does not look like an overload.
+  const float report_packet_count = static_cast<float>(stripe_size) * 2.0F / target_trim_share;
+  report_gain = 1 / report_packet_count;
+  overload_hold_time = round_trip + convert_to_duration(4 * report_packet_count / packet_rate);
+  slot_time = packet_time;
+  min_nic_window = max_window;
+  initial_nic_window = max_window;
+  max_weight = static_cast<std::uint32_t>(std::clamp(128 * bandwidth_delay_product, 1.0F, 0x1p24F));
 
   probe_interval = 4 * round_trip;
   hold_down_time = 256 * round_trip;

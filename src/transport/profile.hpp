@@ -60,12 +60,21 @@ struct Profile {
   std::uint32_t sequence_range = 0;  // Unacknowledged packets of a connection; a power of two.
 
   // Congestion control.
+  float packet_rate = 0;  // Of one NIC, in packets a picosecond.
   float bandwidth_delay_product = 0;
   float max_window = 0;
-  float max_nic_window = 0;
-  Picoseconds target_delay{};      // Queueing delay that a connection's window aims at.
-  Picoseconds nic_target_delay{};  // The same for the window over all of a NIC's connections.
-  float max_weight = 0;  // Backlog, in packets, beyond which a connection's share is constant.
+  Picoseconds target_delay{};    // Queueing delay when a receiver's senders have their fair shares.
+  float target_trim_share = 0;   // Twice what random arrivals lose at a fully loaded queue.
+  float min_share_multiple = 0;  // A window never falls further below its fair share.
+  float report_gain = 0;         // Weight of one packet in the receiver's moving averages.
+  Picoseconds overload_hold_time{};  // The receiver's averages forget an overload within this time.
+  Picoseconds slot_time{};  // In which a leaf's uplinks carry one packet of each of its ports.
+  Picoseconds
+      fair_packet_time{};  // The same with room for ACKs; 0 if the leaf is not oversubscribed.
+  float min_nic_window = 0;
+  float initial_nic_window = 0;
+  std::uint32_t max_weight =
+      0;  // Backlog, in packets, beyond which a connection's share is constant.
 
   // Path health.
   Picoseconds probe_interval{};

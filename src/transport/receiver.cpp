@@ -1,5 +1,7 @@
 #include "transport/receiver.hpp"
 
+#include "transport/congestion_feedback.hpp"
+
 namespace spray::transport {
 namespace {
 
@@ -78,7 +80,7 @@ void Receiver::handle_query(NicContext& nic, const PathHealth& health, const Pac
   // Without trimming, a stripe of which nothing arrived is the only sign of an overflowing queue.
   if (!nic.profile->has_trimming &&
       tracker_.find_members(connection->placed, header.sequence, query.member_count) == 0) {
-    record_congestion(query.member_count, query.member_count, 0);
+    record_congestion(*nic.profile, query.member_count, query.member_count, 0);
   }
   PendingAck reply = make_pending_ack(header, query.stripe_id, now);
   reply.return_planes = PlaneMask{1} << member.plane;
@@ -236,15 +238,13 @@ void Receiver::update_sender_count(Connection& connection) {
   connection.is_active = is_active;
 }
 
-void Receiver::record_congestion(std::uint32_t packet_count, std::uint32_t trimmed_count,
-                                 std::uint32_t marked_count) {
-  // 16 stripes: long enough that one full queue among many does not look like an overload.
-  constexpr float kGain = 1.0F / (16 * kMaxStripeSize);
+void Receiver::record_congestion(const Profile& profile, std::uint32_t packet_count,
+                                 std::uint32_t trimmed_count, std::uint32_t marked_count) {
+  const float gain = profile.report_gain;
   const auto count = static_cast<float>(packet_count);
-  trim_share_ += kGain * (static_cast<float>(trimmed_count) - count * trim_share_);
-  mark_share_ += kGain * (static_cast<float>(marked_count + trimmed_count) - count * mark_share_);
-  // Subnormal operands are slow.
-  constexpr float kMinShare = 1e-6F;
+  trim_share_ += gain * (static_cast<float>(trimmed_count) - count * trim_share_);
+  mark_share_ += gain * (static_cast<float>(marked_count + trimmed_count) - count * mark_share_);
+
   trim_share_ = std::max(trim_share_, kMinShare);
   mark_share_ = std::max(mark_share_, kMinShare);
 }
@@ -288,7 +288,7 @@ void Receiver::send_ack(NicContext& nic, const PathHealth& health, const Pending
 
 void Receiver::close_ack(NicContext& nic, const PathHealth& health, PendingAck& ack,
                          Picoseconds now) {
-  record_congestion(count_bits(ack.arrived | ack.trimmed), count_bits(ack.trimmed),
+  record_congestion(*nic.profile, count_bits(ack.arrived | ack.trimmed), count_bits(ack.trimmed),
                     count_bits(ack.marked & ~ack.trimmed));
   send_ack(nic, health, ack, count_bits(ack.stripe_planes), now);
   acks_.close(ack);

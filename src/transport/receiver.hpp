@@ -76,8 +76,8 @@ class Receiver {
   std::uint32_t pop_delivery(Connection& connection);
   void deliver_writes(NicContext& nic, NicId source, Connection& connection);
   void update_sender_count(Connection& connection);
-  void record_congestion(std::uint32_t packet_count, std::uint32_t trimmed_count,
-                         std::uint32_t marked_count);
+  void record_congestion(const Profile& profile, std::uint32_t packet_count,
+                         std::uint32_t trimmed_count, std::uint32_t marked_count);
   void send_ack(NicContext& nic, const PathHealth& health, const PendingAck& ack,
                 std::uint32_t member_count, Picoseconds now);
   void close_ack(NicContext& nic, const PathHealth& health, PendingAck& ack, Picoseconds now);

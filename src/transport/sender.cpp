@@ -31,12 +31,10 @@ std::uint32_t Sender::post_write(NicContext& nic, const WriteRequest& request, P
     connection.last_answer_time = now;
     connection.last_progress_time = now;
   }
-  if (!connection.writes.has_unsent_packets()) {
-    connection.weight = 0;
-  }
   const std::uint32_t packet_count = profile.count_packets(request.size);
-  connection.weight =
-      std::min(connection.weight + static_cast<float>(packet_count), profile.max_weight);
+  const std::uint32_t earlier_weight =
+      connection.writes.has_unsent_packets() ? connection.weight : 0;
+  set_weight(connection, std::min(earlier_weight + packet_count, profile.max_weight));
   posted_writes_.push_back({.peer_offset = request.destination - nic.id,
                             .write_index = connection.writes.push(writes_, request, packet_count),
                             .started_connection = connection.is_scheduled ? kNoIndex : index});
@@ -73,6 +71,15 @@ std::uint32_t Sender::open_connection(NicContext& nic, NicId peer) {
   return connection_indices_.insert(peer, static_cast<std::uint32_t>(connections_.size() - 1));
 }
 
+void Sender::set_weight(SendConnection& connection, std::uint32_t weight) {
+  connection.weight = weight;
+  // The mean covers about one post for each connection.
+  weight_sample_count_ =
+      std::min(weight_sample_count_ + 1, static_cast<std::uint32_t>(connections_.size()));
+  mean_weight_ +=
+      (static_cast<float>(weight) - mean_weight_) / static_cast<float>(weight_sample_count_);
+}
+
 void Sender::complete_writes(NicContext& nic, std::uint32_t connection_index) {
   SendConnection& connection = connections_[connection_index];
   WriteQueue& writes = connection.writes;
@@ -107,6 +114,7 @@ void Sender::fail_connection(NicContext& nic, std::uint32_t connection_index, Wr
     status = status == WriteStatus::kTimeout ? status : WriteStatus::kFlushed;
   }
   connection.writes = WriteQueue(nic.profile->config.initial_sequence);
+
   connection.first_repair = kNoIndex;
   connection.is_silent = false;
   ++connection.incarnation;

@@ -4,6 +4,7 @@
 #include "transport/adaptive_window.hpp"
 #include "transport/host_window.hpp"
 #include "transport/loss_detector.hpp"
+#include "transport/nic_window.hpp"
 #include "transport/nscc_window.hpp"
 #include "transport/path_selector.hpp"
 #include "transport/post_batch.hpp"
@@ -21,7 +22,7 @@ struct SendConnection {
   // Each stripe advances `schedule_key` in inverse proportion to `weight`, the backlog at the
   // latest post, so that writes posted together finish together and every receiver's load is even.
   std::uint64_t schedule_key = 0;
-  float weight = 0;
+  std::uint32_t weight = 0;
   float base_round_trip = 0;  // In picoseconds.
 
   Picoseconds last_answer_time{0};
@@ -78,15 +79,21 @@ class Sender {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(next_send_time_, port_ready_time_, virtual_time_, in_flight_count_, nic_window_,
-            connections_, writes_, scheduler_, repair_queue_, paced_connections_, posted_writes_,
-            loss_detector_, silence_timers_, path_selector_, nscc_windows_, host_windows_,
-            connection_indices_, first_incarnation_, unused_incarnation_);
+    archive(next_send_time_, port_ready_time_, virtual_time_, mean_weight_, weight_sample_count_,
+            in_flight_count_, nic_window_, connections_, writes_, scheduler_, repair_queue_,
+            paced_connections_, posted_writes_, loss_detector_, silence_timers_, path_selector_,
+            nscc_windows_, host_windows_, connection_indices_, first_incarnation_,
+            unused_incarnation_);
   }
 
  private:
-  // Why a connection did or did not use its turn.
-  enum class Turn : std::uint8_t { kSent, kBlocked, kPaced, kNoPort, kNicWindowFull };
+  enum class Turn : std::uint8_t {
+    kSent,
+    kBlocked,  // The connection waits for an ACK or a post.
+    kPaced,    // It waits for its next send time.
+    kNoPort,   // It waits for a port that reaches its peer.
+    kWaiting,  // The whole NIC waits, and the connection keeps its turn.
+  };
   struct SendOpportunity {
     Picoseconds now;
     PlaneMask usable_planes;
@@ -95,6 +102,7 @@ class Sender {
 
   // sender.cpp
   std::uint32_t open_connection(NicContext& nic, NicId peer);
+  void set_weight(SendConnection& connection, std::uint32_t weight);
   void complete_writes(NicContext& nic, std::uint32_t connection_index);
   void fail_connection(NicContext& nic, std::uint32_t connection_index, WriteStatus status);
 
@@ -133,6 +141,8 @@ class Sender {
   Picoseconds next_send_time_ = kNever;
   Picoseconds port_ready_time_{0};  // No usable port takes data earlier.
   std::uint64_t virtual_time_ = 0;
+  float mean_weight_ = 0;
+  std::uint32_t weight_sample_count_ = 0;
   std::uint32_t in_flight_count_ = 0;  // Late stripes excluded, so a dead peer blocks no other.
   NicWindow nic_window_;
   FlatArray<SendConnection> connections_;

@@ -115,12 +115,13 @@ void Sender::handle_congestion(NicContext& nic, std::uint32_t connection_index,
                                CongestionFeedback feedback, Picoseconds now) {
   SendConnection& connection = connections_[connection_index];
   feedback.base_round_trip = connection.base_round_trip;
+  feedback.relative_weight = static_cast<float>(connection.weight) / mean_weight_;
   if (!host_windows_.empty()) {
     host_windows_[connection_index].handle_feedback(*nic.profile, feedback,
                                                     connection.in_flight_count, now);
   } else if (nscc_windows_.empty()) {
     connection.window.handle_feedback(nic, feedback, now);
-    nic_window_.handle_feedback(*nic.profile, feedback);
+    nic_window_.handle_feedback(*nic.profile, feedback, in_flight_count_);
   } else {
     nscc_windows_[connection_index].handle_feedback(*nic.profile, feedback,
                                                     connection.in_flight_count, now);
@@ -234,7 +235,7 @@ void Sender::send_query(NicContext& nic, const PathHealth& health, std::uint32_t
   const SentStripe& stripe = loss_detector_.get_stripe(stripe_id);
   SendConnection& connection = connections_[stripe.connection_index];
   // Queries would only add to an overload, which explains the delay.
-  if (connection.is_silent || connection.window.is_receiver_overloaded()) {
+  if (connection.is_silent || connection.window.has_overload_since(stripe.send_time)) {
     return;
   }
   const bool has_answered = connection.last_answer_time > stripe.send_time;
@@ -263,7 +264,7 @@ void Sender::send_query(NicContext& nic, const PathHealth& health, std::uint32_t
 void Sender::declare_loss(NicContext& nic, PathHealth& health, std::uint32_t stripe_id,
                           Picoseconds now) {
   const Profile& profile = *nic.profile;
-  const SentStripe& stripe = loss_detector_.get_stripe(stripe_id);
+  SentStripe& stripe = loss_detector_.get_stripe(stripe_id);
   const std::uint32_t index = stripe.connection_index;
   SendConnection& connection = connections_[index];
   if ((now - connection.last_progress_time) / kProgressTimeoutFactor >= profile.config.timeout) {
@@ -278,8 +279,9 @@ void Sender::declare_loss(NicContext& nic, PathHealth& health, std::uint32_t str
                                stripe.outstanding == make_member_mask(count_bits(stripe.planes));
   if (connection.last_answer_time <= stripe.send_time) {
     begin_silence(index, now);
-  } else if (stripe.has_congestion || connection.window.is_receiver_overloaded() ||
+  } else if (stripe.has_congestion || connection.window.has_overload_since(stripe.send_time) ||
              (is_whole_stripe && !profile.has_trimming)) {
+    stripe.has_congestion = true;
     handle_congestion(
         nic, index,
         {.send_time = stripe.send_time, .dropped_count = count_bits(stripe.outstanding)}, now);

@@ -5,10 +5,8 @@ namespace {
 
 // Virtual time between two stripes of `connection`.
 std::uint64_t compute_turn_interval(const SendConnection& connection) {
-  constexpr float kVirtualTimeScale = 1 << 28;
-  return static_cast<std::uint64_t>(kVirtualTimeScale /
-                                    std::max(connection.weight, float{kMaxStripeSize})) +
-         1;
+  constexpr std::uint32_t kVirtualTimeScale = 1 << 30;
+  return kVirtualTimeScale / std::max(connection.weight, kMaxStripeSize);
 }
 
 }  // namespace
@@ -49,6 +47,10 @@ bool Sender::poll_data(NicContext& nic, const PathHealth& health, Picoseconds no
     }
   }
   next_send_time_ = paced_connections_.is_empty() ? kNever : paced_connections_.get_top().key;
+  if (const Picoseconds fair_time = nic_window_.get_next_send_time(in_flight_count_);
+      fair_time > now && !(scheduler_.is_empty() && repair_queue_.is_empty())) {
+    next_send_time_ = std::min(next_send_time_, fair_time);
+  }
   return false;
 }
 
@@ -76,7 +78,7 @@ void Sender::admit_posted_writes(const NicContext& nic) {
     const std::uint32_t index = posted_writes_[position].started_connection;
     if (index != kNoIndex) {
       SendConnection& connection = connections_[index];
-      const bool is_one_stripe = connection.weight <= static_cast<float>(nic.profile->stripe_size);
+      const bool is_one_stripe = connection.weight <= nic.profile->stripe_size;
       const std::uint64_t phase =
           compute_turn_interval(connection) * position / posted_writes_.size();
       connection.schedule_key = virtual_time_ + (is_one_stripe ? 0 : phase);
@@ -94,8 +96,8 @@ bool Sender::poll_repairs(NicContext& nic, const PathHealth& health,
     const Turn turn = find_repair(connection) == nullptr
                           ? Turn::kBlocked
                           : take_turn(nic, health, index, opportunity, stripe);
-    if (turn == Turn::kSent) {
-      return true;
+    if (turn == Turn::kSent || turn == Turn::kWaiting) {
+      return turn == Turn::kSent;
     }
     repair_queue_.pop_front();
     connection.is_in_repair_queue = false;
@@ -118,7 +120,7 @@ bool Sender::poll_scheduler(NicContext& nic, const PathHealth& health,
     SendConnection& connection = connections_[index];
     const std::uint32_t first_sequence = connection.writes.get_next_sequence();
     const Turn turn = take_turn(nic, health, index, opportunity, stripe);
-    if (turn == Turn::kNicWindowFull) {
+    if (turn == Turn::kWaiting) {
       return false;
     }
     if (turn == Turn::kSent) {
@@ -180,24 +182,37 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
     return Turn::kPaced;
   }
   if (!loss_detector_.can_add_stripe(repair != nullptr) ||
-      (repair == nullptr && nscc_windows_.empty() && !nic_window_.is_open(in_flight_count_))) {
-    return Turn::kNicWindowFull;
+      (nscc_windows_.empty() &&
+       nic_window_.get_next_send_time(in_flight_count_) > opportunity.now)) {
+    return Turn::kWaiting;
   }
   PortPacer::ReadyPorts ready = opportunity.ready;
-  ready.planes &= PathSelector::get_peer_planes(nic, connection.paths, opportunity.usable_planes);
+  const PlaneMask peer_planes =
+      PathSelector::get_peer_planes(nic, connection.paths, opportunity.usable_planes);
+  ready.planes &= peer_planes;
   if (ready.planes == 0) {
     return Turn::kNoPort;
   }
-  if (repair != nullptr) {
+  if (repair != nullptr && !repair->has_congestion) {
     // A plane that has just lost a packet is the last choice for a retransmission.
     ready.planes = select_nonempty(ready.planes & ~connection.paths.loss_runs.get_suspect_planes(),
                                    ready.planes);
   }
 
-  const std::uint32_t planned_spine =
-      repair != nullptr ? kNoIndex : connection.writes.get_planned_spine(writes_, profile);
-  const Route route = path_selector_.select_route(nic, health, connection_index, connection.paths,
-                                                  ready, planned_spine, opportunity.now);
+  const RouteRequest request = {
+      .connection_index = connection_index,
+      .ready = ready,
+      .planned_spine =
+          repair != nullptr ? kNoIndex : connection.writes.get_planned_spine(writes_, profile),
+      .is_congested = nic_window_.is_congested(),
+      .now = opportunity.now};
+  const Route route = path_selector_.select_route(nic, health, connection.paths, request);
+  nic.ports.occupy_ports(route.idle_planes, opportunity.now, profile.slot_time);
+  if (route.planes == 0) {
+    nic_window_.record_transmission(profile, count_bits(route.idle_planes), count_bits(peer_planes),
+                                    opportunity.now);
+    return Turn::kWaiting;
+  }
   SentStripe sent;
   sent.send_time = opportunity.now;
   sent.connection_index = connection_index;
@@ -228,6 +243,8 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
   in_flight_count_ += packet_count;
   if (is_adaptive) {
     connection.window.record_transmission(profile, packet_count, opportunity.now);
+    nic_window_.record_transmission(profile, packet_count + count_bits(route.idle_planes),
+                                    count_bits(peer_planes), opportunity.now);
   }
   emit_stripe(nic, sent, stripe);
   if (repair != nullptr && find_repair(connection) != nullptr) {
