@@ -5,6 +5,8 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/prefetch.hpp"
+
 namespace spray {
 
 // A vector whose capacity is part of its saved state. Memory use is a result of a simulation, so
@@ -48,6 +50,13 @@ class Pool {
   Value& operator[](std::uint32_t index) { return values_[index]; }
   const Value& operator[](std::uint32_t index) const { return values_[index]; }
 
+  void prefetch_free_list() const { prefetch_line(free_indices_.data() + free_indices_.size()); }
+  void prefetch_free_value() const {
+    if (!free_indices_.empty()) {
+      prefetch_object(values_[free_indices_.back()]);
+    }
+  }
+
   // Slots ever allocated, released ones included.
   [[nodiscard]] std::uint32_t get_slot_count() const {
     return static_cast<std::uint32_t>(values_.size());
@@ -88,6 +97,15 @@ class RingQueue {
     return (*this)[size_++];
   }
 
+  // The first `count` elements, and the room for as many more.
+  void prefetch_ends(std::uint32_t count) const {
+    constexpr auto kStride = std::max<std::uint32_t>(1, kCacheLineSize / sizeof(Value));
+    for (std::uint32_t offset = 0; offset < count + kStride - 1; offset += kStride) {
+      prefetch_line(values_.data() + ((head_ + offset) & mask_));
+      prefetch_line(values_.data() + ((head_ + size_ + offset) & mask_));
+    }
+  }
+
   // An emptied queue restarts at the first slot, which is likely to be cached.
   void pop_front() { head_ = --size_ == 0 ? 0 : head_ + 1; }
 
@@ -126,6 +144,8 @@ class IndexHeap {
 
   [[nodiscard]] bool is_empty() const { return entries_.empty(); }
   [[nodiscard]] const Entry& get_top() const { return entries_.front(); }
+
+  void prefetch_top() const { prefetch_line(entries_.data()); }
 
   void push(Key key, std::uint32_t index) {
     entries_.push_back({key, index});

@@ -5,6 +5,8 @@
 #include <utility>
 #include <vector>
 
+#include "base/prefetch.hpp"
+
 namespace spray {
 
 // An open-addressing hash table from 32-bit keys to trivially copyable values. Key and value share
@@ -66,8 +68,11 @@ class FlatMap {
     }
   }
 
+  // Two lines, since a probe sequence often leaves the first.
   void prefetch(std::uint32_t key) const {
-    __builtin_prefetch(slots_.data() + get_home_index(key));
+    const Slot* slot = slots_.data() + get_home_index(key);
+    prefetch_line(slot);
+    prefetch_line(reinterpret_cast<const char*>(slot) + kCacheLineSize);
   }
 
   [[nodiscard]] std::size_t get_memory_size() const { return slots_.size() * sizeof(Slot); }

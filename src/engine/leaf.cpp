@@ -34,7 +34,7 @@ Leaf::Leaf(const Model& model, std::uint32_t leaf)
       recorder_(model.scenario, model.topology, model.environment.plan, leaf),
       nics_(model.environment, leaf, recorder_),
       links_(model.network, leaf),
-      nic_stage_(links_, nics_) {
+      nic_stage_(links_, nics_, window_duration_ / 2) {
   const Picoseconds hop_delay = model.network.get_hop_delay(Hop::kNicToLeaf);
   horizon_offsets_ = {window_duration_ + hop_delay, 2 * hop_delay,
                       window_duration_ / 2 + hop_delay};
@@ -47,6 +47,10 @@ Leaf::Leaf(const Model& model, std::uint32_t leaf)
 
 void Leaf::receive_batches(std::span<const Batch> batches, Workspace& workspace) {
   for (const Batch& batch : batches) {
+    if (&batch + 1 != batches.data() + batches.size()) {
+      prefetch_elements((&batch)[1].stripes);
+      prefetch_elements((&batch)[1].packets);
+    }
     receive_packets(batch, workspace);
     loss_notices_.insert(loss_notices_.end(), batch.loss_notices.begin(), batch.loss_notices.end());
     if (!batch.messages.empty()) {
@@ -116,9 +120,11 @@ void Leaf::run_window(Picoseconds start_time, const fabric::WindowFaults& faults
   const Picoseconds half_window = window_duration_ / 2;
 
   for (std::size_t plane = 0; plane < plane_count; ++plane) {
+    downlinks[plane].prefetch_state();
     spines[plane].run_until(get_horizon(PortTier::kSpine), window_duration_,
                             workspace.spine_arrivals[plane], workspace.downlink_arrivals[plane],
                             links_, workspace.ports);
+    spines[std::min(plane + 1, plane_count - 1)].prefetch_state();
     downlinks[plane].run_until(get_horizon(PortTier::kLeafDownlink) - half_window, half_window,
                                workspace.downlink_arrivals[plane], workspace.nic_arrivals, links_,
                                workspace.ports);
@@ -127,6 +133,7 @@ void Leaf::run_window(Picoseconds start_time, const fabric::WindowFaults& faults
   nic_stage_.run_interval(start_time, start_time + half_window, workspace);
 
   for (std::size_t plane = 0; plane < plane_count; ++plane) {
+    downlinks[std::min(plane + 1, plane_count - 1)].prefetch_state();
     downlinks[plane].run_until(get_horizon(PortTier::kLeafDownlink), half_window,
                                workspace.downlink_arrivals[plane], workspace.nic_arrivals, links_,
                                workspace.ports);
@@ -135,6 +142,7 @@ void Leaf::run_window(Picoseconds start_time, const fabric::WindowFaults& faults
 
   for (std::size_t plane = 0; plane < plane_count; ++plane) {
     downlinks[plane].hold_packets(workspace.downlink_arrivals[plane]);
+    uplinks[std::min(plane + 1, plane_count - 1)].prefetch_state();
     uplinks[plane].run_until(get_horizon(PortTier::kLeafUplink), window_duration_,
                              workspace.uplink_arrivals[plane], workspace.outbound_packets, links_,
                              workspace.ports);

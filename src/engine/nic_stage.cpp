@@ -3,17 +3,33 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/prefetch.hpp"
+
 namespace spray::engine {
 
 using fabric::Packet;
 using fabric::PacketFlags;
 
-NicStage::NicStage(fabric::LeafLinks& links, nic::LeafNics& nics)
+namespace {
+
+// The longest chain of dependent loads: a NIC, its queues, a connection, that connection's write.
+constexpr std::ptrdiff_t kPrefetchDepth = 4;
+constexpr std::int64_t kMaxPrefetchedTurnCount = 16;
+
+}  // namespace
+
+NicStage::NicStage(fabric::LeafLinks& links, nic::LeafNics& nics, Picoseconds interval)
     : links_(&links),
       nics_(&nics),
       ports_(*links.network, links.leaf),
+      turn_count_(static_cast<std::uint32_t>(
+          std::min(kMaxPrefetchedTurnCount, interval / links.network->full_packet_duration + 1))),
+      indices_by_slot_(links.get_slot_count()),
       signals_(nics.get_nic_count()),
       wake_times_(nics.get_nic_count()) {
+  for (std::uint32_t slot = 0; slot < indices_by_slot_.size(); ++slot) {
+    indices_by_slot_[slot] = links.network->topology.get_location(links.get_slot_nic(slot)).index;
+  }
   refresh_deadlines();
 }
 
@@ -28,20 +44,82 @@ void NicStage::run_interval(Picoseconds begin, Picoseconds end, Workspace& works
   const std::span<const fabric::Lane> lanes = workspace.ports.sorter.sort_packets(
       held_, workspace.nic_arrivals, layout, end, end - begin, links_->stripes);
   next_arrival_time_ = fabric::find_first_arrival(held_, end);
-  const Topology& topology = links_->network->topology;
-  for (const fabric::Lane& lane : lanes) {
-    run_nic(topology.get_location(links_->get_slot_nic(lane.index)).index,
-            {lane.packets, lane.count}, begin, end, workspace);
-  }
-
-  Picoseconds next_wake_time = kNever;
-  for (std::uint32_t index = 0; index < wake_times_.size(); ++index) {
-    if (wake_times_[index] < end) {
-      run_nic(index, {}, begin, end, workspace);
+  list_tasks(lanes, end, workspace);
+  for (std::ptrdiff_t position = -kPrefetchDepth; position < std::ssize(workspace.nic_tasks);
+       ++position) {
+    prefetch_tasks(position, workspace);
+    if (position >= 0) {
+      const NicTask& task = workspace.nic_tasks[position];
+      run_nic(task.nic_index, {task.arrivals, task.arrival_count}, begin, end, workspace);
     }
-    next_wake_time = std::min(next_wake_time, wake_times_[index]);
   }
-  next_wake_time_ = next_wake_time;
+  next_wake_time_ = std::ranges::min(wake_times_);
+}
+
+void NicStage::list_tasks(std::span<const fabric::Lane> lanes, Picoseconds end,
+                          Workspace& workspace) const {
+  fabric::Buffer<NicTask>& tasks = workspace.nic_tasks;
+  tasks.clear();
+  workspace.arriving_stripes.clear();
+  std::vector<std::uint8_t>& has_arrivals = workspace.nic_flags;
+  has_arrivals.assign(wake_times_.size(), 0);
+  for (const fabric::Lane& lane : lanes) {
+    tasks.push_back({indices_by_slot_[lane.index], lane.count, lane.packets, 0, 0});
+    has_arrivals[indices_by_slot_[lane.index]] = 1;
+  }
+  for (std::uint32_t index = 0; index < wake_times_.size(); ++index) {
+    if (wake_times_[index] < end && has_arrivals[index] == 0) {
+      tasks.push_back({index, 0, nullptr, 0, 0});
+    }
+  }
+}
+
+void NicStage::prefetch_tasks(std::ptrdiff_t position, Workspace& workspace) const {
+  const auto find_task = [&](std::ptrdiff_t distance) {
+    const auto index = static_cast<std::size_t>(position + distance);
+    return index < workspace.nic_tasks.size() ? &workspace.nic_tasks[index] : nullptr;
+  };
+  fabric::Buffer<std::uint32_t>& arriving_stripes = workspace.arriving_stripes;
+  const auto get_stripes = [&](const NicTask& task) {
+    return std::span(arriving_stripes.begin() + task.stripe_begin,
+                     arriving_stripes.begin() + task.stripe_end);
+  };
+  const fabric::StripeTable& stripes = links_->stripes;
+
+  if (const NicTask* task = find_task(1)) {
+    const transport::Endpoint& endpoint = nics_->get_nic(task->nic_index).get_endpoint();
+    for (const std::uint32_t stripe : get_stripes(*task)) {
+      endpoint.prefetch_acknowledged_connection(stripes.get_stripe(stripe).header);
+    }
+    endpoint.prefetch_next_writes(turn_count_);
+  }
+  if (const NicTask* task = find_task(2)) {
+    const nic::SimulatedNic& nic = nics_->get_nic(task->nic_index);
+    for (const std::uint32_t stripe : get_stripes(*task)) {
+      nic.prefetch_state(stripes.get_stripe(stripe).header);
+    }
+    nic.get_endpoint().prefetch_next_connections(turn_count_);
+  }
+  if (NicTask* task = find_task(3)) {
+    nics_->get_nic(task->nic_index).get_endpoint().prefetch_queues();
+    task->stripe_begin = static_cast<std::uint32_t>(arriving_stripes.size());
+    std::uint32_t* stripe = arriving_stripes.reserve_tail(task->arrival_count);
+    std::uint32_t previous_stripe = UINT32_MAX;
+    for (const Packet& packet : std::span(task->arrivals, task->arrival_count)) {
+      *stripe = packet.stripe;
+      stripe += std::exchange(previous_stripe, packet.stripe) != packet.stripe ? 1 : 0;
+    }
+    arriving_stripes.set_end(stripe);
+    task->stripe_end = static_cast<std::uint32_t>(arriving_stripes.size());
+    for (const std::uint32_t index : get_stripes(*task)) {
+      prefetch_line(&stripes.get_stripe(index));
+    }
+  }
+  if (const NicTask* task = find_task(kPrefetchDepth)) {
+    prefetch_object(nics_->get_nic(task->nic_index));
+    prefetch_elements(std::span(task->arrivals, task->arrival_count));
+    ports_.prefetch_ports(task->nic_index);
+  }
 }
 
 void NicStage::refresh_deadlines() {

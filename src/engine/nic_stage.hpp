@@ -18,7 +18,7 @@ namespace spray::engine {
 class NicStage {
  public:
   // `links` and `nics` must outlive the stage.
-  NicStage(fabric::LeafLinks& links, nic::LeafNics& nics);
+  NicStage(fabric::LeafLinks& links, nic::LeafNics& nics, Picoseconds interval);
 
   // Call whenever `links.window_faults` has changed.
   void begin_window() { ports_.begin_window(*links_); }
@@ -51,6 +51,9 @@ class NicStage {
   };
 
   [[nodiscard]] Picoseconds get_wake_time(std::uint32_t index) const;
+  void list_tasks(std::span<const fabric::Lane> lanes, Picoseconds end, Workspace& workspace) const;
+  // Prefetches one level of state for each of the tasks that follow `position`.
+  void prefetch_tasks(std::ptrdiff_t position, Workspace& workspace) const;
   void run_nic(std::uint32_t index, std::span<const fabric::Packet> arrivals, Picoseconds begin,
                Picoseconds end, Workspace& workspace);
   // Returns the next wake time.
@@ -66,6 +69,8 @@ class NicStage {
   fabric::Buffer<fabric::Packet> held_;  // Arrivals after the last interval.
   Picoseconds next_arrival_time_ = kNever;
   Picoseconds next_wake_time_ = kNever;
+  std::uint32_t turn_count_;  // Stripes that a NIC sends in one interval at line rate.
+  std::vector<std::uint32_t> indices_by_slot_;
   std::vector<SignalState> signals_;     // By NIC index.
   std::vector<Picoseconds> wake_times_;  // By NIC index.
 };

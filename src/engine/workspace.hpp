@@ -9,6 +9,16 @@
 
 namespace spray::engine {
 
+// One NIC's work in one interval.
+struct NicTask {
+  std::uint32_t nic_index;
+  std::uint32_t arrival_count;
+  const fabric::Packet* arrivals;
+  // The range of Workspace::arriving_stripes that the arrivals refer to.
+  std::uint32_t stripe_begin;
+  std::uint32_t stripe_end;
+};
+
 // The buffers between the stages of one leaf's round. They are empty between rounds, so one set
 // serves all the leaves of a thread and stays in that core's cache.
 struct Workspace {
@@ -20,6 +30,9 @@ struct Workspace {
   fabric::Buffer<fabric::Packet> nic_arrivals;
   fabric::Buffer<fabric::Packet> outbound_packets;
   fabric::Buffer<std::uint32_t> stripe_indices;
+  fabric::Buffer<NicTask> nic_tasks;
+  std::vector<std::uint8_t> nic_flags;
+  fabric::Buffer<std::uint32_t> arriving_stripes;
   fabric::PortWorkspace ports;
   fabric::FaultList active_faults;
   fabric::FaultList measured_faults;

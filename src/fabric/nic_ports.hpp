@@ -107,6 +107,11 @@ class NicPortGroup {
     }
   }
 
+  void prefetch_ports(std::uint32_t nic_index) const {
+    prefetch_bytes(&idle_times_[std::size_t{nic_index} * plane_count_],
+                   plane_count_ * sizeof(Picoseconds));
+  }
+
   // No link state at a later time has been read.
   [[nodiscard]] Picoseconds get_committed_time() const { return committed_time_; }
 

@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "fabric/buffer.hpp"
+#include "base/prefetch.hpp"
 #include "fabric/packet.hpp"
 
 namespace spray::fabric {
@@ -21,6 +21,11 @@ class StripeTable {
     }
     const std::uint32_t index = free_indices_.back();
     free_indices_.pop_back();
+    if (free_indices_.size() > kPrefetchDistance) {
+      const std::uint32_t later_index = free_indices_.end()[-kPrefetchDistance];
+      prefetch_line(&entries_[later_index]);
+      prefetch_line(&targets_[later_index]);
+    }
     entries_[index].stripe = stripe;
     targets_[index] = target;
     return index;
@@ -67,6 +72,7 @@ class StripeTable {
 
  private:
   static constexpr std::size_t kMinGrowth = 32;
+  static constexpr std::ptrdiff_t kPrefetchDistance = 16;
 
   struct alignas(64) Entry {
     transport::Stripe stripe;

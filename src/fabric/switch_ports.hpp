@@ -51,6 +51,14 @@ class SwitchPorts {
     }
   }
 
+  // Starts loading what the next run reads, unless the ports are idle.
+  void prefetch_state() const {
+    if (!held_.empty()) {
+      prefetch_elements(held_);
+      prefetch_elements(ports_);
+    }
+  }
+
   // Takes `arrivals` for the next run.
   void hold_packets(Buffer<Packet>& arrivals);
 

@@ -52,6 +52,7 @@ class AckCoalescer {
     }
   }
 
+  void prefetch_pending() const { pending_.prefetch_ends(3); }
   [[nodiscard]] bool is_full() const { return pending_.get_size() == kMaxPendingCount; }
   [[nodiscard]] bool is_empty() const { return pending_.is_empty(); }
   [[nodiscard]] PendingAck& get_oldest() { return pending_[0]; }

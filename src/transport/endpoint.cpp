@@ -133,14 +133,6 @@ void Endpoint::reset() {
   *this = std::move(restarted);
 }
 
-void Endpoint::prefetch_state(const PacketHeader& header) const {
-  if (header.kind == PacketKind::kData) {
-    receiver_.prefetch_connection(header.source);
-  } else if (header.kind == PacketKind::kAck) {
-    sender_.prefetch_stripe(header.ack.stripe_id);
-  }
-}
-
 bool Endpoint::is_placed(const PacketHeader& header, std::uint32_t member_index) const {
   return receiver_.is_placed(header, member_index);
 }

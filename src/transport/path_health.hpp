@@ -74,6 +74,7 @@ class PathHealth {
     return planes;
   }
 
+  void prefetch_routes() const { routes_.prefetch_routes(); }
   [[nodiscard]] std::size_t get_retired_route_count() const { return routes_.get_route_count(); }
 
   [[nodiscard]] PathAdvertisement get_advertisement(const NicContext& nic) const {

@@ -32,6 +32,7 @@ class Receiver {
     return acks_.is_empty() ? kNever : acks_.get_oldest().open_time + profile.ack_delay;
   }
 
+  void prefetch_queues() const;
   void prefetch_connection(NicId source) const { connections_.prefetch(source); }
   [[nodiscard]] bool is_placed(const PacketHeader& header, std::uint32_t member_index) const;
   [[nodiscard]] std::size_t get_memory_size() const;

@@ -56,6 +56,7 @@ class RouteTable {
   [[nodiscard]] const std::array<LinkCode, 4>& get_advertised_links() const {
     return advertised_links_;
   }
+  void prefetch_routes() const { prefetch_line(routes_.data()); }
   [[nodiscard]] std::size_t get_route_count() const { return routes_.size(); }
   [[nodiscard]] std::size_t get_memory_size() const { return routes_.get_memory_size(); }
 

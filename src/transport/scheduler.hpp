@@ -22,6 +22,11 @@ class Scheduler {
     return position < ordered_.get_size() ? ordered_[position].index : kNoIndex;
   }
 
+  void prefetch_order() const {
+    ordered_.prefetch_ends(8);
+    unordered_.prefetch_top();
+  }
+
   void push(std::uint64_t key, std::uint32_t connection_index) {
     if (ordered_.is_empty() || ordered_[ordered_.get_size() - 1].key <= key) {
       ordered_.append() = {key, connection_index};

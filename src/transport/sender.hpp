@@ -70,9 +70,13 @@ class Sender {
 
   void prefetch_stripe(std::uint32_t stripe_id) const {
     if (stripe_id < loss_detector_.get_id_bound()) {
-      __builtin_prefetch(&loss_detector_.get_stripe(stripe_id));
+      prefetch_object(loss_detector_.get_stripe(stripe_id));
     }
   }
+  void prefetch_stripe_connection(std::uint32_t stripe_id) const;
+  void prefetch_queues() const;
+  void prefetch_next_connections(std::uint32_t turn_count) const;
+  void prefetch_next_writes(std::uint32_t turn_count) const;
   [[nodiscard]] std::uint32_t get_unused_incarnation() const { return unused_incarnation_; }
   [[nodiscard]] double get_window(NicId peer) const;
   [[nodiscard]] std::size_t get_memory_size() const;

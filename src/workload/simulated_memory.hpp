@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/hash.hpp"
+#include "base/prefetch.hpp"
 #include "transport/work.hpp"
 #include "workload/address.hpp"
 #include "workload/paged_buffer.hpp"
@@ -86,7 +87,7 @@ class SimulatedMemory {
   void prefetch_buffer(std::uint64_t address) const {
     const std::uint64_t index = address >> kOffsetBits;
     if (index < halves_.size()) {
-      __builtin_prefetch(&halves_[index], 1);
+      prefetch_object(halves_[index]);
     }
   }
 
