@@ -4,6 +4,7 @@
 
 #include "base/error.hpp"
 #include "cli/command.hpp"
+#include "cluster/address.hpp"
 #include "perf/server.hpp"
 #include "perf/tables.hpp"
 #include "scenario/quantity.hpp"
@@ -14,11 +15,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr auto kConnectRetryTime = 10s;
-
-std::pair<std::string, std::string> split_address(const std::string& text) {
-  const std::size_t colon = text.rfind(':');
-  return {text.substr(0, colon), text.substr(colon + 1)};
-}
 
 template <typename Parser>
 auto parse_option(std::string_view option, const std::string& text, Parser parse) {
@@ -61,14 +57,14 @@ class PerfCommand : public Command {
     const perf::TableOptions table = make_table_options();
     try {
       if (!listen_address_.empty()) {
-        const auto [host, port] = split_address(listen_address_);
-        TcpListener listener(host, port);
+        const auto [host, port] = cluster::parse_address(listen_address_, "--listen");
+        TcpListener listener(host, std::to_string(port));
         fmt::print("Waiting for a client on port {} of {}\n", listener.get_port(), host);
         std::fflush(stdout);
         run_server(listener.accept_stream());
       } else if (!server_address_.empty()) {
-        const auto [host, port] = split_address(server_address_);
-        run_client(TcpStream::connect_to(host, port, kConnectRetryTime), table);
+        const auto [host, port] = cluster::parse_address(server_address_, "--connect");
+        run_client(TcpStream::connect_to(host, std::to_string(port), kConnectRetryTime), table);
       } else {
         run_both_ends(table);
       }

@@ -8,6 +8,7 @@ endif()
 
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_library(spray-fi MODULE ${sources})
+set_target_properties(spray-fi PROPERTIES UNITY_BUILD ${SPRAY_UNITY_BUILD})
 target_compile_definitions(spray-fi PRIVATE SPRAY_VERSION_MAJOR=${PROJECT_VERSION_MAJOR}
                                             SPRAY_VERSION_MINOR=${PROJECT_VERSION_MINOR})
 target_link_libraries(spray-fi PRIVATE spray::spray spray_backend spray_socket

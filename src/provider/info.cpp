@@ -19,7 +19,7 @@ constexpr std::uint64_t kDomainCapabilities = FI_LOCAL_COMM | FI_REMOTE_COMM;
 constexpr std::uint64_t kCapabilities =
     kMessageCapabilities | kRmaCapabilities | kDomainCapabilities;
 constexpr std::uint64_t kMessageOrder = FI_ORDER_SAS | FI_ORDER_SAW;
-constexpr std::uint64_t kTransmitFlags =
+constexpr std::uint64_t kOperationFlags =
     FI_COMPLETION | FI_INJECT | FI_INJECT_COMPLETE | FI_TRANSMIT_COMPLETE | FI_DELIVERY_COMPLETE;
 constexpr std::size_t kObjectCount = 1024;
 constexpr std::size_t kRegionCount = 1 << 20;
@@ -95,7 +95,7 @@ InfoPointer make_default_info() {
 
 // Each overload tells whether `offer` satisfies `hint`, in which 0 means no requirement.
 bool satisfies_hint(const fi_tx_attr& offer, const fi_tx_attr& hint) {
-  return is_subset(hint.caps, kCapabilities) && is_subset(hint.op_flags, kTransmitFlags) &&
+  return is_subset(hint.caps, kCapabilities) && is_subset(hint.op_flags, kOperationFlags) &&
          is_subset(hint.msg_order, offer.msg_order) && hint.comp_order == FI_ORDER_NONE &&
          hint.inject_size <= offer.inject_size && hint.size <= offer.size &&
          hint.iov_limit <= offer.iov_limit && hint.rma_iov_limit <= offer.rma_iov_limit;

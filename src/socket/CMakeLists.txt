@@ -1,1 +1,2 @@
 spray_add_library(socket spray_base)
+spray_optimize_for_build_time(spray_socket)

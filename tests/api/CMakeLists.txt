@@ -1,0 +1,1 @@
+spray_add_test(api spray_api)

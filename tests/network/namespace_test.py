@@ -1,0 +1,128 @@
+"""Real programs between two network namespaces, with four planes of MTU 1500."""
+
+import os
+import shutil
+import signal
+import subprocess
+import time
+import unittest
+from collections.abc import Callable
+from pathlib import Path
+
+from host_pair import create_host_pair
+
+BUILD_DIRECTORY = Path(os.environ["SPRAY_BUILD_DIRECTORY"])
+PROGRAM = str(BUILD_DIRECTORY / "bin" / "spray")
+TIMEOUT = 120
+
+
+def can_create_namespaces() -> bool:
+    if os.geteuid() != 0 or not all(map(shutil.which, ("ip", "nft", "unshare"))):
+        return False
+    command = ["unshare", "--net", "--mount", "nft", "list", "tables"]
+    return subprocess.run(command, check=False).returncode == 0
+
+
+@unittest.skipUnless(can_create_namespaces(), "needs root, namespaces, iproute2 and nftables")
+class NamespaceTestCase(unittest.TestCase):
+    def setUp(self) -> None:
+        self.client, self.server = self.enterContext(create_host_pair(4, has_offload=False))
+
+    def wait_until(self, is_done: Callable[[], bool]) -> None:
+        deadline = time.monotonic() + TIMEOUT
+        while not is_done():
+            self.assertLess(time.monotonic(), deadline)
+            time.sleep(0.01)
+
+    def wait_for_exit(self, process: subprocess.Popen[str], expected_status: int = 0) -> str:
+        output = process.communicate(timeout=TIMEOUT)[0]
+        self.assertEqual(process.returncode, expected_status, output)
+        return output
+
+    def start_perf_server(self, port: int = 7471) -> subprocess.Popen[str]:
+        address = f"{self.server.get_address()}:{port}"
+        return self.server.start_program(
+            PROGRAM, "perf", "--listen", address, variables={"SPRAY_PORT": "7500"}
+        )
+
+    def start_perf_client(
+        self, *options: str, port: int = 7471, timeout_ms: int = 30_000
+    ) -> subprocess.Popen[str]:
+        address = f"{self.server.get_address()}:{port}"
+        return self.client.start_program(
+            *(PROGRAM, "perf", "--connect", address, *options),
+            variables={"SPRAY_TIMEOUT_MS": str(timeout_ms)},
+        )
+
+    def get_received_packet_count(self, plane: int) -> int:
+        return int(self.server.run_tool(f"cat /sys/class/net/plane{plane}/statistics/rx_packets"))
+
+    def wait_for_traffic(self, plane: int) -> None:
+        self.wait_until(lambda: self.get_received_packet_count(plane) > 200)
+
+    def impair_planes(self) -> None:
+        """Plane 1 loses 2% and plane 2 everything, in both directions and with no link signal."""
+        for host in (self.client, self.server):
+            host.drop_packets(1, 2)
+            host.drop_packets(2, 100)
+
+
+class PlaneFaultTest(NamespaceTestCase):
+    def check_transfer(self, inject_fault: Callable[[], object]) -> None:
+        server_process = self.start_perf_server()
+        sizes = ("--size=1MiB", "--size=100", "--size=70001")
+        client_process = self.start_perf_client(*sizes, "--duration=500ms", "--verify")
+        self.wait_for_traffic(2)
+        # The pause makes the faults begin during the transfer, however quick that is.
+        client_process.send_signal(signal.SIGSTOP)
+        inject_fault()
+        client_process.send_signal(signal.SIGCONT)
+        output = self.wait_for_exit(client_process)
+        self.wait_for_exit(server_process)
+        self.assertIn("The receiver verified every byte.", output)
+        self.assertNotIn(" 0 retransmitted", output)
+
+    def test_loss_on_one_plane_and_silent_cut_of_another(self) -> None:
+        self.check_transfer(self.impair_planes)
+
+    def test_link_down(self) -> None:
+        self.check_transfer(lambda: self.client.run_tool("ip link set plane3 down"))
+
+
+class ReceiverKillTest(NamespaceTestCase):
+    def start_transfer_and_kill_receiver(self) -> subprocess.Popen[str]:
+        server_process = self.start_perf_server()
+        client_process = self.start_perf_client("--size=1MiB", "--duration=100s", timeout_ms=2000)
+        self.wait_for_traffic(0)
+        server_process.kill()
+        server_process.wait()
+        return client_process
+
+    def check_failure(self, client_process: subprocess.Popen[str]) -> None:
+        self.assertIn("failed: timeout", self.wait_for_exit(client_process, expected_status=1))
+
+    def test_kill(self) -> None:
+        self.check_failure(self.start_transfer_and_kill_receiver())
+
+    def test_kill_and_restart_on_same_udp_ports(self) -> None:
+        old_client_process = self.start_transfer_and_kill_receiver()
+        server_process = self.start_perf_server(port=7472)
+        client_process = self.start_perf_client("--size=1MiB", "--verify", port=7472)
+        self.check_failure(old_client_process)
+        self.wait_for_exit(client_process)
+        self.wait_for_exit(server_process)
+
+
+@unittest.skipUnless(shutil.which("fi_pingpong"), "needs fi_pingpong, from libfabric-bin")
+class SlowLibfabricClientTest(NamespaceTestCase):
+    def test_pingpong_checks_data_over_impaired_planes(self) -> None:
+        self.impair_planes()
+        command = "fi_pingpong -p spray -e rdm -c".split()
+        variables = {"FI_PROVIDER_PATH": str(BUILD_DIRECTORY / "lib")}
+        server_process = self.server.start_program(*command, variables=variables)
+        self.wait_until(lambda: self.server.is_listening(47592))
+        client_process = self.client.start_program(
+            *command, self.server.get_address(), variables=variables
+        )
+        self.assertRegex(self.wait_for_exit(client_process), r"\n1m +10 +=10 ")
+        self.wait_for_exit(server_process)

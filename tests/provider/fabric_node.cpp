@@ -1,0 +1,120 @@
+#include "provider/fabric_node.hpp"
+
+#include <cstring>
+#include <thread>
+
+#include "base/error.hpp"
+#include "support/api_host.hpp"
+
+namespace spray::test {
+namespace {
+
+std::vector<FabricNode*> open_nodes;
+
+void poll_until(const std::function<bool()>& is_done) {
+  const auto deadline = std::chrono::steady_clock::now() + kTestTimeout;
+  while (!is_done()) {
+    SPRAY_CHECK(std::chrono::steady_clock::now() < deadline);
+    FabricNode::poll_all_nodes();
+    std::this_thread::sleep_for(std::chrono::microseconds{20});
+  }
+}
+
+}  // namespace
+
+InfoPointer make_hints() {
+  // libfabric reads these in its first call. The filter keeps other providers from probing devices.
+  static const bool is_configured = setenv("FI_PROVIDER_PATH", SPRAY_PROVIDER_DIRECTORY, 1) == 0 &&
+                                    setenv("FI_PROVIDER", "spray", 1) == 0;
+  SPRAY_CHECK(is_configured);
+  InfoPointer hints(fi_allocinfo());
+  hints->caps = FI_MSG | FI_RMA;
+  hints->ep_attr->type = FI_EP_RDM;
+  hints->domain_attr->mr_mode = FI_MR_PROV_KEY | FI_MR_ALLOCATED | FI_MR_VIRT_ADDR;
+  hints->fabric_attr->prov_name = strdup("spray");
+  return hints;
+}
+
+InfoPointer find_info(const fi_info& hints, const char* node, const char* service,
+                      std::uint64_t flags) {
+  fi_info* info = nullptr;
+  fi_getinfo(FI_VERSION(1, 9), node, service, flags, &hints, &info);
+  return InfoPointer(info);
+}
+
+FabricNode::FabricNode(InfoPointer info, std::uint64_t bind_flags) {
+  fi_av_attr vector_attributes{};
+  fi_cq_attr queue_attributes{};
+  queue_attributes.format = FI_CQ_FORMAT_DATA;
+  queue_attributes.wait_obj = FI_WAIT_UNSPEC;
+  SPRAY_CHECK(info != nullptr);
+  SPRAY_CHECK(fi_fabric(info->fabric_attr, &fabric, nullptr) == 0);
+  SPRAY_CHECK(fi_domain(fabric, info.get(), &domain, nullptr) == 0);
+  SPRAY_CHECK(fi_av_open(domain, &vector_attributes, &address_vector, nullptr) == 0);
+  SPRAY_CHECK(fi_cq_open(domain, &queue_attributes, &queue, nullptr) == 0);
+  SPRAY_CHECK(fi_endpoint(domain, info.get(), &endpoint, nullptr) == 0);
+  SPRAY_CHECK(fi_ep_bind(endpoint, &address_vector->fid, 0) == 0);
+  SPRAY_CHECK(fi_ep_bind(endpoint, &queue->fid, FI_TRANSMIT | FI_RECV | bind_flags) == 0);
+  SPRAY_CHECK(fi_enable(endpoint) == 0);
+  open_nodes.push_back(this);
+}
+
+FabricNode::~FabricNode() {
+  std::erase(open_nodes, this);
+  close_regions();
+  for (fid* object :
+       {&endpoint->fid, &queue->fid, &address_vector->fid, &domain->fid, &fabric->fid}) {
+    EXPECT_EQ(fi_close(object), 0);
+  }
+}
+
+fi_addr_t FabricNode::insert_name(const void* name) const {
+  fi_addr_t address = FI_ADDR_NOTAVAIL;
+  SPRAY_CHECK(fi_av_insert(address_vector, name, 1, &address, 0, nullptr) == 1);
+  return address;
+}
+
+fi_addr_t FabricNode::insert_peer(const FabricNode& peer) const {
+  std::array<std::byte, 256> name{};
+  std::size_t size = name.size();
+  SPRAY_CHECK(fi_getname(&peer.endpoint->fid, name.data(), &size) == 0);
+  return insert_name(name.data());
+}
+
+std::uint64_t FabricNode::register_memory(std::span<std::byte> memory, std::uint64_t access) {
+  SPRAY_CHECK(fi_mr_reg(domain, memory.data(), memory.size(), access, 0, 0, 0,
+                        &regions_.emplace_back(), nullptr) == 0);
+  return fi_mr_key(regions_.back());
+}
+
+void FabricNode::close_regions() {
+  for (fid_mr* region : std::exchange(regions_, {})) {
+    EXPECT_EQ(fi_close(&region->fid), 0);
+  }
+}
+
+ssize_t FabricNode::retry_post(const std::function<ssize_t()>& post) {
+  ssize_t result = 0;
+  poll_until([&] { return (result = post()) != -FI_EAGAIN; });
+  return result;
+}
+
+fi_cq_err_entry FabricNode::wait_for_entry() {
+  poll_until([this] { return !entries.empty(); });
+  const fi_cq_err_entry entry = entries.front();
+  entries.pop_front();
+  return entry;
+}
+
+void FabricNode::poll_all_nodes() {
+  for (FabricNode* node : open_nodes) {
+    fi_cq_err_entry entry{};
+    const ssize_t result = fi_cq_read(node->queue, &entry, 1);
+    if (result != -FI_EAGAIN) {
+      SPRAY_CHECK(result == 1 || fi_cq_readerr(node->queue, &entry, 0) == 1);
+      node->entries.push_back(entry);
+    }
+  }
+}
+
+}  // namespace spray::test

@@ -1,0 +1,191 @@
+#include <gmock/gmock.h>
+
+#include <cstring>
+#include <optional>
+
+#include "provider/fabric_node.hpp"
+#include "provider/limits.hpp"
+#include "support/api_host.hpp"
+
+namespace spray::test {
+namespace {
+
+using provider::kMaxEagerSize;
+using provider::kSlotCount;
+
+class ProviderTransferTest : public testing::Test {
+ protected:
+  static constexpr std::size_t kBufferSize = 1 << 20;
+
+  static void SetUpTestSuite() { setenv("SPRAY_TIMEOUT_MS", "2000", 1); }
+
+  // The message is `size` bytes of `source_` from `offset`, and its remote data is `offset`.
+  ssize_t attempt_send(std::size_t offset, std::size_t size) {
+    return fi_senddata(sender_.endpoint, &source_[offset], size, nullptr, offset, address_,
+                       &source_[offset]);
+  }
+
+  void post_send(std::size_t offset, std::size_t size) {
+    ASSERT_EQ(FabricNode::retry_post([&] { return attempt_send(offset, size); }), 0);
+  }
+
+  void post_receive(std::size_t size) {
+    ASSERT_EQ(fi_recv(receiver_->endpoint, buffer_.data(), size, nullptr, FI_ADDR_UNSPEC, &buffer_),
+              0);
+  }
+
+  void expect_message(std::size_t offset, std::size_t size) {
+    post_receive(kBufferSize);
+    const fi_cq_err_entry entry = receiver_->wait_for_entry();
+    EXPECT_EQ(entry.err, 0);
+    EXPECT_EQ(entry.op_context, &buffer_);
+    EXPECT_EQ(entry.flags, FI_MSG | FI_RECV | FI_REMOTE_CQ_DATA);
+    EXPECT_EQ(entry.data, offset);
+    EXPECT_EQ(entry.len, size);
+    EXPECT_EQ(std::memcmp(buffer_.data(), &source_[offset], size), 0);
+  }
+
+  void post_write(std::uint64_t key, std::size_t offset, std::size_t size, std::uint64_t data) {
+    ASSERT_EQ(fi_writedata(sender_.endpoint, source_.data(), size, nullptr, data, address_, offset,
+                           key, nullptr),
+              0);
+  }
+
+  std::vector<std::byte> source_ = generate_bytes(kBufferSize, 1);
+  std::vector<std::byte> buffer_ = std::vector<std::byte>(kBufferSize);
+  FabricNode sender_;
+  std::optional<FabricNode> receiver_{std::in_place};
+  fi_addr_t address_ = sender_.insert_peer(*receiver_);
+};
+
+TEST_F(ProviderTransferTest, DeliversSmallAndLargeMessagesInOrder) {
+  constexpr std::array<std::size_t, 5> kSizes = {0, kMaxEagerSize + 1, 1, kMaxEagerSize, 300'000};
+  // Several turns of both rings, with the messages of each batch arriving before their receives.
+  for (std::size_t first = 0; first < 8 * kSlotCount; first += kSlotCount / 2) {
+    for (std::size_t index = first; index < first + kSlotCount / 2; ++index) {
+      post_send(index, kSizes[index % kSizes.size()]);
+    }
+    for (std::size_t index = first; index < first + kSlotCount / 2; ++index) {
+      expect_message(index, kSizes[index % kSizes.size()]);
+      const fi_cq_err_entry entry = sender_.wait_for_entry();
+      EXPECT_EQ(entry.err, 0);
+      EXPECT_EQ(entry.flags, FI_MSG | FI_SEND);
+    }
+  }
+}
+
+TEST_F(ProviderTransferTest, RefusesSendWhileMailboxIsFull) {
+  for (std::size_t index = 0; index < kSlotCount; ++index) {
+    post_send(index, 100);
+    ASSERT_EQ(sender_.wait_for_entry().op_context, &source_[index]);
+  }
+  EXPECT_EQ(attempt_send(kSlotCount, 100), -FI_EAGAIN);
+
+  for (std::size_t index = 0; index < kSlotCount; ++index) {
+    expect_message(index, 100);
+  }
+  post_send(kSlotCount, 100);
+  expect_message(kSlotCount, 100);
+}
+
+TEST_F(ProviderTransferTest, TruncatesMessageToReceiveBuffer) {
+  for (const std::size_t size : {std::size_t{200}, 10 * kMaxEagerSize}) {
+    post_receive(100);
+    post_send(0, size);
+
+    const fi_cq_err_entry entry = receiver_->wait_for_entry();
+    EXPECT_EQ(entry.err, FI_ETRUNC);
+    EXPECT_EQ(entry.len, 100);
+    EXPECT_EQ(entry.olen, size - 100);
+    EXPECT_TRUE(is_zero(std::span(buffer_).subspan(100)));
+    EXPECT_EQ(sender_.wait_for_entry().err, 0);
+  }
+}
+
+TEST_F(ProviderTransferTest, CancelsUnmatchedReceive) {
+  post_receive(100);
+  ASSERT_EQ(fi_cancel(&receiver_->endpoint->fid, &buffer_), 0);
+
+  EXPECT_EQ(receiver_->wait_for_entry().err, FI_ECANCELED);
+  post_send(0, 200);
+  expect_message(0, 200);
+}
+
+TEST_F(ProviderTransferTest, DeliversInjectedMessageOfClosedEndpoint) {
+  {
+    const FabricNode client(find_info(*make_hints()));
+    const fi_addr_t address = client.insert_peer(*receiver_);
+    std::vector bytes = source_;
+    FabricNode::retry_post(
+        [&] { return fi_injectdata(client.endpoint, &bytes[3], 200, 3, address); });
+    std::ranges::fill(bytes, std::byte{0});
+  }
+  expect_message(3, 200);
+}
+
+TEST_F(ProviderTransferTest, ReportsOnlyRequestedCompletionsWhenSelective) {
+  FabricNode client(find_info(*make_hints()), FI_SELECTIVE_COMPLETION);
+  const fi_addr_t address = client.insert_peer(*receiver_);
+  const fi_rma_iov target{0, 8, receiver_->register_memory(buffer_)};
+  const iovec vector{source_.data(), 8};
+  const fi_msg_rma message{&vector, nullptr, 1, address, &target, 1, &buffer_, 0};
+
+  ASSERT_EQ(fi_write(client.endpoint, source_.data(), 8, nullptr, address, 8, target.key, nullptr),
+            0);
+  ASSERT_EQ(fi_writemsg(client.endpoint, &message, FI_COMPLETION | FI_DELIVERY_COMPLETE), 0);
+
+  EXPECT_EQ(client.wait_for_entry().op_context, &buffer_);
+  EXPECT_TRUE(receiver_->entries.empty());
+}
+
+TEST_F(ProviderTransferTest, CarriesEveryBitOfRemoteData) {
+  const std::uint64_t key = receiver_->register_memory(buffer_);
+  for (const std::uint64_t data : {0xffff'ffffU, 0xe000'0000U, 1U, 0x89ab'cdefU}) {
+    post_write(key, 0, kBufferSize, data);
+
+    const fi_cq_err_entry entry = receiver_->wait_for_entry();
+    EXPECT_EQ(entry.flags, FI_RMA | FI_REMOTE_WRITE | FI_REMOTE_CQ_DATA);
+    EXPECT_EQ(entry.data, data);
+    EXPECT_TRUE(buffer_ == source_);
+    EXPECT_EQ(sender_.wait_for_entry().flags, FI_RMA | FI_WRITE);
+  }
+}
+
+TEST_F(ProviderTransferTest, FailsOnlyRejectedWrites) {
+  const std::uint64_t closed_key = receiver_->register_memory(buffer_);
+  receiver_->close_regions();
+  const std::uint64_t key = receiver_->register_memory(std::span(buffer_).first(1000));
+  post_write(closed_key, 2000, 10, 1);
+  post_write(key, 0, 10, 2);
+  post_write(key, 995, 10, 3);
+  post_write(key, 10, 10, 0xffff'fff4);
+
+  for (const int expected_error : {FI_EACCES, 0, FI_EINVAL, 0}) {
+    EXPECT_EQ(sender_.wait_for_entry().err, expected_error);
+  }
+  EXPECT_EQ(receiver_->wait_for_entry().data, 2);
+  EXPECT_EQ(receiver_->wait_for_entry().data, 0xffff'fff4);
+  EXPECT_TRUE(is_zero(std::span(buffer_).subspan(20)));
+  post_send(0, 100);
+  expect_message(0, 100);
+}
+
+TEST_F(ProviderTransferTest, GivesNoKeyForLocalAccess) {
+  EXPECT_EQ(receiver_->register_memory(buffer_, FI_SEND | FI_RECV), FI_KEY_NOTAVAIL);
+}
+
+TEST_F(ProviderTransferTest, FailsLargeSendWhoseReceiverClosesBeforeMatching) {
+  post_send(0, kBufferSize);
+  post_send(1, 1);
+  ASSERT_EQ(sender_.wait_for_entry().op_context, &source_[1]);
+  receiver_.reset();
+
+  const fi_cq_err_entry entry = sender_.wait_for_entry();
+  EXPECT_EQ(entry.op_context, source_.data());
+  EXPECT_NE(entry.err, 0);
+  post_send(2, 1);
+  EXPECT_EQ(sender_.wait_for_entry().err, entry.err);
+}
+
+}  // namespace
+}  // namespace spray::test

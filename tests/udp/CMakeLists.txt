@@ -1,0 +1,1 @@
+spray_add_test(udp spray_api)

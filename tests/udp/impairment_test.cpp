@@ -1,0 +1,184 @@
+// Writes through relays that lose, delay, duplicate and damage datagrams in both directions.
+
+#include <gmock/gmock.h>
+
+#include <atomic>
+#include <cstring>
+#include <set>
+
+#include "support/api_host.hpp"
+#include "udp/relay.hpp"
+
+namespace spray::udp {
+namespace {
+
+using namespace std::chrono_literals;
+using test::make_write;
+using Datagram = Relay::Datagram;
+
+constexpr std::size_t kMemorySize = 2 << 20;
+
+spray_options make_options(std::uint32_t timeout_ms) {
+  spray_options options{};
+  options.mtu = 1392;
+  options.timeout_ms = timeout_ms;
+  return options;
+}
+
+// Returns a filter that applies `change` to `percent` of the datagrams.
+Relay::Filter make_random_filter(std::uint32_t percent,
+                                 std::function<void(Datagram&, std::uint64_t draw)> change) {
+  return [percent, change = std::move(change), count = 0](Datagram& datagram) mutable {
+    const std::uint64_t draw = hash_values(1, ++count);
+    if (reduce_to_range(draw, 100) < percent) {
+      change(datagram, mix_bits(draw));
+    }
+  };
+}
+
+void drop_datagram(Datagram& datagram) { datagram.copy_count = 0; }
+
+class ImpairmentTest : public testing::Test {
+ protected:
+  explicit ImpairmentTest(std::uint32_t timeout_ms = 30'000)
+      : sender_(0, make_options(timeout_ms)), receiver_(kMemorySize, make_options(timeout_ms)) {
+    receiver_.endpoint.connect_peer(backward_relay_.get_address());
+  }
+
+  void set_filters(const Relay::Filter& filter) {
+    forward_relay_.set_filter(filter);
+    backward_relay_.set_filter(filter);
+  }
+
+  // Fills the receiver's memory with writes of mixed sizes. Each must be intact at its completion.
+  void transfer_memory(std::uint64_t seed = 1) {
+    const std::vector source = test::generate_bytes(kMemorySize, seed);
+    std::vector<spray_write> writes;
+    for (std::size_t offset = 0; offset < kMemorySize; offset += writes.back().size) {
+      const auto index = static_cast<std::uint32_t>(writes.size());
+      const std::size_t size = hash_values(seed, index) % (index % 4 == 0 ? 300'000 : 3000);
+      writes.push_back(make_write(
+          peer_, receiver_.region.get_key(), offset,
+          std::span(source).subspan(offset, std::min(size, kMemorySize - offset)), index));
+    }
+    sender_.endpoint.post_writes(writes);
+    for (const spray_write& write : writes) {
+      EXPECT_EQ(receiver_.wait_for_completions(1).front().immediate, write.immediate);
+      EXPECT_EQ(std::memcmp(&receiver_.memory[write.remote_offset], write.source, write.size), 0);
+    }
+    EXPECT_THAT(sender_.wait_for_statuses(writes.size()), testing::Each(SPRAY_WRITE_OK));
+    EXPECT_FALSE(receiver_.has_completion());
+  }
+
+  spray_write_status complete_empty_write() {
+    return sender_.complete_write(make_write(peer_, receiver_.region.get_key(), 0, {}));
+  }
+
+  test::Host sender_;
+  test::Host receiver_;
+  Relay forward_relay_{receiver_.endpoint.get_address()};
+  Relay backward_relay_{sender_.endpoint.get_address()};
+  spray_peer peer_ = sender_.endpoint.connect_peer(forward_relay_.get_address());
+};
+
+TEST_F(ImpairmentTest, RecoversFromLossOnEveryPlane) {
+  set_filters(make_random_filter(10, [](Datagram& datagram, auto) { drop_datagram(datagram); }));
+  transfer_memory();
+  EXPECT_GT(sender_.endpoint.get_counters().retransmitted_packets, 0);
+}
+
+TEST_F(ImpairmentTest, SurvivesCutOfAllPlanesButOne) {
+  set_filters([](Datagram& datagram) { datagram.copy_count = datagram.plane == 5 ? 1 : 0; });
+  transfer_memory();
+}
+
+TEST_F(ImpairmentTest, RetiresCutPlaneAndUsesItAgainAfterRepair) {
+  set_filters([](Datagram& datagram) { datagram.copy_count = datagram.plane == 2 ? 0 : 1; });
+  transfer_memory();
+  const spray_counters before = sender_.endpoint.get_counters();
+  std::atomic<std::uint64_t> plane_packet_count = 0;
+  const auto count_packet = [&](const Datagram& datagram) {
+    plane_packet_count += datagram.plane == 2 && datagram.bytes.size() > 1000 ? 1 : 0;
+  };
+  forward_relay_.set_filter([&](Datagram& datagram) {
+    count_packet(datagram);
+    datagram.copy_count = datagram.plane == 2 ? 0 : 1;
+  });
+  transfer_memory(2);
+  EXPECT_LT(plane_packet_count.exchange(0), before.data_packets / 8 / 4);
+
+  backward_relay_.set_filter([](Datagram&) {});
+  forward_relay_.set_filter(count_packet);
+  for (std::uint64_t seed = 3; seed < 100 && plane_packet_count == 0; ++seed) {
+    transfer_memory(seed);
+  }
+  EXPECT_GT(plane_packet_count, 0);
+  set_filters([](Datagram&) {});
+}
+
+TEST_F(ImpairmentTest, IgnoresLateDuplicatesAfterBufferReuse) {
+  set_filters(make_random_filter(20, [](Datagram& datagram, std::uint64_t draw) {
+    datagram.copy_count = 2;
+    datagram.delay = 1us * (draw % 20'000);
+  }));
+  transfer_memory(1);
+  transfer_memory(2);
+  std::this_thread::sleep_for(50ms);
+
+  EXPECT_GT(receiver_.endpoint.get_counters().spurious_packets, 0);
+  EXPECT_TRUE(receiver_.memory == test::generate_bytes(kMemorySize, 2));
+  EXPECT_FALSE(receiver_.has_completion());
+}
+
+TEST_F(ImpairmentTest, DetectsFlippedBitsAndTruncation) {
+  set_filters(make_random_filter(5, [](Datagram& datagram, std::uint64_t draw) {
+    const std::size_t position = (draw >> 8) % datagram.bytes.size();
+    if (draw % 16 < 8) {
+      datagram.bytes[position] ^= std::byte{1} << draw % 8;
+    } else {
+      datagram.bytes.resize(position);
+    }
+  }));
+  transfer_memory();
+  EXPECT_GT(receiver_.endpoint.get_counters().malformed_datagrams, 0);
+}
+
+TEST_F(ImpairmentTest, CompletesOverRoundTripAboveLossDeadline) {
+  set_filters([](Datagram& datagram) { datagram.delay = 25ms; });
+  transfer_memory();
+}
+
+TEST_F(ImpairmentTest, VariesSourcePortOnEveryPlane) {
+  std::array<std::set<std::uint16_t>, backend::kMaxUdpPlaneCount> ports;
+  forward_relay_.set_filter(
+      [&](Datagram& datagram) { ports.at(datagram.plane).insert(datagram.source_port); });
+  for (int index = 0; index < 1000; ++index) {
+    ASSERT_EQ(complete_empty_write(), SPRAY_WRITE_OK);
+  }
+  set_filters([](Datagram&) {});
+
+  EXPECT_THAT(ports, testing::Each(testing::SizeIs(4)));
+}
+
+class ShortTimeoutTest : public ImpairmentTest {
+ protected:
+  ShortTimeoutTest() : ImpairmentTest(1000) {}
+};
+
+TEST_F(ShortTimeoutTest, FailsWhileEveryPlaneIsCutAndResumesAfterConnect) {
+  set_filters(drop_datagram);
+  EXPECT_EQ(complete_empty_write(), SPRAY_WRITE_TIMEOUT);
+
+  set_filters([](Datagram&) {});
+  EXPECT_EQ(complete_empty_write(), SPRAY_WRITE_FLUSHED);
+  sender_.endpoint.connect_peer(forward_relay_.get_address());
+  transfer_memory();
+}
+
+TEST_F(ShortTimeoutTest, NeverSucceedsWithoutAcknowledgement) {
+  backward_relay_.set_filter(drop_datagram);
+  EXPECT_EQ(complete_empty_write(), SPRAY_WRITE_TIMEOUT);
+}
+
+}  // namespace
+}  // namespace spray::udp
