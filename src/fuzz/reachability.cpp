@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "fabric/fault_schedule.hpp"
-#include "fuzz/time_bounds.hpp"
+#include "fuzz/run_limits.hpp"
 
 namespace spray::fuzz {
 namespace {

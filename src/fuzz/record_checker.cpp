@@ -8,7 +8,7 @@
 
 #include "base/error.hpp"
 #include "fuzz/reachability.hpp"
-#include "fuzz/time_bounds.hpp"
+#include "fuzz/run_limits.hpp"
 #include "workload/traffic_plan.hpp"
 
 namespace spray::fuzz {
@@ -173,10 +173,6 @@ class RecordChecker {
 }  // namespace
 
 std::optional<std::string> check_record(const Scenario& scenario, const RunRecord& record) {
-  if (!record.is_finished) {
-    return fmt::format("the run did not end: {} ns of simulated time passed",
-                       compute_run_time_limit(scenario) / kResolution);
-  }
   try {
     RecordChecker(scenario).check_rows(record.writes);
   } catch (const RunError& error) {
@@ -187,7 +183,7 @@ std::optional<std::string> check_record(const Scenario& scenario, const RunRecor
 
 std::optional<std::string> find_violation(const Scenario& scenario) {
   try {
-    return check_record(scenario, record_run(scenario, compute_run_time_limit(scenario)));
+    return check_record(scenario, record_run(scenario));
   } catch (const RunError& error) {
     return error.what();
   }

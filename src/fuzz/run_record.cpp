@@ -1,9 +1,10 @@
 #include "fuzz/run_record.hpp"
 
-#include <atomic>
+#include <fmt/core.h>
 
 #include "base/error.hpp"
 #include "engine/simulation.hpp"
+#include "fuzz/run_limits.hpp"
 #include "scenario/quantity.hpp"
 #include "scenario/text.hpp"
 
@@ -49,7 +50,7 @@ std::vector<std::string_view> pop_csv_row(std::string_view& rows) {
   return fields;
 }
 
-RunRecord record_run(const Scenario& scenario, Picoseconds time_limit, std::uint32_t thread_count) {
+RunRecord record_run(const Scenario& scenario) {
   RunRecord record;
   const auto handle_result = [&](const metrics::ResultChunk& chunk) {
     record.totals.merge(chunk.totals);
@@ -60,15 +61,20 @@ RunRecord record_run(const Scenario& scenario, Picoseconds time_limit, std::uint
       }
     }
   };
-  std::atomic<bool> is_late = false;
-  const engine::Model model(scenario);
-  const engine::RunOutcome outcome = engine::run_simulation(
-      model, {.thread_count = thread_count,
-              .handle_result = handle_result,
-              .handle_progress =
-                  [&](const engine::Progress& progress) { is_late = progress.time > time_limit; },
-              .interrupt_flag = &is_late});
-  record.is_finished = outcome == engine::RunOutcome::kFinished;
+  const Picoseconds time_limit = compute_run_time_limit(scenario);
+  const std::uint64_t packet_limit = compute_packet_limit(scenario);
+  const auto handle_progress = [&](const engine::Progress& progress) {
+    if (progress.time > time_limit) {
+      throw RunError(fmt::format("the run did not end in {} ns of simulated time",
+                                 time_limit / std::chrono::nanoseconds{1}));
+    }
+    if (progress.packets.sent > packet_limit) {
+      throw RunError(fmt::format("the run sent over {} packets by {} ns without ending",
+                                 packet_limit, progress.time / std::chrono::nanoseconds{1}));
+    }
+  };
+  engine::run_simulation(engine::Model(scenario),
+                         {.handle_result = handle_result, .handle_progress = handle_progress});
   return record;
 }
 

@@ -31,16 +31,14 @@ struct WriteRow {
 
 // What a user sees of a run.
 struct RunRecord {
-  bool is_finished = false;  // False: the run passed its time limit.
   std::vector<WriteRow> writes;
   std::string throughput_rows;  // Those of the watched NICs.
   metrics::Totals totals;
 };
 
-// Simulates `scenario` until it ends or the simulated time passes `time_limit`. Throws RunError if
-// a self-check fails or the run is stuck.
-RunRecord record_run(const Scenario& scenario, Picoseconds time_limit,
-                     std::uint32_t thread_count = 1);
+// Simulates `scenario` on the calling thread. Throws RunError if a self-check fails, or the run is
+// stuck or passes a limit of run_limits.hpp.
+RunRecord record_run(const Scenario& scenario);
 
 // Splits the first row off `rows` and returns its fields.
 std::vector<std::string_view> pop_csv_row(std::string_view& rows);

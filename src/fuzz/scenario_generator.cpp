@@ -6,7 +6,7 @@
 #include "base/topology.hpp"
 #include "fuzz/fault_generator.hpp"
 #include "fuzz/random_stream.hpp"
-#include "fuzz/time_bounds.hpp"
+#include "fuzz/run_limits.hpp"
 #include "workload/traffic_plan.hpp"
 
 // Each statement holds at most one draw, or nests them: the order in which operands are evaluated

@@ -37,8 +37,7 @@ void SimulatedMemory::record_boundary_placement(std::uint32_t index, std::uint64
     throw_violation(index, "more bytes were placed than the write has", now);
   }
   if (!half.has_placement()) {
-    if ((half.flags & ReceiverHalf::kOverlapsPrevious) != 0 && size != 0 &&
-        !halves_[index - 1].is_placed()) {
+    if (size != 0 && !is_range_settled(index)) {
       throw_violation(index, "it was placed before an earlier write to the same range", now);
     }
     half.first_placement_time = now;
@@ -91,6 +90,15 @@ bool SimulatedMemory::place_irregular_payload(const transport::Placement& placem
   if (!buffers_.empty() && placement.size != 0) {
     SPRAY_CHECK(payload.bytes.size() == placement.size);
     copy_payload(index, offset, payload.bytes, now);
+  }
+  return true;
+}
+
+bool SimulatedMemory::is_range_settled(std::uint32_t index) const {
+  while ((halves_[index].flags & ReceiverHalf::kOverlapsPrevious) != 0) {
+    if (halves_[--index].size != 0) {
+      return halves_[index].is_placed();
+    }
   }
   return true;
 }

@@ -129,6 +129,8 @@ class SimulatedMemory {
   // Real bytes, an overlapping write, a packet of a failed write, or a violation.
   bool place_irregular_payload(const transport::Placement& placement, const Payload& payload,
                                Picoseconds now);
+  // Whether the earlier writes into the buffer of write `index` are placed.
+  [[nodiscard]] bool is_range_settled(std::uint32_t index) const;
   [[nodiscard]] bool expects_stale_packets(std::uint32_t index) const;
   void copy_payload(std::uint32_t index, std::uint64_t offset, std::span<const std::byte> bytes,
                     Picoseconds now);

@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "fuzz/record_checker.hpp"
-#include "fuzz/time_bounds.hpp"
 #include "scenario/parser.hpp"
 
 namespace spray::promises {
@@ -51,7 +50,7 @@ class PromiseTest : public testing::TestWithParam<FabricVariant> {
 
   // Runs `scenario` through the engine, and expects no safety or liveness violation.
   static fuzz::RunRecord run_scenario(const Scenario& scenario) {
-    fuzz::RunRecord record = fuzz::record_run(scenario, fuzz::compute_run_time_limit(scenario));
+    fuzz::RunRecord record = fuzz::record_run(scenario);
     EXPECT_EQ(fuzz::check_record(scenario, record), std::nullopt);
     return record;
   }

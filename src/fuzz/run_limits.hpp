@@ -17,4 +17,7 @@ Picoseconds compute_completion_allowance(const Scenario& scenario);
 // The simulated time by which the whole run must end.
 Picoseconds compute_run_time_limit(const Scenario& scenario);
 
+// The packets of every kind after which a run counts as a livelock.
+std::uint64_t compute_packet_limit(const Scenario& scenario);
+
 }  // namespace spray::fuzz

@@ -1,4 +1,4 @@
-#include "fuzz/time_bounds.hpp"
+#include "fuzz/run_limits.hpp"
 
 #include <algorithm>
 
@@ -13,6 +13,11 @@ constexpr std::int64_t kLinksPerRoundTrip = 8;
 Picoseconds compute_packet_duration(const Scenario& scenario) {
   return scenario.fabric.link_rate.compute_serialization_delay(scenario.transport.mtu +
                                                                kHeaderSize);
+}
+
+double count_step_packets(const Scenario& scenario) {
+  const Topology topology(scenario.fabric);
+  return workload::TrafficPlan(scenario, topology).compute_total_load().packet_count;
 }
 
 }  // namespace
@@ -35,12 +40,9 @@ Picoseconds compute_completion_allowance(const Scenario& scenario) {
   constexpr std::int64_t kRoundTripCount = 100;
   // Times the duration of a whole step's packets on one link.
   constexpr double kSerializationFactor = 8;
-  const Topology topology(scenario.fabric);
-  const double packet_count =
-      workload::TrafficPlan(scenario, topology).compute_total_load().packet_count;
   return kRoundTripCount * compute_loaded_round_trip(scenario) +
          compute_packet_duration(scenario) *
-             static_cast<std::int64_t>(kSerializationFactor * packet_count);
+             static_cast<std::int64_t>(kSerializationFactor * count_step_packets(scenario));
 }
 
 Picoseconds compute_run_time_limit(const Scenario& scenario) {
@@ -55,6 +57,15 @@ Picoseconds compute_run_time_limit(const Scenario& scenario) {
       scenario.transport.timeout + compute_completion_allowance(scenario);
   return last_fault_change +
          scenario.job.step_count * (scenario.job.step_period + kChainLength * chain_link);
+}
+
+std::uint64_t compute_packet_limit(const Scenario& scenario) {
+  // One round trip in 256 survives a loss of 50% on each of its 8 links.
+  constexpr double kPacketsPerDataPacket = 500;
+  constexpr std::uint64_t kProbeAllowance = 1'000'000;
+  return kProbeAllowance +
+         static_cast<std::uint64_t>(kPacketsPerDataPacket * scenario.job.step_count *
+                                    count_step_packets(scenario));
 }
 
 }  // namespace spray::fuzz
