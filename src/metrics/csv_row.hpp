@@ -16,10 +16,14 @@ class CsvRow {
  public:
   // Leaves the field empty if `value` is UINT64_MAX.
   void add_integer(std::uint64_t value) {
-    if (value != UINT64_MAX) {
-      size_ = std::to_chars(&text_[size_], text_.end(), value).ptr - text_.data();
+    char* end = &text_[size_];
+    if (value <= UINT32_MAX) {
+      end = std::to_chars(end, text_.end(), static_cast<std::uint32_t>(value)).ptr;
+    } else if (value != UINT64_MAX) {
+      end = std::to_chars(end, text_.end(), value).ptr;
     }
-    text_[size_++] = ',';
+    *end = ',';
+    size_ = end + 1 - text_.data();
   }
 
   // Rounds down to nanoseconds. Leaves the field empty if `time` is kNever.

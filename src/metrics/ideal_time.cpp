@@ -67,19 +67,24 @@ class IdealCalculator {
     add_bound({get_port_kind(is_outbound), nic}, demands_);
   }
 
-  // A connection is as fast as the ports of one end if the other end has no fault. Its bound then
-  // exceeds that end's only by a longer round trip, so most connections need no evaluation.
+  // Unless both ends have faults of their own, a connection is as fast as the ports of one end. Its
+  // bound then exceeds that end's only by a longer round trip, so few need an evaluation.
   void add_connection_bounds(NicId nic, bool is_outbound) {
-    const auto is_local = [&](const auto& entry) {
-      return entry.second.round_trip == local_round_trip_;
-    };
-    const bool has_local_write =
-        is_outbound && std::any_of(peer_demands_.begin(), peer_demands_.end(), is_local);
-    const ResourceTimeline ports(*context_.topology, schedule_, {get_port_kind(is_outbound), nic});
-    if (!has_local_write && !ports.has_faults()) {
+    const bool has_own_fault =
+        std::any_of(schedule_.faults.begin(), schedule_.faults.end(), [&](const Fault* fault) {
+          return fault->target != FaultTarget::kPlane &&
+                 get_covered_ports(*fault, *context_.topology, nic) != 0;
+        });
+    const bool has_local_write = std::any_of(
+        peer_demands_.begin(), peer_demands_.end(),
+        [&](const auto& entry) { return entry.second.round_trip == local_round_trip_; });
+    if (!has_own_fault && !has_local_write) {
       return;
     }
     std::sort(peer_demands_.begin(), peer_demands_.end());
+    if (!has_own_fault && !can_connection_raise_bounds({get_port_kind(is_outbound), nic})) {
+      return;
+    }
     for (auto entry = peer_demands_.begin(); entry != peer_demands_.end();) {
       const NicId peer = entry->first;
       demands_.clear();
@@ -93,8 +98,7 @@ class IdealCalculator {
 
   void add_ring_bounds() {
     for (const PlannedWrite& head : ring_heads_) {
-      bounds_.fault_free.merge(compute_ring_bound(head, no_faults_));
-      bounds_.with_faults.merge(compute_ring_bound(head, schedule_));
+      bounds_.merge({compute_ring_bound(head, schedule_), compute_ring_bound(head, no_faults_)});
     }
   }
 
@@ -151,20 +155,40 @@ class IdealCalculator {
     }
   }
 
-  void add_bound(const Resource& resource, std::vector<Demand>& demands) {
-    if (demands.empty()) {
-      return;
+  // Tests the largest connection at the latest start. Requires peer_demands_ sorted by peer.
+  [[nodiscard]] bool can_connection_raise_bounds(const Resource& ports) const {
+    Demand largest{Picoseconds{0}, remote_round_trip_, 0};
+    std::uint64_t wire_size = 0;
+    for (std::size_t index = 0; index < peer_demands_.size(); ++index) {
+      const auto& [peer, demand] = peer_demands_[index];
+      wire_size =
+          demand.wire_size + (index > 0 && peer_demands_[index - 1].first == peer ? wire_size : 0);
+      largest.start = std::max(largest.start, demand.start);
+      largest.wire_size = std::max(largest.wire_size, wire_size);
     }
-    std::sort(demands.begin(), demands.end());
-    IdealBound bound{
+    const IdealBounds limits = compute_bounds(ports, {&largest, 1});
+    return limits.fault_free.duration >= bounds_.fault_free.duration ||
+           limits.with_faults.duration >= bounds_.with_faults.duration;
+  }
+
+  [[nodiscard]] IdealBounds compute_bounds(const Resource& resource,
+                                           std::span<const Demand> demands) const {
+    const IdealBound bound{
         ResourceTimeline(*context_.topology, no_faults_, resource).compute_bound(demands),
         resource.kind, resource.index};
-    bounds_.fault_free.merge(bound);
+    IdealBounds bounds{bound, bound};
     ResourceTimeline timeline(*context_.topology, schedule_, resource);
     if (timeline.has_faults()) {
-      bound.duration = std::max(bound.duration, timeline.compute_bound(demands));
+      bounds.with_faults.duration = std::max(bound.duration, timeline.compute_bound(demands));
     }
-    bounds_.with_faults.merge(bound);
+    return bounds;
+  }
+
+  void add_bound(const Resource& resource, std::vector<Demand>& demands) {
+    if (!demands.empty()) {
+      std::sort(demands.begin(), demands.end());
+      bounds_.merge(compute_bounds(resource, demands));
+    }
   }
 
   LeafContext context_;

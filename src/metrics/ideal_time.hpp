@@ -17,6 +17,11 @@ struct StepInterval {
 struct IdealBounds {
   IdealBound with_faults;
   IdealBound fault_free;
+
+  void merge(const IdealBounds& other) {
+    with_faults.merge(other.with_faults);
+    fault_free.merge(other.fault_free);
+  }
 };
 
 // The largest bound among the resources of one leaf index: its NICs' ports, their connections and

@@ -12,6 +12,7 @@ namespace {
 
 constexpr std::uint64_t kSampleStream = 0x73616d706c65;
 constexpr std::size_t kTypicalRowSize = 96;
+constexpr std::size_t kPrefetchDistance = 8;
 
 }  // namespace
 
@@ -69,8 +70,12 @@ std::string format_write_rows(const std::vector<WriteRecord>& records) {
   std::string text;
   text.reserve(records.size() * kTypicalRowSize);
   CsvRow row;
-  for (const SortEntry& entry : entries) {
-    const WriteRecord& record = *entry.record;
+  for (std::size_t index = 0; index < entries.size(); ++index) {
+    const WriteRecord* later_record =
+        entries[std::min(index + kPrefetchDistance, entries.size() - 1)].record;
+    __builtin_prefetch(&later_record->step);
+    __builtin_prefetch(&later_record->outcome);
+    const WriteRecord& record = *entries[index].record;
     for (const std::uint64_t value :
          std::array<std::uint64_t, 6>{record.step, record.source, record.destination,
                                       record.connection, record.message, record.size}) {

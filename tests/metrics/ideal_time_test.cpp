@@ -18,10 +18,8 @@ constexpr double kTolerance = 1e-3;
 IdealBounds compute_ideal(const MeasuredScenario& model, Picoseconds start_time = 0us) {
   IdealBounds bounds;
   for (std::uint32_t leaf = 0; leaf < model.topology.get_leaf_count(); ++leaf) {
-    const IdealBounds leaf_bounds = compute_leaf_ideal(
-        {&model.scenario, &model.topology, &model.plan, leaf}, {0, start_time, start_time + 300ms});
-    bounds.with_faults.merge(leaf_bounds.with_faults);
-    bounds.fault_free.merge(leaf_bounds.fault_free);
+    bounds.merge(compute_leaf_ideal({&model.scenario, &model.topology, &model.plan, leaf},
+                                    {0, start_time, start_time + 300ms}));
   }
   return bounds;
 }
@@ -112,6 +110,11 @@ TEST(IdealTimeTest, LimitsAConnectionToThePlanesThatBothEndsHave) {
 TEST(IdealTimeTest, RespectsStartTimesAndCountsAnEmptyWriteAsOnePacket) {
   const IdealBounds bounds = compute_list_ideal({{0, 1, 0, 100us}, {0, 2, 1 << 20}});
   EXPECT_EQ(bounds.fault_free.duration, 100us + Picoseconds{640} + 4us);
+}
+
+TEST(IdealTimeTest, GivesAConnectionItsOwnRoundTrip) {
+  const IdealBounds bounds = compute_list_ideal({{0, 1, 4096}, {0, 2, 1 << 20}, {3, 2, 4096}});
+  EXPECT_NEAR(to_microseconds(bounds.fault_free.duration), kMebibyteTime + 8, kTolerance);
 }
 
 TEST(IdealTimeTest, AddsTheOneWayDelayOfEachHopOfARing) {
