@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <bit>
 #include <cstring>
-#include <functional>
+#include <tuple>
 
 #include "base/error.hpp"
 #include "transport/wire_format.hpp"
@@ -52,12 +52,12 @@ PlaneMask BatchSender::send_batch() {
   PlaneMask blocked_planes = 0;
   for (std::uint32_t plane = 0; plane < planes_.size(); ++plane) {
     std::vector<Packet>& packets = planes_[plane].packets;
-    // A stable order keeps the packets of each route in FIFO order.
-    const auto get_route = [](const Packet& packet) {
-      return std::pair{packet.port_index, packet.envelope.destination};
+    // Offload needs runs of one size to one peer, and the last packet of each write is short.
+    const auto get_sort_key = [](const Packet& packet) {
+      return std::tuple{packet.port_index, packet.envelope.destination, ~packet.payload.size()};
     };
-    if (!std::ranges::is_sorted(packets, {}, get_route)) {
-      std::ranges::stable_sort(packets, {}, get_route);
+    if (!std::ranges::is_sorted(packets, {}, get_sort_key)) {
+      std::ranges::stable_sort(packets, {}, get_sort_key);
     }
     for (auto first = packets.begin(); first != packets.end();) {
       const auto last = std::ranges::upper_bound(first, packets.end(), first->port_index, {},
