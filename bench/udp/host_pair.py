@@ -63,11 +63,12 @@ def create_host_pair(
             subprocess.check_call(["ip", "netns", "add", host.namespace])
             cleanup.callback(subprocess.check_call, ["ip", "netns", "delete", host.namespace])
             host.run_tool("ip link set lo up")
-        offload = "" if has_offload else "gso_max_segs 1"
         for plane in range(plane_count):
             link = f"plane{plane}"
             first.run_tool(f"ip link add {link} type veth peer {link} netns {second.namespace}")
             for host in hosts:
                 host.run_tool(f"ip address add {host.get_address(plane)}/24 dev {link}")
-                host.run_tool(f"ip link set {link} mtu {mtu} {offload} up")
+                host.run_tool(f"ip link set {link} mtu {mtu} up")
+                if not has_offload:
+                    host.run_tool(f"ethtool -K {link} tso off tx-udp-segmentation off")
         yield first, second

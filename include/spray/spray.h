@@ -3,8 +3,8 @@
  * Every function may be called from any thread, concurrently, except that no call on an endpoint
  * may overlap or follow its spray_close_endpoint. A function that returns spray_result has no
  * effect when it fails, and spray_get_last_error then describes the cause. */
-#ifndef SPRAY_SPRAY_H_
-#define SPRAY_SPRAY_H_
+#ifndef SPRAY_SPRAY_H
+#define SPRAY_SPRAY_H
 
 /* NOLINTBEGIN: this header is C, to which the C++ checks do not apply. */
 
@@ -176,4 +176,4 @@ SPRAY_EXPORT const char* spray_get_status_name(spray_write_status status);
 
 /* NOLINTEND */
 
-#endif /* SPRAY_SPRAY_H_ */
+#endif /* SPRAY_SPRAY_H */

@@ -1,6 +1,6 @@
 // C++20 ownership and exceptions for spray/spray.h, which documents every call.
-#ifndef SPRAY_SPRAY_HPP_
-#define SPRAY_SPRAY_HPP_
+#ifndef SPRAY_SPRAY_HPP
+#define SPRAY_SPRAY_HPP
 
 #include <spray/spray.h>
 
@@ -125,4 +125,4 @@ class Endpoint {
 }  // namespace v0
 }  // namespace spray
 
-#endif  // SPRAY_SPRAY_HPP_
+#endif  // SPRAY_SPRAY_HPP

@@ -26,7 +26,7 @@ constexpr auto kSpinTime = 200us;
 constexpr auto kPollingGap = 50us;
 
 // How often the progress thread checks that the application is still polling.
-constexpr auto kStandbyPeriod = 1ms;
+constexpr auto kStandbyPeriod = 500us;
 
 // A closing endpoint repeats acknowledgements until no data has arrived for kLingerQuietTime, which
 // exceeds a sender's loss deadline. Otherwise the loss of the last one would fail a placed write.
@@ -68,7 +68,16 @@ class UdpBackend final : public backend::Backend {
   void post_writes(std::span<const spray_write> writes) override {
     const auto lock = lock_driver();
     check_failure();
+    // The time to send a batch is no gap in the application's polling.
+    const WallTime start_time = Clock::now();
+    const bool is_polling = start_time < polling_end_.load(std::memory_order_relaxed);
+    if (is_polling) {
+      polling_end_.store(start_time + kStandbyPeriod, std::memory_order_relaxed);
+    }
     driver_.post_writes(writes);
+    if (is_polling) {
+      polling_end_.store(Clock::now() + kPollingGap, std::memory_order_relaxed);
+    }
     notify_sleepers();
   }
 

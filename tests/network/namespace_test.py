@@ -17,13 +17,13 @@ TIMEOUT = 120
 
 
 def can_create_namespaces() -> bool:
-    if os.geteuid() != 0 or not all(map(shutil.which, ("ip", "nft", "unshare"))):
+    if os.geteuid() != 0 or not all(map(shutil.which, ("ethtool", "ip", "nft", "unshare"))):
         return False
     command = ["unshare", "--net", "--mount", "nft", "list", "tables"]
     return subprocess.run(command, check=False).returncode == 0
 
 
-@unittest.skipUnless(can_create_namespaces(), "needs root, namespaces, iproute2 and nftables")
+@unittest.skipUnless(can_create_namespaces(), "needs root, namespaces, ethtool, ip and nft")
 class NamespaceTestCase(unittest.TestCase):
     def setUp(self) -> None:
         self.client, self.server = self.enterContext(create_host_pair(4, has_offload=False))
