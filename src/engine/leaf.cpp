@@ -65,7 +65,7 @@ void Leaf::receive_packets(const Batch& batch, Workspace& workspace) {
   for (std::size_t index = 0; index < batch.stripes.size(); ++index) {
     const transport::Stripe& stripe = batch.stripes[index];
     indices[index] = links_.stripes.add_stripe(
-        stripe, model_->topology.get_location(stripe.header.destination).port);
+        stripe, model_->network.locate_nic(stripe.header.destination).port);
   }
   for (fabric::Attachment& attachment : batch.attachments) {
     links_.stripes.add_attachment(indices[attachment.stripe]) = std::move(attachment);
@@ -118,34 +118,37 @@ void Leaf::run_window(Picoseconds start_time, const fabric::WindowFaults& faults
   std::vector<fabric::SwitchPorts>& uplinks = get_ports(PortTier::kLeafUplink);
   const std::size_t plane_count = spines.size();
   const Picoseconds half_window = window_duration_ / 2;
+  // New arrivals come after the stage's last horizon, by up to a window and a serialization delay.
+  const auto run_ports = [&](std::vector<fabric::SwitchPorts>& tier, std::size_t plane,
+                             Picoseconds horizon, Picoseconds period,
+                             fabric::PlaneBuffers& arrivals, fabric::Buffer<Packet>& output) {
+    tier[std::min(plane + 1, plane_count - 1)].prefetch_state();
+    tier[plane].run_until(
+        horizon,
+        {horizon - period, window_duration_ + model_->network.full_packet_duration +
+                               model_->scenario.fabric.switch_latency},
+        arrivals[plane], output, links_, workspace.ports);
+  };
 
   for (std::size_t plane = 0; plane < plane_count; ++plane) {
-    downlinks[plane].prefetch_state();
-    spines[plane].run_until(get_horizon(PortTier::kSpine), window_duration_,
-                            workspace.spine_arrivals[plane], workspace.downlink_arrivals[plane],
-                            links_, workspace.ports);
-    spines[std::min(plane + 1, plane_count - 1)].prefetch_state();
-    downlinks[plane].run_until(get_horizon(PortTier::kLeafDownlink) - half_window, half_window,
-                               workspace.downlink_arrivals[plane], workspace.nic_arrivals, links_,
-                               workspace.ports);
+    run_ports(spines, plane, get_horizon(PortTier::kSpine), window_duration_,
+              workspace.spine_arrivals, workspace.downlink_arrivals[plane]);
+    run_ports(downlinks, plane, get_horizon(PortTier::kLeafDownlink) - half_window, half_window,
+              workspace.downlink_arrivals, workspace.nic_arrivals);
   }
   deliver_loss_notices(start_time);
   nic_stage_.run_interval(start_time, start_time + half_window, workspace);
 
   for (std::size_t plane = 0; plane < plane_count; ++plane) {
-    downlinks[std::min(plane + 1, plane_count - 1)].prefetch_state();
-    downlinks[plane].run_until(get_horizon(PortTier::kLeafDownlink), half_window,
-                               workspace.downlink_arrivals[plane], workspace.nic_arrivals, links_,
-                               workspace.ports);
+    run_ports(downlinks, plane, get_horizon(PortTier::kLeafDownlink), half_window,
+              workspace.downlink_arrivals, workspace.nic_arrivals);
   }
   nic_stage_.run_interval(start_time + half_window, start_time + window_duration_, workspace);
 
   for (std::size_t plane = 0; plane < plane_count; ++plane) {
     downlinks[plane].hold_packets(workspace.downlink_arrivals[plane]);
-    uplinks[std::min(plane + 1, plane_count - 1)].prefetch_state();
-    uplinks[plane].run_until(get_horizon(PortTier::kLeafUplink), window_duration_,
-                             workspace.uplink_arrivals[plane], workspace.outbound_packets, links_,
-                             workspace.ports);
+    run_ports(uplinks, plane, get_horizon(PortTier::kLeafUplink), window_duration_,
+              workspace.uplink_arrivals, workspace.outbound_packets);
   }
   record_fault_events();
 }
@@ -231,7 +234,7 @@ void Leaf::sweep_stripes() {
   links_.stripes.begin_sweep();
   for (const std::vector<fabric::SwitchPorts>& tier : ports_) {
     for (const fabric::SwitchPorts& ports : tier) {
-      links_.stripes.mark_packets(ports.get_held_packets());
+      ports.mark_stripes(links_.stripes);
     }
   }
   links_.stripes.mark_packets(nic_stage_.get_held_packets());

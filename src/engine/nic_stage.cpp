@@ -37,13 +37,10 @@ void NicStage::run_interval(Picoseconds begin, Picoseconds end, Workspace& works
   if (workspace.nic_arrivals.empty() && get_next_event_time() >= end) {
     return;
   }
-  const fabric::LaneLayout layout{.lane_count = links_->get_slot_count(),
-                                  .port_stride = 1,
-                                  .plane_stride = links_->get_plane_stride(),
-                                  .control_offset = 0};
   const std::span<const fabric::Lane> lanes = workspace.ports.sorter.sort_packets(
-      held_, workspace.nic_arrivals, layout, end, end - begin, links_->stripes);
-  next_arrival_time_ = fabric::find_first_arrival(held_, end);
+      held_, workspace.nic_arrivals,
+      fabric::NicLanes{links_->get_slot_count(), links_->get_plane_stride()},
+      {begin, end - begin + links_->network->full_packet_duration}, links_->stripes);
   list_tasks(lanes, end, workspace);
   for (std::ptrdiff_t position = -kPrefetchDepth; position < std::ssize(workspace.nic_tasks);
        ++position) {
@@ -57,15 +54,29 @@ void NicStage::run_interval(Picoseconds begin, Picoseconds end, Workspace& works
 }
 
 void NicStage::list_tasks(std::span<const fabric::Lane> lanes, Picoseconds end,
-                          Workspace& workspace) const {
+                          Workspace& workspace) {
   fabric::Buffer<NicTask>& tasks = workspace.nic_tasks;
   tasks.clear();
   workspace.arriving_stripes.clear();
   std::vector<std::uint8_t>& has_arrivals = workspace.nic_flags;
   has_arrivals.assign(wake_times_.size(), 0);
+  next_arrival_time_ = kNever;
   for (const fabric::Lane& lane : lanes) {
-    tasks.push_back({indices_by_slot_[lane.index], lane.count, lane.packets, 0, 0});
-    has_arrivals[indices_by_slot_[lane.index]] = 1;
+    const std::span<const Packet> packets(lane.packets, lane.count);
+    const auto later_packets =
+        std::find_if(packets.rbegin(), packets.rend(), [&](const Packet& packet) {
+          return fabric::get_key_time(packet.key, end) < end;
+        }).base();
+    if (later_packets != packets.end()) {
+      next_arrival_time_ =
+          std::min(next_arrival_time_, fabric::get_key_time(later_packets->key, end));
+      held_.append({later_packets, packets.end()});
+    }
+    if (const auto count = static_cast<std::uint32_t>(later_packets - packets.begin());
+        count != 0) {
+      tasks.push_back({indices_by_slot_[lane.index], count, lane.packets, 0, 0});
+      has_arrivals[indices_by_slot_[lane.index]] = 1;
+    }
   }
   for (std::uint32_t index = 0; index < wake_times_.size(); ++index) {
     if (wake_times_[index] < end && has_arrivals[index] == 0) {

@@ -51,7 +51,8 @@ class NicStage {
   };
 
   [[nodiscard]] Picoseconds get_wake_time(std::uint32_t index) const;
-  void list_tasks(std::span<const fabric::Lane> lanes, Picoseconds end, Workspace& workspace) const;
+  // Holds the arrivals from `end` on, and lists the NICs with an earlier arrival or deadline.
+  void list_tasks(std::span<const fabric::Lane> lanes, Picoseconds end, Workspace& workspace);
   // Prefetches one level of state for each of the tasks that follow `position`.
   void prefetch_tasks(std::ptrdiff_t position, Workspace& workspace) const;
   void run_nic(std::uint32_t index, std::span<const fabric::Packet> arrivals, Picoseconds begin,

@@ -3,9 +3,13 @@
 #include <bit>
 #include <utility>
 
+#include "base/prefetch.hpp"
+
 namespace spray::engine {
 
 using fabric::Packet;
+
+constexpr std::ptrdiff_t kPrefetchDistance = 16;
 
 std::span<const Batch> BatchBuilder::build_batches(std::span<const Packet> packets,
                                                    fabric::LeafLinks& links,
@@ -107,7 +111,10 @@ void BatchBuilder::copy_packets(std::span<const Packet> packets, fabric::StripeT
                                 Outbox& outbox) {
   StripeUse* const uses = stripe_uses_.data();
   const std::uint32_t* const targets = stripes.get_targets();
-  for (const std::uint32_t stripe : used_stripes_) {
+  prefetch_elements(outbox.stripes);
+  for (const std::uint32_t& stripe : used_stripes_) {
+    prefetch_line(&stripes.get_stripe(
+        *std::min(&stripe + kPrefetchDistance, &std::as_const(used_stripes_).end()[-1])));
     Destination& destination = destinations_[targets[stripe]];
     const std::uint32_t packet_count = uses[stripe].packet;
     uses[stripe] = {.packet = destination.packet,
@@ -116,6 +123,7 @@ void BatchBuilder::copy_packets(std::span<const Packet> packets, fabric::StripeT
     outbox.stripes[destination.stripe++] = stripes.get_stripe(stripe);
   }
 
+  prefetch_elements(outbox.packets);
   Packet* const output = outbox.packets.begin();
   for (Packet packet : packets) {
     StripeUse& use = uses[packet.stripe];

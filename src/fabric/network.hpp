@@ -20,6 +20,18 @@ class Network {
   // `fabric_topology` must outlive the network.
   Network(const Scenario& scenario, const Topology& fabric_topology, TraceOptions trace_options);
 
+  // As Topology::get_location, without its cache miss where NICs attach in id order.
+  [[nodiscard]] NicLocation locate_nic(NicId nic) const {
+    if (config.nic_ports != NicPorts::kAllPlanes || config.cabling != Cabling::kSequential) {
+      return topology.get_location(nic);
+    }
+    const std::uint32_t port = nic % config.nics_per_leaf;
+    return {.leaf = nic / config.nics_per_leaf,
+            .index = port,
+            .port = port,
+            .plane_mask = topology.get_location(0).plane_mask};
+  }
+
   // The salt of the stripes that NIC `source` sends at `time`.
   [[nodiscard]] std::uint64_t draw_salt(NicId source, Picoseconds time) const {
     return mix_bits(seed_ * (2 * std::uint64_t{source} + 1) + time.count()) & kSaltMask;

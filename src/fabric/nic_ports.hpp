@@ -41,7 +41,7 @@ class NicPortGroup {
                    PlaneBuffers& downlinks) {
     const transport::PacketHeader& header = request.stripe->header;
     const Network& network = *links.network;
-    const NicLocation& destination = network.topology.get_location(header.destination);
+    const NicLocation destination = network.locate_nic(header.destination);
     const bool is_local = destination.leaf == links.leaf;
     const bool is_hashed = network.has_entropy_labels && !is_local;
     const std::uint32_t target = is_local ? destination.port : destination.leaf;
@@ -61,9 +61,9 @@ class NicPortGroup {
     Picoseconds* const idle_times = &idle_times_[std::size_t{request.nic_index} * plane_count_];
     Packet packet{.key = salt,
                   .stripe = links.stripes.add_stripe(*request.stripe, target),
-                  .port = static_cast<std::uint16_t>(is_local ? destination.port : header.label),
                   .plane = 0,
-                  .flags = 0};
+                  .flags = 0,
+                  .port = static_cast<std::uint16_t>(is_local ? destination.port : header.label)};
     const unsigned class_flags = (transport::is_data_class(header) ? 0 : PacketFlags::kControl) |
                                  (is_traced ? PacketFlags::kTraced : 0);
     links.counts.sent += member_count;
@@ -80,8 +80,8 @@ class NicPortGroup {
                ? network.full_packet_duration
                : network.config.link_rate.compute_serialization_delay(last_size + kHeaderSize));
       packet.plane = static_cast<std::uint8_t>(plane);
-      packet.flags =
-          static_cast<std::uint8_t>(class_flags | (is_full_size ? PacketFlags::kFullSize : 0));
+      packet.flags = static_cast<std::uint8_t>(
+          class_flags | (is_full_size && !is_traced ? PacketFlags::kFullSize : 0));
       if ((general_planes >> plane & 1) == 0 && end_time + hop_delay < links.window_faults.end)
           [[likely]] {
         idle_times[plane] = end_time;

@@ -16,9 +16,9 @@ struct PacketFlags {
   static constexpr std::uint8_t kTrimmedAtLastHop = transport::PacketMarks::kTrimmedAtLastHop;
   static constexpr std::uint8_t kMarks = kEcn | kTrimmed | kTrimmedAtLastHop;
   static constexpr std::uint8_t kControl = 8;         // Queues in the control class.
-  static constexpr std::uint8_t kFullSize = 16;       // Carries an untrimmed payload of one MTU.
-  static constexpr std::uint8_t kHasAttachment = 32;  // Has its own stripe, with an Attachment.
-  static constexpr std::uint8_t kTraced = 64;         // Every hop goes to the trace observer.
+  static constexpr std::uint8_t kHasAttachment = 16;  // Has its own stripe, with an Attachment.
+  static constexpr std::uint8_t kTraced = 32;         // Every hop goes to the trace observer.
+  static constexpr std::uint8_t kFullSize = 128;      // Not traced, with a payload of one MTU.
 };
 
 // A packet's position in the order of arrivals at a port: the time modulo 2^48 ps (281 s) above a
@@ -46,9 +46,9 @@ constexpr Picoseconds get_key_time(OrderKey key, Picoseconds reference_time) {
 struct Packet {
   OrderKey key;
   std::uint32_t stripe;  // Index into the owner's table of stripes.
-  std::uint16_t port;    // The spine index, or the downlink of the destination's leaf.
   std::uint8_t plane;
   std::uint8_t flags;  // PacketFlags bits.
+  std::uint16_t port;  // The spine index, or the downlink of the destination's leaf.
 };
 static_assert(sizeof(Packet) == 16);
 

@@ -1,28 +1,22 @@
 #include "fabric/packet_sorter.hpp"
 
 #include <algorithm>
-#include <array>
-#include <bit>
 #include <numeric>
+#include <utility>
+
+#include "base/prefetch.hpp"
 
 namespace spray::fabric {
 namespace {
 
-// Below one packet for this many lanes, the counting sorts would spend their time on empty lanes.
+// Below one packet for this many lanes, a scan of all lanes costs more than a comparison sort.
 constexpr std::size_t kLanesPerSparsePacket = 16;
-constexpr std::size_t kMaxBucketCount = 4096;
+constexpr std::size_t kMaxBucketCount = 2048;
 // A lane with a packet further than this from its position is sorted by comparison afterwards.
 constexpr int kMaxInsertionDistance = 16;
 
-// Less than the key of every packet: the value before the first packet of a lane.
-constexpr OrderKey make_sentinel_key(Picoseconds horizon) {
-  return make_order_key(horizon, 0) - (OrderKey{1} << 63) + 1;
-}
-
-bool arrives_earlier(const Packet& left, const Packet& right, const StripeTable& stripes) {
-  return left.key != right.key ? is_key_lower(left.key, right.key)
-                               : stripes.has_lower_content(left, right);
-}
+// The keys before and after a lane are this far from the time range.
+constexpr OrderKey kSentinelDistance = OrderKey{1} << 62;
 
 // Moves `*position` towards the front of its lane. Returns false if it is still out of order.
 [[gnu::noinline]] bool insert_packet(Packet* position, const StripeTable& stripes) {
@@ -38,126 +32,126 @@ bool arrives_earlier(const Packet& left, const Packet& right, const StripeTable&
 
 }  // namespace
 
+template <typename Layout>
 std::span<const Lane> PacketSorter::sort_packets(Buffer<Packet>& held, Buffer<Packet>& fresh,
-                                                 const LaneLayout& layout, Picoseconds horizon,
-                                                 Picoseconds period, const StripeTable& stripes) {
-  lanes_.clear();
-  if ((held.size() + fresh.size()) * kLanesPerSparsePacket < layout.lane_count) {
-    sort_by_comparison(held, fresh, layout, horizon, stripes);
-  } else {
-    sort_by_time(held, fresh, layout, horizon, period);
-    sort_by_lane(layout, horizon, stripes);
+                                                 Layout layout, TimeRange range,
+                                                 const StripeTable& stripes) {
+  const std::size_t packet_count = held.size() + fresh.size();
+  const std::size_t max_used_count = std::min<std::size_t>(packet_count, layout.lane_count);
+  by_lane_.resize(packet_count + 2 * max_used_count + kCopyBlockSize);
+  lane_sizes_.resize(layout.lane_count);
+  lane_ends_.resize(layout.lane_count);
+  std::uint32_t* const lane_sizes = lane_sizes_.begin();
+  for (const Packet& packet : held) {
+    ++lane_sizes[layout.get_lane(packet)];
   }
+  sort_by_time(fresh, layout, range);
+
+  lanes_.clear();
+  Lane* lane = lanes_.reserve_tail(max_used_count + 1);
+  if (packet_count * kLanesPerSparsePacket < layout.lane_count) {
+    list_sparse_lanes(held, fresh, layout);
+  } else {
+    for (std::uint32_t index = 0; index < layout.lane_count; ++index) {
+      lane->index = index;
+      lane += lane_sizes[index] != 0 ? 1 : 0;
+    }
+    lanes_.set_end(lane);
+  }
+  lay_out_lanes(make_order_key(range.begin, 0));
+  sort_by_lane(held, layout, stripes);
+  held.clear();
   fresh.clear();
   return lanes_;
 }
 
-// Fills `by_time_`, and `lane_offsets_` with the size of each lane.
-void PacketSorter::sort_by_time(Buffer<Packet>& held, const Buffer<Packet>& fresh,
-                                const LaneLayout& layout, Picoseconds horizon, Picoseconds period) {
-  const std::size_t packet_count = held.size() + fresh.size();
-  const auto period_size = static_cast<std::uint64_t>(period.count());
+// Fills `by_time_`, and adds the packets to `lane_sizes_`.
+template <typename Layout>
+void PacketSorter::sort_by_time(std::span<const Packet> packets, Layout layout, TimeRange range) {
+  const auto duration = static_cast<std::uint64_t>(range.duration.count());
   const int time_shift = static_cast<int>(
-      std::bit_width(period_size / std::clamp<std::size_t>(packet_count / 2, 1, kMaxBucketCount)));
-  // Bucket 0 also takes every older packet, and `late_bucket` those from the horizon on.
-  const auto late_bucket = static_cast<std::int64_t>(period_size >> time_shift) + 1;
-  const OrderKey horizon_key = make_order_key(horizon, 0);
-  const auto get_bucket = [=, shift = time_shift + kSaltBitCount](const Packet& packet) {
-    const std::int64_t bucket = static_cast<std::int64_t>(packet.key - horizon_key) >> shift;
-    return std::clamp<std::int64_t>(bucket + late_bucket, 0, late_bucket);
+      std::bit_width(duration / std::clamp<std::size_t>(packets.size() / 2, 1, kMaxBucketCount)));
+  const std::uint64_t last_bucket = (duration >> time_shift) + 1;
+  const auto get_bucket = [begin_key = make_order_key(range.begin, 0), last_bucket,
+                           shift = time_shift + kSaltBitCount](const Packet& packet) {
+    return std::min((packet.key - begin_key) >> shift, last_bucket);
   };
 
-  bucket_offsets_.resize(late_bucket + 1);
-  lane_offsets_.resize(layout.lane_count);
+  bucket_offsets_.resize(last_bucket + 1);
   std::ranges::fill(bucket_offsets_, 0);
-  std::ranges::fill(lane_offsets_, 0);
+  by_time_.resize(packets.size());
   std::uint32_t* const bucket_offsets = bucket_offsets_.begin();
-  std::uint32_t* const lane_sizes = lane_offsets_.begin();
-  const std::array<std::span<const Packet>, 2> sources = {held, fresh};
-  for (const LaneLayout lanes = layout; const std::span<const Packet> source : sources) {
-    for (const Packet& packet : source) {
-      const std::int64_t bucket = get_bucket(packet);
-      lane_sizes[lanes.get_lane(packet)] += bucket != late_bucket ? 1 : 0;
-      ++bucket_offsets[bucket];
-    }
+  std::uint32_t* const lane_sizes = lane_sizes_.begin();
+  Packet* const by_time = by_time_.begin();
+  // Each pass loads, in address order, the lines that the next one writes at random.
+  for (std::size_t index = 0; index < packets.size(); ++index) {
+    prefetch_line(by_time + index);
+    ++bucket_offsets[get_bucket(packets[index])];
+    ++lane_sizes[layout.get_lane(packets[index])];
   }
   std::exclusive_scan(bucket_offsets, bucket_offsets_.end(), bucket_offsets, 0U);
-
-  const std::size_t early_count = bucket_offsets[late_bucket];
-  by_time_.resize(packet_count);
-  Packet* const by_time = by_time_.begin();
-  for (const std::span<const Packet> source : sources) {
-    for (const Packet& packet : source) {
-      by_time[bucket_offsets[get_bucket(packet)]++] = packet;
-    }
+  const Packet* const by_lane = by_lane_.begin();
+  for (std::size_t index = 0; index < packets.size(); ++index) {
+    prefetch_line(by_lane + index);
+    by_time[bucket_offsets[get_bucket(packets[index])]++] = packets[index];
   }
-  held.clear();
-  held.append({by_time + early_count, by_time_.end()});
-  by_time_.resize(early_count);
 }
 
-void PacketSorter::sort_by_lane(const LaneLayout& layout, Picoseconds horizon,
-                                const StripeTable& stripes) {
-  by_lane_.resize(by_time_.size() + std::min<std::size_t>(by_time_.size(), layout.lane_count) + 1);
-  Packet* const by_lane = by_lane_.begin();
-  std::uint32_t* const lane_offsets = lane_offsets_.begin();
-  Lane* lane = lanes_.reserve_tail(layout.lane_count + 1);
-  const OrderKey sentinel_key = make_sentinel_key(horizon);
-  for (std::uint32_t index = 0, offset = 0, end = layout.lane_count; index < end; ++index) {
-    const std::uint32_t count = lane_offsets[index];
-    const std::uint32_t is_used = count != 0 ? 1 : 0;
-    by_lane[offset].key = sentinel_key;
-    lane_offsets[index] = offset + 1;
-    *lane = {.index = index, .count = count, .packets = by_lane + offset + 1};
-    lane += is_used;
-    offset += count + is_used;
+template <typename Layout>
+void PacketSorter::list_sparse_lanes(std::span<const Packet> held, std::span<const Packet> fresh,
+                                     Layout layout) {
+  for (const std::span<const Packet> packets : {held, fresh}) {
+    for (const Packet& packet : packets) {
+      lanes_.push_back({.index = layout.get_lane(packet), .count = 0, .packets = nullptr});
+    }
   }
-  lanes_.set_end(lane);
+  std::ranges::sort(lanes_, {}, &Lane::index);
+  lanes_.set_end(std::ranges::unique(lanes_, {}, &Lane::index).begin());
+}
 
+void PacketSorter::lay_out_lanes(OrderKey begin_key) {
+  Packet* position = by_lane_.begin();
+  for (Lane& lane : lanes_) {
+    lane.count = std::exchange(lane_sizes_[lane.index], 0);
+    (position++)->key = begin_key - kSentinelDistance;
+    lane.packets = position;
+    lane_ends_[lane.index] = position;
+    position += lane.count;
+    (position++)->key = begin_key + kSentinelDistance;
+  }
+}
+
+template <typename Layout>
+void PacketSorter::sort_by_lane(std::span<const Packet> held, Layout layout,
+                                const StripeTable& stripes) {
+  Packet** const lane_ends = lane_ends_.begin();
+  for (const Packet& packet : held) {
+    *lane_ends[layout.get_lane(packet)]++ = packet;
+  }
   unordered_lanes_.clear();
-  for (const LaneLayout lanes = layout; const Packet& packet : by_time_) {
-    const std::uint32_t index = lanes.get_lane(packet);
-    Packet* const position = by_lane + lane_offsets[index]++;
+  for (const Packet& packet : by_time_) {
+    Packet* const position = lane_ends[layout.get_lane(packet)]++;
     const bool is_in_order = is_key_lower(position[-1].key, packet.key);
     *position = packet;
     if (!is_in_order && !insert_packet(position, stripes)) [[unlikely]] {
-      unordered_lanes_.push_back(index);
+      unordered_lanes_.push_back(layout.get_lane(packet));
     }
   }
 
   std::ranges::sort(unordered_lanes_);
-  unordered_lanes_.set_end(std::unique(unordered_lanes_.begin(), unordered_lanes_.end()));
+  unordered_lanes_.set_end(std::ranges::unique(unordered_lanes_).begin());
   for (const std::uint32_t index : unordered_lanes_) {
     const std::uint32_t count = std::ranges::lower_bound(lanes_, index, {}, &Lane::index)->count;
-    Packet* const end = by_lane + lane_offsets[index];
-    std::sort(end - count, end, [&](const Packet& left, const Packet& right) {
-      return arrives_earlier(left, right, stripes);
-    });
+    std::stable_sort(lane_ends[index] - count, lane_ends[index],
+                     [&](const Packet& left, const Packet& right) {
+                       return arrives_earlier(left, right, stripes);
+                     });
   }
 }
 
-void PacketSorter::sort_by_comparison(Buffer<Packet>& held, const Buffer<Packet>& fresh,
-                                      const LaneLayout& layout, Picoseconds horizon,
-                                      const StripeTable& stripes) {
-  held.append(fresh);
-  Packet* const early = std::partition(held.begin(), held.end(), [&](const Packet& packet) {
-    return !is_key_lower(packet.key, make_order_key(horizon, 0));
-  });
-  by_lane_.clear();
-  by_lane_.append({early, held.end()});
-  held.set_end(early);
-  std::ranges::sort(by_lane_, [&](const Packet& left, const Packet& right) {
-    const std::uint32_t left_lane = layout.get_lane(left);
-    const std::uint32_t right_lane = layout.get_lane(right);
-    return left_lane != right_lane ? left_lane < right_lane : arrives_earlier(left, right, stripes);
-  });
-  for (const Packet& packet : by_lane_) {
-    const std::uint32_t index = layout.get_lane(packet);
-    if (lanes_.empty() || lanes_.end()[-1].index != index) {
-      lanes_.push_back({.index = index, .count = 0, .packets = &packet});
-    }
-    ++lanes_.end()[-1].count;
-  }
-}
+template std::span<const Lane> PacketSorter::sort_packets(Buffer<Packet>&, Buffer<Packet>&,
+                                                          PortLanes, TimeRange, const StripeTable&);
+template std::span<const Lane> PacketSorter::sort_packets(Buffer<Packet>&, Buffer<Packet>&,
+                                                          NicLanes, TimeRange, const StripeTable&);
 
 }  // namespace spray::fabric

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <bit>
+#include <cstddef>
 #include <cstdint>
+#include <cstring>
 #include <span>
 
 #include "fabric/buffer.hpp"
@@ -9,52 +12,95 @@
 
 namespace spray::fabric {
 
-// Maps a packet to the queue in which its order matters: a port and a class, or a NIC.
-struct LaneLayout {
+// Two lanes for each port: the even one for anything but full-size data, the odd one for that.
+struct PortLanes {
   std::uint32_t lane_count;
-  std::uint32_t port_stride;
-  std::uint32_t plane_stride;
-  std::uint32_t control_offset;  // 0 or 1.
 
-  [[nodiscard]] std::uint32_t get_lane(const Packet& packet) const {
-    return packet.port * port_stride + packet.plane * plane_stride +
-           (packet.flags / PacketFlags::kControl & control_offset);
+  [[nodiscard]] static std::uint32_t get_lane(const Packet& packet) {
+    static_assert(std::endian::native == std::endian::little && PacketFlags::kFullSize == 0x80 &&
+                  offsetof(Packet, port) == offsetof(Packet, plane) + 2 &&
+                  offsetof(Packet, flags) == offsetof(Packet, plane) + 1);
+    std::uint32_t word = 0;
+    std::memcpy(&word, reinterpret_cast<const char*>(&packet) + offsetof(Packet, plane),
+                sizeof(word));
+    return word >> 15;
   }
 };
 
-// The packets of one lane, in order of arrival.
+// One lane for each NIC slot (LeafLinks::get_plane_stride).
+struct NicLanes {
+  std::uint32_t lane_count;
+  std::uint32_t plane_stride;
+
+  [[nodiscard]] std::uint32_t get_lane(const Packet& packet) const {
+    return packet.port + packet.plane * plane_stride;
+  }
+};
+
+// The packets of one lane, in order of arrival. One more element is readable after them, whose key
+// is 70 s after the time range.
 struct Lane {
   std::uint32_t index;
   std::uint32_t count;
   const Packet* packets;
 };
 
+// Where most new arrivals of a stage are. Others are sorted correctly, but more slowly.
+struct TimeRange {
+  Picoseconds begin;
+  Picoseconds duration;
+};
+
+// The total order of the arrivals at a port.
+inline bool arrives_earlier(const Packet& left, const Packet& right, const StripeTable& stripes) {
+  return left.key != right.key ? is_key_lower(left.key, right.key)
+                               : stripes.has_lower_content(left, right);
+}
+
 // Orders the arrivals of a stage. A counting sort by coarse time, then a stable counting sort by
 // lane, leave only packets of one lane that are nanoseconds apart for an insertion step to order.
 // One sorter serves all the leaves of a thread, so that its buffers stay in the cache.
 class PacketSorter {
  public:
-  // Sorts the packets of `held` and `fresh` that arrive before `horizon`, most of them within
-  // `period` of it. Leaves the later packets in `held`, and `fresh` empty. Returns the lanes that
-  // are not empty, in ascending order; they are valid until the next call.
-  std::span<const Lane> sort_packets(Buffer<Packet>& held, Buffer<Packet>& fresh,
-                                     const LaneLayout& layout, Picoseconds horizon,
-                                     Picoseconds period, const StripeTable& stripes);
+  // Merges `held`, which is in order within each lane, and `fresh`, and empties both. Returns the
+  // lanes that are not empty, in ascending order; they are valid until the next call. `Layout` is
+  // PortLanes or NicLanes.
+  template <typename Layout>
+  std::span<const Lane> sort_packets(Buffer<Packet>& held, Buffer<Packet>& fresh, Layout layout,
+                                     TimeRange range, const StripeTable& stripes);
 
  private:
-  void sort_by_time(Buffer<Packet>& held, const Buffer<Packet>& fresh, const LaneLayout& layout,
-                    Picoseconds horizon, Picoseconds period);
-  void sort_by_lane(const LaneLayout& layout, Picoseconds horizon, const StripeTable& stripes);
-  void sort_by_comparison(Buffer<Packet>& held, const Buffer<Packet>& fresh,
-                          const LaneLayout& layout, Picoseconds horizon,
-                          const StripeTable& stripes);
+  template <typename Layout>
+  void sort_by_time(std::span<const Packet> packets, Layout layout, TimeRange range);
+  void lay_out_lanes(OrderKey begin_key);
+  template <typename Layout>
+  void sort_by_lane(std::span<const Packet> held, Layout layout, const StripeTable& stripes);
+  template <typename Layout>
+  void list_sparse_lanes(std::span<const Packet> held, std::span<const Packet> fresh,
+                         Layout layout);
 
   Buffer<std::uint32_t> bucket_offsets_;
-  Buffer<std::uint32_t> lane_offsets_;
+  Buffer<std::uint32_t> lane_sizes_;  // All zero between calls.
+  Buffer<Packet*> lane_ends_;
   Buffer<Packet> by_time_;
   Buffer<Packet> by_lane_;
   Buffer<Lane> lanes_;
   Buffer<std::uint32_t> unordered_lanes_;
 };
+
+// Appends `packets`, a part of a lane, to `held`, which has room for them and kCopyBlockSize more.
+// A loop over whole blocks mostly runs once, so its branch is predictable.
+inline constexpr std::size_t kCopyBlockSize = 4;
+inline Packet* copy_lane_packets(std::span<const Packet> packets, Packet* held) {
+  const Packet* begin = packets.data();
+  const Packet* const end = begin + packets.size();
+  Packet* const held_end = held + packets.size();
+  do {
+    std::memcpy(held, begin, kCopyBlockSize * sizeof(Packet));
+    begin += kCopyBlockSize;
+    held += kCopyBlockSize;
+  } while (begin < end);
+  return held_end;
+}
 
 }  // namespace spray::fabric

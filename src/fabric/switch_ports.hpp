@@ -1,33 +1,23 @@
 #pragma once
 
-#include <algorithm>
+#include <array>
 #include <cstdint>
 #include <span>
 #include <vector>
 
+#include "base/prefetch.hpp"
 #include "fabric/buffer.hpp"
+#include "fabric/general_port.hpp"
 #include "fabric/leaf_links.hpp"
 #include "fabric/packet_sorter.hpp"
+#include "fabric/port.hpp"
 
 namespace spray::fabric {
-
-// What full buffers did to packets, since the last call of SwitchPorts::take_counters.
-struct PortCounters {
-  std::uint64_t trimmed_packets = 0;
-  std::uint64_t dropped_data_packets = 0;
-  std::uint64_t dropped_headers = 0;
-  std::uint64_t dropped_control_packets = 0;
-  std::uint64_t peak_queue_size = 0;  // Bytes in one port's data class, since the start of the run.
-
-  bool operator==(const PortCounters&) const = default;
-};
 
 // Buffers that the ports of all leaves on one thread reuse.
 struct PortWorkspace {
   PacketSorter sorter;
-  Buffer<Packet> data_queue;
-  Buffer<Packet> trimmed_queue;
-  Buffer<Packet> control_queue;
+  GeneralPort general_port;
   FaultList plane_faults;
   FaultList link_faults;
 };
@@ -41,15 +31,11 @@ class SwitchPorts {
  public:
   SwitchPorts(const Network& network, Hop hop, std::uint32_t plane);
 
-  // Takes `arrivals`, and commits every transmission that starts before `horizon`, which is about
-  // `period` after the last one. Every packet that arrives before `horizon` must be known. Appends
-  // the departures to `output`.
-  void run_until(Picoseconds horizon, Picoseconds period, Buffer<Packet>& arrivals,
-                 Buffer<Packet>& output, LeafLinks& links, PortWorkspace& workspace) {
-    if (!arrivals.empty() || next_event_time_ < horizon) {
-      run_ports(horizon, period, arrivals, output, links, workspace);
-    }
-  }
+  // Takes `arrivals`, which are mostly in `range`, and commits every transmission that starts
+  // before `horizon`. Every packet that arrives before `horizon` must be known. Appends the
+  // departures to `output`.
+  void run_until(Picoseconds horizon, TimeRange range, Buffer<Packet>& arrivals,
+                 Buffer<Packet>& output, LeafLinks& links, PortWorkspace& workspace);
 
   // Starts loading what the next run reads, unless the ports are idle.
   void prefetch_state() const {
@@ -64,26 +50,21 @@ class SwitchPorts {
 
   // A run with a horizon up to this time and no arrivals does nothing.
   [[nodiscard]] Picoseconds get_next_event_time() const { return next_event_time_; }
-  [[nodiscard]] std::span<const Packet> get_held_packets() const { return held_; }
+  void mark_stripes(StripeTable& stripes) const {
+    stripes.mark_packets(held_);
+    stripes.mark_packets(unsorted_);
+  }
   [[nodiscard]] PortCounters take_counters();
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(next_event_time_, counters_, ports_, held_);
+    archive(next_event_time_, counters_, ports_, held_, unsorted_);
   }
 
  private:
-  struct Port {
-    Picoseconds idle_time{0};
-    // Bytes of trimmed headers sent while the first packet of the data class has been waiting.
-    std::uint64_t trimmed_size = 0;
-  };
-
-  class UniformRun;
-  class GeneralRun;
-
-  void run_ports(Picoseconds horizon, Picoseconds period, Buffer<Packet>& arrivals,
-                 Buffer<Packet>& output, LeafLinks& links, PortWorkspace& workspace);
+  template <Hop kHop>
+  void run_lanes(std::span<const Lane> lanes, Picoseconds horizon, Buffer<Packet>& output,
+                 LeafLinks& links, PortWorkspace& workspace);
 
   Picoseconds next_event_time_ = kNever;
   Hop hop_;
@@ -91,10 +72,8 @@ class SwitchPorts {
   std::uint64_t ecn_multiplier_;
   PortCounters counters_;
   std::vector<Port> ports_;
-  Buffer<Packet> held_;
+  Buffer<Packet> held_;  // In order within each lane.
+  Buffer<Packet> unsorted_;
 };
-
-// The earliest time in the keys of `packets`, or kNever.
-Picoseconds find_first_arrival(std::span<const Packet> packets, Picoseconds reference_time);
 
 }  // namespace spray::fabric
