@@ -11,8 +11,8 @@ build: configure
 	$(BUILD) --target products examples/all
 
 demo: configure
-	$(BUILD) --target spray
-	build/bin/spray run scenarios/demo.toml --output results/demo --overwrite
+	$(BUILD) --target spray-demo
+	build/bin/spray-demo
 
 test: configure
 	@scripts/install-dependencies test

@@ -1,0 +1,37 @@
+# Build time
+
+## Problem
+
+`make demo` has to build optimized code and run a step within a minute on 2 cores: 120 CPU-seconds at
+the very most. The first `spray`, with only `run`, `check`, `init` and `sweep`, took 176.
+
+## Options
+
+CPU seconds to build that first program with GCC 12, one run each on a busy 32-core machine, so
+differences under 15% are noise.
+
+| Build | CPU s | Note |
+| --- | --- | --- |
+| 107 files, `-O3`, link-time optimization (LTO) | 176 | Link 38; most files 1 to 2 s, nearly all of it standard headers |
+| Precompiled headers; scenario and report at `-O1` without LTO | 142 | The program's own files could not use the header (`-fPIE` against `-fPIC`), and templates are still instantiated in every file |
+| **One file for each directory; the same `-O1`** | **95** | The transport fell from 17 to 2, the metrics from 14 to 5 |
+| Both, at `-O2` without LTO | 113 | The 5 s to make the header are lost on 10 files |
+
+Wrong guesses:
+
+- `-O0` for code that runs once. It is no quicker than `-O1`, which drops unused inline functions
+  early: the toml++ file took 4.6 s at `-O0` and 3.6 s at `-O1`, and the report's unity file 17 and 14.
+  The linker may also pick an `-O0` copy of a template that the engine shares.
+- `-O1` without LTO for the cluster code. Its compile time rose by nearly what the link saved (186
+  against 179 in all), so it keeps full optimization.
+
+fmt is compiled once, in `cmake/fmt_library.cpp`: Debian has no static archive, and header-only mode
+compiles the library again in every file.
+
+## The demo program
+
+With workers, UDP, `perf` and `fuzz`, the whole `spray` took 71, 73 and 82 s on 2 idle cores, and it
+was still growing. The link alone was 20 s on both cores. What remained was to give up LTO, which the
+packet path needs, or to build less. `make demo` therefore builds `spray-demo`, 25 lines over the same
+engine and report libraries, and `make build` reuses those objects. The cost is that `make demo` does
+not leave `build/bin/spray`.

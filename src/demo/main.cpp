@@ -1,0 +1,25 @@
+// The equivalent of `spray run scenarios/demo.toml --output results/demo --overwrite`.
+#include <fmt/core.h>
+
+#include "base/machine.hpp"
+#include "cli/local_run.hpp"
+#include "scenario/parser.hpp"
+
+int main() {
+  constexpr const char* kScenarioPath = "scenarios/demo.toml";
+  constexpr const char* kOutputDirectory = "results/demo";
+  try {
+    const auto start_time = std::chrono::steady_clock::now();
+    const spray::engine::Model model(spray::load_scenario(kScenarioPath));
+    spray::report::OutputWriter writer = spray::cli::open_output(
+        model.scenario, kOutputDirectory, spray::report::OpenMode::kOverwrite);
+    spray::cli::run_locally(model, writer, {spray::get_usable_core_count(), start_time, nullptr});
+    fmt::print("\n{}\nThat was {}; open {}/report.html for its report.\n",
+               writer.format_result_table(), kScenarioPath, kOutputDirectory);
+    fmt::print("To run other scenarios, `make build` builds build/bin/spray.\n");
+    return writer.get_failed_write_count() == 0 ? EXIT_SUCCESS : EXIT_FAILURE;
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "spray-demo: {}\n", error.what());
+    return EXIT_FAILURE;
+  }
+}
