@@ -4,9 +4,9 @@ add_executable(spray ${sources})
 target_link_libraries(
   spray
   PRIVATE spray::cli11
-          spray_engine spray_fuzz
           spray_cluster
           spray_engine
+          spray_fuzz
           spray_report
           spray_perf
 )

@@ -31,4 +31,11 @@ std::string format_address(const Address& address) {
                  : fmt::format("{}:{}", address.host, address.port);
 }
 
+bool is_loopback_host(std::string_view host) {
+  return host == "localhost" || host == "::1" || host.starts_with("127.") ||
+         host.starts_with("::ffff:127.");
+}
+
+bool is_wildcard_host(std::string_view host) { return host == "0.0.0.0" || host == "::"; }
+
 }  // namespace spray::cluster

@@ -21,4 +21,8 @@ Address parse_address(std::string_view text, std::string_view option);
 
 std::string format_address(const Address& address);
 
+// Judges by the spelling alone.
+bool is_loopback_host(std::string_view host);
+bool is_wildcard_host(std::string_view host);
+
 }  // namespace spray::cluster

@@ -9,6 +9,7 @@
 #include "cluster/epoch_driver.hpp"
 #include "cluster/local_workers.hpp"
 #include "cluster/log.hpp"
+#include "cluster/machine.hpp"
 #include "cluster/mailbox.hpp"
 #include "cluster/network.hpp"
 #include "cluster/start_policy.hpp"
@@ -18,6 +19,9 @@ namespace spray::cluster {
 namespace {
 
 constexpr Milliseconds kTickInterval{20};
+
+// A worker on the coordinator's machine shares a core with every worker's reports.
+constexpr double kCohostedSpeedFactor = 0.7;
 
 class Coordinator {
  public:
@@ -84,7 +88,7 @@ class Coordinator {
 
   void start_accepting_workers() {
     Address local_address = address_;
-    if (address_.host == "0.0.0.0" || address_.host == "::") {
+    if (is_wildcard_host(address_.host)) {
       local_address.host = address_.host == "::" ? "::1" : "127.0.0.1";
     }
     write_contact_file(options_.output_directory,
@@ -140,6 +144,9 @@ class Coordinator {
     }
     if (request.worker.address.host.empty()) {
       request.worker.address.host = channel->get_remote_host();
+    }
+    if (request.worker.machine_id == machine_id_) {
+      request.worker.thread_speed *= kCohostedSpeedFactor;
     }
     const WorkerRecord& worker = membership_.add_worker(request, channel);
     // The worker waits longer, because it gains nothing from noticing a lost coordinator early.
@@ -267,6 +274,7 @@ class Coordinator {
   }
 
   const CoordinatorOptions& options_;
+  std::uint64_t machine_id_ = get_machine_id();
   std::string secret_;
   Network network_;
   TaskQueue tasks_;

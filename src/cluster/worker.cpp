@@ -26,9 +26,8 @@ std::filesystem::path choose_state_directory(const WorkerOptions& options) {
 
 Address choose_listen_address(const WorkerOptions& options) {
   const std::string& host = options.coordinator_address.host;
-  const bool is_local = options.secret.empty() ||
-                        (options.advertised_host.empty() &&
-                         (host == "localhost" || host.starts_with("127.") || host == "::1"));
+  const bool is_local =
+      options.secret.empty() || (options.advertised_host.empty() && is_loopback_host(host));
   const bool is_ipv6 = host.find(':') != std::string::npos;
   return options.listen_address.value_or(
       Address{is_local ? "127.0.0.1" : (is_ipv6 ? "::" : "0.0.0.0"), 0});
@@ -52,7 +51,7 @@ class Worker {
                                                 accept_peer(channel, std::move(message));
                                               });
     std::string& host = description_.address.host;
-    if (!options.advertised_host.empty() || host == "0.0.0.0" || host == "::") {
+    if (!options.advertised_host.empty() || is_wildcard_host(host)) {
       host = options.advertised_host;
     }
   }
@@ -160,6 +159,13 @@ class Worker {
       return;
     }
     SPRAY_CHECK(scenario_ && plan->run_id == run_id_);
+    // A worker that the coordinator sees on loopback is on the coordinator's machine.
+    for (PlanMember& peer : plan->members) {
+      if (is_loopback_host(peer.address.host) &&
+          !is_loopback_host(coordinator_->get_remote_host())) {
+        peer.address.host = coordinator_->get_remote_host();
+      }
+    }
     const auto abort_worker = [this](const std::string& description) {
       tasks_.push_value([description] { throw RunError(description); });
     };
