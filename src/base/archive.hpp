@@ -3,8 +3,10 @@
 #include <cstddef>
 #include <cstdint>
 #include <cstring>
+#include <functional>
 #include <span>
 #include <type_traits>
+#include <utility>
 #include <vector>
 
 #include "base/error.hpp"
@@ -59,20 +61,27 @@ class Archive {
   }
 };
 
-// Appends to `output`.
+// Appends to `output`, or streams to `sink`.
 class ArchiveWriter : public Archive<ArchiveWriter> {
  public:
   static constexpr bool kIsReader = false;
 
   explicit ArchiveWriter(std::vector<std::byte>& output) : output_(&output) {}
+  explicit ArchiveWriter(std::function<void(std::span<const std::byte>)> sink)
+      : sink_(std::move(sink)) {}
 
   void transfer_bytes(const void* data, std::size_t size) {
     const auto* bytes = static_cast<const std::byte*>(data);
-    output_->insert(output_->end(), bytes, bytes + size);
+    if (output_ != nullptr) {
+      output_->insert(output_->end(), bytes, bytes + size);
+    } else {
+      sink_({bytes, size});
+    }
   }
 
  private:
-  std::vector<std::byte>* output_;
+  std::vector<std::byte>* output_ = nullptr;
+  std::function<void(std::span<const std::byte>)> sink_;
 };
 
 // Throws RunError if `input` ends early.

@@ -59,6 +59,15 @@ class AssignmentBuilder {
     return assignment_;
   }
 
+  std::vector<double> assign_all_leaves(std::span<const std::uint32_t> leaf_workers) {
+    std::vector<double> times(workers_.size());
+    for (std::uint32_t leaf = 0; leaf < leaf_workers.size(); ++leaf) {
+      times[leaf_workers[leaf]] = estimate_times(leaf_workers[leaf], leaf).first;
+      assign_leaf(leaf, leaf_workers[leaf]);
+    }
+    return times;
+  }
+
  private:
   struct Usage {
     double total_load = 0.0;
@@ -114,6 +123,12 @@ std::optional<Assignment> assign_leaves(std::span<const LeafDemand> leaves,
   auto preferred_assignment = builder.assign_remaining_leaves();
   const bool is_acceptable = preferred_assignment && preferred_assignment->makespan <= max_time;
   return is_acceptable ? preferred_assignment : free_assignment;
+}
+
+std::vector<double> estimate_worker_times(std::span<const LeafDemand> leaves,
+                                          std::span<const WorkerCapacity> workers,
+                                          std::span<const std::uint32_t> leaf_workers) {
+  return AssignmentBuilder(leaves, workers).assign_all_leaves(leaf_workers);
 }
 
 }  // namespace spray::cluster

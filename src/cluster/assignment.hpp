@@ -30,4 +30,9 @@ struct Assignment {
 std::optional<Assignment> assign_leaves(std::span<const LeafDemand> leaves,
                                         std::span<const WorkerCapacity> workers);
 
+// The expected time of each worker, if `leaf_workers` owned the leaves.
+std::vector<double> estimate_worker_times(std::span<const LeafDemand> leaves,
+                                          std::span<const WorkerCapacity> workers,
+                                          std::span<const std::uint32_t> leaf_workers);
+
 }  // namespace spray::cluster

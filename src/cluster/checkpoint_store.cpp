@@ -49,24 +49,29 @@ void visit_image_files(const fs::path& directory, Function visit_file) {
 
 }  // namespace
 
-Bytes encode_image(std::uint32_t leaf, ByteSpan state) {
-  return serialize_values(kImageFormatVersion, leaf, compress_bytes(state));
+Bytes encode_image(const std::function<void(ArchiveWriter&)>& save_leaf) {
+  return compress_archive([&](ArchiveWriter& archive) {
+    std::uint32_t version = kImageFormatVersion;
+    archive(version);
+    save_leaf(archive);
+  });
 }
 
-Bytes decode_image(const ImageId& id, std::uint32_t leaf, ByteSpan image) {
+void decode_image(const ImageId& id, ByteSpan image,
+                  const std::function<void(ArchiveReader&)>& restore_leaf) {
   if (compute_checksum(image) != id.checksum) {
-    throw RunError(fmt::format("the checkpoint image of leaf {} fails its checksum", leaf));
+    throw RunError("a checkpoint image fails its checksum");
   }
+  const Bytes state = decompress_bytes(image);
+  ArchiveReader archive(state);
   std::uint32_t version = 0;
-  std::uint32_t image_leaf = 0;
-  Bytes compressed_state;
-  deserialize_values(image, version, image_leaf, compressed_state);
-  if (version != kImageFormatVersion || image_leaf != leaf) {
-    throw RunError(
-        fmt::format("the checkpoint image has version {} and leaf {}, expected {} and {}", version,
-                    image_leaf, kImageFormatVersion, leaf));
+  archive(version);
+  if (version != kImageFormatVersion) {
+    throw RunError(fmt::format("a checkpoint image has version {}, expected {}", version,
+                               kImageFormatVersion));
   }
-  return decompress_bytes(compressed_state);
+  restore_leaf(archive);
+  SPRAY_CHECK(archive.get_remaining_size() == 0);
 }
 
 CheckpointStore::CheckpointStore(fs::path state_directory)

@@ -21,11 +21,12 @@ struct ImageId {
   auto operator<=>(const ImageId&) const = default;
 };
 
-// An image is a header and the compressed `state`.
-Bytes encode_image(std::uint32_t leaf, ByteSpan state);
+// An image is the format version and what `save_leaf` writes, compressed.
+Bytes encode_image(const std::function<void(ArchiveWriter&)>& save_leaf);
 
-// Returns the state. Throws RunError if `image` is not the image `id` of `leaf`.
-Bytes decode_image(const ImageId& id, std::uint32_t leaf, ByteSpan image);
+// Throws RunError if `image` is not the image `id`, or `restore_leaf` does not read all of it.
+void decode_image(const ImageId& id, ByteSpan image,
+                  const std::function<void(ArchiveReader&)>& restore_leaf);
 
 // The images in a state directory, which threads, workers and runs may share.
 class CheckpointStore {

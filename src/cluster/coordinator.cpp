@@ -20,9 +20,6 @@ namespace {
 
 constexpr Milliseconds kTickInterval{20};
 
-// A worker on the coordinator's machine shares a core with every worker's reports.
-constexpr double kCohostedSpeedFactor = 0.7;
-
 class Coordinator {
  public:
   Coordinator(const engine::Model& model, const CoordinatorOptions& options)
@@ -41,7 +38,7 @@ class Coordinator {
                          options.open_output);
       driver_.emplace(*directory_, membership_, estimate_run_demand(model), options.routing_mode,
                       options.checkpoint_interval);
-      compressed_scenario_ = compress_bytes(serialize_values(directory_->get_initial_scenario()));
+      compressed_scenario_ = compress_value(directory_->get_initial_scenario());
     } catch (...) {
       network_.stop_thread();
       throw;
@@ -112,7 +109,7 @@ class Coordinator {
     auto request = decode_message<CoordinatorRequest>(message);
     ChannelHandlers handlers{[](const Bytes&) { throw RunError("unexpected message"); }, {}};
     if (const auto* join = std::get_if<JoinRequest>(&request)) {
-      SPRAY_CHECK(join->worker.thread_count >= 1 && std::isnormal(join->worker.thread_speed));
+      SPRAY_CHECK(join->worker.thread_count >= 1 && std::isfinite(join->worker.thread_speed));
       const std::uint64_t id = join->worker.id;
       handlers.handle_message = [this, id, channel](const Bytes& bytes) {
         Report report;
@@ -146,7 +143,7 @@ class Coordinator {
       request.worker.address.host = channel->get_remote_host();
     }
     if (request.worker.machine_id == machine_id_) {
-      request.worker.thread_speed *= kCohostedSpeedFactor;
+      request.worker.thread_speed = 0.0;  // It shares its cores with every worker's reports.
     }
     const WorkerRecord& worker = membership_.add_worker(request, channel);
     // The worker waits longer, because it gains nothing from noticing a lost coordinator early.

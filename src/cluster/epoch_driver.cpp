@@ -15,8 +15,9 @@ namespace {
 
 constexpr std::uint32_t kMaxFruitlessEpochCount = 30;
 
-// Workers that joined late get leaves if that shortens the expected round to this share or less.
-constexpr double kRebalanceThreshold = 0.85;
+// Leaves move to late joiners or off slow owners if that shortens the slowest owner's expected time
+// to this share or less.
+constexpr double kRebalanceThreshold = 0.8;
 
 // Both ends of a failed link, and its neighbors, report within two keepalive intervals.
 constexpr int kLinkVerdictInKeepalives = 2;
@@ -31,32 +32,31 @@ EpochDriver::EpochDriver(RunDirectory& directory, Membership& membership, RunDem
       checkpoints_(checkpoint_interval, directory.get_record().checkpoint.sequence),
       injections_(directory) {}
 
-std::optional<Proposal> EpochDriver::propose_plan(Clock::time_point now) const {
+std::optional<Plan> EpochDriver::propose_plan(Clock::time_point now) const {
   return planner_.propose_plan(directory_.get_record().checkpoint, plan_, now);
 }
 
 bool EpochDriver::start_epoch(Clock::time_point now) {
-  std::optional<Proposal> proposal = propose_plan(now);
-  if (!proposal) {
+  std::optional<Plan> plan = propose_plan(now);
+  if (!plan) {
     return false;
   }
   if (++fruitless_epoch_count_ > kMaxFruitlessEpochCount) {
     throw RunError(fmt::format("{} attempts in a row failed before {} of simulated time",
                                kMaxFruitlessEpochCount, format_duration(max_time_)));
   }
-  if (proposal->plan.checkpoint.sequence != directory_.get_record().checkpoint.sequence) {
+  if (plan->checkpoint.sequence != directory_.get_record().checkpoint.sequence) {
     log_event("the workers do not hold every image of the last checkpoint");
   }
-  adopt_proposal(std::move(*proposal), now);
+  adopt_plan(std::move(*plan), now);
   return true;
 }
 
-void EpochDriver::adopt_proposal(Proposal proposal, Clock::time_point now) {
-  const bool is_recovery = !is_running_ && proposal.plan.checkpoint.sequence != 0;
-  plan_ = std::move(proposal.plan);
+void EpochDriver::adopt_plan(Plan plan, Clock::time_point now) {
+  const bool is_recovery = !is_running_ && plan.checkpoint.sequence != 0;
+  plan_ = std::move(plan);
   plan_.injected_faults = directory_.get_record().injected_faults;
   plan_.committed_step_count = directory_.get_writer().get_finished_step_count();
-  makespan_ = proposal.makespan;
   is_running_ = true;
   ranks_.clear();
   for (std::uint32_t rank = 0; rank < plan_.members.size(); ++rank) {
@@ -70,8 +70,8 @@ void EpochDriver::adopt_proposal(Proposal proposal, Clock::time_point now) {
   log_event(fmt::format("epoch {} starts at {}: {}", ++epoch_count_,
                         format_duration(plan_.checkpoint.time), describe_roles(plan_)));
 
-  const auto message = std::make_shared<const Bytes>(
-      encode_message<Order>(StartEpoch{compress_bytes(serialize_values(plan_))}));
+  const auto message =
+      std::make_shared<const Bytes>(encode_message<Order>(StartEpoch{compress_value(plan_)}));
   for (const WorkerRecord* worker : membership_.list_connected_workers()) {
     membership_.get_worker(worker->description.id).progress = {.time = plan_.checkpoint.time};
     worker->channel->send_shared_message(message);
@@ -119,14 +119,15 @@ void EpochDriver::handle_worker_loss(std::uint64_t worker_id) {
 }
 
 void EpochDriver::handle_worker_join(Clock::time_point now) {
+  checkpoints_until_rebalance_ = 0;
   const Checkpoint& checkpoint = directory_.get_record().checkpoint;
   if (!is_running_ || plan_.checkpoint.sequence != 0 ||
       checkpoint.time <= get_member(0).progress.time) {
     return;
   }
-  std::optional<Proposal> proposal = propose_plan(now);
-  if (proposal && proposal->plan.checkpoint.sequence != 0) {
-    adopt_proposal(std::move(*proposal), now);
+  std::optional<Plan> plan = propose_plan(now);
+  if (plan && plan->checkpoint.sequence != 0) {
+    adopt_plan(std::move(*plan), now);
   }
 }
 
@@ -202,12 +203,31 @@ void EpochDriver::handle_body(std::uint32_t /*rank*/, CheckpointSaved report) {
       fmt::format("checkpoint {} at {}: paused for {:.2f} s, on disk after {:.2f} s, copies: {}",
                   checkpoint.sequence, format_duration(checkpoint.time), outcome->pause_seconds,
                   outcome->duration_seconds, outcome->min_copy_count));
+  rebalance_leaves(now);
+}
 
-  // Now is when a change of roles loses the least work.
-  std::optional<Proposal> proposal = propose_plan(now);
-  if (proposal && proposal->plan.checkpoint.sequence != 0 &&
-      proposal->makespan <= kRebalanceThreshold * makespan_) {
-    adopt_proposal(std::move(*proposal), now);
+// Just after a checkpoint, a change of roles loses the least work. The backoff bounds the cost of
+// changes that do not help, as when one leaf is slow on every owner.
+void EpochDriver::rebalance_leaves(Clock::time_point now) {
+  const std::vector<double> speeds = planner_.measure_owner_speeds(plan_);
+  for (std::uint32_t rank = 0; rank < speeds.size(); ++rank) {
+    get_member(rank).measured_speed = speeds[rank];
+  }
+  if (checkpoints_until_rebalance_ != 0) {
+    --checkpoints_until_rebalance_;
+    return;
+  }
+  std::optional<Plan> plan = propose_plan(now);
+  if (!plan || plan->checkpoint.sequence == 0) {
+    return;
+  }
+  const double ratio = planner_.estimate_makespan(*plan) / planner_.estimate_makespan(plan_);
+  if (ratio <= kRebalanceThreshold) {
+    log_event(fmt::format("moving leaves: the slowest owner should need {:.0f}% of the time",
+                          100 * ratio));
+    checkpoints_until_rebalance_ = rebalance_backoff_;
+    rebalance_backoff_ = 2 * rebalance_backoff_ + 1;
+    adopt_plan(std::move(*plan), now);
   }
 }
 

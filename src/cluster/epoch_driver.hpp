@@ -44,13 +44,14 @@ class EpochDriver {
   void handle_worker_join(Clock::time_point now);
 
  private:
-  void adopt_proposal(Proposal proposal, Clock::time_point now);
+  void adopt_plan(Plan plan, Clock::time_point now);
+  void rebalance_leaves(Clock::time_point now);
   void end_epoch();
   void send_directive(const Directive& directive);
   // To the members with a rank below `end_rank`.
   void broadcast_order(const Order& order, std::size_t end_rank);
   [[nodiscard]] WorkerRecord& get_member(std::uint32_t rank) const;
-  [[nodiscard]] std::optional<Proposal> propose_plan(Clock::time_point now) const;
+  [[nodiscard]] std::optional<Plan> propose_plan(Clock::time_point now) const;
 
   void handle_body(std::uint32_t rank, const WorkerProgress& progress);
   void handle_body(std::uint32_t rank, StepFinished report);
@@ -68,10 +69,11 @@ class EpochDriver {
   InjectionQueue injections_;
   std::uint32_t epoch_count_ = 0;
   std::uint32_t fruitless_epoch_count_ = 0;
+  std::uint32_t rebalance_backoff_ = 0;  // In checkpoints.
+  std::uint32_t checkpoints_until_rebalance_ = 0;
   Picoseconds max_time_{0};  // The furthest that any epoch has come.
 
   Plan plan_;
-  double makespan_ = 0.0;
   bool is_running_ = false;
   std::map<std::uint64_t, std::uint32_t> ranks_;                     // By worker id.
   std::map<std::uint32_t, std::vector<StepFinished>> step_reports_;  // By step.

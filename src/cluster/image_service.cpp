@@ -86,9 +86,8 @@ std::vector<std::uint32_t> ImageService::replicate_image(const Plan& plan, std::
   return holders;
 }
 
-std::optional<Bytes> ImageService::load_leaf_state(const Plan& plan, std::uint32_t rank,
-                                                   std::uint32_t leaf,
-                                                   const std::stop_token& stop_token) {
+Bytes ImageService::fetch_image(const Plan& plan, std::uint32_t rank, std::uint32_t leaf,
+                                const std::stop_token& stop_token) {
   const ImageId id = plan.get_image_id(leaf);
   Bytes image = store_.read_image(id);
   for (const std::uint32_t holder : plan.image_holders[leaf]) {
@@ -96,7 +95,7 @@ std::optional<Bytes> ImageService::load_leaf_state(const Plan& plan, std::uint32
       ask_peer(plan, rank, holder, encode_message<PeerRequest>(FetchImage{id}), stop_token, image);
     }
   }
-  return image.empty() ? std::nullopt : std::optional(decode_image(id, leaf, image));
+  return image;
 }
 
 }  // namespace spray::cluster

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <optional>
 #include <stop_token>
 #include <thread>
 
@@ -30,9 +29,9 @@ class ImageService {
                                              const StoreImage& request,
                                              const std::stop_token& stop_token);
 
-  // Returns the state of `leaf` in the plan's checkpoint, from the first intact copy.
-  std::optional<Bytes> load_leaf_state(const Plan& plan, std::uint32_t rank, std::uint32_t leaf,
-                                       const std::stop_token& stop_token);
+  // Returns the first intact copy of the image of `leaf` in the plan's checkpoint, or no bytes.
+  Bytes fetch_image(const Plan& plan, std::uint32_t rank, std::uint32_t leaf,
+                    const std::stop_token& stop_token);
 
  private:
   // Leaves `reply` unchanged if the request fails.

@@ -27,9 +27,9 @@ std::uint64_t get_machine_id() {
 
 double measure_thread_speed() {
   // Hashing, sorting and scattered updates, which are what a leaf's window consists of.
-  constexpr std::uint32_t kTableSize = 1 << 20;
-  constexpr std::size_t kKeyCount = 1 << 15;
-  constexpr std::size_t kSampleCount = 15;
+  constexpr std::uint32_t kTableSize = 1 << 22;
+  constexpr std::size_t kKeyCount = 1 << 14;
+  constexpr std::size_t kSampleCount = 31;
   std::vector<std::uint64_t> table(kTableSize);
   std::vector<std::uint64_t> keys(kKeyCount);
   std::array<double, kSampleCount> durations{};
@@ -39,6 +39,7 @@ double measure_thread_speed() {
     for (std::uint64_t& key : keys) {
       const std::uint64_t hash = mix_bits(++counter);
       key = table[reduce_to_range(hash, kTableSize)] += hash;
+      counter += key;  // Each cache miss waits for the last one.
     }
     std::ranges::sort(keys);
     counter += keys.front();

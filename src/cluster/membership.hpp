@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <utility>
@@ -19,6 +20,8 @@ struct WorkerRecord {
   std::uint32_t quarantine_count = 0;
   Clock::time_point quarantine_end;
   WorkerProgress progress;
+  // As an owner, relative to the median worker. It replaces the benchmark's speed.
+  std::optional<double> measured_speed;
 
   [[nodiscard]] std::string format_name() const;
 };

@@ -7,6 +7,7 @@
 
 #include <asio/executor_work_guard.hpp>
 #include <asio/post.hpp>
+#include <mutex>
 #include <thread>
 
 #include "cluster/log.hpp"
@@ -26,13 +27,45 @@ void raise_descriptor_limit() {
   }
 }
 
+// Creates channels and can close them all, which frees the handlers that refer to their channel.
+class ChannelRegistry {
+ public:
+  ChannelRegistry(asio::io_context& context, const Credentials& credentials)
+      : context_(context), credentials_(credentials) {}
+
+  [[nodiscard]] const Credentials& get_credentials() const { return credentials_; }
+
+  std::shared_ptr<TcpChannel> create_channel(const Liveness& liveness, ChannelHandlers handlers) {
+    auto channel =
+        std::make_shared<TcpChannel>(context_, credentials_, liveness, std::move(handlers));
+    const std::lock_guard lock(mutex_);
+    std::erase_if(channels_, [](const auto& entry) { return entry.expired(); });
+    channels_.push_back(channel);
+    return channel;
+  }
+
+  void close_channels() {
+    const std::lock_guard lock(mutex_);
+    for (const std::weak_ptr<TcpChannel>& entry : channels_) {
+      if (const auto channel = entry.lock()) {
+        channel->close();
+      }
+    }
+  }
+
+ private:
+  asio::io_context& context_;
+  Credentials credentials_;
+  std::mutex mutex_;
+  std::vector<std::weak_ptr<TcpChannel>> channels_;
+};
+
 class Listener : public std::enable_shared_from_this<Listener> {
  public:
-  Listener(Network& network, asio::io_context& context, const Credentials& credentials,
+  Listener(Network& network, asio::io_context& context, ChannelRegistry& channels,
            const tcp::endpoint& endpoint, Network::AcceptHandler handle_accept)
       : network_(network),
-        context_(context),
-        credentials_(credentials),
+        channels_(channels),
         acceptor_(context, endpoint),
         handle_accept_(std::move(handle_accept)) {
     fcntl(acceptor_.native_handle(), F_SETFD, FD_CLOEXEC);
@@ -56,8 +89,7 @@ class Listener : public std::enable_shared_from_this<Listener> {
 
  private:
   void start_channel(tcp::socket socket) {
-    const auto channel =
-        std::make_shared<TcpChannel>(context_, credentials_, Liveness{}, ChannelHandlers{});
+    const auto channel = channels_.create_channel({}, {});
     const auto log_refusal = [self = shared_from_this(), &accepted = *channel](
                                  CloseReason reason, const std::string& description) {
       constexpr int kMaxLoggedRefusalCount = 20;
@@ -74,8 +106,7 @@ class Listener : public std::enable_shared_from_this<Listener> {
   }
 
   Network& network_;
-  asio::io_context& context_;
-  Credentials credentials_;
+  ChannelRegistry& channels_;
   tcp::acceptor acceptor_;
   Network::AcceptHandler handle_accept_;
   std::int64_t refusal_count_ = 0;
@@ -84,15 +115,16 @@ class Listener : public std::enable_shared_from_this<Listener> {
 }  // namespace
 
 struct Network::State {
-  Credentials credentials;
+  explicit State(const Credentials& credentials) : channels(context, credentials) {}
+
   asio::io_context context{1};
+  ChannelRegistry channels;
   asio::executor_work_guard<asio::io_context::executor_type> work_guard{context.get_executor()};
   std::thread thread;
 };
 
-Network::Network(const Credentials& credentials) : state_(std::make_unique<State>()) {
+Network::Network(const Credentials& credentials) : state_(std::make_unique<State>(credentials)) {
   raise_descriptor_limit();
-  state_->credentials = credentials;
   state_->thread = std::thread([this] { state_->context.run(); });
 }
 
@@ -104,12 +136,12 @@ Address Network::listen_at(const Address& address, AcceptHandler handle_accept) 
         *tcp::resolver(state_->context)
              .resolve(address.host, std::to_string(address.port), tcp::resolver::numeric_service)
              .begin();
-    if (!endpoint.address().is_loopback() && !state_->credentials.has_secret) {
+    if (!endpoint.address().is_loopback() && !state_->channels.get_credentials().has_secret) {
       throw InputError(fmt::format(
           "--listen {}: an address other than loopback requires SPRAY_TOKEN or --token-file",
           format_address(address)));
     }
-    const auto listener = std::make_shared<Listener>(*this, state_->context, state_->credentials,
+    const auto listener = std::make_shared<Listener>(*this, state_->context, state_->channels,
                                                      endpoint, std::move(handle_accept));
     Address bound_address = listener->get_address();
     post_task([listener] { listener->accept_connection(); });
@@ -121,8 +153,7 @@ Address Network::listen_at(const Address& address, AcceptHandler handle_accept) 
 
 ChannelPointer Network::connect_to(const Address& address, const Liveness& liveness,
                                    ChannelHandlers handlers) {
-  auto channel = std::make_shared<TcpChannel>(state_->context, state_->credentials, liveness,
-                                              std::move(handlers));
+  auto channel = state_->channels.create_channel(liveness, std::move(handlers));
   post_task([channel, address] { channel->start_connecting(address); });
   return channel;
 }
@@ -145,8 +176,11 @@ double Network::get_cpu_seconds() const {
 }
 
 void Network::stop_thread() {
-  state_->context.stop();
   if (state_->thread.joinable()) {
+    post_task([this] {
+      state_->channels.close_channels();
+      state_->context.stop();
+    });
     state_->thread.join();
   }
 }

@@ -37,7 +37,8 @@ class Network {
   // User and system time of the network thread, which must not be stopped.
   [[nodiscard]] double get_cpu_seconds() const;
 
-  // Returns when no handler or task can run any more. Not for the network thread.
+  // Closes every channel, and returns when no handler or task can run any more. Not for the network
+  // thread.
   void stop_thread();
 
  private:

@@ -109,17 +109,16 @@ void OwnerLoop::run_rounds() {
 
 bool OwnerLoop::restore_checkpoint() {
   deserialize_values(plan_.checkpoint.controller_state, controller_);
-  std::mutex partition_mutex;
   std::atomic<bool> has_failed = false;
   run_in_parallel(leaves_.size(), context_.thread_count, [&](std::size_t index) {
     if (has_failed || stop_token_.stop_requested()) {
       return;
     }
     const std::uint32_t leaf = leaves_[index];
-    if (const auto state = images_.load_leaf_state(plan_, context_.rank, leaf, stop_token_)) {
-      const std::lock_guard lock(partition_mutex);
-      ArchiveReader archive(*state);
-      partition_.restore_leaf(leaf, archive);
+    const Bytes image = images_.fetch_image(plan_, context_.rank, leaf, stop_token_);
+    if (!image.empty()) {
+      decode_image(plan_.get_image_id(leaf), image,
+                   [&](ArchiveReader& archive) { partition_.restore_leaf(leaf, archive); });
     } else if (!has_failed.exchange(true) && !stop_token_.stop_requested()) {
       context_.send_report(RestoreFailed{leaf});
     }
@@ -204,8 +203,7 @@ bool OwnerLoop::report_step(std::uint32_t step) {
   StepFinished report{step, controller_.get_fault_horizon(), {}, {}};
   report.results.resize(chunks.size());
   run_in_parallel(chunks.size(), context_.thread_count, [&](std::size_t index) {
-    report.results[index] = {leaves_[index],
-                             compress_bytes(serialize_values(std::exchange(chunks[index], {})))};
+    report.results[index] = {leaves_[index], compress_value(std::move(chunks[index]))};
   });
   report.progress = progress_;
   context_.send_report(std::move(report));
@@ -222,15 +220,9 @@ bool OwnerLoop::report_step(std::uint32_t step) {
 void OwnerLoop::apply_directive(const TakeCheckpoint& directive) {
   const auto start_time = Clock::now();
   std::vector<StoreImage> requests(leaves_.size());
-  std::mutex partition_mutex;
   run_in_parallel(leaves_.size(), context_.thread_count, [&](std::size_t index) {
-    Bytes state;
-    {
-      const std::lock_guard lock(partition_mutex);
-      ArchiveWriter archive(state);
-      partition_.save_leaf(leaves_[index], archive);
-    }
-    Bytes image = encode_image(leaves_[index], state);
+    Bytes image = encode_image(
+        [&](ArchiveWriter& archive) { partition_.save_leaf(leaves_[index], archive); });
     requests[index].id = {plan_.run_id, directive.sequence, compute_checksum(image)};
     requests[index].image = std::move(image);
   });

@@ -20,7 +20,7 @@ struct WorkerDescription {
   std::uint32_t process_id = 0;
   std::uint32_t thread_count = 1;
   std::uint64_t memory_size = 0;  // Available on its machine before it owned leaves.
-  double thread_speed = 1.0;
+  double thread_speed = 0.0;      // 0, the slowest, on the coordinator's machine.
 
   template <typename Archive>
   void visit_state(Archive& archive) {

@@ -18,6 +18,25 @@ constexpr std::size_t kMaxListedHolderCount = 4;
 constexpr double kMinRelativeSpeed = 0.7;
 constexpr double kMaxRelativeSpeed = 1.35;
 
+// A leaf with more or less work than estimated also looks like a slow or a fast owner.
+constexpr double kMinMeasuredSpeed = 0.1;
+constexpr double kMaxMeasuredSpeed = 1.6;
+
+// Once owners are measured, the benchmark has to promise clearly more for a spare to replace one.
+constexpr double kUnmeasuredSpeedFactor = 0.85;
+
+double compute_median(std::vector<double> values) {
+  const auto middle = values.begin() + std::ssize(values) / 2;
+  std::ranges::nth_element(values, middle);
+  return *middle;
+}
+
+bool share_one_machine(const std::vector<const WorkerRecord*>& workers) {
+  return std::ranges::all_of(workers, [&](const WorkerRecord* worker) {
+    return worker->description.machine_id == workers.front()->description.machine_id;
+  });
+}
+
 // Orders `workers` so that each keeps its position in `previous_order` if that still exists. The
 // grid then changes little, and few pairs of machines talk for the first time.
 std::vector<std::uint32_t> keep_positions(std::vector<std::uint32_t> workers,
@@ -73,20 +92,18 @@ RunDemand estimate_run_demand(const engine::Model& model) {
   return demand;
 }
 
-std::optional<Proposal> Planner::propose_plan(const Checkpoint& checkpoint,
-                                              const Plan& previous_plan,
-                                              Clock::time_point now) const {
+std::optional<Plan> Planner::propose_plan(const Checkpoint& checkpoint, const Plan& previous_plan,
+                                          Clock::time_point now) const {
   const Workers connected_workers = membership_.list_connected_workers();
   Workers healthy_workers = connected_workers;
   std::erase_if(healthy_workers,
                 [now](const auto* worker) { return worker->quarantine_end > now; });
-  auto proposal = propose_plan_for(healthy_workers, checkpoint, previous_plan);
-  return proposal ? proposal : propose_plan_for(connected_workers, checkpoint, previous_plan);
+  auto plan = propose_plan_for(healthy_workers, checkpoint, previous_plan);
+  return plan ? plan : propose_plan_for(connected_workers, checkpoint, previous_plan);
 }
 
-std::optional<Proposal> Planner::propose_plan_for(const Workers& workers,
-                                                  const Checkpoint& checkpoint,
-                                                  const Plan& previous_plan) const {
+std::optional<Plan> Planner::propose_plan_for(const Workers& workers, const Checkpoint& checkpoint,
+                                              const Plan& previous_plan) const {
   if (workers.empty()) {
     return std::nullopt;
   }
@@ -135,7 +152,7 @@ std::optional<Proposal> Planner::propose_plan_for(const Workers& workers,
   if (!holders.empty()) {
     plan.checkpoint = checkpoint;
   }
-  return Proposal{std::move(plan), assignment->makespan};
+  return plan;
 }
 
 std::vector<WorkerCapacity> Planner::compute_capacities(const Workers& workers) const {
@@ -145,8 +162,11 @@ std::vector<WorkerCapacity> Planner::compute_capacities(const Workers& workers) 
     speeds.push_back(worker->description.thread_speed);
     ++machine_worker_counts[worker->description.machine_id];
   }
-  std::ranges::sort(speeds);
-  const double median_speed = speeds[speeds.size() / 2];
+  const double median_speed = std::max(compute_median(speeds), 1.0);
+  // Workers on one machine ran their benchmarks against each other.
+  const bool is_uniform = share_one_machine(workers);
+  const bool has_measurements = std::ranges::any_of(
+      workers, [](const auto* worker) { return worker->measured_speed.has_value(); });
   std::vector<WorkerCapacity> capacities;
   for (const WorkerRecord* worker : workers) {
     const WorkerDescription& description = worker->description;
@@ -154,10 +174,10 @@ std::vector<WorkerCapacity> Planner::compute_capacities(const Workers& workers) 
     const std::uint64_t memory_size = description.memory_size / sharing_count;
     const std::uint64_t reserved_size =
         demand_.process_memory_size + description.thread_count * demand_.thread_memory_size;
-    // Workers on one machine ran their benchmarks against each other.
-    const double relative_speed =
-        sharing_count == workers.size() ? 1.0 : description.thread_speed / median_speed;
-    capacities.push_back({std::clamp(relative_speed, kMinRelativeSpeed, kMaxRelativeSpeed),
+    const double benchmark_speed =
+        std::clamp(description.thread_speed / median_speed, kMinRelativeSpeed, kMaxRelativeSpeed) *
+        (has_measurements ? kUnmeasuredSpeedFactor : 1.0);
+    capacities.push_back({is_uniform ? 1.0 : worker->measured_speed.value_or(benchmark_speed),
                           description.thread_count,
                           memory_size - std::min(memory_size, reserved_size)});
   }
@@ -185,6 +205,46 @@ Planner::IndexLists Planner::find_image_holders(const Workers& workers,
     }
   }
   return holders;
+}
+
+Planner::Workers Planner::list_members(const Plan& plan) const {
+  Workers workers;
+  for (const PlanMember& member : plan.members) {
+    workers.push_back(&membership_.get_worker(member.id));
+  }
+  return workers;
+}
+
+double Planner::estimate_makespan(const Plan& plan) const {
+  return std::ranges::max(estimate_worker_times(
+      demand_.leaves, compute_capacities(list_members(plan)), plan.leaf_owners));
+}
+
+std::vector<double> Planner::measure_owner_speeds(const Plan& plan) const {
+  const Workers workers = list_members(plan);
+  if (share_one_machine(workers)) {
+    return {};
+  }
+  const std::vector<WorkerCapacity> capacities = compute_capacities(workers);
+  const std::vector<double> expected_times =
+      estimate_worker_times(demand_.leaves, capacities, plan.leaf_owners);
+  std::vector<double> slowdowns;
+  for (std::uint32_t rank = 0; rank < plan.routing.owner_count; ++rank) {
+    const WorkerProgress& progress = workers[rank]->progress;
+    if (progress.round_count == 0) {
+      return {};
+    }
+    const double round_seconds = (progress.compute_seconds + progress.packing_seconds) /
+                                 static_cast<double>(progress.round_count);
+    slowdowns.push_back(round_seconds / expected_times[rank]);
+  }
+  const double median_slowdown = compute_median(slowdowns);
+  std::vector<double> speeds;
+  for (std::uint32_t rank = 0; rank < plan.routing.owner_count; ++rank) {
+    speeds.push_back(std::clamp(capacities[rank].thread_speed * median_slowdown / slowdowns[rank],
+                                kMinMeasuredSpeed, kMaxMeasuredSpeed));
+  }
+  return speeds;
 }
 
 std::uint64_t Planner::sum_leaf_memory_sizes() const {

@@ -20,11 +20,6 @@ struct RunDemand {
 
 RunDemand estimate_run_demand(const engine::Model& model);
 
-struct Proposal {
-  Plan plan;  // Without injected_faults and committed_step_count.
-  double makespan = 0.0;
-};
-
 // Chooses the roles of an epoch, as close to the previous epoch's as the load allows.
 class Planner {
  public:
@@ -36,10 +31,18 @@ class Planner {
         routing_mode_(routing_mode) {}
 
   // Starts from `checkpoint` if the members hold all its images, else from time 0. Uses quarantined
-  // workers only if the others lack the memory. Returns nothing if all of them together do.
-  [[nodiscard]] std::optional<Proposal> propose_plan(const Checkpoint& checkpoint,
-                                                     const Plan& previous_plan,
-                                                     Clock::time_point now) const;
+  // workers only if the others lack the memory. Returns nothing if all of them together do. Leaves
+  // injected_faults and committed_step_count unset.
+  [[nodiscard]] std::optional<Plan> propose_plan(const Checkpoint& checkpoint,
+                                                 const Plan& previous_plan,
+                                                 Clock::time_point now) const;
+
+  // The expected time of the plan's slowest owner, in an arbitrary unit.
+  [[nodiscard]] double estimate_makespan(const Plan& plan) const;
+
+  // By rank, from the progress that the owners have reported; empty if one has reported none or
+  // all share a machine.
+  [[nodiscard]] std::vector<double> measure_owner_speeds(const Plan& plan) const;
 
   [[nodiscard]] std::uint64_t sum_leaf_memory_sizes() const;
 
@@ -47,9 +50,10 @@ class Planner {
   using Workers = std::vector<const WorkerRecord*>;
   using IndexLists = std::vector<std::vector<std::uint32_t>>;
 
-  [[nodiscard]] std::optional<Proposal> propose_plan_for(const Workers& workers,
-                                                         const Checkpoint& checkpoint,
-                                                         const Plan& previous_plan) const;
+  [[nodiscard]] std::optional<Plan> propose_plan_for(const Workers& workers,
+                                                     const Checkpoint& checkpoint,
+                                                     const Plan& previous_plan) const;
+  [[nodiscard]] Workers list_members(const Plan& plan) const;
   [[nodiscard]] std::vector<WorkerCapacity> compute_capacities(const Workers& workers) const;
   // Indices into `workers`, by leaf; empty unless every leaf has a holder.
   [[nodiscard]] IndexLists find_image_holders(const Workers& workers,

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <variant>
 #include <vector>
@@ -56,10 +57,16 @@ Variant decode_message(ByteSpan bytes) {
   }
 }
 
-// Compresses with zstd at its fastest level that still uses entropy coding.
-Bytes compress_bytes(ByteSpan bytes);
+// Streams what `write_values` serializes through zstd, so the uncompressed bytes are never held.
+// The result is one zstd frame, then the uncompressed size.
+Bytes compress_archive(const std::function<void(ArchiveWriter&)>& write_values);
 
-// Throws RunError if `bytes` is not a result of compress_bytes.
+template <typename Value>
+Bytes compress_value(Value value) {
+  return compress_archive([&](ArchiveWriter& archive) { archive(value); });
+}
+
+// Throws RunError if `bytes` is not a result of compress_archive.
 Bytes decompress_bytes(ByteSpan bytes);
 
 // XXH3, 64 bits.

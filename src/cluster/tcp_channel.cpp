@@ -58,6 +58,9 @@ void TcpChannel::dispatch_if_open(Function function) {
 }
 
 void TcpChannel::start_connecting(const Address& address) {
+  if (is_closed_) {
+    return;
+  }
   is_connecting_end_ = true;
   schedule_liveness_check();
   const auto resolver = std::make_shared<tcp::resolver>(context_);

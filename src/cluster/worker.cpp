@@ -45,7 +45,9 @@ class Worker {
     description_.process_id = static_cast<std::uint32_t>(getpid());
     description_.thread_count = options.thread_count;
     description_.memory_size = get_available_memory_size();
-    description_.thread_speed = measure_thread_speed();
+    if (!is_loopback_host(options.coordinator_address.host)) {
+      description_.thread_speed = measure_thread_speed();
+    }
     description_.address = network_.listen_at(choose_listen_address(options),
                                               [this](const ChannelPointer& channel, Bytes message) {
                                                 accept_peer(channel, std::move(message));

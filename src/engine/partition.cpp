@@ -6,6 +6,7 @@
 #include <array>
 #include <chrono>
 #include <limits>
+#include <mutex>
 #include <utility>
 
 #include "base/error.hpp"
@@ -87,6 +88,7 @@ struct Partition::Implementation {
   fabric::FaultList active_faults;
   fabric::FaultList measured_faults;
   fabric::WindowFaults window_faults{};
+  std::mutex save_mutex;  // Guards the first thread's workspace in save_leaf.
   ThreadPool pool;
 };
 
@@ -267,7 +269,10 @@ std::vector<metrics::ResultChunk> Partition::take_results() {
 void Partition::save_leaf(std::uint32_t leaf, ArchiveWriter& archive) {
   Implementation& self = *implementation_;
   const std::uint32_t slot = self.get_slot_index(leaf);
-  self.receive_batches(slot, /*runs_window=*/false, self.threads.front().workspace);
+  {
+    const std::lock_guard lock(self.save_mutex);
+    self.receive_batches(slot, /*runs_window=*/false, self.threads.front().workspace);
+  }
   std::uint32_t version = kLeafStateVersion;
   archive(version, leaf, *self.slots[slot].leaf);
 }

@@ -45,6 +45,7 @@ class Partition {
 
   // Appends the whole state of `leaf` between two rounds, inbound batches included, but not the
   // results that take_results returns. The state does not depend on the rest of the partition.
+  // This and restore_leaf may run concurrently for different leaves.
   void save_leaf(std::uint32_t leaf, ArchiveWriter& archive);
   // Replaces the state of `leaf`, before the partition's first round, with one that the same build
   // saved. The model may have gained faults since, as Model::add_fault allows.

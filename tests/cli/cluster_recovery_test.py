@@ -1,0 +1,226 @@
+"""Failures of workers, disks, links and the coordinator leave the output files unchanged."""
+
+import os
+import re
+import shutil
+import signal
+
+from cluster_testing import RESUMED_EPOCH, ClusterTestCase, SprayProcess
+
+CHECKPOINT = r"checkpoint \d+ at .* copies: 2"
+SHORT_TIMEOUT = "--worker-timeout=600ms"
+
+
+class WorkerLossTest(ClusterTestCase):
+    def test_survivors_take_over_from_a_destroyed_machine(self) -> None:
+        workers = self.start_workers(3)
+        coordinator = self.start_coordinator(3)
+        coordinator.wait_for_log(CHECKPOINT)
+        workers[0].kill_process()
+        shutil.rmtree(self.directory / "state0")
+        coordinator.wait_for_log(RESUMED_EPOCH + ".* 2 owners")
+        self.assert_undisturbed_results(coordinator, 1)
+        for index in (1, 2):
+            self.assertEqual(workers[index].wait_for_exit(), 0)
+            self.assertEqual(list((self.directory / f"state{index}").iterdir()), [])
+
+    def test_a_spare_takes_over_from_a_killed_local_worker(self) -> None:
+        coordinator = self.start_spray(
+            *("run", "job.toml", "--output=out", "--workers=7", "--threads=1", "--routing=grid"),
+            "--checkpoint-interval=100ms",
+        )
+        coordinator.wait_for_log("4 owners, [1-3] relays")
+        coordinator.wait_for_log("checkpoint 1 at")
+        owner = re.search(r"owner .* pid (\d+)", self.run_spray("status", "out"))
+        assert owner is not None
+        os.kill(int(owner[1]), signal.SIGKILL)
+        coordinator.wait_for_log(RESUMED_EPOCH + ".* 4 owners")
+        self.assert_undisturbed_results(coordinator, 1)
+
+    def test_a_paused_worker_wakes_up_late_and_gets_leaves_again(self) -> None:
+        coordinator = self.start_coordinator(2, SHORT_TIMEOUT)
+        workers = self.start_workers(2)
+        coordinator.wait_for_log(CHECKPOINT)
+        workers[1].send_signal(signal.SIGSTOP)
+        coordinator.wait_for_log("is lost: no answer")
+        coordinator.wait_for_log("1 owners")
+        workers[1].send_signal(signal.SIGCONT)
+        coordinator.wait_for_log(RESUMED_EPOCH + ".* 2 owners")
+        self.assert_undisturbed_results(coordinator, 1)
+
+    def test_a_second_failure_during_recovery(self) -> None:
+        coordinator = self.start_coordinator(4)
+        workers = self.start_workers(4)
+        coordinator.wait_for_log(CHECKPOINT)
+        workers[1].send_signal(signal.SIGSTOP)  # The next epoch cannot finish its restore.
+        workers[0].kill_process()
+        coordinator.wait_for_log("3 owners")
+        workers[1].kill_process()
+        self.assert_undisturbed_results(coordinator, 2)
+
+    def test_a_failure_during_a_checkpoint(self) -> None:
+        coordinator = self.start_coordinator(5, checkpoint_interval="1ms")
+        workers = []
+        for index in range(5):  # Ranks follow the order of the joins.
+            self.wait_for_status(f"workers: {index}")
+            workers.append(self.start_worker(index))
+        coordinator.wait_for_log(CHECKPOINT)
+        # Rounds continue without the spare, but a checkpoint waits for its copy of rank 2's image.
+        workers[4].send_signal(signal.SIGSTOP)
+        while len(list(self.directory.glob("state1/*.leaf"))) < 4:  # Two images of two checkpoints.
+            self.assertIsNone(coordinator.process.poll())
+        workers[0].kill_process()
+        workers[4].kill_process()
+        coordinator.wait_for_log(RESUMED_EPOCH)
+        self.assert_undisturbed_results(coordinator, 1)
+
+    def test_a_worker_with_a_full_disk_has_its_images_stored_twice_elsewhere(self) -> None:
+        coordinator = self.start_coordinator(3)
+        workers = [*self.start_workers(2), self.start_worker(2, max_file_blocks=0)]
+        coordinator.wait_for_log(CHECKPOINT)
+        workers[2].wait_for_log("cannot write a checkpoint image")
+        workers[0].kill_process()
+        coordinator.wait_for_log(RESUMED_EPOCH)
+        self.assert_undisturbed_results(coordinator, 1)
+
+    def test_the_run_restarts_from_time_zero_if_every_disk_is_full(self) -> None:
+        coordinator = self.start_coordinator(2)
+        workers = [self.start_worker(index, max_file_blocks=0) for index in range(2)]
+        coordinator.wait_for_log("checkpoint 2 failed")
+        workers[0].kill_process()
+        coordinator.wait_for_log("epoch 2 starts at 0us")
+        self.assert_undisturbed_results(coordinator, 1)
+
+    def test_the_run_stops_without_workers_and_resumes(self) -> None:
+        coordinator = self.start_coordinator(2, SHORT_TIMEOUT)
+        workers = self.start_workers(2)
+        coordinator.wait_for_log(CHECKPOINT)
+        for worker in workers:
+            worker.kill_process()
+        coordinator.wait_for_log("no worker is connected; continue the run with --resume")
+        self.assertEqual(coordinator.wait_for_exit(), 3)
+        coordinator = self.start_coordinator(3, "--resume")
+        self.start_workers(3)
+        coordinator.wait_for_log(RESUMED_EPOCH)
+        self.assert_undisturbed_results(coordinator, 1)
+
+
+class PartitionTest(ClusterTestCase):
+    def test_a_one_way_cut_from_the_coordinator(self) -> None:
+        coordinator = self.start_coordinator(2, SHORT_TIMEOUT)
+        proxy = self.start_proxy(("127.0.0.1", 0), self.port)
+        self.start_worker(0)
+        self.start_worker(1, join=f"127.0.0.1:{proxy.port}")
+        coordinator.wait_for_log(CHECKPOINT)
+        proxy.drops_requests = True
+        coordinator.wait_for_log("is lost")
+        coordinator.wait_for_log("1 owners")
+        proxy.drops_requests = False
+        self.assert_undisturbed_results(coordinator, 1)
+
+    def cut_off_from_peers(self, drops_requests: bool) -> None:
+        coordinator = self.start_coordinator(3, SHORT_TIMEOUT)
+        self.start_workers(2)
+        self.wait_for_status("workers: 2")  # The last rank only accepts connections.
+        port = self.reserve_port()
+        proxy = self.start_proxy(("127.0.0.2", port), port)
+        self.start_worker(2, f"--listen=127.0.0.1:{port}", "--advertise=127.0.0.2")
+        coordinator.wait_for_log(CHECKPOINT)
+        proxy.drops_requests, proxy.drops_replies = drops_requests, True
+        coordinator.wait_for_log("worker 2 .* is quarantined")
+        self.assert_undisturbed_results(coordinator, 1)
+
+    def test_a_cut_between_workers_that_the_coordinator_does_not_see(self) -> None:
+        self.cut_off_from_peers(drops_requests=True)
+
+    def test_a_one_way_cut_between_workers(self) -> None:
+        self.cut_off_from_peers(drops_requests=False)
+
+
+class CoordinatorLossTest(ClusterTestCase):
+    def cut_power_after_checkpoint(self, stale_copy_index: int | None = None) -> None:
+        """Kills the coordinator and its 3 workers."""
+        coordinator = self.start_coordinator(3)
+        workers = self.start_workers(3)
+        coordinator.wait_for_log(CHECKPOINT)
+        if stale_copy_index is not None:
+            (self.directory / "stale").mkdir()
+            workers[stale_copy_index].send_signal(signal.SIGSTOP)
+            for path in (self.directory / f"state{stale_copy_index}").glob("*.leaf"):
+                shutil.copy(path, self.directory / "stale")
+            workers[stale_copy_index].send_signal(signal.SIGCONT)
+            coordinator.wait_for_log(CHECKPOINT)
+            coordinator.wait_for_log(CHECKPOINT)
+        for process in (coordinator, *workers):
+            process.kill_process()
+        with (self.directory / "out/writes.csv").open("a") as file:
+            file.write("a torn row")
+
+    def corrupt_images(self, pattern: str) -> None:
+        for path in self.directory.glob(f"{pattern}/*.leaf"):
+            contents = bytearray(path.read_bytes())
+            contents[len(contents) // 2] ^= 1
+            path.write_bytes(contents)
+
+    def resume_on_three_workers(self) -> SprayProcess:
+        self.start_workers(3)
+        return self.start_coordinator(3, "--resume")
+
+    def assert_resumes_from_checkpoint(self) -> None:
+        coordinator = self.resume_on_three_workers()
+        self.assert_undisturbed_results(coordinator, 1)
+        self.assertNotIn("starts at 0us", coordinator.log)
+
+    def test_workers_outlive_a_killed_coordinator(self) -> None:
+        coordinator = self.start_coordinator(3)
+        self.start_workers(3)
+        coordinator.wait_for_log(CHECKPOINT)
+        coordinator.kill_process()
+        coordinator = self.start_coordinator(3, "--resume")
+        coordinator.wait_for_log(RESUMED_EPOCH)
+        self.assert_undisturbed_results(coordinator, 1)
+
+    def test_local_workers_resume_in_another_number(self) -> None:
+        arguments = ("run", "job.toml", "--output=out", "--checkpoint-interval=100ms")
+        for options, signal_number in (
+            (["--workers=3"], signal.SIGKILL),
+            (["--workers=2", "--resume"], signal.SIGINT),
+        ):
+            coordinator = self.start_spray(*arguments, *options)
+            coordinator.wait_for_log(r"checkpoint \d+ at")
+            coordinator.send_signal(signal_number)
+            self.assertIn(coordinator.wait_for_exit(), (3, -signal.SIGKILL))
+        coordinator = self.start_spray(*arguments, "--resume")
+        coordinator.wait_for_log(RESUMED_EPOCH)
+        self.assert_undisturbed_results(coordinator, 2)
+
+    def test_a_return_with_an_empty_state_directory(self) -> None:
+        self.cut_power_after_checkpoint()
+        shutil.rmtree(self.directory / "state1")
+        self.assert_resumes_from_checkpoint()
+
+    def test_a_return_with_a_stale_state_directory(self) -> None:
+        self.cut_power_after_checkpoint(stale_copy_index=1)
+        shutil.rmtree(self.directory / "state1")
+        (self.directory / "stale").rename(self.directory / "state1")
+        self.assert_resumes_from_checkpoint()
+
+    def test_a_return_with_a_corrupt_state_directory(self) -> None:
+        self.cut_power_after_checkpoint()
+        self.corrupt_images("state1")
+        self.assert_resumes_from_checkpoint()
+
+    def test_every_copy_is_corrupt(self) -> None:
+        self.cut_power_after_checkpoint()
+        self.corrupt_images("state*")
+        coordinator = self.resume_on_three_workers()
+        coordinator.wait_for_log("found no intact image")
+        coordinator.wait_for_log("starts at 0us")
+        self.assert_undisturbed_results(coordinator, 2)
+
+    def test_the_coordinators_disk_fills_up(self) -> None:
+        coordinator = self.start_coordinator(2, max_file_blocks=3000)
+        workers = self.start_workers(2)
+        coordinator.wait_for_log("File too large")
+        self.assertEqual([process.wait_for_exit() for process in (coordinator, *workers)], [3] * 3)
+        self.assert_undisturbed_results(self.resume_on_three_workers(), 1)

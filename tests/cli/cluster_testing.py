@@ -1,0 +1,220 @@
+"""Coordinators and workers as processes that a test can watch, stop and cut off."""
+
+import contextlib
+import os
+import re
+import select
+import signal
+import socket
+import subprocess
+import threading
+from pathlib import Path
+
+from cli_testing import PROGRAM, SMALL_SCENARIO, CliTestCase
+
+# Long enough for several checkpoints and failures; each step lasts a few milliseconds.
+LONG_SCENARIO = SMALL_SCENARIO + "\n[job]\nsteps = 250\n"
+
+SECRET = "test-secret-5f0c1d"
+WAIT_TIMEOUT_SECONDS = 240.0
+RESUMED_EPOCH = r"epoch \d+ starts at (?!0us)"
+
+
+class SprayProcess:
+    """A running spray command, with its standard error collected."""
+
+    def __init__(self, command: list[str], directory: Path, secret: str) -> None:
+        self.process = subprocess.Popen(
+            command,
+            cwd=directory,
+            env={**os.environ, "SPRAY_TOKEN": secret},
+            stdout=subprocess.DEVNULL,
+            stderr=subprocess.PIPE,
+            text=True,
+        )
+        self.log = ""
+        self._search_offset = 0
+        self._has_log_ended = False
+        self._condition = threading.Condition()
+        self._reader = threading.Thread(target=self._read_log)
+        self._reader.start()
+
+    def _read_log(self) -> None:
+        assert self.process.stderr is not None
+        with self.process.stderr:
+            for line in self.process.stderr:
+                with self._condition:
+                    self.log += line
+                    self._condition.notify_all()
+        with self._condition:
+            self._has_log_ended = True
+            self._condition.notify_all()
+
+    def wait_for_log(self, pattern: str) -> re.Match[str]:
+        """Returns the first match of `pattern` after the one that the last call returned."""
+        expression = re.compile(pattern)
+        with self._condition:
+            self._condition.wait_for(
+                lambda: self._has_log_ended or expression.search(self.log, self._search_offset),
+                WAIT_TIMEOUT_SECONDS,
+            )
+            match = expression.search(self.log, self._search_offset)
+        if match is None:
+            raise AssertionError(f"no match for {pattern!r} in:\n{self.log}")
+        self._search_offset = match.end()
+        return match
+
+    def wait_for_exit(self) -> int:
+        status = self.process.wait(WAIT_TIMEOUT_SECONDS)
+        self._reader.join()
+        return status
+
+    def send_signal(self, signal_number: signal.Signals) -> None:
+        self.process.send_signal(signal_number)
+
+    def kill_process(self) -> None:
+        self.process.kill()
+        self.wait_for_exit()
+
+
+class TcpProxy:
+    """Forwards connections from `address` to `target`, and can discard either direction."""
+
+    def __init__(self, address: tuple[str, int], target: tuple[str, int]) -> None:
+        self.drops_requests = False
+        self.drops_replies = False
+        self.forwarded_bytes = bytearray()
+        self._target = target
+        self._listener = socket.create_server(address)
+        self._is_closed = False
+        self.port: int = self._listener.getsockname()[1]
+        self._thread = threading.Thread(target=self._forward_connections)
+        self._thread.start()
+
+    def _forward_connections(self) -> None:
+        peers: dict[socket.socket, socket.socket] = {}
+        clients: set[socket.socket] = set()
+        while not self._is_closed:
+            for source in select.select([self._listener, *peers], [], [], 0.05)[0]:
+                if source is self._listener:
+                    self._accept_connection(peers, clients)
+                elif source in peers:
+                    self._forward_bytes(source, source in clients, peers)
+        for connection in [self._listener, *peers]:
+            connection.close()
+
+    def _accept_connection(
+        self, peers: dict[socket.socket, socket.socket], clients: set[socket.socket]
+    ) -> None:
+        client = self._listener.accept()[0]
+        try:
+            server = socket.create_connection(self._target)
+        except OSError:
+            client.close()
+            return
+        for connection in (client, server):
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        peers.update({client: server, server: client})
+        clients.add(client)
+
+    def _forward_bytes(
+        self, source: socket.socket, is_request: bool, peers: dict[socket.socket, socket.socket]
+    ) -> None:
+        data = b""
+        with contextlib.suppress(OSError):
+            data = source.recv(1 << 16)
+            if not (self.drops_requests if is_request else self.drops_replies):
+                self.forwarded_bytes += data
+                peers[source].sendall(data)
+        if not data:
+            destination = peers.pop(source)
+            del peers[destination]
+            source.close()
+            destination.close()
+
+    def close_proxy(self) -> None:
+        self._is_closed = True
+        self._thread.join()
+
+
+class ClusterTestCase(CliTestCase):
+    """Runs LONG_SCENARIO into the directory "out", on workers with a state directory each."""
+
+    def setUp(self) -> None:
+        super().setUp()
+        self.write_file("job.toml", LONG_SCENARIO)
+        self.write_file("token", SECRET + "\r\n")
+        self.port = self.reserve_port()
+        self.address = f"127.0.0.1:{self.port}"
+
+    def reserve_port(self) -> int:
+        """Keeps the port from other programs; spray binds it too, with SO_REUSEADDR."""
+        holder = self.enterContext(socket.socket())
+        holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        holder.bind(("127.0.0.1", 0))
+        return int(holder.getsockname()[1])
+
+    def start_spray(
+        self, *arguments: str, secret: str = SECRET, max_file_blocks: int | None = None
+    ) -> SprayProcess:
+        """A write beyond `max_file_blocks` of 512 bytes fails, as on a full disk."""
+        command = [PROGRAM, *arguments]
+        if max_file_blocks is not None:
+            script = f'trap "" XFSZ; ulimit -f {max_file_blocks}; exec "$@"'
+            command = ["sh", "-c", script, "sh", *command]
+        process = SprayProcess(command, self.directory, secret)
+        self.addCleanup(process.kill_process)
+        return process
+
+    def start_coordinator(
+        self,
+        worker_count: int,
+        *options: str,
+        checkpoint_interval: str = "100ms",
+        max_file_blocks: int | None = None,
+    ) -> SprayProcess:
+        coordinator = self.start_spray(
+            *("run", "job.toml", "--output=out", f"--listen={self.address}", *options),
+            f"--expect-workers={worker_count}",
+            f"--checkpoint-interval={checkpoint_interval}",
+            max_file_blocks=max_file_blocks,
+        )
+        coordinator.wait_for_log("listening at")
+        return coordinator
+
+    def start_worker(
+        self, index: int, *options: str, join: str = "", max_file_blocks: int | None = None
+    ) -> SprayProcess:
+        return self.start_spray(
+            *("worker", f"--join={join or self.address}", "--threads=1", *options),
+            f"--state-dir=state{index}",
+            max_file_blocks=max_file_blocks,
+        )
+
+    def start_workers(self, count: int) -> list[SprayProcess]:
+        return [self.start_worker(index) for index in range(count)]
+
+    def start_proxy(self, address: tuple[str, int], target_port: int) -> TcpProxy:
+        proxy = TcpProxy(address, ("127.0.0.1", target_port))
+        self.addCleanup(proxy.close_proxy)
+        return proxy
+
+    def query_status(self) -> str:
+        return self.run_spray("status", self.address, "--token-file=token")
+
+    def wait_for_status(self, text: str) -> None:
+        while text not in self.query_status():
+            pass
+
+    def assert_undisturbed_results(
+        self, coordinator: SprayProcess, min_restart_count: int, scenario: str = "job.toml"
+    ) -> None:
+        """Waits for the run, and compares it with one of `scenario` in a single process."""
+        self.assertEqual(coordinator.wait_for_exit(), 0, coordinator.log)
+        self.compute_digest(scenario)
+        summary, expected_summary = self.read_summary("out"), self.read_summary("last")
+        self.assertGreaterEqual(summary.pop("run")["restarts"], min_restart_count, coordinator.log)
+        del expected_summary["run"]
+        self.assertEqual(summary, expected_summary)
+        for name in ("writes.csv", "throughput.csv", "scenario.toml"):
+            self.assertTrue(self.read_file(f"out/{name}") == self.read_file(f"last/{name}"), name)

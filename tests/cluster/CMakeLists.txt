@@ -1,0 +1,1 @@
+spray_add_test(cluster spray_cluster spray_fuzz)

@@ -1,0 +1,58 @@
+#include "cluster/batch_codec.hpp"
+
+#include <gtest/gtest.h>
+
+#include "cluster/cluster_testing.hpp"
+#include "fuzz/scenario_generator.hpp"
+#include "scenario/parser.hpp"
+
+namespace spray::cluster {
+namespace {
+
+// Every field of `batch`, uncompressed.
+Bytes dump_batch(const engine::Batch& batch) {
+  const auto copy_span = [](auto span) { return std::vector(span.begin(), span.end()); };
+  return serialize_values(batch.source_leaf, batch.destination_leaf, copy_span(batch.stripes),
+                          copy_span(batch.packets), copy_span(batch.attachments),
+                          copy_span(batch.loss_notices), copy_span(batch.messages));
+}
+
+TEST(BatchCodecTest, RestoresEveryBatchOfRandomScenarios) {
+  std::size_t attachment_count = 0;
+  std::size_t loss_notice_count = 0;
+  for (std::uint64_t seed = 1; seed <= 40; ++seed) {
+    const engine::Model model(fuzz::generate_scenario(seed));
+    BatchEncoder encoder;
+    BatchDecoder decoder(model.topology, model.scenario);
+    visit_remote_batches(model, [&](const engine::Batch& batch) {
+      const ByteSpan bytes = encoder.encode_batch(batch);
+      Bytes parcel(bytes.begin(), bytes.end());
+      parcel.insert(parcel.end(), bytes.begin(), bytes.end());
+      const auto decoded_batches = decoder.decode_batches(std::array{ByteSpan(parcel)});
+      ASSERT_EQ(decoded_batches.size(), 2);
+      ASSERT_TRUE(dump_batch(decoded_batches[0]) == dump_batch(batch)) << "seed " << seed;
+      ASSERT_TRUE(dump_batch(decoded_batches[1]) == dump_batch(batch)) << "seed " << seed;
+      attachment_count += batch.attachments.size();
+      loss_notice_count += batch.loss_notices.size();
+    });
+  }
+  EXPECT_GT(attachment_count, 0);
+  EXPECT_GT(loss_notice_count, 0);
+}
+
+TEST(BatchCodecTest, PacksAnAllToAllIntoHalfItsSizeInMemory) {
+  const engine::Model model(parse_scenario(R"(
+      fabric = {hosts = 8, nics_per_leaf = 16}
+      traffic = [{pattern = "all-to-all", size = "256KiB"}])"));
+  BatchEncoder encoder;
+  std::size_t encoded_size = 0;
+  std::size_t memory_size = 0;
+  visit_remote_batches(model, [&](const engine::Batch& batch) {
+    encoded_size += encoder.encode_batch(batch).size();
+    memory_size += batch.stripes.size_bytes() + batch.packets.size_bytes();
+  });
+  EXPECT_LT(encoded_size, memory_size / 2);
+}
+
+}  // namespace
+}  // namespace spray::cluster

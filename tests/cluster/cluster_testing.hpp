@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "base/hash.hpp"
+#include "cluster/serialization.hpp"
+#include "engine/partition.hpp"
+#include "engine/step_controller.hpp"
+
+namespace spray::cluster {
+
+inline Bytes make_bytes(std::size_t size, std::uint64_t seed) {
+  Bytes bytes(size);
+  for (std::size_t index = 0; index < size; ++index) {
+    bytes[index] = static_cast<std::byte>(hash_values(seed, index));
+  }
+  return bytes;
+}
+
+// Runs `model` with one partition for each leaf, and shows `visit_batch` every batch between them.
+template <typename Function>
+void visit_remote_batches(const engine::Model& model, Function visit_batch) {
+  std::vector<std::unique_ptr<engine::Partition>> partitions;
+  for (std::uint32_t leaf = 0; leaf < model.topology.get_leaf_count(); ++leaf) {
+    partitions.push_back(std::make_unique<engine::Partition>(model, std::span(&leaf, 1), 1));
+  }
+  engine::StepController controller(model.scenario);
+  for (auto command = controller.plan_round(); command.kind < engine::RoundKind::kFinished;
+       command = controller.plan_round()) {
+    std::vector<engine::Batch> batches;
+    engine::RoundStatus status;
+    for (const auto& partition : partitions) {
+      status.merge(partition->run_round(command, [&](std::span<const engine::Batch> emitted) {
+        batches.insert(batches.end(), emitted.begin(), emitted.end());
+      }));
+    }
+    for (const engine::Batch& batch : batches) {
+      visit_batch(batch);
+      partitions[batch.destination_leaf]->add_inbound(batch);
+    }
+    controller.handle_status(status);
+  }
+}
+
+}  // namespace spray::cluster

@@ -1,0 +1,78 @@
+#include <gtest/gtest.h>
+
+#include <future>
+
+#include "cluster/coordinator.hpp"
+#include "cluster/network.hpp"
+#include "fuzz/scenario_generator.hpp"
+#include "support/temporary_directory.hpp"
+
+namespace spray::cluster {
+namespace {
+
+constexpr std::array kComparedFileNames{"writes.csv", "throughput.csv"};
+
+// Workers are threads here, with the same sockets and code as worker processes.
+CoordinatorResult run_on_workers(const engine::Model& model,
+                                 const test::TemporaryDirectory& directory,
+                                 std::uint32_t worker_count, RoutingMode routing_mode) {
+  CoordinatorOptions options;
+  options.output_directory = directory.get_path();
+  options.open_output = [&](const Scenario& scenario, report::OpenMode mode) {
+    return report::OutputWriter(scenario, directory.get_path(), mode);
+  };
+  // No other test binds this loopback address, so the port stays free.
+  options.listen_address = Network(make_credentials("")).listen_at({"127.0.1.77", 0}, {});
+  options.expected_worker_count = worker_count;
+  options.routing_mode = routing_mode;
+  options.checkpoint_interval = Milliseconds{1};
+  std::vector<std::future<void>> workers;
+  for (std::uint32_t index = 0; index < worker_count; ++index) {
+    WorkerOptions worker_options;
+    worker_options.coordinator_address = *options.listen_address;
+    worker_options.thread_count = 1 + index % 2;
+    worker_options.state_directory = directory.get_path() / std::to_string(index);
+    workers.push_back(std::async(std::launch::async, run_worker, worker_options));
+  }
+  CoordinatorResult result = run_coordinator(model, options);
+  for (std::future<void>& worker : workers) {
+    worker.get();
+  }
+  return result;
+}
+
+std::string find_digest(const test::TemporaryDirectory& directory) {
+  const std::string summary = directory.read_file("summary.json");
+  const std::size_t start = summary.find("\"digest\"");
+  return summary.substr(start, summary.find(',', start) - start);
+}
+
+class WorkerDigestTest : public ::testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(WorkerDigestTest, OneTwoAndFiveWorkersGiveTheResultsOfOneProcess) {
+  const engine::Model model(fuzz::generate_scenario(GetParam()));
+  const test::TemporaryDirectory expected;
+  report::OutputWriter writer(model.scenario, expected.get_path(), report::OpenMode::kCreate);
+  engine::RunOptions options;
+  options.handle_result = [&](metrics::ResultChunk chunk) { writer.add_chunk(std::move(chunk)); };
+  engine::run_simulation(model, options);
+  writer.write_summary(report::RunStatus::kFinished, {});
+
+  for (const std::uint32_t worker_count : {1, 2, 5}) {
+    SCOPED_TRACE(worker_count);
+    const test::TemporaryDirectory actual;
+    const CoordinatorResult result =
+        run_on_workers(model, actual, worker_count,
+                       GetParam() % 2 == 0 ? RoutingMode::kDirect : RoutingMode::kGrid);
+    EXPECT_EQ(result.failed_write_count, writer.get_failed_write_count());
+    EXPECT_EQ(find_digest(actual), find_digest(expected));
+    for (const char* name : kComparedFileNames) {
+      EXPECT_TRUE(actual.read_file(name) == expected.read_file(name)) << name;
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, WorkerDigestTest, ::testing::Range<std::uint64_t>(1, 25));
+
+}  // namespace
+}  // namespace spray::cluster

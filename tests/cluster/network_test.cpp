@@ -1,0 +1,106 @@
+#include "cluster/network.hpp"
+
+#include <gmock/gmock.h>
+
+#include "cluster/cluster_testing.hpp"
+#include "cluster/mailbox.hpp"
+#include "cluster/request.hpp"
+
+namespace spray::cluster {
+namespace {
+
+using ::testing::HasSubstr;
+using ::testing::ThrowsMessage;
+
+// Answers each connection's first message with the same bytes.
+class EchoServer {
+ public:
+  explicit EchoServer(const Credentials& credentials) : network_(credentials) {
+    address_ =
+        network_.listen_at({"127.0.0.1", 0}, [](const ChannelPointer& channel, Bytes message) {
+          channel->set_handlers({[](const Bytes&) {}, {}});
+          channel->send_message(std::move(message));
+        });
+  }
+
+  [[nodiscard]] Bytes request_echo(const Credentials& credentials, const Bytes& message) const {
+    Network client(credentials);
+    return send_request(client, address_, Liveness{}, message, Clock::time_point::max(), {});
+  }
+
+ private:
+  Network network_;
+  Address address_;
+};
+
+TEST(NetworkTest, CarriesAMessageOfManyFrames) {
+  const Bytes message = make_bytes(3'500'000, 1);
+  const Credentials credentials = make_credentials("secret");
+  EXPECT_TRUE(EchoServer(credentials).request_echo(credentials, message) == message);
+}
+
+TEST(NetworkTest, RefusesAnotherSecretOrBuildAndKeepsServing) {
+  const Credentials credentials = make_credentials("secret");
+  const EchoServer server(credentials);
+  const Bytes message = make_bytes(10, 1);
+  for (const char* secret : {"Secret", ""}) {
+    EXPECT_THAT([&] { return server.request_echo(make_credentials(secret), message); },
+                ThrowsMessage<RunError>(HasSubstr("different secret")));
+  }
+  Credentials other_build = credentials;
+  ++other_build.build_id;
+  EXPECT_THAT([&] { return server.request_echo(other_build, message); },
+              ThrowsMessage<RunError>(HasSubstr("different build")));
+  EXPECT_EQ(server.request_echo(credentials, message), message);
+}
+
+TEST(NetworkTest, RequiresASecretToListenBeyondLoopback) {
+  Network network(make_credentials(""));
+  EXPECT_THAT(
+      [&] {
+        network.listen_at({"0.0.0.0", 0}, {});
+      },
+      ThrowsMessage<InputError>(HasSubstr("SPRAY_TOKEN")));
+}
+
+TEST(NetworkTest, ReportsAPeerThatStopsAnswering) {
+  Network server(make_credentials(""));
+  const Address address = server.listen_at({"127.0.0.1", 0}, {});
+  server.stop_thread();
+  Mailbox<CloseReason> reasons;
+  Network client(make_credentials(""));
+  client.connect_to(
+      address, {Milliseconds{5}, Milliseconds{20}},
+      {{}, [&](CloseReason reason, const std::string&) { reasons.push_value(reason); }});
+  EXPECT_EQ(reasons.wait_for_value({}), CloseReason::kTimeout);
+}
+
+TEST(HandshakeTest, AProofIsValidInOneDirectionOfOneConnection) {
+  const Credentials credentials = make_credentials("secret");
+  const Greeting client_greeting = make_greeting(credentials);
+  const Greeting server_greeting = make_greeting(credentials);
+  const SessionKeys client =
+      derive_session_keys(credentials, client_greeting, server_greeting, true);
+  const SessionKeys server =
+      derive_session_keys(credentials, server_greeting, client_greeting, false);
+  EXPECT_TRUE(verify_proof(server, client.outbound.proof));
+  EXPECT_TRUE(verify_proof(client, server.outbound.proof));
+  EXPECT_FALSE(verify_proof(client, client.outbound.proof));
+  EXPECT_NE(client.outbound.proof, client.outbound.frame_key);
+  const SessionKeys next_server =
+      derive_session_keys(credentials, make_greeting(credentials), client_greeting, false);
+  EXPECT_FALSE(verify_proof(next_server, client.outbound.proof));
+}
+
+TEST(AddressTest, ParsesNamesAndLiterals) {
+  for (const char* text : {"head.example:7000", "127.0.0.1:0", "[::1]:65535"}) {
+    EXPECT_EQ(format_address(parse_address(text, "--join")), text);
+  }
+  EXPECT_EQ(parse_address(":7000", "--join").host, "127.0.0.1");
+  for (const char* text : {"head", "head:", "head:65536", "head:-1", "head:70x"}) {
+    EXPECT_THAT([&] { parse_address(text, "--join"); }, ThrowsMessage<InputError>(HasSubstr(text)));
+  }
+}
+
+}  // namespace
+}  // namespace spray::cluster

@@ -1,0 +1,175 @@
+#include "cluster/planner.hpp"
+
+#include <gmock/gmock.h>
+
+#include "cluster/start_policy.hpp"
+
+namespace spray::cluster {
+namespace {
+
+using namespace std::chrono_literals;
+using ::testing::ElementsAre;
+
+class NullChannel final : public Channel {
+ public:
+  void send_shared_message(std::shared_ptr<const Bytes> /*message*/) override {}
+  void set_liveness(const Liveness& /*liveness*/) override {}
+  void set_handlers(ChannelHandlers /*handlers*/) override {}
+  void close() override {}
+  [[nodiscard]] std::string get_remote_host() const override { return {}; }
+};
+
+// Worker i is on machine i, with disk i, and has the memory for three leaves.
+class PlannerTest : public ::testing::Test {
+ protected:
+  static constexpr std::uint64_t kRunId = 7;
+  static constexpr std::uint32_t kLeafCount = 4;
+
+  void add_worker(std::uint64_t id, double speed = 100.0, std::vector<ImageId> images = {}) {
+    JoinRequest request;
+    request.worker.id = request.worker.machine_id = request.worker.storage_id = id;
+    request.worker.memory_size = 3;
+    request.worker.thread_speed = speed;
+    request.stored_images = std::move(images);
+    membership_.add_worker(request, std::make_shared<NullChannel>());
+  }
+
+  Plan make_plan(const Plan& previous_plan = {}) {
+    return planner_.propose_plan(checkpoint_, previous_plan, now_).value();
+  }
+
+  // Records the copies that the owners of `plan` would make.
+  void take_checkpoint(const Plan& plan) {
+    checkpoint_.sequence = 1;
+    for (std::uint32_t leaf = 0; leaf < kLeafCount; ++leaf) {
+      checkpoint_.image_checksums.push_back(leaf);
+      const std::uint32_t owner = plan.leaf_owners[leaf];
+      for (const std::uint32_t rank : {owner, plan.list_replica_targets(owner).front()}) {
+        membership_.record_image(plan.members[rank].storage_id, {kRunId, 1, leaf});
+      }
+    }
+  }
+
+  static std::vector<std::uint64_t> list_leaf_owner_ids(const Plan& plan) {
+    std::vector<std::uint64_t> ids;
+    for (const std::uint32_t rank : plan.leaf_owners) {
+      ids.push_back(plan.members[rank].id);
+    }
+    return ids;
+  }
+
+  Clock::time_point now_ = Clock::now();
+  Membership membership_{1s};
+  Checkpoint checkpoint_;
+  Planner planner_{membership_,
+                   {std::vector<LeafDemand>(kLeafCount, {1.0, 1, {}}), 0, 0},
+                   kRunId,
+                   RoutingMode::kAuto};
+};
+
+TEST_F(PlannerTest, TheFastestWorkersOwnTheLeaves) {
+  for (const std::uint64_t id : {1, 2, 3, 4, 5, 6}) {
+    add_worker(id, id == 2 || id == 5 ? 60.0 : 100.0);
+  }
+  EXPECT_THAT(list_leaf_owner_ids(make_plan()), ElementsAre(1, 3, 4, 6));
+}
+
+TEST_F(PlannerTest, TheSpareThatHoldsTheImageTakesOver) {
+  for (std::uint64_t id = 1; id <= 8; ++id) {
+    add_worker(id);
+  }
+  const Plan first_plan = make_plan();
+  take_checkpoint(first_plan);
+  membership_.remove_worker(3, CloseReason::kDisconnected);
+  const Plan plan = make_plan(first_plan);
+  EXPECT_EQ(plan.checkpoint.sequence, 1);
+  EXPECT_THAT(list_leaf_owner_ids(plan), ElementsAre(1, 2, 7, 4));
+  EXPECT_EQ(plan.leaf_owners, first_plan.leaf_owners);
+}
+
+TEST_F(PlannerTest, AWorkerThatReturnsWithoutItsImagesHoldsNone) {
+  add_worker(1);
+  add_worker(2);
+  const Plan first_plan = make_plan();
+  take_checkpoint(first_plan);
+  membership_.remove_worker(1, CloseReason::kDisconnected);
+  add_worker(1);
+  EXPECT_EQ(make_plan(first_plan).checkpoint.sequence, 1);
+  membership_.remove_worker(2, CloseReason::kDisconnected);
+  add_worker(2, 100.0, {{kRunId, 0, 0}, {kRunId + 1, 1, 0}});
+  EXPECT_EQ(make_plan(first_plan).checkpoint.sequence, 0);
+}
+
+TEST_F(PlannerTest, ProposesNothingWithoutTheMemory) {
+  add_worker(1);
+  EXPECT_FALSE(planner_.propose_plan({}, {}, now_));
+}
+
+TEST_F(PlannerTest, AMeasuredSlowOwnerLosesItsLeafToASpare) {
+  for (std::uint64_t id = 1; id <= 5; ++id) {
+    add_worker(id);
+  }
+  const Plan first_plan = make_plan();
+  for (std::uint64_t id = 1; id <= 4; ++id) {
+    membership_.get_worker(id).progress = {.round_count = 10,
+                                           .compute_seconds = id == 2 ? 2.0 : 1.0};
+  }
+  const std::vector<double> speeds = planner_.measure_owner_speeds(first_plan);
+  ASSERT_THAT(speeds, ElementsAre(1.0, 0.5, 1.0, 1.0));
+  for (std::uint64_t id = 1; id <= 4; ++id) {
+    membership_.get_worker(id).measured_speed = speeds[id - 1];
+  }
+  const Plan plan = make_plan(first_plan);
+  EXPECT_THAT(list_leaf_owner_ids(plan), ElementsAre(1, 5, 3, 4));
+  EXPECT_LT(planner_.estimate_makespan(plan), 0.6 * planner_.estimate_makespan(first_plan));
+}
+
+TEST_F(PlannerTest, QuarantinesTheCommonEndOfFailedLinksUnlessItsMemoryIsNeeded) {
+  for (const std::uint64_t id : {1, 2, 3}) {
+    add_worker(id);
+  }
+  EXPECT_THAT(membership_.quarantine_link_ends({{1, 2}, {2, 3}}, now_), ElementsAre(2));
+  EXPECT_EQ(make_plan().members.size(), 2);
+  membership_.remove_worker(3, CloseReason::kDisconnected);
+  EXPECT_THAT(list_leaf_owner_ids(make_plan()), ::testing::Contains(2));
+}
+
+TEST_F(PlannerTest, EachTimeoutDoublesTheWorkersNextOne) {
+  for (const auto expected_timeout : {1s, 2s, 4s}) {
+    add_worker(1);
+    EXPECT_EQ(membership_.get_liveness(membership_.get_worker(1)).timeout, expected_timeout);
+    membership_.remove_worker(1, CloseReason::kTimeout);
+  }
+}
+
+TEST(AssignmentTest, BalancesLoadBySpeedAndThreads) {
+  std::vector<LeafDemand> leaves(13, {1.0, 0, {}});
+  leaves[5].load = 2.0;
+  const std::vector<WorkerCapacity> workers{{1.0, 1, 0}, {2.0, 1, 0}, {1.0, 4, 0}};
+  const Assignment assignment = assign_leaves(leaves, workers).value();
+  EXPECT_THAT(estimate_worker_times(leaves, workers, assignment.leaf_workers),
+              ::testing::Each(2.0));
+}
+
+TEST(StartPolicyTest, StartsWithoutAMissingWorkerOnceJoinsHaveStopped) {
+  StartPolicy policy(1s, 100s);
+  EXPECT_EQ(policy.advance_time(50s, false), StartDecision::kWait);
+  policy.handle_join();
+  EXPECT_EQ(policy.advance_time(4s, false), StartDecision::kWait);
+  EXPECT_EQ(policy.advance_time(1s, false), StartDecision::kStartIfPossible);
+  EXPECT_EQ(policy.advance_time(45s, false), StartDecision::kStartOrFail);
+}
+
+TEST(StartPolicyTest, RecoversAtOnceButLetsReturningWorkersGather) {
+  StartPolicy policy(1s, 100s);
+  policy.handle_start();
+  policy.handle_loss();
+  EXPECT_EQ(policy.advance_time(200ms, false), StartDecision::kStartIfPossible);
+  policy.handle_join();
+  EXPECT_EQ(policy.advance_time(200ms, false), StartDecision::kWait);
+  EXPECT_EQ(policy.advance_time(400ms, false), StartDecision::kStartIfPossible);
+  EXPECT_EQ(policy.advance_time(5s, false), StartDecision::kStartOrFail);
+}
+
+}  // namespace
+}  // namespace spray::cluster
