@@ -143,7 +143,8 @@ class IndexHeap {
   };
 
   [[nodiscard]] bool is_empty() const { return entries_.empty(); }
-  [[nodiscard]] const Entry& get_top() const { return entries_.front(); }
+  [[nodiscard]] std::size_t get_size() const { return entries_.size(); }
+[[nodiscard]] const Entry& get_top() const { return entries_.front(); }
 
   void prefetch_top() const { prefetch_line(entries_.data()); }
 

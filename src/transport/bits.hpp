@@ -2,6 +2,7 @@
 
 #include <bit>
 #include <cstdint>
+#include <numeric>
 
 #include "transport/packet.hpp"
 
@@ -43,6 +44,14 @@ constexpr PlaneMask get_member_planes(PlaneMask stripe_planes, std::uint32_t mem
 constexpr std::uint32_t find_next_plane(PlaneMask planes, std::uint32_t start) {
   return (find_lowest_bit(std::rotr(planes, static_cast<int>(start % kMaxPlaneCount))) + start) %
          kMaxPlaneCount;
+}
+
+// The first integer from `value` up that is coprime to `modulus`, and at least 1.
+constexpr std::uint32_t find_coprime(std::uint32_t value, std::uint32_t modulus) {
+  while (value == 0 || std::gcd(value, modulus) != 1) {
+    ++value;
+  }
+  return value;
 }
 
 // `preferred` if it is not empty, else `fallback`.

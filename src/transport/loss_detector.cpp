@@ -79,6 +79,9 @@ std::optional<LossDetector::Expiry> LossDetector::poll_expiry(const Profile& pro
   const bool has_own_timer = !timers_.is_empty() && timers_.get_top().key <= now;
   const std::uint32_t stripe_id = has_own_timer ? timers_.pop().index : send_order_[0].stripe_id;
   SentStripe& stripe = stripes_[stripe_id];
+  if (stripe.outstanding == 0) {
+    return Expiry{stripe_id, Action::kConfirmLoss};
+  }
   const Picoseconds deadline = stripe.send_time + get_loss_deadline(profile);
   // A stripe that was never queried is asked about first, even past its deadline: the endpoint
   // itself may have been paused.
@@ -113,7 +116,7 @@ void LossDetector::update_deadline() {
   }
   for (; !timers_.is_empty(); timers_.pop()) {
     const SentStripe& stripe = stripes_[timers_.get_top().index];
-    if (stripe.outstanding != 0 && stripe.due_time == timers_.get_top().key) {
+    if ((stripe.outstanding | stripe.suspected) != 0 && stripe.due_time == timers_.get_top().key) {
       next_deadline_ = std::min(next_deadline_, stripe.due_time);
       break;
     }

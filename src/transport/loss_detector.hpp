@@ -22,19 +22,22 @@ struct SentStripe {
   std::uint16_t label = 0;
   std::uint16_t generation = 0;
   MemberMask outstanding = 0;
-  MemberMask lost = 0;  // Waiting for retransmission.
+  MemberMask lost = 0;       // Waiting for retransmission.
+  MemberMask suspected = 0;  // Lost by the evidence of their siblings; they may still arrive.
   std::uint8_t query_count = 0;
   bool is_in_repair_list : 1 = false;
   bool has_sibling : 1 = false;     // A member is placed, so the others' delay is predictable.
   bool has_congestion : 1 = false;  // A full queue explains a missing member.
   bool is_in_nic_window : 1 = false;
+
+  [[nodiscard]] MemberMask get_unresolved_members() const { return outstanding | lost | suspected; }
 };
 
 // Decides when an outstanding packet is lost. Never from a sequence gap: only from the arrival of
 // its siblings, which met the same queues, or from the bound on the queueing delay.
 class LossDetector {
  public:
-  enum class Action : std::uint8_t { kQuery, kDeclareLoss };
+  enum class Action : std::uint8_t { kQuery, kDeclareLoss, kConfirmLoss };
   struct Expiry {
     std::uint32_t stripe_id;
     Action action;
@@ -60,9 +63,16 @@ class LossDetector {
 
   // Members of `stripe` arrived, with this mean round trip.
   void record_round_trip(SentStripe& stripe, float round_trip);
+  void record_probe_round_trip(Picoseconds round_trip) {
+    peak_round_trip_ = std::max(peak_round_trip_, static_cast<float>(round_trip.count()));
+  }
   // Restarts the timer of a stripe that has both placed and outstanding members.
   void await_remaining_members(const Profile& profile, std::uint32_t stripe_id,
                                Picoseconds sibling_time);
+  // Starts the timer after which the suspected members of a stripe are certainly lost.
+  void await_suspected_members(const Profile& profile, std::uint32_t stripe_id, Picoseconds now) {
+    set_timer(stripe_id, now + 2 * profile.round_trip);
+  }
   // Restarts the timer of a stripe about which the peer has just been asked again.
   void await_query_reply(const Profile& profile, std::uint32_t stripe_id, Picoseconds now);
 

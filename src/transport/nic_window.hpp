@@ -20,8 +20,11 @@ class NicWindow {
   // The NIC has used, or left idle, `slot_count` packet slots of `plane_count` planes.
   void record_transmission(const Profile& profile, std::uint32_t slot_count,
                            std::uint32_t plane_count, Picoseconds now) {
-    next_fair_time_ = std::clamp(next_fair_time_, now - profile.ack_delay, now) +
-                      profile.fair_packet_time * slot_count / plane_count;
+    // A lost plane may be only a port, which leaves the uplinks and the fair share as they were.
+    // The NIC cannot tell, and keeps half of that plane's share.
+    next_fair_time_ =
+        std::clamp(next_fair_time_, now - profile.ack_delay, now) +
+        profile.fair_packet_time * (2 * slot_count) / (plane_count + profile.port_count);
   }
 
   void handle_feedback(const Profile& profile, const CongestionFeedback& feedback,

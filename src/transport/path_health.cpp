@@ -36,30 +36,33 @@ void PathHealth::record_loss(NicContext& nic, PeerPaths& paths, std::uint32_t pl
 
   const bool has_other_planes = nic.location.plane_mask != plane_bit;
   const bool is_new_leaf = std::exchange(last_loss_leaf_, paths.leaf) != paths.leaf;
-  if (has_other_planes && is_new_leaf && loss_runs_.record_loss(plane_bit)) {
+  if (has_other_planes && is_new_leaf && loss_runs_.record_loss(plane_bit, kNoIndex)) {
     retired_planes_ |= plane_bit;
     next_timer_time_ = now;
-    routes_.forget_routes(nic, nic.location.leaf, plane, now);
+    routes_.forget_plane(nic, nic.location.leaf, plane, now);
     record_plane_event(nic, nic.id, plane, true, now);
-  } else if (has_other_planes && paths.loss_runs.record_loss(plane_bit)) {
+  } else if (has_other_planes && paths.loss_runs.record_loss(plane_bit, profile.label_count)) {
     paths.retired_planes |= plane_bit;
     if (paths.leaf != nic.location.leaf) {
-      routes_.forget_routes(nic, paths.leaf, plane, now);
+      routes_.forget_plane(nic, paths.leaf, plane, now);
     }
     record_plane_event(nic, paths.peer, plane, true, now);
   } else if (profile.retires_links && paths.leaf != nic.location.leaf) {
     routes_.retire_route(nic, paths.leaf, paths.peer, plane, label, now);
     next_timer_time_ = now;
-    report_loss(nic, paths, plane, label, now);
   }
 }
 
-void PathHealth::report_loss(NicContext& nic, const PeerPaths& paths, std::uint32_t plane,
-                             std::uint32_t spine, Picoseconds now) {
-  // A second loss within a round trip is rarely a second faulty link.
-  if (now < next_report_time_) {
+void PathHealth::report_losses(NicContext& nic, const PeerPaths& paths, PlaneMask planes,
+                               std::uint32_t spine, Picoseconds now) {
+  // A loss that a wider verdict explains by now needs no report, and a second one within a round
+  // trip is rarely a second faulty link.
+  planes &= routes_.find_retired_planes(nic, paths.leaf, spine) &
+            ~routes_.find_retired_planes(nic, nic.location.leaf, spine);
+  if (planes == 0 || now < next_report_time_) {
     return;
   }
+  const std::uint32_t plane = find_lowest_bit(planes);
   next_report_time_ = now + nic.profile->round_trip;
   const auto send_report = [&](std::uint32_t near_leaf, NicId near_nic, std::uint32_t far_leaf) {
     const NicId arbiter =

@@ -14,9 +14,11 @@ class LossRuns {
     lost_twice_ &= ~planes;
   }
 
-  // Returns true on the third consecutive loss: the plane is down, not merely lossy.
-  [[nodiscard]] bool record_loss(PlaneMask plane_bit) {
-    const bool is_down = (lost_twice_ & plane_bit) != 0;
+  // Returns true if the plane is down, not merely lossy: on the third consecutive loss, or once
+  // there has been one for each of its `route_count` routes.
+  [[nodiscard]] bool record_loss(PlaneMask plane_bit, std::uint32_t route_count) {
+    const bool is_down =
+        route_count == 1 || ((route_count == 2 ? lost_once_ : lost_twice_) & plane_bit) != 0;
     lost_twice_ |= lost_once_ & plane_bit;
     lost_once_ |= plane_bit;
     return is_down;
@@ -36,6 +38,10 @@ struct PeerPaths {
   PlaneMask retired_planes = 0;
   PathAdvertisement advertisement = kEmptyAdvertisement;  // From the peer's latest ACK.
   LossRuns loss_runs;
+  // The route of the probe that ended a silence. It carries everything until data gets through.
+  std::uint16_t verified_label = 0;
+  std::uint8_t verified_plane = 0;
+  bool has_verified_route = false;
   Picoseconds next_probe_time{0};
 };
 
@@ -97,6 +103,15 @@ class PathHealth {
   void record_loss(NicContext& nic, PeerPaths& paths, std::uint32_t plane, std::uint32_t label,
                    Picoseconds now);
 
+  // The losses on `planes` are certain: tells the arbiters of the routes that they retired.
+  void report_losses(NicContext& nic, const PeerPaths& paths, PlaneMask planes, std::uint32_t spine,
+                     Picoseconds now);
+  // The packets on `planes` were only late: restores the routes that they retired.
+  void withdraw_losses(NicContext& nic, const PeerPaths& paths, PlaneMask planes,
+                       std::uint32_t spine, Picoseconds now) {
+    routes_.forget_routes(nic, paths.leaf, planes, spine, now);
+  }
+
   // Sends a probe if one is due for the planes that are retired towards this peer.
   static void probe_peer_planes(NicContext& nic, PeerPaths& paths, Picoseconds now);
 
@@ -121,8 +136,6 @@ class PathHealth {
   }
 
  private:
-  void report_loss(NicContext& nic, const PeerPaths& paths, std::uint32_t plane,
-                   std::uint32_t spine, Picoseconds now);
   void send_link_packet(NicContext& nic, PacketKind kind, NicId destination,
                         const LinkFields& link) const;
 

@@ -3,17 +3,19 @@
 namespace spray::transport {
 namespace {
 
-// Every NIC of a leaf steps through the spines once a slot, each from its own port's offset,
-// so they load the uplinks evenly. The common offset is drawn anew in each cycle: a fixed one
-// would resonate with the period of the peer order and load the same spine ports in every round.
-std::uint32_t get_scheduled_spine(const NicContext& nic, Picoseconds start_time) {
+// Every NIC of a leaf steps through the spines once a slot, each from its own port's offset, so
+// they load the uplinks evenly. A NIC with several peers draws the leaf's offset anew in each
+// cycle: a fixed one would resonate with the period of its peer order.
+std::uint32_t get_scheduled_spine(const NicContext& nic, Picoseconds start_time,
+                                  bool has_other_peers) {
   const Profile& profile = *nic.profile;
   const auto slot = static_cast<std::uint64_t>(start_time / profile.slot_time);
   const std::uint64_t cycle = slot / profile.label_count;
   const std::uint32_t offset =
-      reduce_to_range(hash_values(profile.seed + nic.location.leaf, cycle), profile.label_count);
+      reduce_to_range(hash_values(profile.seed + nic.location.leaf, has_other_peers ? cycle : 0),
+                      profile.label_count);
   const auto position = static_cast<std::uint32_t>(slot - cycle * profile.label_count);
-  return (nic.location.port + position + offset) % profile.label_count;
+  return (nic.location.port * profile.port_stride + position + offset) % profile.label_count;
 }
 
 }  // namespace
@@ -22,6 +24,9 @@ Route PathSelector::select_route(NicContext& nic, const PathHealth& health, cons
                                  const RouteRequest& request) {
   const PlaneMask ready_planes = request.ready.planes;
   const Profile& profile = *nic.profile;
+  if (paths.has_verified_route) {
+    return {ready_planes, paths.verified_label};
+  }
   if (profile.retires_links) {
     return select_source_route(nic, health, paths, request);
   }
@@ -42,6 +47,17 @@ Route PathSelector::select_route(NicContext& nic, const PathHealth& health, cons
   return {ready_planes, nic.draw_below(profile.label_count)};
 }
 
+Route PathSelector::select_probe_route(NicContext& nic, const PeerPaths& paths) {
+  const Profile& profile = *nic.profile;
+  const PlaneMask planes = select_nonempty(nic.up_planes, nic.location.plane_mask);
+  if (profile.config.path_selection == PathSelection::kSinglePath) {
+    return get_single_route(nic, paths, planes);
+  }
+  std::uint32_t first_plane = nic.draw_below(profile.plane_count);
+  return {PortPacer::take_in_rotation(planes, kMaxStripeSize, first_plane),
+          nic.draw_below(profile.label_count)};
+}
+
 Route PathSelector::get_single_route(const NicContext& nic, const PeerPaths& paths,
                                      PlaneMask planes) {
   const Profile& profile = *nic.profile;
@@ -55,8 +71,9 @@ Route PathSelector::select_source_route(NicContext& nic, const PathHealth& healt
   const PlaneMask ready_planes = request.ready.planes;
   const Profile& profile = *nic.profile;
   const std::uint32_t scheduled_spine =
-      request.planned_spine != kNoIndex ? request.planned_spine
-                                        : get_scheduled_spine(nic, request.ready.latest_start_time);
+      request.planned_spine != kNoIndex
+          ? request.planned_spine
+          : get_scheduled_spine(nic, request.ready.latest_start_time, request.has_other_peers);
   const PlaneMask retired_planes =
       health.find_retired_routes(nic, paths, scheduled_spine) & ready_planes;
   if (retired_planes == 0) {

@@ -9,6 +9,7 @@ struct RouteRequest {
   std::uint32_t connection_index;
   PortPacer::ReadyPorts ready;
   std::uint32_t planned_spine;  // kNoIndex unless the write has spines of its own.
+  bool has_other_peers;
   bool is_congested;
   Picoseconds now;
 };
@@ -31,6 +32,10 @@ class PathSelector {
   // The subset of the NIC's `usable_planes` on which data may go to the peer. Never empty.
   [[nodiscard]] static PlaneMask get_peer_planes(const NicContext& nic, const PeerPaths& paths,
                                                  PlaneMask usable_planes) {
+    if (const PlaneMask plane_bit = PlaneMask{1} << paths.verified_plane;
+        paths.has_verified_route && (usable_planes & plane_bit) != 0) {
+      return plane_bit;
+    }
     if (nic.profile->config.path_selection == PathSelection::kSinglePath) {
       return get_single_route(nic, paths, usable_planes).planes;
     }
@@ -40,6 +45,10 @@ class PathSelector {
   // Returns a label and the subset of the ready planes on which it may be used.
   [[nodiscard]] Route select_route(NicContext& nic, const PathHealth& health,
                                    const PeerPaths& paths, const RouteRequest& request);
+
+  // The route of the next probe to a silent peer: up to a stripe of planes, whatever their
+  // verdicts.
+  [[nodiscard]] static Route select_probe_route(NicContext& nic, const PeerPaths& paths);
 
   // A stripe sent on `route` arrived whole and without congestion.
   void record_clean_route(std::uint32_t connection_index, Route route) {

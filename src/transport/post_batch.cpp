@@ -1,6 +1,6 @@
 #include "transport/post_batch.hpp"
 
-#include <numeric>
+#include <algorithm>
 
 namespace spray::transport {
 namespace {
@@ -67,16 +67,13 @@ void assign_latin_square(const NicContext& nic, std::span<const PostedWrite> bat
   }
 
   // A round continues where the last one ended, and each write visits every spine.
-  std::uint32_t stride = peer_count % spine_count;
-  while (std::gcd(stride, spine_count) != 1) {
-    ++stride;
-  }
+  const std::uint32_t stride = find_coprime(peer_count % spine_count, spine_count);
   const std::uint32_t group_offset =
       reduce_to_range(hash_values(profile.seed, id_sum), spine_count);
   visit_group(batch, writes, packet_count, [&](const PostedWrite& posted, std::uint32_t position) {
     const std::uint32_t peer_rank = (rank + position) % (peer_count + 1);
     writes[posted.write_index].spines = {
-        .first = static_cast<std::uint16_t>((rank + peer_rank + group_offset) % spine_count),
+        .next = static_cast<std::uint16_t>((rank + peer_rank + group_offset) % spine_count),
         .stride = static_cast<std::uint16_t>(stride)};
   });
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "transport/bits.hpp"
 #include "transport/congestion_feedback.hpp"
 #include "transport/packet.hpp"
 
@@ -22,6 +23,7 @@ Profile::Profile(const TransportConfig& transport_config, const Topology& fabric
       seed(random_seed),
       link_rate(fabric_topology.get_config().link_rate),
       plane_count(fabric_topology.get_config().plane_count),
+      port_count(count_bits(fabric_topology.get_location(0).plane_mask)),
       has_trimming(fabric_topology.get_config().trimming),
       has_ecn(true),
       has_control_priority(true),
@@ -31,6 +33,8 @@ Profile::Profile(const TransportConfig& transport_config, const Topology& fabric
   const bool is_source_routed = config.path_label == PathLabel::kSourceRoute;
   if (is_source_routed) {
     label_count = fabric.spine_count;
+    // The golden ratio spreads any run of ports, such as one host's, evenly over the spines.
+    port_stride = find_coprime(label_count * 382 / 1000, label_count);
   }
   drain_time = packet_time * std::max(fabric.port_buffer_size, config.mtu + kHeaderSize) /
                (config.mtu + kHeaderSize);
@@ -47,7 +51,7 @@ Profile::Profile(const TransportConfig& transport_config, const Topology& fabric
   timeout_threshold = 6 * fabric.get_unloaded_round_trip();
 
   target_delay = drain_time * 5 / 8;
-  derive_common_constants(fabric.nic_ports == NicPorts::kOnePlane ? 1 : plane_count);
+  derive_common_constants();
 
   if (fabric.spine_count < fabric.nics_per_leaf) {
     slot_time = packet_time * fabric.nics_per_leaf / fabric.spine_count;
@@ -67,6 +71,7 @@ Profile::Profile(const TransportConfig& transport_config, const HostNetwork& net
       seed(random_seed),
       link_rate(network.link_rate),
       plane_count(network.plane_count),
+      port_count(plane_count),
       packet_time(link_rate.compute_serialization_delay(config.mtu + kHeaderSize)),
       header_time(link_rate.compute_serialization_delay(kHeaderSize)) {
   config.path_label = PathLabel::kEntropy;
@@ -83,7 +88,7 @@ Profile::Profile(const TransportConfig& transport_config, const HostNetwork& net
 
   send_ahead_time = drain_time;
 
-  derive_common_constants(plane_count);
+  derive_common_constants();
   max_window = 2 * bandwidth_delay_product;
   min_nic_window = max_window;
   initial_nic_window = max_window;
@@ -91,7 +96,7 @@ Profile::Profile(const TransportConfig& transport_config, const HostNetwork& net
   recycles_labels = false;
 }
 
-void Profile::derive_common_constants(std::uint32_t port_count) {
+void Profile::derive_common_constants() {
   const bool is_adaptive = config.path_selection == PathSelection::kAdaptive;
   const bool is_source_routed = config.path_label == PathLabel::kSourceRoute;
   const bool is_striped = is_adaptive || config.path_selection == PathSelection::kOblivious;

@@ -35,7 +35,9 @@ struct Profile {
   std::uint64_t seed;
   LinkRate link_rate;
   std::uint32_t plane_count;
+  std::uint32_t port_count;              // Of one NIC.
   std::uint32_t label_count = 1U << 16;  // The spine count, with source routes.
+  std::uint32_t port_stride = 1;         // Between the scheduled spines of adjacent leaf ports.
   std::uint32_t stripe_size = 1;         // Members of a full stripe.
   bool has_trimming = false;
   bool has_ecn = false;
@@ -83,7 +85,7 @@ struct Profile {
   std::uint32_t max_retired_route_count = 0;
 
  private:
-  void derive_common_constants(std::uint32_t port_count);
+  void derive_common_constants();
 };
 
 }  // namespace spray::transport

@@ -53,8 +53,16 @@ void RouteTable::retire_route(NicContext& nic, std::uint32_t leaf, NicId probe_t
   update_summaries(nic);
 }
 
-void RouteTable::forget_routes(NicContext& nic, std::uint32_t leaf, std::uint32_t plane,
-                               Picoseconds now) {
+void RouteTable::forget_routes(NicContext& nic, std::uint32_t leaf, PlaneMask planes,
+                               std::uint32_t spine, Picoseconds now) {
+  restore_routes(nic, now, [&](const RetiredRoute& route) {
+    return route.leaf == leaf && leaf != nic.location.leaf && route.spine == spine &&
+           ((planes >> route.plane) & 1) != 0;
+  });
+}
+
+void RouteTable::forget_plane(NicContext& nic, std::uint32_t leaf, std::uint32_t plane,
+                              Picoseconds now) {
   restore_routes(nic, now, [&](const RetiredRoute& route) {
     return route.plane == plane && (route.leaf == leaf || leaf == nic.location.leaf);
   });

@@ -43,7 +43,11 @@ class RouteTable {
                     std::uint32_t spine, Picoseconds now);
 
   // Forgets the routes in `plane` to `leaf`, or to every leaf if that is the NIC's own.
-  void forget_routes(NicContext& nic, std::uint32_t leaf, std::uint32_t plane, Picoseconds now);
+  void forget_plane(NicContext& nic, std::uint32_t leaf, std::uint32_t plane, Picoseconds now);
+
+  // Forgets the routes through `spine` in `planes` to the remote `leaf`.
+  void forget_routes(NicContext& nic, std::uint32_t leaf, PlaneMask planes, std::uint32_t spine,
+                     Picoseconds now);
 
   // Takes the answer to a probe of the route through `spine` to `leaf`.
   void handle_probe_reply(NicContext& nic, std::uint32_t leaf, std::uint32_t plane,
@@ -57,6 +61,7 @@ class RouteTable {
     return advertised_links_;
   }
   void prefetch_routes() const { prefetch_line(routes_.data()); }
+
   [[nodiscard]] std::size_t get_route_count() const { return routes_.size(); }
   [[nodiscard]] std::size_t get_memory_size() const { return routes_.get_memory_size(); }
 
@@ -72,6 +77,7 @@ class RouteTable {
 
   std::uint64_t spine_filter_ = 0;  // Bit (spine mod 64) is set for each route.
   std::array<LinkCode, 4> advertised_links_ = kEmptyAdvertisement.retired_links;
+
   FlatArray<RetiredRoute> routes_;  // Oldest first.
 };
 

@@ -12,6 +12,8 @@ class Scheduler {
 
   [[nodiscard]] bool is_empty() const { return ordered_.is_empty() && unordered_.is_empty(); }
 
+  [[nodiscard]] std::size_t get_size() const { return ordered_.get_size() + unordered_.get_size(); }
+
   // The connection with the lowest key. Requires !is_empty().
   [[nodiscard]] std::uint32_t get_first() const {
     return is_first_ordered() ? ordered_[0].index : unordered_.get_top().index;

@@ -102,8 +102,9 @@ void Sender::fail_connection(NicContext& nic, std::uint32_t connection_index, Wr
   for (std::uint32_t stripe_id = 0; stripe_id < loss_detector_.get_id_bound(); ++stripe_id) {
     SentStripe& stripe = loss_detector_.get_stripe(stripe_id);
     if (stripe.connection_index == connection_index &&
-        (stripe.outstanding != 0 || stripe.is_in_repair_list)) {
+        (stripe.get_unresolved_members() != 0 || stripe.is_in_repair_list)) {
       resolve_members(stripe, make_member_mask(kMaxStripeSize));
+      stripe.suspected = 0;
       stripe.is_in_repair_list = false;
       loss_detector_.release_stripe(stripe_id);
     }
@@ -117,6 +118,7 @@ void Sender::fail_connection(NicContext& nic, std::uint32_t connection_index, Wr
 
   connection.first_repair = kNoIndex;
   connection.is_silent = false;
+  connection.paths.has_verified_route = false;
   ++connection.incarnation;
   unused_incarnation_ = std::max(unused_incarnation_, connection.incarnation + 1);
   wake_transmission();

@@ -30,7 +30,7 @@ struct SendConnection {
   std::uint32_t first_repair = kNoIndex;  // Stripes with lost members.
   std::uint32_t last_repair = kNoIndex;
   std::uint16_t in_flight_count = 0;
-  std::int8_t turn_packet_count = 0;  // Sent since `schedule_key` last advanced, less a stripe.
+  std::int8_t turn_slot_count = 0;  // Used of the current turn; negative if the last ended early.
   std::uint8_t next_plane = 0;
   bool is_scheduled = false;  // In the scheduler, or waiting to enter it.
   bool is_in_repair_queue = false;
@@ -93,10 +93,11 @@ class Sender {
  private:
   enum class Turn : std::uint8_t {
     kSent,
-    kBlocked,  // The connection waits for an ACK or a post.
-    kPaced,    // It waits for its next send time.
-    kNoPort,   // It waits for a port that reaches its peer.
-    kWaiting,  // The whole NIC waits, and the connection keeps its turn.
+    kFinished,  // Sent new data, and the next connection is due.
+    kBlocked,   // The connection waits for an ACK or a post.
+    kPaced,     // It waits for its next send time.
+    kNoPort,    // It waits for a port that reaches its peer.
+    kWaiting,   // The whole NIC waits, and the connection keeps its turn.
   };
   struct SendOpportunity {
     Picoseconds now;
@@ -113,12 +114,12 @@ class Sender {
   // sender_transmit.cpp
   void schedule_connection(std::uint32_t connection_index);
   void admit_posted_writes(const NicContext& nic);
-  bool poll_repairs(NicContext& nic, const PathHealth& health, const SendOpportunity& opportunity,
+  bool poll_repairs(NicContext& nic, const PathHealth& health, SendOpportunity& opportunity,
                     Stripe& stripe);
-  bool poll_scheduler(NicContext& nic, const PathHealth& health, const SendOpportunity& opportunity,
+  bool poll_scheduler(NicContext& nic, const PathHealth& health, SendOpportunity& opportunity,
                       Stripe& stripe);
   Turn take_turn(NicContext& nic, const PathHealth& health, std::uint32_t connection_index,
-                 const SendOpportunity& opportunity, Stripe& stripe);
+                 SendOpportunity& opportunity, Stripe& stripe);
   [[nodiscard]] std::uint32_t get_burst_limit(const Profile& profile,
                                               std::uint32_t connection_index) const;
   SentStripe* find_repair(SendConnection& connection);
@@ -139,7 +140,10 @@ class Sender {
   void declare_loss(NicContext& nic, PathHealth& health, std::uint32_t stripe_id, Picoseconds now);
   void confirm_host_loss(NicContext& nic, PathHealth& health, std::uint32_t stripe_id,
                          Picoseconds now);
-  void begin_silence(std::uint32_t connection_index, Picoseconds now);
+  [[nodiscard]] static Picoseconds find_next_probe_time(NicContext& nic,
+                                                        const SendConnection& connection,
+                                                        Picoseconds now);
+  void begin_silence(NicContext& nic, std::uint32_t connection_index, Picoseconds now);
   void probe_silent_peer(NicContext& nic, std::uint32_t connection_index, Picoseconds now);
 
   Picoseconds next_send_time_ = kNever;

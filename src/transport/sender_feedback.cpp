@@ -1,10 +1,15 @@
+#include <utility>
+
 #include "transport/sender.hpp"
 
 namespace spray::transport {
 namespace {
 
 // A peer that answers, while no data reaches it, fails a connection after this many timeouts.
-constexpr std::int64_t kProgressTimeoutFactor = 8;
+constexpr std::int64_t kProgressTimeoutFactor = 2;
+
+// Loss deadlines without progress after which a connection backs off.
+constexpr std::int64_t kStallDeadlineCount = 4;
 
 float decode_share(std::uint8_t share) { return static_cast<float>(share) * (1.0F / 255); }
 
@@ -18,7 +23,7 @@ void Sender::handle_ack(NicContext& nic, PathHealth& health, const PacketHeader&
                                  ? &loss_detector_.get_stripe(ack.stripe_id)
                                  : nullptr;
   const bool is_stripe_known =
-      stripe != nullptr && (stripe->outstanding | stripe->lost) != 0 &&
+      stripe != nullptr && stripe->get_unresolved_members() != 0 &&
       stripe->sequence == ack.stripe_sequence &&
       ((stripe->generation ^ header.flags) & HeaderFlags::kGenerationMask) == 0 &&
       connections_[stripe->connection_index].paths.peer == header.source;
@@ -36,6 +41,7 @@ void Sender::handle_ack(NicContext& nic, PathHealth& health, const PacketHeader&
   connection.writes.record_acknowledgement(header.sequence);
   if ((ack.placed | ack.trimmed) != 0) {
     connection.last_progress_time = now;
+    connection.paths.has_verified_route = false;
   }
   if (is_stripe_known) {
     handle_stripe_ack(nic, health, header, now);
@@ -55,7 +61,7 @@ void Sender::handle_stripe_ack(NicContext& nic, PathHealth& health, const Packet
   SendConnection& connection = connections_[stripe.connection_index];
   const MemberMask acknowledged = connection.writes.find_acknowledged_members(stripe.sequence);
   // Duplicates of this ACK, or of a member, count once.
-  const auto arrived = static_cast<MemberMask>(ack.arrived & (stripe.outstanding | stripe.lost));
+  const auto arrived = static_cast<MemberMask>(ack.arrived & stripe.get_unresolved_members());
   const auto trimmed = static_cast<MemberMask>(ack.trimmed & stripe.outstanding & ~arrived);
   const auto corrupt = static_cast<MemberMask>(ack.corrupt & stripe.outstanding & ~arrived);
   const Picoseconds arrival_time = now - std::chrono::nanoseconds{ack.hold_time_ns};
@@ -80,6 +86,16 @@ void Sender::handle_stripe_ack(NicContext& nic, PathHealth& health, const Packet
   handle_congestion(nic, stripe.connection_index, feedback, now);
   health.record_deliveries(nic, connection.paths,
                            get_member_planes(stripe.planes, arrived | trimmed));
+  // A query overtakes the retransmission, so what its reply shows placed came by the original
+  // route.
+  const bool is_query_reply = (ack.arrived | ack.trimmed | ack.corrupt) == 0;
+  if (const auto exonerated = static_cast<MemberMask>(
+          stripe.suspected & (is_query_reply ? ack.placed : ack.arrived | ack.trimmed));
+      exonerated != 0) {
+    stripe.suspected ^= exonerated;
+    health.withdraw_losses(nic, connection.paths, get_member_planes(stripe.planes, exonerated),
+                           stripe.label, now);
+  }
   if (profile.recycles_labels && arrived == make_member_mask(count_bits(stripe.planes)) &&
       !feedback.is_marked) {
     path_selector_.record_clean_route(stripe.connection_index, {stripe.planes, stripe.label});
@@ -100,6 +116,8 @@ void Sender::handle_stripe_ack(NicContext& nic, PathHealth& health, const Packet
   resolve_members(stripe, ack.placed | acknowledged);
   if (((trimmed | corrupt) & stripe.outstanding) != 0) {
     blame_paths(nic, health, stripe, corrupt, now);
+    health.report_losses(nic, connection.paths, get_member_planes(stripe.planes, corrupt),
+                         stripe.label, now);
     mark_lost(nic, ack.stripe_id, (trimmed | corrupt) & stripe.outstanding, now);
   }
   if (stripe.outstanding == 0) {
@@ -168,7 +186,7 @@ void Sender::blame_paths(NicContext& nic, PathHealth& health, const SentStripe& 
 
 void Sender::release_if_resolved(std::uint32_t stripe_id) {
   const SentStripe& stripe = loss_detector_.get_stripe(stripe_id);
-  if (stripe.outstanding == 0 && !stripe.is_in_repair_list) {
+  if (stripe.get_unresolved_members() == 0 && !stripe.is_in_repair_list) {
     loss_detector_.release_stripe(stripe_id);
   }
 }
@@ -200,8 +218,17 @@ void Sender::handle_probe_reply(NicContext& nic, PathHealth& health, const Packe
   health.handle_probe_reply(nic, index != nullptr ? &connections_[*index].paths : nullptr, header,
                             plane, now);
   if (index != nullptr) {
-    connections_[*index].last_answer_time = now;
-    connections_[*index].is_silent = false;
+    SendConnection& connection = connections_[*index];
+    connection.last_answer_time = now;
+    if (std::exchange(connection.is_silent, false)) {
+      connection.paths.has_verified_route = true;
+      connection.paths.verified_plane = static_cast<std::uint8_t>(plane);
+      connection.paths.verified_label = header.label;
+      // The only route left may be slower than the deadline.
+      if (nic.profile->topology != nullptr) {
+        loss_detector_.record_probe_round_trip(now - Picoseconds{header.probe.send_time_ps});
+      }
+    }
     schedule_connection(*index);
   }
   wake_ports();
@@ -212,6 +239,10 @@ void Sender::run_timers(NicContext& nic, PathHealth& health, Picoseconds now) {
     SentStripe& stripe = loss_detector_.get_stripe(expiry->stripe_id);
     const std::uint32_t index = stripe.connection_index;
     resolve_members(stripe, connections_[index].writes.find_acknowledged_members(stripe.sequence));
+    if (expiry->action == LossDetector::Action::kConfirmLoss) {
+      const PlaneMask planes = get_member_planes(stripe.planes, std::exchange(stripe.suspected, 0));
+      health.report_losses(nic, connections_[index].paths, planes, stripe.label, now);
+    }
     if (stripe.is_in_nic_window) {
       stripe.is_in_nic_window = false;
       in_flight_count_ -= count_bits(stripe.outstanding);
@@ -240,14 +271,15 @@ void Sender::send_query(NicContext& nic, const PathHealth& health, std::uint32_t
   }
   const bool has_answered = connection.last_answer_time > stripe.send_time;
   const PlaneMask peer_planes =
-      PathHealth::get_usable_planes(connection.paths, health.get_usable_planes(nic));
+      PathSelector::get_peer_planes(nic, connection.paths, health.get_usable_planes(nic));
   const PlaneMask planes =
       select_nonempty(peer_planes & ~connection.paths.loss_runs.get_suspect_planes(), peer_planes);
   // Two planes, since a fault that loses ACKs loses queries too; all, if the peer may be cut off.
   const std::uint32_t plane_count = stripe.query_count > 1 && !has_answered ? kMaxStripeSize : 2;
-  PacketHeader& header = nic.queue_control_packet(PacketKind::kQuery, connection.paths.peer,
-                                                  nic.ports.take_in_rotation(planes, plane_count),
-                                                  nic.draw_below(nic.profile->label_count));
+  PacketHeader& header = nic.queue_control_packet(
+      PacketKind::kQuery, connection.paths.peer, nic.ports.take_in_rotation(planes, plane_count),
+      connection.paths.has_verified_route ? connection.paths.verified_label
+                                          : nic.draw_below(nic.profile->label_count));
   // Members below the cumulative sequence are resolved, but the first of them may be among those.
   const std::int32_t unacknowledged_count =
       compute_distance(connection.writes.get_acknowledged_sequence(), stripe.sequence);
@@ -278,7 +310,7 @@ void Sender::declare_loss(NicContext& nic, PathHealth& health, std::uint32_t str
   const bool is_whole_stripe = count_bits(stripe.outstanding) > 1 &&
                                stripe.outstanding == make_member_mask(count_bits(stripe.planes));
   if (connection.last_answer_time <= stripe.send_time) {
-    begin_silence(index, now);
+    begin_silence(nic, index, now);
   } else if (stripe.has_congestion || connection.window.has_overload_since(stripe.send_time) ||
              (is_whole_stripe && !profile.has_trimming)) {
     stripe.has_congestion = true;
@@ -287,6 +319,20 @@ void Sender::declare_loss(NicContext& nic, PathHealth& health, std::uint32_t str
         {.send_time = stripe.send_time, .dropped_count = count_bits(stripe.outstanding)}, now);
   } else {
     blame_paths(nic, health, stripe, stripe.outstanding, now);
+    if (stripe.has_sibling) {
+      // It may be only their ACK that was lost.
+      send_query(nic, health, stripe_id);
+      stripe.suspected = stripe.outstanding;
+      loss_detector_.await_suspected_members(profile, stripe_id, now);
+    } else {
+      health.report_losses(nic, connection.paths,
+                           get_member_planes(stripe.planes, stripe.outstanding), stripe.label, now);
+    }
+  }
+  // Repeats that keep failing back off like probes, although the peer answers.
+  if (now - connection.last_progress_time > kStallDeadlineCount * profile.loss_deadline &&
+      !stripe.has_congestion) {
+    begin_silence(nic, index, now);
   }
   mark_lost(nic, stripe_id, stripe.outstanding, now);
 }
@@ -308,45 +354,55 @@ void Sender::confirm_host_loss(NicContext& nic, PathHealth& health, std::uint32_
     return;
   }
   if (silent_time >= profile.loss_deadline) {
-    begin_silence(index, now);
+    begin_silence(nic, index, now);
   }
   send_query(nic, health, stripe_id);
   loss_detector_.await_query_reply(profile, stripe_id, now);
 }
 
-void Sender::begin_silence(std::uint32_t connection_index, Picoseconds now) {
+// The interval grows with the outage, so a long one costs few probes and lasts an eighth longer on
+// average. It is random, so that it cannot lock on to a flapping link, and it shrinks again before
+// the timeout, so that a peer that is back by then is heard.
+Picoseconds Sender::find_next_probe_time(NicContext& nic, const SendConnection& connection,
+                                         Picoseconds now) {
+  const Profile& profile = *nic.profile;
+  constexpr std::int64_t kMinProbeCount =
+      128;  // In one timeout, for a path that loses most of them.
+  const Picoseconds remaining_time =
+      std::max(connection.last_answer_time + profile.config.timeout - now, Picoseconds{0});
+  const Picoseconds interval =
+      std::max(std::min({(now - connection.last_progress_time) / 8,
+                         profile.config.timeout / kMinProbeCount, remaining_time / 2}),
+               profile.probe_interval / 4);
+  constexpr std::uint32_t kStepCount = 256;
+  return now + std::min(interval / 2 + interval / kStepCount * nic.draw_below(kStepCount),
+                        remaining_time);
+}
+
+void Sender::begin_silence(NicContext& nic, std::uint32_t connection_index, Picoseconds now) {
   SendConnection& connection = connections_[connection_index];
   connection.is_silent = true;
   if (!connection.has_silence_timer) {
     connection.has_silence_timer = true;
-    silence_timers_.push(now, connection_index);
+    const bool is_first_attempt =
+        now - connection.last_progress_time <= 2 * nic.profile->loss_deadline;
+    silence_timers_.push(is_first_attempt ? now : find_next_probe_time(nic, connection, now),
+                         connection_index);
   }
 }
 
 void Sender::probe_silent_peer(NicContext& nic, std::uint32_t connection_index, Picoseconds now) {
-  const Profile& profile = *nic.profile;
   SendConnection& connection = connections_[connection_index];
-  const Picoseconds silent_time = now - connection.last_answer_time;
   connection.is_silent = connection.is_silent && !connection.writes.is_empty();
-  if (connection.is_silent && silent_time >= profile.config.timeout) {
+  if (connection.is_silent && now - connection.last_answer_time >= nic.profile->config.timeout) {
     fail_connection(nic, connection_index, WriteStatus::kTimeout);
   }
   connection.has_silence_timer = connection.is_silent;
-  if (!connection.is_silent) {
-    return;
+  if (connection.is_silent) {
+    const Route route = PathSelector::select_probe_route(nic, connection.paths);
+    nic.queue_probe(connection.paths.peer, route.planes, route.label, now);
+    silence_timers_.push(find_next_probe_time(nic, connection, now), connection_index);
   }
-  if (nic.up_planes != 0) {
-    nic.queue_probe(
-        connection.paths.peer,
-        PortPacer::take_in_rotation(nic.up_planes, kMaxStripeSize, connection.next_plane),
-        nic.draw_below(profile.label_count), now);
-  }
-  // The interval grows with the outage, so a long one costs few probes and lasts an eighth longer
-  // at most. It shrinks again before the timeout, so that a peer that is back by then is heard.
-  const Picoseconds remaining_time = profile.config.timeout - silent_time;
-  const Picoseconds interval =
-      std::max(std::min(silent_time / 8, remaining_time / 2), profile.probe_interval / 4);
-  silence_timers_.push(now + std::min(interval, remaining_time), connection_index);
 }
 
 }  // namespace spray::transport

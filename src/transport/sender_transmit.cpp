@@ -33,8 +33,8 @@ bool Sender::poll_data(NicContext& nic, const PathHealth& health, Picoseconds no
     }
     // Ports that are less than a packet behind join the stripe, which keeps them in step.
     const Picoseconds max_backlog = profile.send_ahead_time + profile.packet_time * 7 / 8;
-    const SendOpportunity opportunity = {
-        now, usable_planes, nic.ports.find_ready_ports(usable_planes, now, max_backlog)};
+    SendOpportunity opportunity = {now, usable_planes,
+                                   nic.ports.find_ready_ports(usable_planes, now, max_backlog)};
     if (poll_repairs(nic, health, opportunity, stripe) ||
         poll_scheduler(nic, health, opportunity, stripe)) {
       update_ready_time();
@@ -88,8 +88,8 @@ void Sender::admit_posted_writes(const NicContext& nic) {
   posted_writes_.clear();
 }
 
-bool Sender::poll_repairs(NicContext& nic, const PathHealth& health,
-                          const SendOpportunity& opportunity, Stripe& stripe) {
+bool Sender::poll_repairs(NicContext& nic, const PathHealth& health, SendOpportunity& opportunity,
+                          Stripe& stripe) {
   while (!repair_queue_.is_empty()) {
     const std::uint32_t index = repair_queue_[0];
     SendConnection& connection = connections_[index];
@@ -109,8 +109,8 @@ bool Sender::poll_repairs(NicContext& nic, const PathHealth& health,
   return false;
 }
 
-bool Sender::poll_scheduler(NicContext& nic, const PathHealth& health,
-                            const SendOpportunity& opportunity, Stripe& stripe) {
+bool Sender::poll_scheduler(NicContext& nic, const PathHealth& health, SendOpportunity& opportunity,
+                            Stripe& stripe) {
   const Profile& profile = *nic.profile;
   // Bounds the search for a peer that the ready ports reach.
   constexpr std::uint32_t kMaxSkipCount = 4;
@@ -118,32 +118,25 @@ bool Sender::poll_scheduler(NicContext& nic, const PathHealth& health,
   while (!scheduler_.is_empty()) {
     const std::uint32_t index = scheduler_.get_first();
     SendConnection& connection = connections_[index];
-    const std::uint32_t first_sequence = connection.writes.get_next_sequence();
+
     const Turn turn = take_turn(nic, health, index, opportunity, stripe);
     if (turn == Turn::kWaiting) {
       return false;
     }
     if (turn == Turn::kSent) {
-      // The key advances by whole stripes, so that a partial one leaves the order of the peers
-      // alone.
-      virtual_time_ = std::max(virtual_time_, connection.schedule_key);
-      auto turn_packet_count =
-          connection.turn_packet_count +
-          static_cast<int>(connection.writes.get_next_sequence() - first_sequence);
-      const auto stripe_size = static_cast<int>(profile.stripe_size);
-      if (2 * turn_packet_count > stripe_size) {
-        turn_packet_count -= stripe_size;
-        connection.schedule_key += compute_turn_interval(connection);
-        scheduler_.pop_first();
-        connection.is_scheduled = connection.writes.has_unsent_packets();
-        if (connection.is_scheduled) {
-          scheduler_.push(connection.schedule_key, index);
-        }
-      }
-      connection.turn_packet_count = static_cast<std::int8_t>(turn_packet_count);
       return true;
     }
-    if (turn == Turn::kNoPort && ++skip_count == kMaxSkipCount) {
+    if (turn == Turn::kFinished) {
+      virtual_time_ = std::max(virtual_time_, connection.schedule_key);
+      connection.schedule_key += compute_turn_interval(connection);
+      scheduler_.pop_first();
+      connection.is_scheduled = connection.writes.has_unsent_packets();
+      if (connection.is_scheduled) {
+        scheduler_.push(connection.schedule_key, index);
+      }
+      return true;
+    }
+    if (turn == Turn::kNoPort && (++skip_count == kMaxSkipCount || opportunity.ready.planes == 0)) {
       nic.ports.occupy_ports(opportunity.ready.planes, opportunity.now, profile.packet_time);
       return false;
     }
@@ -155,15 +148,16 @@ bool Sender::poll_scheduler(NicContext& nic, const PathHealth& health,
     } else {
       const PlaneMask planes =
           PathSelector::get_peer_planes(nic, connection.paths, opportunity.usable_planes);
-      paced_connections_.push(nic.ports.find_earliest_idle_time(planes) - profile.send_ahead_time,
-                              index);
+      const Picoseconds ready_time =
+          nic.ports.find_earliest_idle_time(planes) - profile.send_ahead_time;
+      paced_connections_.push(std::max(ready_time, opportunity.now + Picoseconds{1}), index);
     }
   }
   return false;
 }
 
 Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
-                               std::uint32_t connection_index, const SendOpportunity& opportunity,
+                               std::uint32_t connection_index, SendOpportunity& opportunity,
                                Stripe& stripe) {
   const Profile& profile = *nic.profile;
   SendConnection& connection = connections_[connection_index];
@@ -202,16 +196,19 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
   const RouteRequest request = {
       .connection_index = connection_index,
       .ready = ready,
-      .planned_spine =
-          repair != nullptr ? kNoIndex : connection.writes.get_planned_spine(writes_, profile),
+      .planned_spine = repair != nullptr
+                           ? kNoIndex
+                           : writes_[connection.writes.get_current_index()].spines.get_spine(),
+      .has_other_peers = scheduler_.get_size() + paced_connections_.get_size() > 1,
       .is_congested = nic_window_.is_congested(),
       .now = opportunity.now};
   const Route route = path_selector_.select_route(nic, health, connection.paths, request);
   nic.ports.occupy_ports(route.idle_planes, opportunity.now, profile.slot_time);
   if (route.planes == 0) {
+    opportunity.ready.planes &= ~route.idle_planes;
     nic_window_.record_transmission(profile, count_bits(route.idle_planes), count_bits(peer_planes),
                                     opportunity.now);
-    return Turn::kWaiting;
+    return Turn::kNoPort;
   }
   SentStripe sent;
   sent.send_time = opportunity.now;
@@ -221,6 +218,7 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
                     : PortPacer::take_in_rotation(route.planes, max_count, connection.next_plane);
   sent.label = static_cast<std::uint16_t>(route.label);
   const std::uint32_t packet_count = count_bits(sent.planes);
+  bool is_turn_finished = false;
   if (repair != nullptr) {
     sent.write_index = repair->write_index;
     sent.sequence = repair->sequence + first_member;
@@ -232,6 +230,17 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
     if (!connection.writes.has_unacknowledged_packets()) {
       connection.last_answer_time = opportunity.now;
       connection.last_progress_time = opportunity.now;
+    }
+    // A turn is one slot of each plane that reaches the peer. Counting whole turns keeps the order
+    // of the peers, and the Latin square, intact when stripes are partial.
+    const auto turn_size = static_cast<int>(std::min(profile.stripe_size, count_bits(peer_planes)));
+    const int slot_count =
+        connection.turn_slot_count + static_cast<int>(packet_count + count_bits(route.idle_planes));
+    is_turn_finished = 2 * slot_count > turn_size;
+    connection.turn_slot_count = static_cast<std::int8_t>(
+        is_turn_finished ? std::min(slot_count - turn_size, turn_size / 2) : slot_count);
+    if (is_turn_finished) {
+      writes_[sent.write_index].spines.advance(profile.label_count);
     }
     connection.writes.record_transmission(writes_, packet_count);
     nic.counters.data_packets += packet_count;
@@ -253,7 +262,7 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
   if (connection.paths.retired_planes != 0) {
     PathHealth::probe_peer_planes(nic, connection.paths, opportunity.now);
   }
-  return Turn::kSent;
+  return is_turn_finished ? Turn::kFinished : Turn::kSent;
 }
 
 std::uint32_t Sender::get_burst_limit(const Profile& profile,

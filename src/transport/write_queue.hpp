@@ -2,15 +2,20 @@
 
 #include "base/flat_array.hpp"
 #include "transport/bits.hpp"
-#include "transport/profile.hpp"
 #include "transport/work.hpp"
 
 namespace spray::transport {
 
-// Stripe r of a write takes spine `first` + r * `stride`, modulo the spine count.
+// The spines that a write's successive stripes take.
 struct SpineSequence {
-  std::uint16_t first = 0;
-  std::uint16_t stride = 0;  // 0: the write has no spines of its own.
+  std::uint16_t next = 0;
+  std::uint16_t stride = 0;  // At most the spine count; 0 if the write has no spines of its own.
+
+  [[nodiscard]] std::uint32_t get_spine() const { return stride != 0 ? next : kNoIndex; }
+  void advance(std::uint32_t spine_count) {
+    const std::uint32_t sum = next + stride;
+    next = static_cast<std::uint16_t>(sum >= spine_count ? sum - spine_count : sum);
+  }
 };
 
 struct QueuedWrite {
@@ -55,19 +60,6 @@ class WriteQueue {
     return unacknowledged_count + 2 * kMaxStripeSize > sequence_range
                ? 0
                : pool[current_].get_end_sequence() - next_sequence_;
-  }
-
-  // The spine of the current write's next stripe, or kNoIndex if it has none.
-  [[nodiscard]] std::uint32_t get_planned_spine(const WritePool& pool,
-                                                const Profile& profile) const {
-    const QueuedWrite& write = pool[current_];
-    if (write.spines.stride == 0) {
-      return kNoIndex;
-    }
-    const std::uint64_t stripe_index =
-        (next_sequence_ - write.first_sequence + profile.stripe_size / 2) / profile.stripe_size;
-    return static_cast<std::uint32_t>((write.spines.first + stripe_index * write.spines.stride) %
-                                      profile.label_count);
   }
 
   void record_transmission(WritePool& pool, std::uint32_t packet_count) {
