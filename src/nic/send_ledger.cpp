@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <functional>
 
 #include "base/error.hpp"
 #include "workload/address.hpp"
@@ -50,12 +49,8 @@ PlannedWrite SendLedger::get_write(std::uint32_t outgoing_index) const {
   return leaf_->environment->plan.get_outgoing_write(leaf_->step, nic_, outgoing_index);
 }
 
-void SendLedger::update_next_post_time() {
-  next_post_time_ = schedule_.empty() ? kNever : schedule_.front().time;
-}
-
 void SendLedger::start_step() {
-  SPRAY_CHECK(schedule_.empty());
+  SPRAY_CHECK(schedule_.get_next_time() == kNever);
   for (Connection& connection : connections_) {
     connection.last_index = kNoIndex;
   }
@@ -68,15 +63,9 @@ void SendLedger::start_step() {
     }
     states_[index] = WriteState::kScheduled;
     ++leaf_->progress.open_count;
-    const Picoseconds time = leaf_->step_start_time + write.start;
-    if (!schedule_.empty() && schedule_.back().time == time && schedule_.back().end == index) {
-      ++schedule_.back().end;
-    } else {
-      schedule_.push_back({.time = time, .begin = index, .end = index + 1});
-    }
+    schedule_.add_initial_write(index, leaf_->step_start_time + write.start);
   }
-  std::make_heap(schedule_.begin(), schedule_.end(), std::greater{});
-  update_next_post_time();
+  schedule_.sort_initial_writes();
 }
 
 void SendLedger::release_write(std::uint32_t outgoing_index, Picoseconds time) {
@@ -86,25 +75,11 @@ void SendLedger::release_write(std::uint32_t outgoing_index, Picoseconds time) {
   states_[outgoing_index] = WriteState::kScheduled;
   --leaf_->progress.blocked_count;
   ++leaf_->progress.open_count;
-  schedule_.push_back(
-      {.time = std::max(time, leaf_->step_start_time + get_write(outgoing_index).start),
-       .begin = outgoing_index,
-       .end = outgoing_index + 1});
-  std::push_heap(schedule_.begin(), schedule_.end(), std::greater{});
-  update_next_post_time();
+  schedule_.add_released_write(
+      outgoing_index, std::max(time, leaf_->step_start_time + get_write(outgoing_index).start));
 }
 
-PlannedWrite SendLedger::pop_scheduled_write() {
-  // Batches are disjoint, so the first stays the minimum while its `begin` advances.
-  PostBatch& batch = schedule_.front();
-  const std::uint32_t index = batch.begin++;
-  if (batch.begin == batch.end) {
-    std::pop_heap(schedule_.begin(), schedule_.end(), std::greater{});
-    schedule_.pop_back();
-    update_next_post_time();
-  }
-  return get_write(index);
-}
+PlannedWrite SendLedger::pop_scheduled_write() { return get_write(schedule_.pop_write()); }
 
 transport::WriteRequest SendLedger::make_request(const PlannedWrite& write, Picoseconds now) const {
   const Environment& environment = *leaf_->environment;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "nic/leaf_state.hpp"
+#include "nic/post_schedule.hpp"
 #include "transport/work.hpp"
 
 namespace spray::nic {
@@ -24,7 +25,7 @@ class SendLedger {
   // Schedules the writes of the leaf's current step.
   void start_step();
 
-  [[nodiscard]] Picoseconds get_next_post_time() const { return next_post_time_; }
+  [[nodiscard]] Picoseconds get_next_post_time() const { return schedule_.get_next_time(); }
 
   // Removes the next write from the schedule. The caller then calls record_post.
   workload::PlannedWrite pop_scheduled_write();
@@ -52,7 +53,7 @@ class SendLedger {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(next_post_time_, schedule_, writes_, states_, connections_);
+    archive(schedule_, writes_, states_, connections_);
   }
 
  private:
@@ -74,25 +75,14 @@ class SendLedger {
     std::uint32_t last_index = kNoIndex;  // Outgoing index of the last message in the step.
   };
 
-  // The writes [begin, end), all due at `time`.
-  struct PostBatch {
-    Picoseconds time;
-    std::uint32_t begin;
-    std::uint32_t end;
-
-    auto operator<=>(const PostBatch&) const = default;
-  };
-
   [[nodiscard]] workload::PlannedWrite get_write(std::uint32_t outgoing_index) const;
   static void close_connection(Connection& connection);
   void complete_write(const workload::PlannedWrite& write, WriteOutcome outcome, Picoseconds now);
   void activate_trigger(std::uint32_t traffic_block, std::uint32_t trigger, Picoseconds now);
-  void update_next_post_time();
 
-  Picoseconds next_post_time_ = kNever;
+  PostSchedule schedule_;
   LeafState* leaf_;
   NicId nic_;
-  std::vector<PostBatch> schedule_;      // A min-heap.
   std::vector<Write> writes_;            // By outgoing index.
   std::vector<WriteState> states_;       // By outgoing index.
   std::vector<Connection> connections_;  // By peer index.

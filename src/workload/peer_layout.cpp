@@ -50,14 +50,6 @@ std::map<PlaneMask, std::vector<NicId>> group_nics_by_planes(const TrafficBlock&
   return sets;
 }
 
-PeerEdge make_edge(NicId source, NicId destination, std::uint32_t position = 0) {
-  return {.source = source,
-          .destination = destination,
-          .outgoing_index = 0,
-          .incoming_index = 0,
-          .position = position};
-}
-
 std::vector<PeerEdge> draw_permutation(const TrafficBlock& block, const Topology& topology,
                                        std::uint64_t seed) {
   if (block.first_host == block.last_host) {
@@ -84,7 +76,7 @@ std::vector<PeerEdge> draw_permutation(const TrafficBlock& block, const Topology
       }
     }
     for (std::uint32_t index = 0; index < count; ++index) {
-      edges.push_back(make_edge(sources[index], destinations[index]));
+      edges.push_back({.source = sources[index], .destination = destinations[index]});
     }
   }
   return edges;
@@ -106,7 +98,7 @@ std::vector<PeerEdge> draw_incast(const TrafficBlock& block, const Topology& top
   std::vector<PeerEdge> edges;
   edges.reserve(block.sender_count);
   for (const NicId sender : std::span(senders).first(block.sender_count)) {
-    edges.push_back(make_edge(sender, block.receiver));
+    edges.push_back({.source = sender, .destination = block.receiver});
   }
   return edges;
 }
@@ -116,6 +108,7 @@ std::vector<PeerEdge> draw_incast(const TrafficBlock& block, const Topology& top
 PeerLayout::PeerLayout(const TrafficBlock& block, const Topology& topology, std::uint64_t seed)
     : is_ring_(block.pattern == TrafficPattern::kRing),
       nics_per_host_(topology.get_config().nics_per_host) {
+  std::vector<PeerEdge> edges;
   switch (block.pattern) {
     case TrafficPattern::kAllToAll:
     case TrafficPattern::kRing:
@@ -128,26 +121,29 @@ PeerLayout::PeerLayout(const TrafficBlock& block, const Topology& topology, std:
       }
       return;
     case TrafficPattern::kPermutation:
-      edges_ = draw_permutation(block, topology, seed);
+      edges = draw_permutation(block, topology, seed);
       break;
     case TrafficPattern::kIncast:
-      edges_ = draw_incast(block, topology, seed);
+      edges = draw_incast(block, topology, seed);
       break;
     case TrafficPattern::kList:
-      edges_.reserve(block.listed_writes.size());
+      edges.reserve(block.listed_writes.size());
       for (const ListedWrite& row : block.listed_writes) {
-        edges_.push_back(
-            make_edge(row.source, row.destination, static_cast<std::uint32_t>(edges_.size())));
+        edges.push_back({.source = row.source,
+                         .destination = row.destination,
+                         .position = static_cast<std::uint32_t>(edges.size()),
+                         .size = row.size,
+                         .start = row.start});
       }
       break;
   }
-  index_edges(topology.get_config().get_nic_count());
+  index_edges(std::move(edges), topology.get_config().get_nic_count());
 }
 
-void PeerLayout::index_edges(std::uint32_t nic_count) {
+void PeerLayout::index_edges(std::vector<PeerEdge> edges, std::uint32_t nic_count) {
   std::vector<std::uint32_t> outgoing_counts(nic_count);
   std::vector<std::uint32_t> incoming_counts(nic_count);
-  for (PeerEdge& edge : edges_) {
+  for (PeerEdge& edge : edges) {
     edge.outgoing_index = outgoing_counts[edge.source]++;
     edge.incoming_index = incoming_counts[edge.destination]++;
   }
@@ -164,16 +160,15 @@ void PeerLayout::index_edges(std::uint32_t nic_count) {
     }
   }
 
-  outgoing_.edge_indexes.resize(edges_.size());
-  incoming_.edge_indexes.resize(edges_.size());
-  for (std::uint32_t index = 0; index < edges_.size(); ++index) {
-    const PeerEdge& edge = edges_[index];
-    outgoing_.edge_indexes[outgoing_.offsets[member_indexes[edge.source]] + edge.outgoing_index] =
-        index;
-    incoming_
-        .edge_indexes[incoming_.offsets[member_indexes[edge.destination]] + edge.incoming_index] =
-        index;
+  incoming_.edges.resize(edges.size());
+  for (const PeerEdge& edge : edges) {
+    incoming_.edges[incoming_.offsets[member_indexes[edge.destination]] + edge.incoming_index] =
+        edge;
   }
+  if (!std::ranges::is_sorted(edges, {}, &PeerEdge::source)) {
+    std::ranges::stable_sort(edges, {}, &PeerEdge::source);
+  }
+  outgoing_.edges = std::move(edges);
 }
 
 HostGroup PeerLayout::get_group(std::uint32_t position) const {
@@ -194,7 +189,7 @@ PeerEdge PeerLayout::get_edge(std::uint32_t member, EdgeDirection direction,
                               std::uint32_t index) const {
   if (!has_groups()) {
     const Adjacency& adjacency = get_adjacency(direction);
-    return edges_[adjacency.edge_indexes[adjacency.offsets[member] + index]];
+    return adjacency.edges[adjacency.offsets[member] + index];
   }
   // Edge k goes from rank r to rank r + 1 + k, so it has the same index at both ends.
   const bool is_outgoing = direction == EdgeDirection::kOutgoing;

@@ -13,12 +13,15 @@ enum class EdgeDirection : std::uint8_t { kOutgoing, kIncoming };
 
 // One (source, destination) entry of a traffic block.
 struct PeerEdge {
-  NicId source;
-  NicId destination;
-  std::uint32_t outgoing_index;  // Among the block's edges from `source`.
-  std::uint32_t incoming_index;  // Among the block's edges to `destination`.
+  NicId source = 0;
+  NicId destination = 0;
+  std::uint32_t outgoing_index = 0;  // Among the block's edges from `source`.
+  std::uint32_t incoming_index = 0;  // Among the block's edges to `destination`.
   // All-to-all and ring: the destination host's position in the placement. List: the row index.
-  std::uint32_t position;
+  std::uint32_t position = 0;
+  // Copied from a list's row, so that describing a write costs one cache miss.
+  std::uint64_t size = 0;
+  Picoseconds start{0};
 };
 
 // The positions of one group's hosts in the placement.
@@ -47,22 +50,21 @@ class PeerLayout {
  private:
   // Stored edges, grouped by one of their ends.
   struct Adjacency {
-    std::vector<std::uint32_t> offsets;  // By member, into `edge_indexes`.
-    std::vector<std::uint32_t> edge_indexes;
+    std::vector<std::uint32_t> offsets;  // By member, into `edges`.
+    std::vector<PeerEdge> edges;
   };
 
   [[nodiscard]] bool has_groups() const { return group_size_ != 0; }
   [[nodiscard]] const Adjacency& get_adjacency(EdgeDirection direction) const {
     return direction == EdgeDirection::kOutgoing ? outgoing_ : incoming_;
   }
-  void index_edges(std::uint32_t nic_count);
+  void index_edges(std::vector<PeerEdge> edges, std::uint32_t nic_count);
 
   bool is_ring_;
   std::uint32_t nics_per_host_;
   std::uint32_t host_count_ = 0;
   std::uint32_t group_size_ = 0;
   std::vector<NicId> members_;  // With groups: by position, then by index in the host.
-  std::vector<PeerEdge> edges_;
   Adjacency outgoing_;
   Adjacency incoming_;
 };

@@ -154,28 +154,26 @@ PlannedWrite TrafficPlan::describe_write(std::uint32_t step, const Segment& segm
   const PeerEdge edge =
       block.layout.get_edge(segment.member, direction, index / block.writes_per_edge);
   const std::uint32_t ordinal = index % block.writes_per_edge;
-  const ListedWrite* row =
-      config.pattern == TrafficPattern::kList ? &config.listed_writes[edge.position] : nullptr;
+  const bool is_list = config.pattern == TrafficPattern::kList;
 
-  Picoseconds start = row == nullptr ? config.start : config.start + row->start;
+  Picoseconds start = config.start + edge.start;
   if (config.jitter.count() != 0) {
     const std::uint32_t host = edge.source / scenario_->fabric.nics_per_host;
     start += Picoseconds{static_cast<std::int64_t>(hash_values(block.jitter_seed, step, host) %
                                                    (config.jitter.count() + 1))};
   }
-  return {
-      .source = edge.source,
-      .destination = edge.destination,
-      .size = row == nullptr ? block.sizes.draw_size(step, block.layout, edge, ordinal) : row->size,
-      .start = start,
-      .traffic_block = block_index,
-      .round = ordinal / config.write_count,
-      .repetition = ordinal % config.write_count,
-      .outgoing_index = find_segment(edge.source, block_index).outgoing_begin +
-                        edge.outgoing_index * block.writes_per_edge + ordinal,
-      .incoming_index = find_segment(edge.destination, block_index).incoming_begin +
-                        edge.incoming_index * block.writes_per_edge + ordinal,
-      .row = row};
+  return {.source = edge.source,
+          .destination = edge.destination,
+          .size = is_list ? edge.size : block.sizes.draw_size(step, block.layout, edge, ordinal),
+          .start = start,
+          .traffic_block = block_index,
+          .round = ordinal / config.write_count,
+          .repetition = ordinal % config.write_count,
+          .outgoing_index = find_segment(edge.source, block_index).outgoing_begin +
+                            edge.outgoing_index * block.writes_per_edge + ordinal,
+          .incoming_index = find_segment(edge.destination, block_index).incoming_begin +
+                            edge.incoming_index * block.writes_per_edge + ordinal,
+          .row = config.trigger_count == 0 ? nullptr : &config.listed_writes[edge.position]};
 }
 
 TrafficLoad TrafficPlan::compute_load(const Segment& segment, EdgeDirection direction) const {
@@ -192,17 +190,15 @@ TrafficLoad TrafficPlan::compute_load(const Segment& segment, EdgeDirection dire
     return load;
   }
   // Rows are sorted by source and destination, so the rows of one connection are adjacent.
-  const ListedWrite* previous = nullptr;
+  PeerEdge previous;
   for (std::uint32_t index = 0; index < edge_count; ++index) {
-    const ListedWrite& row =
-        config.listed_writes[block.layout.get_edge(segment.member, direction, index).position];
-    load.payload_bytes += static_cast<double>(row.size) * block.writes_per_edge;
-    load.packet_count += static_cast<double>(count_packets(row.size, mtu)) * block.writes_per_edge;
-    if (previous != nullptr && previous->source == row.source &&
-        previous->destination == row.destination) {
+    const PeerEdge edge = block.layout.get_edge(segment.member, direction, index);
+    load.payload_bytes += static_cast<double>(edge.size) * block.writes_per_edge;
+    load.packet_count += static_cast<double>(count_packets(edge.size, mtu)) * block.writes_per_edge;
+    if (previous.source == edge.source && previous.destination == edge.destination) {
       --load.connection_count;
     }
-    previous = &row;
+    previous = edge;
   }
   return load;
 }

@@ -24,7 +24,7 @@ struct PlannedWrite {
   std::uint32_t repetition;      // Below TrafficBlock::write_count.
   std::uint32_t outgoing_index;  // Among the writes of `source`.
   std::uint32_t incoming_index;  // Among the writes to `destination`.
-  const ListedWrite* row;        // Null unless the pattern is a list.
+  const ListedWrite* row;        // Null unless the block is a list with triggers.
 };
 
 // Such as "the write of 4096 bytes from NIC 3 to NIC 9 (step 0, traffic block 1, round 0, write
