@@ -2,12 +2,11 @@
 
 #include <gtest/gtest.h>
 
-#include <filesystem>
-#include <fstream>
 #include <set>
 
 #include "scenario/parser.hpp"
 #include "scenario/writer.hpp"
+#include "support/temporary_directory.hpp"
 
 namespace spray::fuzz {
 namespace {
@@ -16,18 +15,13 @@ constexpr std::uint64_t kSeedCount = 300;
 
 // A failure is reported as a scenario file, so the file must give the same scenario back.
 TEST(ScenarioGeneratorTest, ScenarioFilesParseBack) {
-  const std::filesystem::path directory =
-      std::filesystem::path(testing::TempDir()) / ("spray-generator-" + std::to_string(getpid()));
-  std::filesystem::create_directories(directory);
+  const test::TemporaryDirectory directory;
   for (std::uint64_t seed = 1; seed <= kSeedCount; ++seed) {
     const Scenario scenario = generate_scenario(seed);
-    for (const ScenarioFile& file : format_scenario_files(scenario)) {
-      std::ofstream(directory / file.name) << file.contents;
-    }
-    ASSERT_TRUE(load_scenario(directory / "scenario.toml") == scenario)
+    save_scenario_files(format_scenario_files(scenario), directory.get_path());
+    ASSERT_TRUE(load_scenario(directory.get_path() / "scenario.toml") == scenario)
         << format_scenario(scenario);
   }
-  std::filesystem::remove_all(directory);
 }
 
 TEST(ScenarioGeneratorTest, CoversEveryPatternFaultAndPolicy) {
