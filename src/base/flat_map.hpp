@@ -27,6 +27,19 @@ class FlatMap {
     return const_cast<Value*>(std::as_const(*this).find(key));  // NOLINT(*-const-cast)
   }
 
+  // As find, without a search if `slot_hint` is right. Corrects the hint, which may have any value.
+  [[nodiscard]] Value* find(std::uint32_t key, std::uint32_t& slot_hint) {
+    if (slot_hint >= slots_.size() || slots_[slot_hint].key != key || !slots_[slot_hint].is_used)
+        [[unlikely]] {
+      if (slots_.empty()) {
+        return nullptr;
+      }
+      slot_hint = static_cast<std::uint32_t>(find_index(key));
+      return slots_[slot_hint].is_used ? &slots_[slot_hint].value : nullptr;
+    }
+    return &slots_[slot_hint].value;
+  }
+
   // Requires that `key` is absent.
   Value& insert(std::uint32_t key, const Value& value) {
     if (compute_slot_count(size_ + 1) > slots_.size()) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+
 #include "base/flat_array.hpp"
 #include "transport/bits.hpp"
 
@@ -15,7 +17,8 @@ struct PendingAck {
   Picoseconds open_time;
   Picoseconds arrival_offset_sum;  // Over `arrived`, from `open_time`.
   PlaneMask stripe_planes;
-  PlaneMask return_planes;  // Planes that delivered a member.
+  PlaneMask return_planes;        // Planes that delivered a member.
+  std::uint32_t connection_slot;  // A hint for FlatMap::find.
   std::uint8_t flags;
   MemberMask awaited;  // 0 once the ACK is sent.
   MemberMask arrived;
@@ -31,23 +34,33 @@ class AckCoalescer {
   // Bounds the search, and the memory, under a burst of trimmed headers.
   static constexpr std::uint32_t kMaxPendingCount = 64;
 
+  // Returns null if the stripe has no pending ACK, or rarely if a later stripe took its hint.
+  [[nodiscard]] PendingAck* find_by_hint(const PacketHeader& header) {
+    const auto position = static_cast<std::uint8_t>(
+        hints_[get_hint_index(header.source, header.data.stripe_id)] - closed_count_);
+    return position < pending_.get_size() && is_match(pending_[position], header)
+               ? &pending_[position]
+               : nullptr;
+  }
+
   [[nodiscard]] PendingAck* find(const PacketHeader& header) {
     for (std::uint32_t position = pending_.get_size(); position-- != 0;) {
-      PendingAck& ack = pending_[position];
-      if (ack.source == header.source && ack.sequence == header.sequence && ack.awaited != 0 &&
-          ack.stripe_id == header.data.stripe_id && ack.incarnation == header.incarnation &&
-          ack.stripe_planes == header.plane_mask) {
-        return &ack;
+      if (is_match(pending_[position], header)) {
+        return &pending_[position];
       }
     }
     return nullptr;
   }
 
-  PendingAck& open(const PendingAck& ack) { return pending_.append() = ack; }
+  PendingAck& open(const PendingAck& ack) {
+    hints_[get_hint_index(ack.source, ack.stripe_id)] =
+        static_cast<std::uint8_t>(closed_count_ + pending_.get_size());
+    return pending_.append() = ack;
+  }
 
   void close(PendingAck& ack) {
     ack.awaited = 0;
-    while (!pending_.is_empty() && pending_[0].awaited == 0) {
+    for (; !pending_.is_empty() && pending_[0].awaited == 0; ++closed_count_) {
       pending_.pop_front();
     }
   }
@@ -61,11 +74,25 @@ class AckCoalescer {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(pending_);
+    archive(pending_, closed_count_, hints_);
   }
 
  private:
+  static std::uint32_t get_hint_index(NicId source, std::uint32_t stripe_id) {
+    return (source * 0x9e3779b1 + stripe_id * 0x85ebca6b) >> 27;
+  }
+
+  static bool is_match(const PendingAck& ack, const PacketHeader& header) {
+    return ((ack.source ^ header.source) | (ack.sequence ^ header.sequence) |
+            (ack.stripe_id ^ header.data.stripe_id) | (ack.incarnation ^ header.incarnation) |
+            (ack.stripe_planes ^ header.plane_mask)) == 0 &&
+           ack.awaited != 0;
+  }
+
   RingQueue<PendingAck> pending_;
+  // Modulo 256: the ACKs that have left the queue, and that count plus a recent ACK's position.
+  std::uint8_t closed_count_ = 0;
+  std::array<std::uint8_t, 32> hints_{};
 };
 
 }  // namespace spray::transport

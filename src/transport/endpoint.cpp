@@ -37,21 +37,6 @@ std::uint32_t Endpoint::post_write(const WriteRequest& request, Picoseconds now)
   return incarnation;
 }
 
-std::optional<Placement> Endpoint::handle_packet(const PacketHeader& header, Member member,
-                                                 Picoseconds now) {
-  std::optional<Placement> placement;
-  if (header.kind == PacketKind::kData) {
-    placement = receiver_.handle_data(nic_, health_, header, member, now);
-    if (health_.has_due_timer(now)) {
-      health_.run_timers(nic_, header.source, now);
-    }
-  } else {
-    handle_control_packet(header, member, now);
-  }
-  update_deadline();
-  return placement;
-}
-
 void Endpoint::handle_control_packet(const PacketHeader& header, Member member, Picoseconds now) {
   switch (header.kind) {
     case PacketKind::kAck:
@@ -142,13 +127,6 @@ double Endpoint::get_window(NicId peer) const { return sender_.get_window(peer);
 std::size_t Endpoint::get_memory_size() const {
   return sizeof(*this) + receiver_.get_memory_size() + health_.get_memory_size() +
          sender_.get_memory_size() + nic_.get_memory_size();
-}
-
-void Endpoint::update_deadline() {
-  next_deadline_ = !nic_.control_packets.is_empty()
-                       ? Picoseconds{0}
-                       : std::min({receiver_.get_next_deadline(*nic_.profile),
-                                   sender_.get_next_timer_time(), sender_.get_next_send_time()});
 }
 
 }  // namespace spray::transport

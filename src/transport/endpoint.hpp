@@ -104,4 +104,26 @@ class Endpoint {
   NicContext nic_;
 };
 
+[[gnu::always_inline]] inline std::optional<Placement> Endpoint::handle_packet(
+    const PacketHeader& header, Member member, Picoseconds now) {
+  std::optional<Placement> placement;
+  if (header.kind == PacketKind::kData) {
+    placement = receiver_.handle_data(nic_, health_, header, member, now);
+    if (health_.has_due_timer(now)) {
+      health_.run_timers(nic_, header.source, now);
+    }
+  } else {
+    handle_control_packet(header, member, now);
+  }
+  update_deadline();
+  return placement;
+}
+
+inline void Endpoint::update_deadline() {
+  next_deadline_ = !nic_.control_packets.is_empty()
+                       ? Picoseconds{0}
+                       : std::min({receiver_.get_next_deadline(*nic_.profile),
+                                   sender_.get_next_timer_time(), sender_.get_next_send_time()});
+}
+
 }  // namespace spray::transport

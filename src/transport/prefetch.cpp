@@ -27,10 +27,7 @@ void Endpoint::prefetch_acknowledged_connection(const PacketHeader& header) cons
   }
 }
 
-void Receiver::prefetch_queues() const {
-  acks_.prefetch_pending();
-  regions_.prefetch(0);
-}
+void Receiver::prefetch_queues() const { acks_.prefetch_pending(); }
 
 void Sender::prefetch_queues() const {
   scheduler_.prefetch_order();

@@ -22,50 +22,26 @@ std::uint8_t encode_share(float share) { return static_cast<std::uint8_t>(share 
 
 }  // namespace
 
+bool Receiver::revoke_region(MemoryKey key) {
+  recent_region_.reset();
+  return regions_.erase(key);
+}
+
+bool Receiver::load_region(MemoryKey key) {
+  const Region* region = regions_.find(key);
+  if (region != nullptr) {
+    recent_key_ = key;
+    recent_region_ = *region;
+  }
+  return region != nullptr;
+}
+
 bool Receiver::register_region(MemoryKey key, std::uint64_t base_address, std::uint64_t size) {
   if (regions_.find(key) != nullptr) {
     return false;
   }
   regions_.insert(key, {base_address, size});
   return true;
-}
-
-std::optional<Placement> Receiver::handle_data(NicContext& nic, const PathHealth& health,
-                                               const PacketHeader& header, Member member,
-                                               Picoseconds now) {
-  PendingAck* ack = acks_.find(header);
-  if (ack == nullptr) {
-    ack = open_ack(nic, health, header, now);
-  }
-  Connection* connection = connections_.find(header.source);
-  if (ack == nullptr || connection->incarnation != header.incarnation) {
-    ++nic.counters.rejected_packets;
-    return std::nullopt;
-  }
-
-  const auto member_bit = static_cast<MemberMask>(1U << member.index);
-  std::optional<Placement> placement;
-  if ((member.marks & PacketMarks::kTrimmed) != 0) {
-    ack->trimmed |= member_bit;
-    if ((member.marks & PacketMarks::kTrimmedAtLastHop) != 0) {
-      ack->flags |= HeaderFlags::kTrimmedAtLastHop;
-    }
-  } else if ((member.marks & PacketMarks::kCorruptPayload) != 0) {
-    ack->corrupt |= member_bit;
-  } else {
-    if ((ack->arrived & member_bit) == 0) {
-      ack->arrived |= member_bit;
-      ack->arrival_offset_sum += now - ack->open_time;
-    }
-    ack->marked |= (member.marks & PacketMarks::kEcn) != 0 ? member_bit : MemberMask{0};
-    placement = place_packet(nic, *connection, *ack, header, member.index);
-  }
-  ack->return_planes |= PlaneMask{1} << member.plane;
-  ack->awaited &= static_cast<MemberMask>(~member_bit);
-  if (ack->awaited == 0) {
-    close_ack(nic, health, *ack, now);
-  }
-  return placement;
 }
 
 void Receiver::handle_query(NicContext& nic, const PathHealth& health, const PacketHeader& header,
@@ -130,6 +106,9 @@ Receiver::Connection* Receiver::open_connection(NicContext& nic, const PacketHea
 
 PendingAck* Receiver::open_ack(NicContext& nic, const PathHealth& health,
                                const PacketHeader& header, Picoseconds now) {
+  if (PendingAck* ack = acks_.find(header)) {
+    return ack;
+  }
   const DataFields& data = header.data;
   const std::uint32_t end_sequence =
       header.sequence - data.packet_index + nic.profile->count_packets(data.write_size);
@@ -146,37 +125,6 @@ PendingAck* Receiver::open_ack(NicContext& nic, const PathHealth& health,
   ack.awaited = make_member_mask(member_count) ^
                 tracker_.find_members(connection->placed, header.sequence, member_count);
   return &ack;
-}
-
-std::optional<Placement> Receiver::place_packet(NicContext& nic, Connection& connection,
-                                                PendingAck& ack, const PacketHeader& header,
-                                                std::uint32_t member_index) {
-  // The duplicate check comes first: the region of a completed write may be revoked by now.
-  const std::uint32_t sequence = header.sequence + member_index;
-  if (tracker_.contains(connection.placed, sequence)) {
-    ++nic.counters.spurious_packets;
-    return std::nullopt;
-  }
-  // Every packet is checked against the whole write, so a rejected write changes no byte.
-  const DataFields& data = header.data;
-  const Region* region = regions_.find(data.key);
-  if (region == nullptr || data.remote_offset > region->size ||
-      data.write_size > region->size - data.remote_offset) {
-    ack.status = static_cast<std::uint8_t>(region == nullptr ? WriteStatus::kInvalidKey
-                                                             : WriteStatus::kOutOfBounds);
-    ++nic.counters.rejected_packets;
-    return std::nullopt;
-  }
-
-  const std::uint32_t mtu = nic.profile->config.mtu;
-  const std::uint64_t write_offset = get_write_offset(header, member_index, mtu);
-  const std::uint32_t size = get_payload_size(header, member_index, mtu);
-  tracker_.insert(connection.placed, sequence);
-  if (write_offset + size == data.write_size && (header.flags & HeaderFlags::kHasImmediate) != 0) {
-    queue_delivery(connection, {data.write_size, sequence + 1, data.immediate, kNoIndex});
-  }
-  deliver_writes(nic, header.source, connection);
-  return Placement{region->base_address + data.remote_offset + write_offset, size};
 }
 
 void Receiver::queue_delivery(Connection& connection, const Delivery& delivery) {
@@ -251,7 +199,8 @@ void Receiver::record_congestion(const Profile& profile, std::uint32_t packet_co
 
 void Receiver::send_ack(NicContext& nic, const PathHealth& health, const PendingAck& ack,
                         std::uint32_t member_count, Picoseconds now) {
-  Connection& connection = *connections_.find(ack.source);
+  std::uint32_t slot_hint = ack.connection_slot;
+  Connection& connection = *connections_.find(ack.source, slot_hint);
   if (connection.incarnation != ack.incarnation) {
     return;
   }

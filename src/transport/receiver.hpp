@@ -17,7 +17,7 @@ class Receiver {
   explicit Receiver(const Profile& profile) : tracker_(profile.sequence_range) {}
 
   [[nodiscard]] bool register_region(MemoryKey key, std::uint64_t base_address, std::uint64_t size);
-  bool revoke_region(MemoryKey key) { return regions_.erase(key); }
+  bool revoke_region(MemoryKey key);
   void reserve_connections(std::uint32_t count) { connections_.reserve(count); }
 
   [[nodiscard]] std::optional<Placement> handle_data(NicContext& nic, const PathHealth& health,
@@ -41,6 +41,7 @@ class Receiver {
   void visit_state(Archive& archive) {
     archive(connections_, regions_, acks_, tracker_, deliveries_, sender_count_, trim_share_,
             mark_share_, next_ack_plane_);
+    recent_region_.reset();
   }
 
  private:
@@ -69,6 +70,12 @@ class Receiver {
   // Returns null for a packet of an earlier incarnation or beyond the sequence range.
   Connection* open_connection(NicContext& nic, const PacketHeader& header,
                               std::uint32_t unacknowledged_count, std::uint32_t end_sequence);
+  [[nodiscard]] const Region* find_region(MemoryKey key) {
+    return (recent_region_.has_value() && recent_key_ == key) || load_region(key) ? &*recent_region_
+                                                                                  : nullptr;
+  }
+  bool load_region(MemoryKey key);
+  // Returns the stripe's pending ACK, which it opens if there is none.
   PendingAck* open_ack(NicContext& nic, const PathHealth& health, const PacketHeader& header,
                        Picoseconds now);
   std::optional<Placement> place_packet(NicContext& nic, Connection& connection, PendingAck& ack,
@@ -84,7 +91,8 @@ class Receiver {
   void close_ack(NicContext& nic, const PathHealth& health, PendingAck& ack, Picoseconds now);
 
   FlatMap<Connection> connections_;
-  FlatMap<Region> regions_;
+  std::optional<Region> recent_region_;  // A copy of the region of `recent_key_`.
+  MemoryKey recent_key_ = 0;
   AckCoalescer acks_;
   std::uint32_t sender_count_ = 0;
   std::uint32_t next_ack_plane_ = 0;
@@ -92,6 +100,81 @@ class Receiver {
   float mark_share_ = 0;
   Pool<Delivery> deliveries_;
   SequenceTracker tracker_;
+  FlatMap<Region> regions_;
 };
+
+// The path of every data packet is inlined into the driver's loop.
+
+[[gnu::always_inline]] inline std::optional<Placement> Receiver::handle_data(
+    NicContext& nic, const PathHealth& health, const PacketHeader& header, Member member,
+    Picoseconds now) {
+  PendingAck* ack = acks_.find_by_hint(header);
+  if (ack == nullptr) {
+    ack = open_ack(nic, health, header, now);
+  }
+  Connection* connection =
+      ack != nullptr ? connections_.find(header.source, ack->connection_slot) : nullptr;
+  if (connection == nullptr || connection->incarnation != header.incarnation) [[unlikely]] {
+    ++nic.counters.rejected_packets;
+    return std::nullopt;
+  }
+
+  const auto member_bit = static_cast<MemberMask>(1U << member.index);
+  std::optional<Placement> placement;
+  if ((member.marks & PacketMarks::kTrimmed) != 0) [[unlikely]] {
+    ack->trimmed |= member_bit;
+    if ((member.marks & PacketMarks::kTrimmedAtLastHop) != 0) {
+      ack->flags |= HeaderFlags::kTrimmedAtLastHop;
+    }
+  } else if ((member.marks & PacketMarks::kCorruptPayload) != 0) [[unlikely]] {
+    ack->corrupt |= member_bit;
+  } else {
+    if ((ack->arrived & member_bit) == 0) {
+      ack->arrived |= member_bit;
+      ack->arrival_offset_sum += now - ack->open_time;
+    }
+    ack->marked |= (member.marks & PacketMarks::kEcn) != 0 ? member_bit : MemberMask{0};
+    placement = place_packet(nic, *connection, *ack, header, member.index);
+  }
+  ack->return_planes |= PlaneMask{1} << member.plane;
+  ack->awaited &= static_cast<MemberMask>(~member_bit);
+  if (ack->awaited == 0) {
+    close_ack(nic, health, *ack, now);
+  }
+  return placement;
+}
+
+[[gnu::always_inline]] inline std::optional<Placement> Receiver::place_packet(
+    NicContext& nic, Connection& connection, PendingAck& ack, const PacketHeader& header,
+    std::uint32_t member_index) {
+  // The duplicate check comes first: the region of a completed write may be revoked by now.
+  const std::uint32_t sequence = header.sequence + member_index;
+  if (tracker_.contains(connection.placed, sequence)) [[unlikely]] {
+    ++nic.counters.spurious_packets;
+    return std::nullopt;
+  }
+  // Every packet is checked against the whole write, so a rejected write changes no byte.
+  const DataFields& data = header.data;
+  const Region* region = find_region(data.key);
+  if (region == nullptr || data.remote_offset > region->size ||
+      data.write_size > region->size - data.remote_offset) [[unlikely]] {
+    ack.status = static_cast<std::uint8_t>(region == nullptr ? WriteStatus::kInvalidKey
+                                                             : WriteStatus::kOutOfBounds);
+    ++nic.counters.rejected_packets;
+    return std::nullopt;
+  }
+
+  const std::uint32_t mtu = nic.profile->config.mtu;
+  const std::uint64_t write_offset = get_write_offset(header, member_index, mtu);
+  const std::uint32_t size = get_payload_size(header, member_index, mtu);
+  tracker_.insert(connection.placed, sequence);
+  if (write_offset + size == data.write_size && (header.flags & HeaderFlags::kHasImmediate) != 0) {
+    queue_delivery(connection, {data.write_size, sequence + 1, data.immediate, kNoIndex});
+  }
+  if (connection.last_delivery != kNoIndex) {
+    deliver_writes(nic, header.source, connection);
+  }
+  return Placement{region->base_address + data.remote_offset + write_offset, size};
+}
 
 }  // namespace spray::transport
