@@ -150,7 +150,8 @@ Stripe decode_stripe(ByteReader& reader, std::uint32_t stripe_index, Prediction&
         read_salt(reader, key);
       }
     }
-    packets.push_back({key, stripe_index, port, plane, flags});
+    packets.push_back(
+        {.key = key, .stripe = stripe_index, .plane = plane, .flags = flags, .port = port});
     planes &= ~PlaneMask{1} << (plane % kMaxPlaneCount);
   }
   prediction.key = key;
