@@ -58,7 +58,7 @@ std::uint64_t estimate_model_memory_size(const Model& model) {
   for (const TrafficBlock& block : model.scenario.traffic) {
     row_count += block.listed_writes.size();
   }
-  return kProcessBaseSize + 2 * row_count * sizeof(ListedWrite) +
+  return kProcessBaseSize + 2 * row_count * (sizeof(ListedWrite) + sizeof(workload::PeerEdge)) +
          model.scenario.fabric.get_nic_count() *
              (kModelBytesPerNic + kModelBytesPerNicAndBlock * model.scenario.traffic.size());
 }

@@ -3,6 +3,20 @@
 #include "nic/leaf_nics.hpp"
 
 namespace spray::nic {
+namespace {
+
+// The constants are measured: hash tables, schedulers and records of packets in flight.
+std::uint64_t estimate_transport_memory_size(const workload::TrafficLoad& outgoing,
+                                             const workload::TrafficLoad& incoming) {
+  constexpr std::uint64_t kSendConnectionOverhead = 80;
+  constexpr std::uint64_t kQueuedWriteOverhead = 16;
+  constexpr std::uint64_t kReceiveConnectionSize = 64;
+  return outgoing.connection_count * (sizeof(transport::SendConnection) + kSendConnectionOverhead) +
+         outgoing.write_count * (sizeof(transport::QueuedWrite) + kQueuedWriteOverhead) +
+         incoming.connection_count * kReceiveConnectionSize;
+}
+
+}  // namespace
 
 Environment::Environment(const Scenario& run_scenario, const Topology& run_topology)
     : scenario(&run_scenario),
@@ -13,19 +27,21 @@ Environment::Environment(const Scenario& run_scenario, const Topology& run_topol
       host_schedule(run_scenario) {}
 
 std::uint64_t estimate_memory_size(const Environment& environment, std::span<const NicId> nics) {
-  constexpr std::uint64_t kTransportBytesPerConnectionEnd = 128;
   const workload::TrafficLoad outgoing = environment.plan.compute_outgoing_load(nics);
   const workload::TrafficLoad incoming = environment.plan.compute_incoming_load(nics);
-  std::uint64_t size =
-      nics.size() * sizeof(SimulatedNic) + SendLedger::estimate_memory_size(outgoing) +
-      incoming.write_count * sizeof(workload::ReceiverHalf) +
-      (outgoing.connection_count + incoming.connection_count) * kTransportBytesPerConnectionEnd;
+  std::uint64_t size = nics.size() * sizeof(SimulatedNic) +
+                       SendLedger::estimate_memory_size(outgoing) +
+                       incoming.write_count * sizeof(workload::ReceiverHalf) +
+                       estimate_transport_memory_size(outgoing, incoming);
   if (environment.scenario->job.payload == PayloadMode::kBytes) {
-    // A write in progress usually has one open page.
-    size += std::min(static_cast<std::uint64_t>(incoming.payload_bytes),
-                     incoming.connection_count * workload::PagedBuffer::get_page_size(
-                                                     environment.scenario->transport.mtu)) +
-            incoming.write_count * sizeof(workload::PagedBuffer);
+    size += incoming.write_count * sizeof(workload::PagedBuffer);
+    // A fault makes stripes of odd sizes, after which every second connection has an open page.
+    if (!environment.scenario->faults.empty()) {
+      size +=
+          std::min(static_cast<std::uint64_t>(incoming.payload_bytes),
+                   incoming.connection_count / 2 *
+                       workload::PagedBuffer::get_page_size(environment.scenario->transport.mtu));
+    }
   }
   return size;
 }

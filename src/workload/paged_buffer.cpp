@@ -3,15 +3,11 @@
 #include <algorithm>
 #include <cstring>
 
-#include "transport/packet.hpp"
 #include "workload/source_memory.hpp"
 
 namespace spray::workload {
 
-// One full stripe, whose members arrive together.
-std::uint32_t PagedBuffer::get_page_size(std::uint32_t mtu) {
-  return transport::kMaxStripeSize * mtu;
-}
+std::uint32_t PagedBuffer::get_page_size(std::uint32_t mtu) { return 2 * mtu; }
 
 bool PagedBuffer::copy_packet(const Layout& layout, std::uint64_t offset,
                               std::span<const std::byte> bytes) {

@@ -26,6 +26,7 @@ class PagedBuffer {
 
   [[nodiscard]] bool has_open_page() const { return !pages_.empty(); }
 
+  // Small, since an all-to-all can leave a page open on every connection.
   static std::uint32_t get_page_size(std::uint32_t mtu);
 
   template <typename Archive>

@@ -112,9 +112,10 @@ PeerLayout::PeerLayout(const TrafficBlock& block, const Topology& topology, std:
   switch (block.pattern) {
     case TrafficPattern::kAllToAll:
     case TrafficPattern::kRing:
-      host_count_ = block.last_host - block.first_host + 1;
-      group_size_ = block.group_size == 0 ? host_count_ : std::min(block.group_size, host_count_);
-      for (const std::uint32_t host : order_hosts(block, group_size_, seed)) {
+      group_size_ = block.last_host - block.first_host + 1;
+      group_size_ = block.group_size == 0 ? group_size_ : std::min(block.group_size, group_size_);
+      hosts_ = order_hosts(block, group_size_, seed);
+      for (const std::uint32_t host : hosts_) {
         for (std::uint32_t index = 0; index < nics_per_host_; ++index) {
           members_.push_back(host * nics_per_host_ + index);
         }
@@ -173,7 +174,7 @@ void PeerLayout::index_edges(std::vector<PeerEdge> edges, std::uint32_t nic_coun
 
 HostGroup PeerLayout::get_group(std::uint32_t position) const {
   const std::uint32_t begin = position - position % group_size_;
-  return {.begin = begin, .size = std::min(group_size_, host_count_ - begin)};
+  return {.begin = begin, .size = std::min(group_size_, get_host_count() - begin)};
 }
 
 std::uint32_t PeerLayout::get_edge_count(std::uint32_t member, EdgeDirection direction) const {
@@ -197,8 +198,8 @@ PeerEdge PeerLayout::get_edge(std::uint32_t member, EdgeDirection direction,
   const HostGroup group = get_group(position);
   const std::uint32_t distance = is_outgoing ? index + 1 : group.size - index - 1;
   const std::uint32_t peer_position =
-      group.begin + (position - group.begin + distance) % group.size;
-  const NicId peer = members_[peer_position * nics_per_host_ + member % nics_per_host_];
+      position + distance - (position + distance >= group.begin + group.size ? group.size : 0);
+  const NicId peer = hosts_[peer_position] * nics_per_host_ + member % nics_per_host_;
   return {.source = is_outgoing ? members_[member] : peer,
           .destination = is_outgoing ? peer : members_[member],
           .outgoing_index = index,

@@ -45,7 +45,9 @@ class PeerLayout {
 
   // These require all-to-all or ring.
   [[nodiscard]] HostGroup get_group(std::uint32_t position) const;
-  [[nodiscard]] std::uint32_t get_host_count() const { return host_count_; }
+  [[nodiscard]] std::uint32_t get_host_count() const {
+    return static_cast<std::uint32_t>(hosts_.size());
+  }
 
  private:
   // Stored edges, grouped by one of their ends.
@@ -62,9 +64,9 @@ class PeerLayout {
 
   bool is_ring_;
   std::uint32_t nics_per_host_;
-  std::uint32_t host_count_ = 0;
   std::uint32_t group_size_ = 0;
-  std::vector<NicId> members_;  // With groups: by position, then by index in the host.
+  std::vector<std::uint32_t> hosts_;  // By position.
+  std::vector<NicId> members_;        // With groups: by position, then by index in the host.
   Adjacency outgoing_;
   Adjacency incoming_;
 };

@@ -79,8 +79,9 @@ void TrafficPlan::index_segments(std::uint32_t nic_count) {
 
   std::vector<std::uint32_t> next_indexes = segment_offsets_;
   for (std::uint32_t block_index = 0; block_index < blocks_.size(); ++block_index) {
-    const Block& block = blocks_[block_index];
+    Block& block = blocks_[block_index];
     const std::span<const NicId> members = block.layout.get_members();
+    Segment first{};
     for (std::uint32_t member = 0; member < members.size(); ++member) {
       const NicId nic = members[member];
       const std::uint32_t index = next_indexes[nic]++;
@@ -96,6 +97,10 @@ void TrafficPlan::index_segments(std::uint32_t nic_count) {
           .outgoing_end = compute_end(previous.outgoing_end, EdgeDirection::kOutgoing),
           .incoming_begin = previous.incoming_end,
           .incoming_end = compute_end(previous.incoming_end, EdgeDirection::kIncoming)};
+      first = member == 0 ? segments_[index] : first;
+      block.is_aligned = block.is_aligned &&
+                         segments_[index].outgoing_begin == first.outgoing_begin &&
+                         segments_[index].incoming_begin == first.incoming_begin;
     }
   }
 }
@@ -162,6 +167,10 @@ PlannedWrite TrafficPlan::describe_write(std::uint32_t step, const Segment& segm
     start += Picoseconds{static_cast<std::int64_t>(hash_values(block.jitter_seed, step, host) %
                                                    (config.jitter.count() + 1))};
   }
+  const auto get_segment = [&](NicId nic, EdgeDirection own_direction) -> const Segment& {
+    return block.is_aligned || direction == own_direction ? segment
+                                                          : find_segment(nic, block_index);
+  };
   return {.source = edge.source,
           .destination = edge.destination,
           .size = is_list ? edge.size : block.sizes.draw_size(step, block.layout, edge, ordinal),
@@ -169,9 +178,9 @@ PlannedWrite TrafficPlan::describe_write(std::uint32_t step, const Segment& segm
           .traffic_block = block_index,
           .round = ordinal / config.write_count,
           .repetition = ordinal % config.write_count,
-          .outgoing_index = find_segment(edge.source, block_index).outgoing_begin +
+          .outgoing_index = get_segment(edge.source, EdgeDirection::kOutgoing).outgoing_begin +
                             edge.outgoing_index * block.writes_per_edge + ordinal,
-          .incoming_index = find_segment(edge.destination, block_index).incoming_begin +
+          .incoming_index = get_segment(edge.destination, EdgeDirection::kIncoming).incoming_begin +
                             edge.incoming_index * block.writes_per_edge + ordinal,
           .row = config.trigger_count == 0 ? nullptr : &config.listed_writes[edge.position]};
 }

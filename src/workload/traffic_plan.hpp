@@ -90,6 +90,8 @@ class TrafficPlan {
     WriteSizes sizes;
     std::uint64_t jitter_seed;
     std::uint32_t writes_per_edge;
+    // Whether all members have the same first indexes, so that no peer's segment has to be read.
+    bool is_aligned = true;
   };
 
   [[nodiscard]] std::span<const Segment> get_segments(NicId nic) const;
