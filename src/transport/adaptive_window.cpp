@@ -5,16 +5,14 @@
 namespace spray::transport {
 namespace {
 
-constexpr float kAverageGain = 0.25F;
 // Trim share from which a window jumps to the fair share.
 constexpr float kOverloadTrimShare = 0.25F;
 // The multiple of the fair share beyond which a window is open again.
 constexpr float kMaxShareMultiple = 4;
 
-// Trim shares, as multiples of Profile::target_trim_share. An open window starts to bind at the
-// first. The fair share is in equilibrium at the second. The decrease stops growing at the third,
-// since the report lags and a larger step would empty the queues.
-constexpr float kBindingTrimLevel = 2;
+// Trim shares, as multiples of Profile::target_trim_share. The fair share is in equilibrium at the
+// first. The decrease stops growing at the second, since the report lags and a larger step would
+// empty the queues.
 constexpr float kFairTrimLevel = 0.5F;
 constexpr float kMaxTrimLevel = 4;
 
@@ -27,9 +25,6 @@ Picoseconds scale_duration(Picoseconds duration, float factor) {
 void AdaptiveWindow::record_transmission(const Profile& profile, std::uint32_t packet_count,
                                          Picoseconds now) {
   const auto count = static_cast<float>(packet_count);
-  const float gap = packet_gap_ == 0 ? 1 : convert_to_float(now - last_send_time_);
-  packet_gap_ +=
-      kAverageGain * (gap - count * packet_gap_) / static_cast<float>(profile.stripe_size);
   last_send_time_ = now;
   if (fair_size_ == 0) {
     return;
@@ -44,8 +39,7 @@ void AdaptiveWindow::handle_feedback(NicContext& nic, const CongestionFeedback& 
   const Profile& profile = *nic.profile;
 
   const bool is_open = fair_size_ == 0;
-  if (feedback.sender_count == 0 ||
-      (is_open && feedback.trim_share < kBindingTrimLevel * profile.target_trim_share)) {
+  if (feedback.sender_count == 0 || (is_open && !is_binding(profile, feedback))) {
     return;
   }
   if (feedback.arrived_count != 0) {
@@ -56,7 +50,12 @@ void AdaptiveWindow::handle_feedback(NicContext& nic, const CongestionFeedback& 
                           feedback.relative_weight / static_cast<float>(feedback.sender_count);
   if (is_open) {
     // A connection that shares its NIC with many uses a small part of its window.
-    size_ = std::min(size_, std::max(fair_size, round_trip_ / packet_gap_));
+    const std::uint32_t reported_count = feedback.arrived_count + feedback.dropped_count;
+    const float used_size =
+        static_cast<float>(feedback.in_flight_count) - static_cast<float>(reported_count);
+    size_ = std::min(size_, std::max(fair_size, used_size));
+    round_trip_ = feedback.base_round_trip + convert_to_float(profile.target_delay);
+    last_send_time_ = now;
     fair_size_ = fair_size;
   }
   follow_fair_size(fair_size, now);

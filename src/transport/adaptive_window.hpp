@@ -15,8 +15,12 @@ namespace spray::transport {
 class AdaptiveWindow {
  public:
   AdaptiveWindow() = default;
-  AdaptiveWindow(const Profile& profile, Picoseconds base_round_trip)
-      : size_(profile.max_window), round_trip_(convert_to_float(base_round_trip)) {}
+  explicit AdaptiveWindow(const Profile& profile) : size_(profile.max_window) {}
+
+  // Whether `feedback` ends the state in which a window is open.
+  [[nodiscard]] static bool is_binding(const Profile& profile, const CongestionFeedback& feedback) {
+    return feedback.trim_share >= 2 * profile.target_trim_share;
+  }
 
   // Packets that may be sent as one stripe with `in_flight_count` outstanding; 0 if none.
   [[nodiscard]] std::uint32_t get_burst_limit(const Profile& profile,
@@ -57,7 +61,6 @@ class AdaptiveWindow {
   float size_ = 0;
   float fair_size_ = 0;   // 0 while the window is open.
   float round_trip_ = 0;  // Over which the window is paced.
-  float packet_gap_ = 0;  // Moving average of the time between packets sent.
 };
 
 }  // namespace spray::transport

@@ -29,9 +29,11 @@ inline float compute_window_correction(float drop_share, float mark_share) {
 // What one ACK, or one loss to congestion, says about the path. Times are in picoseconds.
 struct CongestionFeedback {
   Picoseconds send_time;
-  float base_round_trip = 0;
-  float relative_weight = 1;  // Of the connection, over the mean of the NIC's connections.
-  float queueing_delay = 0;   // Mean over the arrived packets.
+  float base_round_trip = 0;          // 0 on a host network.
+  float relative_weight = 1;          // Of the connection, over the mean of the NIC's connections.
+  float queueing_delay = 0;           // Mean over the arrived packets.
+  std::uint32_t in_flight_count = 0;  // Of the connection, the reported packets included.
+  std::uint32_t nic_in_flight_count = 0;
   std::uint32_t arrived_count = 0;
   std::uint32_t dropped_count = 0;  // Trimmed, or lost to a full queue.
   bool is_marked = false;

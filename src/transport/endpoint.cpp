@@ -122,7 +122,7 @@ bool Endpoint::is_placed(const PacketHeader& header, std::uint32_t member_index)
   return receiver_.is_placed(header, member_index);
 }
 
-double Endpoint::get_window(NicId peer) const { return sender_.get_window(peer); }
+double Endpoint::get_window(NicId peer) const { return sender_.get_window(*nic_.profile, peer); }
 
 std::size_t Endpoint::get_memory_size() const {
   return sizeof(*this) + receiver_.get_memory_size() + health_.get_memory_size() +

@@ -28,16 +28,15 @@ HostWindow::HostWindow(const Profile& profile)
       shortest_round_trip_(kUnmeasured) {}
 
 void HostWindow::handle_feedback(const Profile& profile, const CongestionFeedback& feedback,
-                                 std::uint32_t in_flight_count, Picoseconds now) {
-  peak_in_flight_ = std::max(peak_in_flight_, in_flight_count);
+                                 Picoseconds now) {
+  peak_in_flight_ = std::max(peak_in_flight_, feedback.in_flight_count);
   sample_count_ += feedback.arrived_count + feedback.dropped_count;
   lost_count_ += feedback.dropped_count;
   marked_count_ += feedback.is_marked ? feedback.arrived_count : 0;
   if (feedback.arrived_count == 0) {
     return;
   }
-  shortest_round_trip_ =
-      std::min(shortest_round_trip_, feedback.base_round_trip + feedback.queueing_delay);
+  shortest_round_trip_ = std::min(shortest_round_trip_, feedback.queueing_delay);
   if (feedback.send_time >= round_start_time_) {
     finish_round(profile);
     round_start_time_ = now;

@@ -20,9 +20,8 @@ class HostWindow {
     return static_cast<float>(in_flight_count) < size_ ? profile.stripe_size : 0;
   }
 
-  // The round trip of `feedback` is its base round trip plus its queueing delay.
-  void handle_feedback(const Profile& profile, const CongestionFeedback& feedback,
-                       std::uint32_t in_flight_count, Picoseconds now);
+  // The queueing delay of `feedback` is its whole round trip.
+  void handle_feedback(const Profile& profile, const CongestionFeedback& feedback, Picoseconds now);
 
   // Packets that had been declared lost arrived after all.
   void record_late_arrivals(std::uint32_t packet_count) {

@@ -2,14 +2,14 @@
 
 namespace spray::transport {
 
-void NicWindow::handle_feedback(const Profile& profile, const CongestionFeedback& feedback,
-                                std::uint32_t in_flight_count) {
+void NicWindow::handle_feedback(const Profile& profile, const CongestionFeedback& feedback) {
   const std::uint32_t dropped_count = feedback.is_dropped_at_last_hop ? 0 : feedback.dropped_count;
   const auto packet_count = static_cast<float>(feedback.arrived_count + dropped_count);
   if (packet_count == 0) {
     return;
   }
-  const float used_size = std::max(static_cast<float>(in_flight_count), profile.min_nic_window);
+  const float used_size =
+      std::max(static_cast<float>(feedback.nic_in_flight_count), profile.min_nic_window);
   if (dropped_count != 0) {
     size_ = std::min(size_, used_size);
   }

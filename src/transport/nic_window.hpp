@@ -27,8 +27,7 @@ class NicWindow {
         profile.fair_packet_time * (2 * slot_count) / (plane_count + profile.port_count);
   }
 
-  void handle_feedback(const Profile& profile, const CongestionFeedback& feedback,
-                       std::uint32_t in_flight_count);
+  void handle_feedback(const Profile& profile, const CongestionFeedback& feedback);
 
   // Whether the NIC's packets have lately met queues.
   [[nodiscard]] bool is_congested() const {

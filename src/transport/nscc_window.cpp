@@ -29,7 +29,7 @@ std::uint32_t NsccWindow::get_burst_limit(const Profile& profile,
 }
 
 void NsccWindow::handle_feedback(const Profile& profile, const CongestionFeedback& feedback,
-                                 std::uint32_t in_flight_count, Picoseconds now) {
+                                 Picoseconds now) {
   if (feedback.arrived_count + feedback.dropped_count == 0) {
     return;
   }
@@ -44,7 +44,7 @@ void NsccWindow::handle_feedback(const Profile& profile, const CongestionFeedbac
                     static_cast<float>(feedback.arrived_count + feedback.dropped_count) *
                     (delay - average_delay_);
 
-  if (!run_quick_adapt(profile, constants, feedback, in_flight_count, now)) {
+  if (!run_quick_adapt(profile, constants, feedback, now)) {
     size_ -= static_cast<float>(feedback.dropped_count);
     size_ = std::max(size_, 1.0F);
     if (feedback.arrived_count != 0) {
@@ -55,8 +55,7 @@ void NsccWindow::handle_feedback(const Profile& profile, const CongestionFeedbac
 }
 
 bool NsccWindow::run_quick_adapt(const Profile& profile, const Constants& constants,
-                                 const CongestionFeedback& feedback, std::uint32_t in_flight_count,
-                                 Picoseconds now) {
+                                 const CongestionFeedback& feedback, Picoseconds now) {
   period_delivered_count_ += feedback.arrived_count;
   is_quick_adapt_triggered_ |=
       feedback.dropped_count != 0 || feedback.queueing_delay > 4 * constants.target_delay;
@@ -74,7 +73,7 @@ bool NsccWindow::run_quick_adapt(const Profile& profile, const Constants& consta
                            delivered_count < get_max_size(profile) / 8;
   if (is_adapting) {
     size_ = delivered_count;
-    ignored_count_ = in_flight_count;
+    ignored_count_ = feedback.in_flight_count;
   }
   is_quick_adapt_triggered_ = false;
   period_delivered_count_ = 0;

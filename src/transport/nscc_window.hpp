@@ -14,8 +14,7 @@ class NsccWindow {
   // Packets that may be sent as one stripe with `in_flight_count` outstanding; 0 if none.
   [[nodiscard]] std::uint32_t get_burst_limit(const Profile& profile,
                                               std::uint32_t in_flight_count) const;
-  void handle_feedback(const Profile& profile, const CongestionFeedback& feedback,
-                       std::uint32_t in_flight_count, Picoseconds now);
+  void handle_feedback(const Profile& profile, const CongestionFeedback& feedback, Picoseconds now);
   [[nodiscard]] float get_size() const { return size_; }
 
  private:
@@ -26,8 +25,7 @@ class NsccWindow {
   }
   // Returns true if the feedback is to be ignored.
   bool run_quick_adapt(const Profile& profile, const Constants& constants,
-                       const CongestionFeedback& feedback, std::uint32_t in_flight_count,
-                       Picoseconds now);
+                       const CongestionFeedback& feedback, Picoseconds now);
   void handle_arrivals(const Profile& profile, const Constants& constants,
                        const CongestionFeedback& feedback, Picoseconds now);
 

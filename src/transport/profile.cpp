@@ -53,7 +53,8 @@ Profile::Profile(const TransportConfig& transport_config, const Topology& fabric
   target_delay = drain_time * 5 / 8;
   derive_common_constants();
 
-  if (fabric.spine_count < fabric.nics_per_leaf) {
+  if (fabric.spine_count < fabric.nics_per_leaf &&
+      config.congestion_control == CongestionControl::kAdaptive) {
     slot_time = packet_time * fabric.nics_per_leaf / fabric.spine_count;
     fair_packet_time =
         (packet_time + header_time / stripe_size) * fabric.nics_per_leaf / fabric.spine_count;
@@ -78,7 +79,6 @@ Profile::Profile(const TransportConfig& transport_config, const HostNetwork& net
   // The nominal round trip makes the largest window half of the buffer.
   drain_time = packet_time * std::max(network.buffer_size / (config.mtu + kHeaderSize), 4U);
   round_trip = drain_time / 4;
-  local_round_trip = round_trip;
 
   ack_delay = network.max_scheduling_delay / 50;
   reorder_margin = 4 * ack_delay;

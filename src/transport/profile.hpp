@@ -25,6 +25,14 @@ struct Profile {
 
   [[nodiscard]] NicLocation get_location(NicId nic) const;
 
+  // The round trip without queueing, or 0 if it is unknown.
+  [[nodiscard]] Picoseconds get_base_round_trip(bool is_same_leaf) const {
+    if (topology == nullptr) {
+      return Picoseconds{0};
+    }
+    return is_same_leaf ? local_round_trip : round_trip;
+  }
+
   // Packets in a write of `size` bytes; a 0-byte write has one.
   [[nodiscard]] std::uint32_t count_packets(std::uint64_t size) const {
     return size == 0 ? 1 : static_cast<std::uint32_t>((size - 1) / config.mtu + 1);

@@ -54,18 +54,8 @@ std::uint32_t Sender::open_connection(NicContext& nic, NicId peer) {
   connection.paths.peer = peer;
   connection.paths.leaf = profile.get_location(peer).leaf;
   connection.next_plane = static_cast<std::uint8_t>(nic.draw_below(profile.plane_count));
-  const Picoseconds round_trip =
-      connection.paths.leaf == nic.location.leaf ? profile.local_round_trip : profile.round_trip;
-  connection.window = AdaptiveWindow(profile, round_trip);
-  // On a host network this falls to the shortest round trip measured.
-  connection.base_round_trip =
-      convert_to_float(profile.topology != nullptr ? round_trip : profile.config.timeout);
+  connection.window = congestion_.add_connection(profile);
   path_selector_.add_connection(profile);
-  if (profile.topology == nullptr) {
-    host_windows_.emplace_back(profile);
-  } else if (profile.config.congestion_control == CongestionControl::kNscc) {
-    nscc_windows_.emplace_back(profile);
-  }
   unused_incarnation_ = std::max(unused_incarnation_, first_incarnation_ + 1);
   ++nic.counters.opened_connections;
   return connection_indices_.insert(peer, static_cast<std::uint32_t>(connections_.size() - 1));
@@ -124,16 +114,9 @@ void Sender::fail_connection(NicContext& nic, std::uint32_t connection_index, Wr
   wake_transmission();
 }
 
-double Sender::get_window(NicId peer) const {
+double Sender::get_window(const Profile& profile, NicId peer) const {
   const std::uint32_t* index = connection_indices_.find(peer);
-  if (index == nullptr) {
-    return 0;
-  }
-  if (!host_windows_.empty()) {
-    return host_windows_[*index].get_size();
-  }
-  return nscc_windows_.empty() ? connections_[*index].window.get_size()
-                               : nscc_windows_[*index].get_size();
+  return index == nullptr ? 0 : congestion_.get_window_size(profile, connections_[*index].window);
 }
 
 std::size_t Sender::get_memory_size() const {
@@ -141,8 +124,7 @@ std::size_t Sender::get_memory_size() const {
          repair_queue_.get_memory_size() + paced_connections_.get_memory_size() +
          posted_writes_.get_memory_size() + loss_detector_.get_memory_size() +
          silence_timers_.get_memory_size() + path_selector_.get_memory_size() +
-         nscc_windows_.get_memory_size() + host_windows_.get_memory_size() +
-         connection_indices_.get_memory_size();
+         congestion_.get_memory_size() + connection_indices_.get_memory_size();
 }
 
 }  // namespace spray::transport

@@ -1,49 +1,21 @@
 #pragma once
 
 #include "base/flat_map.hpp"
-#include "transport/adaptive_window.hpp"
-#include "transport/host_window.hpp"
 #include "transport/loss_detector.hpp"
-#include "transport/nic_window.hpp"
-#include "transport/nscc_window.hpp"
 #include "transport/path_selector.hpp"
 #include "transport/post_batch.hpp"
 #include "transport/scheduler.hpp"
-#include "transport/write_queue.hpp"
+#include "transport/send_connection.hpp"
 
 namespace spray::transport {
 
-struct SendConnection {
-  WriteQueue writes;
-  std::uint32_t incarnation = 0;
-  PeerPaths paths;
-  AdaptiveWindow window;
-
-  // Each stripe advances `schedule_key` in inverse proportion to `weight`, the backlog at the
-  // latest post, so that writes posted together finish together and every receiver's load is even.
-  std::uint64_t schedule_key = 0;
-  std::uint32_t weight = 0;
-  float base_round_trip = 0;  // In picoseconds.
-
-  Picoseconds last_answer_time{0};
-  Picoseconds last_progress_time{0};
-  std::uint32_t first_repair = kNoIndex;  // Stripes with lost members.
-  std::uint32_t last_repair = kNoIndex;
-  std::uint16_t in_flight_count = 0;
-  std::int8_t turn_slot_count = 0;  // Used of the current turn; negative if the last ended early.
-  std::uint8_t next_plane = 0;
-  bool is_scheduled = false;  // In the scheduler, or waiting to enter it.
-  bool is_in_repair_queue = false;
-  bool is_silent = false;  // The peer has stopped answering: only probes are sent.
-  bool has_silence_timer = false;
-};
-
 // The sending half of an endpoint. sender.cpp has the life cycle of writes and connections,
-// sender_transmit.cpp the choice of what to send, and sender_feedback.cpp ACKs and timers.
+// sender_transmit.cpp the choice of what to send, sender_feedback.cpp ACKs, and sender_timers.cpp
+// what happens when they do not come.
 class Sender {
  public:
   Sender(const Profile& profile, std::uint32_t first_incarnation)
-      : nic_window_(profile),
+      : congestion_(profile),
         loss_detector_(profile),
         first_incarnation_(first_incarnation),
         unused_incarnation_(first_incarnation) {}
@@ -78,16 +50,15 @@ class Sender {
   void prefetch_next_connections(std::uint32_t turn_count) const;
   void prefetch_next_writes(std::uint32_t turn_count) const;
   [[nodiscard]] std::uint32_t get_unused_incarnation() const { return unused_incarnation_; }
-  [[nodiscard]] double get_window(NicId peer) const;
+  [[nodiscard]] double get_window(const Profile& profile, NicId peer) const;
   [[nodiscard]] std::size_t get_memory_size() const;
 
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(next_send_time_, port_ready_time_, virtual_time_, mean_weight_, weight_sample_count_,
-            in_flight_count_, nic_window_, connections_, writes_, scheduler_, repair_queue_,
+            in_flight_count_, congestion_, connections_, writes_, scheduler_, repair_queue_,
             paced_connections_, posted_writes_, loss_detector_, silence_timers_, path_selector_,
-            nscc_windows_, host_windows_, connection_indices_, first_incarnation_,
-            unused_incarnation_);
+            connection_indices_, first_incarnation_, unused_incarnation_);
   }
 
  private:
@@ -120,8 +91,6 @@ class Sender {
                       Stripe& stripe);
   Turn take_turn(NicContext& nic, const PathHealth& health, std::uint32_t connection_index,
                  SendOpportunity& opportunity, Stripe& stripe);
-  [[nodiscard]] std::uint32_t get_burst_limit(const Profile& profile,
-                                              std::uint32_t connection_index) const;
   SentStripe* find_repair(SendConnection& connection);
   void emit_stripe(NicContext& nic, const SentStripe& sent, Stripe& stripe);
 
@@ -136,6 +105,8 @@ class Sender {
                    MemberMask members, Picoseconds now);
   void release_if_resolved(std::uint32_t stripe_id);
   void repair_cumulative_sequence(std::uint32_t connection_index, Picoseconds now);
+
+  // sender_timers.cpp
   void send_query(NicContext& nic, const PathHealth& health, std::uint32_t stripe_id);
   void declare_loss(NicContext& nic, PathHealth& health, std::uint32_t stripe_id, Picoseconds now);
   void confirm_host_loss(NicContext& nic, PathHealth& health, std::uint32_t stripe_id,
@@ -152,7 +123,7 @@ class Sender {
   float mean_weight_ = 0;
   std::uint32_t weight_sample_count_ = 0;
   std::uint32_t in_flight_count_ = 0;  // Late stripes excluded, so a dead peer blocks no other.
-  NicWindow nic_window_;
+  CongestionController congestion_;
   FlatArray<SendConnection> connections_;
   WritePool writes_;
   Scheduler scheduler_;
@@ -162,8 +133,6 @@ class Sender {
   LossDetector loss_detector_;
   IndexHeap<Picoseconds> silence_timers_;
   PathSelector path_selector_;
-  FlatArray<NsccWindow> nscc_windows_;  // One for each connection, with that policy.
-  FlatArray<HostWindow> host_windows_;  // The same, on a host network.
   FlatMap<std::uint32_t> connection_indices_;
   std::uint32_t first_incarnation_;
   std::uint32_t unused_incarnation_;  // Above every incarnation so far.

@@ -47,7 +47,8 @@ bool Sender::poll_data(NicContext& nic, const PathHealth& health, Picoseconds no
     }
   }
   next_send_time_ = paced_connections_.is_empty() ? kNever : paced_connections_.get_top().key;
-  if (const Picoseconds fair_time = nic_window_.get_next_send_time(in_flight_count_);
+  if (const Picoseconds fair_time =
+          congestion_.get_nic_window().get_next_send_time(in_flight_count_);
       fair_time > now && !(scheduler_.is_empty() && repair_queue_.is_empty())) {
     next_send_time_ = std::min(next_send_time_, fair_time);
   }
@@ -144,7 +145,7 @@ bool Sender::poll_scheduler(NicContext& nic, const PathHealth& health, SendOppor
     if (turn == Turn::kBlocked) {
       connection.is_scheduled = false;
     } else if (turn == Turn::kPaced) {
-      paced_connections_.push(connection.window.get_next_send_time(), index);
+      paced_connections_.push(congestion_.get_limit(profile, connection.window, 0).time, index);
     } else {
       const PlaneMask planes =
           PathSelector::get_peer_planes(nic, connection.paths, opportunity.usable_planes);
@@ -163,21 +164,22 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
   SendConnection& connection = connections_[connection_index];
   SentStripe* repair = connection.first_repair == kNoIndex ? nullptr : find_repair(connection);
   const std::uint32_t first_member = repair != nullptr ? find_lowest_bit(repair->lost) : 0;
-  const bool is_adaptive = nscc_windows_.empty() && host_windows_.empty();
+  const SendLimit limit =
+      congestion_.get_limit(profile, connection.window, connection.in_flight_count);
+  NicWindow& nic_window = congestion_.get_nic_window();
   const std::uint32_t max_count = std::min(
       repair != nullptr
           ? static_cast<std::uint32_t>(std::countr_one(std::uint32_t{repair->lost} >> first_member))
           : connection.writes.count_sendable_packets(writes_, profile.sequence_range),
-      get_burst_limit(profile, connection_index));
+      limit.packet_count);
   if (max_count == 0 || connection.is_silent) {
     return Turn::kBlocked;
   }
-  if (connection.window.get_next_send_time() > opportunity.now) {
+  if (limit.time > opportunity.now) {
     return Turn::kPaced;
   }
   if (!loss_detector_.can_add_stripe(repair != nullptr) ||
-      (nscc_windows_.empty() &&
-       nic_window_.get_next_send_time(in_flight_count_) > opportunity.now)) {
+      nic_window.get_next_send_time(in_flight_count_) > opportunity.now) {
     return Turn::kWaiting;
   }
   PortPacer::ReadyPorts ready = opportunity.ready;
@@ -200,14 +202,14 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
                            ? kNoIndex
                            : writes_[connection.writes.get_current_index()].spines.get_spine(),
       .has_other_peers = scheduler_.get_size() + paced_connections_.get_size() > 1,
-      .is_congested = nic_window_.is_congested(),
+      .is_congested = nic_window.is_congested(),
       .now = opportunity.now};
   const Route route = path_selector_.select_route(nic, health, connection.paths, request);
   nic.ports.occupy_ports(route.idle_planes, opportunity.now, profile.slot_time);
   if (route.planes == 0) {
     opportunity.ready.planes &= ~route.idle_planes;
-    nic_window_.record_transmission(profile, count_bits(route.idle_planes), count_bits(peer_planes),
-                                    opportunity.now);
+    nic_window.record_transmission(profile, count_bits(route.idle_planes), count_bits(peer_planes),
+                                   opportunity.now);
     return Turn::kNoPort;
   }
   SentStripe sent;
@@ -250,11 +252,9 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
   connection.in_flight_count =
       static_cast<std::uint16_t>(connection.in_flight_count + packet_count);
   in_flight_count_ += packet_count;
-  if (is_adaptive) {
-    connection.window.record_transmission(profile, packet_count, opportunity.now);
-    nic_window_.record_transmission(profile, packet_count + count_bits(route.idle_planes),
-                                    count_bits(peer_planes), opportunity.now);
-  }
+  congestion_.record_transmission(profile, connection.window, packet_count, opportunity.now);
+  nic_window.record_transmission(profile, packet_count + count_bits(route.idle_planes),
+                                 count_bits(peer_planes), opportunity.now);
   emit_stripe(nic, sent, stripe);
   if (repair != nullptr && find_repair(connection) != nullptr) {
     schedule_connection(connection_index);
@@ -263,17 +263,6 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
     PathHealth::probe_peer_planes(nic, connection.paths, opportunity.now);
   }
   return is_turn_finished ? Turn::kFinished : Turn::kSent;
-}
-
-std::uint32_t Sender::get_burst_limit(const Profile& profile,
-                                      std::uint32_t connection_index) const {
-  const SendConnection& connection = connections_[connection_index];
-  if (!host_windows_.empty()) {
-    return host_windows_[connection_index].get_burst_limit(profile, connection.in_flight_count);
-  }
-  return nscc_windows_.empty()
-             ? connection.window.get_burst_limit(profile, connection.in_flight_count)
-             : nscc_windows_[connection_index].get_burst_limit(profile, connection.in_flight_count);
 }
 
 SentStripe* Sender::find_repair(SendConnection& connection) {

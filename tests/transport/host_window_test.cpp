@@ -22,11 +22,12 @@ class HostWindowTest : public testing::Test {
       now_ += Picoseconds{static_cast<std::int64_t>(round_trip)};
       window_.handle_feedback(profile_,
                               {.send_time = send_time,
-                               .base_round_trip = round_trip,
+                               .queueing_delay = round_trip,
+                               .in_flight_count = static_cast<std::uint32_t>(in_flight),
                                .arrived_count = static_cast<std::uint32_t>(accepted),
                                .dropped_count = static_cast<std::uint32_t>(in_flight - accepted),
                                .is_marked = is_marking_ && round_trip > base_round_trip_},
-                              static_cast<std::uint32_t>(in_flight), now_);
+                              now_);
     }
   }
 

@@ -1,0 +1,83 @@
+#pragma once
+
+#include "transport/adaptive_window.hpp"
+#include "transport/host_window.hpp"
+#include "transport/nic_window.hpp"
+#include "transport/nscc_window.hpp"
+
+namespace spray::transport {
+
+// What a connection keeps of its congestion control.
+struct WindowHandle {
+  // In the table of the profile's policy. The adaptive policy adds an entry only once the
+  // connection meets congestion.
+  std::uint32_t index = kNoIndex;
+};
+
+struct SendLimit {
+  std::uint32_t packet_count;  // Of the next stripe; 0 until an ACK arrives.
+  Picoseconds time;            // The earliest for that stripe.
+};
+
+// The congestion windows of one NIC, under the policy of its profile.
+class CongestionController {
+ public:
+  explicit CongestionController(const Profile& profile) : nic_window_(profile) {}
+
+  [[nodiscard]] WindowHandle add_connection(const Profile& profile);
+
+  [[nodiscard]] SendLimit get_limit(const Profile& profile, WindowHandle window,
+                                    std::uint32_t in_flight_count) const {
+    if (window.index == kNoIndex) {
+      const bool is_open = static_cast<float>(in_flight_count) < profile.max_window;
+      return {is_open ? profile.stripe_size : 0, Picoseconds{0}};
+    }
+    return get_window_limit(profile, window, in_flight_count);
+  }
+
+  void record_transmission(const Profile& profile, WindowHandle window, std::uint32_t packet_count,
+                           Picoseconds now) {
+    if (window.index != kNoIndex && !adaptive_windows_.empty()) {
+      adaptive_windows_[window.index].record_transmission(profile, packet_count, now);
+    }
+  }
+
+  void handle_feedback(NicContext& nic, WindowHandle& window, const CongestionFeedback& feedback,
+                       Picoseconds now);
+
+  // Packets that had been declared lost arrived after all.
+  void record_late_arrivals(WindowHandle window, std::uint32_t packet_count) {
+    if (!host_windows_.empty()) {
+      host_windows_[window.index].record_late_arrivals(packet_count);
+    }
+  }
+
+  [[nodiscard]] bool has_overload_since(WindowHandle window, Picoseconds time) const {
+    return window.index != kNoIndex && !adaptive_windows_.empty() &&
+           adaptive_windows_[window.index].has_overload_since(time);
+  }
+
+  NicWindow& get_nic_window() { return nic_window_; }
+  [[nodiscard]] float get_window_size(const Profile& profile, WindowHandle window) const;
+  [[nodiscard]] std::size_t get_memory_size() const {
+    return adaptive_windows_.get_memory_size() + nscc_windows_.get_memory_size() +
+           host_windows_.get_memory_size();
+  }
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(nic_window_, adaptive_windows_, nscc_windows_, host_windows_);
+  }
+
+ private:
+  [[nodiscard]] SendLimit get_window_limit(const Profile& profile, WindowHandle window,
+                                           std::uint32_t in_flight_count) const;
+
+  NicWindow nic_window_;
+  // At most one of these tables has entries.
+  FlatArray<AdaptiveWindow> adaptive_windows_;
+  FlatArray<NsccWindow> nscc_windows_;
+  FlatArray<HostWindow> host_windows_;
+};
+
+}  // namespace spray::transport

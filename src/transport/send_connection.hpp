@@ -1,0 +1,35 @@
+#pragma once
+
+#include "transport/congestion_controller.hpp"
+#include "transport/path_health.hpp"
+#include "transport/write_queue.hpp"
+
+namespace spray::transport {
+
+// The sender's state of one connection: two cache lines.
+struct alignas(64) SendConnection {
+  WriteQueue writes;
+  std::uint32_t incarnation = 0;
+  PeerPaths paths;
+
+  // Each stripe advances `schedule_key` in inverse proportion to `weight`, the backlog at the
+  // latest post, so that writes posted together finish together and every receiver's load is even.
+  std::uint64_t schedule_key = 0;
+  std::uint32_t weight = 0;
+  WindowHandle window;
+
+  Picoseconds last_answer_time{0};
+  Picoseconds last_progress_time{0};
+  std::uint32_t first_repair = kNoIndex;  // Stripes with lost members.
+  std::uint32_t last_repair = kNoIndex;
+  std::uint16_t in_flight_count = 0;
+  std::int8_t turn_slot_count = 0;  // Used of the current turn; negative if the last ended early.
+  std::uint8_t next_plane = 0;
+  bool is_scheduled = false;  // In the scheduler, or waiting to enter it.
+  bool is_in_repair_queue = false;
+  bool is_silent = false;  // The peer has stopped answering: only probes are sent.
+  bool has_silence_timer = false;
+};
+static_assert(sizeof(SendConnection) == 128);
+
+}  // namespace spray::transport

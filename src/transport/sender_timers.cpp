@@ -1,0 +1,212 @@
+#include <utility>
+
+#include "transport/sender.hpp"
+
+namespace spray::transport {
+namespace {
+
+// A peer that answers, while no data reaches it, fails a connection after this many timeouts.
+constexpr std::int64_t kProgressTimeoutFactor = 2;
+
+// Loss deadlines without progress after which a connection backs off.
+constexpr std::int64_t kStallDeadlineCount = 4;
+
+// Probes in one timeout at least, for a path that loses most of them.
+constexpr std::int64_t kMinProbeCount = 128;
+
+}  // namespace
+
+void Sender::handle_probe_reply(NicContext& nic, PathHealth& health, const PacketHeader& header,
+                                std::uint32_t plane, Picoseconds now) {
+  const std::uint32_t* index = connection_indices_.find(header.source);
+  health.handle_probe_reply(nic, index != nullptr ? &connections_[*index].paths : nullptr, header,
+                            plane, now);
+  if (index != nullptr) {
+    SendConnection& connection = connections_[*index];
+    connection.last_answer_time = now;
+    if (std::exchange(connection.is_silent, false)) {
+      connection.paths.has_verified_route = true;
+      connection.paths.verified_plane = static_cast<std::uint8_t>(plane);
+      connection.paths.verified_label = header.label;
+      // The only route left may be slower than the deadline.
+      if (nic.profile->topology != nullptr) {
+        loss_detector_.record_probe_round_trip(now - Picoseconds{header.probe.send_time_ps});
+      }
+    }
+    schedule_connection(*index);
+  }
+  wake_ports();
+}
+
+void Sender::run_timers(NicContext& nic, PathHealth& health, Picoseconds now) {
+  while (const auto expiry = loss_detector_.poll_expiry(*nic.profile, now)) {
+    SentStripe& stripe = loss_detector_.get_stripe(expiry->stripe_id);
+    const std::uint32_t index = stripe.connection_index;
+    resolve_members(stripe, connections_[index].writes.find_acknowledged_members(stripe.sequence));
+    if (expiry->action == LossDetector::Action::kConfirmLoss) {
+      const PlaneMask planes = get_member_planes(stripe.planes, std::exchange(stripe.suspected, 0));
+      health.report_losses(nic, connections_[index].paths, planes, stripe.label, now);
+    }
+    if (stripe.is_in_nic_window) {
+      stripe.is_in_nic_window = false;
+      in_flight_count_ -= count_bits(stripe.outstanding);
+    }
+    if (stripe.outstanding == 0) {
+      release_if_resolved(expiry->stripe_id);
+      repair_cumulative_sequence(index, now);
+    } else if (expiry->action == LossDetector::Action::kQuery) {
+      send_query(nic, health, expiry->stripe_id);
+    } else {
+      declare_loss(nic, health, expiry->stripe_id, now);
+    }
+    schedule_connection(index);
+  }
+  while (!silence_timers_.is_empty() && silence_timers_.get_top().key <= now) {
+    probe_silent_peer(nic, silence_timers_.pop().index, now);
+  }
+}
+
+void Sender::send_query(NicContext& nic, const PathHealth& health, std::uint32_t stripe_id) {
+  const SentStripe& stripe = loss_detector_.get_stripe(stripe_id);
+  SendConnection& connection = connections_[stripe.connection_index];
+  // Queries would only add to an overload, which explains the delay.
+  if (connection.is_silent || congestion_.has_overload_since(connection.window, stripe.send_time)) {
+    return;
+  }
+  const bool has_answered = connection.last_answer_time > stripe.send_time;
+  const PlaneMask peer_planes =
+      PathSelector::get_peer_planes(nic, connection.paths, health.get_usable_planes(nic));
+  const PlaneMask planes =
+      select_nonempty(peer_planes & ~connection.paths.loss_runs.get_suspect_planes(), peer_planes);
+  // Two planes, since a fault that loses ACKs loses queries too; all, if the peer may be cut off.
+  const std::uint32_t plane_count = stripe.query_count > 1 && !has_answered ? kMaxStripeSize : 2;
+  PacketHeader& header = nic.queue_control_packet(
+      PacketKind::kQuery, connection.paths.peer, nic.ports.take_in_rotation(planes, plane_count),
+      connection.paths.has_verified_route ? connection.paths.verified_label
+                                          : nic.draw_below(nic.profile->label_count));
+  // Members below the cumulative sequence are resolved, but the first of them may be among those.
+  const std::int32_t unacknowledged_count =
+      compute_distance(connection.writes.get_acknowledged_sequence(), stripe.sequence);
+  header.flags = stripe.generation & HeaderFlags::kGenerationMask;
+  header.incarnation = connection.incarnation;
+  header.sequence = stripe.sequence;
+  header.query = {
+      .end_sequence = writes_[stripe.write_index].get_end_sequence(),
+      .unacknowledged_count = static_cast<std::uint16_t>(std::max(unacknowledged_count, 0)),
+      .stripe_id = static_cast<std::uint16_t>(stripe_id),
+      .member_count = count_bits(stripe.planes)};
+}
+
+void Sender::declare_loss(NicContext& nic, PathHealth& health, std::uint32_t stripe_id,
+                          Picoseconds now) {
+  const Profile& profile = *nic.profile;
+  SentStripe& stripe = loss_detector_.get_stripe(stripe_id);
+  const std::uint32_t index = stripe.connection_index;
+  SendConnection& connection = connections_[index];
+  if ((now - connection.last_progress_time) / kProgressTimeoutFactor >= profile.config.timeout) {
+    fail_connection(nic, index, WriteStatus::kTimeout);
+    return;
+  }
+  if (profile.topology == nullptr) {
+    confirm_host_loss(nic, health, stripe_id, now);
+    return;
+  }
+  const bool is_whole_stripe = count_bits(stripe.outstanding) > 1 &&
+                               stripe.outstanding == make_member_mask(count_bits(stripe.planes));
+  if (connection.last_answer_time <= stripe.send_time) {
+    begin_silence(nic, index, now);
+  } else if (stripe.has_congestion ||
+             congestion_.has_overload_since(connection.window, stripe.send_time) ||
+             (is_whole_stripe && !profile.has_trimming)) {
+    stripe.has_congestion = true;
+    handle_congestion(
+        nic, index,
+        {.send_time = stripe.send_time, .dropped_count = count_bits(stripe.outstanding)}, now);
+  } else {
+    blame_paths(nic, health, stripe, stripe.outstanding, now);
+    if (stripe.has_sibling) {
+      // It may be only their ACK that was lost.
+      send_query(nic, health, stripe_id);
+      stripe.suspected = stripe.outstanding;
+      loss_detector_.await_suspected_members(profile, stripe_id, now);
+    } else {
+      health.report_losses(nic, connection.paths,
+                           get_member_planes(stripe.planes, stripe.outstanding), stripe.label, now);
+    }
+  }
+  // Repeats that keep failing back off like probes, although the peer answers.
+  if (now - connection.last_progress_time > kStallDeadlineCount * profile.loss_deadline &&
+      !stripe.has_congestion) {
+    begin_silence(nic, index, now);
+  }
+  mark_lost(nic, stripe_id, stripe.outstanding, now);
+}
+
+// A host's delay has no bound, since the peer may not be running. A packet is therefore lost only
+// if the peer has reported it missing, and either was asked or has been answering since.
+void Sender::confirm_host_loss(NicContext& nic, PathHealth& health, std::uint32_t stripe_id,
+                               Picoseconds now) {
+  const Profile& profile = *nic.profile;
+  const SentStripe& stripe = loss_detector_.get_stripe(stripe_id);
+  const std::uint32_t index = stripe.connection_index;
+  const Picoseconds silent_time = now - connections_[index].last_answer_time;
+  if (stripe.has_sibling && (stripe.query_count != 0 || silent_time < profile.ack_delay)) {
+    handle_congestion(
+        nic, index,
+        {.send_time = stripe.send_time, .dropped_count = count_bits(stripe.outstanding)}, now);
+    blame_paths(nic, health, stripe, stripe.outstanding, now);
+    mark_lost(nic, stripe_id, stripe.outstanding, now);
+    return;
+  }
+  if (silent_time >= profile.loss_deadline) {
+    begin_silence(nic, index, now);
+  }
+  send_query(nic, health, stripe_id);
+  loss_detector_.await_query_reply(profile, stripe_id, now);
+}
+
+// The interval grows with the outage, so a long one costs few probes and lasts an eighth longer on
+// average. It is random, so that it cannot lock on to a flapping link, and it shrinks again before
+// the timeout, so that a peer that is back by then is heard.
+Picoseconds Sender::find_next_probe_time(NicContext& nic, const SendConnection& connection,
+                                         Picoseconds now) {
+  const Profile& profile = *nic.profile;
+
+  const Picoseconds remaining_time =
+      std::max(connection.last_answer_time + profile.config.timeout - now, Picoseconds{0});
+  const Picoseconds interval =
+      std::max(std::min({(now - connection.last_progress_time) / 8,
+                         profile.config.timeout / kMinProbeCount, remaining_time / 2}),
+               profile.probe_interval / 4);
+  constexpr std::uint32_t kStepCount = 256;
+  return now + std::min(interval / 2 + interval / kStepCount * nic.draw_below(kStepCount),
+                        remaining_time);
+}
+
+void Sender::begin_silence(NicContext& nic, std::uint32_t connection_index, Picoseconds now) {
+  SendConnection& connection = connections_[connection_index];
+  connection.is_silent = true;
+  if (!connection.has_silence_timer) {
+    connection.has_silence_timer = true;
+    const bool is_first_attempt =
+        now - connection.last_progress_time <= 2 * nic.profile->loss_deadline;
+    silence_timers_.push(is_first_attempt ? now : find_next_probe_time(nic, connection, now),
+                         connection_index);
+  }
+}
+
+void Sender::probe_silent_peer(NicContext& nic, std::uint32_t connection_index, Picoseconds now) {
+  SendConnection& connection = connections_[connection_index];
+  connection.is_silent = connection.is_silent && !connection.writes.is_empty();
+  if (connection.is_silent && now - connection.last_answer_time >= nic.profile->config.timeout) {
+    fail_connection(nic, connection_index, WriteStatus::kTimeout);
+  }
+  connection.has_silence_timer = connection.is_silent;
+  if (connection.is_silent) {
+    const Route route = PathSelector::select_probe_route(nic, connection.paths);
+    nic.queue_probe(connection.paths.peer, route.planes, route.label, now);
+    silence_timers_.push(find_next_probe_time(nic, connection, now), connection_index);
+  }
+}
+
+}  // namespace spray::transport
