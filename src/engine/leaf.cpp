@@ -70,9 +70,10 @@ void Leaf::receive_packets(const Batch& batch, Workspace& workspace) {
   for (fabric::Attachment& attachment : batch.attachments) {
     links_.stripes.add_attachment(indices[attachment.stripe]) = std::move(attachment);
   }
-  for (Packet packet : batch.packets) {
-    packet.stripe = indices[packet.stripe];
-    workspace.spine_arrivals[packet.plane].push_back(packet);
+  for (const Packet& packet : batch.packets) {
+    Packet& arrival = workspace.spine_arrivals[packet.plane].append_element();
+    arrival = packet;
+    arrival.stripe = indices[packet.stripe];
   }
 }
 

@@ -57,7 +57,8 @@ void NicStage::list_tasks(std::span<const fabric::Lane> lanes, Picoseconds end,
                           Workspace& workspace) {
   fabric::Buffer<NicTask>& tasks = workspace.nic_tasks;
   tasks.clear();
-  workspace.arriving_stripes.clear();
+  workspace.arriving_stripes[0].clear();
+  workspace.arriving_stripes[1].clear();
   std::vector<std::uint8_t>& has_arrivals = workspace.nic_flags;
   has_arrivals.assign(wake_times_.size(), 0);
   next_arrival_time_ = kNever;
@@ -74,14 +75,41 @@ void NicStage::list_tasks(std::span<const fabric::Lane> lanes, Picoseconds end,
     }
     if (const auto count = static_cast<std::uint32_t>(later_packets - packets.begin());
         count != 0) {
-      tasks.push_back({indices_by_slot_[lane.index], count, lane.packets, 0, 0});
+      tasks.push_back({indices_by_slot_[lane.index], count, lane.packets, {}, {}});
       has_arrivals[indices_by_slot_[lane.index]] = 1;
     }
   }
   for (std::uint32_t index = 0; index < wake_times_.size(); ++index) {
     if (wake_times_[index] < end && has_arrivals[index] == 0) {
-      tasks.push_back({index, 0, nullptr, 0, 0});
+      tasks.push_back({index, 0, nullptr, {}, {}});
     }
+  }
+}
+
+void NicStage::list_stripes(NicTask& task, Workspace& workspace) {
+  fabric::Buffer<Packet>& first_members = workspace.first_members;
+  first_members.clear();
+  Packet* first_member = first_members.reserve_tail(task.arrival_count);
+  std::uint32_t* const recent_stripes = workspace.recent_stripes.data();
+  for (const Packet& packet : std::span(task.arrivals, task.arrival_count)) {
+    const std::uint32_t stripe = packet.stripe;
+    *first_member = packet;
+    first_member +=
+        std::exchange(recent_stripes[stripe % Workspace::kRecentStripeCount], stripe) != stripe ? 1
+                                                                                                : 0;
+  }
+  first_members.set_end(first_member);
+  for (std::size_t is_control = 0; is_control < 2; ++is_control) {
+    task.stripe_offsets[is_control] =
+        static_cast<std::uint32_t>(workspace.arriving_stripes[is_control].size());
+  }
+  for (const Packet& packet : first_members) {
+    workspace.arriving_stripes[packet.flags / PacketFlags::kControl % 2].push_back(packet.stripe);
+  }
+  for (std::size_t is_control = 0; is_control < 2; ++is_control) {
+    task.stripe_counts[is_control] =
+        static_cast<std::uint32_t>(workspace.arriving_stripes[is_control].size()) -
+        task.stripe_offsets[is_control];
   }
 }
 
@@ -90,40 +118,36 @@ void NicStage::prefetch_tasks(std::ptrdiff_t position, Workspace& workspace) con
     const auto index = static_cast<std::size_t>(position + distance);
     return index < workspace.nic_tasks.size() ? &workspace.nic_tasks[index] : nullptr;
   };
-  fabric::Buffer<std::uint32_t>& arriving_stripes = workspace.arriving_stripes;
-  const auto get_stripes = [&](const NicTask& task) {
-    return std::span(arriving_stripes.begin() + task.stripe_begin,
-                     arriving_stripes.begin() + task.stripe_end);
-  };
   const fabric::StripeTable& stripes = links_->stripes;
+  const auto get_stripes = [&](const NicTask& task, std::size_t is_control) {
+    const fabric::Buffer<std::uint32_t>& indices = workspace.arriving_stripes[is_control];
+    return std::span(indices.begin() + task.stripe_offsets[is_control],
+                     task.stripe_counts[is_control]);
+  };
 
   if (const NicTask* task = find_task(1)) {
     const transport::Endpoint& endpoint = nics_->get_nic(task->nic_index).get_endpoint();
-    for (const std::uint32_t stripe : get_stripes(*task)) {
+    for (const std::uint32_t stripe : get_stripes(*task, 1)) {
       endpoint.prefetch_acknowledged_connection(stripes.get_stripe(stripe).header);
     }
     endpoint.prefetch_next_writes(turn_count_);
   }
   if (const NicTask* task = find_task(2)) {
     const nic::SimulatedNic& nic = nics_->get_nic(task->nic_index);
-    for (const std::uint32_t stripe : get_stripes(*task)) {
-      nic.prefetch_state(stripes.get_stripe(stripe).header);
+    for (std::size_t is_control = 0; is_control < 2; ++is_control) {
+      for (const std::uint32_t stripe : get_stripes(*task, is_control)) {
+        nic.prefetch_state(stripes.get_stripe(stripe).header);
+      }
     }
     nic.get_endpoint().prefetch_next_connections(turn_count_);
   }
   if (NicTask* task = find_task(3)) {
     nics_->get_nic(task->nic_index).get_endpoint().prefetch_queues();
-    task->stripe_begin = static_cast<std::uint32_t>(arriving_stripes.size());
-    std::uint32_t* stripe = arriving_stripes.reserve_tail(task->arrival_count);
-    std::uint32_t previous_stripe = UINT32_MAX;
-    for (const Packet& packet : std::span(task->arrivals, task->arrival_count)) {
-      *stripe = packet.stripe;
-      stripe += std::exchange(previous_stripe, packet.stripe) != packet.stripe ? 1 : 0;
-    }
-    arriving_stripes.set_end(stripe);
-    task->stripe_end = static_cast<std::uint32_t>(arriving_stripes.size());
-    for (const std::uint32_t index : get_stripes(*task)) {
-      prefetch_line(&stripes.get_stripe(index));
+    list_stripes(*task, workspace);
+    for (std::size_t is_control = 0; is_control < 2; ++is_control) {
+      std::ranges::for_each(get_stripes(*task, is_control), [&](std::uint32_t stripe) {
+        prefetch_line(&stripes.get_stripe(stripe));
+      });
     }
   }
   if (const NicTask* task = find_task(kPrefetchDepth)) {

@@ -53,6 +53,8 @@ class NicStage {
   [[nodiscard]] Picoseconds get_wake_time(std::uint32_t index) const;
   // Holds the arrivals from `end` on, and lists the NICs with an earlier arrival or deadline.
   void list_tasks(std::span<const fabric::Lane> lanes, Picoseconds end, Workspace& workspace);
+  // Lists the stripes of the arrivals of `task`, mostly once each.
+  static void list_stripes(NicTask& task, Workspace& workspace);
   // Prefetches one level of state for each of the tasks that follow `position`.
   void prefetch_tasks(std::ptrdiff_t position, Workspace& workspace) const;
   void run_nic(std::uint32_t index, std::span<const fabric::Packet> arrivals, Picoseconds begin,

@@ -125,10 +125,12 @@ void BatchBuilder::copy_packets(std::span<const Packet> packets, fabric::StripeT
 
   prefetch_elements(outbox.packets);
   Packet* const output = outbox.packets.begin();
-  for (Packet packet : packets) {
+  for (const Packet& packet : packets) {
     StripeUse& use = uses[packet.stripe];
-    packet.stripe = use.batch_index;
-    output[use.packet++] = packet;
+    const std::uint32_t batch_index = use.batch_index;
+    Packet& copy = output[use.packet++];
+    copy = packet;
+    copy.stripe = batch_index;
   }
   for (const Packet& packet : attached_packets_) {
     fabric::Attachment& attachment =

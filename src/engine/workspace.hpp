@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <vector>
 
@@ -14,14 +15,16 @@ struct NicTask {
   std::uint32_t nic_index;
   std::uint32_t arrival_count;
   const fabric::Packet* arrivals;
-  // The range of Workspace::arriving_stripes that the arrivals refer to.
-  std::uint32_t stripe_begin;
-  std::uint32_t stripe_end;
+  // The ranges of Workspace::arriving_stripes that the arrivals refer to.
+  std::array<std::uint32_t, 2> stripe_offsets;
+  std::array<std::uint32_t, 2> stripe_counts;
 };
 
 // The buffers between the stages of one leaf's round. They are empty between rounds, so one set
 // serves all the leaves of a thread and stays in that core's cache.
 struct Workspace {
+  static constexpr std::uint32_t kRecentStripeCount = 256;
+
   explicit Workspace(std::uint32_t leaf_count) : batch_builder(leaf_count) {}
 
   fabric::PlaneBuffers spine_arrivals;
@@ -32,7 +35,9 @@ struct Workspace {
   fabric::Buffer<std::uint32_t> stripe_indices;
   fabric::Buffer<NicTask> nic_tasks;
   std::vector<std::uint8_t> nic_flags;
-  fabric::Buffer<std::uint32_t> arriving_stripes;
+  fabric::Buffer<fabric::Packet> first_members;
+  std::array<fabric::Buffer<std::uint32_t>, 2> arriving_stripes;   // Of data, then of control.
+  std::array<std::uint32_t, kRecentStripeCount> recent_stripes{};  // A cache, by index modulo size.
   fabric::PortWorkspace ports;
   fabric::FaultList active_faults;
   fabric::FaultList measured_faults;

@@ -4,8 +4,10 @@
 #include <cstddef>
 #include <cstdint>
 #include <cstring>
+#include <memory>
 #include <span>
 #include <type_traits>
+#include <utility>
 #include <vector>
 
 namespace spray::fabric {
@@ -18,38 +20,49 @@ class Buffer {
   static_assert(std::is_trivially_copyable_v<Element>);
 
  public:
-  [[nodiscard]] std::size_t size() const { return size_; }
-  [[nodiscard]] bool empty() const { return size_ == 0; }
+  Buffer() = default;
+  Buffer(const Buffer&) = delete;
+  Buffer& operator=(const Buffer&) = delete;
+  Buffer(Buffer&& other) noexcept
+      : end_(std::exchange(other.end_, nullptr)), storage_(std::move(other.storage_)) {}
+
+  [[nodiscard]] std::size_t size() const { return static_cast<std::size_t>(end_ - begin()); }
+  [[nodiscard]] bool empty() const { return end_ == begin(); }
   [[nodiscard]] Element* begin() { return storage_.data(); }
-  [[nodiscard]] Element* end() { return storage_.data() + size_; }
+  [[nodiscard]] Element* end() { return end_; }
   [[nodiscard]] const Element* begin() const { return storage_.data(); }
-  [[nodiscard]] const Element* end() const { return storage_.data() + size_; }
+  [[nodiscard]] const Element* end() const { return end_; }
   [[nodiscard]] Element& operator[](std::size_t index) { return storage_[index]; }
   [[nodiscard]] const Element& operator[](std::size_t index) const { return storage_[index]; }
 
-  void clear() { size_ = 0; }
+  void clear() { end_ = begin(); }
 
   // Makes room for `count` more elements and returns end().
   Element* reserve_tail(std::size_t count) {
-    if (size_ + count > storage_.size()) [[unlikely]] {
-      grow_storage(size_ + count);
+    if (count > static_cast<std::size_t>(std::to_address(storage_.end()) - end_)) [[unlikely]] {
+      grow_storage(size() + count);
     }
-    return end();
+    return end_;
   }
 
   // Requires a pointer into the reserved room, or before it.
-  void set_end(const Element* new_end) { size_ = static_cast<std::size_t>(new_end - begin()); }
+  void set_end(Element* new_end) { end_ = new_end; }
 
-  // Elements beyond the old size have unspecified values.
+  // New elements are zero at first, and then keep the value that they last had.
   void resize(std::size_t count) {
-    reserve_tail(count - std::min(count, size_));
-    size_ = count;
+    reserve_tail(count - std::min(count, size()));
+    end_ = begin() + count;
   }
 
-  void push_back(const Element& element) {
-    *reserve_tail(1) = element;
-    ++size_;
+  // Appends an element with an unspecified value.
+  Element& append_element() {
+    if (end_ == std::to_address(storage_.end())) [[unlikely]] {
+      grow_storage(size() + 1);
+    }
+    return *end_++;
   }
+
+  void push_back(const Element& element) { append_element() = element; }
 
   void append(std::span<const Element> elements) {
     set_end(std::copy(elements.begin(), elements.end(), reserve_tail(elements.size())));
@@ -57,7 +70,7 @@ class Buffer {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    std::uint64_t count = size_;
+    std::uint64_t count = size();
     archive(count);
     if constexpr (Archive::kIsReader) {
       archive.require_elements(count, sizeof(Element));
@@ -69,12 +82,14 @@ class Buffer {
  private:
   [[gnu::noinline]] void grow_storage(std::size_t count) {
     const std::size_t capacity = count + count / 4 + 4;
+    const std::size_t old_size = size();
     storage_.reserve(capacity);
     storage_.resize(capacity);
+    end_ = begin() + old_size;
   }
 
+  Element* end_ = nullptr;
   std::vector<Element> storage_;
-  std::size_t size_ = 0;
 };
 
 }  // namespace spray::fabric

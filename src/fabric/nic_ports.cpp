@@ -1,21 +1,36 @@
 #include "fabric/nic_ports.hpp"
 
+#include <utility>
+
 namespace spray::fabric {
 
 void NicPortGroup::begin_window(const LeafLinks& links) {
-  if (faulty_planes_ == 0 && links.window_faults.measured.empty()) {
+  if (!has_faults_ && links.window_faults.measured.empty()) {
     return;
   }
-  faulty_planes_ = 0;
+  if (std::exchange(has_faults_, false)) {
+    std::ranges::fill(faulty_planes_, 0);
+  }
   for (std::uint32_t plane = 0; plane < plane_count_; ++plane) {
     links.select_plane_faults(Hop::kNicToLeaf, plane, plane_faults_[plane]);
-    faulty_planes_ |= plane_faults_[plane].empty() ? 0 : PlaneMask{1} << plane;
+    for (const std::uint32_t index : plane_faults_[plane]) {
+      const Fault& fault = links.network->faults.get_faults()[index];
+      std::span<PlaneMask> masks = faulty_planes_;
+      if (fault.target == FaultTarget::kNic || fault.target == FaultTarget::kNicLink) {
+        masks = masks.subspan(links.network->locate_nic(fault.nic).index, 1);
+      }
+      for (PlaneMask& mask : masks) {
+        mask |= PlaneMask{1} << plane;
+      }
+      has_faults_ = true;
+    }
   }
 }
 
-Picoseconds NicPortGroup::transmit_member(const Packet& packet, const SendRequest& request,
-                                          Picoseconds start_time, double window, bool is_local,
-                                          LeafLinks& links, Buffer<Packet>& output) {
+bool NicPortGroup::transmit_member(const Packet& packet, const SendRequest& request, double window,
+                                   bool is_local, LeafLinks& links, Buffer<Packet>& output) {
+  Picoseconds& idle_time = get_idle_times(request.nic_index)[packet.plane];
+  const Picoseconds start_time = std::max(request.now, idle_time);
   const Network& network = *links.network;
   const transport::PacketHeader& header = request.stripe->header;
   const WindowFaults& window_faults = links.window_faults;
@@ -44,7 +59,9 @@ Picoseconds NicPortGroup::transmit_member(const Packet& packet, const SendReques
     }
     links.forward_packet(arrival, is_local ? Stage::kDownlink : Stage::kUplink, output);
   }
-  return result.end_time;
+  idle_time = result.end_time;
+  return idle_time - start_time >
+         network.config.link_rate.compute_serialization_delay(links.get_wire_size(packet));
 }
 
 }  // namespace spray::fabric

@@ -29,7 +29,8 @@ class NicPortGroup {
  public:
   NicPortGroup(const Network& network, std::uint32_t leaf)
       : plane_count_(network.config.plane_count),
-        idle_times_(network.topology.get_leaf_nics(leaf).size() * plane_count_) {}
+        idle_times_(network.topology.get_leaf_nics(leaf).size() * plane_count_),
+        faulty_planes_(network.topology.get_leaf_nics(leaf).size()) {}
 
   // Call whenever `links.window_faults` has changed.
   void begin_window(const LeafLinks& links);
@@ -40,69 +41,20 @@ class NicPortGroup {
   void send_stripe(const SendRequest& request, Nic& nic, LeafLinks& links, PlaneBuffers& uplinks,
                    PlaneBuffers& downlinks) {
     const transport::PacketHeader& header = request.stripe->header;
-    const Network& network = *links.network;
-    const NicLocation destination = network.locate_nic(header.destination);
-    const bool is_local = destination.leaf == links.leaf;
-    const bool is_hashed = network.has_entropy_labels && !is_local;
-    const std::uint32_t target = is_local ? destination.port : destination.leaf;
-    SPRAY_CHECK((header.plane_mask & ~destination.plane_mask) == 0 &&
-                (is_local || is_hashed || header.label < network.config.spine_count));
-
-    const bool is_traced = network.is_traced(header);
-    const std::uint64_t flow_hash = is_hashed ? network.hash_flow(header) : 0;
-    const Picoseconds hop_delay = network.get_hop_delay(Hop::kNicToLeaf);
-    const auto member_count = static_cast<std::uint32_t>(std::popcount(header.plane_mask));
-    const std::uint32_t last_size =
-        transport::get_payload_size(header, member_count - 1, network.mtu);
-    const std::uint64_t salt = network.draw_salt(header.source, request.now);
-    const PlaneMask general_planes =
-        is_traced || request.has_real_payload ? ~PlaneMask{0} : faulty_planes_;
-    PlaneBuffers& outputs = is_local ? downlinks : uplinks;
-    Picoseconds* const idle_times = &idle_times_[std::size_t{request.nic_index} * plane_count_];
-    Packet packet{.key = salt,
-                  .stripe = links.stripes.add_stripe(*request.stripe, target),
-                  .plane = 0,
-                  .flags = 0,
-                  .port = static_cast<std::uint16_t>(is_local ? destination.port : header.label)};
-    const unsigned class_flags = (transport::is_data_class(header) ? 0 : PacketFlags::kControl) |
-                                 (is_traced ? PacketFlags::kTraced : 0);
-    links.counts.sent += member_count;
-
-    for (PlaneMask planes = header.plane_mask; planes != 0;) {
+    const OutgoingStripe stripe = add_stripe(request, links);
+    PlaneBuffers& outputs = stripe.is_local ? downlinks : uplinks;
+    PlaneMask planes = send_on_healthy_links(request, stripe, links, outputs);
+    for (; planes != 0; planes &= planes - 1) {
       const auto plane = static_cast<std::uint32_t>(std::countr_zero(planes));
-      planes &= planes - 1;
-      const bool is_full_size =
-          last_size == network.mtu || (planes != 0 && header.kind == transport::PacketKind::kData);
-      const Picoseconds start_time = std::max(request.now, idle_times[plane]);
-      const Picoseconds end_time =
-          start_time +
-          (is_full_size
-               ? network.full_packet_duration
-               : network.config.link_rate.compute_serialization_delay(last_size + kHeaderSize));
-      packet.plane = static_cast<std::uint8_t>(plane);
-      packet.flags = static_cast<std::uint8_t>(
-          class_flags | (is_full_size && !is_traced ? PacketFlags::kFullSize : 0));
-      if ((general_planes >> plane & 1) == 0 && end_time + hop_delay < links.window_faults.end)
-          [[likely]] {
-        idle_times[plane] = end_time;
-        packet.key = make_order_key(end_time + hop_delay, salt);
-        if (is_hashed) {
-          packet.port = static_cast<std::uint16_t>(network.select_uplink(
-              flow_hash, links.leaf, plane, links.window_faults.active, end_time + hop_delay));
-        }
-        outputs[plane].push_back(packet);
-        continue;
-      }
-      Packet member = packet;
+      Packet packet = stripe.make_packet(plane);
       if (request.has_real_payload) {
         const auto payload = nic.read_payload(*request.stripe, get_member_index(header, plane));
-        links.stripes.ensure_attachment(member).payload.assign(payload.begin(), payload.end());
+        links.stripes.ensure_attachment(packet).payload.assign(payload.begin(), payload.end());
       }
+      const bool is_traced = (packet.flags & PacketFlags::kTraced) != 0;
       const double window = is_traced ? nic.get_endpoint().get_window(header.destination) : 0.0;
-      idle_times[plane] =
-          transmit_member(member, request, start_time, window, is_local, links, outputs[plane]);
-      if (idle_times[plane] > end_time) {
-        nic.handle_port_backlog(plane, idle_times[plane]);
+      if (transmit_member(packet, request, window, stripe.is_local, links, outputs[plane])) {
+        nic.handle_port_backlog(plane, get_idle_times(request.nic_index)[plane]);
       }
     }
   }
@@ -121,17 +73,114 @@ class NicPortGroup {
   }
 
  private:
-  // Handles faults, tracing and a long backlog. Returns the end of the transmission.
-  Picoseconds transmit_member(const Packet& packet, const SendRequest& request,
-                              Picoseconds start_time, double window, bool is_local,
-                              LeafLinks& links, Buffer<Packet>& output);
+  struct OutgoingStripe {
+    Packet prototype;  // Its key is the salt.
+    PlaneMask full_size_planes;
+    bool is_local;
+
+    [[nodiscard]] Packet make_packet(std::uint32_t plane) const {
+      Packet packet = prototype;
+      packet.plane = static_cast<std::uint8_t>(plane);
+      packet.flags |=
+          (full_size_planes >> plane & 1) != 0 ? PacketFlags::kFullSize : std::uint8_t{0};
+      return packet;
+    }
+  };
+
+  [[nodiscard]] Picoseconds* get_idle_times(std::uint32_t nic_index) {
+    return &idle_times_[std::size_t{nic_index} * plane_count_];
+  }
+  static OutgoingStripe add_stripe(const SendRequest& request, LeafLinks& links);
+  // Sends the full-size and header-size members that need no more than a FIFO. Returns the planes
+  // of the others.
+  PlaneMask send_on_healthy_links(const SendRequest& request, const OutgoingStripe& stripe,
+                                  const LeafLinks& links, PlaneBuffers& outputs);
+  // Sends any member. Returns whether the port runs below the nominal rate.
+  bool transmit_member(const Packet& packet, const SendRequest& request, double window,
+                       bool is_local, LeafLinks& links, Buffer<Packet>& output);
 
   std::uint32_t plane_count_;
-  PlaneMask faulty_planes_ = 0;  // Planes in which a NIC link may have a fault in this window.
+  bool has_faults_ = false;
   Picoseconds committed_time_{0};
-  std::vector<Picoseconds> idle_times_;  // By NIC index, then plane.
+  std::vector<Picoseconds> idle_times_;   // By NIC index, then plane.
+  std::vector<PlaneMask> faulty_planes_;  // By NIC index: the links with a fault in this window.
   std::array<FaultList, kMaxPlaneCount> plane_faults_;
   FaultList link_faults_;
 };
+
+[[gnu::always_inline]] inline NicPortGroup::OutgoingStripe NicPortGroup::add_stripe(
+    const SendRequest& request, LeafLinks& links) {
+  const transport::PacketHeader& header = request.stripe->header;
+  const Network& network = *links.network;
+  const NicLocation destination = network.locate_nic(header.destination);
+  const bool is_local = destination.leaf == links.leaf;
+  SPRAY_CHECK(
+      (header.plane_mask & ~destination.plane_mask) == 0 &&
+      (header.label < network.config.spine_count || is_local || network.has_entropy_labels));
+  const auto member_count = static_cast<std::uint32_t>(std::popcount(header.plane_mask));
+  links.counts.sent += member_count;
+
+  const bool is_traced = network.is_traced(header);
+  PlaneMask full_size_planes = 0;
+  if (header.kind == transport::PacketKind::kData && !is_traced) {
+    const bool has_short_member =
+        transport::get_payload_size(header, member_count - 1, network.mtu) != network.mtu;
+    full_size_planes =
+        header.plane_mask ^ (has_short_member ? std::bit_floor(header.plane_mask) : 0);
+  }
+  const unsigned flags = (transport::is_data_class(header) ? 0 : PacketFlags::kControl) |
+                         (is_traced ? PacketFlags::kTraced : 0);
+  return {
+      .prototype = {.key = network.draw_salt(header.source, request.now),
+                    .stripe = links.stripes.add_stripe(
+                        *request.stripe, is_local ? destination.port : destination.leaf),
+                    .plane = 0,
+                    .flags = static_cast<std::uint8_t>(flags),
+                    .port = static_cast<std::uint16_t>(is_local ? destination.port : header.label)},
+      .full_size_planes = full_size_planes,
+      .is_local = is_local};
+}
+
+[[gnu::always_inline]] inline PlaneMask NicPortGroup::send_on_healthy_links(
+    const SendRequest& request, const OutgoingStripe& stripe, const LeafLinks& links,
+    PlaneBuffers& outputs) {
+  const transport::PacketHeader& header = request.stripe->header;
+  const Network& network = *links.network;
+  const bool is_control = stripe.prototype.flags == PacketFlags::kControl;
+  const PlaneMask healthy_planes =
+      (is_control ? header.plane_mask : stripe.full_size_planes) &
+      ~(request.has_real_payload ? header.plane_mask : faulty_planes_[request.nic_index]);
+  PlaneMask other_planes = header.plane_mask ^ healthy_planes;
+
+  const Picoseconds now = request.now;
+  const Picoseconds duration = is_control ? network.header_duration : network.full_packet_duration;
+  const Picoseconds hop_delay = network.get_hop_delay(Hop::kNicToLeaf);
+  const Picoseconds max_end_time = links.window_faults.end - hop_delay;
+  const OrderKey key_offset = make_order_key(hop_delay, stripe.prototype.key);
+  const bool is_hashed = network.has_entropy_labels && !stripe.is_local;
+  const std::uint64_t flow_hash = is_hashed ? network.hash_flow(header) : 0;
+  Picoseconds* const idle_times = get_idle_times(request.nic_index);
+  Packet packet = stripe.prototype;
+  packet.flags = is_control ? PacketFlags::kControl : PacketFlags::kFullSize;
+  for (PlaneMask planes = healthy_planes; planes != 0; planes &= planes - 1) {
+    const auto plane = static_cast<std::uint32_t>(std::countr_zero(planes));
+    const Picoseconds end_time = std::max(now, idle_times[plane]) + duration;
+    if (end_time >= max_end_time) [[unlikely]] {
+      other_planes |= PlaneMask{1} << plane;
+      continue;
+    }
+    idle_times[plane] = end_time;
+    if (is_hashed) {
+      packet.port = static_cast<std::uint16_t>(network.select_uplink(
+          flow_hash, links.leaf, plane, links.window_faults.active, end_time + hop_delay));
+    }
+    outputs[plane].append_element() = {.key = make_order_key(end_time, 0) + key_offset,
+                                       .stripe = packet.stripe,
+                                       .plane = static_cast<std::uint8_t>(plane),
+                                       .flags = packet.flags,
+                                       .port = packet.port};
+  }
+  return other_planes;
+}
 
 }  // namespace spray::fabric
