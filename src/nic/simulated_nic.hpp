@@ -48,8 +48,9 @@ class BasicSimulatedNic {
   }
 
   // `payload` holds the real bytes, if the stripe has them and the packet is not trimmed.
-  void handle_packet(const transport::Stripe& stripe, transport::Member member, Picoseconds now,
-                     std::span<const std::byte> payload = {}) {
+  [[gnu::always_inline]] void handle_packet(const transport::Stripe& stripe,
+                                            transport::Member member, Picoseconds now,
+                                            std::span<const std::byte> payload = {}) {
     receive_packet(stripe.header, member,
                    {.source_address = get_member_address(stripe, member.index),
                     .bytes = payload,
@@ -218,8 +219,9 @@ class BasicSimulatedNic {
     }
   }
 
-  void receive_packet(const transport::PacketHeader& header, transport::Member member,
-                      const workload::Payload& payload, Picoseconds now) {
+  [[gnu::always_inline]] void receive_packet(const transport::PacketHeader& header,
+                                             transport::Member member,
+                                             const workload::Payload& payload, Picoseconds now) {
     if (!update_host_state(now)) [[unlikely]] {
       drop_packet(header, member, now);
       return;

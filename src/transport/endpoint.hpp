@@ -94,7 +94,8 @@ class Endpoint {
   }
 
  private:
-  void handle_control_packet(const PacketHeader& header, Member member, Picoseconds now);
+  [[gnu::noinline]] void handle_control_packet(const PacketHeader& header, Member member,
+                                               Picoseconds now);
   void update_deadline();
 
   Picoseconds next_deadline_ = kNever;
@@ -106,9 +107,10 @@ class Endpoint {
 
 [[gnu::always_inline]] inline std::optional<Placement> Endpoint::handle_packet(
     const PacketHeader& header, Member member, Picoseconds now) {
-  std::optional<Placement> placement;
+  Placement placement{};
+  bool is_new = false;
   if (header.kind == PacketKind::kData) {
-    placement = receiver_.handle_data(nic_, health_, header, member, now);
+    is_new = receiver_.handle_data(nic_, health_, header, member, now, placement);
     if (health_.has_due_timer(now)) {
       health_.run_timers(nic_, header.source, now);
     }
@@ -116,7 +118,10 @@ class Endpoint {
     handle_control_packet(header, member, now);
   }
   update_deadline();
-  return placement;
+  if (!is_new) {
+    return std::nullopt;
+  }
+  return Placement{placement.address, placement.size};
 }
 
 inline void Endpoint::update_deadline() {

@@ -130,7 +130,7 @@ struct PacketMarks {
 };
 
 // The part of a received packet that differs between the members of a stripe.
-struct Member {
+struct alignas(4) Member {
   std::uint8_t index;
   std::uint8_t plane;
   std::uint8_t marks;  // PacketMarks bits.

@@ -14,6 +14,7 @@ PendingAck make_pending_ack(const PacketHeader& header, std::uint16_t stripe_id,
   ack.label = header.label;
   ack.open_time = now;
   ack.stripe_planes = header.plane_mask;
+  ack.connection_slot = kNoIndex;
   ack.flags = header.flags & HeaderFlags::kGenerationMask;
   return ack;
 }

@@ -20,9 +20,11 @@ class Receiver {
   bool revoke_region(MemoryKey key);
   void reserve_connections(std::uint32_t count) { connections_.reserve(count); }
 
-  [[nodiscard]] std::optional<Placement> handle_data(NicContext& nic, const PathHealth& health,
-                                                     const PacketHeader& header, Member member,
-                                                     Picoseconds now);
+  // Returns whether it has set `placement`. GCC copies a returned std::optional through the stack
+  // in pieces that defeat store forwarding.
+  [[nodiscard]] bool handle_data(NicContext& nic, const PathHealth& health,
+                                 const PacketHeader& header, Member member, Picoseconds now,
+                                 Placement& placement);
   void handle_query(NicContext& nic, const PathHealth& health, const PacketHeader& header,
                     Member member, Picoseconds now);
 
@@ -78,8 +80,8 @@ class Receiver {
   // Returns the stripe's pending ACK, which it opens if there is none.
   PendingAck* open_ack(NicContext& nic, const PathHealth& health, const PacketHeader& header,
                        Picoseconds now);
-  std::optional<Placement> place_packet(NicContext& nic, Connection& connection, PendingAck& ack,
-                                        const PacketHeader& header, std::uint32_t member_index);
+  bool place_packet(NicContext& nic, Connection& connection, PendingAck& ack,
+                    const PacketHeader& header, std::uint32_t member_index, Placement& placement);
   void queue_delivery(Connection& connection, const Delivery& delivery);
   std::uint32_t pop_delivery(Connection& connection);
   void deliver_writes(NicContext& nic, NicId source, Connection& connection);
@@ -105,9 +107,9 @@ class Receiver {
 
 // The path of every data packet is inlined into the driver's loop.
 
-[[gnu::always_inline]] inline std::optional<Placement> Receiver::handle_data(
-    NicContext& nic, const PathHealth& health, const PacketHeader& header, Member member,
-    Picoseconds now) {
+[[gnu::always_inline]] inline bool Receiver::handle_data(NicContext& nic, const PathHealth& health,
+                                                         const PacketHeader& header, Member member,
+                                                         Picoseconds now, Placement& placement) {
   PendingAck* ack = acks_.find_by_hint(header);
   if (ack == nullptr) {
     ack = open_ack(nic, health, header, now);
@@ -116,11 +118,11 @@ class Receiver {
       ack != nullptr ? connections_.find(header.source, ack->connection_slot) : nullptr;
   if (connection == nullptr || connection->incarnation != header.incarnation) [[unlikely]] {
     ++nic.counters.rejected_packets;
-    return std::nullopt;
+    return false;
   }
 
   const auto member_bit = static_cast<MemberMask>(1U << member.index);
-  std::optional<Placement> placement;
+  bool is_new = false;
   if ((member.marks & PacketMarks::kTrimmed) != 0) [[unlikely]] {
     ack->trimmed |= member_bit;
     if ((member.marks & PacketMarks::kTrimmedAtLastHop) != 0) {
@@ -134,24 +136,26 @@ class Receiver {
       ack->arrival_offset_sum += now - ack->open_time;
     }
     ack->marked |= (member.marks & PacketMarks::kEcn) != 0 ? member_bit : MemberMask{0};
-    placement = place_packet(nic, *connection, *ack, header, member.index);
+    is_new = place_packet(nic, *connection, *ack, header, member.index, placement);
   }
   ack->return_planes |= PlaneMask{1} << member.plane;
   ack->awaited &= static_cast<MemberMask>(~member_bit);
   if (ack->awaited == 0) {
     close_ack(nic, health, *ack, now);
   }
-  return placement;
+  return is_new;
 }
 
-[[gnu::always_inline]] inline std::optional<Placement> Receiver::place_packet(
-    NicContext& nic, Connection& connection, PendingAck& ack, const PacketHeader& header,
-    std::uint32_t member_index) {
+[[gnu::always_inline]] inline bool Receiver::place_packet(NicContext& nic, Connection& connection,
+                                                          PendingAck& ack,
+                                                          const PacketHeader& header,
+                                                          std::uint32_t member_index,
+                                                          Placement& placement) {
   // The duplicate check comes first: the region of a completed write may be revoked by now.
   const std::uint32_t sequence = header.sequence + member_index;
   if (tracker_.contains(connection.placed, sequence)) [[unlikely]] {
     ++nic.counters.spurious_packets;
-    return std::nullopt;
+    return false;
   }
   // Every packet is checked against the whole write, so a rejected write changes no byte.
   const DataFields& data = header.data;
@@ -161,7 +165,7 @@ class Receiver {
     ack.status = static_cast<std::uint8_t>(region == nullptr ? WriteStatus::kInvalidKey
                                                              : WriteStatus::kOutOfBounds);
     ++nic.counters.rejected_packets;
-    return std::nullopt;
+    return false;
   }
 
   const std::uint32_t mtu = nic.profile->config.mtu;
@@ -174,7 +178,8 @@ class Receiver {
   if (connection.last_delivery != kNoIndex) {
     deliver_writes(nic, header.source, connection);
   }
-  return Placement{region->base_address + data.remote_offset + write_offset, size};
+  placement = {region->base_address + data.remote_offset + write_offset, size};
+  return true;
 }
 
 }  // namespace spray::transport
