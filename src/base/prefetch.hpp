@@ -15,6 +15,13 @@ inline constexpr std::size_t kCacheLineSize = 64;
   asm volatile("");
 }
 
+// For a sequential pass, which the hardware prefetcher abandons at each page boundary.
+[[gnu::always_inline]] inline void prefetch_ahead(const void* address,
+                                                  std::size_t distance = 2048) {
+  prefetch_line(
+      reinterpret_cast<const void*>(reinterpret_cast<std::uintptr_t>(address) + distance));
+}
+
 [[gnu::always_inline]] inline void prefetch_bytes(const void* address, std::size_t size) {
   const auto begin = reinterpret_cast<std::uintptr_t>(address);
   for (std::uintptr_t line = begin & -kCacheLineSize; line < begin + size; line += kCacheLineSize) {

@@ -1,7 +1,7 @@
 #include "engine/leaf.hpp"
 
 #include <algorithm>
-#include <cstring>
+#include <bit>
 #include <utility>
 
 namespace spray::engine {
@@ -16,8 +16,9 @@ constexpr std::array<Hop, metrics::kPortTierCount> kTierHops = {Hop::kLeafToSpin
 
 // A total order, so that the recorder sees the same sequence on every partition.
 bool is_earlier_loss(const fabric::LossNotice& left, const fabric::LossNotice& right) {
-  return left.loss_time != right.loss_time ? left.loss_time < right.loss_time
-                                           : std::memcmp(&left, &right, sizeof(left)) < 0;
+  using Words = std::array<std::uint64_t, sizeof(fabric::LossNotice) / sizeof(std::uint64_t)>;
+  return std::pair(left.loss_time, std::bit_cast<Words>(left)) <
+         std::pair(right.loss_time, std::bit_cast<Words>(right));
 }
 
 metrics::LinkId make_link_id(const fabric::Link& link) {
@@ -34,7 +35,7 @@ Leaf::Leaf(const Model& model, std::uint32_t leaf)
       recorder_(model.scenario, model.topology, model.environment.plan, leaf),
       nics_(model.environment, leaf, recorder_),
       links_(model.network, leaf),
-      nic_stage_(links_, nics_, window_duration_ / 2) {
+      nic_stage_(links_, nics_, recorder_, window_duration_ / 2) {
   const Picoseconds hop_delay = model.network.get_hop_delay(Hop::kNicToLeaf);
   horizon_offsets_ = {window_duration_ + hop_delay, 2 * hop_delay,
                       window_duration_ / 2 + hop_delay};
@@ -111,6 +112,8 @@ void Leaf::run_window(Picoseconds start_time, const fabric::WindowFaults& faults
                       Workspace& workspace) {
   select_faults(faults, workspace);
   release_deferred_packets(workspace);
+  fabric::StripeTable& stripes = links_.stripes;
+  stripes.begin_sweep_if_due();
   const auto get_horizon = [&](PortTier tier) {
     return start_time + horizon_offsets_[static_cast<std::size_t>(tier)];
   };
@@ -134,6 +137,7 @@ void Leaf::run_window(Picoseconds start_time, const fabric::WindowFaults& faults
   for (std::size_t plane = 0; plane < plane_count; ++plane) {
     run_ports(spines, plane, get_horizon(PortTier::kSpine), window_duration_,
               workspace.spine_arrivals, workspace.downlink_arrivals[plane]);
+    spines[plane].mark_stripes(stripes);
     run_ports(downlinks, plane, get_horizon(PortTier::kLeafDownlink) - half_window, half_window,
               workspace.downlink_arrivals, workspace.nic_arrivals);
   }
@@ -143,14 +147,19 @@ void Leaf::run_window(Picoseconds start_time, const fabric::WindowFaults& faults
   for (std::size_t plane = 0; plane < plane_count; ++plane) {
     run_ports(downlinks, plane, get_horizon(PortTier::kLeafDownlink), half_window,
               workspace.downlink_arrivals, workspace.nic_arrivals);
+    downlinks[plane].mark_stripes(stripes);
   }
   nic_stage_.run_interval(start_time + half_window, start_time + window_duration_, workspace);
+  stripes.mark_packets(nic_stage_.get_held_packets());
 
   for (std::size_t plane = 0; plane < plane_count; ++plane) {
+    stripes.mark_packets(workspace.downlink_arrivals[plane]);
     downlinks[plane].hold_packets(workspace.downlink_arrivals[plane]);
     run_ports(uplinks, plane, get_horizon(PortTier::kLeafUplink), window_duration_,
               workspace.uplink_arrivals, workspace.outbound_packets);
+    uplinks[plane].mark_stripes(stripes);
   }
+  links_.mark_deferred_packets();
   record_fault_events();
 }
 
@@ -225,22 +234,8 @@ std::span<const Batch> Leaf::emit_batches(Workspace& workspace) {
   workspace.outbound_packets.clear();
   links_.losses.clear();
   nics_.get_outbox().clear();
-  if (links_.stripes.needs_sweep()) {
-    sweep_stripes();
-  }
-  return batches;
-}
-
-void Leaf::sweep_stripes() {
-  links_.stripes.begin_sweep();
-  for (const std::vector<fabric::SwitchPorts>& tier : ports_) {
-    for (const fabric::SwitchPorts& ports : tier) {
-      ports.mark_stripes(links_.stripes);
-    }
-  }
-  links_.stripes.mark_packets(nic_stage_.get_held_packets());
-  links_.mark_deferred_packets();
   links_.stripes.finish_sweep();
+  return batches;
 }
 
 RoundStatus Leaf::get_status() const {

@@ -69,7 +69,6 @@ class Leaf {
   void release_deferred_packets(Workspace& workspace);
   void deliver_loss_notices(Picoseconds end);
   void record_fault_events();
-  void sweep_stripes();
 
   const Model* model_;
   Picoseconds window_duration_;

@@ -18,9 +18,11 @@ constexpr std::int64_t kMaxPrefetchedTurnCount = 16;
 
 }  // namespace
 
-NicStage::NicStage(fabric::LeafLinks& links, nic::LeafNics& nics, Picoseconds interval)
+NicStage::NicStage(fabric::LeafLinks& links, nic::LeafNics& nics,
+                   const metrics::LeafRecorder& recorder, Picoseconds interval)
     : links_(&links),
       nics_(&nics),
+      recorder_(&recorder),
       ports_(*links.network, links.leaf),
       turn_count_(static_cast<std::uint32_t>(
           std::min(kMaxPrefetchedTurnCount, interval / links.network->full_packet_duration + 1))),
@@ -154,6 +156,7 @@ void NicStage::prefetch_tasks(std::ptrdiff_t position, Workspace& workspace) con
     prefetch_object(nics_->get_nic(task->nic_index));
     prefetch_elements(std::span(task->arrivals, task->arrival_count));
     ports_.prefetch_ports(task->nic_index);
+    recorder_->prefetch_receiver(task->nic_index);
   }
 }
 

@@ -17,8 +17,9 @@ namespace spray::engine {
 // idle NIC costs nothing.
 class NicStage {
  public:
-  // `links` and `nics` must outlive the stage.
-  NicStage(fabric::LeafLinks& links, nic::LeafNics& nics, Picoseconds interval);
+  // The arguments must outlive the stage. `interval` is the duration of one run.
+  NicStage(fabric::LeafLinks& links, nic::LeafNics& nics, const metrics::LeafRecorder& recorder,
+           Picoseconds interval);
 
   // Call whenever `links.window_faults` has changed.
   void begin_window() { ports_.begin_window(*links_); }
@@ -68,6 +69,7 @@ class NicStage {
 
   fabric::LeafLinks* links_;
   nic::LeafNics* nics_;
+  const metrics::LeafRecorder* recorder_;
   fabric::NicPortGroup ports_;
   fabric::Buffer<fabric::Packet> held_;  // Arrivals after the last interval.
   Picoseconds next_arrival_time_ = kNever;

@@ -64,6 +64,7 @@ void BatchBuilder::count_packets(std::span<const Packet> packets,
   attached_packets_.clear();
   std::uint32_t* used_stripe = used_stripes_.reserve_tail(packets.size());
   for (const Packet& packet : packets) {
+    prefetch_ahead(&packet);
     *used_stripe = packet.stripe;
     used_stripe += uses[packet.stripe].packet++ == 0 ? 1 : 0;
     if ((packet.flags & fabric::PacketFlags::kHasAttachment) != 0) [[unlikely]] {
@@ -126,6 +127,7 @@ void BatchBuilder::copy_packets(std::span<const Packet> packets, fabric::StripeT
   prefetch_elements(outbox.packets);
   Packet* const output = outbox.packets.begin();
   for (const Packet& packet : packets) {
+    prefetch_ahead(&packet);
     StripeUse& use = uses[packet.stripe];
     const std::uint32_t batch_index = use.batch_index;
     Packet& copy = output[use.packet++];

@@ -10,6 +10,8 @@
 #include <utility>
 #include <vector>
 
+#include "base/prefetch.hpp"
+
 namespace spray::fabric {
 
 // A growable array of trivially copyable elements for hot loops: a caller reserves room once,
@@ -59,6 +61,7 @@ class Buffer {
     if (end_ == std::to_address(storage_.end())) [[unlikely]] {
       grow_storage(size() + 1);
     }
+    prefetch_ahead(end_, 8 * kCacheLineSize);
     return *end_++;
   }
 

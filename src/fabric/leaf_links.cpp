@@ -136,8 +136,10 @@ void LeafLinks::defer_packet(const Arrival& arrival, Stage stage) {
 }
 
 void LeafLinks::mark_deferred_packets() {
-  for (const DeferredPacket& deferred : deferred_) {
-    stripes.mark_packets({&deferred.packet, 1});
+  if (stripes.is_sweeping()) {
+    for (const DeferredPacket& deferred : deferred_) {
+      stripes.mark_packets({&deferred.packet, 1});
+    }
   }
 }
 

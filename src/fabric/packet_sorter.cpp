@@ -85,6 +85,7 @@ void PacketSorter::sort_by_time(std::span<const Packet> packets, Layout layout, 
   Packet* const by_time = by_time_.begin();
   // Each pass loads, in address order, the lines that the next one writes at random.
   for (std::size_t index = 0; index < packets.size(); ++index) {
+    prefetch_ahead(&packets[index]);
     prefetch_line(by_time + index);
     ++bucket_offsets[get_bucket(packets[index])];
     ++lane_sizes[layout.get_lane(packets[index])];

@@ -11,6 +11,7 @@ void StripeTable::grow_table() {
   entries_.reserve(new_size);
   entries_.resize(new_size);
   targets_.resize(new_size);
+  marks_.resize(is_sweeping() ? new_size : 0);
   for (std::size_t index = new_size; index > old_size; --index) {
     free_indices_.push_back(static_cast<std::uint32_t>(index - 1));
   }
@@ -48,6 +49,7 @@ Packet StripeTable::duplicate_packet(const Packet& packet) {
 }
 
 bool StripeTable::has_lower_content(const Packet& left, const Packet& right) const {
+  // NOLINTNEXTLINE(bugprone-suspicious-memory-comparison): a sent header has no undefined byte.
   const int header_order =
       std::memcmp(&get_stripe(left.stripe).header, &get_stripe(right.stripe).header,
                   sizeof(transport::PacketHeader));
@@ -60,14 +62,30 @@ bool StripeTable::has_lower_content(const Packet& left, const Packet& right) con
   return get_damage(left) < get_damage(right);
 }
 
+void StripeTable::begin_sweep_if_due() {
+  // A window at a steady rate adds about as many entries as stay live, so each one sweeps.
+  if (used_count_ + added_count_ > live_count_ + live_count_ / 2 + kMinGrowth) {
+    marks_.assign(entries_.size() + 1, 0);
+  }
+}
+
 void StripeTable::mark_packets(std::span<const Packet> packets) {
+  if (!is_sweeping()) {
+    return;
+  }
   std::uint8_t* const marks = marks_.data();
   for (const Packet& packet : packets) {
+    prefetch_ahead(&packet);
     marks[packet.stripe] = 1;
   }
 }
 
 void StripeTable::finish_sweep() {
+  const std::size_t used_count = entries_.size() - free_indices_.size();
+  added_count_ = used_count - std::exchange(used_count_, used_count);
+  if (!is_sweeping()) {
+    return;
+  }
   free_indices_.resize(entries_.size());
   std::size_t free_count = 0;
   for (std::size_t index = entries_.size(); index-- > 0;) {
@@ -75,12 +93,13 @@ void StripeTable::finish_sweep() {
     free_count += 1U - marks_[index];
   }
   free_indices_.resize(free_count);
-  live_count_ = entries_.size() - free_count;
+  used_count_ = live_count_ = entries_.size() - free_count;
   for (std::size_t index = 0; index < attachments_.size(); ++index) {
     if (marks_[index] == 0) {
       attachments_[index] = Attachment{};
     }
   }
+  marks_.clear();
 }
 
 }  // namespace spray::fabric

@@ -56,18 +56,17 @@ class StripeTable {
   // The order of two packets of one plane with equal keys: by content, never by index.
   [[nodiscard]] bool has_lower_content(const Packet& left, const Packet& right) const;
 
-  // Whether enough entries were added since the last sweep to pay for another.
-  [[nodiscard]] bool needs_sweep() const {
-    return entries_.size() - free_indices_.size() > live_count_ + live_count_ / 2 + kMinGrowth;
-  }
-  // A sweep: begin_sweep, then mark_packets for every packet that is held, then finish_sweep.
-  void begin_sweep() { marks_.assign(entries_.size(), 0); }
+  // Each window calls begin_sweep_if_due, mark_packets with every packet that stays, and
+  // finish_sweep. They sweep only if enough entries were added since the last time to pay for it.
+  void begin_sweep_if_due();
   void mark_packets(std::span<const Packet> packets);
   void finish_sweep();
+  [[nodiscard]] bool is_sweeping() const { return !marks_.empty(); }
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(entries_, targets_, free_indices_, attachments_, live_count_);
+    archive(entries_, targets_, free_indices_, attachments_, live_count_, used_count_,
+            added_count_);
   }
 
  private:
@@ -86,7 +85,9 @@ class StripeTable {
   std::vector<std::uint32_t> free_indices_;  // Descending, so that entries fill in address order.
   std::vector<Attachment> attachments_;      // By stripe index; empty until a packet needs one.
   std::vector<std::uint8_t> marks_;
-  std::uint64_t live_count_ = 0;  // After the last sweep.
+  std::uint64_t live_count_ = 0;   // After the last sweep.
+  std::uint64_t used_count_ = 0;   // After the last window.
+  std::uint64_t added_count_ = 0;  // In the last window.
 };
 
 }  // namespace spray::fabric

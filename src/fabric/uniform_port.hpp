@@ -101,6 +101,7 @@ class UniformPort {
     const OrderKey salt = kHop == Hop::kLeafToNic ? 0 : packet.key & kSaltMask;
     const std::uint32_t stripe = packet.stripe;
     const auto flags = static_cast<std::uint8_t>(packet.flags | marks);
+    prefetch_ahead(&departure);
     departure = packet;
     departure.key = end_time + departure_offset_ + salt;
     departure.flags = flags;

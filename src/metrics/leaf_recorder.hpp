@@ -50,6 +50,11 @@ class LeafRecorder {
   void record_missing_packet(std::uint32_t nic_index, const transport::PacketHeader& header,
                              std::uint32_t member_index, std::uint32_t fault_index,
                              Picoseconds loss_time);
+  // Starts loading what the NIC's placements will touch.
+  void prefetch_receiver(std::uint32_t nic_index) const {
+    prefetch_line(&progress_[nic_index]);
+    recovery_.prefetch_receiver(nic_index);
+  }
   // Takes the arrival of a trimmed header.
   void record_trimmed_header(std::uint32_t nic_index) { ++progress_[nic_index].trimmed_count; }
   // Takes each write once, at its destination's leaf.

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/prefetch.hpp"
 #include "metrics/fault_scope.hpp"
 #include "metrics/goodput_limit.hpp"
 #include "metrics/leaf_context.hpp"
@@ -26,6 +27,8 @@ class RecoveryTracker {
   // slot that holds `time`. `placed_size` counts the step's placements before `time`.
   Picoseconds advance_time(std::uint32_t nic_index, Picoseconds time, std::uint64_t placed_size,
                            ResultChunk& chunk);
+
+  void prefetch_receiver(std::uint32_t nic_index) const { prefetch_object(receivers_[nic_index]); }
 
   // Ends the judging of the NIC's step at `next_start_time`. `placed_size` restarts from 0.
   void end_step(std::uint32_t nic_index, Picoseconds next_start_time, std::uint64_t placed_size,

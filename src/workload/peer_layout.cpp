@@ -27,6 +27,11 @@ std::vector<std::uint32_t> order_hosts(const TrafficBlock& block, std::uint32_t 
   std::iota(hosts.begin(), hosts.end(), block.first_host);
   if (block.placement == HostPlacement::kRandom) {
     shuffle_values(hosts, seed);
+    // The transport serves peers in id order, which is then the order of their records in memory.
+    for (std::uint32_t begin = 0; block.pattern == TrafficPattern::kAllToAll && begin < host_count;
+         begin += group_size) {
+      std::ranges::sort(std::span(hosts).subspan(begin, std::min(group_size, host_count - begin)));
+    }
   } else if (block.placement == HostPlacement::kStrided) {
     std::uint32_t host = block.first_host;
     for (std::uint32_t rank = 0; rank < group_size; ++rank) {
