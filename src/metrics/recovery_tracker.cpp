@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <utility>
 
 namespace spray::metrics {
 namespace {
@@ -74,6 +75,9 @@ Picoseconds RecoveryTracker::advance_time(std::uint32_t nic_index, Picoseconds t
 void RecoveryTracker::end_step(std::uint32_t nic_index, Picoseconds next_start_time,
                                std::uint64_t placed_size, ResultChunk& chunk) {
   advance_time(nic_index, next_start_time, placed_size, chunk);
+  if (!receivers_[nic_index].judged_faults.empty()) {
+ commit_failed_window(nic_index, fault_selector_.get_faults(chunk.start_time, next_start_time), chunk);
+ }
   receivers_[nic_index] = Receiver{};
 }
 
@@ -84,6 +88,11 @@ void RecoveryTracker::start_judging(const Window& window, const FaultList& fault
   if (first_fault == faults.end() || (*first_fault)->start >= window.end_time + kSlot) {
     return;
   }
+  commit_failed_window(window.nic_index, faults, chunk);
+  if (window.size == 0 || !is_saturated(window, faults, chunk.step)) {
+ return;
+ }
+  Receiver& receiver = receivers_[window.nic_index];
   const NicId nic = context_.get_nics()[window.nic_index];
   std::vector<NicId> sources;
   for (std::uint32_t index = 0; index < context_.plan->get_incoming_count(nic); ++index) {
@@ -94,9 +103,10 @@ void RecoveryTracker::start_judging(const Window& window, const FaultList& fault
     const bool is_affected = std::any_of(sources.begin(), sources.end(), [&](NicId source) {
       return covers_connection(**fault, *context_.topology, source, nic);
     });
-    if (is_affected && window.size != 0 && is_saturated(window, faults, chunk.step)) {
+    if (is_affected) {
       const std::uint32_t fault_index = fault_selector_.get_index(**fault);
-      receivers_[window.nic_index].judged_faults.push_back(fault_index);
+      receiver.judged_faults.push_back(fault_index);
+ receiver.first_fault_end = std::min(receiver.first_fault_end, (*fault)->end);
       FaultTotals& totals = chunk.totals.faults[fault_index];
       totals.recovery.merge({Picoseconds{0}, nic});
       totals.isolated_recovery.merge({Picoseconds{0}, nic});
@@ -106,28 +116,47 @@ void RecoveryTracker::start_judging(const Window& window, const FaultList& fault
 
 void RecoveryTracker::judge_window(const Window& window, const FaultList& faults,
                                    ResultChunk& chunk) {
+  Receiver& receiver = receivers_[window.nic_index];
+  if (window.end_time > receiver.first_fault_end) {
+    end_judging(window.nic_index, window.end_time, faults, chunk);
+  }
+  if (!receiver.judged_faults.empty() && !has_backlog(window, chunk)) {
+    end_judging(window.nic_index, kNever, faults, chunk);
+  }
+  if (!receiver.judged_faults.empty() && !is_saturated(window, faults, chunk.step)) {
+    receiver.failed_window_end = window.end_time;
+  }
+}
+
+// Ends the judging of the faults that end before `time`; of all faults if that is kNever.
+void RecoveryTracker::end_judging(std::uint32_t nic_index, Picoseconds time, const FaultList& faults,
+                                  ResultChunk& chunk) {
+  commit_failed_window(nic_index, faults, chunk);
+  Receiver& receiver = receivers_[nic_index];
   const std::vector<Fault>& all_faults = context_.scenario->faults;
-  std::vector<std::uint32_t>& judged_faults = receivers_[window.nic_index].judged_faults;
-  std::erase_if(judged_faults,
-                [&](std::uint32_t index) { return all_faults[index].end < window.end_time; });
-  if (!judged_faults.empty() && !has_backlog(window, chunk)) {
-    judged_faults.clear();
+  std::erase_if(receiver.judged_faults,
+                [&](std::uint32_t index) { return time == kNever || all_faults[index].end < time; });
+  receiver.first_fault_end = kNever;
+  for (const std::uint32_t index : receiver.judged_faults) {
+    receiver.first_fault_end = std::min(receiver.first_fault_end, all_faults[index].end);
   }
-  if (judged_faults.empty() || is_saturated(window, faults, chunk.step)) {
-    return;
-  }
-  const Picoseconds start_time = window.end_time - kWindow;
-  for (const std::uint32_t fault_index : judged_faults) {
-    const Fault& fault = all_faults[fault_index];
+}
+
+void RecoveryTracker::commit_failed_window(std::uint32_t nic_index, const FaultList& faults,
+                                           ResultChunk& chunk) {
+  Receiver& receiver = receivers_[nic_index];
+  const Picoseconds end_time = std::exchange(receiver.failed_window_end, kUnset);
+  const Picoseconds start_time = end_time - kWindow;
+  for (const std::uint32_t fault_index : receiver.judged_faults) {
+    const Fault& fault = context_.scenario->faults[fault_index];
     if (start_time < fault.start) {
       continue;
     }
-    const Recovery recovery{start_time + kSlot - fault.start,
-                            context_.get_nics()[window.nic_index]};
+    const Recovery recovery{start_time + kSlot - fault.start, context_.get_nics()[nic_index]};
     FaultTotals& totals = chunk.totals.faults[fault_index];
     totals.recovery.merge(recovery);
     const auto next_fault = find_first_start(faults, fault.start + Picoseconds{1});
-    if (next_fault == faults.end() || (*next_fault)->start >= window.end_time) {
+    if (next_fault == faults.end() || (*next_fault)->start >= end_time) {
       totals.isolated_recovery.merge(recovery);
     }
   }
@@ -147,6 +176,7 @@ void RecoveryTracker::judge_empty_windows(Window last_window, const FaultList& f
   }
   std::sort(end_times.begin(), end_times.end());
   for (const Picoseconds end_time : end_times) {
+    commit_failed_window(last_window.nic_index, faults, chunk);
     last_window.end_time = end_time;
     judge_window(last_window, faults, chunk);
   }

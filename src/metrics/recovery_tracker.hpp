@@ -42,14 +42,18 @@ class RecoveryTracker {
  private:
   struct Receiver {
     std::int64_t next_slot = 0;  // The first slot boundary that is not judged yet.
-    // The step's placed bytes at the last boundaries, modulo 2^32, by slot modulo the array's size.
-    std::array<std::uint32_t, kWindowSlotCount> history{};
     std::uint64_t released_size = 0;           // A lower bound on the bytes posted to the NIC.
     std::vector<std::uint32_t> judged_faults;  // Affected and saturated; not over yet.
+    Picoseconds first_fault_end = kNever;      // Among those.
+    // Of the last window below the required share. It is committed to the faults' totals only when
+    // a fault starts or its judging ends, so that a slot's cost does not grow with the faults.
+    Picoseconds failed_window_end = kUnset;
+    // The step's placed bytes at the last boundaries, modulo 2^32, by slot modulo the array's size.
+    std::array<std::uint32_t, kWindowSlotCount> history{};
 
     template <typename Archive>
     void visit_state(Archive& archive) {
-      archive(next_slot, history, released_size, judged_faults);
+      archive(next_slot, released_size, judged_faults, first_fault_end, failed_window_end, history);
     }
   };
 
@@ -63,6 +67,8 @@ class RecoveryTracker {
 
   void start_judging(const Window& window, const FaultList& faults, ResultChunk& chunk);
   void judge_window(const Window& window, const FaultList& faults, ResultChunk& chunk);
+  void end_judging(std::uint32_t nic_index, Picoseconds time, const FaultList& faults, ResultChunk& chunk);
+  void commit_failed_window(std::uint32_t nic_index, const FaultList& faults, ResultChunk& chunk);
   void judge_empty_windows(Window last_window, const FaultList& faults, ResultChunk& chunk);
   [[nodiscard]] bool is_saturated(const Window& window, const FaultList& faults,
                                   std::uint32_t step);
