@@ -1,16 +1,22 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
+#include <functional>
 #include <map>
+#include <string_view>
+#include <type_traits>
+#include <unordered_map>
+#include <vector>
 
 #include "base/archive.hpp"
 
 namespace spray::metrics {
 
-// A sparse, ordered, serializable table. Value::merge must be associative and commutative, with the
+// A sparse, serializable table. Value::merge must be associative and commutative, with the
 // default value as its identity.
-template <typename Key, typename Value>
-class KeyedTable : public std::map<Key, Value> {
+template <typename Key, typename Value, typename Map = std::map<Key, Value>>
+class KeyedTable : public Map {
  public:
   void merge(const KeyedTable& other) {
     for (const auto& [key, value] : other) {
@@ -25,12 +31,18 @@ class KeyedTable : public std::map<Key, Value> {
     return entry == this->end() ? kDefaultValue : entry->second;
   }
 
+  // Writes in key order, so that equal tables give equal bytes.
   void visit_state(ArchiveWriter& archive) {
-    std::uint64_t entry_count = this->size();
+    std::vector<std::pair<Key, Value*>> entries;
+    entries.reserve(this->size());
+    for (auto& [key, value] : *this) {
+      entries.emplace_back(key, &value);
+    }
+    std::sort(entries.begin(), entries.end());
+    std::uint64_t entry_count = entries.size();
     archive(entry_count);
-    for (auto& entry : *this) {
-      Key key = entry.first;
-      archive(key, entry.second);
+    for (auto& [key, value] : entries) {
+      archive(key, *value);
     }
   }
 
@@ -45,5 +57,17 @@ class KeyedTable : public std::map<Key, Value> {
     }
   }
 };
+
+struct KeyHash {
+  template <typename Key>
+  requires std::has_unique_object_representations_v<Key> std::size_t operator()(
+      const Key& key) const {
+    return std::hash<std::string_view>{}({reinterpret_cast<const char*>(&key), sizeof(key)});
+  }
+};
+
+// For tables that a lost packet touches. No result may depend on its iteration order.
+template <typename Key, typename Value>
+using HashedTable = KeyedTable<Key, Value, std::unordered_map<Key, Value, KeyHash>>;
 
 }  // namespace spray::metrics

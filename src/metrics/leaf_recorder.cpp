@@ -81,8 +81,9 @@ void LeafRecorder::record_missing_packet(std::uint32_t nic_index,
                                          const transport::PacketHeader& header,
                                          std::uint32_t member_index, std::uint32_t fault_index,
                                          Picoseconds loss_time) {
-  progress_[nic_index].missing_count +=
-      losses_.add_loss(header, member_index, fault_index, loss_time);
+  if (losses_.add_loss(header, member_index, fault_index, loss_time)) {
+    ++progress_[nic_index].missing_count;
+  }
 }
 
 void LeafRecorder::record_write(const WriteRecord& record) {
@@ -179,8 +180,9 @@ void LeafRecorder::advance_time(std::uint32_t nic_index, Picoseconds time) {
 
 void LeafRecorder::record_repair(std::uint32_t nic_index, const transport::PacketHeader& header,
                                  std::uint32_t member_index, Picoseconds time) {
-  progress_[nic_index].missing_count -=
-      losses_.repair_losses(header, member_index, time, chunk_.totals.loss_repair_times);
+  if (losses_.repair_loss(header, member_index, time, chunk_.totals.loss_repair_times)) {
+    --progress_[nic_index].missing_count;
+  }
 }
 
 void LeafRecorder::attach_evidence(std::vector<SlowWrite>& writes) const {

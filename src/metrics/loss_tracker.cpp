@@ -1,57 +1,74 @@
 #include "metrics/loss_tracker.hpp"
 
 #include <algorithm>
+#include <tuple>
+
+#include "base/hash.hpp"
 
 namespace spray::metrics {
+namespace {
 
-std::uint32_t LossTracker::add_loss(const transport::PacketHeader& header,
-                                    std::uint32_t member_index, std::uint32_t fault_index,
-                                    Picoseconds loss_time) {
-  const auto [entry, is_new] =
-      fault_indexes_.try_emplace({make_key(header, member_index), loss_time}, fault_index);
-  entry->second = std::min(entry->second, fault_index);
-  return is_new ? 1 : 0;
+constexpr std::size_t kFilterSize = 1 << 15;
+
+}  // namespace
+
+bool LossTracker::add_loss(const transport::PacketHeader& header, std::uint32_t member_index,
+                           std::uint32_t fault_index, Picoseconds loss_time) {
+  const Loss loss{loss_time, fault_index};
+  const auto [entry, is_new] = missing_packets_.try_emplace(make_key(header, member_index), loss);
+  entry->second = std::min(entry->second, loss);
+  if (is_new) {
+    filter_counts_.resize(kFilterSize);
+    SPRAY_CHECK(++get_filter_count(entry->first) != 0);
+  }
+  return is_new;
 }
 
-std::uint32_t LossTracker::repair_losses(const transport::PacketHeader& header,
-                                         std::uint32_t member_index, Picoseconds time,
-                                         Histogram& repair_times) {
+bool LossTracker::repair_loss(const transport::PacketHeader& header, std::uint32_t member_index,
+                              Picoseconds time, Histogram& repair_times) {
   const PacketKey packet = make_key(header, member_index);
-  std::uint32_t loss_count = 0;
-  auto entry = fault_indexes_.lower_bound({packet, Picoseconds{0}});
-  for (; entry != fault_indexes_.end() && entry->first.packet == packet; ++loss_count) {
-    const Picoseconds duration = std::max(Picoseconds{0}, time - entry->first.loss_time);
-    repair_times.add_value(duration);
-
-    PacketKey first_packet = packet;
-    first_packet.sequence = header.sequence - header.data.packet_index;
-    WriteLosses& losses = write_losses_[first_packet];
-    ++losses.lost_packets;
-    if (loss_count == 0) {
-      losses.last_repair_fault = entry->second;
-      losses.last_repair_time = time;
-      losses.last_repair_duration = duration;
-    }
-    entry = fault_indexes_.erase(entry);
+  std::uint16_t& filter_count = get_filter_count(packet);
+  if (filter_count == 0) {
+    return false;
   }
-  return loss_count;
+  const auto entry = missing_packets_.extract(packet);
+  if (!entry) {
+    return false;
+  }
+  --filter_count;
+  const Picoseconds duration = std::max(Picoseconds{0}, time - entry.mapped().time);
+  repair_times.add_value(duration);
+
+  PacketKey first_packet = packet;
+  first_packet.sequence = header.sequence - header.data.packet_index;
+  WriteLosses& losses = write_losses_[first_packet];
+  losses = {losses.lost_packets + 1, static_cast<std::uint32_t>(entry.mapped().fault_index), time,
+            duration};
+  return true;
 }
 
 WriteLosses LossTracker::get_write_losses(const WriteRecord& record) const {
-  // A record has no sequence number, so its write is the one repaired while it was being placed.
+  const auto get_order = [](const WriteLosses& losses) {
+    return std::tie(losses.last_repair_time, losses.last_repair_duration, losses.lost_packets,
+                    losses.last_repair_fault);
+  };
+  // A record has no sequence number, so its write is the last one repaired while it was placed.
   WriteLosses result;
-  for (auto entry = write_losses_.lower_bound({record.destination, record.source, 0, 0});
-       entry != write_losses_.end() && entry->first.destination == record.destination &&
-       entry->first.source == record.source;
-       ++entry) {
-    const Picoseconds repair_time = entry->second.last_repair_time;
-    if (repair_time >= record.first_placement_time &&
-        repair_time <= std::min(record.delivery_time, record.completion_time) &&
-        repair_time > result.last_repair_time) {
-      result = entry->second;
+  for (const auto& [packet, losses] : write_losses_) {
+    if (packet.destination == record.destination && packet.source == record.source &&
+        losses.last_repair_time >= record.first_placement_time &&
+        losses.last_repair_time <= std::min(record.placement_time, record.completion_time) &&
+        get_order(losses) > get_order(result)) {
+      result = losses;
     }
   }
   return result;
+}
+
+// The members of a stripe share a cache line.
+std::uint16_t& LossTracker::get_filter_count(const PacketKey& packet) {
+  const std::uint64_t offset = mix_bits(std::uint64_t{packet.destination} << 32 | packet.source);
+  return filter_counts_[(offset + packet.sequence) % kFilterSize];
 }
 
 }  // namespace spray::metrics

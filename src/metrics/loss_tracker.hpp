@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <vector>
 
 #include "metrics/result_chunk.hpp"
 #include "transport/packet.hpp"
@@ -10,19 +11,21 @@ namespace spray::metrics {
 // Matches the data packets that faults destroyed with the later placement of their bytes.
 class LossTracker {
  public:
-  // Returns the number of losses that this adds: 0 for a copy of a loss that is already known.
-  std::uint32_t add_loss(const transport::PacketHeader& header, std::uint32_t member_index,
-                         std::uint32_t fault_index, Picoseconds loss_time);
+  // Returns false if the packet is already missing; its first loss counts.
+  bool add_loss(const transport::PacketHeader& header, std::uint32_t member_index,
+                std::uint32_t fault_index, Picoseconds loss_time);
 
-  // Adds the repair time of each loss of the packet to `repair_times`, and returns their number.
-  std::uint32_t repair_losses(const transport::PacketHeader& header, std::uint32_t member_index,
-                              Picoseconds time, Histogram& repair_times);
+  // If the packet is missing, adds its repair time to `repair_times` and returns true.
+  // Requires an earlier add_loss.
+  bool repair_loss(const transport::PacketHeader& header, std::uint32_t member_index,
+                   Picoseconds time, Histogram& repair_times);
 
+  // Scans the losses of the whole step.
   [[nodiscard]] WriteLosses get_write_losses(const WriteRecord& record) const;
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(fault_indexes_, write_losses_);
+    archive(filter_counts_, missing_packets_, write_losses_);
   }
 
  private:
@@ -35,19 +38,24 @@ class LossTracker {
     auto operator<=>(const PacketKey&) const = default;
   };
 
-  struct LossKey {
-    PacketKey packet;
-    Picoseconds loss_time;
+  struct Loss {
+    Picoseconds time;
+    std::uint64_t fault_index;
 
-    auto operator<=>(const LossKey&) const = default;
+    auto operator<=>(const Loss&) const = default;
   };
 
   static PacketKey make_key(const transport::PacketHeader& header, std::uint32_t member_index) {
     return {header.destination, header.source, header.incarnation, header.sequence + member_index};
   }
 
-  KeyedTable<LossKey, std::uint32_t> fault_indexes_;  // Of the losses not yet repaired.
-  KeyedTable<PacketKey, WriteLosses> write_losses_;   // By the write's first packet.
+  std::uint16_t& get_filter_count(const PacketKey& packet);
+
+  // A counting filter over missing_packets_, which spares most placements a lookup there. Empty
+  // until the first loss.
+  std::vector<std::uint16_t> filter_counts_;
+  HashedTable<PacketKey, Loss> missing_packets_;
+  HashedTable<PacketKey, WriteLosses> write_losses_;  // By the write's first packet.
 };
 
 }  // namespace spray::metrics

@@ -76,8 +76,9 @@ void RecoveryTracker::end_step(std::uint32_t nic_index, Picoseconds next_start_t
                                std::uint64_t placed_size, ResultChunk& chunk) {
   advance_time(nic_index, next_start_time, placed_size, chunk);
   if (!receivers_[nic_index].judged_faults.empty()) {
- commit_failed_window(nic_index, fault_selector_.get_faults(chunk.start_time, next_start_time), chunk);
- }
+    commit_failed_window(nic_index, fault_selector_.get_faults(chunk.start_time, next_start_time),
+                         chunk);
+  }
   receivers_[nic_index] = Receiver{};
 }
 
@@ -90,8 +91,8 @@ void RecoveryTracker::start_judging(const Window& window, const FaultList& fault
   }
   commit_failed_window(window.nic_index, faults, chunk);
   if (window.size == 0 || !is_saturated(window, faults, chunk.step)) {
- return;
- }
+    return;
+  }
   Receiver& receiver = receivers_[window.nic_index];
   const NicId nic = context_.get_nics()[window.nic_index];
   std::vector<NicId> sources;
@@ -106,7 +107,7 @@ void RecoveryTracker::start_judging(const Window& window, const FaultList& fault
     if (is_affected) {
       const std::uint32_t fault_index = fault_selector_.get_index(**fault);
       receiver.judged_faults.push_back(fault_index);
- receiver.first_fault_end = std::min(receiver.first_fault_end, (*fault)->end);
+      receiver.first_fault_end = std::min(receiver.first_fault_end, (*fault)->end);
       FaultTotals& totals = chunk.totals.faults[fault_index];
       totals.recovery.merge({Picoseconds{0}, nic});
       totals.isolated_recovery.merge({Picoseconds{0}, nic});
@@ -129,13 +130,14 @@ void RecoveryTracker::judge_window(const Window& window, const FaultList& faults
 }
 
 // Ends the judging of the faults that end before `time`; of all faults if that is kNever.
-void RecoveryTracker::end_judging(std::uint32_t nic_index, Picoseconds time, const FaultList& faults,
-                                  ResultChunk& chunk) {
+void RecoveryTracker::end_judging(std::uint32_t nic_index, Picoseconds time,
+                                  const FaultList& faults, ResultChunk& chunk) {
   commit_failed_window(nic_index, faults, chunk);
   Receiver& receiver = receivers_[nic_index];
   const std::vector<Fault>& all_faults = context_.scenario->faults;
-  std::erase_if(receiver.judged_faults,
-                [&](std::uint32_t index) { return time == kNever || all_faults[index].end < time; });
+  std::erase_if(receiver.judged_faults, [&](std::uint32_t index) {
+    return time == kNever || all_faults[index].end < time;
+  });
   receiver.first_fault_end = kNever;
   for (const std::uint32_t index : receiver.judged_faults) {
     receiver.first_fault_end = std::min(receiver.first_fault_end, all_faults[index].end);

@@ -41,7 +41,7 @@ class RecoveryTracker {
 
  private:
   struct Receiver {
-    std::int64_t next_slot = 0;  // The first slot boundary that is not judged yet.
+    std::int64_t next_slot = 0;                // The first slot boundary that is not judged yet.
     std::uint64_t released_size = 0;           // A lower bound on the bytes posted to the NIC.
     std::vector<std::uint32_t> judged_faults;  // Affected and saturated; not over yet.
     Picoseconds first_fault_end = kNever;      // Among those.
@@ -67,7 +67,8 @@ class RecoveryTracker {
 
   void start_judging(const Window& window, const FaultList& faults, ResultChunk& chunk);
   void judge_window(const Window& window, const FaultList& faults, ResultChunk& chunk);
-  void end_judging(std::uint32_t nic_index, Picoseconds time, const FaultList& faults, ResultChunk& chunk);
+  void end_judging(std::uint32_t nic_index, Picoseconds time, const FaultList& faults,
+                   ResultChunk& chunk);
   void commit_failed_window(std::uint32_t nic_index, const FaultList& faults, ResultChunk& chunk);
   void judge_empty_windows(Window last_window, const FaultList& faults, ResultChunk& chunk);
   [[nodiscard]] bool is_saturated(const Window& window, const FaultList& faults,

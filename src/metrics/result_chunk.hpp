@@ -123,7 +123,7 @@ struct FaultTotals {
   std::uint64_t baseline_packets = 0;
   // The same in each kReuseBin after the fault's end, up to kReuseHorizon.
   std::vector<std::uint64_t> reuse_packets;
-  KeyedTable<NicId, SenderExposure> senders;  // Only if the target is one link.
+  HashedTable<NicId, SenderExposure> senders;  // Only if the target is one link.
 
   void merge(const FaultTotals& other);
 
@@ -174,7 +174,7 @@ struct Totals {
   KeyedTable<std::uint32_t, WriteTotals> blocks;
   KeyedTable<std::uint32_t, FaultTotals> faults;
   KeyedTable<PortGroup, PortTotals> ports;
-  KeyedTable<LinkId, LinkTotals> links;
+  HashedTable<LinkId, LinkTotals> links;
   Histogram loss_repair_times;
   std::vector<SlowWrite> longest_writes;  // Sorted by has_longer_duration.
   std::vector<SlowWrite> last_writes;     // Sorted by has_later_completion.

@@ -52,6 +52,11 @@ bool is_majority(std::uint64_t count, std::uint64_t total_count) {
   return count > 2 && 2 * count > total_count;
 }
 
+// A link far above the rest of its component has a problem of its own.
+bool is_outlier(std::uint64_t value, std::uint64_t sum, std::uint64_t link_count) {
+  return value * link_count > 5 * sum && 10 * value > sum;
+}
+
 // A dead plane or leaf loses its senders' packets on their own NIC links.
 bool is_at_fault(const Topology& topology, Component component, ComponentId id,
                  std::uint64_t nic_link_count, std::uint64_t fabric_link_count) {
@@ -91,39 +96,51 @@ std::string describe_link(const Link& link) {
 }
 
 // Moves the links of each `component` that is at fault from `links` to a new element of `groups`.
-void extract_groups(const Topology& topology, Component component, std::vector<Link>& links,
-                    std::vector<LinkGroup>& groups) {
+void extract_groups(const Topology& topology, Component component, LinkCounter counter,
+                    std::vector<Link>& links, std::vector<LinkGroup>& groups) {
   struct Candidate {
     std::uint64_t nic_link_count = 0;
     std::uint64_t fabric_link_count = 0;
-    metrics::LinkTotals totals;
+    std::uint64_t counter_sum = 0;
+    LinkGroup group;
   };
   std::map<ComponentId, Candidate> candidates;
   for (const Link& link : links) {
     if (const std::optional<ComponentId> id = find_component(topology, component, link)) {
       Candidate& candidate = candidates[*id];
       ++(link.is_nic_link() ? candidate.nic_link_count : candidate.fabric_link_count);
-      candidate.totals.merge(*link.totals);
+      candidate.counter_sum += link.totals->*counter;
     }
   }
   std::erase_if(candidates, [&](const auto& entry) {
     return !is_at_fault(topology, component, entry.first, entry.second.nic_link_count,
                         entry.second.fabric_link_count);
   });
-  for (const auto& [id, candidate] : candidates) {
-    groups.push_back({describe_component(component, id),
-                      candidate.nic_link_count + candidate.fabric_link_count, candidate.totals});
-  }
-  std::erase_if(links, [&](const Link& link) {
+
+  std::vector<Link> remaining_links;
+  for (const Link& link : links) {
     const std::optional<ComponentId> id = find_component(topology, component, link);
-    return id && candidates.contains(*id);
-  });
+    const auto entry = id ? candidates.find(*id) : candidates.end();
+    if (entry == candidates.end() ||
+        is_outlier(link.totals->*counter, entry->second.counter_sum,
+                   entry->second.nic_link_count + entry->second.fabric_link_count)) {
+      remaining_links.push_back(link);
+    } else {
+      ++entry->second.group.link_count;
+      entry->second.group.totals.merge(*link.totals);
+    }
+  }
+  links = std::move(remaining_links);
+  for (auto& [id, candidate] : candidates) {
+    candidate.group.name = describe_component(component, id);
+    groups.push_back(std::move(candidate.group));
+  }
 }
 
 }  // namespace
 
 std::vector<LinkGroup> group_links(const Topology& topology,
-                                   const metrics::KeyedTable<LinkId, metrics::LinkTotals>& links,
+                                   const metrics::HashedTable<LinkId, metrics::LinkTotals>& links,
                                    LinkCounter counter) {
   std::vector<Link> remaining_links;
   for (const auto& [id, totals] : links) {
@@ -131,9 +148,11 @@ std::vector<LinkGroup> group_links(const Topology& topology,
       remaining_links.push_back({id, &totals});
     }
   }
+  std::sort(remaining_links.begin(), remaining_links.end(),
+            [](const Link& left, const Link& right) { return left.id < right.id; });
   std::vector<LinkGroup> groups;
   for (const Component component : kComponents) {
-    extract_groups(topology, component, remaining_links, groups);
+    extract_groups(topology, component, counter, remaining_links, groups);
   }
   for (const Link& link : remaining_links) {
     groups.push_back({describe_link(link), 1, *link.totals});

@@ -23,6 +23,6 @@ using LinkCounter = std::uint64_t metrics::LinkTotals::*;
 // hide a gray link. Sorted by descending `counter`.
 std::vector<LinkGroup> group_links(
     const Topology& topology,
-    const metrics::KeyedTable<metrics::LinkId, metrics::LinkTotals>& links, LinkCounter counter);
+    const metrics::HashedTable<metrics::LinkId, metrics::LinkTotals>& links, LinkCounter counter);
 
 }  // namespace spray::report

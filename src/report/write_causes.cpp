@@ -120,7 +120,9 @@ class CauseFinder {
     if (bound.kind != ResourceKind::kNicOutbound && write_.receiver_trimmed_packets != 0) {
       text += describe_trims();
     }
-    return {kCategories.at(static_cast<std::size_t>(bound.kind)), text + describe_losses()};
+    return {kCategories.at(static_cast<std::size_t>(bound.kind)),
+            text + (write_.losses.lost_packets != 0 ? describe_losses()
+                                                    : describe_faults(/*is_ports_only=*/true))};
   }
 
   [[nodiscard]] std::string describe_trims() const {
@@ -145,7 +147,7 @@ class CauseFinder {
   }
 
   // The faults on the write's paths while it was open; those on an end's own ports come first.
-  [[nodiscard]] std::string describe_faults() const {
+  [[nodiscard]] std::string describe_faults(bool is_ports_only = false) const {
     const Topology& topology = summary_->topology;
     const auto covers_ports = [&](const Fault* fault) {
       return (metrics::get_covered_ports(*fault, topology, record_.source) |
@@ -154,7 +156,9 @@ class CauseFinder {
     metrics::FaultList faults = metrics::select_faults(summary_->scenario.faults, record_.post_time,
                                                        record_.completion_time + Picoseconds{1});
     std::erase_if(faults, [&](const Fault* fault) {
-      return !metrics::covers_connection(*fault, topology, record_.source, record_.destination);
+      return is_ports_only ? !covers_ports(fault)
+                           : !metrics::covers_connection(*fault, topology, record_.source,
+                                                         record_.destination);
     });
     if (faults.empty()) {
       return {};

@@ -78,7 +78,7 @@ TEST(LeafRecorderTest, GivesABinThatTwoStepsShareOneRow) {
   EXPECT_EQ(second.rows.at(0).throughput_rows, "10000,1,4300\n40000,1,50000\n");
 }
 
-TEST(LeafRecorderTest, TimesEachLossUntilItsPacketIsPlaced) {
+TEST(LeafRecorderTest, TimesAPacketFromItsFirstLossUntilItIsPlaced) {
   const MeasuredScenario model(kSmallRing);
   LeafRecorder recorder = model.make_recorder(0);
   recorder.record_missing_packet(0, make_data_header(8), 2, 0, 10us);
@@ -89,9 +89,9 @@ TEST(LeafRecorderTest, TimesEachLossUntilItsPacketIsPlaced) {
 
   const Totals totals = recorder.end_step(300ms).totals;
 
-  EXPECT_EQ(totals.loss_repair_times.get_count(), 2);
+  EXPECT_EQ(totals.loss_repair_times.get_count(), 1);
   EXPECT_EQ(totals.loss_repair_times.get_percentile(100), 30us);
-  EXPECT_EQ(totals.last_writes.at(0).losses.lost_packets, 2);
+  EXPECT_EQ(totals.last_writes.at(0).losses.lost_packets, 1);
   EXPECT_EQ(totals.last_writes.at(0).losses.last_repair_time, 40us);
 }
 

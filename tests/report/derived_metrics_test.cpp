@@ -58,7 +58,7 @@ TEST(DerivedMetricsTest, BandwidthsUseTheFactorsOfNcclTests) {
 
 TEST(LinkGroupsTest, AFailedSwitchOrPlaneDoesNotHideAGrayLink) {
   const Topology topology({.host_count = 8, .nics_per_leaf = 8, .spine_count = 8});
-  metrics::KeyedTable<metrics::LinkId, metrics::LinkTotals> links;
+  metrics::HashedTable<metrics::LinkId, metrics::LinkTotals> links;
   for (std::uint32_t index = 0; index < 8; ++index) {
     links[metrics::make_fabric_link(0, index, 4)].lost_packets = 20;
     links[metrics::make_fabric_link(1, 6, index)].lost_packets = 10;
@@ -71,6 +71,7 @@ TEST(LinkGroupsTest, AFailedSwitchOrPlaneDoesNotHideAGrayLink) {
     links[metrics::make_nic_link(plane, 9)].lost_packets = 1;
   }
   links[metrics::make_fabric_link(3, 5, 1)].lost_packets = 3;
+  links[metrics::make_fabric_link(0, 2, 4)].lost_packets = 1000;
   links[metrics::make_fabric_link(4, 5, 1)].retirement_count = 1;
 
   std::vector<std::pair<std::string, std::uint64_t>> losses;
@@ -80,7 +81,8 @@ TEST(LinkGroupsTest, AFailedSwitchOrPlaneDoesNotHideAGrayLink) {
 
   using testing::Pair;
   EXPECT_THAT(losses, testing::ElementsAre(
-                          Pair("plane 2", 640), Pair("spine switch (plane 0, spine 4)", 160),
+                          Pair("link (plane 0, leaf 2, spine 4)", 1000), Pair("plane 2", 640),
+                          Pair("spine switch (plane 0, spine 4)", 140),
                           Pair("leaf switch (plane 1, leaf 6)", 120), Pair("NIC 9", 5),
                           Pair("link (plane 3, leaf 5, spine 1)", 3)));
 }

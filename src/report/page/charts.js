@@ -180,8 +180,9 @@ function drawDistribution(container, blocks) {
     borderColor: SERIES_COLORS[index % SERIES_COLORS.length],
     backgroundColor: SERIES_COLORS[index % SERIES_COLORS.length],
   }));
-  const times = datasets.flatMap(({data}) => [data[0].x, data.at(-1).x]);
-  const type = Math.max(...times) > 50 * Math.min(...times) ? "logarithmic" : "linear";
+  const getTimes = (key) => blocks.map((block) => block.writes.completion_ns[key]).filter(Boolean);
+  const isWide = Math.max(...getTimes("max")) > 50 * Math.min(...getTimes("p50"));
+  const type = isWide ? "logarithmic" : "linear";
   addChart(container, "Distribution of completion times", 240, {
     type: "line",
     data: {datasets},

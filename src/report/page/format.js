@@ -9,6 +9,11 @@ function formatNumber(value, fractionDigits = 0) {
   });
 }
 
+function formatLargeNumber(value) {
+  return value < 1e9 ? formatNumber(value) :
+    value.toLocaleString("en-US", {notation: "compact", compactDisplay: "long", maximumSignificantDigits: 4});
+}
+
 function formatTime(nanoseconds) {
   if (nanoseconds === null) {
     return ABSENT;

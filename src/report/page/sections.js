@@ -40,12 +40,12 @@ function showFigures() {
   const figures = [
     ["Slowdown", formatNumber(slowestStep.slowdown, 3), stepText || "slowest write over ideal"],
     ["Slowest write", formatTime(slowestStep.slowest_ns), `ideal ${formatTime(slowestStep.ideal_ns)}`],
-    ["Writes", formatNumber(writes.posted),
+    ["Writes", formatLargeNumber(writes.posted),
       writes.failed ? createElement("b.broken", `${formatNumber(writes.failed)} failed`) : "all ok"],
-    ["Data packets", formatNumber(packets.data),
+    ["Data packets", formatLargeNumber(packets.data),
       `${formatShare(packets.retransmitted, packets.data)} retransmitted`],
-    ["Trimmed", formatNumber(packets.trimmed), `${formatShare(packets.trimmed, packets.data)} of data packets`],
-    ["Dropped", formatNumber(packets.dropped), `${formatNumber(packets.dropped_by_faults)} by faults`],
+    ["Trimmed", formatLargeNumber(packets.trimmed), `${formatShare(packets.trimmed, packets.data)} of data packets`],
+    ["Dropped", formatLargeNumber(packets.dropped), `${formatNumber(packets.dropped_by_faults)} by faults`],
   ];
   setContent("figures", ...figures.map(
       ([label, value, detail]) => createElement("div.figure", label, createElement("strong", value), detail)));
