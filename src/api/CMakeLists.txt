@@ -2,7 +2,7 @@ include(CMakePackageConfigHelpers)
 include(GNUInstallDirs)
 
 # The program and the tests link this archive; applications link the shared library.
-spray_add_library(api spray_udp)
+spray_add_library(api spray_attach spray_udp)
 
 add_library(libspray SHARED $<TARGET_OBJECTS:spray_api>)
 add_library(spray::spray ALIAS libspray)

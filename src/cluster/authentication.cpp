@@ -12,6 +12,7 @@
 namespace spray::cluster {
 namespace {
 
+constexpr std::uint64_t kLibraryBuildId = 0;
 constexpr std::array<char, 8> kMagic{'s', 'p', 'r', 'a', 'y', 'n', 'e', 't'};
 
 template <typename Value>
@@ -70,10 +71,16 @@ std::uint64_t get_build_id() {
 }
 
 Credentials make_credentials(std::string_view secret) {
+  Credentials credentials = make_library_credentials(secret);
+  credentials.build_id = get_build_id();
+  return credentials;
+}
+
+Credentials make_library_credentials(std::string_view secret) {
   SPRAY_CHECK(sodium_init() >= 0);
   return {.secret_hash = compute_keyed_hash(std::as_bytes(std::span(secret)), Key{}),
           .has_secret = !secret.empty(),
-          .build_id = get_build_id()};
+          .build_id = kLibraryBuildId};
 }
 
 Greeting make_greeting(const Credentials& credentials) {
@@ -85,7 +92,10 @@ SessionKeys derive_session_keys(const Credentials& credentials, const Greeting& 
   if (remote.magic != kMagic) {
     throw RunError("the peer is not a spray process");
   }
-  if (remote.protocol_version != kProtocolVersion || remote.build_id != credentials.build_id) {
+  const bool has_library_end =
+      remote.build_id == kLibraryBuildId || credentials.build_id == kLibraryBuildId;
+  if (remote.protocol_version != kProtocolVersion ||
+      (remote.build_id != credentials.build_id && !has_library_end)) {
     throw RunError(fmt::format(
         "the peer runs a different build of spray ({:016x}, this one is {:016x}); copy one "
         "executable to every machine",

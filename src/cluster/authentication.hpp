@@ -36,6 +36,10 @@ std::uint64_t get_build_id();
 
 Credentials make_credentials(std::string_view secret);
 
+// For libspray, which is part of another executable: no build id is compared. Its messages carry
+// their own version.
+Credentials make_library_credentials(std::string_view secret);
+
 struct Greeting {
   std::array<char, 8> magic;
   std::uint64_t protocol_version;

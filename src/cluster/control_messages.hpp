@@ -7,6 +7,7 @@
 
 #include "cluster/plan.hpp"
 #include "engine/round.hpp"
+#include "nic/client_messages.hpp"
 
 // The messages between the coordinator and its workers and clients.
 namespace spray::cluster {
@@ -123,8 +124,27 @@ struct EndRun {
   }
 };
 
-using Order =
-    std::variant<Welcome, StartEpoch, ApplyDirective, StepsCommitted, RemoveImages, EndRun>;
+// What rank 0 needs to know about the attached clients in order to pace the clock.
+struct GatewayStatus {
+  std::uint64_t input_count = 0;   // Sent to all owners in this epoch.
+  Picoseconds client_time{0};      // The latest time that a client has been told.
+  std::uint32_t is_active = 0;     // A client has just posted or received a write.
+  std::uint32_t is_uploading = 0;  // A client has announced more writes.
+};
+
+struct ClientOrder {
+  std::uint64_t epoch = 0;
+  GatewayStatus status;
+  nic::ClientInput input;  // None if its client is 0.
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(epoch, status, input);
+  }
+};
+
+using Order = std::variant<Welcome, StartEpoch, ApplyDirective, StepsCommitted, RemoveImages,
+                           EndRun, ClientOrder>;
 
 // ---- From a worker to the coordinator, as Report.
 
@@ -234,8 +254,23 @@ struct SimulationFailed {
   }
 };
 
-using ReportBody = std::variant<WorkerProgress, StepFinished, CheckpointSaved, FaultsInjected,
-                                LinkFailed, RestoreFailed, RunStuck, SimulationFailed>;
+// One owner's share of the events at attached NICs in one round.
+struct ClientReport {
+  std::uint64_t round_number = 0;    // Counts the epoch's rounds that have reports.
+  std::uint64_t reporter_count = 0;  // Owners that report this round.
+  Picoseconds time{0};
+  bool announces_time = false;  // To all clients.
+  std::vector<nic::ClientOutput> outputs;
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(round_number, reporter_count, time, announces_time, outputs);
+  }
+};
+
+using ReportBody =
+    std::variant<WorkerProgress, StepFinished, CheckpointSaved, FaultsInjected, LinkFailed,
+                 RestoreFailed, RunStuck, SimulationFailed, ClientReport>;
 
 struct Report {
   std::uint64_t epoch = 0;

@@ -26,6 +26,7 @@ class Coordinator {
       : options_(options),
         secret_(options.listen_address ? options.secret : generate_secret()),
         network_(make_credentials(secret_)),
+        client_service_(options.make_client_service ? options.make_client_service() : nullptr),
         membership_(options.worker_timeout),
         start_policy_(options.worker_timeout, options.join_timeout) {
     // What can refuse the run goes before what changes the output directory.
@@ -51,11 +52,16 @@ class Coordinator {
   CoordinatorResult run_to_end() {
     try {
       start_accepting_workers();
-      while (!directory_->is_finished()) {
+      if (client_service_) {
+        serve_clients();
+      }
+      while (!client_service_ && !directory_->is_finished()) {
         process_event();
       }
       // Workers delete their images when they hear of success, so the results are saved first.
-      write_results(report::RunStatus::kFinished, format_status("finished"));
+      write_results(directory_->is_finished() ? report::RunStatus::kFinished
+                                              : report::RunStatus::kInterrupted,
+                    format_status("finished"));
     } catch (const std::exception& error) {
       const std::string status_text = format_status(fmt::format("stopped: {}", error.what()));
       dismiss_workers(error.what());
@@ -75,6 +81,23 @@ class Coordinator {
   }
 
  private:
+  // Returns after an interrupt.
+  void serve_clients() {
+    driver_->enable_clients();
+    options_.announce_address(address_);
+    for (std::uint64_t epoch = 0; !is_interrupted_; process_event()) {
+      const Plan& plan = driver_->get_plan();
+      if (std::exchange(epoch, plan.epoch) == plan.epoch) {
+        continue;
+      }
+      std::vector<ChannelPointer> owners;
+      for (std::uint32_t rank = 0; rank < plan.routing.owner_count; ++rank) {
+        owners.push_back(membership_.get_channel(plan.members[rank].id));
+      }
+      network_.post_task([this, plan, owners] { client_service_->start_epoch(plan, owners); });
+    }
+  }
+
   [[nodiscard]] bool is_self_contained() const {
     return options_.local_worker_count >= options_.expected_worker_count;
   }
@@ -106,6 +129,9 @@ class Coordinator {
 
   // On the network thread, which decodes messages so that a malformed one only closes its channel.
   void accept_channel(const ChannelPointer& channel, const Bytes& message) {
+    if (client_service_ && client_service_->accept_client(channel, message)) {
+      return;
+    }
     auto request = decode_message<CoordinatorRequest>(message);
     ChannelHandlers handlers{[](const Bytes&) { throw RunError("unexpected message"); }, {}};
     if (const auto* join = std::get_if<JoinRequest>(&request)) {
@@ -114,12 +140,18 @@ class Coordinator {
       handlers.handle_message = [this, id, channel](const Bytes& bytes) {
         Report report;
         deserialize_values(bytes, report);
-        tasks_.push_value([this, id, channel, epoch = report.epoch,
-                           body = decode_message<ReportBody>(report.body)]() mutable {
-          if (membership_.get_channel(id) == channel) {
-            driver_->handle_report(id, epoch, std::move(body));
-          }
-        });
+        auto decoded = decode_message<ReportBody>(report.body);
+        if (auto* events = std::get_if<ClientReport>(&decoded);
+            events != nullptr && client_service_) {
+          client_service_->handle_report(report.epoch, std::move(*events));
+          return;
+        }
+        tasks_.push_value(
+            [this, id, channel, epoch = report.epoch, body = std::move(decoded)]() mutable {
+              if (membership_.get_channel(id) == channel) {
+                driver_->handle_report(id, epoch, std::move(body));
+              }
+            });
       };
       handlers.handle_close = [this, id, channel](CloseReason reason, const std::string& text) {
         tasks_.push_value([=, this] { handle_close(id, channel, reason, text); });
@@ -191,12 +223,15 @@ class Coordinator {
       (*task)();
     }
     const Clock::time_point now = Clock::now();
-    if (now < next_tick_time_ || directory_->is_finished()) {
+    if (now < next_tick_time_ || (directory_->is_finished() && !client_service_)) {
       return;
     }
     next_tick_time_ = now + kTickInterval;
     if (options_.interrupt_flag != nullptr && *options_.interrupt_flag) {
       is_interrupted_ = true;
+      if (client_service_) {
+        return;
+      }
       throw RunError(fmt::format("interrupted after {} of {} steps; continue the run with --resume",
                                  directory_->get_writer().get_finished_step_count(),
                                  directory_->get_scenario().job.step_count));
@@ -238,13 +273,14 @@ class Coordinator {
     if (!has_started() && is_complete && connected_count != 0) {
       throw InputError(problem + "; add workers, and pass --resume");
     }
-    throw RunError(problem + "; continue the run with --resume");
+    throw RunError(client_service_ ? problem : problem + "; continue the run with --resume");
   }
 
   [[nodiscard]] bool has_started() const { return !driver_->get_plan().members.empty(); }
 
   [[nodiscard]] std::string format_status(std::string_view state) const {
-    return format_status_report(state, *directory_, membership_, driver_->get_plan());
+    return (client_service_ ? client_service_->format_status() : "") +
+           format_status_report(state, *directory_, membership_, driver_->get_plan());
   }
 
   void write_results(report::RunStatus status, const std::string& status_text) {
@@ -274,6 +310,7 @@ class Coordinator {
   std::uint64_t machine_id_ = get_machine_id();
   std::string secret_;
   Network network_;
+  std::unique_ptr<ClientService> client_service_;
   TaskQueue tasks_;
   Membership membership_;
   StartPolicy start_policy_;

@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 
+#include "cluster/client_service.hpp"
 #include "cluster/routing.hpp"
 #include "cluster/worker.hpp"
 #include "engine/simulation.hpp"
@@ -31,6 +32,9 @@ struct CoordinatorOptions {
   Milliseconds join_timeout = kDefaultJoinTimeout;
   std::function<void(const engine::Progress&)> handle_progress;  // Optional.
   const std::atomic<bool>* interrupt_flag = nullptr;             // Optional.
+  // Optional, and together. The run then serves attached clients until it is interrupted.
+  std::function<std::unique_ptr<ClientService>()> make_client_service;
+  std::function<void(const Address&)> announce_address;
 };
 
 struct CoordinatorResult {

@@ -55,6 +55,7 @@ bool EpochDriver::start_epoch(Clock::time_point now) {
 void EpochDriver::adopt_plan(Plan plan, Clock::time_point now) {
   const bool is_recovery = !is_running_ && plan.checkpoint.sequence != 0;
   plan_ = std::move(plan);
+  plan_.serves_clients = serves_clients_;
   plan_.injected_faults = directory_.get_record().injected_faults;
   plan_.committed_step_count = directory_.get_writer().get_finished_step_count();
   is_running_ = true;
@@ -203,7 +204,9 @@ void EpochDriver::handle_body(std::uint32_t /*rank*/, CheckpointSaved report) {
       fmt::format("checkpoint {} at {}: paused for {:.2f} s, on disk after {:.2f} s, copies: {}",
                   checkpoint.sequence, format_duration(checkpoint.time), outcome->pause_seconds,
                   outcome->duration_seconds, outcome->min_copy_count));
-  rebalance_leaves(now);
+  if (!serves_clients_) {
+    rebalance_leaves(now);
+  }
 }
 
 // Just after a checkpoint, a change of roles loses the least work. The backoff bounds the cost of

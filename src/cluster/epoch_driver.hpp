@@ -30,6 +30,10 @@ class EpochDriver {
   // has failed without progress.
   bool start_epoch(Clock::time_point now);
 
+  // Call before the first epoch. A new epoch crashes the clients' NICs, so none then starts merely
+  // to use a new worker.
+  void enable_clients() { serves_clients_ = true; }
+
   // Ignores every later report.
   void stop_epoch() { is_running_ = false; }
 
@@ -61,6 +65,7 @@ class EpochDriver {
   void handle_body(std::uint32_t rank, const RestoreFailed& report);
   void handle_body(std::uint32_t rank, const RunStuck& report);
   void handle_body(std::uint32_t rank, const SimulationFailed& report);
+  void handle_body(std::uint32_t /*rank*/, const ClientReport& /*report*/) {}  // For ClientService.
 
   RunDirectory& directory_;
   Membership& membership_;
@@ -74,6 +79,7 @@ class EpochDriver {
   Picoseconds max_time_{0};  // The furthest that any epoch has come.
 
   Plan plan_;
+  bool serves_clients_ = false;
   bool is_running_ = false;
   std::map<std::uint64_t, std::uint32_t> ranks_;                     // By worker id.
   std::map<std::uint32_t, std::vector<StepFinished>> step_reports_;  // By step.

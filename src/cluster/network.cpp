@@ -124,13 +124,13 @@ struct Network::State {
 };
 
 Network::Network(const Credentials& credentials) : state_(std::make_unique<State>(credentials)) {
-  raise_descriptor_limit();
   state_->thread = std::thread([this] { state_->context.run(); });
 }
 
 Network::~Network() { stop_thread(); }
 
 Address Network::listen_at(const Address& address, AcceptHandler handle_accept) {
+  raise_descriptor_limit();
   try {
     const tcp::endpoint endpoint =
         *tcp::resolver(state_->context)

@@ -14,11 +14,12 @@ constexpr std::uint32_t kMaxUncommittedStepCount = 4;
 
 struct RoundSummary {
   engine::RoundStatus status;
+  ClientSummary clients;
   std::vector<Bytes> directives;  // From rank 0 alone, so the merge order does not affect them.
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(status, directives);
+    archive(status, clients, directives);
   }
 };
 
@@ -66,6 +67,7 @@ Bytes merge_round_summaries(const std::vector<Bytes>& summaries) {
     RoundSummary summary;
     deserialize_values(bytes, summary);
     merged.status.merge(summary.status);
+    merged.clients.merge(summary.clients);
     std::ranges::move(summary.directives, std::back_inserter(merged.directives));
   }
   return serialize_values(merged);
@@ -94,8 +96,13 @@ void OwnerLoop::run_rounds() {
   }
   initial_data_packet_count_ = controller_.get_status().packets.delivered_data;
   progress_.setup_seconds = get_seconds_since(std::exchange(start_time_, Clock::now()));
+  if (plan_.serves_clients) {
+    attached_nics_.emplace(partition_, controller_, context_.client_orders, plan_.epoch,
+                           context_.rank);
+  }
   while (!stop_token_.stop_requested()) {
-    const engine::RoundCommand command = controller_.plan_round();
+    const engine::RoundCommand command =
+        controller_.plan_round(attached_nics_ ? attached_nics_->get_time_limit() : kNever);
     if (command.kind == engine::RoundKind::kStuck) {
       context_.send_report(
           RunStuck{command, partition_.describe_open_writes(engine::kMaxStuckWriteCount)});
@@ -127,6 +134,9 @@ bool OwnerLoop::restore_checkpoint() {
 }
 
 bool OwnerLoop::run_round(const engine::RoundCommand& command) {
+  if (attached_nics_) {
+    attached_nics_->apply_orders(command, stop_token_);
+  }
   const auto compute_start_time = Clock::now();
   RoundSummary summary;
   summary.status = partition_.run_round(
@@ -137,6 +147,9 @@ bool OwnerLoop::run_round(const engine::RoundCommand& command) {
   progress_.packing_seconds += packing_seconds;
   progress_.compute_seconds += get_seconds_since(compute_start_time) - packing_seconds;
 
+  if (attached_nics_) {
+    summary.clients = attached_nics_->summarize_round();
+  }
   std::ranges::move(context_.directives.take_values(), std::back_inserter(summary.directives));
   RoundData data{serialize_values(summary), {}};
   for (std::uint32_t rank = 0; rank < outbound_parcels_.size(); ++rank) {
@@ -153,6 +166,9 @@ bool OwnerLoop::run_round(const engine::RoundCommand& command) {
   unpack_parcels(result->parcels);
   deserialize_values(result->summary, summary);
   controller_.handle_status(summary.status);
+  if (auto report = attached_nics_ ? attached_nics_->finish_round(summary.clients) : std::nullopt) {
+    context_.send_report(std::move(*report));
+  }
   ++progress_.round_count;
   update_progress();
 

@@ -7,6 +7,7 @@
 #include <stop_token>
 #include <thread>
 
+#include "cluster/attached_nics.hpp"
 #include "cluster/batch_codec.hpp"
 #include "cluster/control_messages.hpp"
 #include "cluster/exchange.hpp"
@@ -28,6 +29,7 @@ struct OwnerContext {
   Mailbox<RoundData> round_results;
   Mailbox<Bytes> directives;  // Rank 0 only.
   Mailbox<std::uint32_t> committed_step_counts;
+  Mailbox<ClientOrder> client_orders;
 };
 
 // The merge function for the summaries that an OwnerLoop submits.
@@ -67,6 +69,7 @@ class OwnerLoop {
   // The engine reads a round's batches during the next round, so two decoders alternate.
   std::array<BatchDecoder, 2> decoders_;
   engine::Partition partition_;
+  std::optional<AttachedNics> attached_nics_;  // Only under `spray serve`.
   std::uint32_t committed_step_count_;
 
   std::vector<Bytes> outbound_parcels_;  // By rank.

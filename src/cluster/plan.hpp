@@ -67,6 +67,7 @@ struct Plan {
   std::vector<std::vector<std::uint32_t>> image_holders;  // Ranks, by leaf.
   std::vector<Fault> injected_faults;
   std::uint32_t committed_step_count = 0;
+  bool serves_clients = false;
 
   [[nodiscard]] ImageId get_image_id(std::uint32_t leaf) const {
     return {run_id, checkpoint.sequence, checkpoint.image_checksums[leaf]};
@@ -85,7 +86,7 @@ struct Plan {
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(epoch, run_id, members, routing, leaf_owners, checkpoint, image_holders,
-            injected_faults, committed_step_count);
+            injected_faults, committed_step_count, serves_clients);
   }
 };
 

@@ -195,6 +195,12 @@ class Worker {
   void handle_order(ApplyDirective order) { forward_to_epoch(std::move(order)); }
   void handle_order(StepsCommitted order) { forward_to_epoch(order); }
 
+  void handle_order(ClientOrder order) {
+    if (epoch_) {
+      epoch_->handle_order(std::move(order));
+    }
+  }
+
   template <typename EpochOrder>
   void forward_to_epoch(EpochOrder order) {
     SPRAY_CHECK(epoch_ != nullptr);

@@ -75,6 +75,12 @@ void WorkerEpoch::handle_order(StepsCommitted order) {
   context_->committed_step_counts.push_value(order.step_count);
 }
 
+void WorkerEpoch::handle_order(ClientOrder order) {
+  if (order.epoch == context_->plan->epoch) {
+    context_->client_orders.push_value(std::move(order));
+  }
+}
+
 void WorkerEpoch::report_progress() {
   // Under the lock, so that this report cannot overtake a newer one in a StepFinished.
   const std::lock_guard lock(progress_mutex_);

@@ -35,6 +35,7 @@ class WorkerEpoch {
 
   void handle_order(ApplyDirective order);
   void handle_order(StepsCommitted order);
+  void handle_order(ClientOrder order);  // Ignores one from an earlier epoch.
   void report_progress();
 
  private:

@@ -39,6 +39,12 @@ class Leaf {
   void cancel_blocked_writes() { nics_.cancel_blocked_writes(); }
   [[nodiscard]] metrics::ResultChunk end_step(Picoseconds next_start_time);
 
+  // Between two rounds. `nic_index` is NicLocation::index.
+  [[nodiscard]] nic::SimulatedNic& get_nic(std::uint32_t nic_index) {
+    return nics_.get_nic(nic_index);
+  }
+  void refresh_deadlines() { nic_stage_.refresh_deadlines(); }
+
   // The data of the batches stays valid until the call after the next.
   [[nodiscard]] std::span<const Batch> emit_batches(Workspace& workspace);
 

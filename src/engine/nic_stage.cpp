@@ -179,8 +179,7 @@ inline Picoseconds NicStage::get_wake_time(std::uint32_t index) const {
   const nic::SimulatedNic& nic = nics_->get_nic(index);
   const Picoseconds deadline = nic.get_next_deadline();
   const Picoseconds signal_time = signals_[index].next_change_time;
-  return signal_time < deadline && nic.get_endpoint().get_next_deadline() != kNever ? signal_time
-                                                                                    : deadline;
+  return signal_time < deadline && nic.get_transport_deadline() != kNever ? signal_time : deadline;
 }
 
 void NicStage::run_nic(std::uint32_t index, std::span<const Packet> arrivals, Picoseconds begin,

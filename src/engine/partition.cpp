@@ -140,12 +140,14 @@ bool Partition::Implementation::queue_leaves(const RoundCommand& command) {
     }
     thread.mailboxes[parity].used_slots.clear();
   }
-  const bool runs_window = command.kind == RoundKind::kRunWindow;
-  const Picoseconds end = command.time + get_window_duration(model->scenario.fabric);
+  const bool is_waiting = command.kind == RoundKind::kWait;
+  const bool skips_idle_leaves = is_waiting || command.kind == RoundKind::kRunWindow;
+  const Picoseconds end =
+      is_waiting ? Picoseconds::min() : command.time + get_window_duration(model->scenario.fabric);
   std::chrono::nanoseconds expected_duration{0};
   queued_slots.clear();
   for (std::uint32_t slot = 0; slot < slots.size(); ++slot) {
-    if (std::exchange(has_inbound[slot], 0) != 0 || !runs_window ||
+    if (std::exchange(has_inbound[slot], 0) != 0 || !skips_idle_leaves ||
         slots[slot].status.next_event_time < end) {
       queued_slots.push_back(slot);
       expected_duration += slots[slot].duration;
@@ -159,7 +161,7 @@ bool Partition::Implementation::queue_leaves(const RoundCommand& command) {
   for (auto slot = queued_slots.rbegin(); slot != queued_slots.rend(); ++slot) {
     pool.add_task(*slot, get_home_thread(*slot));
   }
-  return !runs_window || expected_duration >= kMinParallelDuration;
+  return !skips_idle_leaves || expected_duration >= kMinParallelDuration;
 }
 
 void Partition::Implementation::receive_batches(std::uint32_t slot, bool runs_window,
@@ -191,6 +193,8 @@ void Partition::Implementation::run_leaf(std::uint32_t slot, ThreadState& thread
       break;
     case RoundKind::kCancelBlocked:
       leaf.cancel_blocked_writes();
+      break;
+    case RoundKind::kWait:
       break;
     default:
       SPRAY_CHECK(command.kind == RoundKind::kEndStep);
@@ -260,6 +264,18 @@ void Partition::add_inbound(const Batch& batch) {
   Implementation& self = *implementation_;
   self.threads.front().mailboxes[self.parity].add_batch(self.get_slot_index(batch.destination_leaf),
                                                         batch);
+}
+
+nic::ClientEndpoint& Partition::handle_client_input(const nic::ClientInput& input,
+                                                    std::uint64_t epoch, Picoseconds now) {
+  Implementation& self = *implementation_;
+  const NicLocation& location = self.model->topology.get_location(input.nic);
+  Slot& slot = self.slots[self.get_slot_index(location.leaf)];
+  nic::SimulatedNic& nic = slot.leaf->get_nic(location.index);
+  nic.handle_client_input(input, epoch, now);
+  slot.leaf->refresh_deadlines();
+  slot.status = slot.leaf->get_status();
+  return nic.ensure_client_endpoint();
 }
 
 std::vector<metrics::ResultChunk> Partition::take_results() {

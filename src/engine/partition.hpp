@@ -12,6 +12,7 @@
 #include "engine/model.hpp"
 #include "engine/round.hpp"
 #include "metrics/result_chunk.hpp"
+#include "nic/client_endpoint.hpp"
 
 namespace spray::engine {
 
@@ -39,6 +40,11 @@ class Partition {
   // before the next run_round or save_leaf. The data that `batch` refers to must stay valid until
   // the next run_round returns.
   void add_inbound(const Batch& batch);
+
+  // Applies the commands of an attached client, whose NIC this partition owns, before a round that
+  // starts at `now`. The result lives as long as the partition.
+  nic::ClientEndpoint& handle_client_input(const nic::ClientInput& input, std::uint64_t epoch,
+                                           Picoseconds now);
 
   // The results of the last kEndStep round: one chunk for each leaf, in ascending leaf order.
   [[nodiscard]] std::vector<metrics::ResultChunk> take_results();

@@ -15,6 +15,7 @@ enum class RoundKind : std::uint32_t {
   kRunWindow,      // `time`: the window's start.
   kCancelBlocked,  // Cancels the writes whose dependencies can no longer arrive.
   kEndStep,        // `time`: when the next step starts or would start. Yields the step's results.
+  kWait,           // Simulates nothing, so that attached clients can act. `time`: the current time.
   kFinished,       // Not a round: the run is over.
   kStuck,          // Not a round: writes are open and none can progress.
 };

@@ -19,12 +19,9 @@ StepController::StepController(const Scenario& scenario)
   state_.fault_count = scenario.faults.size();
 }
 
-RoundCommand StepController::plan_round() {
+RoundCommand StepController::plan_round(Picoseconds time_limit) {
   const RoundStatus& status = state_.status;
-  if (state_.phase == Phase::kBeforeStep) {
-    if (state_.step == scenario_->job.step_count) {
-      return {RoundKind::kFinished, state_.step, state_.time};
-    }
+  if (state_.phase == Phase::kBeforeStep && state_.step != scenario_->job.step_count) {
     state_.phase = Phase::kInStep;
     return {RoundKind::kStartStep, state_.step, state_.step_start};
   }
@@ -34,6 +31,10 @@ RoundCommand StepController::plan_round() {
   const Picoseconds event_time =
       has_new_fault ? state_.time : std::max(state_.time, status.next_event_time);
   const Picoseconds window_start = get_window_start(event_time);
+  if (state_.phase == Phase::kBeforeStep) {
+    return time_limit == kNever ? RoundCommand{RoundKind::kFinished, state_.step, state_.time}
+                                : plan_window(window_start, time_limit);
+  }
   if (status.open_count != 0) {
     const auto stall_limit =
         kMaxStalledWindowCount +
@@ -42,7 +43,7 @@ RoundCommand StepController::plan_round() {
     if (event_time == kNever || state_.stalled_window_count > stall_limit) {
       return {RoundKind::kStuck, state_.step, state_.time};
     }
-    return plan_window(window_start);
+    return plan_window(window_start, time_limit);
   }
 
   // Packets of failed writes and duplicates may still be in flight. They run for as long as the
@@ -53,7 +54,7 @@ RoundCommand StepController::plan_round() {
       std::max(settled_time, state_.step_start + scenario_->job.step_period);
   const bool has_blocked_writes = status.blocked_count != 0;
   if (window_start <= (has_blocked_writes ? settled_time : next_start) - window_duration_) {
-    return plan_window(window_start);
+    return plan_window(window_start, time_limit);
   }
   if (has_blocked_writes) {
     return {RoundKind::kCancelBlocked, state_.step, state_.time};
@@ -80,10 +81,16 @@ Picoseconds StepController::get_window_start(Picoseconds time) const {
   return time - time % window_duration_;
 }
 
-RoundCommand StepController::plan_window(Picoseconds window_start) {
+RoundCommand StepController::plan_window(Picoseconds window_start, Picoseconds time_limit) {
+  if (window_start <= time_limit) {
+    ++state_.stalled_window_count;
+  } else if (time_limit > state_.time) {
+    window_start = get_window_start(time_limit);
+  } else {
+    return {RoundKind::kWait, state_.step, state_.time};
+  }
   state_.time = window_start + window_duration_;
   state_.fault_count = scenario_->faults.size();
-  ++state_.stalled_window_count;
   return {RoundKind::kRunWindow, state_.step, window_start};
 }
 

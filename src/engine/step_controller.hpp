@@ -14,7 +14,10 @@ class StepController {
   // `scenario` must outlive the controller; faults may be appended to it after handle_status.
   explicit StepController(const Scenario& scenario);
 
-  [[nodiscard]] RoundCommand plan_round();
+  // A `time_limit` other than kNever serves attached clients: the run outlasts its steps, no window
+  // starts after the limit, and a window starts at the limit if that is in the future and no event
+  // is earlier.
+  [[nodiscard]] RoundCommand plan_round(Picoseconds time_limit = kNever);
   // Takes the merged status of all leaves after the planned round.
   void handle_status(const RoundStatus& status);
 
@@ -44,7 +47,7 @@ class StepController {
   };
 
   [[nodiscard]] Picoseconds get_window_start(Picoseconds time) const;
-  [[nodiscard]] RoundCommand plan_window(Picoseconds window_start);
+  [[nodiscard]] RoundCommand plan_window(Picoseconds window_start, Picoseconds time_limit);
 
   const Scenario* scenario_;
   Picoseconds window_duration_;

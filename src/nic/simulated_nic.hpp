@@ -3,11 +3,13 @@
 #include <algorithm>
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <span>
 
 #include "base/error.hpp"
 #include "metrics/link_id.hpp"
+#include "nic/client_endpoint.hpp"
 #include "nic/corruption.hpp"
 #include "nic/send_ledger.hpp"
 #include "workload/simulated_memory.hpp"
@@ -62,7 +64,8 @@ class BasicSimulatedNic {
   void handle_corrupt_packet(const transport::Stripe& stripe, transport::Member member,
                              std::uint32_t flipped_bit, Picoseconds now,
                              std::span<const std::byte> payload = {}) {
-    if (!has_real_payload(stripe) && (member.marks & transport::PacketMarks::kTrimmed) == 0) {
+    if (transport::is_data_class(stripe.header) && !has_real_payload(stripe) &&
+        (member.marks & transport::PacketMarks::kTrimmed) == 0) {
       payload = read_payload(stripe, member.index);
     }
     if (const auto packet =
@@ -79,7 +82,7 @@ class BasicSimulatedNic {
   // Takes note of a data packet to this NIC that a fault destroyed. For measurement only.
   void handle_loss(const transport::PacketHeader& header, std::uint32_t member_index,
                    std::uint32_t fault_index, Picoseconds loss_time) {
-    if (!endpoint_.is_placed(header, member_index)) {
+    if (!is_client_packet(header) && !endpoint_.is_placed(header, member_index)) {
       recorder_->record_missing_packet(index_, header, member_index, fault_index, loss_time);
     }
   }
@@ -87,6 +90,10 @@ class BasicSimulatedNic {
   void handle_link_signal(std::uint32_t plane, bool is_up, Picoseconds now) {
     const bool is_running = update_host_state(now);
     endpoint_.handle_link_signal(plane, is_up, now);
+    down_planes_ = (down_planes_ & ~(PlaneMask{1} << plane)) | PlaneMask{is_up ? 0U : 1U} << plane;
+    if (client_ != nullptr) {
+      client_->handle_link_signal(plane, is_up, now);
+    }
     if (is_running) {
       drain_completions(now);
     }
@@ -94,6 +101,22 @@ class BasicSimulatedNic {
 
   void handle_port_backlog(std::uint32_t plane, Picoseconds idle_time) {
     endpoint_.handle_port_backlog(plane, idle_time);
+    if (client_ != nullptr) {
+      client_->handle_port_backlog(plane, idle_time);
+    }
+  }
+
+  // Between two windows; `now` is the start of the next one.
+  void handle_client_input(const ClientInput& input, std::uint64_t epoch, Picoseconds now) {
+    ensure_client_endpoint().handle_input(input, epoch,
+                                          host_state_ == workload::HostState::kCrashed, now);
+  }
+
+  [[gnu::noinline]] ClientEndpoint& ensure_client_endpoint() {
+    if (client_ == nullptr) {
+      client_ = std::make_unique<ClientEndpoint>(*environment_, id_, down_planes_);
+    }
+    return *client_;
   }
 
   // Posts the writes that are due, runs timers, and fills `stripe` if there is one to send now.
@@ -105,7 +128,8 @@ class BasicSimulatedNic {
     if (!is_running) [[unlikely]] {
       return false;
     }
-    const bool has_stripe = endpoint_.poll_stripe(now, stripe);
+    const bool has_stripe =
+        client_ == nullptr ? endpoint_.poll_stripe(now, stripe) : poll_shared_ports(now, stripe);
     drain_completions(now);
     if (!has_stripe) {
       drain_path_events();
@@ -116,9 +140,18 @@ class BasicSimulatedNic {
   // The payload of one member of a stripe that this NIC sends. Copy it before the next call.
   [[nodiscard]] std::span<const std::byte> read_payload(const transport::Stripe& stripe,
                                                         std::uint32_t member_index) const {
-    return workload::read_source_memory(
-        get_member_address(stripe, member_index),
-        transport::get_payload_size(stripe.header, member_index, get_mtu()));
+    const std::uint64_t address = get_member_address(stripe, member_index);
+    const std::uint32_t size = transport::get_payload_size(stripe.header, member_index, get_mtu());
+    return is_client_packet(stripe.header) ? client_->read_payload(address, size)
+                                           : workload::read_source_memory(address, size);
+  }
+
+  // The earliest timer of the NIC's endpoints, whatever the state of the host.
+  [[nodiscard]] Picoseconds get_transport_deadline() const {
+    if (client_ != nullptr) [[unlikely]] {
+      return std::min(endpoint_.get_next_deadline(), client_->get_next_deadline());
+    }
+    return endpoint_.get_next_deadline();
   }
 
   // kNever if the NIC is idle. A value in the past means now.
@@ -129,7 +162,7 @@ class BasicSimulatedNic {
     const Picoseconds deadline = std::min(host_deadline_, ledger_.get_next_post_time());
     return host_state_ == workload::HostState::kCrashed
                ? deadline
-               : std::min(deadline, endpoint_.get_next_deadline());
+               : std::min(deadline, get_transport_deadline());
   }
 
   // Starts loading the state that a packet with `header` will touch. No effect on results.
@@ -160,7 +193,12 @@ class BasicSimulatedNic {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(transition_count_, host_state_, memory_, ledger_, endpoint_);
+    bool has_client_endpoint = client_ != nullptr;
+    archive(transition_count_, host_state_, down_planes_, memory_, ledger_, endpoint_,
+            has_client_endpoint);
+    if (has_client_endpoint) {
+      archive(ensure_client_endpoint());
+    }
     update_host_deadline();
   }
 
@@ -170,6 +208,10 @@ class BasicSimulatedNic {
   [[nodiscard]] std::uint64_t get_member_address(const transport::Stripe& stripe,
                                                  std::uint32_t member_index) const {
     return stripe.source_address + std::uint64_t{member_index} * get_mtu();
+  }
+
+  [[gnu::noinline]] bool poll_shared_ports(Picoseconds now, transport::Stripe& stripe) {
+    return client_->poll_shared_ports(endpoint_, now, stripe);
   }
 
   void start_endpoint(Picoseconds now) {
@@ -196,8 +238,14 @@ class BasicSimulatedNic {
       record_endpoint();
       endpoint_.reset();
       ledger_.fail_posted_writes(transition.time);
+      if (client_ != nullptr) {
+        client_->handle_host_crash();
+      }
     } else if (was_crashed && !is_crashed) {
       start_endpoint(transition.time);
+      if (client_ != nullptr) {
+        client_->handle_host_restart(transition.time);
+      }
     }
     host_state_ = transition.state;
     update_host_deadline();
@@ -224,6 +272,10 @@ class BasicSimulatedNic {
                                              const workload::Payload& payload, Picoseconds now) {
     if (!update_host_state(now)) [[unlikely]] {
       drop_packet(header, member, now);
+      return;
+    }
+    if (is_client_packet(header)) [[unlikely]] {
+      ensure_client_endpoint().handle_packet(header, member, payload.bytes, now);
       return;
     }
     if ((member.marks & transport::PacketMarks::kTrimmed) != 0) [[unlikely]] {
@@ -277,13 +329,15 @@ class BasicSimulatedNic {
     }
   }
 
-  Picoseconds host_deadline_ = kNever;  // Of the next transition.
+  Picoseconds host_deadline_ = kNever;      // Of the next transition.
+  std::unique_ptr<ClientEndpoint> client_;  // Only under `spray serve`.
   Recorder* recorder_;
   const Environment* environment_;
   NicId id_;
   std::uint32_t index_;                 // In the leaf.
   std::uint32_t transition_count_ = 0;  // Host transitions applied.
   workload::HostState host_state_ = workload::HostState::kRunning;
+  PlaneMask down_planes_ = 0;  // As signalled.
   workload::SimulatedMemory memory_;
   SendLedger ledger_;
   Endpoint endpoint_;

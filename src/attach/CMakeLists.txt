@@ -1,0 +1,1 @@
+spray_add_library(attach spray_backend spray_channel)

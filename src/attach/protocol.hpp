@@ -1,0 +1,105 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "cluster/channel.hpp"
+#include "nic/client_messages.hpp"
+
+// The messages between libspray and the gateway of `spray serve`, on a cluster::Channel. The two
+// can be different builds, so no struct has padding and kProtocolVersion covers every layout.
+namespace spray::attach {
+
+inline constexpr std::uint32_t kProtocolVersion = 1;
+inline constexpr NicId kAnyNic = UINT32_MAX;
+// The NIC answers this request number once it has the client.
+inline constexpr std::uint64_t kAttachRequestNumber = 1;
+
+// The first message. AttachRequest and AttachReply::error keep their layouts in every version.
+struct AttachRequest {
+  static constexpr std::array<char, 8> kMagic{'l', 'i', 'b', 's', 'p', 'r', 'a', 'y'};
+
+  std::array<char, 8> magic = kMagic;
+  std::uint32_t version = kProtocolVersion;
+  NicId nic = kAnyNic;
+};
+
+struct ClientAddress {
+  std::uint64_t cluster_id = 0;
+  nic::ClientId client = 0;
+  NicId nic = 0;
+  std::uint64_t plane_mask = 0;
+};
+
+struct AttachReply {
+  std::string error;  // If it is not empty, nothing follows.
+  bool is_input_error = false;
+  ClientAddress address;
+  cluster::Liveness liveness;
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(error, is_input_error);
+    if (error.empty()) {
+      archive(address, liveness);
+    }
+  }
+};
+
+// ---- From the client.
+
+// A kRegister, kRevoke or kClose command. It survives a restart.
+struct RegionRequest {
+  std::uint64_t request_number = 0;
+  nic::ClientCommand command;
+};
+
+// kUpload and kPost commands. The gateway discards a batch from before the latest restart.
+struct WriteBatch {
+  std::uint32_t restart_count = 0;
+  bool has_successor = false;  // The client sends another batch at once.
+  std::vector<nic::ClientCommand> commands;
+  cluster::Bytes payload;
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(restart_count, has_successor, commands, payload);
+  }
+};
+
+// The client has applied its oldest unconfirmed NicEvents for which needs_confirmation holds.
+struct Confirmation {
+  template <typename Archive>
+  void visit_state(Archive& /*archive*/) {}
+};
+
+using ClientMessage = std::variant<RegionRequest, WriteBatch, Confirmation>;
+
+// ---- From the gateway.
+
+struct NicEvents {
+  Picoseconds time{0};
+  nic::ClientOutput output;
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(time, output);
+  }
+};
+
+inline bool needs_confirmation(const nic::ClientOutput& output) {
+  return !output.placements.empty() || !output.deliveries.empty();
+}
+
+// The cluster has rolled back: no write that was posted before this message will complete.
+struct NicRestarted {
+  template <typename Archive>
+  void visit_state(Archive& /*archive*/) {}
+};
+
+using GatewayMessage = std::variant<NicEvents, NicRestarted>;
+
+}  // namespace spray::attach

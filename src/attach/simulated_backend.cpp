@@ -1,0 +1,328 @@
+#include "attach/simulated_backend.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <atomic>
+#include <condition_variable>
+#include <cstring>
+#include <exception>
+#include <future>
+#include <mutex>
+
+#include "attach/write_tracker.hpp"
+#include "backend/conversion.hpp"
+#include "backend/library_thread.hpp"
+#include "base/hash.hpp"
+#include "cluster/network.hpp"
+#include "metrics/counter_fields.hpp"
+
+namespace spray::attach {
+namespace {
+
+using CommandKind = nic::ClientCommand::Kind;
+using Lock = std::unique_lock<std::mutex>;
+
+// The contents of a spray_address, after its first byte.
+struct AddressFields {
+  ClientAddress address;
+  std::uint64_t checksum;
+};
+
+std::uint64_t compute_address_checksum(const ClientAddress& address) {
+  return hash_values(address.cluster_id, address.client, address.nic, address.plane_mask);
+}
+
+// The NIC and its transport are in a worker of the cluster. This end holds the memory: it uploads
+// source bytes and applies placements, on the network thread.
+class SimulatedBackend final : public backend::Backend {
+ public:
+  explicit SimulatedBackend(const backend::Options& options) : cluster_name_(options.cluster) {
+    const cluster::Address address =
+        cluster::parse_address(options.cluster, "option cluster (SPRAY_CLUSTER)");
+    const cluster::Credentials credentials =
+        cluster::make_library_credentials(cluster::load_secret({}));
+    // The network's thread inherits the signal mask of this one.
+    std::packaged_task start_network([&] { network_.emplace(credentials); });
+    backend::start_library_thread("spray-cluster", std::ref(start_network)).join();
+    start_network.get_future().get();
+
+    Lock lock(mutex_);
+    channel_ = network_->connect_to(
+        address, {},
+        {[this](const cluster::Bytes& message) { handle_message(message); },
+         [this](cluster::CloseReason reason, const std::string& description) {
+           const Lock close_lock(mutex_);
+           record_failure(description, reason == cluster::CloseReason::kRefused);
+         }});
+    channel_->send_message(
+        cluster::serialize_values(AttachRequest{.nic = options.nic.value_or(kAnyNic)}));
+    wait_for_request(lock, kAttachRequestNumber);
+    if (failure_) {
+      lock.unlock();
+      network_->stop_thread();
+      std::rethrow_exception(failure_);
+    }
+  }
+
+  // Waits for the gateway, so that the NIC goes on acknowledging and is free when this returns.
+  ~SimulatedBackend() override {
+    Lock lock(mutex_);
+    is_closing_ = true;
+    writes_.fail_writes();
+    send_request(lock, {.kind = CommandKind::kClose});
+    lock.unlock();
+    network_->stop_thread();
+  }
+
+  spray_address get_address() override {
+    spray_address address{};
+    address.bytes[0] = static_cast<std::uint8_t>(backend::AddressKind::kSimulated);
+    const AddressFields fields{*address_, compute_address_checksum(*address_)};
+    std::memcpy(&address.bytes[1], &fields, sizeof(fields));
+    return address;
+  }
+
+  bool register_region(spray_key key, std::span<std::byte> memory) override {
+    Lock lock(mutex_);
+    check_failure();
+    if (!regions_.try_emplace(key, Region{memory, false}).second) {
+      return false;
+    }
+    send_request(lock, {.kind = CommandKind::kRegister, .key = key, .size = memory.size()});
+    return true;
+  }
+
+  // The placements that the NIC made before it revoked the region arrive before its reply.
+  bool revoke_region(spray_key key) override {
+    Lock lock(mutex_);
+    const auto entry = regions_.find(key);
+    if (entry == regions_.end() || std::exchange(entry->second.is_revoking, true)) {
+      return false;
+    }
+    send_request(lock, {.kind = CommandKind::kRevoke, .key = key});
+    regions_.erase(key);
+    return true;
+  }
+
+  spray_peer connect_peer(const spray_address& address) override {
+    AddressFields fields{};
+    std::memcpy(static_cast<void*>(&fields), &address.bytes[1], sizeof(fields));
+    const ClientAddress& peer = fields.address;
+    if (address.bytes[0] != static_cast<std::uint8_t>(backend::AddressKind::kSimulated) ||
+        fields.checksum != compute_address_checksum(peer) ||
+        peer.cluster_id != address_->cluster_id) {
+      throw InputError(fmt::format("address is not of an endpoint on cluster {}", cluster_name_));
+    }
+    if ((peer.plane_mask & address_->plane_mask) == 0) {
+      throw InputError(
+          fmt::format("NIC {} and the peer's NIC {} share no plane", address_->nic, peer.nic));
+    }
+    const Lock lock(mutex_);
+    writes_.add_peer(peer.client, peer.nic);
+    writes_.clear_error_state(peer.client);
+    return peer.client;
+  }
+
+  void post_writes(std::span<const spray_write> writes) override {
+    const Lock lock(mutex_);
+    check_failure();
+    for (const spray_write& write : writes) {
+      if (!writes_.contains_peer(write.peer)) {
+        throw InputError(fmt::format("write.peer {} is not a peer of this endpoint", write.peer));
+      }
+      if (write.size > nic::kMaxClientWriteSize) {
+        throw InputError(fmt::format("write.size {} exceeds a simulated cluster's limit of {}",
+                                     write.size, nic::kMaxClientWriteSize));
+      }
+    }
+    for (const spray_write& write : writes) {
+      writes_.post_write(write);
+    }
+    schedule_upload();
+    if (!completions_.empty()) {
+      state_change_.notify_all();
+    }
+  }
+
+  std::size_t poll_completions(std::span<spray_completion> completions,
+                               cluster::Clock::time_point deadline) override {
+    Lock lock(mutex_);
+    if (deadline != cluster::Clock::time_point::min()) {
+      state_change_.wait_until(lock, deadline,
+                               [this] { return !completions_.empty() || failure_; });
+    }
+    if (completions_.empty()) {
+      check_failure();
+      // A caller that polls in a loop would keep the mutex and a processor from the network thread.
+      lock.unlock();
+      std::this_thread::yield();
+      return 0;
+    }
+    const std::size_t count = std::min(completions.size(), completions_.size());
+    std::copy_n(completions_.begin(), count, completions.begin());
+    completions_.erase(completions_.begin(),
+                       completions_.begin() + static_cast<std::ptrdiff_t>(count));
+    return count;
+  }
+
+  spray_counters get_counters() override {
+    const Lock lock(mutex_);
+    return backend::convert_counters(counters_);
+  }
+
+  std::chrono::nanoseconds get_time() override {
+    return std::chrono::floor<std::chrono::nanoseconds>(time_.load());
+  }
+
+ private:
+  struct Region {
+    std::span<std::byte> memory;
+    bool is_revoking;
+  };
+
+  void check_failure() const {
+    if (failure_) {
+      std::rethrow_exception(failure_);
+    }
+  }
+
+  void record_failure(const std::string& description, bool is_input_error) {
+    const std::string message = fmt::format("simulated cluster {}: {}", cluster_name_, description);
+    failure_ = is_input_error ? std::make_exception_ptr(InputError(message))
+                              : std::make_exception_ptr(RunError(message));
+    writes_.fail_writes();
+    state_change_.notify_all();
+  }
+
+  void wait_for_request(Lock& lock, std::uint64_t request_number) {
+    state_change_.wait(lock,
+                       [&] { return answered_request_number_ >= request_number || failure_; });
+  }
+
+  // Returns when the NIC has applied `command`, or the connection has ended.
+  void send_request(Lock& lock, const nic::ClientCommand& command) {
+    const std::uint64_t request_number = ++last_request_number_;
+    send_message(RegionRequest{request_number, command});
+    wait_for_request(lock, request_number);
+  }
+
+  void send_message(const ClientMessage& message) {
+    channel_->send_message(cluster::encode_message(message));
+  }
+
+  // One batch for each task, so that received messages are handled in between.
+  void schedule_upload() {
+    if (!writes_.has_upload() || std::exchange(is_upload_scheduled_, true)) {
+      return;
+    }
+    network_->post_task([this] {
+      Lock lock(mutex_);
+      is_upload_scheduled_ = false;
+      WriteBatch batch = writes_.take_batch();
+      batch.restart_count = restart_count_;
+      schedule_upload();
+      lock.unlock();
+      send_message(std::move(batch));
+    });
+  }
+
+  void handle_message(const cluster::Bytes& message) {
+    if (address_) {
+      std::visit([this](const auto& body) { handle_body(body); },
+                 cluster::decode_message<GatewayMessage>(message));
+      return;
+    }
+    AttachReply reply;
+    cluster::deserialize_values(message, reply);
+    const Lock lock(mutex_);
+    if (reply.error.empty()) {
+      address_ = reply.address;
+      channel_->set_liveness(reply.liveness);
+    } else {
+      channel_->close();
+      record_failure(reply.error, reply.is_input_error);
+    }
+  }
+
+  void handle_body(const NicRestarted& /*message*/) {
+    const Lock lock(mutex_);
+    ++restart_count_;
+    writes_.fail_writes();
+    state_change_.notify_all();
+  }
+
+  void handle_body(const NicEvents& events) {
+    const nic::ClientOutput& output = events.output;
+    Lock lock(mutex_);
+    if (is_closing_) {
+      return;
+    }
+    time_ = events.time;
+    apply_placements(output);
+    if (needs_confirmation(output)) {
+      send_message(Confirmation{});
+    }
+    for (const nic::ClientDelivery& delivery : output.deliveries) {
+      writes_.add_peer(delivery.source, delivery.source_nic);
+      completions_.push_back({.kind = SPRAY_COMPLETION_RECEIVE,
+                              .status = SPRAY_WRITE_OK,
+                              .peer = delivery.source,
+                              .immediate = delivery.immediate,
+                              .context = 0,
+                              .size = delivery.size});
+    }
+    for (const nic::ClientCompletion& completion : output.completions) {
+      writes_.handle_completion(completion);
+    }
+    for (const metrics::CounterField& field : metrics::kCounterFields) {
+      counters_.*field.member += output.counter_increments.*field.member;
+    }
+    answered_request_number_ = std::max(answered_request_number_, output.request_number);
+    schedule_upload();
+    if (!completions_.empty() || output.request_number != 0) {
+      lock.unlock();
+      state_change_.notify_all();
+    }
+  }
+
+  void apply_placements(const nic::ClientOutput& output) {
+    cluster::ByteSpan payload = output.payload;
+    for (const nic::ClientPlacement& placement : output.placements) {
+      const auto entry = regions_.find(placement.key);
+      SPRAY_CHECK(entry != regions_.end() && placement.size <= payload.size());
+      const std::span<std::byte> memory = entry->second.memory;
+      SPRAY_CHECK(placement.offset <= memory.size() &&
+                  placement.size <= memory.size() - placement.offset);
+      std::ranges::copy(payload.first(placement.size), memory.subspan(placement.offset).begin());
+      payload = payload.subspan(placement.size);
+    }
+  }
+
+  std::string cluster_name_;
+  std::optional<cluster::Network> network_;  // Its thread stops before any member is destroyed.
+  cluster::ChannelPointer channel_;
+  std::optional<ClientAddress> address_;  // Constant once the constructor has returned.
+  std::atomic<Picoseconds> time_{};
+
+  std::mutex mutex_;  // Guards the remaining members.
+  std::condition_variable state_change_;
+  std::exception_ptr failure_;
+  std::unordered_map<spray_key, Region> regions_;
+  std::deque<spray_completion> completions_;
+  WriteTracker writes_{completions_};
+  transport::Counters counters_;
+  std::uint64_t last_request_number_ = kAttachRequestNumber;
+  std::uint64_t answered_request_number_ = 0;
+  std::uint32_t restart_count_ = 0;
+  bool is_upload_scheduled_ = false;
+  bool is_closing_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<backend::Backend> open_simulated_backend(const backend::Options& options) {
+  return std::make_unique<SimulatedBackend>(options);
+}
+
+}  // namespace spray::attach

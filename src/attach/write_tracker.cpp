@@ -1,0 +1,111 @@
+#include "attach/write_tracker.hpp"
+
+#include <algorithm>
+
+#include "backend/conversion.hpp"
+
+namespace spray::attach {
+namespace {
+
+// A batch stays in the processor's cache on its way through the gateway.
+constexpr std::size_t kMaxBatchSize = std::size_t{256} << 10;
+
+static_assert(nic::kHostCrashedStatus == SPRAY_WRITE_HOST_CRASHED);
+
+// The write's share of the window: its bytes, and its records at the NIC.
+std::uint64_t get_charged_size(const spray_write& write) { return write.size + 256; }
+
+}  // namespace
+
+void WriteTracker::clear_error_state(nic::ClientId client) {
+  Peer& peer = peers_.at(client);
+  peer.generation = std::max(peer.generation, peer.live_generation);
+}
+
+void WriteTracker::post_write(const spray_write& write) {
+  Peer& peer = peers_.at(write.peer);
+  peer.writes.push_back({write, peer.generation});
+  admit_writes(peer);
+}
+
+void WriteTracker::admit_writes(Peer& peer) {
+  while (peer.admitted_count < peer.writes.size() && peer.admitted_size < kPeerWindowSize) {
+    const Write& write = peer.writes[peer.admitted_count];
+    if (write.generation >= peer.live_generation) {
+      uploads_.push_back(write);
+      ++peer.admitted_count;
+      peer.admitted_size += get_charged_size(write.request);
+    } else if (peer.admitted_count == 0) {
+      complete_oldest_write(peer, SPRAY_WRITE_FLUSHED);
+    } else {
+      return;
+    }
+  }
+}
+
+WriteBatch WriteTracker::take_batch() {
+  WriteBatch batch;
+  const auto get_free_size = [&] {
+    const std::size_t size =
+        batch.payload.size() + batch.commands.size() * sizeof(nic::ClientCommand);
+    return kMaxBatchSize - std::min(size, kMaxBatchSize);
+  };
+  while (has_upload() && get_free_size() != 0) {
+    const auto& [write, generation] = uploads_.front();
+    const std::size_t size = std::min<std::uint64_t>(write.size - uploaded_size_, get_free_size());
+    const auto* const source = static_cast<const std::byte*>(write.source) + uploaded_size_;
+    batch.payload.insert(batch.payload.end(), source, source + size);
+    uploaded_size_ += size;
+    const bool is_complete = uploaded_size_ == write.size;
+    batch.commands.push_back(
+        {.kind = is_complete ? nic::ClientCommand::Kind::kPost : nic::ClientCommand::Kind::kUpload,
+         .payload_size = static_cast<std::uint32_t>(size),
+         .key = write.key,
+         .peer = write.peer,
+         .peer_nic = peers_.at(write.peer).nic,
+         .generation = generation,
+         .immediate = write.immediate,
+         .has_immediate = write.flags & SPRAY_WRITE_WITH_IMMEDIATE,
+         .remote_offset = write.remote_offset,
+         .size = write.size});
+    if (is_complete) {
+      uploads_.pop_front();
+      uploaded_size_ = 0;
+    }
+  }
+  batch.has_successor = has_upload();
+  return batch;
+}
+
+void WriteTracker::handle_completion(const nic::ClientCompletion& completion) {
+  const auto entry = peers_.find(completion.peer);
+  SPRAY_CHECK(entry != peers_.end() && entry->second.admitted_count != 0);
+  Peer& peer = entry->second;
+  --peer.admitted_count;
+  peer.admitted_size -= get_charged_size(peer.writes.front().request);
+  complete_oldest_write(peer, static_cast<spray_write_status>(completion.status));
+  admit_writes(peer);
+}
+
+void WriteTracker::complete_oldest_write(Peer& peer, spray_write_status status) {
+  const Write& write = peer.writes.front();
+  completions_.push_back(backend::make_failed_completion(write.request, status));
+  if (status != SPRAY_WRITE_OK) {
+    peer.live_generation = std::max(peer.live_generation, write.generation + 1);
+  }
+  peer.writes.pop_front();
+}
+
+void WriteTracker::fail_writes() {
+  uploads_.clear();
+  uploaded_size_ = 0;
+  for (auto& [client, peer] : peers_) {
+    while (!peer.writes.empty()) {
+      complete_oldest_write(peer, SPRAY_WRITE_HOST_CRASHED);
+    }
+    peer.admitted_count = 0;
+    peer.admitted_size = 0;
+  }
+}
+
+}  // namespace spray::attach

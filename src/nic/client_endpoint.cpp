@@ -1,0 +1,247 @@
+#include "nic/client_endpoint.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/hash.hpp"
+#include "metrics/counter_fields.hpp"
+#include "workload/address.hpp"
+
+namespace spray::nic {
+
+ClientEndpoint::ClientEndpoint(const Environment& environment, NicId id, PlaneMask down_planes)
+    : environment_(&environment), id_(id), endpoint_(environment.profile, id) {
+  for (; down_planes != 0; down_planes &= down_planes - 1) {
+    endpoint_.handle_link_signal(transport::find_lowest_bit(down_planes), false, Picoseconds{0});
+  }
+}
+
+void ClientEndpoint::handle_input(const ClientInput& input, std::uint64_t epoch,
+                                  bool is_host_crashed, Picoseconds now) {
+  if (input.client != client_) {
+    detach_client();
+    client_ = input.client;
+    epoch_ = epoch;
+    key_mask_ = compute_key_mask(client_, id_, now);
+    is_answering_ = true;
+  }
+  std::span<const std::byte> payload = input.payload;
+  for (const ClientCommand& command : input.commands) {
+    if (command.payload_size != 0) {
+      uploaded_source_.reserve(command.size);
+      uploaded_source_.insert(uploaded_source_.end(), payload.begin(),
+                              payload.begin() + command.payload_size);
+      payload = payload.subspan(command.payload_size);
+    }
+    apply_command(command, is_host_crashed, now);
+  }
+  output_.request_number = std::max(output_.request_number, input.request_number);
+}
+
+// A write that was posted before its receiver's restart therefore fails, and is not placed twice.
+transport::MemoryKey ClientEndpoint::compute_key_mask(ClientId client, NicId nic,
+                                                      Picoseconds now) const {
+  return static_cast<transport::MemoryKey>(
+      hash_values(epoch_, client, environment_->host_schedule.get_restart_count(nic, now)));
+}
+
+void ClientEndpoint::detach_client() {
+  endpoint_.reset();
+  region_sizes_.clear();
+  failed_generations_.clear();
+  uploaded_source_ = {};
+  writes_.clear();
+  free_slots_.clear();
+  has_posted_ = false;
+  reported_counters_ = endpoint_.get_counters();
+  output_ = {};
+}
+
+void ClientEndpoint::apply_command(const ClientCommand& command, bool is_host_crashed,
+                                   Picoseconds now) {
+  switch (command.kind) {
+    case ClientCommand::Kind::kRegister:
+      region_sizes_[command.key] = command.size;
+      SPRAY_CHECK(endpoint_.register_region(command.key ^ key_mask_, 0, command.size));
+      break;
+    case ClientCommand::Kind::kRevoke:
+      region_sizes_.erase(command.key);
+      endpoint_.revoke_region(command.key ^ key_mask_);
+      break;
+    case ClientCommand::Kind::kUpload:
+      break;
+    case ClientCommand::Kind::kPost:
+      post_write(command, is_host_crashed, now);
+      break;
+    case ClientCommand::Kind::kClose:
+      for (const auto& [key, size] : std::exchange(region_sizes_, {})) {
+        endpoint_.revoke_region(key ^ key_mask_);
+      }
+      break;
+    case ClientCommand::Kind::kCrash:
+      detach_client();
+      is_answering_ = false;
+      break;
+  }
+}
+
+void ClientEndpoint::post_write(const ClientCommand& command, bool is_host_crashed,
+                                Picoseconds now) {
+  SPRAY_CHECK(uploaded_source_.size() == command.size);
+  if (free_slots_.empty()) {
+    free_slots_.push_back(writes_.size());
+    writes_.emplace_back();
+  }
+  const std::size_t slot = free_slots_.back();
+  free_slots_.pop_back();
+  writes_[slot] = {std::exchange(uploaded_source_, {}), command.peer, command.peer_nic,
+                   command.generation};
+
+  const auto failure = failed_generations_.find(command.peer);
+  if (failure != failed_generations_.end() && command.generation <= failure->second) {
+    complete_write(slot, static_cast<std::uint32_t>(transport::WriteStatus::kFlushed));
+    return;
+  }
+  if (is_host_crashed) {
+    complete_write(slot, kHostCrashedStatus);
+    return;
+  }
+  const std::uint32_t incarnation = endpoint_.post_write(
+      {.destination = command.peer_nic,
+       .key = command.key ^ compute_key_mask(command.peer, command.peer_nic, now),
+       .remote_offset = command.remote_offset,
+       .source_address = workload::kRealPayloadBit | slot << workload::kOffsetBits,
+       .size = command.size,
+       .context = slot,
+       .immediate = command.immediate,
+       .has_immediate = command.has_immediate != 0},
+      now);
+  if (!std::exchange(has_posted_, true)) {
+    output_.first_incarnation = incarnation;
+  }
+  drain_completions();
+}
+
+void ClientEndpoint::complete_write(std::size_t slot, std::uint32_t status) {
+  const Write write = std::exchange(writes_[slot], {});
+  free_slots_.push_back(slot);
+  output_.completions.push_back({write.peer, write.peer_nic, status});
+  if (status != static_cast<std::uint32_t>(transport::WriteStatus::kOk)) {
+    failed_generations_[write.peer] = write.generation;
+  }
+}
+
+void ClientEndpoint::drain_completions() {
+  while (const std::optional<transport::Completion> completion = endpoint_.poll_completion()) {
+    if (completion->kind == transport::CompletionKind::kSend) {
+      complete_write(completion->context, static_cast<std::uint32_t>(completion->status));
+    } else {
+      output_.deliveries.push_back(
+          {completion->size, completion->immediate, completion->peer, completion->incarnation, 0});
+    }
+  }
+}
+
+std::optional<ClientOutput> ClientEndpoint::take_output() {
+  const transport::Counters& counters = endpoint_.get_counters();
+  bool has_new_counts = false;
+  for (const metrics::CounterField& field : metrics::kCounterFields) {
+    output_.counter_increments.*field.member =
+        counters.*field.member - reported_counters_.*field.member;
+    has_new_counts |= output_.counter_increments.*field.member != 0;
+  }
+  // Counts alone wait until the endpoint is idle, which saves a message in each window.
+  if (output_.request_number == 0 && output_.first_incarnation == ClientOutput::kNoIncarnation &&
+      output_.placements.empty() && output_.deliveries.empty() && output_.completions.empty() &&
+      !(has_new_counts && get_next_deadline() == kNever)) {
+    return std::nullopt;
+  }
+  reported_counters_ = counters;
+  output_.client = client_;
+  output_.nic = id_;
+  return std::exchange(output_, {});
+}
+
+void ClientEndpoint::handle_packet(transport::PacketHeader header, transport::Member member,
+                                   std::span<const std::byte> payload, Picoseconds now) {
+  if (!is_answering_) {
+    return;
+  }
+  header.incarnation &= ~kClientPacketBit;
+  if (const auto placement = endpoint_.handle_packet(header, member, now)) {
+    SPRAY_CHECK(placement->size == payload.size());
+    const transport::MemoryKey key = header.data.key ^ key_mask_;
+    ClientPlacement* const last = output_.placements.empty() ? nullptr : &output_.placements.back();
+    if (last != nullptr && last->key == key && last->source_nic == header.source &&
+        last->offset + last->size == placement->address) {
+      last->size += placement->size;
+    } else {
+      output_.placements.push_back({placement->address, placement->size, key, header.source});
+    }
+    output_.payload.insert(output_.payload.end(), payload.begin(), payload.end());
+  }
+  drain_completions();
+}
+
+void ClientEndpoint::handle_link_signal(std::uint32_t plane, bool is_up, Picoseconds now) {
+  endpoint_.handle_link_signal(plane, is_up, now);
+}
+
+void ClientEndpoint::handle_port_backlog(std::uint32_t plane, Picoseconds idle_time) {
+  idle_times_[plane] = std::max(idle_times_[plane], idle_time);
+  endpoint_.handle_port_backlog(plane, idle_time);
+}
+
+void ClientEndpoint::handle_host_crash() {
+  endpoint_.reset();
+  // These completions are all alike, so their order does not matter.
+  for (std::size_t slot = 0; slot < writes_.size(); ++slot) {
+    if (writes_[slot].peer != 0) {
+      complete_write(slot, kHostCrashedStatus);
+    }
+  }
+}
+
+void ClientEndpoint::handle_host_restart(Picoseconds now) {
+  endpoint_.reset();
+  key_mask_ = compute_key_mask(client_, id_, now);
+  for (const auto& [key, size] : region_sizes_) {
+    SPRAY_CHECK(endpoint_.register_region(key ^ key_mask_, 0, size));
+  }
+}
+
+bool ClientEndpoint::poll_stripe(Picoseconds now, transport::Stripe& stripe) {
+  // Completions free source buffers, so none is taken between a stripe and its read_payload.
+  const bool has_stripe = endpoint_.poll_stripe(now, stripe);
+  if (has_stripe) {
+    stripe.header.incarnation |= kClientPacketBit;
+  } else {
+    drain_completions();
+  }
+  return has_stripe;
+}
+
+void ClientEndpoint::occupy_ports(const transport::PacketHeader& header, Picoseconds now) {
+  if (transport::is_data_class(header)) {
+    has_turn_ = !is_client_packet(header);
+  }
+  const Scenario& scenario = *environment_->scenario;
+  std::uint32_t member_index = 0;
+  for (PlaneMask planes = header.plane_mask; planes != 0; planes &= planes - 1) {
+    Picoseconds& idle_time = idle_times_[transport::find_lowest_bit(planes)];
+    idle_time = std::max(idle_time, now) +
+                scenario.fabric.link_rate.compute_serialization_delay(
+                    transport::get_payload_size(header, member_index++, scenario.transport.mtu) +
+                    kHeaderSize);
+  }
+}
+
+std::span<const std::byte> ClientEndpoint::read_payload(std::uint64_t source_address,
+                                                        std::uint32_t size) const {
+  const std::size_t slot = (source_address & ~workload::kRealPayloadBit) >> workload::kOffsetBits;
+  const std::uint64_t offset = source_address & workload::kOffsetMask;
+  SPRAY_CHECK(slot < writes_.size() && offset + size <= writes_[slot].source.size());
+  return std::span(writes_[slot].source).subspan(offset, size);
+}
+
+}  // namespace spray::nic

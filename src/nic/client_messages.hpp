@@ -1,0 +1,107 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <type_traits>
+#include <vector>
+
+#include "transport/work.hpp"
+
+// What an attached client program gives to its NIC and gets back. These structs also cross the
+// connection to libspray: a change of layout needs a new attach::kProtocolVersion.
+namespace spray::nic {
+
+// Names one client on one NIC. Never reused while the cluster is served; 0 is none.
+using ClientId = std::uint32_t;
+
+// A NIC holds a copy of each outstanding write's source bytes.
+inline constexpr std::uint64_t kMaxClientWriteSize = std::uint64_t{1} << 30;
+
+struct ClientCommand {
+  enum class Kind : std::uint32_t {
+    kRegister,  // `key`, `size`.
+    kRevoke,    // `key`.
+    kUpload,    // Only source bytes, of a write of `size` bytes that a later kPost completes.
+    kPost,
+    kClose,  // Revokes every region. The endpoint still acknowledges what it has placed.
+    kCrash,  // The endpoint stops answering.
+  };
+
+  Kind kind = Kind::kUpload;
+  std::uint32_t payload_size = 0;  // The command's share of ClientInput::payload.
+  transport::MemoryKey key = 0;
+  ClientId peer = 0;
+  NicId peer_nic = 0;
+  // After a failure, the writes to `peer` are flushed until this rises.
+  std::uint32_t generation = 0;
+  std::uint32_t immediate = 0;
+  std::uint32_t has_immediate = 0;
+  std::uint64_t remote_offset = 0;
+  std::uint64_t size = 0;
+};
+static_assert(std::has_unique_object_representations_v<ClientCommand>);
+
+// The first input of a new client restarts the NIC's endpoint.
+struct ClientInput {
+  ClientId client = 0;
+  NicId nic = 0;
+  std::uint64_t request_number = 0;  // Returned once the commands are applied; 0 for no reply.
+  std::vector<ClientCommand> commands;
+  std::vector<std::byte> payload;
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(client, nic, request_number, commands, payload);
+  }
+};
+
+// The next `size` bytes of ClientOutput::payload belong at `offset` in the region of `key`.
+struct ClientPlacement {
+  std::uint64_t offset;
+  std::uint64_t size;
+  transport::MemoryKey key;
+  NicId source_nic;
+};
+
+struct ClientDelivery {
+  std::uint64_t size;
+  std::uint32_t immediate;
+  NicId source_nic;
+  std::uint32_t incarnation;
+  ClientId source;  // The NIC leaves this 0: a packet names only its source NIC.
+};
+
+// A transport::WriteStatus, or this.
+inline constexpr std::uint32_t kHostCrashedStatus =
+    static_cast<std::uint32_t>(transport::WriteStatus::kFlushed) + 1;
+
+// Ends the oldest outstanding write to `peer`.
+struct ClientCompletion {
+  ClientId peer;
+  NicId peer_nic;
+  std::uint32_t status;
+};
+
+// The events of one round at one NIC. Placements precede everything else.
+struct ClientOutput {
+  static constexpr std::uint32_t kNoIncarnation = UINT32_MAX;
+
+  ClientId client = 0;
+  NicId nic = 0;
+  std::uint64_t request_number = 0;
+  // Of the client's first write, once. Lower incarnations belong to the NIC's earlier clients.
+  std::uint32_t first_incarnation = kNoIncarnation;
+  transport::Counters counter_increments;
+  std::vector<ClientPlacement> placements;
+  std::vector<ClientDelivery> deliveries;
+  std::vector<ClientCompletion> completions;
+  std::vector<std::byte> payload;
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(client, nic, request_number, first_incarnation, counter_increments, placements,
+            deliveries, completions, payload);
+  }
+};
+
+}  // namespace spray::nic

@@ -1,0 +1,1 @@
+spray_add_library(serve spray_cluster)

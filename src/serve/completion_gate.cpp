@@ -1,0 +1,46 @@
+#include "serve/completion_gate.hpp"
+
+#include "base/error.hpp"
+
+namespace spray::serve {
+
+CompletionGate::Entry CompletionGate::revoke_success(Entry entry) {
+  if (entry.completion.status == static_cast<std::uint32_t>(transport::WriteStatus::kOk)) {
+    entry.completion.status = static_cast<std::uint32_t>(transport::WriteStatus::kTimeout);
+  }
+  return entry;
+}
+
+void CompletionGate::record_output(const nic::ClientOutput& output) {
+  ++output_count_;
+  for (const nic::ClientPlacement& placement : output.placements) {
+    required_counts_[placement.source_nic] = output_count_;
+  }
+  for (const nic::ClientDelivery& delivery : output.deliveries) {
+    required_counts_[delivery.source_nic] = output_count_;
+  }
+}
+
+void CompletionGate::record_confirmation() {
+  SPRAY_CHECK(confirmed_count_ < output_count_);
+  ++confirmed_count_;
+}
+
+void CompletionGate::add_completion(const Entry& entry) {
+  held_entries_.push_back({entry, required_counts_[entry.sender_nic]});
+}
+
+std::vector<CompletionGate::Entry> CompletionGate::take_released_entries() {
+  std::vector<Entry> entries;
+  for (; !held_entries_.empty(); held_entries_.pop_front()) {
+    const auto& [entry, required_count] = held_entries_.front();
+    const bool is_confirmed = required_count <= confirmed_count_;
+    if (!is_confirmed && !is_closed_) {
+      break;
+    }
+    entries.push_back(is_confirmed ? entry : revoke_success(entry));
+  }
+  return entries;
+}
+
+}  // namespace spray::serve

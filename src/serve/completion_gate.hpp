@@ -1,0 +1,52 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <vector>
+
+#include "nic/client_messages.hpp"
+
+namespace spray::serve {
+
+// The simulated receiver acknowledges a packet before its bytes have reached the client's process.
+// A gate holds the completions of the writes to one client until that client has confirmed the
+// placements, so that a success always means bytes in its memory.
+class CompletionGate {
+ public:
+  struct Entry {
+    nic::ClientId sender;
+    NicId sender_nic;
+    nic::ClientCompletion completion;
+  };
+
+  // Replaces a success with a timeout.
+  [[nodiscard]] static Entry revoke_success(Entry entry);
+
+  // Takes an output for the receiver that needs confirmation, also after close_gate.
+  void record_output(const nic::ClientOutput& output);
+  // Throws RunError if no output is unconfirmed.
+  void record_confirmation();
+  // The receiver confirms nothing more: an unconfirmed success becomes a timeout.
+  void close_gate() { is_closed_ = true; }
+
+  // Requires that every output of the completion's round and of earlier rounds is recorded.
+  void add_completion(const Entry& entry);
+  // In the order in which they were added.
+  [[nodiscard]] std::vector<Entry> take_released_entries();
+  void discard_completions() { held_entries_.clear(); }
+
+ private:
+  struct HeldEntry {
+    Entry entry;
+    std::uint64_t required_count;
+  };
+
+  std::uint64_t output_count_ = 0;
+  std::uint64_t confirmed_count_ = 0;
+  std::map<NicId, std::uint64_t> required_counts_;  // By source: up to its latest output.
+  std::deque<HeldEntry> held_entries_;
+  bool is_closed_ = false;
+};
+
+}  // namespace spray::serve

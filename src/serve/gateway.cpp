@@ -1,0 +1,377 @@
+#include "serve/gateway.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <atomic>
+#include <cstring>
+#include <map>
+#include <set>
+#include <utility>
+
+#include "attach/protocol.hpp"
+#include "cluster/authentication.hpp"
+#include "cluster/clock_pacer.hpp"
+#include "cluster/log.hpp"
+#include "serve/completion_gate.hpp"
+#include "serve/nic_allocator.hpp"
+
+namespace spray::serve {
+namespace {
+
+using cluster::ChannelPointer;
+using CommandKind = nic::ClientCommand::Kind;
+
+constexpr int kKeepalivesPerTimeout = 6;
+
+// The latest client of a NIC. It stays after it has left, for the writes that were sent to it.
+struct Client {
+  nic::ClientId id = 0;
+  NicId nic = 0;
+  ChannelPointer channel;  // Null once the client has left.
+  std::map<transport::MemoryKey, std::uint64_t> region_sizes;
+  std::uint64_t request_number = attach::kAttachRequestNumber;
+  std::uint32_t restart_count = 0;
+  std::uint32_t first_incarnation = nic::ClientOutput::kNoIncarnation;
+  std::uint64_t uploaded_size = 0;  // Of an incomplete write.
+  CompletionGate gate;
+};
+
+class Gateway final : public cluster::ClientService {
+ public:
+  Gateway(const Topology& topology, cluster::Milliseconds client_timeout)
+      : topology_(topology),
+        allocator_(topology),
+        liveness_{client_timeout / kKeepalivesPerTimeout, client_timeout} {}
+
+  bool accept_client(const ChannelPointer& channel, cluster::ByteSpan first_message) override {
+    attach::AttachRequest request;
+    if (first_message.size() != sizeof(request)) {
+      return false;
+    }
+    cluster::deserialize_values(first_message, request);
+    if (request.magic != attach::AttachRequest::kMagic) {
+      return false;
+    }
+    attach::AttachReply reply;
+    try {
+      const Client& client = add_client(channel, choose_nic(request));
+      reply.address = {cluster_id_, client.id, client.nic,
+                       topology_.get_location(client.nic).plane_mask};
+      reply.liveness = liveness_;
+    } catch (const std::runtime_error& error) {
+      reply.error = error.what();
+      reply.is_input_error = dynamic_cast<const InputError*>(&error) != nullptr;
+      channel->set_handlers({[](const cluster::Bytes&) { throw RunError("not attached"); }, {}});
+    }
+    channel->send_message(cluster::serialize_values(reply));
+    return true;
+  }
+
+  void start_epoch(const cluster::Plan& plan, std::vector<ChannelPointer> owners) override {
+    epoch_ = plan.epoch;
+    leaf_owners_ = plan.leaf_owners;
+    owners_ = std::move(owners);
+    pending_rounds_.clear();
+    next_round_number_ = 0;
+    uploading_nics_.clear();
+    // Rank 0 starts the clock once it knows of no input in transit, so it hears of all at once.
+    input_count_ = attached_count_;
+    for (auto& [nic, client] : clients_) {
+      client.gate.discard_completions();
+      client.first_incarnation = nic::ClientOutput::kNoIncarnation;
+      client.uploaded_size = 0;
+      ++client.restart_count;
+      if (client.channel) {
+        send_message(client, attach::NicRestarted{});
+        send_order(get_owner_rank(nic), make_attach_input(client), /*is_active=*/false);
+      }
+    }
+    send_order(0, {}, /*is_active=*/false);
+  }
+
+  void handle_report(std::uint64_t epoch, cluster::ClientReport report) override {
+    if (epoch != epoch_) {
+      return;
+    }
+    pending_rounds_[report.round_number].push_back(std::move(report));
+    for (auto round = pending_rounds_.begin();
+         round != pending_rounds_.end() && round->first == next_round_number_ &&
+         round->second.size() == round->second.front().reporter_count;
+         round = pending_rounds_.erase(round), ++next_round_number_) {
+      commit_round(round->second);
+    }
+  }
+
+  [[nodiscard]] std::string format_status() const override {
+    return fmt::format("attached clients: {}\n", attached_count_.load());
+  }
+
+ private:
+  [[nodiscard]] NicId choose_nic(const attach::AttachRequest& request) const {
+    const std::uint32_t nic_count = topology_.get_config().get_nic_count();
+    if (request.version != attach::kProtocolVersion) {
+      throw InputError(fmt::format("libspray has protocol version {}, and spray serve version {}",
+                                   request.version, attach::kProtocolVersion));
+    }
+    if (request.nic == attach::kAnyNic) {
+      if (const std::optional<NicId> nic = allocator_.find_free_nic()) {
+        return *nic;
+      }
+      throw RunError(fmt::format("all {} NICs have a client", nic_count));
+    }
+    if (request.nic >= nic_count) {
+      throw InputError(fmt::format("option nic (SPRAY_NIC) is {}, but the fabric has {} NICs",
+                                   request.nic, nic_count));
+    }
+    if (!allocator_.is_free(request.nic)) {
+      throw RunError(fmt::format("NIC {} has a client", request.nic));
+    }
+    return request.nic;
+  }
+
+  // The reference stays valid, and names this client while `channel` is open.
+  Client& add_client(const ChannelPointer& channel, NicId nic) {
+    allocator_.acquire_nic(nic);
+    ++attached_count_;
+    Client& client = clients_[nic] = Client{};
+    client.id = ++last_client_id_;
+    client.nic = nic;
+    client.channel = channel;
+    channel->set_liveness(liveness_);
+    channel->set_handlers(
+        {[this, &client](const cluster::Bytes& bytes) {
+           auto message = cluster::decode_message<attach::ClientMessage>(bytes);
+           std::visit([&](auto& body) { handle_message(client, std::move(body)); }, message);
+         },
+         [this, &client](cluster::CloseReason, const std::string& description) {
+           cluster::log_event(
+               fmt::format("the client on NIC {} has crashed: {}", client.nic, description));
+           remove_client(client, CommandKind::kCrash);
+         }});
+    send_input(make_attach_input(client), /*is_active=*/false);
+    return client;
+  }
+
+  void remove_client(Client& client, CommandKind kind) {
+    std::exchange(client.channel, nullptr)->close();
+    allocator_.release_nic(client.nic);
+    --attached_count_;
+    uploading_nics_.erase(client.nic);
+    client.region_sizes.clear();
+    client.gate.close_gate();
+    release_completions(client);
+    send_input({client.id, client.nic, 0, {{.kind = kind}}, {}}, /*is_active=*/false);
+  }
+
+  static nic::ClientInput make_attach_input(const Client& client) {
+    nic::ClientInput input{client.id, client.nic, client.request_number, {}, {}};
+    for (const auto& [key, size] : client.region_sizes) {
+      input.commands.push_back({.kind = CommandKind::kRegister, .key = key, .size = size});
+    }
+    return input;
+  }
+
+  // A message that breaks the protocol throws RunError, which ends only its own connection.
+  void handle_message(Client& client, const attach::RegionRequest& request) {
+    const nic::ClientCommand& command = request.command;
+    SPRAY_CHECK(command.payload_size == 0);
+    if (command.kind == CommandKind::kClose) {
+      remove_client(client, CommandKind::kClose);
+      return;
+    }
+    if (command.kind == CommandKind::kRegister) {
+      SPRAY_CHECK(client.region_sizes.emplace(command.key, command.size).second);
+    } else {
+      SPRAY_CHECK(command.kind == CommandKind::kRevoke &&
+                  client.region_sizes.erase(command.key) == 1);
+    }
+    client.request_number = request.request_number;
+    send_input({client.id, client.nic, client.request_number, {command}, {}}, /*is_active=*/false);
+  }
+
+  void handle_message(Client& client, attach::WriteBatch batch) {
+    if (batch.restart_count != client.restart_count) {
+      return;
+    }
+    std::uint64_t payload_size = 0;
+    for (const nic::ClientCommand& command : batch.commands) {
+      validate_write(client, command);
+      payload_size += command.payload_size;
+    }
+    SPRAY_CHECK(payload_size == batch.payload.size());
+    if (batch.has_successor) {
+      uploading_nics_.insert(client.nic);
+    } else {
+      uploading_nics_.erase(client.nic);
+    }
+    send_input({client.id, client.nic, 0, std::move(batch.commands), std::move(batch.payload)},
+               /*is_active=*/true);
+  }
+
+  void validate_write(Client& client, const nic::ClientCommand& command) const {
+    client.uploaded_size += command.payload_size;
+    SPRAY_CHECK(client.uploaded_size <= command.size && command.size <= nic::kMaxClientWriteSize &&
+                command.remote_offset <= UINT64_MAX - command.size);
+    if (command.kind == CommandKind::kUpload) {
+      return;
+    }
+    SPRAY_CHECK(command.kind == CommandKind::kPost &&
+                std::exchange(client.uploaded_size, 0) == command.size);
+    SPRAY_CHECK(command.peer != 0 && clients_.contains(command.peer_nic) &&
+                (topology_.get_location(command.peer_nic).plane_mask &
+                 topology_.get_location(client.nic).plane_mask) != 0);
+  }
+
+  void handle_message(Client& client, attach::Confirmation /*message*/) {
+    client.gate.record_confirmation();
+    release_completions(client);
+    if (cluster::Clock::now() >= next_activity_time_) {
+      send_order(0, {}, /*is_active=*/true);
+    }
+  }
+
+  // Placements go first, so that each gate knows what the round's completions depend on.
+  void commit_round(std::vector<cluster::ClientReport>& reports) {
+    time_ = std::max(time_, reports.front().time);
+    std::vector<std::pair<Client*, nic::ClientOutput*>> outputs;
+    for (cluster::ClientReport& report : reports) {
+      for (nic::ClientOutput& output : report.outputs) {
+        if (Client* client = find_client(output.client, output.nic)) {
+          client->first_incarnation = std::min(client->first_incarnation, output.first_incarnation);
+          outputs.emplace_back(client, &output);
+        }
+      }
+    }
+    std::vector<CompletionGate::Entry> entries;
+    for (const auto& [client, output] : outputs) {
+      for (const nic::ClientCompletion& completion : std::exchange(output->completions, {})) {
+        entries.push_back({client->id, client->nic, completion});
+      }
+      forward_output(*client, std::move(*output));
+    }
+    pass_completions(entries);
+    if (std::ranges::any_of(reports, &cluster::ClientReport::announces_time)) {
+      for (const auto& [nic, client] : clients_) {
+        send_message(client, attach::NicEvents{time_, {}});
+      }
+    }
+  }
+
+  void forward_output(Client& client, nic::ClientOutput output) {
+    // The late writes of a source NIC's earlier client have no sender to name.
+    std::erase_if(output.deliveries, [&](const nic::ClientDelivery& delivery) {
+      return delivery.incarnation < clients_.at(delivery.source_nic).first_incarnation;
+    });
+    for (nic::ClientDelivery& delivery : output.deliveries) {
+      delivery.source = clients_.at(delivery.source_nic).id;
+    }
+    if (attach::needs_confirmation(output)) {
+      client.gate.record_output(output);
+    }
+    send_message(client, attach::NicEvents{time_, std::move(output)});
+  }
+
+  void pass_completions(const std::vector<CompletionGate::Entry>& entries) {
+    std::set<Client*> receivers;
+    std::vector<CompletionGate::Entry> unconfirmable_entries;
+    for (const CompletionGate::Entry& entry : entries) {
+      if (Client* receiver = find_client(entry.completion.peer, entry.completion.peer_nic)) {
+        receiver->gate.add_completion(entry);
+        receivers.insert(receiver);
+      } else {
+        unconfirmable_entries.push_back(CompletionGate::revoke_success(entry));
+      }
+    }
+    send_completions(unconfirmable_entries);
+    for (Client* receiver : receivers) {
+      release_completions(*receiver);
+    }
+  }
+
+  void release_completions(Client& receiver) {
+    send_completions(receiver.gate.take_released_entries());
+  }
+
+  void send_completions(const std::vector<CompletionGate::Entry>& entries) {
+    std::map<const Client*, nic::ClientOutput> outputs;
+    for (const CompletionGate::Entry& entry : entries) {
+      if (const Client* sender = find_client(entry.sender, entry.sender_nic)) {
+        outputs[sender].completions.push_back(entry.completion);
+      }
+    }
+    for (auto& [sender, output] : outputs) {
+      send_message(*sender, attach::NicEvents{time_, std::move(output)});
+    }
+  }
+
+  // Returns null if the NIC has a later client.
+  Client* find_client(nic::ClientId id, NicId nic) {
+    const auto entry = clients_.find(nic);
+    return entry != clients_.end() && entry->second.id == id ? &entry->second : nullptr;
+  }
+
+  static void send_message(const Client& client, const attach::GatewayMessage& message) {
+    if (client.channel) {
+      client.channel->send_message(cluster::encode_message(message));
+    }
+  }
+
+  [[nodiscard]] std::uint32_t get_owner_rank(NicId nic) const {
+    return leaf_owners_[topology_.get_location(nic).leaf];
+  }
+
+  // Before the first epoch there is no owner; start_epoch sends what matters again.
+  void send_input(nic::ClientInput input, bool is_active) {
+    if (owners_.empty()) {
+      return;
+    }
+    ++input_count_;
+    const std::uint32_t rank = get_owner_rank(input.nic);
+    send_order(rank, std::move(input), is_active);
+    if (rank != 0) {
+      send_order(0, {}, is_active);
+    }
+  }
+
+  void send_order(std::uint32_t rank, nic::ClientInput input, bool is_active) {
+    if (is_active) {
+      next_activity_time_ = cluster::Clock::now() + cluster::ClockPacer::kGracePeriod / 10;
+    }
+    const cluster::GatewayStatus status{.input_count = input_count_,
+                                        .client_time = time_,
+                                        .is_active = is_active ? 1U : 0U,
+                                        .is_uploading = uploading_nics_.empty() ? 0U : 1U};
+    if (const ChannelPointer& owner = owners_[rank]) {
+      owner->send_message(cluster::encode_message<cluster::Order>(
+          cluster::ClientOrder{epoch_, status, std::move(input)}));
+    }
+  }
+
+  const Topology& topology_;
+  NicAllocator allocator_;
+  cluster::Liveness liveness_;
+  std::uint64_t cluster_id_ = cluster::generate_id();
+  std::map<NicId, Client> clients_;
+  std::atomic<std::size_t> attached_count_ = 0;
+  nic::ClientId last_client_id_ = 0;
+  Picoseconds time_{0};  // The latest of any epoch.
+
+  std::uint64_t epoch_ = 0;
+  std::vector<std::uint32_t> leaf_owners_;
+  std::vector<ChannelPointer> owners_;
+  std::uint64_t input_count_ = 0;
+  std::set<NicId> uploading_nics_;
+  cluster::Clock::time_point next_activity_time_;  // Rank 0 needs no reminder before this.
+  std::map<std::uint64_t, std::vector<cluster::ClientReport>> pending_rounds_;
+  std::uint64_t next_round_number_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<cluster::ClientService> make_gateway(const Topology& topology,
+                                                     cluster::Milliseconds client_timeout) {
+  return std::make_unique<Gateway>(topology, client_timeout);
+}
+
+}  // namespace spray::serve

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <memory>
+
+#include "base/topology.hpp"
+#include "cluster/client_service.hpp"
+
+namespace spray::serve {
+
+// The gateway runs in the coordinator and holds every client's connection, so that a client
+// outlives any worker. It sends a client's commands to the owner of its NIC, and the NIC's events
+// back, a whole round at a time: after a rollback, the clients have seen a consistent prefix.
+//
+// A client that is silent for `client_timeout` has crashed. `topology` must outlive the gateway.
+std::unique_ptr<cluster::ClientService> make_gateway(const Topology& topology,
+                                                     cluster::Milliseconds client_timeout);
+
+}  // namespace spray::serve
