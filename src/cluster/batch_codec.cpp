@@ -273,7 +273,7 @@ void BatchDecoder::validate_batch(const engine::Batch& batch) const {
   SPRAY_CHECK(attached_count == batch.attachments.size());
   for (const fabric::Attachment& attachment : batch.attachments) {
     SPRAY_CHECK(attachment.stripe < batch.stripes.size() &&
-                attachment.payload.size() <= scenario_.transport.mtu);
+                attachment.payload.get_bytes().size() <= scenario_.transport.mtu);
   }
   for (const fabric::LossNotice& notice : batch.loss_notices) {
     validate_header(notice.header, batch);

@@ -243,9 +243,10 @@ void NicStage::deliver_attached_packet(nic::SimulatedNic& nic, const Packet& pac
   const transport::Member member = fabric::get_member(stripe.header, packet);
   const fabric::Attachment attachment = std::move(links_->stripes.get_attachment(packet));
   if (attachment.flipped_bit == fabric::kNoFlippedBit) {
-    nic.handle_packet(stripe, member, now, attachment.payload);
+    nic.handle_packet(stripe, member, now, attachment.payload.get_bytes());
   } else {
-    nic.handle_corrupt_packet(stripe, member, attachment.flipped_bit, now, attachment.payload);
+    nic.handle_corrupt_packet(stripe, member, attachment.flipped_bit, now,
+                              attachment.payload.get_bytes());
   }
 }
 

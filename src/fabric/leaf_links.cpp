@@ -113,7 +113,7 @@ void LeafLinks::trim_packet(Packet& packet, const Link& link, Picoseconds time) 
   }
   if ((packet.flags & PacketFlags::kHasAttachment) != 0) {
     Attachment& attachment = stripes.get_attachment(packet);
-    attachment.payload = std::vector<std::byte>();
+    attachment.payload = PayloadBytes();
     if (attachment.flipped_bit >= 8 * kHeaderSize) {
       attachment.flipped_bit = kNoFlippedBit;
     }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "fabric/fault_schedule.hpp"
+#include "fabric/payload_bytes.hpp"
 #include "transport/packet.hpp"
 
 namespace spray::fabric {
@@ -56,7 +57,7 @@ static_assert(sizeof(Packet) == 16);
 struct Attachment {
   std::uint32_t stripe = 0;
   std::uint32_t flipped_bit = kNoFlippedBit;
-  std::vector<std::byte> payload;  // Empty if the payload is synthetic or trimmed.
+  PayloadBytes payload;  // Empty if the payload is synthetic or trimmed.
 
   template <typename Archive>
   void visit_state(Archive& archive) {

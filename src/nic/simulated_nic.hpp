@@ -137,7 +137,8 @@ class BasicSimulatedNic {
     return has_stripe;
   }
 
-  // The payload of one member of a stripe that this NIC sends. Copy it before the next call.
+  // The payload of one member of a stripe that this NIC sends. Unless it is immutable, copy it
+  // before the next call.
   [[nodiscard]] std::span<const std::byte> read_payload(const transport::Stripe& stripe,
                                                         std::uint32_t member_index) const {
     const std::uint64_t address = get_member_address(stripe, member_index);
@@ -152,6 +153,11 @@ class BasicSimulatedNic {
       return std::min(endpoint_.get_next_deadline(), client_->get_next_deadline());
     }
     return endpoint_.get_next_deadline();
+  }
+
+  // Whether `payload`, from read_payload, stays unchanged for the life of the process.
+  [[nodiscard]] bool is_immutable(std::span<const std::byte> payload) const {
+    return workload::is_in_source_memory(payload.data());
   }
 
   // kNever if the NIC is idle. A value in the past means now.

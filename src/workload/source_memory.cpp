@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <functional>
 #include <vector>
 
 #include "base/hash.hpp"
@@ -22,11 +23,20 @@ std::vector<std::byte> generate_source_bytes() {
   return bytes;
 }
 
+std::span<const std::byte> get_source_bytes() {
+  static const std::vector<std::byte> kSourceBytes = generate_source_bytes();
+  return kSourceBytes;
+}
+
 }  // namespace
 
+bool is_in_source_memory(const std::byte* pointer) {
+  const std::span<const std::byte> bytes = get_source_bytes();
+  return !std::less{}(pointer, bytes.data()) && std::less{}(pointer, bytes.data() + bytes.size());
+}
+
 std::span<const std::byte> read_source_memory(std::uint64_t source_address, std::uint32_t size) {
-  static const std::vector<std::byte> kSourceBytes = generate_source_bytes();
-  return std::span(kSourceBytes).subspan((source_address & ~kRealPayloadBit) % kPeriod, size);
+  return get_source_bytes().subspan((source_address & ~kRealPayloadBit) % kPeriod, size);
 }
 
 bool matches_source_memory(std::uint64_t source_address, std::span<const std::byte> bytes) {
