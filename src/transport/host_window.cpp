@@ -43,6 +43,10 @@ void HostWindow::handle_feedback(const Profile& profile, const CongestionFeedbac
     shortest_round_trip_ = kUnmeasured;
     peak_in_flight_ = 0;
   }
+  // All senders share the receiver's socket buffers, which are taken to be as large as the local
+  // ones.
+  const auto sender_count = static_cast<float>(std::max(feedback.sender_count, 1U));
+  size_ = std::min(size_, std::max(profile.max_window / sender_count, 1.0F));
 }
 
 void HostWindow::finish_round(const Profile& profile) {

@@ -17,7 +17,9 @@ class HostWindow {
   // Packets that may be sent as one stripe with `in_flight_count` outstanding; 0 if none.
   [[nodiscard]] std::uint32_t get_burst_limit(const Profile& profile,
                                               std::uint32_t in_flight_count) const {
-    return static_cast<float>(in_flight_count) < size_ ? profile.stripe_size : 0;
+    return static_cast<float>(in_flight_count) < size_
+               ? std::min(profile.stripe_size, static_cast<std::uint32_t>(size_))
+               : 0;
   }
 
   // The queueing delay of `feedback` is its whole round trip.

@@ -72,7 +72,11 @@ void Sender::handle_stripe_ack(NicContext& nic, PathHealth& health, const Packet
   if (arrived != 0) {
     const float round_trip = std::max(convert_to_float(arrival_time - stripe.send_time), 1.0F);
     feedback.queueing_delay = std::max(round_trip - feedback.base_round_trip, 0.0F);
-    loss_detector_.record_round_trip(stripe, round_trip);
+    // A long pause of a host must not stretch the timers of later losses up to the timeout.
+    loss_detector_.record_round_trip(
+        stripe, profile.topology != nullptr
+                    ? round_trip
+                    : std::min(round_trip, convert_to_float(profile.config.timeout / 16)));
   }
   handle_congestion(nic, stripe.connection_index, feedback, now);
   health.record_deliveries(nic, connection.paths,

@@ -158,11 +158,12 @@ void Sender::confirm_host_loss(NicContext& nic, PathHealth& health, std::uint32_
     mark_lost(nic, stripe_id, stripe.outstanding, now);
     return;
   }
-  if (silent_time >= profile.loss_deadline) {
-    begin_silence(nic, index, now);
-  }
   send_query(nic, health, stripe_id);
   loss_detector_.await_query_reply(profile, stripe_id, now);
+  // Silence suppresses queries, so after an answer it waits until every timer has expired once.
+  if (silent_time >= 2 * loss_detector_.get_loss_deadline(profile)) {
+    begin_silence(nic, index, now);
+  }
 }
 
 // The interval grows with the outage, so a long one costs few probes and lasts an eighth longer on

@@ -4,9 +4,10 @@
 
 namespace spray::transport {
 
-TestNetwork::TestNetwork(const TransportConfig& config, std::uint32_t leaf_count)
+TestNetwork::TestNetwork(const TransportConfig& config, std::uint32_t leaf_count,
+                         const std::optional<HostNetwork>& host_network)
     : topology_({.host_count = 2 * leaf_count, .nics_per_host = 1, .nics_per_leaf = 2}),
-      profile_(config, topology_, 1),
+      profile_(host_network ? Profile(config, *host_network, 1) : Profile(config, topology_, 1)),
       completions_(std::size_t{2} * leaf_count) {
   for (NicId nic = 0; nic < 2 * leaf_count; ++nic) {
     SPRAY_CHECK(endpoints_.emplace_back(profile_, nic).register_region(kKey, 0, kMemorySize));

@@ -27,7 +27,9 @@ class TestNetwork {
   static constexpr std::uint64_t kMemorySize = 4 << 20;
 
   // Two NICs on each of `leaf_count` leaves.
-  explicit TestNetwork(const TransportConfig& config = {}, std::uint32_t leaf_count = 2);
+  // With `host_network`, the endpoints do not know the fabric.
+  explicit TestNetwork(const TransportConfig& config = {}, std::uint32_t leaf_count = 2,
+                       const std::optional<HostNetwork>& host_network = std::nullopt);
 
   // Sees each packet as it is sent, may change it, and returns false to drop it.
   void set_filter(std::function<bool(TestPacket&)> filter) { filter_ = std::move(filter); }

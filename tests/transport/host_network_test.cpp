@@ -1,0 +1,96 @@
+// Loss detection on a host network, where delay has no bound.
+
+#include <gmock/gmock.h>
+
+#include "transport/test_network.hpp"
+
+namespace spray::transport {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::AllOf;
+using testing::Each;
+using testing::ElementsAre;
+using testing::SizeIs;
+
+constexpr std::uint64_t kWriteSize = 100'000;
+
+TestNetwork make_host_network() {
+  return TestNetwork({.mtu = 1392, .timeout = 5s}, 1, HostNetwork{.plane_count = 8});
+}
+
+void post_writes(TestNetwork& network, std::uint64_t write_count) {
+  for (std::uint64_t index = 0; index < write_count; ++index) {
+    network.post_write(0, TestNetwork::make_request(1, index * kWriteSize, kWriteSize));
+  }
+}
+
+// NIC 1 does not run for the first `pause_time`, and then reads its packets in order.
+void pause_receiver(TestNetwork& network, Picoseconds pause_time) {
+  network.set_filter([&network, pause_time](TestPacket& packet) {
+    packet.delay = std::max(packet.delay, pause_time - network.get_time());
+    return true;
+  });
+}
+
+TEST(HostNetworkTest, RepeatsNothingToPausedReceiver) {
+  TestNetwork network = make_host_network();
+  pause_receiver(network, 3s);
+  post_writes(network, 4);
+
+  ASSERT_TRUE(network.run_until_idle(4s));
+  EXPECT_THAT(network.get_statuses(0), AllOf(SizeIs(4), Each(WriteStatus::kOk)));
+  EXPECT_EQ(network.get_endpoint(0).get_counters().retransmitted_packets, 0);
+}
+
+TEST(HostNetworkTest, KeepsTimeoutAfterPauseOfReceiver) {
+  TestNetwork network = make_host_network();
+  pause_receiver(network, 3s);
+  post_writes(network, 1);
+  ASSERT_TRUE(network.run_until_idle(4s));
+
+  network.set_filter([](TestPacket&) { return false; });
+  post_writes(network, 1);
+  network.run_for(5100ms);
+
+  EXPECT_THAT(network.get_statuses(0), ElementsAre(WriteStatus::kOk, WriteStatus::kTimeout));
+}
+
+TEST(HostNetworkTest, RepairsLossAfterPauseHasLengthenedTimers) {
+  TestNetwork network = make_host_network();
+  pause_receiver(network, 200ms);
+  post_writes(network, 1);
+  ASSERT_TRUE(network.run_until_idle(1s));
+
+  network.set_filter([](TestPacket&) { return false; });
+  post_writes(network, 1);
+  network.run_for(2s);
+  network.set_filter([](TestPacket&) { return true; });
+
+  ASSERT_TRUE(network.run_until_idle(2s));
+  EXPECT_THAT(network.get_statuses(0), AllOf(SizeIs(2), Each(WriteStatus::kOk)));
+}
+
+TEST(HostNetworkTest, CompletesUnderRandomDelayLossAndOutages) {
+  constexpr std::uint64_t kWriteCount = 8;
+  for (std::uint64_t seed = 0; seed < 200; ++seed) {
+    const Picoseconds delay = 10us * (1 << hash_values(seed, 0) % 14);
+    const std::uint64_t loss_percent = hash_values(seed, 1) % 25;
+    TestNetwork network = make_host_network();
+    network.set_filter([&, packet_count = 0](TestPacket& packet) mutable {
+      const std::uint64_t draw = hash_values(seed, 2, ++packet_count);
+      packet.delay = delay + delay / 16 * (mix_bits(draw) % 16);
+      const bool is_outage = hash_values(seed, 3, network.get_time() / 100ms) % 4 == 0;
+      return !is_outage && draw % 100 >= loss_percent;
+    });
+    post_writes(network, kWriteCount);
+
+    ASSERT_TRUE(network.run_until_idle(100s)) << "seed " << seed;
+    ASSERT_THAT(network.get_statuses(0), AllOf(SizeIs(kWriteCount), Each(WriteStatus::kOk)))
+        << "seed " << seed;
+    ASSERT_TRUE(network.is_range_copied(0, 1, 0, kWriteCount * kWriteSize)) << "seed " << seed;
+  }
+}
+
+}  // namespace
+}  // namespace spray::transport
