@@ -131,7 +131,7 @@ void Profile::derive_common_constants() {
   probe_interval = 4 * round_trip;
   hold_down_time = 256 * round_trip;
   const std::uint32_t route_count = port_count * label_count;
-  max_lossy_route_count = std::clamp(route_count / 64, 1U, 16U);
+  max_lossy_route_count = std::clamp(route_count / 64, 2U, 16U);
   max_retired_route_count = std::clamp(route_count, 8U, 256U);
 }
 

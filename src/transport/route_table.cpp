@@ -9,6 +9,9 @@ namespace {
 constexpr std::uint8_t kInitialProbeCount = 2;
 
 void record_event(NicContext& nic, const RetiredRoute& route, bool is_retired, Picoseconds now) {
+  if (!route.is_avoided) {
+    return;
+  }
   nic.record_path_event({.time = now,
                          .node = route.leaf,
                          .spine = route.spine,
@@ -35,6 +38,11 @@ void RouteTable::restore_routes(NicContext& nic, Picoseconds now, Predicate is_r
 
 void RouteTable::retire_route(NicContext& nic, std::uint32_t leaf, NicId probe_target,
                               std::uint32_t plane, std::uint32_t spine, Picoseconds now) {
+  if (std::ranges::any_of(routes_, [&](const RetiredRoute& route) {
+        return route.leaf == leaf && route.plane == plane && route.spine == spine;
+      })) {
+    return;
+  }
   // A link of the NIC's own leaf explains the losses to every other leaf.
   bool is_full = routes_.size() >= nic.profile->max_retired_route_count;
   restore_routes(nic, now, [&](const RetiredRoute& route) {
@@ -48,7 +56,8 @@ void RouteTable::retire_route(NicContext& nic, std::uint32_t leaf, NicId probe_t
                      .spine = static_cast<std::uint16_t>(spine),
                      .plane = static_cast<std::uint8_t>(plane),
                      .state = RetiredRoute::State::kProbing,
-                     .probe_count = 0});
+                     .probe_count = 0,
+                     .is_avoided = now >= diffuse_loss_end_time_});
   record_event(nic, routes_.back(), true, now);
   update_summaries(nic);
 }
@@ -70,24 +79,31 @@ void RouteTable::forget_plane(NicContext& nic, std::uint32_t leaf, std::uint32_t
 
 void RouteTable::handle_probe_reply(NicContext& nic, std::uint32_t leaf, std::uint32_t plane,
                                     std::uint32_t spine, Picoseconds now) {
-  // The share of lossy routes is capped, so that uniform loss cannot remove every path. The NIC's
-  // own links have a separate quota, since all of its traffic meets them.
+  // Counted separately: the NIC's own links, and its routes to other leaves.
   std::array<std::uint32_t, 2> lossy_counts = {};
-  for (const RetiredRoute& route : routes_) {
-    lossy_counts[route.leaf == nic.location.leaf ? 1 : 0] +=
-        route.state == RetiredRoute::State::kLossy ? 1 : 0;
-  }
   restore_routes(nic, now, [&](RetiredRoute& route) {
     const bool is_own_link = route.leaf == nic.location.leaf;
-    if (route.state != RetiredRoute::State::kProbing || route.plane != plane ||
-        route.spine != spine || !(is_own_link || route.leaf == leaf)) {
-      return false;
+    if (route.state == RetiredRoute::State::kProbing && route.plane == plane &&
+        route.spine == spine && (is_own_link || route.leaf == leaf)) {
+      if (route.probe_count > kInitialProbeCount) {
+        return true;
+      }
+      route.state = RetiredRoute::State::kLossy;
+      route.due_time = now + nic.profile->hold_down_time;
     }
-    route.state = RetiredRoute::State::kLossy;
-    route.due_time = now + nic.profile->hold_down_time;
-    return route.probe_count > kInitialProbeCount ||
-           lossy_counts[is_own_link ? 1 : 0] >= nic.profile->max_lossy_route_count;
+    lossy_counts[is_own_link ? 1 : 0] += route.state == RetiredRoute::State::kLossy ? 1 : 0;
+    return false;
   });
+  // So many lossy routes mean that the loss is everywhere. Retiring some of them would then cost
+  // their capacity and save few packets.
+  if (std::ranges::max(lossy_counts) > nic.profile->max_lossy_route_count) {
+    diffuse_loss_end_time_ = now + nic.profile->hold_down_time;
+  }
+  if (now < diffuse_loss_end_time_) {
+    restore_routes(nic, now, [](const RetiredRoute& route) {
+      return route.state == RetiredRoute::State::kLossy;
+    });
+  }
 }
 
 Picoseconds RouteTable::run_timers(NicContext& nic, NicId remote_peer, Picoseconds now) {
@@ -103,6 +119,10 @@ Picoseconds RouteTable::run_timers(NicContext& nic, NicId remote_peer, Picosecon
         nic.queue_probe(target, PlaneMask{1} << route.plane, route.spine, now);
         if (route.probe_count <= kInitialProbeCount) {
           ++route.probe_count;
+        }
+        if (route.probe_count > kInitialProbeCount && !std::exchange(route.is_avoided, true)) {
+          record_event(nic, route, true, now);
+          update_summaries(nic);
         }
       }
       route.due_time = now + (route.probe_count <= kInitialProbeCount ? profile.round_trip
@@ -120,7 +140,8 @@ void RouteTable::update_summaries(const NicContext& nic) {
   // The newest first: senders have had the least time to learn of them by themselves.
   for (auto route = routes_.rbegin(); route != routes_.rend(); ++route) {
     spine_filter_ |= std::uint64_t{1} << (route->spine % 64);
-    if (route->leaf == nic.location.leaf && advertised_count < advertised_links_.size()) {
+    if (route->leaf == nic.location.leaf && route->is_avoided &&
+        advertised_count < advertised_links_.size()) {
       advertised_links_[advertised_count++] = encode_link(route->plane, route->spine);
     }
   }

@@ -19,6 +19,7 @@ struct RetiredRoute {
   std::uint8_t plane;
   State state;
   std::uint8_t probe_count;
+  bool is_avoided;  // Amid diffuse loss, a route stays in use until it loses its first probes too.
 };
 
 // The source routes that one NIC avoids. Bounded, and shared by all of its connections.
@@ -30,7 +31,8 @@ class RouteTable {
     PlaneMask planes = 0;
     if (((spine_filter_ >> (spine % 64)) & 1) != 0) {
       for (const RetiredRoute& route : routes_) {
-        if (route.spine == spine && (route.leaf == leaf || route.leaf == nic.location.leaf)) {
+        if (route.spine == spine && route.is_avoided &&
+            (route.leaf == leaf || route.leaf == nic.location.leaf)) {
           planes |= PlaneMask{1} << route.plane;
         }
       }
@@ -38,7 +40,6 @@ class RouteTable {
     return planes;
   }
 
-  // Requires that the route is not retired.
   void retire_route(NicContext& nic, std::uint32_t leaf, NicId probe_target, std::uint32_t plane,
                     std::uint32_t spine, Picoseconds now);
 
@@ -67,7 +68,7 @@ class RouteTable {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(spine_filter_, advertised_links_, routes_);
+    archive(spine_filter_, advertised_links_, routes_, diffuse_loss_end_time_);
   }
 
  private:
@@ -78,7 +79,8 @@ class RouteTable {
   std::uint64_t spine_filter_ = 0;  // Bit (spine mod 64) is set for each route.
   std::array<LinkCode, 4> advertised_links_ = kEmptyAdvertisement.retired_links;
 
-  FlatArray<RetiredRoute> routes_;  // Oldest first.
+  FlatArray<RetiredRoute> routes_;        // Oldest first.
+  Picoseconds diffuse_loss_end_time_{0};  // Until then no route stays retired as lossy.
 };
 
 }  // namespace spray::transport
