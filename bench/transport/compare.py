@@ -117,9 +117,13 @@ def judge_value(measure: Measure, value: float | None, limit: float | None) -> s
     return "pass" if is_met else "**miss**"
 
 
-def format_row(row: Row, samples: dict[str, list[Sample | Path]], is_verbose: bool) -> Iterator[str]:
+def format_row(
+    row: Row, samples: dict[str, list[Sample | Path]], is_verbose: bool
+) -> Iterator[str]:
     for index, (measure, limit) in enumerate(row.checks):
-        worst = {policy: find_worst_value(measure, runs) for policy, runs in samples.items() if runs}
+        worst = {
+            policy: find_worst_value(measure, runs) for policy, runs in samples.items() if runs
+        }
         target = "" if limit is None else f"{'<=' if measure.is_lower_better else '>='} {limit:,g}"
         cells = [f"{row.name if index == 0 else '':31}", f"{measure.label:34}", f"{target:>8}"]
         cells += [
@@ -160,7 +164,9 @@ def generate_table(rows: list[Row], runner: Runner, arguments: argparse.Namespac
 
 
 def update_docs(lines: list[str]) -> None:
-    table = "\n".join([TABLE_START, "", *(re.sub(" +", " ", line) for line in lines), "", TABLE_END])
+    table = "\n".join(
+        [TABLE_START, "", *(re.sub(" +", " ", line) for line in lines), "", TABLE_END]
+    )
     text = DOCS_PATH.read_text() if DOCS_PATH.exists() else "# Transport results\n"
     before, _, remainder = text.partition(TABLE_START)
     after = remainder.partition(TABLE_END)[2] or "\n"
@@ -208,7 +214,10 @@ def main() -> None:
     miss_count = sum("**miss**" in line for line in lines)
     target_count = miss_count + sum("| pass " in line for line in lines)
     seeds = ", ".join(map(str, arguments.seeds))
-    lines += ["", f"Worst of seeds {seeds}. {target_count - miss_count} of {target_count} targets met."]
+    lines += [
+        "",
+        f"Worst of seeds {seeds}. {target_count - miss_count} of {target_count} targets met.",
+    ]
     print("\n".join(lines[-2:]))
     if arguments.update_docs:
         update_docs(lines)

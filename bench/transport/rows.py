@@ -114,7 +114,10 @@ def make_main_rows(work_directory: Path) -> list[Row]:
         ),
         Row(
             "incast/bystanders",
-            [make_case("incast-bystanders", f"traffic.1.start={start}") for start in ("0us", "1ms")],
+            [
+                make_case("incast-bystanders", f"traffic.1.start={start}")
+                for start in ("0us", "1ms")
+            ],
             [(measures.LEAF_BYSTANDERS, 90), (measures.SENDER_BYSTANDERS, 90)],
         ),
         *(make_failover_row(target) for target in FAILOVER_TARGETS),

@@ -95,9 +95,9 @@ void RecoveryTracker::start_judging(const Window& window, const FaultList& fault
   }
   Receiver& receiver = receivers_[window.nic_index];
   const NicId nic = context_.get_nics()[window.nic_index];
-  std::vector<NicId> sources;
-  for (std::uint32_t index = 0; index < context_.plan->get_incoming_count(nic); ++index) {
-    sources.push_back(context_.plan->get_incoming_write(chunk.step, nic, index).source);
+  std::vector<NicId> sources(context_.plan->get_incoming_count(nic));
+  for (std::uint32_t index = 0; index < sources.size(); ++index) {
+    sources[index] = context_.plan->get_incoming_write(chunk.step, nic, index).source;
   }
   const auto end_fault = find_first_start(faults, window.end_time + kSlot);
   for (auto fault = first_fault; fault != end_fault; ++fault) {

@@ -48,7 +48,9 @@ class TraceTest(CliTestCase):
         repeats = [packet for packet in data if packet["name"].startswith("repeat")]
         self.assertEqual(len(data) - len(repeats), 256)
         self.assertEqual(len(repeats), counts["retransmitted"])
-        self.assertEqual(sum(packet["args"]["fate"] == "lost" for packet in data), counts["dropped"])
+        self.assertEqual(
+            sum(packet["args"]["fate"] == "lost" for packet in data), counts["dropped"]
+        )
         self.assertGreater(counts["dropped"], 0)
         counters = {event["name"] for event in events if event["ph"] == "C"}
         self.assertLessEqual({"window", "queueing at spine port"}, counters)

@@ -20,7 +20,7 @@ class OutputWriterTest : public testing::Test {
  protected:
   // The chunks of two steps on two leaves, in that order.
   [[nodiscard]] std::vector<ResultChunk> make_chunks(Picoseconds write_duration = 700us) const {
-    std::vector<metrics::LeafRecorder> recorders{model_.make_recorder(0), model_.make_recorder(1)};
+    std::vector<metrics::LeafRecorder> recorders{model.make_recorder(0), model.make_recorder(1)};
     std::vector<ResultChunk> chunks;
     for (std::uint32_t step = 0; step < 2; ++step) {
       for (NicId nic = 0; nic < 4; ++nic) {
@@ -38,7 +38,7 @@ class OutputWriterTest : public testing::Test {
 
   [[nodiscard]] OutputWriter open_writer(const TemporaryDirectory& directory,
                                          OpenMode mode = OpenMode::kCreate) const {
-    return {model_.scenario, directory.get_path(), mode};
+    return {model.scenario, directory.get_path(), mode};
   }
 
   // Every file's contents, without the cost of the run.
@@ -60,8 +60,8 @@ class OutputWriterTest : public testing::Test {
     return finish_run(writer, directory);
   }
 
-  test::MeasuredScenario model_{test::kSmallRing, {"job.steps=2", "output.watch_nics=all"}};
-  TemporaryDirectory directory_;
+  test::MeasuredScenario model{test::kSmallRing, {"job.steps=2", "output.watch_nics=all"}};
+  TemporaryDirectory output;
 };
 
 TEST_F(OutputWriterTest, FilesDoNotDependOnOrderMergingOrSerialization) {
@@ -81,43 +81,43 @@ TEST_F(OutputWriterTest, ResumingDiscardsTheRowsAfterTheSavedState) {
   const std::vector<ResultChunk> chunks = make_chunks();
   std::vector<std::byte> state;
   {
-    OutputWriter writer = open_writer(directory_);
-    for (std::size_t index = 0; index < chunks.size(); ++index) {
+    OutputWriter writer = open_writer(output);
+    for (const ResultChunk& chunk : chunks) {
       state = test::save_state(writer);
-      writer.add_chunk(chunks[index]);
+      writer.add_chunk(chunk);
     }
   }
-  OutputWriter writer = open_writer(directory_, OpenMode::kResume);
+  OutputWriter writer = open_writer(output, OpenMode::kResume);
   test::restore_state(writer, state);
   writer.add_chunk(chunks.back());
 
-  EXPECT_EQ(finish_run(writer, directory_), write_files(chunks));
+  EXPECT_EQ(finish_run(writer, output), write_files(chunks));
 
-  directory_.write_file("writes.csv", "step");
+  output.write_file("writes.csv", "step");
   EXPECT_THROW(test::restore_state(writer, state), RunError);
 }
 
 TEST_F(OutputWriterTest, AnInterruptLeavesOnlyTheFinishedSteps) {
   const std::vector<ResultChunk> chunks = make_chunks();
-  OutputWriter writer = open_writer(directory_);
+  OutputWriter writer = open_writer(output);
   for (std::size_t index = 0; index < 3; ++index) {
     writer.add_chunk(chunks[index]);
   }
   writer.write_summary(RunStatus::kInterrupted, {});
 
-  const auto summary = nlohmann::json::parse(directory_.read_file("summary.json"));
+  const auto summary = nlohmann::json::parse(output.read_file("summary.json"));
   EXPECT_EQ(summary["status"], "interrupted");
   EXPECT_EQ(summary["steps"].size(), 1);
   EXPECT_EQ(summary["writes"]["ok"], 4);
   EXPECT_EQ(summary["packets"]["trimmed"], 4);
   EXPECT_EQ(summary["loss_repair_ns"]["max"], nullptr);
-  EXPECT_EQ(std::ranges::count(directory_.read_file("writes.csv"), '\n'), 1 + 4);
+  EXPECT_EQ(std::ranges::count(output.read_file("writes.csv"), '\n'), 1 + 4);
 }
 
 TEST_F(OutputWriterTest, WritesASummaryWhenNoStepFinished) {
-  open_writer(directory_).write_summary(RunStatus::kFailed, {});
+  open_writer(output).write_summary(RunStatus::kFailed, {});
 
-  const auto summary = nlohmann::json::parse(directory_.read_file("summary.json"));
+  const auto summary = nlohmann::json::parse(output.read_file("summary.json"));
   EXPECT_EQ(summary["steps"], nlohmann::json::array());
   EXPECT_EQ(summary["connection_state_bytes"], nullptr);
   EXPECT_EQ(summary["promises"][0]["verdict"], "not_tested");
@@ -125,7 +125,7 @@ TEST_F(OutputWriterTest, WritesASummaryWhenNoStepFinished) {
 
 TEST_F(OutputWriterTest, RefusesAChunkThatItAlreadyHas) {
   const std::vector<ResultChunk> chunks = make_chunks();
-  OutputWriter writer = open_writer(directory_);
+  OutputWriter writer = open_writer(output);
   writer.add_chunk(chunks[0]);
   EXPECT_THROW(writer.add_chunk(chunks[0]), RunError);
 }
@@ -136,16 +136,16 @@ TEST_F(OutputWriterTest, AStepThatBeatsItsFaultFreeIdealFailsTheSelfCheck) {
 }
 
 TEST_F(OutputWriterTest, ReplacesEarlierResultsOnlyOnRequest) {
-  directory_.write_file("summary.json", "{}");
-  EXPECT_THROW(static_cast<void>(open_writer(directory_)), InputError);
-  EXPECT_EQ(directory_.read_file("summary.json"), "{}");
+  output.write_file("summary.json", "{}");
+  EXPECT_THROW(static_cast<void>(open_writer(output)), InputError);
+  EXPECT_EQ(output.read_file("summary.json"), "{}");
 
-  static_cast<void>(open_writer(directory_, OpenMode::kOverwrite));
-  EXPECT_FALSE(std::filesystem::exists(directory_.get_path() / "summary.json"));
+  static_cast<void>(open_writer(output, OpenMode::kOverwrite));
+  EXPECT_FALSE(std::filesystem::exists(output.get_path() / "summary.json"));
 }
 
 TEST_F(OutputWriterTest, RefusesAnOutputDirectoryThatIsAFile) {
-  EXPECT_THROW(OutputWriter(model_.scenario, directory_.write_file("file", ""), OpenMode::kCreate),
+  EXPECT_THROW(OutputWriter(model.scenario, output.write_file("file", ""), OpenMode::kCreate),
                InputError);
 }
 

@@ -4,9 +4,20 @@ function getThemeColor(name) {
   return getComputedStyle(document.documentElement).getPropertyValue(`--${name}`).trim();
 }
 
-const SERIES_COLORS =
-    [getThemeColor("accent"), "#e08a1e", "#1f9d8b", "#a259c4", "#d1495b", "#7a8b1f"];
-const MAP_COLORS = [[255, 237, 184], [250, 173, 82], [222, 76, 50], [122, 16, 60]];
+const SERIES_COLORS = [
+  getThemeColor("accent"),
+  "#e08a1e",
+  "#1f9d8b",
+  "#a259c4",
+  "#d1495b",
+  "#7a8b1f",
+];
+const MAP_COLORS = [
+  [255, 237, 184],
+  [250, 173, 82],
+  [222, 76, 50],
+  [122, 16, 60],
+];
 
 Chart.defaults.animation = false;
 Chart.defaults.maintainAspectRatio = false;
@@ -91,18 +102,20 @@ function drawGoodput(container, step, faults) {
   const {start_ns: start, bin_ns: width, bytes} = step.goodput;
   const points = [...bytes, 0].map((size, index) => ({
     x: Math.max(0, start + index * width - step.start_ns) / 1e3,
-    y: size * 8e9 / width,
+    y: (size * 8e9) / width,
   }));
   const bands = makeFaultBands(step, faults);
   const bandsHeight = Math.min(bands.length, MAX_BAND_COUNT) * BAND_HEIGHT;
-  const datasets = [{
-    label: `goodput in bins of ${formatTime(width)}`,
-    data: points,
-    stepped: true,
-    fill: true,
-    borderColor: SERIES_COLORS[0],
-    backgroundColor: `${SERIES_COLORS[0]}22`,
-  }];
+  const datasets = [
+    {
+      label: `goodput in bins of ${formatTime(width)}`,
+      data: points,
+      stepped: true,
+      fill: true,
+      borderColor: SERIES_COLORS[0],
+      backgroundColor: `${SERIES_COLORS[0]}22`,
+    },
+  ];
   if (step.ideal_ns !== null) {
     datasets.push({
       label: `ideal time, ${formatTime(step.ideal_ns)}`,
@@ -132,7 +145,10 @@ function drawGoodput(container, step, faults) {
         legend: {position: "bottom"},
         tooltip: {
           filter: ({datasetIndex}) => datasetIndex === 0,
-          callbacks: {title: () => "", label: ({raw}) => `${formatTime(raw.x * 1e3)}: ${formatRate(raw.y)}`},
+          callbacks: {
+            title: () => "",
+            label: ({raw}) => `${formatTime(raw.x * 1e3)}: ${formatRate(raw.y)}`,
+          },
         },
       },
     },
@@ -143,7 +159,7 @@ function drawSteps(container, steps) {
   const hasFewSteps = steps.length <= 4;
   const makeSeries = (label, key, color) => ({
     label,
-    data: steps.map((step) => step[key] === null ? null : step[key] / 1e3),
+    data: steps.map((step) => (step[key] === null ? null : step[key] / 1e3)),
     backgroundColor: color,
     borderColor: color,
     borderWidth: 1.5,
@@ -165,7 +181,10 @@ function drawSteps(container, steps) {
       interaction: {mode: "index", axis: hasFewSteps ? "y" : "x", intersect: false},
       scales: {
         [hasFewSteps ? "x" : "y"]: makeAxis("µs", {min: 0}),
-        [hasFewSteps ? "y" : "x"]: {grid: {display: false}, ticks: {maxTicksLimit: 8, maxRotation: 0}},
+        [hasFewSteps ? "y" : "x"]: {
+          grid: {display: false},
+          ticks: {maxTicksLimit: 8, maxRotation: 0},
+        },
       },
       plugins: {legend: {position: "bottom"}},
     },
@@ -173,13 +192,17 @@ function drawSteps(container, steps) {
 }
 
 function drawDistribution(container, blocks) {
-  const datasets = blocks.filter((block) => block.distribution.length > 0).map((block, index) => ({
-    label: `${block.index}: ${block.pattern}`,
-    data: [[block.distribution[0][0], 0], ...block.distribution].map(
-        ([time, count]) => ({x: time / 1e3, y: 100 * count / block.writes.ok})),
-    borderColor: SERIES_COLORS[index % SERIES_COLORS.length],
-    backgroundColor: SERIES_COLORS[index % SERIES_COLORS.length],
-  }));
+  const datasets = blocks
+    .filter((block) => block.distribution.length > 0)
+    .map((block, index) => ({
+      label: `${block.index}: ${block.pattern}`,
+      data: [[block.distribution[0][0], 0], ...block.distribution].map(([time, count]) => ({
+        x: time / 1e3,
+        y: (100 * count) / block.writes.ok,
+      })),
+      borderColor: SERIES_COLORS[index % SERIES_COLORS.length],
+      backgroundColor: SERIES_COLORS[index % SERIES_COLORS.length],
+    }));
   const getTimes = (key) => blocks.map((block) => block.writes.completion_ns[key]).filter(Boolean);
   const isWide = Math.max(...getTimes("max")) > 50 * Math.min(...getTimes("p50"));
   const type = isWide ? "logarithmic" : "linear";
@@ -216,8 +239,11 @@ function drawMap(container, setup, leavesPerColumn, {title, values, formatValue,
     return;
   }
   const columnCount = values.length / setup.planes;
-  const cells = values.map(
-      (value, index) => ({x: index % columnCount, y: Math.floor(index / columnCount), value}));
+  const cells = values.map((value, index) => ({
+    x: index % columnCount,
+    y: Math.floor(index / columnCount),
+    value,
+  }));
   const describeCell = ({x, y, value}) => {
     const lastLeaf = Math.min(setup.leaves, (x + 1) * leavesPerColumn) - 1;
     const leaves = leavesPerColumn > 1 ? `leaves ${x * leavesPerColumn}–${lastLeaf}` : `leaf ${x}`;
@@ -225,9 +251,18 @@ function drawMap(container, setup, leavesPerColumn, {title, values, formatValue,
   };
   const scale = createElement("span.scale");
   scale.style.background = `linear-gradient(to right, ${MAP_COLORS.map((color) => `rgb(${color})`)})`;
-  container.append(createElement("h3", title, createElement(
-      "span.note", `largest at ${describeCell(cells[values.indexOf(maximum)])}\u2003 0`, scale,
-      formatValue(limit ?? maximum))));
+  container.append(
+    createElement(
+      "h3",
+      title,
+      createElement(
+        "span.note",
+        `largest at ${describeCell(cells[values.indexOf(maximum)])}\u2003 0`,
+        scale,
+        formatValue(limit ?? maximum),
+      ),
+    ),
+  );
 
   const gap = columnCount <= 128 ? 1 : 0;
   const emptyColor = getThemeColor("page");
@@ -240,19 +275,24 @@ function drawMap(container, setup, leavesPerColumn, {title, values, formatValue,
     border: {display: false},
     afterBuildTicks: (axis) => {
       const stride = 2 ** Math.max(0, Math.ceil(Math.log2(count / 16)));
-      axis.ticks = Array.from({length: Math.ceil(count / stride)}, (_, index) => ({value: index * stride}));
+      axis.ticks = Array.from({length: Math.ceil(count / stride)}, (_, index) => ({
+        value: index * stride,
+      }));
     },
     ticks: {callback, font: {size: 10}, maxRotation: 0, padding: 2, autoSkipPadding: 0},
   });
   addChart(container, title, 30 + Math.min(setup.planes, 16) * 14, {
     type: "matrix",
     data: {
-      datasets: [{
-        data: cells,
-        backgroundColor: ({raw}) => raw?.value ? getMapColor(raw.value / (limit ?? maximum)) : emptyColor,
-        width: ({chart}) => (chart.chartArea?.width ?? 0) / columnCount - gap + (gap ? 0 : 0.5),
-        height: ({chart}) => (chart.chartArea?.height ?? 0) / setup.planes - 1,
-      }],
+      datasets: [
+        {
+          data: cells,
+          backgroundColor: ({raw}) =>
+            raw?.value ? getMapColor(raw.value / (limit ?? maximum)) : emptyColor,
+          width: ({chart}) => (chart.chartArea?.width ?? 0) / columnCount - gap + (gap ? 0 : 0.5),
+          height: ({chart}) => (chart.chartArea?.height ?? 0) / setup.planes - 1,
+        },
+      ],
     },
     options: {
       scales: {

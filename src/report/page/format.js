@@ -3,28 +3,39 @@
 const ABSENT = "–";
 
 function formatNumber(value, fractionDigits = 0) {
-  return value === null ? ABSENT : value.toLocaleString("en-US", {
-    minimumFractionDigits: fractionDigits,
-    maximumFractionDigits: fractionDigits,
-  });
+  return value === null
+    ? ABSENT
+    : value.toLocaleString("en-US", {
+        minimumFractionDigits: fractionDigits,
+        maximumFractionDigits: fractionDigits,
+      });
 }
 
 function formatLargeNumber(value) {
-  return value < 1e9 ? formatNumber(value) :
-    value.toLocaleString("en-US", {notation: "compact", compactDisplay: "long", maximumSignificantDigits: 4});
+  return value < 1e9
+    ? formatNumber(value)
+    : value.toLocaleString("en-US", {
+        notation: "compact",
+        compactDisplay: "long",
+        maximumSignificantDigits: 4,
+      });
 }
 
 function formatTime(nanoseconds) {
   if (nanoseconds === null) {
     return ABSENT;
   }
-  return nanoseconds < 1e8 ? `${formatNumber(nanoseconds / 1e3, 1)} µs`
-                           : `${formatNumber(nanoseconds / 1e6, 1)} ms`;
+  return nanoseconds < 1e8
+    ? `${formatNumber(nanoseconds / 1e3, 1)} µs`
+    : `${formatNumber(nanoseconds / 1e6, 1)} ms`;
 }
 
 // `units` rise by a factor of `base`.
 function formatQuantity(value, base, units) {
-  const exponent = Math.max(0, units.findLastIndex((_, index) => value >= base ** index));
+  const exponent = Math.max(
+    0,
+    units.findLastIndex((_, index) => value >= base ** index),
+  );
   return `${Number((value / base ** exponent).toPrecision(4))} ${units[exponent]}`;
 }
 
@@ -37,7 +48,7 @@ function formatRate(bitsPerSecond) {
 }
 
 function formatShare(part, whole) {
-  const percent = whole === 0 ? 0 : 100 * part / whole;
+  const percent = whole === 0 ? 0 : (100 * part) / whole;
   return percent > 0 && percent < 0.01 ? "under 0.01%" : `${Number(percent.toPrecision(3))}%`;
 }
 
@@ -67,19 +78,33 @@ function createTable(rows, columns, emptyText) {
   if (rows.length === 0) {
     return createNote(emptyText);
   }
-  const createRow = (tagName, getContent) => createElement("tr", ...columns.map(
-      (column) => createElement(column[2] ? `${tagName}.text` : tagName, getContent(column))));
-  return createElement("div.scroll", createElement(
+  const createRow = (tagName, getContent) =>
+    createElement(
+      "tr",
+      ...columns.map((column) =>
+        createElement(column[2] ? `${tagName}.text` : tagName, getContent(column)),
+      ),
+    );
+  return createElement(
+    "div.scroll",
+    createElement(
       "table",
-      createElement("thead", createRow("th", ([heading]) => heading)),
-      createElement("tbody", ...rows.map((row) => createRow("td", (column) => column[1](row))))));
+      createElement(
+        "thead",
+        createRow("th", ([heading]) => heading),
+      ),
+      createElement("tbody", ...rows.map((row) => createRow("td", (column) => column[1](row)))),
+    ),
+  );
 }
 
 // Calls `handleSelection` with the index of a label: now with `initialIndex`, then on each click.
 function setSelector(id, labels, initialIndex, handleSelection) {
   const buttons = labels.map((label) => createElement("button", label));
   const selectIndex = (selectedIndex) => {
-    buttons.forEach((button, index) => button.setAttribute("aria-pressed", index === selectedIndex));
+    buttons.forEach((button, index) =>
+      button.setAttribute("aria-pressed", index === selectedIndex),
+    );
     handleSelection(selectedIndex);
   };
   buttons.forEach((button, index) => button.addEventListener("click", () => selectIndex(index)));

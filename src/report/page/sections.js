@@ -1,6 +1,8 @@
 // Fills each section of the page from the run's data.
 
-const data = JSON.parse(document.getElementById("data").textContent.replace(/(\d) ?us\b/g, "$1\u00a0µs"));
+const data = JSON.parse(
+  document.getElementById("data").textContent.replace(/(\d) ?us\b/g, "$1\u00a0µs"),
+);
 const {setup, packets} = data;
 const slowestStep = data.step_details.find(({step}) => step === data.slowest_step);
 
@@ -14,22 +16,28 @@ function getHost(nic) {
 }
 
 function getLoadRatio(step, receiver) {
-  return receiver.bytes * step.receiver_count / step.placed_bytes;
+  return (receiver.bytes * step.receiver_count) / step.placed_bytes;
 }
 
 function showHeader() {
-  setContent("setup", [
-    `${formatCount(setup.hosts, "host")}, ${formatCount(setup.hosts * setup.nics_per_host, "NIC")}`,
-    `${formatCount(setup.planes, "plane")} of ${formatCount(setup.leaves, "leaf", "leaves")} and ` +
+  setContent(
+    "setup",
+    [
+      `${formatCount(setup.hosts, "host")}, ${formatCount(setup.hosts * setup.nics_per_host, "NIC")}`,
+      `${formatCount(setup.planes, "plane")} of ${formatCount(setup.leaves, "leaf", "leaves")} and ` +
         `${formatCount(setup.spines, "spine")} at ${formatRate(setup.link_bits_per_second)}`,
-    `${setup.path_label} labels, ${setup.path_selection} paths, ` +
+      `${setup.path_label} labels, ${setup.path_selection} paths, ` +
         `${setup.congestion_control} congestion control`,
-    formatCount(setup.fault_count, "fault"),
-  ].join(" · "));
+      formatCount(setup.fault_count, "fault"),
+    ].join(" · "),
+  );
   setContent("footer", `Digest ${data.digest}. scenario.toml, beside this file, repeats the run.`);
   if (data.status !== "finished") {
-    setContent("status", `The run ${data.status === "failed" ? "failed" : "was interrupted"}. ` +
-        `This page covers ${data.finished_step_count} of ${formatCount(setup.step_count, "step")}.`);
+    setContent(
+      "status",
+      `The run ${data.status === "failed" ? "failed" : "was interrupted"}. ` +
+        `This page covers ${data.finished_step_count} of ${formatCount(setup.step_count, "step")}.`,
+    );
     document.getElementById("status").hidden = false;
   }
 }
@@ -39,57 +47,92 @@ function showFigures() {
   const stepText = data.finished_step_count > 1 ? `in step ${slowestStep.step}, the slowest` : "";
   const figures = [
     ["Slowdown", formatNumber(slowestStep.slowdown, 3), stepText || "slowest write over ideal"],
-    ["Slowest write", formatTime(slowestStep.slowest_ns), `ideal ${formatTime(slowestStep.ideal_ns)}`],
-    ["Writes", formatLargeNumber(writes.posted),
-      writes.failed ? createElement("b.broken", `${formatNumber(writes.failed)} failed`) : "all ok"],
-    ["Data packets", formatLargeNumber(packets.data),
-      `${formatShare(packets.retransmitted, packets.data)} retransmitted`],
-    ["Trimmed", formatLargeNumber(packets.trimmed), `${formatShare(packets.trimmed, packets.data)} of data packets`],
-    ["Dropped", formatLargeNumber(packets.dropped), `${formatNumber(packets.dropped_by_faults)} by faults`],
+    [
+      "Slowest write",
+      formatTime(slowestStep.slowest_ns),
+      `ideal ${formatTime(slowestStep.ideal_ns)}`,
+    ],
+    [
+      "Writes",
+      formatLargeNumber(writes.posted),
+      writes.failed ? createElement("b.broken", `${formatNumber(writes.failed)} failed`) : "all ok",
+    ],
+    [
+      "Data packets",
+      formatLargeNumber(packets.data),
+      `${formatShare(packets.retransmitted, packets.data)} retransmitted`,
+    ],
+    [
+      "Trimmed",
+      formatLargeNumber(packets.trimmed),
+      `${formatShare(packets.trimmed, packets.data)} of data packets`,
+    ],
+    [
+      "Dropped",
+      formatLargeNumber(packets.dropped),
+      `${formatNumber(packets.dropped_by_faults)} by faults`,
+    ],
   ];
-  setContent("figures", ...figures.map(
-      ([label, value, detail]) => createElement("div.figure", label, createElement("strong", value), detail)));
+  setContent(
+    "figures",
+    ...figures.map(([label, value, detail]) =>
+      createElement("div.figure", label, createElement("strong", value), detail),
+    ),
+  );
 }
 
 // Each finding is [title, text], or null if the run has no evidence for it.
 function findErrors() {
   const errors = Object.entries(data.writes.errors).filter(([, count]) => count > 0);
-  return errors.length === 0 ? null : [
-    `${formatCount(data.writes.failed, "write")} failed.`,
-    `${errors.map(([name, count]) => `${formatNumber(count)} ${name}`).join(", ")}.`,
-  ];
+  return errors.length === 0
+    ? null
+    : [
+        `${formatCount(data.writes.failed, "write")} failed.`,
+        `${errors.map(([name, count]) => `${formatNumber(count)} ${name}`).join(", ")}.`,
+      ];
 }
 
 function findBottleneck() {
-  const {bottleneck, ideal_ns: ideal, fault_free_ideal_ns: faultFree, slowest_ns: slowest} = slowestStep;
+  const {
+    bottleneck,
+    ideal_ns: ideal,
+    fault_free_ideal_ns: faultFree,
+    slowest_ns: slowest,
+  } = slowestStep;
   if (slowestStep.slowdown === null) {
     return null;
   }
-  const faultText = ideal > faultFree ? `, lost capacity adds ${formatTime(ideal - faultFree)}` : "";
+  const faultText =
+    ideal > faultFree ? `, lost capacity adds ${formatTime(ideal - faultFree)}` : "";
   return [
     `Bottleneck: ${bottleneck.description}.`,
     `The load needs ${formatTime(faultFree)}${faultText}, and the step took ` +
-        `${formatTime(Math.abs(slowest - ideal))} ${slowest >= ideal ? "more" : "less"}.`,
+      `${formatTime(Math.abs(slowest - ideal))} ${slowest >= ideal ? "more" : "less"}.`,
   ];
 }
 
 function findLastWrite() {
   const write = data.last_writes[0];
-  return write && [
-    `${write.cause === "error" ? "Failed write" : "Last write"}: NIC ${write.src} to NIC ${write.dst}.`,
-    write.explanation,
-  ];
+  return (
+    write && [
+      `${write.cause === "error" ? "Failed write" : "Last write"}: NIC ${write.src} to NIC ${write.dst}.`,
+      write.explanation,
+    ]
+  );
 }
 
 function findLossyLinks() {
   const {count, largest} = data.lossy_links;
-  const findings = largest.slice(0, MAX_LOSS_FINDING_COUNT).map((link) => [
-    `Lossy ${link.name}.`,
-    `It lost ${formatCount(link.lost_packets, "data packet")}, ` +
+  const findings = largest
+    .slice(0, MAX_LOSS_FINDING_COUNT)
+    .map((link) => [
+      `Lossy ${link.name}.`,
+      `It lost ${formatCount(link.lost_packets, "data packet")}, ` +
         `${formatShare(link.lost_packets, packets.dropped_by_faults)} of all losses on links. ` +
-        (link.retirements === 0 ? "No NIC retired it." :
-          `NICs first retired ${link.links > 1 ? "a link of it" : "it"} at ${formatTime(link.first_retirement_ns)}.`),
-  ]);
+        (link.retirements === 0
+          ? "No NIC retired it."
+          : `NICs first retired ${link.links > 1 ? "a link of it" : "it"} at ${formatTime(link.first_retirement_ns)}.`),
+    ]);
   if (count > findings.length) {
     findings.at(-1)[1] += ` ${formatCount(count - findings.length, "other location")} lost fewer.`;
   }
@@ -101,11 +144,13 @@ function findHotReceiver(step) {
   if (!receiver || (step.receiver_count > 1 && getLoadRatio(step, receiver) < HOT_RECEIVER_RATIO)) {
     return null;
   }
-  const load = step.receiver_count === 1 ? "all of the traffic" :
-    `${formatNumber(getLoadRatio(step, receiver), 2)} times the mean`;
+  const load =
+    step.receiver_count === 1
+      ? "all of the traffic"
+      : `${formatNumber(getLoadRatio(step, receiver), 2)} times the mean`;
   return [
     `Hot receiver${data.finished_step_count > 1 ? ` in step ${step.step}` : ""}: ` +
-        `NIC ${receiver.nic} (host ${getHost(receiver.nic)}, leaf ${receiver.leaf}).`,
+      `NIC ${receiver.nic} (host ${getHost(receiver.nic)}, leaf ${receiver.leaf}).`,
     `It took ${formatSize(receiver.bytes)}, ${load}, until ${formatTime(receiver.last_placement_ns)}.`,
   ];
 }
@@ -114,50 +159,77 @@ function findCongestion() {
   const counts = Object.values(data.tiers).map((tier) => tier.trimmed + tier.dropped);
   const total = counts.reduce((sum, count) => sum + count);
   const largest = Math.max(...counts);
-  return total === 0 ? null : [
-    `Full queues: ${TIER_NAMES[counts.indexOf(largest)]}.`,
-    `They had ${formatShare(largest, total)} of the ${formatNumber(total)} data packets that ` +
-        "were trimmed or dropped for lack of buffer.",
-  ];
+  return total === 0
+    ? null
+    : [
+        `Full queues: ${TIER_NAMES[counts.indexOf(largest)]}.`,
+        `They had ${formatShare(largest, total)} of the ${formatNumber(total)} data packets that ` +
+          "were trimmed or dropped for lack of buffer.",
+      ];
 }
 
 function showFindings() {
   const receiverSteps = data.step_details.length <= 2 ? data.step_details : [slowestStep];
-  const findings = [findErrors(), findBottleneck(), findLastWrite(), ...findLossyLinks(),
-    ...receiverSteps.map(findHotReceiver), findCongestion()];
-  setContent("findings", ...findings.filter(Boolean).map(
-      ([title, text]) => createElement("li", createElement("strong", title), " ", text)));
+  const findings = [
+    findErrors(),
+    findBottleneck(),
+    findLastWrite(),
+    ...findLossyLinks(),
+    ...receiverSteps.map(findHotReceiver),
+    findCongestion(),
+  ];
+  setContent(
+    "findings",
+    ...findings
+      .filter(Boolean)
+      .map(([title, text]) => createElement("li", createElement("strong", title), " ", text)),
+  );
 }
 
 function showPromises() {
-  setContent("promises", ...data.promises.map(({name, statement, verdict, evidence}) => createElement(
-      "div.promise",
-      createElement("strong", name),
-      createElement("div", statement, createNote(evidence)),
-      createElement(`span.badge.${verdict}`, verdict.replace("_", " ")))));
+  setContent(
+    "promises",
+    ...data.promises.map(({name, statement, verdict, evidence}) =>
+      createElement(
+        "div.promise",
+        createElement("strong", name),
+        createElement("div", statement, createNote(evidence)),
+        createElement(`span.badge.${verdict}`, verdict.replace("_", " ")),
+      ),
+    ),
+  );
 }
 
 function showReceivers(step) {
   const createLoadBar = (receiver) => {
     const bar = createElement("span.bar");
-    bar.style.width = `${80 * receiver.bytes / step.receivers[0].bytes}px`;
+    bar.style.width = `${(80 * receiver.bytes) / step.receivers[0].bytes}px`;
     return createElement("span", bar, formatNumber(getLoadRatio(step, receiver), 2));
   };
   setContent("receivers-heading", `Busiest receivers in step ${step.step}`);
-  setContent("receivers", createTable(step.receivers, [
-    ["NIC", (receiver) => receiver.nic],
-    ["Host", (receiver) => getHost(receiver.nic)],
-    ["Leaf", (receiver) => receiver.leaf],
-    ["Received", (receiver) => formatSize(receiver.bytes)],
-    ["Over the mean", createLoadBar],
-    ["Trims", (receiver) => formatNumber(receiver.trimmed)],
-    ["Last byte", (receiver) => formatTime(receiver.last_placement_ns)],
-  ], "No NIC received a byte."));
+  setContent(
+    "receivers",
+    createTable(
+      step.receivers,
+      [
+        ["NIC", (receiver) => receiver.nic],
+        ["Host", (receiver) => getHost(receiver.nic)],
+        ["Leaf", (receiver) => receiver.leaf],
+        ["Received", (receiver) => formatSize(receiver.bytes)],
+        ["Over the mean", createLoadBar],
+        ["Trims", (receiver) => formatNumber(receiver.trimmed)],
+        ["Last byte", (receiver) => formatTime(receiver.last_placement_ns)],
+      ],
+      "No NIC received a byte.",
+    ),
+  );
 }
 
 function showStepDetails() {
   const details = data.step_details;
-  const labels = details.map((step) => `step ${step.step}${step === slowestStep ? " (slowest)" : ""}`);
+  const labels = details.map(
+    (step) => `step ${step.step}${step === slowestStep ? " (slowest)" : ""}`,
+  );
   setSelector("step-selector", labels, details.indexOf(slowestStep), (index) => {
     drawGoodput(document.getElementById("goodput"), details[index], data.faults);
     showReceivers(details[index]);
@@ -169,9 +241,13 @@ function showTimeCharts() {
     `p50 ${formatTime(p50)}, p99 ${formatTime(p99)}, maximum ${formatTime(max)}.`;
   const steps = document.getElementById("steps");
   drawSteps(steps, data.steps);
-  steps.append(createNote(data.finished_step_count > 1 ?
-    `${formatCount(data.finished_step_count, "step")}: ${formatPercentiles(data.step_ns)}` :
-    `The ideal time is a lower bound, set by ${slowestStep.bottleneck.description}.`));
+  steps.append(
+    createNote(
+      data.finished_step_count > 1
+        ? `${formatCount(data.finished_step_count, "step")}: ${formatPercentiles(data.step_ns)}`
+        : `The ideal time is a lower bound, set by ${slowestStep.bottleneck.description}.`,
+    ),
+  );
   const distribution = document.getElementById("distribution");
   drawDistribution(distribution, data.traffic);
   distribution.append(createNote(`All writes: ${formatPercentiles(data.writes.completion_ns)}`));
@@ -180,19 +256,31 @@ function showTimeCharts() {
 function showWrites() {
   const lists = [data.last_writes, data.longest_writes];
   const initialIndex = data.last_writes[0]?.cause === "late post" ? 1 : 0;
-  setSelector("write-selector", ["last to complete", "longest from the post"], initialIndex, (index) => {
-    setContent("writes", createTable(lists[index], [
-      ["Step", (write) => write.step],
-      ["From", (write) => write.src],
-      ["To", (write) => write.dst],
-      ["Size", (write) => formatSize(write.bytes)],
-      ["Posted", (write) => formatTime(write.posted_ns)],
-      ["Completed", (write) => formatTime(write.completed_ns)],
-      ["Took", (write) => formatTime(write.completed_ns - write.posted_ns)],
-      ["Cause", (write) => createElement("span.badge.cause", write.cause), true],
-      ["Evidence", (write) => write.explanation, true],
-    ], "No write completed."));
-  });
+  setSelector(
+    "write-selector",
+    ["last to complete", "longest from the post"],
+    initialIndex,
+    (index) => {
+      setContent(
+        "writes",
+        createTable(
+          lists[index],
+          [
+            ["Step", (write) => write.step],
+            ["From", (write) => write.src],
+            ["To", (write) => write.dst],
+            ["Size", (write) => formatSize(write.bytes)],
+            ["Posted", (write) => formatTime(write.posted_ns)],
+            ["Completed", (write) => formatTime(write.completed_ns)],
+            ["Took", (write) => formatTime(write.completed_ns - write.posted_ns)],
+            ["Cause", (write) => createElement("span.badge.cause", write.cause), true],
+            ["Evidence", (write) => write.explanation, true],
+          ],
+          "No write completed.",
+        ),
+      );
+    },
+  );
 }
 
 function showMaps() {
@@ -200,8 +288,10 @@ function showMaps() {
   const container = document.getElementById("maps");
   setSelector("tier-selector", ["all switch ports", ...TIER_NAMES], 0, (index) => {
     const selectedTiers = index === 0 ? tiers : [tiers[index - 1]];
-    const combineTiers = (key, combine) => faultLosses.map(
-        (_, cell) => selectedTiers.reduce((result, tier) => combine(result, tier[key][cell]), 0));
+    const combineTiers = (key, combine) =>
+      faultLosses.map((_, cell) =>
+        selectedTiers.reduce((result, tier) => combine(result, tier[key][cell]), 0),
+      );
     const makeCountMap = (title, values) => ({title, values, formatValue: formatNumber});
     const addCounts = (left, right) => left + right;
     clearCharts(container);
@@ -222,23 +312,35 @@ function showMaps() {
 
 // A note if a table has only `rowCount` of `totalCount` rows.
 function describeOmission(rowCount, totalCount, order) {
-  return rowCount < totalCount ?
-    createNote(`The ${rowCount} of ${formatNumber(totalCount)} ${order}.`) : "";
+  return rowCount < totalCount
+    ? createNote(`The ${rowCount} of ${formatNumber(totalCount)} ${order}.`)
+    : "";
 }
 
 function showLinks(id, {count, largest}, order, emptyText) {
-  setContent(id, createTable(largest, [
-    ["Location", (link) => link.name, true],
-    ["Links", (link) => formatNumber(link.links)],
-    ["Lost", (link) => formatNumber(link.lost_packets)],
-    ["Retired", (link) => formatNumber(link.retirements)],
-    ["Restored", (link) => formatNumber(link.restorations)],
-    ["First retired", (link) => formatTime(link.first_retirement_ns)],
-  ], emptyText), describeOmission(largest.length, count, order));
+  setContent(
+    id,
+    createTable(
+      largest,
+      [
+        ["Location", (link) => link.name, true],
+        ["Links", (link) => formatNumber(link.links)],
+        ["Lost", (link) => formatNumber(link.lost_packets)],
+        ["Retired", (link) => formatNumber(link.retirements)],
+        ["Restored", (link) => formatNumber(link.restorations)],
+        ["First retired", (link) => formatTime(link.first_retirement_ns)],
+      ],
+      emptyText,
+    ),
+    describeOmission(largest.length, count, order),
+  );
 }
 
 function showCounters() {
-  const tiers = Object.values(data.tiers).map((tier, index) => ({name: TIER_NAMES[index], ...tier}));
+  const tiers = Object.values(data.tiers).map((tier, index) => ({
+    name: TIER_NAMES[index],
+    ...tier,
+  }));
   const counters = [
     ["Data packets, first transmissions", packets.data],
     ["Retransmissions", packets.retransmitted],
@@ -248,51 +350,74 @@ function showCounters() {
     ["Connections", data.connections],
     ["Bytes of transport state for each", data.connection_state_bytes],
   ];
-  setContent("counters", createTable(counters, [
-    ["Transport", ([label]) => label, true],
-    ["Total", ([, value]) => formatNumber(value)],
-  ]), createTable(tiers, [
-    ["Switch ports", (tier) => tier.name, true],
-    ["Trimmed", (tier) => formatNumber(tier.trimmed)],
-    ["Dropped data", (tier) => formatNumber(tier.dropped)],
-    ["Dropped headers", (tier) => formatNumber(tier.dropped_headers + tier.dropped_control)],
-    ["Peak queue", (tier) => formatSize(tier.peak_queue_bytes)],
-  ]));
+  setContent(
+    "counters",
+    createTable(counters, [
+      ["Transport", ([label]) => label, true],
+      ["Total", ([, value]) => formatNumber(value)],
+    ]),
+    createTable(tiers, [
+      ["Switch ports", (tier) => tier.name, true],
+      ["Trimmed", (tier) => formatNumber(tier.trimmed)],
+      ["Dropped data", (tier) => formatNumber(tier.dropped)],
+      ["Dropped headers", (tier) => formatNumber(tier.dropped_headers + tier.dropped_control)],
+      ["Peak queue", (tier) => formatSize(tier.peak_queue_bytes)],
+    ]),
+  );
 }
 
 function showTraffic() {
-  const formatBandwidth = (rate) => rate === null ? ABSENT : `${formatNumber(rate / 1e9, 2)} GB/s`;
-  setContent("traffic", createTable(data.traffic, [
-    ["Block", (block) => `${block.index}: ${block.pattern}`, true],
-    ["Writes", (block) => formatNumber(block.writes.posted)],
-    ["Failed", (block) => formatNumber(block.writes.failed)],
-    ["Payload", (block) => formatSize(block.writes.ok_bytes)],
-    ["p50", (block) => formatTime(block.writes.completion_ns.p50)],
-    ["p99", (block) => formatTime(block.writes.completion_ns.p99)],
-    ["Slowest write", (block) => formatTime(block.slowest_ns)],
-    ["algbw", (block) => formatBandwidth(block.algbw_bytes_per_second)],
-    ["busbw", (block) => formatBandwidth(block.busbw_bytes_per_second)],
-    ["As in nccl-tests'", (block) => block.collective ?? ABSENT],
-  ], "The scenario has no traffic."),
-  describeOmission(data.traffic.length, setup.block_count, "blocks that ended last"));
+  const formatBandwidth = (rate) =>
+    rate === null ? ABSENT : `${formatNumber(rate / 1e9, 2)} GB/s`;
+  setContent(
+    "traffic",
+    createTable(
+      data.traffic,
+      [
+        ["Block", (block) => `${block.index}: ${block.pattern}`, true],
+        ["Writes", (block) => formatNumber(block.writes.posted)],
+        ["Failed", (block) => formatNumber(block.writes.failed)],
+        ["Payload", (block) => formatSize(block.writes.ok_bytes)],
+        ["p50", (block) => formatTime(block.writes.completion_ns.p50)],
+        ["p99", (block) => formatTime(block.writes.completion_ns.p99)],
+        ["Slowest write", (block) => formatTime(block.slowest_ns)],
+        ["algbw", (block) => formatBandwidth(block.algbw_bytes_per_second)],
+        ["busbw", (block) => formatBandwidth(block.busbw_bytes_per_second)],
+        ["As in nccl-tests'", (block) => block.collective ?? ABSENT],
+      ],
+      "The scenario has no traffic.",
+    ),
+    describeOmission(data.traffic.length, setup.block_count, "blocks that ended last"),
+  );
 }
 
 function showFaults() {
   const repair = data.loss_repair_ns;
-  setContent("faults", createTable(data.faults, [
-    ["Fault", (fault) => `${fault.index}: ${fault.description}`, true],
-    ["From", (fault) => formatTime(fault.start_ns)],
-    ["Until", (fault) => formatTime(fault.end_ns)],
-    ["Lost packets", (fault) => formatNumber(fault.lost_packets)],
-    ["Last loss", (fault) => formatTime(fault.last_loss_ns)],
-    ["Recovery", (fault) => formatTime(fault.recovery_ns)],
-    ["Worst NIC", (fault) => fault.worst_nic ?? ABSENT],
-    ["Until the next fault", (fault) => formatTime(fault.isolated_recovery_ns)],
-    ["In use again after", (fault) => formatTime(fault.reuse_ns)],
-  ], "The scenario has no fault."),
-  describeOmission(data.faults.length, setup.fault_count, "faults that lost most packets"),
-  repair.count === 0 ? "" : createNote("From a loss to the placement of its bytes: " +
-      `p50 ${formatTime(repair.p50)}, p99 ${formatTime(repair.p99)}, maximum ${formatTime(repair.max)}.`));
+  setContent(
+    "faults",
+    createTable(
+      data.faults,
+      [
+        ["Fault", (fault) => `${fault.index}: ${fault.description}`, true],
+        ["From", (fault) => formatTime(fault.start_ns)],
+        ["Until", (fault) => formatTime(fault.end_ns)],
+        ["Lost packets", (fault) => formatNumber(fault.lost_packets)],
+        ["Last loss", (fault) => formatTime(fault.last_loss_ns)],
+        ["Recovery", (fault) => formatTime(fault.recovery_ns)],
+        ["Worst NIC", (fault) => fault.worst_nic ?? ABSENT],
+        ["Until the next fault", (fault) => formatTime(fault.isolated_recovery_ns)],
+        ["In use again after", (fault) => formatTime(fault.reuse_ns)],
+      ],
+      "The scenario has no fault.",
+    ),
+    describeOmission(data.faults.length, setup.fault_count, "faults that lost most packets"),
+    repair.count === 0
+      ? ""
+      : createNote(
+          "From a loss to the placement of its bytes: " +
+            `p50 ${formatTime(repair.p50)}, p99 ${formatTime(repair.p99)}, maximum ${formatTime(repair.max)}.`,
+        ),
+  );
 }
 
 showHeader();
@@ -304,8 +429,18 @@ if (slowestStep) {
   showTimeCharts();
   showWrites();
   showMaps();
-  showLinks("lossy-links", data.lossy_links, "locations that lost most", "No link lost a data packet.");
-  showLinks("retired-links", data.retired_links, "locations retired most often", "No NIC retired a link.");
+  showLinks(
+    "lossy-links",
+    data.lossy_links,
+    "locations that lost most",
+    "No link lost a data packet.",
+  );
+  showLinks(
+    "retired-links",
+    data.retired_links,
+    "locations retired most often",
+    "No NIC retired a link.",
+  );
   showCounters();
   showTraffic();
   showFaults();

@@ -1,0 +1,47 @@
+# Ideal time and recovery time
+
+## Ideal time
+
+A step that beats its fault-free ideal fails the run, so the bound must be a true one on every
+scenario. Two simpler formulas are not.
+
+**Always add the round trip between leaves (8 us).** That gives 1,360, 5,461 and 349 us for the
+all-to-all and the two incasts. But those receivers also have senders on their own leaf, whose bytes
+arrive 2 us earlier and whose ACKs return 2 us sooner. The bound uses the shortest round trip among
+the writes of the resource's last busy period, and gives 1,356.5, 5,456.6 and 344.8 us. The
+permutations (18.6 and 178.4 us) are unchanged.
+
+**Add (rounds - 1) one-way delays to every NIC and leaf of a ring.** With contiguous placement three
+hops in four stay inside a leaf, so 4 us a round can be beaten, and other traffic can fill a NIC's
+gaps. Instead each NIC follows its round-0 data around the ring, hop by hop, which is linear in the
+rounds. The exact dependency graph is quadratic for each NIC, and is tighter only with drawn sizes.
+gray-ring.toml gets 939.6 us where the simple formula has 941.6.
+
+Each leaf serves its demands in start order against a piecewise-constant capacity, and the step takes
+the maximum. For the main job that costs 41 CPU-seconds (1.3 s on 32 cores), 60% of it in enumerating
+the traffic plan. A closed form for each pattern would be quicker and would not cover skew, lists,
+jitter or several blocks.
+
+Evaluating all 67 million connections is unnecessary. Unless both ends have faults of their own, a
+connection can exceed its NIC's bound only by the longer round trip, so one test of the NIC's largest
+connection at its latest start rules out the rest.
+
+## Recovery time
+
+| Option | Verdict |
+| --- | --- |
+| Compute it from `throughput.csv` | Depends on `bin` and `watch_nics`, and 1 us bins for 131,072 NICs are 800 million rows |
+| Credit bytes to their sender too | Needs a time series for each sender across leaves. A sender's loss of capacity shows at its receivers anyway |
+| A ring of twenty 1 us slots for each receiver, judged as each slot closes | Chosen: one comparison for each packet |
+
+The allowed goodput must include the senders' side: when a sender loses a port, its receiver's own
+capacity is intact but 7/8 is all it can get. Computing it walks the receiver's incoming writes, so it
+is done only for a window under 85% of the line rate, and cached until a fault changes.
+
+The first version updated every judged fault for each failing window. On the main job scaled to 1,024
+hosts, where ten faults overlap, that cost 10 ns a packet. Only a fault's last failing window matters,
+so a receiver now keeps one time and commits it when a fault starts or ends.
+
+By its definition a permanent fault is blamed for every later dip: in step.toml a flapping link read
+1,720 us, and 0 us when judged only until the next fault. Both are reported, as `recovery_ns` and
+`isolated_recovery_ns`. A test recomputes `recovery_ns` from 1 us throughput rows and gets the same value.
