@@ -51,6 +51,10 @@ class FuzzCommand : public Command {
     for (const auto& [kind, failures] : failures_by_kind) {
       report_failures(failures);
     }
+    const fuzz::Coverage& coverage = result.coverage;
+    fmt::print("# {} writes, {} of them with an error; {} data packets, {} retransmissions\n",
+               coverage.write_count, coverage.error_count, coverage.data_packet_count,
+               coverage.retransmission_count);
     fmt::print("# {} of {} seeds checked, from seed {}; {} failed\n", result.checked_count,
                options_.seed_count, options_.first_seed, result.failures.size());
     return result.failures.empty() && result.checked_count == options_.seed_count
@@ -73,7 +77,7 @@ class FuzzCommand : public Command {
   // Prints the minimized scenario of the first of `failures`, which are of one kind.
   void report_failures(const std::vector<fuzz::Failure>& failures) const {
     const Scenario scenario = fuzz::minimize_failure(failures.front());
-    const std::string violation = fuzz::find_violation(scenario).value_or("");
+    const std::string violation = fuzz::check_scenario(scenario).violation.value_or("");
     fmt::print("# VIOLATION: {}\n# {} seeds:", violation.substr(0, violation.find('\n')),
                failures.size());
     for (std::size_t index = 0; index < std::min(failures.size(), kMaxListedSeedCount); ++index) {

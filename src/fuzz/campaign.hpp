@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "fuzz/record_checker.hpp"
 #include "scenario/scenario.hpp"
 
 namespace spray::fuzz {
@@ -27,6 +28,7 @@ struct CampaignOptions {
 struct CampaignResult {
   std::uint64_t checked_count = 0;  // Below the seed count after an interrupt.
   std::vector<Failure> failures;    // By seed.
+  Coverage coverage;
 };
 
 // Generates, runs and checks the scenario of each seed.

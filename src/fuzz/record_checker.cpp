@@ -148,6 +148,11 @@ class RecordChecker {
     const Picoseconds timeout = scenario_->transport.timeout;
     require_row(row.completion_time + kResolution >= row.post_time + timeout, row,
                 "a write timed out early");
+    // Congestion alone can delay every answer for a few round trips.
+    constexpr std::int64_t kMinRoundTripCount = 100;
+    if (timeout < kMinRoundTripCount * compute_loaded_round_trip(*scenario_)) {
+      return;
+    }
     for (const int quarter : {0, 1, 2}) {
       const Picoseconds begin = row.completion_time - timeout + quarter * timeout / 4;
       require_row(!is_reachable(*scenario_, topology_, row.source, row.destination, begin,
@@ -181,11 +186,24 @@ std::optional<std::string> check_record(const Scenario& scenario, const RunRecor
   return std::nullopt;
 }
 
-std::optional<std::string> find_violation(const Scenario& scenario) {
+void Coverage::merge(const Coverage& other) {
+  write_count += other.write_count;
+  error_count += other.error_count;
+  data_packet_count += other.data_packet_count;
+  retransmission_count += other.retransmission_count;
+}
+
+Verdict check_scenario(const Scenario& scenario) {
   try {
-    return check_record(scenario, record_run(scenario));
+    const RunRecord record = record_run(scenario);
+    return {.violation = check_record(scenario, record),
+            .coverage = {.write_count = record.writes.size(),
+                         .error_count = static_cast<std::uint64_t>(
+                             std::ranges::count(record.writes, false, &WriteRow::is_ok)),
+                         .data_packet_count = record.totals.counters.data_packets,
+                         .retransmission_count = record.totals.counters.retransmitted_packets}};
   } catch (const RunError& error) {
-    return error.what();
+    return {.violation = error.what(), .coverage = {}};
   }
 }
 

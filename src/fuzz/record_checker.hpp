@@ -17,7 +17,22 @@ namespace spray::fuzz {
 // Requires a scenario that writes every row.
 std::optional<std::string> check_record(const Scenario& scenario, const RunRecord& record);
 
+// What the checked runs exercised.
+struct Coverage {
+  std::uint64_t write_count = 0;
+  std::uint64_t error_count = 0;
+  std::uint64_t data_packet_count = 0;
+  std::uint64_t retransmission_count = 0;
+
+  void merge(const Coverage& other);
+};
+
+struct Verdict {
+  std::optional<std::string> violation;
+  Coverage coverage;
+};
+
 // Runs `scenario` and checks its record. A failed self-check or a stuck run is a violation too.
-std::optional<std::string> find_violation(const Scenario& scenario);
+Verdict check_scenario(const Scenario& scenario);
 
 }  // namespace spray::fuzz

@@ -40,6 +40,34 @@ FabricConfig generate_fabric(RandomStream& random, std::uint32_t mtu) {
   return fabric;
 }
 
+// Moves some settings to the edge of their range.
+void apply_extremes(RandomStream& random, Scenario& scenario) {
+  constexpr double kProbability = 0.04;
+  FabricConfig& fabric = scenario.fabric;
+  if (random.draw_boolean(kProbability)) {
+    fabric.port_buffer_size = scenario.transport.mtu + kHeaderSize;
+  }
+  if (random.draw_boolean(kProbability)) {
+    fabric.control_buffer_size = random.draw_element({1U, 4U}) * kHeaderSize;
+  }
+  if (random.draw_boolean(kProbability)) {
+    fabric.ecn_min_share = fabric.ecn_max_share = random.draw_element({0.0, 1.0});
+  }
+  if (random.draw_boolean(kProbability)) {
+    fabric.plane_count = random.draw_integer(9, kMaxPlaneCount);
+  }
+  if (random.draw_boolean(kProbability)) {
+    fabric.nics_per_leaf = random.draw_integer(8, 40);
+    fabric.spine_count = random.draw_element({1U, fabric.nics_per_leaf, 64U});
+  }
+  if (random.draw_boolean(kProbability)) {
+    fabric.host_count = random.draw_integer(kMaxHostCount, 3 * kMaxHostCount);
+  }
+  if (random.draw_boolean(kProbability)) {
+    fabric.link_rate = LinkRate{random.draw_element({10U, 3200U}) * std::uint64_t{1'000'000'000}};
+  }
+}
+
 transport::TransportConfig generate_transport(RandomStream& random) {
   using enum transport::PathSelection;
   transport::TransportConfig config;
@@ -204,8 +232,12 @@ Scenario generate_scenario(std::uint64_t seed) {
   scenario.seed = seed;
   scenario.transport = generate_transport(random);
   scenario.fabric = generate_fabric(random, scenario.transport.mtu);
+  apply_extremes(random, scenario);
+  // The shortest timeouts expire while packets are in flight, so connections are reopened under
+  // load.
   scenario.transport.timeout =
-      compute_loaded_round_trip(scenario) * random.draw_element({100, 100, 300, 3000});
+      compute_loaded_round_trip(scenario) *
+      random.draw_element({1, 4, 100, 100, 100, 100, 300, 300, 3000, 3000});
   const Topology topology(scenario.fabric);
 
   for (std::uint32_t count = random.draw_element({1U, 1U, 2U, 3U}); count > 0; --count) {

@@ -6,7 +6,7 @@
 
 namespace spray::fuzz {
 
-// A small valid scenario, a pure function of `seed`: up to 48 NICs, a few thousand data packets,
+// A small valid scenario, a pure function of `seed`: up to 144 NICs, a few thousand data packets,
 // any topology, policy and traffic pattern, and up to 6 faults of any kind. Its writes may fail.
 Scenario generate_scenario(std::uint64_t seed);
 

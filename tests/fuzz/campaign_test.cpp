@@ -15,6 +15,8 @@ TEST(CampaignTest, SlowFindsNoViolation) {
   constexpr std::uint64_t kSeedCount = 1000;
   const CampaignResult result = run_campaign({.seed_count = kSeedCount, .thread_count = 2});
   EXPECT_EQ(result.checked_count, kSeedCount);
+  EXPECT_GT(result.coverage.error_count, 0);
+  EXPECT_GT(result.coverage.retransmission_count, 0);
   for (const Failure& failure : result.failures) {
     ADD_FAILURE() << "seed " << failure.seed << ": " << failure.violation << "\n"
                   << format_scenario(generate_scenario(failure.seed));

@@ -30,7 +30,7 @@ class RecordCheckerTest : public testing::Test {
 
   Scenario scenario = parse_scenario(R"(
     fabric = { hosts = 2, nics_per_host = 1, nics_per_leaf = 1, planes = 2, spines = 2 }
-    transport = { timeout = "1ms" }
+    transport = { timeout = "5ms" }
     traffic = [{ pattern = "incast", senders = 1, size = "64KiB", writes = 3 }])");
   RunRecord record = record_run(scenario);
 };
@@ -70,20 +70,20 @@ TEST_F(RecordCheckerTest, RejectsDisorder) {
 TEST_F(RecordCheckerTest, RejectsErrorsWithoutFault) {
   for (const std::string status :
        {"timeout", "invalid_key", "host_crashed", "flushed", "cancelled"}) {
-    fail_last_write(status, 1100us);
+    fail_last_write(status, 5100us);
     EXPECT_NE(get_violation(), "") << status;
   }
 }
 
 TEST_F(RecordCheckerTest, AcceptsTimeoutOnlyIfEveryPathStayedDown) {
-  fail_last_write("timeout", 1100us);
+  fail_last_write("timeout", 5100us);
   add_fault({"target=plane", "plane=0", "kind=down", "at=50us"});
   add_fault({"target=spine", "plane=1", "spine=0", "kind=down", "at=50us"});
   EXPECT_THAT(get_violation(), HasSubstr("its peer was reachable"));
   add_fault({"target=fabric-link", "plane=1", "leaf=0", "spine=1", "direction=up", "kind=down",
              "silent=true", "at=50us"});
   EXPECT_EQ(get_violation(), "");
-  fail_last_write("timeout", 900us);
+  fail_last_write("timeout", 4900us);
   EXPECT_THAT(get_violation(), HasSubstr("timed out early"));
 }
 
@@ -97,7 +97,7 @@ TEST_F(RecordCheckerTest, RejectsStallAfterFaultsStop) {
 
 TEST_F(RecordCheckerTest, ReportsStuckRun) {
   add_fault({"target=host", "host=1", "kind=pause"});
-  EXPECT_THAT(find_violation(scenario).value_or(""), HasSubstr("cannot progress"));
+  EXPECT_THAT(check_scenario(scenario).violation.value_or(""), HasSubstr("cannot progress"));
 }
 
 }  // namespace
