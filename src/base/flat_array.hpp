@@ -144,7 +144,7 @@ class IndexHeap {
 
   [[nodiscard]] bool is_empty() const { return entries_.empty(); }
   [[nodiscard]] std::size_t get_size() const { return entries_.size(); }
-[[nodiscard]] const Entry& get_top() const { return entries_.front(); }
+  [[nodiscard]] const Entry& get_top() const { return entries_.front(); }
 
   void prefetch_top() const { prefetch_line(entries_.data()); }
 

@@ -33,7 +33,7 @@ std::optional<TakeCheckpoint> CheckpointSchedule::poll_request(Clock::time_point
   if (outcome_ || now < due_time_ || fixed_interval_ == Milliseconds{0}) {
     return std::nullopt;
   }
-  outcome_.emplace();
+  outcome_ = Outcome{};
   request_time_ = now;
   return TakeCheckpoint{++last_sequence_};
 }

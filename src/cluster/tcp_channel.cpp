@@ -35,7 +35,8 @@ TcpChannel::TcpChannel(asio::io_context& context, const Credentials& credentials
 
 template <typename Continuation>
 auto TcpChannel::make_completion_handler(Continuation continuation) {
-  return [self = shared_from_this(), continuation](std::error_code error, const auto& result) {
+  return [self = shared_from_this(), continuation = std::move(continuation)](std::error_code error,
+                                                                             const auto& result) {
     if (self->is_closed_) {
       return;
     }

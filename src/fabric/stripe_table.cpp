@@ -49,8 +49,8 @@ Packet StripeTable::duplicate_packet(const Packet& packet) {
 }
 
 bool StripeTable::has_lower_content(const Packet& left, const Packet& right) const {
-  // NOLINTNEXTLINE(bugprone-suspicious-memory-comparison): a sent header has no undefined byte.
   const int header_order =
+      // NOLINTNEXTLINE(bugprone-suspicious-memory-comparison): a header has no undefined byte.
       std::memcmp(&get_stripe(left.stripe).header, &get_stripe(right.stripe).header,
                   sizeof(transport::PacketHeader));
   if (header_order != 0) {

@@ -102,7 +102,8 @@ class TestNetwork {
   void send_stripe(const auto& nic, const transport::Stripe& stripe) {
     const bool is_data = stripe.header.kind == transport::PacketKind::kData;
     std::uint8_t member_index = 0;
-    for (std::uint8_t plane = 0; plane < scenario_.fabric.plane_count; ++plane) {
+    for (std::uint8_t plane = 0; plane < static_cast<std::uint8_t>(scenario_.fabric.plane_count);
+         ++plane) {
       if ((stripe.header.plane_mask >> plane & 1) == 0) {
         continue;
       }
