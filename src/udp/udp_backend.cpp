@@ -11,16 +11,13 @@
 
 #include "backend/library_thread.hpp"
 #include "udp/driver.hpp"
+#include "udp/spin_policy.hpp"
 
 namespace spray::udp {
 namespace {
 
 using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
-
-// A thread that runs the driver sleeps once the network has been quiet for this long. It exceeds a
-// local round trip, and the cost of a wake-up.
-constexpr auto kSpinTime = 200us;
 
 // The application counts as polling for this long after a poll returned.
 constexpr auto kPollingGap = 50us;
@@ -71,6 +68,7 @@ class UdpBackend final : public backend::Backend {
     // The time to send a batch is no gap in the application's polling.
     const WallTime start_time = Clock::now();
     const bool is_polling = start_time < polling_end_.load(std::memory_order_relaxed);
+    spin_policy_.record_activity();
     if (is_polling) {
       polling_end_.store(start_time + kStandbyPeriod, std::memory_order_relaxed);
     }
@@ -83,23 +81,26 @@ class UdpBackend final : public backend::Backend {
 
   std::size_t poll_completions(std::span<spray_completion> completions,
                                WallTime deadline) override {
-    for (WallTime spin_end = WallTime::min();;) {
+    while (true) {
       auto lock = lock_driver();
       check_failure();
       polling_end_.store(WallTime::max(), std::memory_order_relaxed);
-      const bool has_progressed = !driver_.has_completion() && driver_.make_progress();
+      const bool is_active = driver_.has_completion() || driver_.make_progress();
       const std::size_t count = driver_.take_completions(completions);
       const WallTime now = Clock::now();
       polling_end_.store(now + kPollingGap, std::memory_order_relaxed);
       notify_sleepers();
+      if (is_active) {
+        spin_policy_.record_activity();
+      }
       if (count != 0 || now >= deadline) {
         return count;
       }
-      if (has_progressed || spin_end == WallTime::min()) {
-        spin_end = now + kSpinTime;
-      } else if (now < spin_end) {
-        lock.unlock();
-        std::this_thread::yield();  // The peer may be waiting for this processor.
+      if (is_active) {
+        continue;
+      }
+      if (spin_policy_.record_idle_poll(now)) {
+        yield_processor(lock, now);
       } else {
         polling_end_.store(WallTime::min(), std::memory_order_relaxed);
         wake_thread();
@@ -122,6 +123,15 @@ class UdpBackend final : public backend::Backend {
   std::unique_lock<std::mutex> lock_driver() {
     const std::lock_guard turn(turn_mutex_);
     return std::unique_lock(driver_mutex_);
+  }
+
+  // The peer may be waiting for this processor.
+  void yield_processor(std::unique_lock<std::mutex>& lock, WallTime now) {
+    lock.unlock();
+    std::this_thread::yield();
+    const WallTime end = Clock::now();
+    lock = lock_driver();
+    spin_policy_.record_yield(now, end);
   }
 
   void check_failure() const {
@@ -181,10 +191,9 @@ class UdpBackend final : public backend::Backend {
     const bool has_progressed = driver_.make_progress();
     notify_sleepers();
     if (has_progressed) {
-      thread_spin_end_ = Clock::now() + kSpinTime;
-    } else if (now < thread_spin_end_) {
-      lock.unlock();
-      std::this_thread::yield();
+      spin_policy_.record_activity();
+    } else if (spin_policy_.record_idle_poll(now)) {
+      yield_processor(lock, now);
     } else {
       const WallTime deadline = thread_deadline_ = driver_.get_next_deadline();
       lock.unlock();
@@ -210,7 +219,7 @@ class UdpBackend final : public backend::Backend {
   Driver driver_;
   // The progress thread may sleep until this time; WallTime::min() if it needs no wake-up.
   WallTime thread_deadline_ = WallTime::min();
-  WallTime thread_spin_end_ = WallTime::min();
+  SpinPolicy spin_policy_;
   std::exception_ptr failure_;
 
   std::condition_variable completion_event_;
