@@ -294,7 +294,7 @@ class SimulatedBackend final : public backend::Backend {
       const std::span<std::byte> memory = entry->second.memory;
       SPRAY_CHECK(placement.offset <= memory.size() &&
                   placement.size <= memory.size() - placement.offset);
-      std::ranges::copy(payload.first(placement.size), memory.subspan(placement.offset).begin());
+      std::copy_n(payload.data(), placement.size, memory.subspan(placement.offset).data());
       payload = payload.subspan(placement.size);
     }
   }

@@ -12,7 +12,7 @@ class ClockPacer {
   // The longest step of idle time, and the longest sleep between two rounds.
   static constexpr Milliseconds kTick{10};
   // How long the clock waits for clients after their last activity.
-  static constexpr Milliseconds kGracePeriod{20};
+  static constexpr Milliseconds kGracePeriod{100};
 
   // The state of all owners after a round.
   struct RoundState {

@@ -128,7 +128,7 @@ struct EndRun {
 struct GatewayStatus {
   std::uint64_t input_count = 0;   // Sent to all owners in this epoch.
   Picoseconds client_time{0};      // The latest time that a client has been told.
-  std::uint32_t is_active = 0;     // A client has just posted or received a write.
+  std::uint32_t is_active = 0;     // A client has just made a request or received a write.
   std::uint32_t is_uploading = 0;  // A client has announced more writes.
 };
 

@@ -2,8 +2,10 @@
 
 #include <fmt/format.h>
 #include <sodium.h>
+#include <xxhash.h>
 
 #include <algorithm>
+#include <bit>
 #include <cstring>
 #include <utility>
 
@@ -14,8 +16,11 @@ using SizeField = std::uint32_t;
 using Tag = std::array<std::byte, crypto_aead_chacha20poly1305_ABYTES>;
 constexpr SizeField kContinuationBit = SizeField{1} << 31;
 
-// The AEAD's tag for an empty plaintext, with `frame` as associated data.
-Tag compute_tag(ByteSpan frame, std::uint64_t frame_index, const Key& key) {
+// An authenticator is the AEAD's tag for an empty plaintext, with `frame` as associated data.
+Tag compute_tag(ByteSpan frame, std::uint64_t frame_index, const Key& key, TagKind kind) {
+  if (kind == TagKind::kChecksum) {
+    return std::bit_cast<Tag>(XXH3_128bits_withSeed(frame.data(), frame.size(), frame_index));
+  }
   static_assert(sizeof(frame_index) == crypto_aead_chacha20poly1305_NPUBBYTES);
   Tag tag;
   const unsigned char plaintext = 0;
@@ -36,7 +41,7 @@ std::size_t FrameEncoder::append_frame(ByteSpan message, Bytes& output) {
   ArchiveWriter writer(output);
   writer(size_field);
   writer.transfer_bytes(message.data(), payload_size);
-  Tag tag = compute_tag(ByteSpan(output).subspan(start), frame_index_++, key_);
+  Tag tag = compute_tag(ByteSpan(output).subspan(start), frame_index_++, key_, tag_kind_);
   writer(tag);
   return payload_size;
 }
@@ -67,7 +72,7 @@ ByteSpan FrameDecoder::decode_frames(ByteSpan input, std::vector<Bytes>& message
     if (input.size() < tag_offset + sizeof(Tag)) {
       break;
     }
-    const Tag expected_tag = compute_tag(input.first(tag_offset), frame_index_++, key_);
+    const Tag expected_tag = compute_tag(input.first(tag_offset), frame_index_++, key_, tag_kind_);
     if (sodium_memcmp(expected_tag.data(), &input[tag_offset], sizeof(Tag)) != 0) {
       throw RunError("frame failed authentication");
     }

@@ -144,8 +144,9 @@ void TcpChannel::finish_handshake() {
     return;
   }
   silent_duration_ = {};
-  encoder_.emplace(keys_.outbound.frame_key);
-  decoder_.emplace(keys_.inbound.frame_key);
+  const TagKind tag_kind = credentials_.has_secret ? TagKind::kAuthenticator : TagKind::kChecksum;
+  encoder_.emplace(keys_.outbound.frame_key, tag_kind);
+  decoder_.emplace(keys_.inbound.frame_key, tag_kind);
   read_buffer_.resize(kMinReadSize);
   write_frames();
   read_frames();

@@ -149,7 +149,7 @@ class Gateway final : public cluster::ClientService {
                fmt::format("the client on NIC {} has crashed: {}", client.nic, description));
            remove_client(client, CommandKind::kCrash);
          }});
-    send_input(make_attach_input(client), /*is_active=*/false);
+    send_input(make_attach_input(client));
     return client;
   }
 
@@ -161,7 +161,7 @@ class Gateway final : public cluster::ClientService {
     client.region_sizes.clear();
     client.gate.close_gate();
     release_completions(client);
-    send_input({client.id, client.nic, 0, {{.kind = kind}}, {}}, /*is_active=*/false);
+    send_input({client.id, client.nic, 0, {{.kind = kind}}, {}});
   }
 
   static nic::ClientInput make_attach_input(const Client& client) {
@@ -187,7 +187,7 @@ class Gateway final : public cluster::ClientService {
                   client.region_sizes.erase(command.key) == 1);
     }
     client.request_number = request.request_number;
-    send_input({client.id, client.nic, client.request_number, {command}, {}}, /*is_active=*/false);
+    send_input({client.id, client.nic, client.request_number, {command}, {}});
   }
 
   void handle_message(Client& client, attach::WriteBatch batch) {
@@ -205,8 +205,7 @@ class Gateway final : public cluster::ClientService {
     } else {
       uploading_nics_.erase(client.nic);
     }
-    send_input({client.id, client.nic, 0, std::move(batch.commands), std::move(batch.payload)},
-               /*is_active=*/true);
+    send_input({client.id, client.nic, 0, std::move(batch.commands), std::move(batch.payload)});
   }
 
   void validate_write(Client& client, const nic::ClientCommand& command) const {
@@ -322,15 +321,15 @@ class Gateway final : public cluster::ClientService {
   }
 
   // Before the first epoch there is no owner; start_epoch sends what matters again.
-  void send_input(nic::ClientInput input, bool is_active) {
+  void send_input(nic::ClientInput input) {
     if (owners_.empty()) {
       return;
     }
     ++input_count_;
     const std::uint32_t rank = get_owner_rank(input.nic);
-    send_order(rank, std::move(input), is_active);
+    send_order(rank, std::move(input), /*is_active=*/true);
     if (rank != 0) {
-      send_order(0, {}, is_active);
+      send_order(0, {}, /*is_active=*/true);
     }
   }
 

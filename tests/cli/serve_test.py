@@ -1,0 +1,111 @@
+"""Runs unmodified programs against `spray serve`."""
+
+import os
+import re
+import subprocess
+import time
+import unittest
+from pathlib import Path
+
+from cli_testing import PROGRAM, SMALL_FABRIC, CliTestCase
+
+BINARY_DIRECTORY = Path(PROGRAM).parent
+
+# Every NIC also carries this traffic, which must not notice the clients' errors.
+BACKGROUND_SCENARIO = (
+    SMALL_FABRIC
+    + """
+[job]
+steps = 60000
+step_period = "1ms"
+
+[[traffic]]
+pattern = "permutation"
+size = "64KiB"
+"""
+)
+
+
+class ServeTest(CliTestCase):
+    def start_cluster(self, *options: str) -> "subprocess.Popen[str]":
+        """Sets `self.address`."""
+        self.write_file("job.toml", BACKGROUND_SCENARIO)
+        process = self.enterContext(
+            subprocess.Popen(
+                [PROGRAM, "serve", "job.toml", "--threads=1", *options],
+                cwd=self.directory,
+                stdout=subprocess.PIPE,
+                text=True,
+            )
+        )
+        self.addCleanup(process.terminate)
+        assert process.stdout is not None
+        self.address = process.stdout.readline().strip().removeprefix("SPRAY_CLUSTER=")
+        return process
+
+    def start_client(self, name: str, *arguments: str, token: str = "") -> "subprocess.Popen[str]":
+        return self.enterContext(
+            subprocess.Popen(
+                [BINARY_DIRECTORY / name, *arguments],
+                env={**os.environ, "SPRAY_CLUSTER": self.address, "SPRAY_TOKEN": token},
+                stdout=subprocess.PIPE,
+                stderr=subprocess.STDOUT,
+                text=True,
+            )
+        )
+
+    def finish_client(self, process: "subprocess.Popen[str]", expected_status: int = 0) -> str:
+        output = process.communicate()[0]
+        self.assertEqual(process.returncode, expected_status, output)
+        return output
+
+    def test_meets_api_contract_beside_background_traffic(self) -> None:
+        cluster = self.start_cluster("--workers=2", "--output=results")
+        self.assertIn("PASSED", self.finish_client(self.start_client("api_test")))
+
+        cluster.terminate()
+        self.assertEqual(cluster.wait(), 0)
+        writes = self.read_summary("results")["writes"]
+        self.assertGreater(writes["ok"], 0)
+        self.assertEqual(writes["failed"], 0)
+
+    @unittest.skipUnless((BINARY_DIRECTORY / "provider_test").exists(), "needs libfabric")
+    def test_runs_libfabric_provider(self) -> None:
+        self.start_cluster()
+        self.assertIn("PASSED", self.finish_client(self.start_client("provider_test")))
+
+    def test_all_reduce_survives_injected_plane_failure(self) -> None:
+        cluster = self.start_cluster("--workers=3", "--output=results")
+        client = self.start_client("ring_all_reduce", "16", "16384", "40")
+        while "attached clients: 16\n" not in self.run_spray("status", "results"):
+            self.assertIsNone(client.poll())
+            time.sleep(0.01)
+        self.run_spray("inject", self.address, "target=plane", "plane=1", "kind=down", "silent=true")
+
+        self.assertIn("attached clients: 16\n", self.run_spray("status", self.address))
+        self.assertIn("every sum is correct", self.finish_client(client))
+        self.assertIsNone(cluster.poll())
+
+    def test_perf_measures_simulated_time(self) -> None:
+        self.start_cluster()
+        output = self.finish_client(
+            self.start_client("spray", "perf", "--size=4MiB", "--iterations=8", "--verify")
+        )
+        self.assertIn("verified every byte", output)
+        row = re.search(r"4194304 +8 +\S+ +(\S+)", output)
+        assert row is not None, output
+        self.assertLess(float(row[1]) * 2**20, 2 * 100e9 / 8)
+
+    def test_requires_secret(self) -> None:
+        self.assertIn(
+            "requires SPRAY_TOKEN",
+            self.run_spray("serve", "job.toml", "--listen=0.0.0.0:0", expected_status=2),
+        )
+        self.write_file("token", "right")
+        self.start_cluster("--token-file=token")
+        arguments = ("ring_all_reduce", "2", "64", "1")
+        self.assertIn(
+            "different secret",
+            self.finish_client(self.start_client(*arguments, token="wrong"), expected_status=1),
+        )
+        self.finish_client(self.start_client(*arguments, token="right"))

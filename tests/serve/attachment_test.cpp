@@ -1,0 +1,115 @@
+#include <gmock/gmock.h>
+
+#include <thread>
+
+#include "attach/protocol.hpp"
+#include "cluster/mailbox.hpp"
+#include "cluster/network.hpp"
+#include "serve/processes.hpp"
+
+namespace spray::test {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+auto open_endpoint(const spray_options& options) {
+  return [options] { Endpoint{options}; };
+}
+
+TEST(AttachmentTest, GivesEachNicToOneClientAtATime) {
+  const ServeProcess cluster;
+  std::vector<Endpoint> endpoints;
+  while (endpoints.size() < 16) {
+    endpoints.emplace_back(cluster.make_options());
+  }
+  EXPECT_THAT(open_endpoint(cluster.make_options()),
+              ThrowsMessage<Error>(HasSubstr("all 16 NICs have a client")));
+  EXPECT_THAT(open_endpoint(cluster.make_options("3")),
+              ThrowsMessage<Error>(HasSubstr("NIC 3 has a client")));
+  EXPECT_THAT(open_endpoint(cluster.make_options("16")),
+              ThrowsMessage<Error>(HasSubstr("the fabric has 16 NICs")));
+
+  endpoints.clear();
+  EXPECT_NO_THROW(open_endpoint(cluster.make_options("3"))());
+}
+
+TEST(AttachmentTest, RefusesUnreachablePeersAndOversizedWrites) {
+  const ServeProcess cluster("nic_ports = \"one-plane\"\n");
+  const ServeProcess other_cluster;
+  Host host(0, cluster.make_options("0"));
+  const Host other_plane_host(0, cluster.make_options("3"));
+  const Host other_cluster_host(0, other_cluster.make_options());
+
+  EXPECT_THAT([&] { host.connect_to(other_plane_host); },
+              ThrowsMessage<Error>(HasSubstr("share no plane")));
+  EXPECT_THAT([&] { host.connect_to(other_cluster_host); },
+              ThrowsMessage<Error>(HasSubstr("not of an endpoint on cluster")));
+  const std::byte source{};
+  spray_write write = make_write(host.connect_to(host), 0, 0, {&source, 1});
+  write.size = nic::kMaxClientWriteSize + 1;
+  EXPECT_THAT([&] { host.endpoint.post_write(write); },
+              ThrowsMessage<Error>(HasSubstr("exceeds a simulated cluster's limit")));
+}
+
+TEST(AttachmentTest, ChangesNoByteAfterRevocationDuringWrite) {
+  const ServeProcess cluster;
+  const std::vector source = generate_bytes(32 << 20, 1);
+  Host sender(0, cluster.make_options());
+  Host receiver(source.size(), cluster.make_options());
+  const spray_peer peer = sender.connect_to(receiver);
+  const spray_key key = receiver.region.get_key();
+  sender.endpoint.post_write(make_write(peer, key, 0, {}));
+  sender.endpoint.post_write(make_write(peer, key, 0, source));
+  receiver.wait_for_completions(1);
+
+  receiver.region = {};
+  const std::vector memory = receiver.memory;
+
+  EXPECT_EQ(sender.wait_for_statuses(2).back(),
+            memory == source ? SPRAY_WRITE_OK : SPRAY_WRITE_INVALID_KEY);
+  EXPECT_TRUE(receiver.memory == memory);
+}
+
+TEST(AttachmentTest, AdvancesIdleClockAtWallSpeedAtMost) {
+  const auto start_time = std::chrono::steady_clock::now();
+  const ServeProcess cluster;
+  const Endpoint endpoint(cluster.make_options());
+  while (endpoint.get_time() < 200ms) {
+    std::this_thread::sleep_for(1ms);
+  }
+  const std::chrono::nanoseconds time = endpoint.get_time();
+  EXPECT_LE(time, std::chrono::steady_clock::now() - start_time);
+}
+
+TEST(AttachmentTest, EndsOnlyConnectionOfMalformedBatch) {
+  const ServeProcess cluster;
+  Host host(1, cluster.make_options("0"));
+  const nic::ClientCommand valid_post{.kind = nic::ClientCommand::Kind::kPost, .peer = 1};
+  std::vector commands(4, valid_post);
+  commands[0].size = 1;
+  commands[1].payload_size = 1;
+  commands[2].peer_nic = 16;
+  commands[3].kind = nic::ClientCommand::Kind::kRegister;
+
+  cluster::Mailbox<std::string> close_descriptions;
+  cluster::Network network(cluster::make_library_credentials(""));
+  for (const nic::ClientCommand& command : commands) {
+    const cluster::ChannelPointer channel = network.connect_to(
+        cluster::parse_address(cluster.get_address(), ""), {},
+        {[](const cluster::Bytes&) {}, [&](cluster::CloseReason, const std::string& description) {
+           close_descriptions.push_value(description);
+         }});
+    channel->send_message(cluster::serialize_values(attach::AttachRequest{}));
+    channel->send_message(
+        cluster::encode_message<attach::ClientMessage>(attach::WriteBatch{0, false, {command}, {}}));
+    EXPECT_TRUE(close_descriptions.wait_for_value({}, cluster::Clock::now() + kTestTimeout));
+  }
+
+  EXPECT_EQ(host.complete_write(make_write(host.connect_to(host), host.region.get_key(), 0, {})),
+            SPRAY_WRITE_OK);
+}
+
+}  // namespace
+}  // namespace spray::test

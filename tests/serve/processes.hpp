@@ -1,0 +1,71 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <functional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "support/api_host.hpp"
+#include "support/temporary_directory.hpp"
+
+namespace spray::test {
+
+// A forked process, which is killed on destruction or with its parent.
+class ChildProcess {
+ public:
+  explicit ChildProcess(const std::function<void()>& run_child);
+  ChildProcess(const ChildProcess&) = delete;
+  ChildProcess& operator=(const ChildProcess&) = delete;
+  ~ChildProcess() { kill_process(); }
+
+  // These return when the signal has taken effect.
+  void kill_process();
+  void pause_process() const;
+  void resume_process() const;
+
+  [[nodiscard]] pid_t get_id() const { return id_; }
+
+ private:
+  pid_t id_;
+};
+
+// `spray serve` on loopback, with 16 NICs on 4 leaves and one thread for each worker.
+class ServeProcess {
+ public:
+  // `scenario_text` continues the [fabric] table.
+  explicit ServeProcess(const std::string& scenario_text = "",
+                        std::vector<std::string> arguments = {"--workers=2"});
+
+  // `nic` must outlive the result.
+  [[nodiscard]] spray_options make_options(const char* nic = nullptr) const;
+  [[nodiscard]] const std::string& get_address() const { return address_; }
+
+  // `index` counts the workers that have not been reaped.
+  void signal_worker(std::size_t index, int signal_number) const;
+  void kill_process() { process_->kill_process(); }
+
+ private:
+  TemporaryDirectory directory_;
+  std::optional<ChildProcess> process_;
+  std::string address_;
+};
+
+// A client in another process. Its region is shared memory, so that it can be read afterwards.
+// Create it before the test's first endpoint.
+class ReceiverProcess {
+ public:
+  static constexpr spray_key kKey = 0x5eed;
+
+  ReceiverProcess(const spray_options& options, std::size_t memory_size);
+  ReceiverProcess(const ReceiverProcess&) = delete;
+  ReceiverProcess& operator=(const ReceiverProcess&) = delete;
+  ~ReceiverProcess();
+
+  std::span<std::byte> memory;
+  spray_address address{};
+  std::optional<ChildProcess> process;
+};
+
+}  // namespace spray::test
