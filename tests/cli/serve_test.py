@@ -2,6 +2,7 @@
 
 import os
 import re
+import signal
 import subprocess
 import time
 import unittest
@@ -50,6 +51,7 @@ class ServeTest(CliTestCase):
                 env={**os.environ, "SPRAY_CLUSTER": self.address, "SPRAY_TOKEN": token},
                 stdout=subprocess.PIPE,
                 stderr=subprocess.STDOUT,
+                process_group=0,
                 text=True,
             )
         )
@@ -80,9 +82,15 @@ class ServeTest(CliTestCase):
         while "attached clients: 16\n" not in self.run_spray("status", "results"):
             self.assertIsNone(client.poll())
             time.sleep(0.01)
-        self.run_spray("inject", self.address, "target=plane", "plane=1", "kind=down", "silent=true")
+        # The clients are paused, so that they cannot finish before the fault starts.
+        os.killpg(client.pid, signal.SIGSTOP)
+        try:
+            fault = ("target=plane", "plane=1", "kind=down", "silent=true")
+            self.run_spray("inject", self.address, *fault)
+            self.assertIn("attached clients: 16\n", self.run_spray("status", self.address))
+        finally:
+            os.killpg(client.pid, signal.SIGCONT)
 
-        self.assertIn("attached clients: 16\n", self.run_spray("status", self.address))
         self.assertIn("every sum is correct", self.finish_client(client))
         self.assertIsNone(cluster.poll())
 

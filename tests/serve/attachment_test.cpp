@@ -96,14 +96,15 @@ TEST(AttachmentTest, EndsOnlyConnectionOfMalformedBatch) {
   cluster::Mailbox<std::string> close_descriptions;
   cluster::Network network(cluster::make_library_credentials(""));
   for (const nic::ClientCommand& command : commands) {
-    const cluster::ChannelPointer channel = network.connect_to(
-        cluster::parse_address(cluster.get_address(), ""), {},
-        {[](const cluster::Bytes&) {}, [&](cluster::CloseReason, const std::string& description) {
-           close_descriptions.push_value(description);
-         }});
+    const cluster::ChannelPointer channel =
+        network.connect_to(cluster::parse_address(cluster.get_address(), ""), {},
+                           {[](const cluster::Bytes&) {},
+                            [&](cluster::CloseReason, const std::string& description) {
+                              close_descriptions.push_value(description);
+                            }});
     channel->send_message(cluster::serialize_values(attach::AttachRequest{}));
-    channel->send_message(
-        cluster::encode_message<attach::ClientMessage>(attach::WriteBatch{0, false, {command}, {}}));
+    channel->send_message(cluster::encode_message<attach::ClientMessage>(
+        attach::WriteBatch{0, false, {command}, {}}));
     EXPECT_TRUE(close_descriptions.wait_for_value({}, cluster::Clock::now() + kTestTimeout));
   }
 

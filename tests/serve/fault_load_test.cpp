@@ -137,7 +137,8 @@ class Ring {
 
   void poll_member(Member& member) {
     std::array<spray_completion, kSlotCount> buffer{};
-    for (const spray_completion& completion : member.host.endpoint.poll_completions(buffer, 200us)) {
+    for (const spray_completion& completion :
+         member.host.endpoint.poll_completions(buffer, 200us)) {
       if (completion.kind == SPRAY_COMPLETION_SEND) {
         EXPECT_EQ(completion.context, member.statuses.size());
         member.statuses.push_back(completion.status);
@@ -162,6 +163,10 @@ struct WorkerLoss {
   int signal_number;
 };
 
+std::ostream& operator<<(std::ostream& stream, const WorkerLoss& loss) {
+  return stream << loss.name;
+}
+
 class WorkerLossTest : public testing::TestWithParam<WorkerLoss> {};
 
 TEST_P(WorkerLossTest, CompletesEachWriteOnceOrWithError) {
@@ -183,7 +188,7 @@ INSTANTIATE_TEST_SUITE_P(
     testing::Values(WorkerLoss{"KillAfterCheckpoint", "--checkpoint-interval=50ms", SIGKILL},
                     WorkerLoss{"KillWithoutCheckpoint", "--checkpoint-interval=0s", SIGKILL},
                     WorkerLoss{"StopAfterCheckpoint", "--checkpoint-interval=50ms", SIGSTOP}),
-    [](const auto& parameter) { return parameter.param.name; });
+    testing::PrintToStringParamName());
 
 TEST(FabricFaultTest, DeliversEveryWriteThroughLossCorruptionAndDuplicates) {
   std::string scenario = kBackgroundTraffic;

@@ -65,7 +65,9 @@ void ChildProcess::pause_process() const {
 void ChildProcess::resume_process() const { kill(id_, SIGCONT); }
 
 ServeProcess::ServeProcess(const std::string& scenario_text, std::vector<std::string> arguments) {
-  const std::filesystem::path scenario_path = directory_.write_file("job.toml", "[fabric]\nhosts = 8\nnics_per_host = 2\nplanes = 2\nnics_per_leaf = 4\n" + scenario_text);
+  const std::filesystem::path scenario_path = directory_.write_file(
+      "job.toml",
+      "[fabric]\nhosts = 8\nnics_per_host = 2\nplanes = 2\nnics_per_leaf = 4\n" + scenario_text);
   arguments.insert(arguments.begin(), {SPRAY_PROGRAM, "serve", scenario_path, "--threads=1",
                                        "--output", directory_.get_path() / "results"});
   std::vector<char*> pointers(arguments.size() + 1);
