@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstddef>
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "base/prefetch.hpp"
@@ -97,12 +98,14 @@ class RingQueue {
     return (*this)[size_++];
   }
 
-  // The first `count` elements, and the room for as many more.
-  void prefetch_ends(std::uint32_t count) const {
-    constexpr auto kStride = std::max<std::uint32_t>(1, kCacheLineSize / sizeof(Value));
-    for (std::uint32_t offset = 0; offset < count + kStride - 1; offset += kStride) {
-      prefetch_line(values_.data() + ((head_ + offset) & mask_));
-      prefetch_line(values_.data() + ((head_ + size_ + offset) & mask_));
+  // The `count` slots from `position` on, which may be beyond the back.
+  void prefetch_slots(std::uint32_t position, std::uint32_t count) const {
+    const std::uint32_t begin = (head_ + position) & mask_;
+    const std::uint32_t total_count = std::min(count, mask_ + 1);
+    const std::uint32_t unwrapped_count = std::min(total_count, mask_ + 1 - begin);
+    prefetch_bytes(values_.data() + begin, unwrapped_count * sizeof(Value));
+    if (unwrapped_count != total_count) {
+      prefetch_bytes(values_.data(), (total_count - unwrapped_count) * sizeof(Value));
     }
   }
 
@@ -146,7 +149,10 @@ class IndexHeap {
   [[nodiscard]] std::size_t get_size() const { return entries_.size(); }
   [[nodiscard]] const Entry& get_top() const { return entries_.front(); }
 
-  void prefetch_top() const { prefetch_line(entries_.data()); }
+  // Up to `count` entries that are near the top, in no order.
+  [[nodiscard]] std::span<const Entry> get_first_entries(std::size_t count) const {
+    return {entries_.data(), std::min(count, entries_.size())};
+  }
 
   void push(Key key, std::uint32_t index) {
     entries_.push_back({key, index});

@@ -81,11 +81,18 @@ class FlatMap {
     }
   }
 
-  // Two lines, since a probe sequence often leaves the first.
+  // Three lines, since a probe sequence often leaves the first.
   void prefetch(std::uint32_t key) const {
     const Slot* slot = slots_.data() + get_home_index(key);
     prefetch_line(slot);
-    prefetch_line(reinterpret_cast<const char*>(slot) + kCacheLineSize);
+    prefetch_ahead(slot, kCacheLineSize);
+    prefetch_ahead(slot, 2 * kCacheLineSize);
+  }
+
+  void prefetch_slot(std::uint32_t slot_hint) const {
+    if (slot_hint < slots_.size()) {
+      prefetch_object(slots_[slot_hint]);
+    }
   }
 
   [[nodiscard]] std::size_t get_memory_size() const { return slots_.size() * sizeof(Slot); }

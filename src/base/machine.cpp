@@ -2,8 +2,11 @@
 
 #include <sched.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <cstdlib>
+#include <filesystem>
 #include <fstream>
 #include <optional>
 #include <string>
@@ -68,6 +71,17 @@ std::uint64_t get_available_memory_size() {
     }
   }
   return size;
+}
+
+void restart_with_huge_pages(char** arguments) {
+  // Without the padding a thread's heap grows in steps that are smaller than a huge page.
+  constexpr const char* kTunables = "glibc.malloc.hugetlb=1:glibc.malloc.top_pad=67108864";
+  std::error_code error;
+  const std::filesystem::path program = std::filesystem::read_symlink("/proc/self/exe", error);
+  if (!error && std::getenv("GLIBC_TUNABLES") == nullptr &&
+      setenv("GLIBC_TUNABLES", kTunables, 0) == 0) {
+    execv(program.c_str(), arguments);
+  }
 }
 
 }  // namespace spray

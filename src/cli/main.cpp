@@ -4,6 +4,7 @@
 #include <iostream>
 
 #include "base/error.hpp"
+#include "base/machine.hpp"
 #include "cli/command.hpp"
 #include "cli/manual.hpp"
 #include "scenario/text.hpp"
@@ -86,6 +87,7 @@ int report_failure(std::string_view message, ExitStatus status) {
 int main(int argument_count, char** arguments) {
   using spray::cli::ExitStatus;
   using spray::cli::report_failure;
+  spray::restart_with_huge_pages(arguments);
   try {
     return static_cast<int>(spray::cli::execute_command_line(argument_count, arguments));
   } catch (const spray::InputError& error) {

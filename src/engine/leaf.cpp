@@ -114,6 +114,7 @@ void Leaf::run_window(Picoseconds start_time, const fabric::WindowFaults& faults
   release_deferred_packets(workspace);
   fabric::StripeTable& stripes = links_.stripes;
   stripes.begin_sweep_if_due();
+  stripes.prefetch_targets();
   const auto get_horizon = [&](PortTier tier) {
     return start_time + horizon_offsets_[static_cast<std::size_t>(tier)];
   };

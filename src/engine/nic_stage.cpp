@@ -12,8 +12,8 @@ using fabric::PacketFlags;
 
 namespace {
 
-// The longest chain of dependent loads: a NIC, its queues, a connection, that connection's write.
-constexpr std::ptrdiff_t kPrefetchDepth = 4;
+// The NIC object, then each transport::PrefetchLevel.
+constexpr std::ptrdiff_t kPrefetchDepth = 5;
 constexpr std::int64_t kMaxPrefetchedTurnCount = 16;
 
 }  // namespace
@@ -115,7 +115,8 @@ void NicStage::list_stripes(NicTask& task, Workspace& workspace) {
   }
 }
 
-void NicStage::prefetch_tasks(std::ptrdiff_t position, Workspace& workspace) const {
+[[gnu::flatten]] void NicStage::prefetch_tasks(std::ptrdiff_t position,
+                                               Workspace& workspace) const {
   const auto find_task = [&](std::ptrdiff_t distance) {
     const auto index = static_cast<std::size_t>(position + distance);
     return index < workspace.nic_tasks.size() ? &workspace.nic_tasks[index] : nullptr;
@@ -127,24 +128,30 @@ void NicStage::prefetch_tasks(std::ptrdiff_t position, Workspace& workspace) con
                      task.stripe_counts[is_control]);
   };
 
-  if (const NicTask* task = find_task(1)) {
-    const transport::Endpoint& endpoint = nics_->get_nic(task->nic_index).get_endpoint();
-    for (const std::uint32_t stripe : get_stripes(*task, 1)) {
-      endpoint.prefetch_acknowledged_connection(stripes.get_stripe(stripe).header);
+  using enum transport::PrefetchLevel;
+  const auto prefetch_control_state = [&](const NicTask& task, transport::PrefetchLevel level) {
+    const transport::Endpoint& endpoint = nics_->get_nic(task.nic_index).get_endpoint();
+    for (const std::uint32_t stripe : get_stripes(task, 1)) {
+      endpoint.prefetch_packet_state(level, stripes.get_stripe(stripe).header);
     }
-    endpoint.prefetch_next_writes(turn_count_);
+    endpoint.prefetch_state(level, turn_count_);
+  };
+
+  if (const NicTask* task = find_task(1)) {
+    prefetch_control_state(*task, kWindows);
   }
   if (const NicTask* task = find_task(2)) {
-    const nic::SimulatedNic& nic = nics_->get_nic(task->nic_index);
-    for (std::size_t is_control = 0; is_control < 2; ++is_control) {
-      for (const std::uint32_t stripe : get_stripes(*task, is_control)) {
-        nic.prefetch_state(stripes.get_stripe(stripe).header);
-      }
-    }
-    nic.get_endpoint().prefetch_next_connections(turn_count_);
+    prefetch_control_state(*task, kDependents);
   }
-  if (NicTask* task = find_task(3)) {
-    nics_->get_nic(task->nic_index).get_endpoint().prefetch_queues();
+  if (const NicTask* task = find_task(3)) {
+    const nic::SimulatedNic& nic = nics_->get_nic(task->nic_index);
+    for (const std::uint32_t stripe : get_stripes(*task, 0)) {
+      nic.prefetch_state(stripes.get_stripe(stripe).header);
+    }
+    prefetch_control_state(*task, kRecords);
+  }
+  if (NicTask* task = find_task(4)) {
+    nics_->get_nic(task->nic_index).get_endpoint().prefetch_state(kQueues, turn_count_);
     list_stripes(*task, workspace);
     for (std::size_t is_control = 0; is_control < 2; ++is_control) {
       std::ranges::for_each(get_stripes(*task, is_control), [&](std::uint32_t stripe) {

@@ -60,6 +60,8 @@ void BatchBuilder::count_packets(std::span<const Packet> packets,
                                  const fabric::StripeTable& stripes) {
   stripe_uses_.resize(std::max(stripe_uses_.size(), stripes.get_capacity()));
   StripeUse* const uses = stripe_uses_.data();
+  stripes.prefetch_targets();
+  prefetch_bytes(uses, stripes.get_capacity() * sizeof(StripeUse));
   used_stripes_.clear();
   attached_packets_.clear();
   std::uint32_t* used_stripe = used_stripes_.reserve_tail(packets.size());

@@ -8,8 +8,8 @@
 namespace spray::engine {
 namespace {
 
-// Waking a sleeping thread takes about 50 us, and the threads of a window finish about this close.
-constexpr std::chrono::microseconds kSpinDuration{300};
+// The threads of a window finish about this close, and a virtual core that has slept wakes slowly.
+constexpr std::chrono::microseconds kSpinDuration{2000};
 
 }  // namespace
 
@@ -105,6 +105,9 @@ void ThreadPool::wait_for_change(const std::atomic<std::uint32_t>& value,
   if (has_spare_cores_ && value == old_value) {
     const auto deadline = std::chrono::steady_clock::now() + kSpinDuration;
     while (value == old_value && std::chrono::steady_clock::now() < deadline) {
+#if defined(__x86_64__)
+      __builtin_ia32_pause();  // Leaves the core to its other hardware thread.
+#endif
     }
   }
   value.wait(old_value);

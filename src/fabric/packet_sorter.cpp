@@ -42,8 +42,12 @@ std::span<const Lane> PacketSorter::sort_packets(Buffer<Packet>& held, Buffer<Pa
   lane_sizes_.resize(layout.lane_count);
   lane_ends_.resize(layout.lane_count);
   std::uint32_t* const lane_sizes = lane_sizes_.begin();
-  for (const Packet& packet : held) {
-    ++lane_sizes[layout.get_lane(packet)];
+  // Each pass loads, in address order, the lines that a later one writes at random.
+  const Packet* const by_lane_tail = by_lane_.end() - held.size();
+  for (std::size_t index = 0; index < held.size(); ++index) {
+    prefetch_ahead(&held[index]);
+    prefetch_line(by_lane_tail + index);
+    ++lane_sizes[layout.get_lane(held[index])];
   }
   sort_by_time(fresh, layout, range);
 
@@ -83,7 +87,6 @@ void PacketSorter::sort_by_time(std::span<const Packet> packets, Layout layout, 
   std::uint32_t* const bucket_offsets = bucket_offsets_.begin();
   std::uint32_t* const lane_sizes = lane_sizes_.begin();
   Packet* const by_time = by_time_.begin();
-  // Each pass loads, in address order, the lines that the next one writes at random.
   for (std::size_t index = 0; index < packets.size(); ++index) {
     prefetch_ahead(&packets[index]);
     prefetch_line(by_time + index);

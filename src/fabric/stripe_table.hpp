@@ -35,6 +35,7 @@ class StripeTable {
     return entries_[index].stripe;
   }
   [[nodiscard]] const std::uint32_t* get_targets() const { return targets_.data(); }
+  void prefetch_targets() const { prefetch_elements(targets_); }
   [[nodiscard]] std::size_t get_capacity() const { return entries_.size(); }
 
   // Returns the attachment of `packet`, after giving it one, and its own stripe, if it had none.

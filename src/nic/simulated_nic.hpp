@@ -12,6 +12,7 @@
 #include "nic/client_endpoint.hpp"
 #include "nic/corruption.hpp"
 #include "nic/send_ledger.hpp"
+#include "transport/prefetch_level.hpp"
 #include "workload/simulated_memory.hpp"
 #include "workload/source_memory.hpp"
 
@@ -173,7 +174,7 @@ class BasicSimulatedNic {
 
   // Starts loading the state that a packet with `header` will touch. No effect on results.
   void prefetch_state(const transport::PacketHeader& header) const {
-    endpoint_.prefetch_state(header);
+    endpoint_.prefetch_packet_state(transport::PrefetchLevel::kRecords, header);
     if (header.kind == transport::PacketKind::kData) {
       memory_.prefetch_buffer(header.data.remote_offset);
     }

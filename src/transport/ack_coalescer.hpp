@@ -36,15 +36,17 @@ class AckCoalescer {
 
   // Returns null if the stripe has no pending ACK, or rarely if a later stripe took its hint.
   [[nodiscard]] PendingAck* find_by_hint(const PacketHeader& header) {
-    const auto position = static_cast<std::uint8_t>(
-        hints_[get_hint_index(header.source, header.data.stripe_id)] - closed_count_);
+    const std::uint32_t position = get_hinted_position(header);
     return position < pending_.get_size() && is_match(pending_[position], header)
                ? &pending_[position]
                : nullptr;
   }
 
   [[nodiscard]] PendingAck* find(const PacketHeader& header) {
-    for (std::uint32_t position = pending_.get_size(); position-- != 0;) {
+    // The hint names the latest ACK with its hash, so no match is behind it.
+    const std::uint32_t hinted_position = get_hinted_position(header);
+    for (std::uint32_t position = hinted_position < pending_.get_size() ? hinted_position + 1 : 0;
+         position-- != 0;) {
       if (is_match(pending_[position], header)) {
         return &pending_[position];
       }
@@ -65,7 +67,7 @@ class AckCoalescer {
     }
   }
 
-  void prefetch_pending() const { pending_.prefetch_ends(3); }
+  [[nodiscard]] const RingQueue<PendingAck>& get_pending() const { return pending_; }
   [[nodiscard]] bool is_full() const { return pending_.get_size() == kMaxPendingCount; }
   [[nodiscard]] bool is_empty() const { return pending_.is_empty(); }
   [[nodiscard]] PendingAck& get_oldest() { return pending_[0]; }
@@ -79,7 +81,12 @@ class AckCoalescer {
 
  private:
   static std::uint32_t get_hint_index(NicId source, std::uint32_t stripe_id) {
-    return (source * 0x9e3779b1 + stripe_id * 0x85ebca6b) >> 27;
+    return (source * 0x9e3779b1 + stripe_id * 0x85ebca6b) >> 25;
+  }
+
+  [[nodiscard]] std::uint32_t get_hinted_position(const PacketHeader& header) const {
+    return static_cast<std::uint8_t>(hints_[get_hint_index(header.source, header.data.stripe_id)] -
+                                     closed_count_);
   }
 
   static bool is_match(const PendingAck& ack, const PacketHeader& header) {
@@ -92,7 +99,7 @@ class AckCoalescer {
   RingQueue<PendingAck> pending_;
   // Modulo 256: the ACKs that have left the queue, and that count plus a recent ACK's position.
   std::uint8_t closed_count_ = 0;
-  std::array<std::uint8_t, 32> hints_{};
+  std::array<std::uint8_t, 128> hints_{};
 };
 
 }  // namespace spray::transport

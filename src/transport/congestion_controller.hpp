@@ -57,6 +57,14 @@ class CongestionController {
            adaptive_windows_[window.index].has_overload_since(time);
   }
 
+  void prefetch_window(WindowHandle window) const {
+    if (window.index < adaptive_windows_.size()) {
+      prefetch_object(adaptive_windows_[window.index]);
+    } else if (window.index < nscc_windows_.size()) {
+      prefetch_object(nscc_windows_[window.index]);
+    }
+  }
+
   NicWindow& get_nic_window() { return nic_window_; }
   [[nodiscard]] float get_window_size(const Profile& profile, WindowHandle window) const;
   [[nodiscard]] std::size_t get_memory_size() const {

@@ -67,18 +67,10 @@ class Endpoint {
   // the counters, the link signals and the incarnation counter (a boot count).
   void reset();
 
-  // Cache hints, with no effect on results. Each level reads what the one before has loaded: this
-  // object; the queues; the state of a packet with `header` and the connections of the next
-  // `turn_count` stripes; the connection that an ACK names and those stripes' writes.
-  void prefetch_queues() const;
-  void prefetch_state(const PacketHeader& header) const;
-  void prefetch_next_connections(std::uint32_t turn_count) const {
-    sender_.prefetch_next_connections(turn_count);
-  }
-  void prefetch_acknowledged_connection(const PacketHeader& header) const;
-  void prefetch_next_writes(std::uint32_t turn_count) const {
-    sender_.prefetch_next_writes(turn_count);
-  }
+  // Cache hints, with no effect on results: for about `turn_count` stripes each way, and for the
+  // arrival of a packet with `header`.
+  void prefetch_state(PrefetchLevel level, std::uint32_t turn_count) const;
+  void prefetch_packet_state(PrefetchLevel level, const PacketHeader& header) const;
 
   // Whether member `member_index` of the data stripe `header` is already placed. For measurement.
   [[nodiscard]] bool is_placed(const PacketHeader& header, std::uint32_t member_index) const;

@@ -4,6 +4,7 @@
 
 #include "base/flat_array.hpp"
 #include "transport/bits.hpp"
+#include "transport/prefetch_level.hpp"
 #include "transport/profile.hpp"
 
 namespace spray::transport {
@@ -81,9 +82,7 @@ class LossDetector {
   [[nodiscard]] Picoseconds get_next_deadline() const { return next_deadline_; }
   [[nodiscard]] Picoseconds get_loss_deadline(const Profile& profile) const;
 
-  void prefetch_queues() const;
-  // The oldest `count` stripes, and the record that the next one takes.
-  void prefetch_next_stripes(std::uint32_t count) const;
+  void prefetch_state(PrefetchLevel level, std::uint32_t turn_count) const;
 
   [[nodiscard]] std::size_t get_memory_size() const {
     return stripes_.get_memory_size() + send_order_.get_memory_size() + timers_.get_memory_size();

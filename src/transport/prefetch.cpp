@@ -2,76 +2,93 @@
 
 #include "transport/endpoint.hpp"
 
-// A driver of many endpoints finds each one's state outside the cache. These hints walk the chains
-// of dependent loads one level at a time, so that it can overlap them across endpoints.
 namespace spray::transport {
+namespace {
 
-void Endpoint::prefetch_queues() const {
-  nic_.control_packets.prefetch_ends(1);
-  receiver_.prefetch_queues();
-  health_.prefetch_routes();
-  sender_.prefetch_queues();
+// Four levels of a heap, which its pushes and pops mostly stay in.
+constexpr std::size_t kPrefetchedHeapSize = 15;
+
+}  // namespace
+
+void Endpoint::prefetch_state(PrefetchLevel level, std::uint32_t turn_count) const {
+  if (level == PrefetchLevel::kQueues) {
+    nic_.control_packets.prefetch_slots(0, 1);
+    health_.prefetch_routes();
+  }
+  receiver_.prefetch_state(level, turn_count);
+  sender_.prefetch_state(level, turn_count);
 }
 
-void Endpoint::prefetch_state(const PacketHeader& header) const {
+void Endpoint::prefetch_packet_state(PrefetchLevel level, const PacketHeader& header) const {
   if (header.kind == PacketKind::kAck) {
-    sender_.prefetch_stripe(header.ack.stripe_id);
-  } else {
+    sender_.prefetch_ack_state(level, header.ack.stripe_id);
+  } else if (level == PrefetchLevel::kRecords) {
     receiver_.prefetch_connection(header.source);
   }
 }
 
-void Endpoint::prefetch_acknowledged_connection(const PacketHeader& header) const {
-  if (header.kind == PacketKind::kAck) {
-    sender_.prefetch_stripe_connection(header.ack.stripe_id);
-  }
-}
-
-void Receiver::prefetch_queues() const { acks_.prefetch_pending(); }
-
-void Sender::prefetch_queues() const {
-  scheduler_.prefetch_order();
-  loss_detector_.prefetch_queues();
-}
-
-void Sender::prefetch_stripe_connection(std::uint32_t stripe_id) const {
-  if (stripe_id < loss_detector_.get_id_bound()) {
-    prefetch_object(connections_[loss_detector_.get_stripe(stripe_id).connection_index]);
-  }
-}
-
-void Sender::prefetch_next_connections(std::uint32_t turn_count) const {
-  loss_detector_.prefetch_next_stripes(turn_count);
-  for (std::uint32_t turn = 0; turn < turn_count; ++turn) {
-    const std::uint32_t index = scheduler_.predict_connection(turn);
-    if (index == kNoIndex) {
-      return;
+void Receiver::prefetch_state(PrefetchLevel level, std::uint32_t stripe_count) const {
+  const RingQueue<PendingAck>& pending = acks_.get_pending();
+  if (level == PrefetchLevel::kQueues) {
+    pending.prefetch_slots(0, pending.get_size() + stripe_count);
+  } else if (level == PrefetchLevel::kRecords) {
+    for (std::uint32_t position = 0; position < std::min(stripe_count, pending.get_size());
+         ++position) {
+      if (pending[position].awaited != 0) {
+        connections_.prefetch_slot(pending[position].connection_slot);
+      }
     }
-    prefetch_object(connections_[index]);
   }
 }
 
-void Sender::prefetch_next_writes(std::uint32_t turn_count) const {
-  for (std::uint32_t turn = 0; turn < turn_count; ++turn) {
-    const std::uint32_t index = scheduler_.predict_connection(turn);
-    if (index == kNoIndex || !connections_[index].writes.has_unsent_packets()) {
-      return;
+void Sender::prefetch_state(PrefetchLevel level, std::uint32_t turn_count) const {
+  loss_detector_.prefetch_state(level, turn_count);
+  if (level == PrefetchLevel::kQueues) {
+    scheduler_.prefetch_order(turn_count);
+    prefetch_elements(paced_connections_.get_first_entries(kPrefetchedHeapSize));
+  } else if (level == PrefetchLevel::kRecords) {
+    scheduler_.visit_next_connections(
+        turn_count, [&](std::uint32_t index) { prefetch_object(connections_[index]); });
+  } else if (level == PrefetchLevel::kDependents) {
+    scheduler_.visit_next_connections(turn_count, [&](std::uint32_t index) {
+      const SendConnection& connection = connections_[index];
+      congestion_.prefetch_window(connection.window);
+      if (connection.writes.has_unsent_packets()) {
+        prefetch_object(writes_[connection.writes.get_current_index()]);
+      }
+    });
+  }
+}
+
+void Sender::prefetch_ack_state(PrefetchLevel level, std::uint32_t stripe_id) const {
+  if (stripe_id >= loss_detector_.get_id_bound()) {
+    return;
+  }
+  const SentStripe& stripe = loss_detector_.get_stripe(stripe_id);
+  if (level == PrefetchLevel::kRecords) {
+    prefetch_object(stripe);
+  } else if (level == PrefetchLevel::kDependents) {
+    prefetch_object(connections_[stripe.connection_index]);
+  } else if (level == PrefetchLevel::kWindows) {
+    congestion_.prefetch_window(connections_[stripe.connection_index].window);
+  }
+}
+
+void LossDetector::prefetch_state(PrefetchLevel level, std::uint32_t turn_count) const {
+  if (level == PrefetchLevel::kQueues) {
+    send_order_.prefetch_slots(0, send_order_.get_size() + turn_count);
+    stripes_.prefetch_free_list();
+    prefetch_elements(timers_.get_first_entries(kPrefetchedHeapSize));
+  } else if (level == PrefetchLevel::kRecords) {
+    for (std::uint32_t position = 0; position < std::min(turn_count, send_order_.get_size());
+         ++position) {
+      prefetch_object(stripes_[send_order_[position].stripe_id]);
     }
-    prefetch_object(writes_[connections_[index].writes.get_current_index()]);
+    for (const auto& timer : timers_.get_first_entries(3)) {
+      prefetch_object(stripes_[timer.index]);
+    }
+    stripes_.prefetch_free_value();
   }
-}
-
-void LossDetector::prefetch_queues() const {
-  send_order_.prefetch_ends(1);
-  stripes_.prefetch_free_list();
-  timers_.prefetch_top();
-}
-
-void LossDetector::prefetch_next_stripes(std::uint32_t count) const {
-  for (std::uint32_t position = 0; position < std::min(count, send_order_.get_size()); ++position) {
-    prefetch_object(stripes_[send_order_[position].stripe_id]);
-  }
-  stripes_.prefetch_free_value();
 }
 
 }  // namespace spray::transport

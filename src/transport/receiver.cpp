@@ -48,8 +48,9 @@ bool Receiver::register_region(MemoryKey key, std::uint64_t base_address, std::u
 void Receiver::handle_query(NicContext& nic, const PathHealth& health, const PacketHeader& header,
                             Member member, Picoseconds now) {
   const QueryFields& query = header.query;
+  std::uint32_t slot_hint = kNoIndex;
   const Connection* connection =
-      open_connection(nic, header, query.unacknowledged_count, query.end_sequence);
+      open_connection(nic, header, query.unacknowledged_count, query.end_sequence, slot_hint);
   if (connection == nullptr) {
     ++nic.counters.rejected_packets;
     return;
@@ -72,9 +73,10 @@ void Receiver::send_expired_acks(NicContext& nic, const PathHealth& health, Pico
 
 Receiver::Connection* Receiver::open_connection(NicContext& nic, const PacketHeader& header,
                                                 std::uint32_t unacknowledged_count,
-                                                std::uint32_t end_sequence) {
+                                                std::uint32_t end_sequence,
+                                                std::uint32_t& slot_hint) {
   const std::uint32_t acknowledged_sequence = header.sequence - unacknowledged_count;
-  Connection* connection = connections_.find(header.source);
+  Connection* connection = connections_.find(header.source, slot_hint);
   if (connection == nullptr) {
     connection =
         &connections_.insert(header.source, {.placed = {}, .incarnation = header.incarnation - 1});
@@ -111,10 +113,11 @@ PendingAck* Receiver::open_ack(NicContext& nic, const PathHealth& health,
     return ack;
   }
   const DataFields& data = header.data;
+  std::uint32_t slot_hint = kNoIndex;
   const std::uint32_t end_sequence =
       header.sequence - data.packet_index + nic.profile->count_packets(data.write_size);
   const Connection* connection =
-      open_connection(nic, header, data.unacknowledged_count, end_sequence);
+      open_connection(nic, header, data.unacknowledged_count, end_sequence, slot_hint);
   if (connection == nullptr) {
     return nullptr;
   }
@@ -123,6 +126,7 @@ PendingAck* Receiver::open_ack(NicContext& nic, const PathHealth& health,
   }
   const std::uint32_t member_count = count_bits(header.plane_mask);
   PendingAck& ack = acks_.open(make_pending_ack(header, data.stripe_id, now));
+  ack.connection_slot = slot_hint;
   ack.awaited = make_member_mask(member_count) ^
                 tracker_.find_members(connection->placed, header.sequence, member_count);
   return &ack;

@@ -6,6 +6,7 @@
 #include "transport/ack_coalescer.hpp"
 #include "transport/nic_context.hpp"
 #include "transport/path_health.hpp"
+#include "transport/prefetch_level.hpp"
 #include "transport/sequence_tracker.hpp"
 
 namespace spray::transport {
@@ -34,7 +35,7 @@ class Receiver {
     return acks_.is_empty() ? kNever : acks_.get_oldest().open_time + profile.ack_delay;
   }
 
-  void prefetch_queues() const;
+  void prefetch_state(PrefetchLevel level, std::uint32_t stripe_count) const;
   void prefetch_connection(NicId source) const { connections_.prefetch(source); }
   [[nodiscard]] bool is_placed(const PacketHeader& header, std::uint32_t member_index) const;
   [[nodiscard]] std::size_t get_memory_size() const;
@@ -71,7 +72,8 @@ class Receiver {
 
   // Returns null for a packet of an earlier incarnation or beyond the sequence range.
   Connection* open_connection(NicContext& nic, const PacketHeader& header,
-                              std::uint32_t unacknowledged_count, std::uint32_t end_sequence);
+                              std::uint32_t unacknowledged_count, std::uint32_t end_sequence,
+                              std::uint32_t& slot_hint);
   [[nodiscard]] const Region* find_region(MemoryKey key) {
     return (recent_region_.has_value() && recent_key_ == key) || load_region(key) ? &*recent_region_
                                                                                   : nullptr;

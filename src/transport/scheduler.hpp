@@ -19,14 +19,26 @@ class Scheduler {
     return is_first_ordered() ? ordered_[0].index : unordered_.get_top().index;
   }
 
-  // A connection that is likely to be first after `position` more turns, or kNoIndex.
-  [[nodiscard]] std::uint32_t predict_connection(std::uint32_t position) const {
-    return position < ordered_.get_size() ? ordered_[position].index : kNoIndex;
+  // Calls `visit` with connections that are likely to have one of the next `turn_count` turns.
+  template <typename Visitor>
+  void visit_next_connections(std::uint32_t turn_count, Visitor visit) const {
+    const std::uint32_t ordered_count = std::min(turn_count, ordered_.get_size());
+    const std::uint64_t max_key =
+        ordered_count == turn_count ? ordered_[turn_count - 1].key : UINT64_MAX;
+    for (std::uint32_t position = 0; position < ordered_count; ++position) {
+      visit(ordered_[position].index);
+    }
+    for (const Entry& entry : unordered_.get_first_entries(turn_count)) {
+      if (entry.key <= max_key) {
+        visit(entry.index);
+      }
+    }
   }
 
-  void prefetch_order() const {
-    ordered_.prefetch_ends(8);
-    unordered_.prefetch_top();
+  void prefetch_order(std::uint32_t turn_count) const {
+    ordered_.prefetch_slots(0, turn_count);
+    ordered_.prefetch_slots(ordered_.get_size() - 1, turn_count);
+    prefetch_elements(unordered_.get_first_entries(2 * turn_count));
   }
 
   void push(std::uint64_t key, std::uint32_t connection_index) {

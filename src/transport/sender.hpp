@@ -4,6 +4,7 @@
 #include "transport/loss_detector.hpp"
 #include "transport/path_selector.hpp"
 #include "transport/post_batch.hpp"
+#include "transport/prefetch_level.hpp"
 #include "transport/scheduler.hpp"
 #include "transport/send_connection.hpp"
 
@@ -40,15 +41,8 @@ class Sender {
                     silence_timers_.is_empty() ? kNever : silence_timers_.get_top().key);
   }
 
-  void prefetch_stripe(std::uint32_t stripe_id) const {
-    if (stripe_id < loss_detector_.get_id_bound()) {
-      prefetch_object(loss_detector_.get_stripe(stripe_id));
-    }
-  }
-  void prefetch_stripe_connection(std::uint32_t stripe_id) const;
-  void prefetch_queues() const;
-  void prefetch_next_connections(std::uint32_t turn_count) const;
-  void prefetch_next_writes(std::uint32_t turn_count) const;
+  void prefetch_state(PrefetchLevel level, std::uint32_t turn_count) const;
+  void prefetch_ack_state(PrefetchLevel level, std::uint32_t stripe_id) const;
   [[nodiscard]] std::uint32_t get_unused_incarnation() const { return unused_incarnation_; }
   [[nodiscard]] double get_window(const Profile& profile, NicId peer) const;
   [[nodiscard]] std::size_t get_memory_size() const;

@@ -6,10 +6,13 @@ namespace spray::transport {
 
 MemberMask SequenceTracker::find_members(const SequenceSet& set, std::uint32_t first_sequence,
                                          std::uint32_t count) const {
-  if (set.bits == 0) {
-    const std::int32_t placed_count = compute_distance(first_sequence, set.cumulative);
-    return make_member_mask(
-        std::clamp<std::int32_t>(placed_count, 0, static_cast<std::int32_t>(count)));
+  if (set.bitmap_index == kNoIndex) {
+    // `set.bits` is shifted so that bit 0 stands for `first_sequence`; ones enter from below.
+    const std::int32_t distance = compute_distance(set.cumulative, first_sequence);
+    const std::uint64_t later_members =
+        distance < kWordBits ? set.bits >> std::max(distance, 0) : 0;
+    const int earlier_count = -std::clamp<std::int32_t>(distance, -std::int32_t{kMaxStripeSize}, 0);
+    return static_cast<MemberMask>(~(~later_members << earlier_count) & make_member_mask(count));
   }
   std::uint32_t members = 0;
   for (std::uint32_t index = 0; index < count; ++index) {
