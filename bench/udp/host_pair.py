@@ -13,6 +13,7 @@ class Host:
     number: int
     plane_count: int
     cleanup: contextlib.ExitStack
+    launcher: tuple[str, ...] = ()  # Precedes the command of each program.
 
     def get_address(self, plane: int = 0) -> str:
         return f"10.0.{plane}.{self.number}"
@@ -27,7 +28,7 @@ class Host:
         """libspray uses every plane. Standard error is merged into standard output."""
         addresses = ",".join(map(self.get_address, range(self.plane_count)))
         process = subprocess.Popen(
-            ["ip", "netns", "exec", self.namespace, *command],
+            ["ip", "netns", "exec", self.namespace, *self.launcher, *command],
             env={**os.environ, "SPRAY_ADDRESSES": addresses, **(variables or {})},
             stdout=subprocess.PIPE,
             stderr=subprocess.STDOUT,

@@ -6,6 +6,7 @@ in PATH. Each cell is the median of the runs, which alternate between the transp
 """
 
 import argparse
+import os
 import shutil
 import statistics
 import subprocess
@@ -47,7 +48,7 @@ def run_perf(client: Host, server: Host, build: Path, test: str, size: int) -> l
     program = str(build / "bin" / "spray")
     address = f"{server.get_address()}:{PERF_PORT}"
     server_process = server.start_program(program, "perf", "--listen", address)
-    options = ("--connect", address, f"--size={size}", "--duration=1s", "--tcp")
+    options = ("--connect", address, f"--size={size}", "--duration=500ms", "--tcp")
     process = client.start_program(program, "perf", test, *options)
     output = process.communicate()[0]
     if process.returncode != 0 or server_process.wait() != 0:
@@ -57,7 +58,7 @@ def run_perf(client: Host, server: Host, build: Path, test: str, size: int) -> l
 
 def run_fabtests(client: Host, server: Host, build: Path, provider: str, size: int) -> float:
     """Returns MiB/s, or 0 if the test does not finish. writedata is the test's one-way mode."""
-    iteration_count = max(4, min(5000, 128 * MEBIBYTE // size))
+    iteration_count = max(2, min(5000, 64 * MEBIBYTE // size))
     command = (
         f"fi_rma_bw -p {provider} -e rdm -o writedata -E={FABTESTS_PORT} -w 1"
         f" -S {size} -I {iteration_count} -s"
@@ -111,6 +112,10 @@ def print_network(network: Network, build: Path, run_count: int) -> None:
     print("| Bytes | `spray perf` | spray provider | TCP | rxd | perf / TCP | perf / rxd |")
     print("| ---: " * 7 + "|")
     with create_host_pair(PLANE_COUNT, network.mtu, network.has_offload) as (client, server):
+        # Otherwise the scheduler sometimes moves both ends of a blocking transport to one core.
+        cores = sorted(os.sched_getaffinity(0))[-4:]
+        for host, host_cores in ((client, cores[::2]), (server, cores[1::2] or cores)):
+            host.launcher = ("taskset", "--cpu-list", ",".join(map(str, host_cores)))
         for plane in range(PLANE_COUNT if network.loss_percent else 0):
             client.drop_packets(plane, network.loss_percent)
             server.drop_packets(plane, network.loss_percent)
