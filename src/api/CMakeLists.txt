@@ -30,3 +30,19 @@ install(FILES ${CMAKE_CURRENT_BINARY_DIR}/spray-config-version.cmake
 file(RELATIVE_PATH include_path ${CMAKE_INSTALL_FULL_LIBDIR} ${CMAKE_INSTALL_FULL_INCLUDEDIR})
 configure_file(spray.pc.in spray.pc @ONLY)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/spray.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
+
+find_program(SPRAY_LOWDOWN lowdown)
+if(SPRAY_LOWDOWN)
+  set(manual_source ${PROJECT_SOURCE_DIR}/docs/api.md)
+  add_custom_command(
+    OUTPUT libspray.3
+    COMMAND ${SPRAY_LOWDOWN} -s -tman --out-no-smarty --nroff-nolinks
+            -Mtitle=libspray -Msection=3 -Msource=spray-${PROJECT_VERSION} -o libspray.3
+            ${manual_source}
+    DEPENDS ${manual_source})
+  add_custom_target(libspray_manual DEPENDS libspray.3)
+  add_dependencies(libspray libspray_manual)
+  install(FILES ${CMAKE_CURRENT_BINARY_DIR}/libspray.3 DESTINATION ${CMAKE_INSTALL_MANDIR}/man3)
+else()
+  message(WARNING "lowdown is not installed, so the manual page libspray(3) is not built")
+endif()
