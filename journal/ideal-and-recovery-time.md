@@ -17,6 +17,10 @@ gaps. Instead each NIC follows its round-0 data around the ring, hop by hop, whi
 rounds. The exact dependency graph is quadratic for each NIC, and is tighter only with drawn sizes.
 gray-ring.toml gets 939.6 us where the simple formula has 941.6.
 
+A mistake that random scenarios found, in seed 2,201 of a sweep: round *r* was released at its own
+host's jittered start plus *r* one-way delays. A late host has already received the earlier rounds and
+posts them at once, so a correct run beat the bound and failed. The release is now the later of the two.
+
 Each leaf serves its demands in start order against a piecewise-constant capacity, and the step takes
 the maximum. For the main job that costs 41 CPU-seconds (1.3 s on 32 cores), 60% of it in enumerating
 the traffic plan. A closed form for each pattern would be quicker and would not cover skew, lists,

@@ -19,6 +19,8 @@ The data is reduced before it is embedded. A report of step.toml is about 0.3 MB
   the plane, host, NIC or switch that most of them share.
 - **Grouping alone.** Senders retire both links of a suspect route, so one flapping link appeared as
   its whole spine. A link far above the rest of its group now keeps its own row.
+- **Grouping over the whole run.** In 300 steps with random link failures, most links of a spine had
+  failed at some time, and the report blamed the spine. A group's links must now begin within 10 ms.
 - **Only the writes that ended last.** In a 64-round ring those are ten ordinary writes of the last
   round. The writes that took longest from their post are a second list.
 - **A cause needs a bound of 80% of the write's time.** In moe.toml two writes to the hot receiver

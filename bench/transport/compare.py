@@ -44,6 +44,7 @@ def parse_arguments() -> argparse.Namespace:
     add_option("--list", action="store_true", help="print the names of the selected rows")
     add_option("--policies", nargs="+", default=list(POLICIES), choices=list(POLICIES))
     add_option("--seeds", nargs="+", type=int, default=[1, 2, 3, 4, 5])
+    add_option("--baseline-seed-count", type=int, metavar="N", help="baselines use the first N")
     add_option("--set", action="append", default=[], metavar="KEY=VALUE", help="for every run")
     add_option("--binary", type=Path, default=ROOT_DIRECTORY / "build" / "bin" / "spray")
     add_option("--output", type=Path, default=ROOT_DIRECTORY / "build" / "compare", metavar="DIR")
@@ -61,8 +62,9 @@ def plan_runs(row: Row, policy: str, arguments: argparse.Namespace) -> Iterator[
     keeps_write_rows = any(measure.needs_write_rows for measure, _ in row.checks)
     needs_oblivious = any(measure.needs_oblivious for measure, _ in row.checks)
     thread_count = min(arguments.jobs, MAX_THREADS_PER_RUN) if row.is_state_only else 1
+    seed_count = None if policy == DEFAULT_POLICY else arguments.baseline_seed_count
     for case in row.cases:
-        for seed in arguments.seeds[: 1 if row.is_state_only else None]:
+        for seed in arguments.seeds[: 1 if row.is_state_only else seed_count]:
             run = Run(case, policy, seed, keeps_write_rows, thread_count)
             yield SampleRuns(
                 run,
@@ -214,9 +216,12 @@ def main() -> None:
     miss_count = sum("**miss**" in line for line in lines)
     target_count = miss_count + sum("| pass " in line for line in lines)
     seeds = ", ".join(map(str, arguments.seeds))
+    if arguments.baseline_seed_count:
+        seeds += f" (baselines: the first {arguments.baseline_seed_count})"
     lines += [
         "",
-        f"Worst of seeds {seeds}. {target_count - miss_count} of {target_count} targets met.",
+        f"Worst of seeds {seeds}; the state rows use one. "
+        f"{target_count - miss_count} of {target_count} targets met.",
     ]
     print("\n".join(lines[-2:]))
     if arguments.update_docs:

@@ -46,8 +46,10 @@ class IdealCalculator {
                                              : plan.get_incoming_write(step_, nic, index);
       // The earlier rounds may have taken the shortest path; compute_ring_bound follows the real
       // ones.
-      const Demand demand{write.start + write.round * (local_round_trip_ / 2),
-                          get_round_trip(write), get_wire_size(write)};
+      const Picoseconds round_start =
+          get_block(write).start + write.round * (local_round_trip_ / 2);
+      const Demand demand{std::max(write.start, round_start), get_round_trip(write),
+                          get_wire_size(write)};
       peer_demands_.emplace_back(is_outbound ? write.destination : write.source, demand);
       if (demand.round_trip == remote_round_trip_) {
         append_demand(leaf_demands_, demand);

@@ -143,7 +143,7 @@ void LeafRecorder::record_ports(std::uint32_t plane, PortTier tier, const PortTo
 
 void LeafRecorder::record_fault_loss(std::uint32_t fault_index, LinkId link, NicId source,
                                      Picoseconds time) {
-  ++chunk_.totals.links[link].lost_packets;
+  chunk_.totals.links[link].merge({.lost_packets = 1, .first_loss_time = time});
   FaultTotals& totals = chunk_.totals.faults[fault_index];
   ++totals.lost_packets;
   totals.last_loss_time = std::max(totals.last_loss_time, time);

@@ -43,6 +43,7 @@ void LinkTotals::merge(const LinkTotals& other) {
   lost_packets += other.lost_packets;
   retirement_count += other.retirement_count;
   restoration_count += other.restoration_count;
+  first_loss_time = std::min(first_loss_time, other.first_loss_time);
   first_retirement_time = std::min(first_retirement_time, other.first_retirement_time);
 }
 

@@ -51,6 +51,7 @@ struct LinkTotals {
   std::uint64_t lost_packets = 0;  // Data packets destroyed on the link.
   std::uint64_t retirement_count = 0;
   std::uint64_t restoration_count = 0;
+  Picoseconds first_loss_time = kNever;
   Picoseconds first_retirement_time = kNever;
 
   void merge(const LinkTotals& other);

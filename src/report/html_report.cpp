@@ -6,11 +6,13 @@
 #include <span>
 #include <vector>
 
+#include "metrics/fault_scope.hpp"
 #include "report/derived_metrics.hpp"
 #include "report/link_groups.hpp"
 #include "report/summary_json.hpp"
 #include "report/write_causes.hpp"
 #include "scenario/names.hpp"
+#include "scenario/writer.hpp"
 
 namespace spray::report {
 namespace {
@@ -123,6 +125,19 @@ Json make_goodput(const StepDetail& detail, Picoseconds bin) {
           {"bytes", sizes}};
 }
 
+Json make_step_faults(const RunSummary& summary, const StepResult& step) {
+  Json faults = Json::array();
+  for (const Fault* fault : metrics::select_faults(summary.scenario.faults, step.start_time,
+                                                   step.start_time + step.slowest_time)) {
+    if (faults.size() < kMaxFaultCount) {
+      faults.push_back({{"description", describe_fault(*fault)},
+                        {"start_ns", make_time_json(fault->start)},
+                        {"end_ns", make_time_json(fault->end)}});
+    }
+  }
+  return faults;
+}
+
 Json make_step_detail(const RunSummary& summary, const StepDetail& detail) {
   Json receivers = Json::array();
   for (const metrics::ReceiverLoad& load : detail.busiest_receivers) {
@@ -137,6 +152,7 @@ Json make_step_detail(const RunSummary& summary, const StepDetail& detail) {
   step["placed_bytes"] = detail.placed_size;
   step["receiver_count"] = detail.receiver_count;
   step["receivers"] = receivers;
+  step["faults"] = make_step_faults(summary, summary.results.steps[detail.step]);
   step["goodput"] = make_goodput(detail, summary.scenario.output.bin);
   return step;
 }
@@ -193,9 +209,9 @@ Json make_maps(const RunSummary& summary) {
   return {{"leaves_per_column", group_size}, {"tiers", tier_maps}, {"fault_losses", losses}};
 }
 
-Json make_links(const RunSummary& summary, LinkCounter counter) {
+Json make_links(const RunSummary& summary, const LinkSymptom& symptom) {
   const std::vector<LinkGroup> groups =
-      group_links(summary.topology, summary.results.totals.links, counter);
+      group_links(summary.topology, summary.results.totals.links, symptom);
   Json rows = Json::array();
   for (const LinkGroup& group : std::span(groups).first(std::min(groups.size(), kMaxLinkCount))) {
     rows.push_back({{"name", group.name},
@@ -238,8 +254,8 @@ std::string format_html_report(const RunSummary& summary) {
   data["traffic"] = make_traffic(summary);
   data["faults"] = make_faults(summary);
   data["maps"] = make_maps(summary);
-  data["lossy_links"] = make_links(summary, &metrics::LinkTotals::lost_packets);
-  data["retired_links"] = make_links(summary, &metrics::LinkTotals::retirement_count);
+  data["lossy_links"] = make_links(summary, kLinkLosses);
+  data["retired_links"] = make_links(summary, kLinkRetirements);
   data["last_writes"] = make_slow_writes(summary, totals.last_writes);
   data["longest_writes"] = make_slow_writes(summary, totals.longest_writes);
 

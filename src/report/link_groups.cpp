@@ -6,6 +6,7 @@
 #include <array>
 #include <map>
 #include <optional>
+#include <set>
 #include <utility>
 
 namespace spray::report {
@@ -25,6 +26,8 @@ using ComponentId = std::pair<std::uint32_t, std::uint32_t>;
 struct Link {
   LinkId id;
   const metrics::LinkTotals* totals;
+  std::uint64_t count;
+  Picoseconds first_time;
 
   [[nodiscard]] bool is_nic_link() const { return id.scope == LinkId::Scope::kNicLink; }
 };
@@ -50,11 +53,6 @@ std::optional<ComponentId> find_component(const Topology& topology, Component co
 // Two links could share a switch by chance.
 bool is_majority(std::uint64_t count, std::uint64_t total_count) {
   return count > 2 && 2 * count > total_count;
-}
-
-// A link far above the rest of its component has a problem of its own.
-bool is_outlier(std::uint64_t value, std::uint64_t sum, std::uint64_t link_count) {
-  return value * link_count > 5 * sum && 10 * value > sum;
 }
 
 // A dead plane or leaf loses its senders' packets on their own NIC links.
@@ -95,71 +93,74 @@ std::string describe_link(const Link& link) {
                                           link.id.node, link.id.spine);
 }
 
+// The links of one component that could share a cause: their trouble began at about the same time,
+// and none has so much more than the others that it has a problem of its own.
+std::vector<Link> select_alike_links(std::vector<Link> links) {
+  constexpr Picoseconds kMaxOnsetDifference = std::chrono::milliseconds{10};
+  const auto middle = links.begin() + std::ssize(links) / 2;
+  std::nth_element(links.begin(), middle, links.end(), [](const Link& left, const Link& right) {
+    return left.first_time < right.first_time;
+  });
+  const Picoseconds median_time = middle->first_time;
+  std::uint64_t sum = 0;
+  for (const Link& link : links) {
+    sum += link.count;
+  }
+  const std::uint64_t count_limit = std::max(5 * sum / links.size(), sum / 10);
+  std::erase_if(links, [&](const Link& link) {
+    return std::chrono::abs(link.first_time - median_time) > kMaxOnsetDifference ||
+           link.count > count_limit;
+  });
+  return links;
+}
+
 // Moves the links of each `component` that is at fault from `links` to a new element of `groups`.
-void extract_groups(const Topology& topology, Component component, LinkCounter counter,
-                    std::vector<Link>& links, std::vector<LinkGroup>& groups) {
-  struct Candidate {
-    std::uint64_t nic_link_count = 0;
-    std::uint64_t fabric_link_count = 0;
-    std::uint64_t counter_sum = 0;
-    LinkGroup group;
-  };
-  std::map<ComponentId, Candidate> candidates;
+void extract_groups(const Topology& topology, Component component, std::vector<Link>& links,
+                    std::vector<LinkGroup>& groups) {
+  std::map<ComponentId, std::vector<Link>> candidates;
   for (const Link& link : links) {
     if (const std::optional<ComponentId> id = find_component(topology, component, link)) {
-      Candidate& candidate = candidates[*id];
-      ++(link.is_nic_link() ? candidate.nic_link_count : candidate.fabric_link_count);
-      candidate.counter_sum += link.totals->*counter;
+      candidates[*id].push_back(link);
     }
   }
-  std::erase_if(candidates, [&](const auto& entry) {
-    return !is_at_fault(topology, component, entry.first, entry.second.nic_link_count,
-                        entry.second.fabric_link_count);
-  });
-
-  std::vector<Link> remaining_links;
-  for (const Link& link : links) {
-    const std::optional<ComponentId> id = find_component(topology, component, link);
-    const auto entry = id ? candidates.find(*id) : candidates.end();
-    if (entry == candidates.end() ||
-        is_outlier(link.totals->*counter, entry->second.counter_sum,
-                   entry->second.nic_link_count + entry->second.fabric_link_count)) {
-      remaining_links.push_back(link);
-    } else {
-      ++entry->second.group.link_count;
-      entry->second.group.totals.merge(*link.totals);
+  std::set<LinkId> grouped_links;
+  for (auto& [id, candidate_links] : candidates) {
+    const std::vector<Link> members = select_alike_links(std::move(candidate_links));
+    const std::uint64_t nic_link_count = std::ranges::count_if(members, &Link::is_nic_link);
+    if (is_at_fault(topology, component, id, nic_link_count, members.size() - nic_link_count)) {
+      groups.push_back({describe_component(component, id), members.size(), {}});
+      for (const Link& link : members) {
+        groups.back().totals.merge(*link.totals);
+        grouped_links.insert(link.id);
+      }
     }
   }
-  links = std::move(remaining_links);
-  for (auto& [id, candidate] : candidates) {
-    candidate.group.name = describe_component(component, id);
-    groups.push_back(std::move(candidate.group));
-  }
+  std::erase_if(links, [&](const Link& link) { return grouped_links.contains(link.id); });
 }
 
 }  // namespace
 
 std::vector<LinkGroup> group_links(const Topology& topology,
                                    const metrics::HashedTable<LinkId, metrics::LinkTotals>& links,
-                                   LinkCounter counter) {
+                                   const LinkSymptom& symptom) {
   std::vector<Link> remaining_links;
   for (const auto& [id, totals] : links) {
-    if (totals.*counter != 0) {
-      remaining_links.push_back({id, &totals});
+    if (totals.*symptom.count != 0) {
+      remaining_links.push_back({id, &totals, totals.*symptom.count, totals.*symptom.first_time});
     }
   }
   std::sort(remaining_links.begin(), remaining_links.end(),
             [](const Link& left, const Link& right) { return left.id < right.id; });
   std::vector<LinkGroup> groups;
   for (const Component component : kComponents) {
-    extract_groups(topology, component, counter, remaining_links, groups);
+    extract_groups(topology, component, remaining_links, groups);
   }
   for (const Link& link : remaining_links) {
     groups.push_back({describe_link(link), 1, *link.totals});
   }
   std::stable_sort(groups.begin(), groups.end(),
                    [&](const LinkGroup& left, const LinkGroup& right) {
-                     return left.totals.*counter > right.totals.*counter;
+                     return left.totals.*symptom.count > right.totals.*symptom.count;
                    });
   return groups;
 }

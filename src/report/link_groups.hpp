@@ -16,13 +16,22 @@ struct LinkGroup {
   metrics::LinkTotals totals;
 };
 
-using LinkCounter = std::uint64_t metrics::LinkTotals::*;
+struct LinkSymptom {
+  std::uint64_t metrics::LinkTotals::*count;
+  Picoseconds metrics::LinkTotals::*first_time;
+};
 
-// Locates the links with a non-zero `counter`, without looking at the scenario's faults. Where most
-// links of a component have one, they form one group, so that a failed switch does not
-// hide a gray link. Sorted by descending `counter`.
+inline constexpr LinkSymptom kLinkLosses{&metrics::LinkTotals::lost_packets,
+                                         &metrics::LinkTotals::first_loss_time};
+inline constexpr LinkSymptom kLinkRetirements{&metrics::LinkTotals::retirement_count,
+                                              &metrics::LinkTotals::first_retirement_time};
+
+// Locates the links with `symptom`, without looking at the scenario's faults. Where most links of a
+// component got it together, they form one group, so that a failed switch does not hide a gray
+// link. Sorted by descending count.
 std::vector<LinkGroup> group_links(
     const Topology& topology,
-    const metrics::HashedTable<metrics::LinkId, metrics::LinkTotals>& links, LinkCounter counter);
+    const metrics::HashedTable<metrics::LinkId, metrics::LinkTotals>& links,
+    const LinkSymptom& symptom);
 
 }  // namespace spray::report

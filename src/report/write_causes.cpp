@@ -44,6 +44,14 @@ class CauseFinder {
                           format_time(losses.last_repair_duration), describe_loss_fault())};
     }
     const Picoseconds duration = record_.completion_time - record_.post_time;
+    if (const Picoseconds wait = record_.delivery_time - record_.placement_time;
+        record_.delivery_time != kNever && 2 * wait > duration) {
+      return {
+          "earlier write",
+          fmt::format(
+              "Its bytes were placed, then it waited {} for an earlier write on its connection.",
+              format_time(wait))};
+    }
     const Picoseconds own_time = compute_own_time();
     const std::string own_text = fmt::format("Alone it needs {}", format_time(own_time));
     if (explains_time(own_time, duration, kOwnSizeShare)) {

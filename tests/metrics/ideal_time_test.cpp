@@ -123,6 +123,22 @@ TEST(IdealTimeTest, AddsTheOneWayDelayOfEachHopOfARing) {
               5 * kMebibyteTime + (4 + 2 + 4 + 2) + 8, kTolerance);
 }
 
+TEST(IdealTimeTest, LetsALateHostPostItsWaitingRingRoundsAtOnce) {
+  for (int seed = 1; seed <= 8; ++seed) {
+    const MeasuredScenario model(
+        test::kSmallRing, {"seed=" + std::to_string(seed), "traffic.0.size=0", "traffic.0.rounds=2",
+                           "traffic.0.jitter=1ms"});
+    Picoseconds expected{0};
+    for (NicId nic = 0; nic < 4; ++nic) {
+      // Its round 0 crosses one hop, and the next NIC's round 1 takes a round trip.
+      const Picoseconds delay = nic % 2 == 0 ? 2us + 8us : 4us + 4us;
+      expected = std::max(expected, model.plan.get_outgoing_write(0, nic, 0).start + delay);
+    }
+    EXPECT_NEAR(to_microseconds(compute_ideal(model).fault_free.duration),
+                to_microseconds(expected), 0.01);
+  }
+}
+
 TEST(IdealTimeTest, IsUnboundedIfANicStaysDown) {
   const std::string faults =
       make_fault("nic", "kind = 'down'\nnic = 0") +

@@ -1,1 +1,1 @@
-spray_add_test(report spray_report)
+spray_add_test(report spray_engine spray_fuzz spray_report)

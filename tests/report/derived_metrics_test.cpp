@@ -75,7 +75,7 @@ TEST(LinkGroupsTest, AFailedSwitchOrPlaneDoesNotHideAGrayLink) {
   links[metrics::make_fabric_link(4, 5, 1)].retirement_count = 1;
 
   std::vector<std::pair<std::string, std::uint64_t>> losses;
-  for (const LinkGroup& group : group_links(topology, links, &metrics::LinkTotals::lost_packets)) {
+  for (const LinkGroup& group : group_links(topology, links, kLinkLosses)) {
     losses.emplace_back(group.name, group.totals.lost_packets);
   }
 
@@ -85,6 +85,16 @@ TEST(LinkGroupsTest, AFailedSwitchOrPlaneDoesNotHideAGrayLink) {
                           Pair("spine switch (plane 0, spine 4)", 140),
                           Pair("leaf switch (plane 1, leaf 6)", 120), Pair("NIC 9", 5),
                           Pair("link (plane 3, leaf 5, spine 1)", 3)));
+}
+
+TEST(LinkGroupsTest, LinksThatFailedAtDifferentTimesStayApart) {
+  const Topology topology({.host_count = 8, .nics_per_leaf = 8, .spine_count = 8});
+  metrics::HashedTable<metrics::LinkId, metrics::LinkTotals> links;
+  for (std::uint32_t leaf = 0; leaf < 8; ++leaf) {
+    links[metrics::make_fabric_link(0, leaf, 4)] = {.lost_packets = 20,
+                                                    .first_loss_time = leaf * 300ms};
+  }
+  EXPECT_EQ(group_links(topology, links, kLinkLosses).size(), 8);
 }
 
 }  // namespace

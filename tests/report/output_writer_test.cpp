@@ -7,13 +7,14 @@
 #include <nlohmann/json.hpp>
 
 #include "metrics/metrics_testing.hpp"
-#include "support/temporary_directory.hpp"
+#include "report/report_testing.hpp"
 
 namespace spray::report {
 namespace {
 
 using namespace std::chrono_literals;
 using metrics::ResultChunk;
+using test::finish_run;
 using test::TemporaryDirectory;
 
 class OutputWriterTest : public testing::Test {
@@ -39,16 +40,6 @@ class OutputWriterTest : public testing::Test {
   [[nodiscard]] OutputWriter open_writer(const TemporaryDirectory& directory,
                                          OpenMode mode = OpenMode::kCreate) const {
     return {model.scenario, directory.get_path(), mode};
-  }
-
-  // Every file's contents, without the cost of the run.
-  static std::vector<std::string> finish_run(OutputWriter& writer,
-                                             const TemporaryDirectory& directory) {
-    writer.write_summary(RunStatus::kFinished, {});
-    auto summary = nlohmann::json::parse(directory.read_file("summary.json"));
-    summary.erase("run");
-    return {summary.dump(), directory.read_file("writes.csv"),
-            directory.read_file("throughput.csv"), directory.read_file("report.html")};
   }
 
   [[nodiscard]] std::vector<std::string> write_files(std::vector<ResultChunk> chunks) const {

@@ -18,6 +18,10 @@ const MAP_COLORS = [
   [222, 76, 50],
   [122, 16, 60],
 ];
+// A larger value must stand out more from the background.
+if (matchMedia("(prefers-color-scheme: dark)").matches) {
+  MAP_COLORS.reverse();
+}
 
 Chart.defaults.animation = false;
 Chart.defaults.maintainAspectRatio = false;
@@ -46,9 +50,9 @@ function makeAxis(title, options = {}) {
 }
 
 // One band for each interval in which faults are active during `step`, in microseconds.
-function makeFaultBands(step, faults) {
+function makeFaultBands(step) {
   const bands = new Map();
-  for (const fault of faults) {
+  for (const fault of step.faults) {
     const start = Math.max(0, fault.start_ns - step.start_ns);
     const end = Math.min(step.slowest_ns, (fault.end_ns ?? Infinity) - step.start_ns);
     if (start < end) {
@@ -93,7 +97,7 @@ function makeBandPlugin(bands) {
   };
 }
 
-function drawGoodput(container, step, faults) {
+function drawGoodput(container, step) {
   clearCharts(container);
   if (step.goodput === null) {
     container.append(createNote("No byte was placed in this step."));
@@ -104,7 +108,7 @@ function drawGoodput(container, step, faults) {
     x: Math.max(0, start + index * width - step.start_ns) / 1e3,
     y: (size * 8e9) / width,
   }));
-  const bands = makeFaultBands(step, faults);
+  const bands = makeFaultBands(step);
   const bandsHeight = Math.min(bands.length, MAX_BAND_COUNT) * BAND_HEIGHT;
   const datasets = [
     {
