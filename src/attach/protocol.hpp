@@ -76,7 +76,12 @@ struct Confirmation {
   void visit_state(Archive& /*archive*/) {}
 };
 
-using ClientMessage = std::variant<RegionRequest, WriteBatch, Confirmation>;
+struct TimeRequest {
+  template <typename Archive>
+  void visit_state(Archive& /*archive*/) {}
+};
+
+using ClientMessage = std::variant<RegionRequest, WriteBatch, Confirmation, TimeRequest>;
 
 // ---- From the gateway.
 
@@ -100,6 +105,10 @@ struct NicRestarted {
   void visit_state(Archive& /*archive*/) {}
 };
 
-using GatewayMessage = std::variant<NicEvents, NicRestarted>;
+struct TimeReply {
+  Picoseconds time{0};
+};
+
+using GatewayMessage = std::variant<NicEvents, NicRestarted, TimeReply>;
 
 }  // namespace spray::attach

@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <atomic>
 #include <condition_variable>
 #include <cstring>
 #include <exception>
@@ -22,6 +21,9 @@ namespace {
 
 using CommandKind = nic::ClientCommand::Kind;
 using Lock = std::unique_lock<std::mutex>;
+
+// Every event carries the simulated time. get_time asks the gateway if the last one is older.
+constexpr cluster::Milliseconds kMaxTimeAge{1};
 
 // The contents of a spray_address, after its first byte.
 struct AddressFields {
@@ -172,7 +174,14 @@ class SimulatedBackend final : public backend::Backend {
   }
 
   std::chrono::nanoseconds get_time() override {
-    return std::chrono::floor<std::chrono::nanoseconds>(time_.load());
+    Lock lock(mutex_);
+    if (cluster::Clock::now() >= time_expiry_) {
+      const std::uint64_t request_count = ++time_request_count_;
+      send_message(TimeRequest{});
+      state_change_.wait(lock, [&] { return time_reply_count_ >= request_count || failure_; });
+    }
+    check_failure();
+    return std::chrono::floor<std::chrono::nanoseconds>(time_);
   }
 
  private:
@@ -245,6 +254,18 @@ class SimulatedBackend final : public backend::Backend {
     }
   }
 
+  void update_time(Picoseconds time) {
+    time_ = time;
+    time_expiry_ = cluster::Clock::now() + kMaxTimeAge;
+  }
+
+  void handle_body(const TimeReply& reply) {
+    const Lock lock(mutex_);
+    update_time(reply.time);
+    ++time_reply_count_;
+    state_change_.notify_all();
+  }
+
   void handle_body(const NicRestarted& /*message*/) {
     const Lock lock(mutex_);
     ++restart_count_;
@@ -258,7 +279,7 @@ class SimulatedBackend final : public backend::Backend {
     if (is_closing_) {
       return;
     }
-    time_ = events.time;
+    update_time(events.time);
     apply_placements(output);
     if (needs_confirmation(output)) {
       send_message(Confirmation{});
@@ -303,7 +324,6 @@ class SimulatedBackend final : public backend::Backend {
   std::optional<cluster::Network> network_;  // Its thread stops before any member is destroyed.
   cluster::ChannelPointer channel_;
   std::optional<ClientAddress> address_;  // Constant once the constructor has returned.
-  std::atomic<Picoseconds> time_{};
 
   std::mutex mutex_;  // Guards the remaining members.
   std::condition_variable state_change_;
@@ -312,6 +332,10 @@ class SimulatedBackend final : public backend::Backend {
   std::deque<spray_completion> completions_;
   WriteTracker writes_{completions_};
   transport::Counters counters_;
+  Picoseconds time_{0};
+  cluster::Clock::time_point time_expiry_;
+  std::uint64_t time_request_count_ = 0;
+  std::uint64_t time_reply_count_ = 0;
   std::uint64_t last_request_number_ = kAttachRequestNumber;
   std::uint64_t answered_request_number_ = 0;
   std::uint32_t restart_count_ = 0;

@@ -5,6 +5,13 @@
 
 namespace spray::cluster {
 
+namespace {
+
+// How often at most the gateway is told the time when no NIC has an event.
+constexpr Milliseconds kAnnouncementInterval{1};
+
+}  // namespace
+
 void ClientSummary::merge(const ClientSummary& other) {
   input_count += other.input_count;
   open_write_count += other.open_write_count;
@@ -57,16 +64,17 @@ ClientSummary AttachedNics::summarize_round() {
     }
   }
   report.time = controller_.get_time();
+  bool announces_time = false;
   if (pacer_) {
     const Clock::time_point now = Clock::now();
     summary.time_limit = pacer_->compute_time_limit(report.time, is_waiting_, now);
     if (pacer_->is_ready() && report.time != announced_time_ && now >= next_announcement_time_) {
-      report.announces_time = true;
+      announces_time = true;
       announced_time_ = report.time;
-      next_announcement_time_ = now + ClockPacer::kTick / 2;
+      next_announcement_time_ = now + kAnnouncementInterval;
     }
   }
-  if (report.announces_time || !report.outputs.empty()) {
+  if (announces_time || !report.outputs.empty()) {
     summary.reporter_count = 1;
     report_ = std::move(report);
   }

@@ -259,12 +259,11 @@ struct ClientReport {
   std::uint64_t round_number = 0;    // Counts the epoch's rounds that have reports.
   std::uint64_t reporter_count = 0;  // Owners that report this round.
   Picoseconds time{0};
-  bool announces_time = false;  // To all clients.
-  std::vector<nic::ClientOutput> outputs;
+  std::vector<nic::ClientOutput> outputs;  // None if rank 0 reports only the time.
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(round_number, reporter_count, time, announces_time, outputs);
+    archive(round_number, reporter_count, time, outputs);
   }
 };
 

@@ -230,6 +230,10 @@ class Gateway final : public cluster::ClientService {
     }
   }
 
+  void handle_message(const Client& client, attach::TimeRequest /*message*/) const {
+    send_message(client, attach::TimeReply{time_});
+  }
+
   // Placements go first, so that each gate knows what the round's completions depend on.
   void commit_round(std::vector<cluster::ClientReport>& reports) {
     time_ = std::max(time_, reports.front().time);
@@ -250,11 +254,6 @@ class Gateway final : public cluster::ClientService {
       forward_output(*client, std::move(*output));
     }
     pass_completions(entries);
-    if (std::ranges::any_of(reports, &cluster::ClientReport::announces_time)) {
-      for (const auto& [nic, client] : clients_) {
-        send_message(client, attach::NicEvents{time_, {}});
-      }
-    }
   }
 
   void forward_output(Client& client, nic::ClientOutput output) {
