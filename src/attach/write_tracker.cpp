@@ -1,6 +1,7 @@
 #include "attach/write_tracker.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "backend/conversion.hpp"
 
@@ -17,6 +18,15 @@ std::uint64_t get_charged_size(const spray_write& write) { return write.size + 2
 
 }  // namespace
 
+void WriteTracker::add_peer(nic::ClientId client, NicId nic) {
+  peers_[client].nic = nic;
+  nic::ClientId& latest_client = peer_nics_[nic].latest_client;
+  if (client > latest_client && latest_client != 0) {
+    admit_writes(peers_.at(std::exchange(latest_client, client)));
+  }
+  latest_client = std::max(latest_client, client);
+}
+
 void WriteTracker::clear_error_state(nic::ClientId client) {
   Peer& peer = peers_.at(client);
   peer.generation = std::max(peer.generation, peer.live_generation);
@@ -29,17 +39,25 @@ void WriteTracker::post_write(const spray_write& write) {
 }
 
 void WriteTracker::admit_writes(Peer& peer) {
+  PeerNic& nic = peer_nics_.at(peer.nic);
   while (peer.admitted_count < peer.writes.size() && peer.admitted_size < kPeerWindowSize) {
     const Write& write = peer.writes[peer.admitted_count];
-    if (write.generation >= peer.live_generation) {
-      uploads_.push_back(write);
-      ++peer.admitted_count;
-      peer.admitted_size += get_charged_size(write.request);
-    } else if (peer.admitted_count == 0) {
-      complete_oldest_write(peer, SPRAY_WRITE_FLUSHED);
-    } else {
+    const bool is_flushed = write.generation < peer.live_generation;
+    if (is_flushed || write.request.peer != nic.latest_client) {
+      if (peer.admitted_count != 0) {
+        return;
+      }
+      complete_oldest_write(peer, is_flushed ? SPRAY_WRITE_FLUSHED : SPRAY_WRITE_INVALID_KEY);
+      continue;
+    }
+    if (nic.admitted_peer != nullptr && nic.admitted_peer != &peer &&
+        nic.admitted_peer->admitted_count != 0) {
       return;
     }
+    nic.admitted_peer = &peer;
+    uploads_.push_back(write);
+    ++peer.admitted_count;
+    peer.admitted_size += get_charged_size(write.request);
   }
 }
 
@@ -85,6 +103,7 @@ void WriteTracker::handle_completion(const nic::ClientCompletion& completion) {
   peer.admitted_size -= get_charged_size(peer.writes.front().request);
   complete_oldest_write(peer, static_cast<spray_write_status>(completion.status));
   admit_writes(peer);
+  admit_writes(peers_.at(peer_nics_.at(peer.nic).latest_client));
 }
 
 void WriteTracker::complete_oldest_write(Peer& peer, spray_write_status status) {

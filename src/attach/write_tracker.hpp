@@ -21,7 +21,7 @@ class WriteTracker {
   // Send completions are appended to `completions`, which must outlive the tracker.
   explicit WriteTracker(std::deque<spray_completion>& completions) : completions_(completions) {}
 
-  void add_peer(nic::ClientId client, NicId nic) { peers_[client].nic = nic; }
+  void add_peer(nic::ClientId client, NicId nic);
   [[nodiscard]] bool contains_peer(nic::ClientId client) const { return peers_.contains(client); }
   void clear_error_state(nic::ClientId client);
 
@@ -52,11 +52,19 @@ class WriteTracker {
     std::uint64_t admitted_size = 0;
   };
 
+  // Successive clients of one NIC share a transport connection, on which a failed write flushes the
+  // later ones. So writes to only one of them are at the NIC at a time.
+  struct PeerNic {
+    nic::ClientId latest_client = 0;  // The earlier ones have left.
+    const Peer* admitted_peer = nullptr;
+  };
+
   void admit_writes(Peer& peer);
   void complete_oldest_write(Peer& peer, spray_write_status status);
 
   std::deque<spray_completion>& completions_;
   std::unordered_map<nic::ClientId, Peer> peers_;
+  std::unordered_map<NicId, PeerNic> peer_nics_;
   std::deque<Write> uploads_;
   std::uint64_t uploaded_size_ = 0;  // Of the first of `uploads_`.
 };

@@ -1,0 +1,74 @@
+#include "attach/write_tracker.hpp"
+
+#include <gmock/gmock.h>
+
+#include "support/api_host.hpp"
+
+namespace spray::attach {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class WriteTrackerTest : public testing::Test {
+ protected:
+  static constexpr NicId kNic = 7;
+
+  void post_write(nic::ClientId peer, std::size_t size = 0) {
+    tracker_.post_write(test::make_write(peer, 0, 0, std::span(source_).first(size)));
+  }
+
+  // The peers of the writes that go to the NIC now.
+  std::vector<nic::ClientId> upload_writes() {
+    std::vector<nic::ClientId> peers;
+    while (tracker_.has_upload()) {
+      for (const nic::ClientCommand& command : tracker_.take_batch().commands) {
+        if (command.kind == nic::ClientCommand::Kind::kPost) {
+          peers.push_back(command.peer);
+        }
+      }
+    }
+    return peers;
+  }
+
+  [[nodiscard]] std::vector<spray_write_status> list_statuses() const {
+    std::vector<spray_write_status> statuses(completions_.size());
+    std::ranges::transform(completions_, statuses.begin(), &spray_completion::status);
+    return statuses;
+  }
+
+  std::vector<std::byte> source_{WriteTracker::kPeerWindowSize};
+  std::deque<spray_completion> completions_;
+  WriteTracker tracker_{completions_};
+};
+
+TEST_F(WriteTrackerTest, BlocksOnlyPeerWhoseWindowIsFull) {
+  tracker_.add_peer(1, kNic);
+  tracker_.add_peer(2, kNic + 1);
+  post_write(1, source_.size());
+  post_write(1);
+  post_write(2);
+  EXPECT_THAT(upload_writes(), ElementsAre(1, 2));
+
+  tracker_.handle_completion({1, kNic, SPRAY_WRITE_OK});
+  EXPECT_THAT(upload_writes(), ElementsAre(1));
+}
+
+TEST_F(WriteTrackerTest, KeepsFailureAtEarlierClientFromFlushingWritesToSuccessor) {
+  tracker_.add_peer(1, kNic);
+  post_write(1);
+  tracker_.add_peer(2, kNic);
+  post_write(2);
+  EXPECT_THAT(upload_writes(), ElementsAre(1));
+
+  tracker_.handle_completion({1, kNic, SPRAY_WRITE_TIMEOUT});
+  EXPECT_THAT(upload_writes(), ElementsAre(2));
+
+  tracker_.clear_error_state(1);
+  post_write(1);
+  EXPECT_THAT(upload_writes(), IsEmpty());
+  EXPECT_THAT(list_statuses(), ElementsAre(SPRAY_WRITE_TIMEOUT, SPRAY_WRITE_INVALID_KEY));
+}
+
+}  // namespace
+}  // namespace spray::attach
