@@ -146,7 +146,7 @@ struct ClientOrder {
 using Order = std::variant<Welcome, StartEpoch, ApplyDirective, StepsCommitted, RemoveImages,
                            EndRun, ClientOrder>;
 
-// ---- From a worker to the coordinator, as Report.
+// ---- From a worker to the coordinator: the epoch, then a ReportBody.
 
 // Durations and counts cover the current epoch, from its first round.
 struct WorkerProgress {
@@ -270,15 +270,5 @@ struct ClientReport {
 using ReportBody =
     std::variant<WorkerProgress, StepFinished, CheckpointSaved, FaultsInjected, LinkFailed,
                  RestoreFailed, RunStuck, SimulationFailed, ClientReport>;
-
-struct Report {
-  std::uint64_t epoch = 0;
-  Bytes body;  // An encoded ReportBody.
-
-  template <typename Archive>
-  void visit_state(Archive& archive) {
-    archive(epoch, body);
-  }
-};
 
 }  // namespace spray::cluster

@@ -138,20 +138,19 @@ class Coordinator {
       SPRAY_CHECK(join->worker.thread_count >= 1 && std::isfinite(join->worker.thread_speed));
       const std::uint64_t id = join->worker.id;
       handlers.handle_message = [this, id, channel](const Bytes& bytes) {
-        Report report;
-        deserialize_values(bytes, report);
-        auto decoded = decode_message<ReportBody>(report.body);
+        std::uint64_t epoch = 0;
+        ArchiveReader{bytes}(epoch);
+        auto decoded = decode_message<ReportBody>(ByteSpan(bytes).subspan(sizeof(epoch)));
         if (auto* events = std::get_if<ClientReport>(&decoded);
             events != nullptr && client_service_) {
-          client_service_->handle_report(report.epoch, std::move(*events));
+          client_service_->handle_report(epoch, std::move(*events));
           return;
         }
-        tasks_.push_value(
-            [this, id, channel, epoch = report.epoch, body = std::move(decoded)]() mutable {
-              if (membership_.get_channel(id) == channel) {
-                driver_->handle_report(id, epoch, std::move(body));
-              }
-            });
+        tasks_.push_value([this, id, channel, epoch, body = std::move(decoded)]() mutable {
+          if (membership_.get_channel(id) == channel) {
+            driver_->handle_report(id, epoch, std::move(body));
+          }
+        });
       };
       handlers.handle_close = [this, id, channel](CloseReason reason, const std::string& text) {
         tasks_.push_value([=, this] { handle_close(id, channel, reason, text); });

@@ -36,10 +36,12 @@ void deserialize_values(ByteSpan bytes, Values&... values) {
 }
 
 // A message is an alternative of a std::variant: one byte of index, then the alternative.
-template <typename Variant>
-Bytes encode_message(const Variant& message) {
+// `prefix` goes before both.
+template <typename Variant, typename... Prefix>
+Bytes encode_message(const Variant& message, const Prefix&... prefix) {
   const auto type = static_cast<std::uint8_t>(message.index());
-  return std::visit([type](const auto& body) { return serialize_values(type, body); }, message);
+  return std::visit([&](const auto& body) { return serialize_values(prefix..., type, body); },
+                    message);
 }
 
 // Throws RunError if `bytes` is not an alternative of `Variant`.

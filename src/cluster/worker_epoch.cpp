@@ -12,7 +12,7 @@ WorkerEpoch::WorkerEpoch(const WorkerServices& services, ChannelPointer coordina
     : services_(services),
       send_to_coordinator_(
           [coordinator = std::move(coordinator), epoch = plan->epoch](const ReportBody& body) {
-            coordinator->send_message(serialize_values(Report{epoch, encode_message(body)}));
+            coordinator->send_message(encode_message(body, epoch));
           }),
       initial_socket_seconds_(services.network.get_cpu_seconds()) {
   // The mesh can outlive this object on the network thread, so its handlers do not refer to it.
