@@ -46,8 +46,8 @@ class RecordChecker {
         require_row(has_error, row, "a write was cancelled although none failed");
       } else {
         check_times(row);
-        connections[row.connection].push_back(&row);
       }
+      connections[row.connection].push_back(&row);
     }
     for (auto& [connection, messages] : connections) {
       std::ranges::sort(messages, {}, &WriteRow::message);
@@ -124,7 +124,7 @@ class RecordChecker {
         return;
       }
     }
-    if (!row.is_ok()) {
+    if (!row.is_ok() && row.status != "cancelled") {
       check_first_error(row);
     }
   }

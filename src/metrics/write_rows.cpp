@@ -60,11 +60,9 @@ std::string format_write_rows(const std::vector<WriteRecord>& records) {
     entries.push_back({std::uint64_t{record.destination} << 32 | record.source, &record});
   }
   std::sort(entries.begin(), entries.end(), [](const SortEntry& left, const SortEntry& right) {
-    // Cancelled writes have no connection or message; only their sizes tell their rows apart.
-    return left.ends != right.ends
-               ? left.ends < right.ends
-               : std::tie(left.record->connection, left.record->message, left.record->size) <
-                     std::tie(right.record->connection, right.record->message, right.record->size);
+    return left.ends != right.ends ? left.ends < right.ends
+                                   : std::tie(left.record->connection, left.record->message) <
+                                         std::tie(right.record->connection, right.record->message);
   });
 
   std::string text;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/error.hpp"
 #include "workload/address.hpp"
@@ -101,19 +102,23 @@ void SendLedger::close_connection(Connection& connection) {
   connection = {.generation = connection.generation + 1};
 }
 
+void SendLedger::number_message(std::uint32_t outgoing_index, Picoseconds post_time) {
+  Write& entry = writes_[outgoing_index];
+  Connection& connection = connections_[entry.peer_index];
+  entry.post_time = post_time;
+  entry.generation = connection.generation;
+  entry.message = connection.message_count++;
+  entry.previous_index = std::exchange(connection.last_index, outgoing_index);
+}
+
 void SendLedger::record_post(const PlannedWrite& write, std::optional<std::uint32_t> incarnation,
                              Picoseconds now) {
-  Write& entry = writes_[write.outgoing_index];
-  Connection& connection = connections_[entry.peer_index];
+  Connection& connection = connections_[writes_[write.outgoing_index].peer_index];
   // A restart ends an idle connection without any failed write.
   if (connection.message_count != 0 && incarnation != connection.incarnation) {
     close_connection(connection);
   }
-  entry.post_time = now;
-  entry.generation = connection.generation;
-  entry.message = connection.message_count++;
-  entry.previous_index = connection.last_index;
-  connection.last_index = write.outgoing_index;
+  number_message(write.outgoing_index, now);
   states_[write.outgoing_index] = WriteState::kPosted;
   if (incarnation.has_value()) {
     connection.incarnation = *incarnation;
@@ -144,13 +149,20 @@ void SendLedger::handle_send_completion(const transport::Completion& completion,
 }
 
 void SendLedger::complete_write(const PlannedWrite& write, WriteOutcome outcome, Picoseconds now) {
+  --leaf_->progress.open_count;
+  leaf_->progress.last_completion_time = std::max(leaf_->progress.last_completion_time, now);
+  emit_half(write, outcome, now);
+  if (outcome == WriteOutcome::kOk && write.row != nullptr) {
+    activate_trigger(write.traffic_block, write.row->send_done_trigger, now);
+  }
+}
+
+void SendLedger::emit_half(const PlannedWrite& write, WriteOutcome outcome, Picoseconds time) {
   const Write& entry = writes_[write.outgoing_index];
   const bool is_ok = outcome == WriteOutcome::kOk;
   states_[write.outgoing_index] = is_ok ? WriteState::kSucceeded : WriteState::kFailed;
-  --leaf_->progress.open_count;
-  leaf_->progress.last_completion_time = std::max(leaf_->progress.last_completion_time, now);
   leaf_->outbox.push_back(
-      {.time = now,
+      {.time = time,
        .leaf = leaf_->environment->topology->get_location(write.destination).leaf,
        .half = {.post_time = entry.post_time,
                 .destination = write.destination,
@@ -164,9 +176,6 @@ void SendLedger::complete_write(const PlannedWrite& write, WriteOutcome outcome,
   Connection& connection = connections_[entry.peer_index];
   if (!is_ok && connection.generation == entry.generation) {
     close_connection(connection);
-  }
-  if (is_ok && write.row != nullptr) {
-    activate_trigger(write.traffic_block, write.row->send_done_trigger, now);
   }
 }
 
@@ -208,20 +217,18 @@ void SendLedger::fail_posted_writes(Picoseconds now) {
   }
 }
 
+// Cancelled writes are the last messages of their connection, like those flushed by an error.
 void SendLedger::cancel_blocked_writes() {
+  std::vector<std::uint32_t> indexes;
   for (std::uint32_t index = 0; index < writes_.size(); ++index) {
     if (states_[index] == WriteState::kBlocked) {
-      const PlannedWrite write = get_write(index);
-      states_[index] = WriteState::kFailed;
-      --leaf_->progress.blocked_count;
-      leaf_->outbox.push_back(
-          {.time = kNever,
-           .leaf = leaf_->environment->topology->get_location(write.destination).leaf,
-           .half = {.post_time = kNever,
-                    .destination = write.destination,
-                    .incoming_index = write.incoming_index,
-                    .outcome = WriteOutcome::kCancelled}});
+      number_message(index, kNever);
+      indexes.push_back(index);
     }
+  }
+  for (const std::uint32_t index : indexes) {
+    --leaf_->progress.blocked_count;
+    emit_half(get_write(index), WriteOutcome::kCancelled, kNever);
   }
 }
 

@@ -45,17 +45,14 @@ WriteRecord join_write(const LeafState& leaf, const LeafMessage& message,
   const auto omit_if_late = [&](Picoseconds time) { return time < message.time ? time : kNever; };
   const Picoseconds placement_time =
       receiver.is_placed() ? omit_if_late(receiver.last_placement_time) : kNever;
-  const bool is_cancelled = sender.outcome == WriteOutcome::kCancelled;
   const std::uint64_t nic_count = environment.scenario->fabric.get_nic_count();
   const WriteRecord record{
       .step = leaf.step,
       .traffic_block = write.traffic_block,
       .source = write.source,
       .destination = write.destination,
-      .connection = is_cancelled ? UINT64_MAX
-                                 : (sender.generation * nic_count + write.source) * nic_count +
-                                       write.destination,
-      .message = is_cancelled ? UINT64_MAX : sender.message,
+      .connection = (sender.generation * nic_count + write.source) * nic_count + write.destination,
+      .message = sender.message,
       .size = write.size,
       .post_time = sender.post_time,
       .first_placement_time = omit_if_late(receiver.first_placement_time),

@@ -22,7 +22,8 @@ transport::PacketHeader make_data_header(std::uint32_t sequence) {
 TEST(LeafRecorderTest, FormatsRowsInACanonicalOrderWithEmptyFieldsForMissingTimes) {
   const MeasuredScenario model(kSmallRing);
   WriteRecord cancelled = make_ring_write(0, 1, 0us, 1ms);
-  cancelled.connection = cancelled.message = UINT64_MAX;
+  cancelled.connection = 1;
+  cancelled.message = 1;
   cancelled.post_time = cancelled.first_placement_time = cancelled.placement_time = kNever;
   cancelled.delivery_time = cancelled.completion_time = cancelled.max_gap = kNever;
   cancelled.outcome = WriteOutcome::kCancelled;
@@ -34,7 +35,7 @@ TEST(LeafRecorderTest, FormatsRowsInACanonicalOrderWithEmptyFieldsForMissingTime
 
   EXPECT_EQ(chunk.rows.at(0).write_rows,
             "0,3,0,0,0,67108864,0,5000,696000,696000,700000,1000,ok\n"
-            "0,0,1,,,67108864,,,,,,,cancelled\n");
+            "0,0,1,1,1,67108864,,,,,,,cancelled\n");
   const WriteTotals& writes = chunk.totals.blocks.at(0);
   EXPECT_EQ(writes.get_write_count(), 2);
   EXPECT_EQ(writes.get_ok_count(), 1);

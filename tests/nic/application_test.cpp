@@ -88,6 +88,7 @@ TEST(ApplicationTest, RoundsBehindCrashedHostAreCancelled) {
               ElementsAre(kHostCrashed, kOk, kTimeout, testing::AnyOf(kTimeout, kFlushed),
                           kCancelled, kCancelled, kCancelled, kCancelled, kCancelled));
   EXPECT_EQ(records.back().completion_time, kNever);
+  EXPECT_THAT(get_column(records, &WriteRecord::message), ElementsAre(0, 0, 0, 1, 0, 1, 1, 2, 0));
 }
 
 TEST(ApplicationTest, SenderCrashFailsOpenWritesAndRenumbersConnection) {
