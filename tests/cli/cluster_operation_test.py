@@ -101,6 +101,6 @@ class ClusterOptionsTest(ClusterTestCase):
 
     def test_resume_after_a_finished_run_keeps_its_results(self) -> None:
         self.write_file("job.toml", SMALL_SCENARIO)
-        for options in [[], ["--resume"], ["--resume", "--workers=2"]]:
-            process = self.start_spray("run", "job.toml", "--output=out", *options)
+        for options in ["", "--resume", "--resume --workers=2"]:
+            process = self.start_spray("run", "job.toml", "--output=out", *options.split())
             self.assert_undisturbed_results(process, 0)
