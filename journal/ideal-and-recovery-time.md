@@ -19,7 +19,8 @@ gray-ring.toml gets 939.6 us where the simple formula has 941.6.
 
 A mistake that random scenarios found, in seed 2,201 of a sweep: round *r* was released at its own
 host's jittered start plus *r* one-way delays. A late host has already received the earlier rounds and
-posts them at once, so a correct run beat the bound and failed. The release is now the later of the two.
+posts them at once, so a correct run beat the bound and failed. The release is now the later of the two,
+and 12,000 seeds pass.
 
 Each leaf serves its demands in start order against a piecewise-constant capacity, and the step takes
 the maximum. For the main job that costs 41 CPU-seconds (1.3 s on 32 cores), 60% of it in enumerating
@@ -48,4 +49,6 @@ so a receiver now keeps one time and commits it when a fault starts or ends.
 
 By its definition a permanent fault is blamed for every later dip: in step.toml a flapping link read
 1,720 us, and 0 us when judged only until the next fault. Both are reported, as `recovery_ns` and
-`isolated_recovery_ns`. A test recomputes `recovery_ns` from 1 us throughput rows and gets the same value.
+`isolated_recovery_ns`. The last dip is often in the step's tail, when a receiver's remaining senders
+are busy with others. Testing the unsent bytes at a window's end, and not its start, hides only 25 us of
+that, so the stricter reading stays. A test recomputes `recovery_ns` from 1 us throughput rows and gets the same value.

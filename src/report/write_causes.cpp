@@ -147,8 +147,8 @@ class CauseFinder {
     if (write_.losses.lost_packets == 0) {
       return {};
     }
-    return fmt::format(" It lost {} of its packets, the last at {} to {}.",
-                       format_count(write_.losses.lost_packets),
+    return fmt::format(" It lost {} at {} to {}.",
+                       write_.losses.lost_packets == 1 ? "one packet" : format_count(write_.losses.lost_packets) + " packets, the last",
                        format_time(write_.losses.last_repair_time -
                                    write_.losses.last_repair_duration - write_.step_start),
                        describe_loss_fault());

@@ -44,17 +44,24 @@ function findLastWrite() {
   );
 }
 
+function describeLossExtent(group) {
+  if (group.links > 1) {
+    return `${formatNumber(group.links)} of its links lost some.`;
+  }
+  return group.retirements === 0
+    ? "No NIC retired it."
+    : `NICs first retired it at ${formatTime(group.first_retirement_ns)}.`;
+}
+
 function findLossyLinks() {
   const {count, largest} = data.lossy_links;
   const findings = largest
     .slice(0, MAX_LOSS_FINDING_COUNT)
-    .map((link) => [
-      `Lossy ${link.name}.`,
-      `It lost ${formatCount(link.lost_packets, "data packet")}, ` +
-        `${formatShare(link.lost_packets, packets.dropped_by_faults)} of all losses on links. ` +
-        (link.retirements === 0
-          ? "No NIC retired it."
-          : `NICs first retired ${link.links > 1 ? "a link of it" : "it"} at ${formatTime(link.first_retirement_ns)}.`),
+    .map((group) => [
+      `Lossy ${group.name}.`,
+      `It lost ${formatCount(group.lost_packets, "data packet")}, ` +
+        `${formatShare(group.lost_packets, packets.dropped_by_faults)} of all losses on links. ` +
+        describeLossExtent(group),
     ]);
   if (count > findings.length) {
     findings.at(-1)[1] += ` ${formatCount(count - findings.length, "other location")} lost fewer.`;
