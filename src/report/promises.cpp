@@ -71,10 +71,13 @@ PromiseResult judge_failover(const RunSummary& summary) {
   } else {
     result.verdict =
         worst_recovery.duration <= kMaxRecoveryTime ? Verdict::kHeld : Verdict::kBroken;
-    const std::string recovery_text = worst_recovery.duration == Picoseconds{0}
+    const std::string recovery_text =
+        worst_recovery.duration == Picoseconds{0}
             ? "No receiver fell below 85% in any 20 us"
-            : fmt::format("The longest recovery took {} (NIC {})", format_time(worst_recovery.duration), worst_recovery.nic);
-    result.evidence = fmt::format("No write failed. {}{}.", recovery_text,
+            : fmt::format("The longest recovery took {} (NIC {})",
+                          format_time(worst_recovery.duration), worst_recovery.nic);
+    result.evidence = fmt::format(
+        "No write failed. {}{}.", recovery_text,
         summary.scenario.faults.size() > 1 ? ", judging each failure until the next fault" : "");
   }
   return result;

@@ -33,13 +33,15 @@ std::string format_steps(const std::vector<StepResult>& steps) {
 
 std::string format_faults(const std::vector<Fault>& faults, const metrics::Totals& totals) {
   constexpr std::string_view kRow = "{:>5}  {:>13}  {:>13}  {:>16}  {}\n";
-  std::string text = fmt::format(kRow, "fault", "lost packets", "recovery", "until next fault", "description");
+  std::string text =
+      fmt::format(kRow, "fault", "lost packets", "recovery", "until next fault", "description");
   for (const std::uint32_t index : select_largest_indices(
            faults.size(), kMaxRowCount,
            [&](std::uint32_t fault) { return totals.faults.get_value(fault).lost_packets; })) {
     const metrics::FaultTotals& fault = totals.faults.get_value(index);
-    text += fmt::format(kRow, index, format_count(fault.lost_packets),
-                        format_time(fault.recovery.duration), format_time(fault.isolated_recovery.duration), describe_fault(faults[index]));
+    text += fmt::format(
+        kRow, index, format_count(fault.lost_packets), format_time(fault.recovery.duration),
+        format_time(fault.isolated_recovery.duration), describe_fault(faults[index]));
   }
   if (faults.size() > kMaxRowCount) {
     text +=

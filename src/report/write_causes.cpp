@@ -148,7 +148,9 @@ class CauseFinder {
       return {};
     }
     return fmt::format(" It lost {} at {} to {}.",
-                       write_.losses.lost_packets == 1 ? "one packet" : format_count(write_.losses.lost_packets) + " packets, the last",
+                       write_.losses.lost_packets == 1
+                           ? "one packet"
+                           : format_count(write_.losses.lost_packets) + " packets, the last",
                        format_time(write_.losses.last_repair_time -
                                    write_.losses.last_repair_duration - write_.step_start),
                        describe_loss_fault());
