@@ -1,0 +1,59 @@
+# The fault campaign
+
+## Problem
+
+The self-checks catch a wrong byte or a false success. A transport that returns an error whenever it is in
+doubt, or never finishes, passes them. The campaign needs a rule for which errors are justified.
+
+## Decision
+
+| Option | Outcome |
+| --- | --- |
+| Draw only survivable faults, and allow no error | Never reaches the error paths, where the safety bugs would be |
+| Allow any error when a fault is present | Would have missed the second bug below |
+| Work out from the scenario whether the peer was reachable | Chosen. It errs towards "unreachable", and has raised no false alarm so far |
+
+The checker parses the text of the rows, so it also covers the formatting.
+
+## What it found
+
+None was a safety violation. Rates are from the run that found each.
+
+| Bug | Rate |
+| --- | --- |
+| Engine: after one leaf's self-check threw, the next leaf ran on its half-filled buffers and crashed | Seed 93 |
+| A silent plane or link failure timed out a one-packet tail: probes and repeats shared a plane cursor, so each repeat took the dead plane again | 5 in 10,000 |
+| A lost wake-up with no fault at all, after a port was idled for one slot | 6 in 10,000 |
+| Repeats and probes locked on to the period of a flapping link, with no backoff | 9 in 10,000 |
+| A delay longer than the loss deadline on the only path: a livelock | 1 in 30,000 |
+| `single-path` probed all planes, heard answers, and repeated into its dead plane for 8 timeouts | 1 in 30,000 |
+| An unbounded pacing gap, longer than the timeout | 1 in 100,000 |
+| An advance of the cumulative sequence did not count as progress | 1 in 100,000 |
+| Queries filled a degraded link and starved the data behind them | 1 in 100,000 |
+
+The last three appeared only after the generator gained extreme settings and timeouts of one to four round
+trips. The promise tests found what the campaign does not judge: under oversubscription one NIC settled at 70%
+of its share while the total was full.
+
+Mistake: the first liveness limit was on simulated time alone. Minimizing one livelock at line rate took seven
+minutes. A limit on packets stops it in under a second.
+
+## Does it detect bugs?
+
+Eleven one-line defects were put into the transport, one at a time.
+
+| Defect | Failing seeds of the first 1,000 |
+| --- | --- |
+| Success one packet early | 490 |
+| No fence between overlapping writes | 181 |
+| Sequence comparison without wraparound | 104 |
+| Timeout halved | 83 |
+| Payload checksum ignored | 78 |
+| A restart reuses its incarnation | 67 |
+| Duplicates more than 64 packets old are placed | 44 |
+| Key ignored | 17 |
+| A new incarnation keeps the old one's pending deliveries | 7 |
+| An old incarnation reopens the connection | 1 |
+| The sender accepts an old incarnation's ACK | 0; 26 of 30,000 |
+
+So 1,000 seeds in the test suite find gross defects, and a change to the incarnation logic needs the long run.
