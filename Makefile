@@ -23,6 +23,9 @@ lint:
 	@scripts/install-dependencies build lint
 	scripts/lint $(JOBS)
 
+bench: build
+	bench/speed/measure.py
+
 compare: build
 	bench/transport/compare.py --jobs $(JOBS) --update-docs
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "metrics/write_rows.hpp"
+
 namespace spray::engine {
 namespace {
 
@@ -9,9 +11,10 @@ namespace {
 // table, the outboxes and the queues, or of a thread's buffers.
 constexpr double kLeafBytesPerPacket = 130.0;
 constexpr double kThreadBytesPerPacket = 60.0;
+constexpr double kBytesPerRow = 200.0;  // Of writes.csv: the record, then its text.
 constexpr double kBytesPerPort = 24.0;
 constexpr std::uint64_t kLeafBaseSize = 16 << 10;
-constexpr std::uint64_t kThreadBaseSize = 256 << 10;
+constexpr std::uint64_t kThreadBaseSize = 3 << 20;  // A heap grows by huge pages.
 constexpr std::uint64_t kProcessBaseSize = 8 << 20;
 constexpr std::uint64_t kModelBytesPerNic = 32;
 constexpr std::uint64_t kModelBytesPerNicAndBlock = 32;
@@ -44,12 +47,14 @@ double estimate_leaf_load(const Model& model, std::uint32_t leaf) {
 std::uint64_t estimate_leaf_memory_size(const Model& model, std::uint32_t leaf) {
   const FabricConfig& config = model.scenario.fabric;
   const double port_count = 2.0 * config.plane_count * (config.nics_per_leaf + config.spine_count);
-  const double payload_size =
-      model.scenario.job.payload == PayloadMode::kBytes ? model.scenario.transport.mtu : 0;
-  return kLeafBaseSize +
+  const workload::TrafficPlan& plan = model.environment.plan;
+  const double row_count =
+      static_cast<double>(plan.compute_incoming_load(model.topology.get_leaf_nics(leaf)).write_count) *
+      metrics::compute_write_share(model.scenario, plan);
+  return kLeafBaseSize + static_cast<std::uint64_t>(kBytesPerRow * row_count) +
          nic::estimate_memory_size(model.environment, model.topology.get_leaf_nics(leaf)) +
          static_cast<std::uint64_t>(kBytesPerPort * port_count +
-                                    (kLeafBytesPerPacket + payload_size) *
+                                    kLeafBytesPerPacket *
                                         estimate_window_packet_count(model, leaf));
 }
 
