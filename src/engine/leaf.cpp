@@ -72,7 +72,7 @@ void Leaf::receive_packets(const Batch& batch, Workspace& workspace) {
     links_.stripes.add_attachment(indices[attachment.stripe]) = std::move(attachment);
   }
   for (const Packet& packet : batch.packets) {
-    Packet& arrival = workspace.spine_arrivals[packet.plane].append_element();
+    Packet& arrival = workspace.remote_packets[packet.plane].append_element();
     arrival = packet;
     arrival.stripe = indices[packet.stripe];
   }
@@ -82,7 +82,8 @@ void Leaf::finish_receiving(bool runs_window, Workspace& workspace) {
   if (!runs_window) {
     std::vector<fabric::SwitchPorts>& spines = get_ports(PortTier::kSpine);
     for (std::size_t plane = 0; plane < spines.size(); ++plane) {
-      spines[plane].hold_packets(workspace.spine_arrivals[plane]);
+      spines[plane].hold_packets(workspace.remote_packets[plane]);
+      workspace.remote_packets[plane].clear();
     }
   }
   if (workspace.message_batches.empty()) {
@@ -114,7 +115,7 @@ void Leaf::run_window(Picoseconds start_time, const fabric::WindowFaults& faults
   release_deferred_packets(workspace);
   fabric::StripeTable& stripes = links_.stripes;
   stripes.begin_sweep_if_due();
-  stripes.prefetch_targets();
+  stripes.prefetch_targets(workspace.remote_packets.front().size());
   const auto get_horizon = [&](PortTier tier) {
     return start_time + horizon_offsets_[static_cast<std::size_t>(tier)];
   };
@@ -124,42 +125,47 @@ void Leaf::run_window(Picoseconds start_time, const fabric::WindowFaults& faults
   const std::size_t plane_count = spines.size();
   const Picoseconds half_window = window_duration_ / 2;
   // New arrivals come after the stage's last horizon, by up to a window and a serialization delay.
+  const Picoseconds arrival_duration = window_duration_ + model_->network.full_packet_duration +
+                                       model_->scenario.fabric.switch_latency;
   const auto run_ports = [&](std::vector<fabric::SwitchPorts>& tier, std::size_t plane,
                              Picoseconds horizon, Picoseconds period,
-                             fabric::PlaneBuffers& arrivals, fabric::Buffer<Packet>& output) {
+                             fabric::Buffer<Packet>& arrivals,
+                             std::span<fabric::Buffer<Packet>> outputs) {
     tier[std::min(plane + 1, plane_count - 1)].prefetch_state();
-    tier[plane].run_until(
-        horizon,
-        {horizon - period, window_duration_ + model_->network.full_packet_duration +
-                               model_->scenario.fabric.switch_latency},
-        arrivals[plane], output, links_, workspace.ports);
+    tier[plane].run_until(horizon, {horizon - period, arrival_duration}, arrivals, outputs, links_,
+                          workspace.ports);
   };
 
   for (std::size_t plane = 0; plane < plane_count; ++plane) {
-    run_ports(spines, plane, get_horizon(PortTier::kSpine), window_duration_,
-              workspace.spine_arrivals, workspace.downlink_arrivals[plane]);
+    fabric::Buffer<Packet>& packets = workspace.remote_packets[plane];
+    run_ports(spines, plane, get_horizon(PortTier::kSpine), window_duration_, packets,
+              {&packets, 1});
     spines[plane].mark_stripes(stripes);
     run_ports(downlinks, plane, get_horizon(PortTier::kLeafDownlink) - half_window, half_window,
-              workspace.downlink_arrivals, workspace.nic_arrivals);
+              packets, workspace.nic_arrivals);
   }
   deliver_loss_notices(start_time);
   nic_stage_.run_interval(start_time, start_time + half_window, workspace);
 
   for (std::size_t plane = 0; plane < plane_count; ++plane) {
     run_ports(downlinks, plane, get_horizon(PortTier::kLeafDownlink), half_window,
-              workspace.downlink_arrivals, workspace.nic_arrivals);
+              workspace.local_packets[plane], workspace.nic_arrivals);
     downlinks[plane].mark_stripes(stripes);
   }
   nic_stage_.run_interval(start_time + half_window, start_time + window_duration_, workspace);
-  stripes.mark_packets(nic_stage_.get_held_packets());
+  nic_stage_.mark_stripes();
 
   for (std::size_t plane = 0; plane < plane_count; ++plane) {
-    stripes.mark_packets(workspace.downlink_arrivals[plane]);
-    downlinks[plane].hold_packets(workspace.downlink_arrivals[plane]);
-    run_ports(uplinks, plane, get_horizon(PortTier::kLeafUplink), window_duration_,
-              workspace.uplink_arrivals, workspace.outbound_packets);
+    stripes.mark_packets(workspace.local_packets[plane]);
+    downlinks[plane].hold_packets(workspace.local_packets[plane]);
+    workspace.local_packets[plane].clear();
+    fabric::Buffer<Packet>& packets = workspace.remote_packets[plane];
+    run_ports(uplinks, plane, get_horizon(PortTier::kLeafUplink), window_duration_, packets,
+              {&packets, 1});
     uplinks[plane].mark_stripes(stripes);
+    workspace.batch_builder.add_packets(packets, stripes);
   }
+  workspace.batch_builder.add_packets(workspace.delayed_packets, stripes);
   links_.mark_deferred_packets();
   record_fault_events();
 }
@@ -181,10 +187,15 @@ void Leaf::select_faults(const fabric::WindowFaults& faults, Workspace& workspac
 
 void Leaf::release_deferred_packets(Workspace& workspace) {
   links_.release_deferred_packets([&](const Packet& packet, fabric::Stage stage) {
-    const std::array<fabric::Buffer<Packet>*, 4> inputs = {
-        &workspace.uplink_arrivals[packet.plane], &workspace.outbound_packets,
-        &workspace.downlink_arrivals[packet.plane], &workspace.nic_arrivals};
-    inputs[static_cast<std::size_t>(stage)]->push_back(packet);
+    if (stage == fabric::Stage::kSpine) {
+      workspace.delayed_packets.push_back(packet);
+    } else if (stage == fabric::Stage::kNic) {
+      workspace.nic_arrivals[packet.port / fabric::kNicBlockSize].push_back(packet);
+    } else {
+      get_ports(stage == fabric::Stage::kUplink ? PortTier::kLeafUplink
+                                                : PortTier::kLeafDownlink)[packet.plane]
+          .hold_packets({&packet, 1});
+    }
   });
 }
 
@@ -230,9 +241,8 @@ metrics::ResultChunk Leaf::end_step(Picoseconds next_start_time) {
 
 std::span<const Batch> Leaf::emit_batches(Workspace& workspace) {
   outbox_index_ ^= 1;
-  const std::span<const Batch> batches = workspace.batch_builder.build_batches(
-      workspace.outbound_packets, links_, nics_.get_outbox(), outboxes_[outbox_index_]);
-  workspace.outbound_packets.clear();
+  const std::span<const Batch> batches =
+      workspace.batch_builder.build_batches(links_, nics_.get_outbox(), outboxes_[outbox_index_]);
   links_.losses.clear();
   nics_.get_outbox().clear();
   links_.stripes.finish_sweep();

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <bit>
 
-#include "base/prefetch.hpp"
+#include "base/flat_array.hpp"
 
 namespace spray::engine {
 
@@ -12,9 +12,14 @@ using fabric::PacketFlags;
 
 namespace {
 
-// The NIC object, then each transport::PrefetchLevel.
-constexpr std::ptrdiff_t kPrefetchDepth = 5;
 constexpr std::int64_t kMaxPrefetchedTurnCount = 16;
+
+fabric::NicLanes make_nic_lanes(const FabricConfig& config) {
+  const std::uint32_t port_count = std::min(config.nics_per_leaf, fabric::kNicBlockSize);
+  return config.nic_ports == NicPorts::kOnePlane
+             ? fabric::NicLanes{port_count * config.plane_count, port_count}
+             : fabric::NicLanes{port_count, 0};
+}
 
 }  // namespace
 
@@ -22,156 +27,115 @@ NicStage::NicStage(fabric::LeafLinks& links, nic::LeafNics& nics,
                    const metrics::LeafRecorder& recorder, Picoseconds interval)
     : links_(&links),
       nics_(&nics),
-      recorder_(&recorder),
       ports_(*links.network, links.leaf),
-      turn_count_(static_cast<std::uint32_t>(
-          std::min(kMaxPrefetchedTurnCount, interval / links.network->full_packet_duration + 1))),
-      indices_by_slot_(links.get_slot_count()),
+      prefetch_context_{
+          .nics = &nics,
+          .recorder = &recorder,
+          .ports = &ports_,
+          .stripes = &links.stripes,
+          .turn_count = static_cast<std::uint32_t>(std::min(
+              kMaxPrefetchedTurnCount, interval / links.network->full_packet_duration + 1))},
+      lanes_(make_nic_lanes(links.network->config)),
+      blocks_(fabric::count_nic_blocks(links.network->config)),
       signals_(nics.get_nic_count()),
       wake_times_(nics.get_nic_count()) {
-  for (std::uint32_t slot = 0; slot < indices_by_slot_.size(); ++slot) {
-    indices_by_slot_[slot] = links.network->topology.get_location(links.get_slot_nic(slot)).index;
+  for (Block& block : blocks_) {
+    block.nic_indices.assign(lanes_.lane_count, kNoIndex);
+  }
+  const Topology& topology = links.network->topology;
+  for (const NicId id : topology.get_leaf_nics(links.leaf)) {
+    const NicLocation& location = topology.get_location(id);
+    const std::uint32_t lane = location.port % fabric::kNicBlockSize +
+                               std::countr_zero(location.plane_mask) * lanes_.plane_stride;
+    blocks_[location.port / fabric::kNicBlockSize].nic_indices[lane] = location.index;
   }
   refresh_deadlines();
 }
 
 void NicStage::run_interval(Picoseconds begin, Picoseconds end, Workspace& workspace) {
-  if (workspace.nic_arrivals.empty() && get_next_event_time() >= end) {
+  // Every second interval starts with the blocks that ran last, which are still in the cache.
+  const bool is_descending = begin / (end - begin) % 2 != 0;
+  for (std::size_t position = 0; position < blocks_.size(); ++position) {
+    run_block(is_descending ? blocks_.size() - 1 - position : position, begin, end, workspace);
+  }
+}
+
+void NicStage::run_block(std::size_t block_index, Picoseconds begin, Picoseconds end,
+                         Workspace& workspace) {
+  Block& block = blocks_[block_index];
+  fabric::Buffer<Packet>& arrivals = workspace.nic_arrivals[block_index];
+  if (arrivals.empty() && std::min(block.next_arrival_time, block.next_wake_time) >= end) {
     return;
   }
   const std::span<const fabric::Lane> lanes = workspace.ports.sorter.sort_packets(
-      held_, workspace.nic_arrivals,
-      fabric::NicLanes{links_->get_slot_count(), links_->get_plane_stride()},
-      {begin, end - begin + links_->network->full_packet_duration}, links_->stripes);
-  list_tasks(lanes, end, workspace);
-  for (std::ptrdiff_t position = -kPrefetchDepth; position < std::ssize(workspace.nic_tasks);
-       ++position) {
-    prefetch_tasks(position, workspace);
-    if (position >= 0) {
-      const NicTask& task = workspace.nic_tasks[position];
-      run_nic(task.nic_index, {task.arrivals, task.arrival_count}, begin, end, workspace);
-    }
-  }
-  next_wake_time_ = std::ranges::min(wake_times_);
-}
-
-void NicStage::list_tasks(std::span<const fabric::Lane> lanes, Picoseconds end,
-                          Workspace& workspace) {
+      block.held, arrivals, lanes_, {begin, end - begin + links_->network->full_packet_duration},
+      links_->stripes);
   fabric::Buffer<NicTask>& tasks = workspace.nic_tasks;
+  list_tasks(block, lanes, end, tasks);
+  for (std::ptrdiff_t position = -NicPrefetcher::kDepth; position < std::ssize(tasks); ++position) {
+    workspace.nic_prefetcher.prefetch_tasks(prefetch_context_, tasks, position);
+    if (position >= 0) {
+      run_nic(tasks[position], begin, end, workspace);
+      block.next_wake_time = std::min(block.next_wake_time, wake_times_[tasks[position].nic_index]);
+    }
+  }
+}
+
+void NicStage::list_tasks(Block& block, std::span<const fabric::Lane> lanes, Picoseconds end,
+                          fabric::Buffer<NicTask>& tasks) const {
   tasks.clear();
-  workspace.arriving_stripes[0].clear();
-  workspace.arriving_stripes[1].clear();
-  std::vector<std::uint8_t>& has_arrivals = workspace.nic_flags;
-  has_arrivals.assign(wake_times_.size(), 0);
-  next_arrival_time_ = kNever;
-  for (const fabric::Lane& lane : lanes) {
-    const std::span<const Packet> packets(lane.packets, lane.count);
-    const auto later_packets =
-        std::find_if(packets.rbegin(), packets.rend(), [&](const Packet& packet) {
-          return fabric::get_key_time(packet.key, end) < end;
-        }).base();
-    if (later_packets != packets.end()) {
-      next_arrival_time_ =
-          std::min(next_arrival_time_, fabric::get_key_time(later_packets->key, end));
-      held_.append({later_packets, packets.end()});
+  block.next_arrival_time = kNever;
+  block.next_wake_time = kNever;
+  for (std::uint32_t lane = 0; lane < lanes_.lane_count; ++lane) {
+    NicTask task{.nic_index = block.nic_indices[lane], .arrival_count = 0, .arrivals = nullptr};
+    if (!lanes.empty() && lanes.front().index == lane) {
+      const std::span<const Packet> packets(lanes.front().packets, lanes.front().count);
+      lanes = lanes.subspan(1);
+      const auto last_packet = std::find_if(
+          packets.rbegin(), packets.rend(),
+          [&](const Packet& packet) { return fabric::get_key_time(packet.key, end) < end; });
+      task.arrivals = packets.data();
+      task.arrival_count = static_cast<std::uint32_t>(packets.rend() - last_packet);
+      if (const auto later_packets = packets.subspan(task.arrival_count); !later_packets.empty()) {
+        block.next_arrival_time =
+            std::min(block.next_arrival_time, fabric::get_key_time(later_packets.front().key, end));
+        block.held.append(later_packets);
+      }
     }
-    if (const auto count = static_cast<std::uint32_t>(later_packets - packets.begin());
-        count != 0) {
-      tasks.push_back({indices_by_slot_[lane.index], count, lane.packets, {}, {}});
-      has_arrivals[indices_by_slot_[lane.index]] = 1;
+    if (task.nic_index == kNoIndex) {
+      continue;
     }
-  }
-  for (std::uint32_t index = 0; index < wake_times_.size(); ++index) {
-    if (wake_times_[index] < end && has_arrivals[index] == 0) {
-      tasks.push_back({index, 0, nullptr, {}, {}});
+    if (task.arrival_count != 0 || wake_times_[task.nic_index] < end) {
+      tasks.push_back(task);
+    } else {
+      block.next_wake_time = std::min(block.next_wake_time, wake_times_[task.nic_index]);
     }
   }
 }
 
-void NicStage::list_stripes(NicTask& task, Workspace& workspace) {
-  fabric::Buffer<Packet>& first_members = workspace.first_members;
-  first_members.clear();
-  Packet* first_member = first_members.reserve_tail(task.arrival_count);
-  std::uint32_t* const recent_stripes = workspace.recent_stripes.data();
-  for (const Packet& packet : std::span(task.arrivals, task.arrival_count)) {
-    const std::uint32_t stripe = packet.stripe;
-    *first_member = packet;
-    first_member +=
-        std::exchange(recent_stripes[stripe % Workspace::kRecentStripeCount], stripe) != stripe ? 1
-                                                                                                : 0;
+Picoseconds NicStage::get_next_event_time() const {
+  Picoseconds time = kNever;
+  for (const Block& block : blocks_) {
+    time = std::min({time, block.next_arrival_time, block.next_wake_time});
   }
-  first_members.set_end(first_member);
-  for (std::size_t is_control = 0; is_control < 2; ++is_control) {
-    task.stripe_offsets[is_control] =
-        static_cast<std::uint32_t>(workspace.arriving_stripes[is_control].size());
-  }
-  for (const Packet& packet : first_members) {
-    workspace.arriving_stripes[packet.flags / PacketFlags::kControl % 2].push_back(packet.stripe);
-  }
-  for (std::size_t is_control = 0; is_control < 2; ++is_control) {
-    task.stripe_counts[is_control] =
-        static_cast<std::uint32_t>(workspace.arriving_stripes[is_control].size()) -
-        task.stripe_offsets[is_control];
-  }
+  return time;
 }
 
-[[gnu::flatten]] void NicStage::prefetch_tasks(std::ptrdiff_t position,
-                                               Workspace& workspace) const {
-  const auto find_task = [&](std::ptrdiff_t distance) {
-    const auto index = static_cast<std::size_t>(position + distance);
-    return index < workspace.nic_tasks.size() ? &workspace.nic_tasks[index] : nullptr;
-  };
-  const fabric::StripeTable& stripes = links_->stripes;
-  const auto get_stripes = [&](const NicTask& task, std::size_t is_control) {
-    const fabric::Buffer<std::uint32_t>& indices = workspace.arriving_stripes[is_control];
-    return std::span(indices.begin() + task.stripe_offsets[is_control],
-                     task.stripe_counts[is_control]);
-  };
-
-  using enum transport::PrefetchLevel;
-  const auto prefetch_control_state = [&](const NicTask& task, transport::PrefetchLevel level) {
-    const transport::Endpoint& endpoint = nics_->get_nic(task.nic_index).get_endpoint();
-    for (const std::uint32_t stripe : get_stripes(task, 1)) {
-      endpoint.prefetch_packet_state(level, stripes.get_stripe(stripe).header);
-    }
-    endpoint.prefetch_state(level, turn_count_);
-  };
-
-  if (const NicTask* task = find_task(1)) {
-    prefetch_control_state(*task, kWindows);
-  }
-  if (const NicTask* task = find_task(2)) {
-    prefetch_control_state(*task, kDependents);
-  }
-  if (const NicTask* task = find_task(3)) {
-    const nic::SimulatedNic& nic = nics_->get_nic(task->nic_index);
-    for (const std::uint32_t stripe : get_stripes(*task, 0)) {
-      nic.prefetch_state(stripes.get_stripe(stripe).header);
-    }
-    prefetch_control_state(*task, kRecords);
-  }
-  if (NicTask* task = find_task(4)) {
-    nics_->get_nic(task->nic_index).get_endpoint().prefetch_state(kQueues, turn_count_);
-    list_stripes(*task, workspace);
-    for (std::size_t is_control = 0; is_control < 2; ++is_control) {
-      std::ranges::for_each(get_stripes(*task, is_control), [&](std::uint32_t stripe) {
-        prefetch_line(&stripes.get_stripe(stripe));
-      });
-    }
-  }
-  if (const NicTask* task = find_task(kPrefetchDepth)) {
-    prefetch_object(nics_->get_nic(task->nic_index));
-    prefetch_elements(std::span(task->arrivals, task->arrival_count));
-    ports_.prefetch_ports(task->nic_index);
-    recorder_->prefetch_receiver(task->nic_index);
+void NicStage::mark_stripes() {
+  for (const Block& block : blocks_) {
+    links_->stripes.mark_packets(block.held);
   }
 }
 
 void NicStage::refresh_deadlines() {
-  next_wake_time_ = kNever;
-  for (std::uint32_t index = 0; index < wake_times_.size(); ++index) {
-    wake_times_[index] = get_wake_time(index);
-    next_wake_time_ = std::min(next_wake_time_, wake_times_[index]);
+  for (Block& block : blocks_) {
+    block.next_wake_time = kNever;
+    for (const std::uint32_t index : block.nic_indices) {
+      if (index != kNoIndex) {
+        wake_times_[index] = get_wake_time(index);
+        block.next_wake_time = std::min(block.next_wake_time, wake_times_[index]);
+      }
+    }
   }
 }
 
@@ -189,8 +153,10 @@ inline Picoseconds NicStage::get_wake_time(std::uint32_t index) const {
   return signal_time < deadline && nic.get_transport_deadline() != kNever ? signal_time : deadline;
 }
 
-void NicStage::run_nic(std::uint32_t index, std::span<const Packet> arrivals, Picoseconds begin,
-                       Picoseconds end, Workspace& workspace) {
+void NicStage::run_nic(const NicTask& task, Picoseconds begin, Picoseconds end,
+                       Workspace& workspace) {
+  const std::uint32_t index = task.nic_index;
+  const std::span<const Packet> arrivals = task.get_arrivals();
   nic::SimulatedNic& nic = nics_->get_nic(index);
   const fabric::StripeTable& stripes = links_->stripes;
   Picoseconds wake_time = std::max(wake_times_[index], begin);
@@ -204,8 +170,7 @@ void NicStage::run_nic(std::uint32_t index, std::span<const Packet> arrivals, Pi
       update_signals(index, now);
     }
     const transport::Stripe& stripe = stripes.get_stripe(packet.stripe);
-    data_count += (stripe.header.kind == transport::PacketKind::kData ? 1 : 0) &
-                  ((packet.flags & PacketFlags::kTrimmed) == 0 ? 1 : 0);
+    data_count += (packet.flags & (PacketFlags::kControl | PacketFlags::kTrimmed)) == 0 ? 1 : 0;
     if ((packet.flags & PacketFlags::kHasAttachment) == 0) [[likely]] {
       nic.handle_packet(stripe, fabric::get_member(stripe.header, packet), now);
     } else {
@@ -236,7 +201,7 @@ Picoseconds NicStage::run_timers(std::uint32_t index, Picoseconds wake_time, Pic
                           .nic_index = index,
                           .now = now,
                           .has_real_payload = nic::has_real_payload(stripe)},
-                         nic, *links_, workspace.uplink_arrivals, workspace.downlink_arrivals);
+                         nic, *links_, workspace.remote_packets, workspace.local_packets);
     }
     wake_time = get_wake_time(index);
     SPRAY_CHECK(wake_time > now);

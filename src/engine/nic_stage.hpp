@@ -21,11 +21,14 @@ class NicStage {
   NicStage(fabric::LeafLinks& links, nic::LeafNics& nics, const metrics::LeafRecorder& recorder,
            Picoseconds interval);
 
+  NicStage(const NicStage&) = delete;
+  NicStage& operator=(const NicStage&) = delete;
+
   // Call whenever `links.window_faults` has changed.
   void begin_window() { ports_.begin_window(*links_); }
 
   // Runs every event in [`begin`, `end`). Takes `workspace.nic_arrivals`, and appends the packets
-  // that the NICs send to the arrivals of the uplinks and downlinks.
+  // that the NICs send to `workspace.remote_packets` and `workspace.local_packets`.
   void run_interval(Picoseconds begin, Picoseconds end, Workspace& workspace);
 
   // Call after anything but this stage has changed a NIC's deadline.
@@ -33,16 +36,17 @@ class NicStage {
   // Makes each NIC look its link signals up again, because the faults may have changed.
   void invalidate_signals();
 
-  [[nodiscard]] Picoseconds get_next_event_time() const {
-    return std::min(next_wake_time_, next_arrival_time_);
-  }
+  [[nodiscard]] Picoseconds get_next_event_time() const;
   [[nodiscard]] Picoseconds get_committed_time() const { return ports_.get_committed_time(); }
-  [[nodiscard]] std::span<const fabric::Packet> get_held_packets() const { return held_; }
+  void mark_stripes();
 
   // After reading, call invalidate_signals.
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(ports_, held_, next_arrival_time_, signals_);
+    archive(ports_, signals_);
+    for (Block& block : blocks_) {
+      archive(block.held, block.next_arrival_time);
+    }
   }
 
  private:
@@ -51,15 +55,21 @@ class NicStage {
     std::uint64_t down_planes = 0;  // As the NIC was last told.
   };
 
+  // The NICs on fabric::kNicBlockSize consecutive downlinks.
+  struct Block {
+    fabric::Buffer<fabric::Packet> held;  // Arrivals after the last interval.
+    Picoseconds next_arrival_time = kNever;
+    Picoseconds next_wake_time = kNever;
+    std::vector<std::uint32_t> nic_indices;  // By lane; kNoIndex where no NIC is attached.
+  };
+
   [[nodiscard]] Picoseconds get_wake_time(std::uint32_t index) const;
+  void run_block(std::size_t block_index, Picoseconds begin, Picoseconds end, Workspace& workspace);
   // Holds the arrivals from `end` on, and lists the NICs with an earlier arrival or deadline.
-  void list_tasks(std::span<const fabric::Lane> lanes, Picoseconds end, Workspace& workspace);
-  // Lists the stripes of the arrivals of `task`, mostly once each.
-  static void list_stripes(NicTask& task, Workspace& workspace);
-  // Prefetches one level of state for each of the tasks that follow `position`.
-  void prefetch_tasks(std::ptrdiff_t position, Workspace& workspace) const;
-  void run_nic(std::uint32_t index, std::span<const fabric::Packet> arrivals, Picoseconds begin,
-               Picoseconds end, Workspace& workspace);
+  // Leaves those NICs out of the block's next wake time.
+  void list_tasks(Block& block, std::span<const fabric::Lane> lanes, Picoseconds end,
+                  fabric::Buffer<NicTask>& tasks) const;
+  void run_nic(const NicTask& task, Picoseconds begin, Picoseconds end, Workspace& workspace);
   // Returns the next wake time.
   Picoseconds run_timers(std::uint32_t index, Picoseconds wake_time, Picoseconds end,
                          Workspace& workspace);
@@ -69,13 +79,10 @@ class NicStage {
 
   fabric::LeafLinks* links_;
   nic::LeafNics* nics_;
-  const metrics::LeafRecorder* recorder_;
   fabric::NicPortGroup ports_;
-  fabric::Buffer<fabric::Packet> held_;  // Arrivals after the last interval.
-  Picoseconds next_arrival_time_ = kNever;
-  Picoseconds next_wake_time_ = kNever;
-  std::uint32_t turn_count_;  // Stripes that a NIC sends in one interval at line rate.
-  std::vector<std::uint32_t> indices_by_slot_;
+  NicPrefetcher::Context prefetch_context_;
+  fabric::NicLanes lanes_;
+  std::vector<Block> blocks_;
   std::vector<SignalState> signals_;     // By NIC index.
   std::vector<Picoseconds> wake_times_;  // By NIC index.
 };

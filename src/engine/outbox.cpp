@@ -11,19 +11,43 @@ using fabric::Packet;
 
 constexpr std::ptrdiff_t kPrefetchDistance = 16;
 
-std::span<const Batch> BatchBuilder::build_batches(std::span<const Packet> packets,
-                                                   fabric::LeafLinks& links,
+void BatchBuilder::add_packets(fabric::Buffer<Packet>& packets,
+                               const fabric::StripeTable& stripes) {
+  if (packets.empty()) {
+    return;
+  }
+  stripe_uses_.resize(std::max(stripe_uses_.size(), stripes.get_capacity()));
+  StripeUse* const uses = stripe_uses_.data();
+  if (inputs_.empty() &&
+      packets.size() * kCacheLineSize > stripes.get_capacity() * sizeof(StripeUse)) {
+    prefetch_bytes(uses, stripes.get_capacity() * sizeof(StripeUse));
+  }
+  inputs_.push_back(&packets);
+  packet_count_ += packets.size();
+  std::uint32_t* used_stripe = used_stripes_.reserve_tail(packets.size());
+  for (const Packet& packet : packets) {
+    const std::uint32_t stripe = packet.stripe;
+    *used_stripe = stripe;
+    used_stripe += uses[stripe].packet++ == 0 ? 1 : 0;
+    if ((packet.flags & fabric::PacketFlags::kHasAttachment) != 0) [[unlikely]] {
+      attached_packets_.push_back(packet);
+    }
+  }
+  used_stripes_.set_end(used_stripe);
+}
+
+std::span<const Batch> BatchBuilder::build_batches(fabric::LeafLinks& links,
                                                    std::span<const nic::LeafMessage> messages,
                                                    Outbox& outbox) {
   batches_.clear();
-  if (packets.empty() && links.losses.empty() && messages.empty()) {
+  if (inputs_.empty() && links.losses.empty() && messages.empty()) {
     return batches_;
   }
   const auto get_destination_leaf = [&](const fabric::LossEvent& loss) {
     return links.network->topology.get_location(loss.notice.header.destination).leaf;
   };
   used_destination_words_.assign(destinations_.size() / 64 + 1, 0);
-  count_packets(packets, links.stripes);
+  count_stripes(links.stripes);
   for (const fabric::LossEvent& loss : links.losses) {
     ++touch_destination(get_destination_leaf(loss)).loss_notice;
   }
@@ -32,13 +56,13 @@ std::span<const Batch> BatchBuilder::build_batches(std::span<const Packet> packe
   }
 
   outbox.stripes.resize(used_stripes_.size());
-  outbox.packets.resize(packets.size());
+  outbox.packets.resize(std::exchange(packet_count_, 0));
   outbox.attachments.resize(attached_packets_.size());
   outbox.loss_notices.resize(links.losses.size());
   outbox.messages.resize(messages.size());
   lay_out_batches(links.leaf, outbox);
 
-  copy_packets(packets, links.stripes, outbox);
+  copy_packets(links.stripes, outbox);
   for (const fabric::LossEvent& loss : links.losses) {
     outbox.loss_notices[destinations_[get_destination_leaf(loss)].loss_notice++] = loss.notice;
   }
@@ -56,25 +80,9 @@ BatchBuilder::Destination& BatchBuilder::touch_destination(std::uint32_t leaf) {
   return destinations_[leaf];
 }
 
-void BatchBuilder::count_packets(std::span<const Packet> packets,
-                                 const fabric::StripeTable& stripes) {
-  stripe_uses_.resize(std::max(stripe_uses_.size(), stripes.get_capacity()));
-  StripeUse* const uses = stripe_uses_.data();
-  stripes.prefetch_targets();
-  prefetch_bytes(uses, stripes.get_capacity() * sizeof(StripeUse));
-  used_stripes_.clear();
-  attached_packets_.clear();
-  std::uint32_t* used_stripe = used_stripes_.reserve_tail(packets.size());
-  for (const Packet& packet : packets) {
-    prefetch_ahead(&packet);
-    *used_stripe = packet.stripe;
-    used_stripe += uses[packet.stripe].packet++ == 0 ? 1 : 0;
-    if ((packet.flags & fabric::PacketFlags::kHasAttachment) != 0) [[unlikely]] {
-      attached_packets_.push_back(packet);
-    }
-  }
-  used_stripes_.set_end(used_stripe);
-
+void BatchBuilder::count_stripes(const fabric::StripeTable& stripes) {
+  const StripeUse* const uses = stripe_uses_.data();
+  stripes.prefetch_targets(used_stripes_.size());
   const std::uint32_t* const targets = stripes.get_targets();
   for (const std::uint32_t stripe : used_stripes_) {
     Destination& destination = touch_destination(targets[stripe]);
@@ -110,8 +118,7 @@ void BatchBuilder::lay_out_batches(std::uint32_t source_leaf, Outbox& outbox) {
   }
 }
 
-void BatchBuilder::copy_packets(std::span<const Packet> packets, fabric::StripeTable& stripes,
-                                Outbox& outbox) {
+void BatchBuilder::copy_packets(fabric::StripeTable& stripes, Outbox& outbox) {
   StripeUse* const uses = stripe_uses_.data();
   const std::uint32_t* const targets = stripes.get_targets();
   prefetch_elements(outbox.stripes);
@@ -128,13 +135,16 @@ void BatchBuilder::copy_packets(std::span<const Packet> packets, fabric::StripeT
 
   prefetch_elements(outbox.packets);
   Packet* const output = outbox.packets.begin();
-  for (const Packet& packet : packets) {
-    prefetch_ahead(&packet);
-    StripeUse& use = uses[packet.stripe];
-    const std::uint32_t batch_index = use.batch_index;
-    Packet& copy = output[use.packet++];
-    copy = packet;
-    copy.stripe = batch_index;
+  for (fabric::Buffer<Packet>* packets : inputs_) {
+    for (const Packet& packet : *packets) {
+      prefetch_ahead(&packet);
+      StripeUse& use = uses[packet.stripe];
+      const std::uint32_t batch_index = use.batch_index;
+      Packet& copy = output[use.packet++];
+      copy = packet;
+      copy.stripe = batch_index;
+    }
+    packets->clear();
   }
   for (const Packet& packet : attached_packets_) {
     fabric::Attachment& attachment =
@@ -145,6 +155,9 @@ void BatchBuilder::copy_packets(std::span<const Packet> packets, fabric::StripeT
   for (const std::uint32_t stripe : used_stripes_) {
     uses[stripe].packet = 0;
   }
+  inputs_.clear();
+  used_stripes_.clear();
+  attached_packets_.clear();
 }
 
 }  // namespace spray::engine

@@ -25,10 +25,13 @@ class BatchBuilder {
  public:
   explicit BatchBuilder(std::uint32_t leaf_count) : destinations_(leaf_count) {}
 
-  // Overwrites `outbox` with `packets`, the losses of `links` and `messages`. Returns the batches
-  // in ascending order of destination; the span is valid until the next call.
-  std::span<const Batch> build_batches(std::span<const fabric::Packet> packets,
-                                       fabric::LeafLinks& links,
+  // Counts `packets` while they are in the cache. The next build_batches takes them and clears
+  // them.
+  void add_packets(fabric::Buffer<fabric::Packet>& packets, const fabric::StripeTable& stripes);
+
+  // Overwrites `outbox` with the added packets, the losses of `links` and `messages`. Returns the
+  // batches in ascending order of destination; the span is valid until the next call.
+  std::span<const Batch> build_batches(fabric::LeafLinks& links,
                                        std::span<const nic::LeafMessage> messages, Outbox& outbox);
 
  private:
@@ -48,11 +51,12 @@ class BatchBuilder {
   };
 
   Destination& touch_destination(std::uint32_t leaf);
-  void count_packets(std::span<const fabric::Packet> packets, const fabric::StripeTable& stripes);
+  void count_stripes(const fabric::StripeTable& stripes);
   void lay_out_batches(std::uint32_t source_leaf, Outbox& outbox);
-  void copy_packets(std::span<const fabric::Packet> packets, fabric::StripeTable& stripes,
-                    Outbox& outbox);
+  void copy_packets(fabric::StripeTable& stripes, Outbox& outbox);
 
+  std::vector<fabric::Buffer<fabric::Packet>*> inputs_;
+  std::size_t packet_count_ = 0;
   std::vector<Destination> destinations_;  // By leaf; all zero between calls.
   std::vector<std::uint64_t> used_destination_words_;
   std::vector<StripeUse> stripe_uses_;  // By index in the leaf's StripeTable.

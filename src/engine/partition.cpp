@@ -36,7 +36,7 @@ struct Mailbox {
 };
 
 struct alignas(64) ThreadState {
-  ThreadState(std::uint32_t leaf_count, std::size_t slot_count) : workspace(leaf_count) {
+  ThreadState(const Topology& topology, std::size_t slot_count) : workspace(topology) {
     for (Mailbox& mailbox : mailboxes) {
       mailbox.batches.resize(slot_count);
     }
@@ -104,7 +104,7 @@ Partition::Implementation::Implementation(const Model& shared_model,
           std::max<std::size_t>(1, std::min<std::size_t>(thread_count, leaves.size())))) {
   threads.reserve(pool.get_thread_count());
   for (std::uint32_t thread = 0; thread < pool.get_thread_count(); ++thread) {
-    threads.emplace_back(model->topology.get_leaf_count(), slots.size());
+    threads.emplace_back(model->topology, slots.size());
   }
   std::vector<std::uint32_t> sorted_leaves(leaves.begin(), leaves.end());
   std::ranges::sort(sorted_leaves);
@@ -158,8 +158,9 @@ bool Partition::Implementation::queue_leaves(const RoundCommand& command) {
     return slots[slot].duration * queued_slots.size() < expected_duration * 5 / 4;
   });
   std::ranges::sort(long_slots, {}, [&](std::uint32_t slot) { return slots[slot].duration; });
-  for (auto slot = queued_slots.rbegin(); slot != queued_slots.rend(); ++slot) {
-    pool.add_task(*slot, get_home_thread(*slot));
+  std::ranges::reverse(queued_slots);
+  for (const std::uint32_t slot : queued_slots) {
+    pool.add_task(slot, get_home_thread(slot));
   }
   return !skips_idle_leaves || expected_duration >= kMinParallelDuration;
 }

@@ -74,12 +74,6 @@ class LeafLinks {
 
   // The link of downlink or spine index `port`.
   [[nodiscard]] Link get_link(Hop hop, std::uint32_t plane, std::uint32_t port) const;
-  // Numbers the NICs by attachment: `port + plane * get_plane_stride()` is a NIC's slot.
-  [[nodiscard]] std::uint32_t get_plane_stride() const { return plane_stride_; }
-  [[nodiscard]] std::uint32_t get_slot_count() const {
-    return static_cast<std::uint32_t>(nics_by_slot_.size());
-  }
-  [[nodiscard]] NicId get_slot_nic(std::uint32_t slot) const { return nics_by_slot_[slot]; }
 
   [[nodiscard]] std::uint32_t get_wire_size(const Packet& packet) const {
     if ((packet.flags & PacketFlags::kFullSize) != 0) {
@@ -162,7 +156,7 @@ class LeafLinks {
   void trace_packet(const Packet& packet, HopEvent event) const;
 
   std::uint32_t plane_stride_;
-  std::vector<NicId> nics_by_slot_;
+  std::vector<NicId> nics_by_slot_;       // By downlink, plus `plane_stride_` times the plane.
   std::vector<DeferredPacket> deferred_;  // A min-heap by time.
 };
 

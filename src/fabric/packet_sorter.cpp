@@ -30,6 +30,24 @@ constexpr OrderKey kSentinelDistance = OrderKey{1} << 62;
   return distance < kMaxInsertionDistance;
 }
 
+// Calls `visit` with each of `packets`. On the way it loads as many packets from `output` on, in
+// address order, which a later pass writes at random.
+template <typename Visitor>
+[[gnu::always_inline]] inline void visit_packets(std::span<const Packet> packets,
+                                                 const Packet* output, Visitor visit) {
+  constexpr std::size_t kLineSize = kCacheLineSize / sizeof(Packet);
+  const Packet* packet = packets.data();
+  for (const Packet* const end = packet + packets.size() / kLineSize * kLineSize; packet != end;
+       packet += kLineSize, output += kLineSize) {
+    prefetch_ahead(packet);
+    prefetch_line(output);
+    for (std::size_t index = 0; index < kLineSize; ++index) {
+      visit(packet[index]);
+    }
+  }
+  std::for_each(packet, packets.data() + packets.size(), visit);
+}
+
 }  // namespace
 
 template <typename Layout>
@@ -42,13 +60,8 @@ std::span<const Lane> PacketSorter::sort_packets(Buffer<Packet>& held, Buffer<Pa
   lane_sizes_.resize(layout.lane_count);
   lane_ends_.resize(layout.lane_count);
   std::uint32_t* const lane_sizes = lane_sizes_.begin();
-  // Each pass loads, in address order, the lines that a later one writes at random.
-  const Packet* const by_lane_tail = by_lane_.end() - held.size();
-  for (std::size_t index = 0; index < held.size(); ++index) {
-    prefetch_ahead(&held[index]);
-    prefetch_line(by_lane_tail + index);
-    ++lane_sizes[layout.get_lane(held[index])];
-  }
+  visit_packets(held, by_lane_.end() - held.size(),
+                [=](const Packet& packet) { ++lane_sizes[layout.get_lane(packet)]; });
   sort_by_time(fresh, layout, range);
 
   lanes_.clear();
@@ -87,18 +100,15 @@ void PacketSorter::sort_by_time(std::span<const Packet> packets, Layout layout, 
   std::uint32_t* const bucket_offsets = bucket_offsets_.begin();
   std::uint32_t* const lane_sizes = lane_sizes_.begin();
   Packet* const by_time = by_time_.begin();
-  for (std::size_t index = 0; index < packets.size(); ++index) {
-    prefetch_ahead(&packets[index]);
-    prefetch_line(by_time + index);
-    ++bucket_offsets[get_bucket(packets[index])];
-    ++lane_sizes[layout.get_lane(packets[index])];
-  }
+  visit_packets(packets, by_time, [=](const Packet& packet) {
+    const std::uint32_t lane = layout.get_lane(packet);
+    ++bucket_offsets[get_bucket(packet)];
+    ++lane_sizes[lane];
+  });
   std::exclusive_scan(bucket_offsets, bucket_offsets_.end(), bucket_offsets, 0U);
-  const Packet* const by_lane = by_lane_.begin();
-  for (std::size_t index = 0; index < packets.size(); ++index) {
-    prefetch_line(by_lane + index);
-    by_time[bucket_offsets[get_bucket(packets[index])]++] = packets[index];
-  }
+  visit_packets(packets, by_lane_.begin(), [=](const Packet& packet) {
+    by_time[bucket_offsets[get_bucket(packet)]++] = packet;
+  });
 }
 
 template <typename Layout>

@@ -27,13 +27,21 @@ struct PortLanes {
   }
 };
 
-// One lane for each NIC slot (LeafLinks::get_plane_stride).
+// The NICs on this many consecutive downlinks take their arrivals together, which keeps the sort
+// inside the L2 cache.
+inline constexpr std::uint32_t kNicBlockSize = 32;
+
+inline std::uint32_t count_nic_blocks(const FabricConfig& config) {
+  return (config.nics_per_leaf + kNicBlockSize - 1) / kNicBlockSize;
+}
+
+// One lane for each NIC of a block. `plane_stride` is 0 unless each NIC has one plane.
 struct NicLanes {
   std::uint32_t lane_count;
   std::uint32_t plane_stride;
 
   [[nodiscard]] std::uint32_t get_lane(const Packet& packet) const {
-    return packet.port + packet.plane * plane_stride;
+    return packet.port % kNicBlockSize + packet.plane * plane_stride;
   }
 };
 

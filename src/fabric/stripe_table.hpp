@@ -35,7 +35,12 @@ class StripeTable {
     return entries_[index].stripe;
   }
   [[nodiscard]] const std::uint32_t* get_targets() const { return targets_.data(); }
-  void prefetch_targets() const { prefetch_elements(targets_); }
+  // Loads the targets in address order, if `read_count` reads at random would touch most lines.
+  void prefetch_targets(std::size_t read_count) const {
+    if (read_count * kCacheLineSize > targets_.size() * sizeof(std::uint32_t)) {
+      prefetch_elements(targets_);
+    }
+  }
   [[nodiscard]] std::size_t get_capacity() const { return entries_.size(); }
 
   // Returns the attachment of `packet`, after giving it one, and its own stripe, if it had none.

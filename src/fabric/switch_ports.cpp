@@ -33,7 +33,8 @@ SwitchPorts::SwitchPorts(const Network& network, Hop hop, std::uint32_t plane)
       ports_(is_nic_hop(hop) ? network.config.nics_per_leaf : network.config.spine_count) {}
 
 void SwitchPorts::run_until(Picoseconds horizon, TimeRange range, Buffer<Packet>& arrivals,
-                            Buffer<Packet>& output, LeafLinks& links, PortWorkspace& workspace) {
+                            std::span<Buffer<Packet>> outputs, LeafLinks& links,
+                            PortWorkspace& workspace) {
   if (arrivals.empty() && next_event_time_ >= horizon) {
     return;
   }
@@ -45,17 +46,18 @@ void SwitchPorts::run_until(Picoseconds horizon, TimeRange range, Buffer<Packet>
   links.select_plane_faults(hop_, plane_, workspace.plane_faults);
   workspace.link_faults.clear();
   if (hop_ == Hop::kLeafToSpine) {
-    run_lanes<Hop::kLeafToSpine>(lanes, horizon, output, links, workspace);
+    run_lanes<Hop::kLeafToSpine>(lanes, horizon, outputs, links, workspace);
   } else if (hop_ == Hop::kSpineToLeaf) {
-    run_lanes<Hop::kSpineToLeaf>(lanes, horizon, output, links, workspace);
+    run_lanes<Hop::kSpineToLeaf>(lanes, horizon, outputs, links, workspace);
   } else {
-    run_lanes<Hop::kLeafToNic>(lanes, horizon, output, links, workspace);
+    run_lanes<Hop::kLeafToNic>(lanes, horizon, outputs, links, workspace);
   }
 }
 
 template <Hop kHop>
 void SwitchPorts::run_lanes(std::span<const Lane> lanes, Picoseconds horizon,
-                            Buffer<Packet>& output, LeafLinks& links, PortWorkspace& workspace) {
+                            std::span<Buffer<Packet>> outputs, LeafLinks& links,
+                            PortWorkspace& workspace) {
   const auto make_uniform_port = [&] {
     return UniformPort<kHop>(links, plane_, ecn_multiplier_, horizon, counters_.peak_queue_size);
   };
@@ -66,6 +68,7 @@ void SwitchPorts::run_lanes(std::span<const Lane> lanes, Picoseconds horizon,
   for (const Lane* lane = lanes.data(); lane != lanes_end;) {
     const std::uint32_t port_index = lane->index / 2;
     Port& port = ports_[port_index];
+    Buffer<Packet>& output = outputs[kHop == Hop::kLeafToNic ? port_index / kNicBlockSize : 0];
     PortArrivals arrivals = take_port_lanes(lane, lanes_end);
     if (has_faults) {
       links.select_link_faults(workspace.plane_faults, links.get_link(kHop, plane_, port_index),
@@ -102,10 +105,9 @@ void SwitchPorts::run_lanes(std::span<const Lane> lanes, Picoseconds horizon,
   next_event_time_ = next_event_time;
 }
 
-void SwitchPorts::hold_packets(Buffer<Packet>& arrivals) {
+void SwitchPorts::hold_packets(std::span<const Packet> arrivals) {
   if (!arrivals.empty()) {
     unsorted_.append(arrivals);
-    arrivals.clear();
     next_event_time_ = Picoseconds{0};
   }
 }

@@ -33,9 +33,10 @@ class SwitchPorts {
 
   // Takes `arrivals`, which are mostly in `range`, and commits every transmission that starts
   // before `horizon`. Every packet that arrives before `horizon` must be known. Appends the
-  // departures to `output`.
+  // departures to `outputs`: one buffer, which may be `arrivals`, or for downlinks one for each
+  // block of NICs.
   void run_until(Picoseconds horizon, TimeRange range, Buffer<Packet>& arrivals,
-                 Buffer<Packet>& output, LeafLinks& links, PortWorkspace& workspace);
+                 std::span<Buffer<Packet>> outputs, LeafLinks& links, PortWorkspace& workspace);
 
   // Starts loading what the next run reads, unless the ports are idle.
   void prefetch_state() const {
@@ -46,7 +47,7 @@ class SwitchPorts {
   }
 
   // Takes `arrivals` for the next run.
-  void hold_packets(Buffer<Packet>& arrivals);
+  void hold_packets(std::span<const Packet> arrivals);
 
   // A run with a horizon up to this time and no arrivals does nothing.
   [[nodiscard]] Picoseconds get_next_event_time() const { return next_event_time_; }
@@ -63,8 +64,8 @@ class SwitchPorts {
 
  private:
   template <Hop kHop>
-  void run_lanes(std::span<const Lane> lanes, Picoseconds horizon, Buffer<Packet>& output,
-                 LeafLinks& links, PortWorkspace& workspace);
+  void run_lanes(std::span<const Lane> lanes, Picoseconds horizon,
+                 std::span<Buffer<Packet>> outputs, LeafLinks& links, PortWorkspace& workspace);
 
   Picoseconds next_event_time_ = kNever;
   Hop hop_;

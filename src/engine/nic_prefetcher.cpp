@@ -1,0 +1,71 @@
+#include "engine/nic_prefetcher.hpp"
+
+#include <utility>
+
+#include "base/prefetch.hpp"
+
+namespace spray::engine {
+
+void NicPrefetcher::list_stripes(const NicTask& task, StripeLists& lists) {
+  lists.data.clear();
+  lists.control.clear();
+  std::uint32_t* data = lists.data.reserve_tail(task.arrival_count);
+  std::uint32_t* control = lists.control.reserve_tail(task.arrival_count);
+  for (const fabric::Packet& packet : task.get_arrivals()) {
+    const std::uint32_t stripe = packet.stripe;
+    const unsigned is_control = packet.flags / fabric::PacketFlags::kControl % 2;
+    const unsigned is_new =
+        std::exchange(recent_stripes_[stripe % kRecentStripeCount], stripe) != stripe ? 1 : 0;
+    *data = stripe;
+    *control = stripe;
+    data += is_new & ~is_control;
+    control += is_control;
+  }
+  lists.data.set_end(data);
+  lists.control.set_end(control);
+}
+
+[[gnu::flatten]] void NicPrefetcher::prefetch_tasks(const Context& context,
+                                                    std::span<const NicTask> tasks,
+                                                    std::ptrdiff_t position) {
+  using transport::PrefetchLevel;
+  const auto visit_task = [&](std::ptrdiff_t distance, auto visit) {
+    if (const auto index = static_cast<std::size_t>(position + distance); index < tasks.size()) {
+      visit(tasks[index], context.nics->get_nic(tasks[index].nic_index), lists_[index % kRingSize]);
+    }
+  };
+  const auto prefetch_level = [&](std::ptrdiff_t distance, PrefetchLevel level) {
+    visit_task(distance, [&](const NicTask&, const nic::SimulatedNic& nic,
+                             const StripeLists& lists) {
+      for (const std::uint32_t stripe : lists.control) {
+        nic.get_endpoint().prefetch_packet_state(level, context.stripes->get_stripe(stripe).header);
+      }
+      nic.get_endpoint().prefetch_state(level, context.turn_count);
+    });
+  };
+
+  prefetch_level(1, PrefetchLevel::kWindows);
+  prefetch_level(2, PrefetchLevel::kDependents);
+  prefetch_level(3, PrefetchLevel::kRecords);
+  visit_task(3, [&](const NicTask&, const nic::SimulatedNic& nic, const StripeLists& lists) {
+    for (const std::uint32_t stripe : lists.data) {
+      nic.prefetch_state(context.stripes->get_stripe(stripe).header);
+    }
+  });
+  visit_task(4, [&](const NicTask& task, const nic::SimulatedNic& nic, StripeLists& lists) {
+    nic.get_endpoint().prefetch_state(PrefetchLevel::kQueues, context.turn_count);
+    list_stripes(task, lists);
+    for (const fabric::Buffer<std::uint32_t>* list : {&lists.data, &lists.control}) {
+      for (const std::uint32_t stripe : *list) {
+        prefetch_line(&context.stripes->get_stripe(stripe));
+      }
+    }
+  });
+  visit_task(kDepth, [&](const NicTask& task, const nic::SimulatedNic& nic, const StripeLists&) {
+    prefetch_object(nic);
+    context.ports->prefetch_ports(task.nic_index);
+    context.recorder->prefetch_receiver(task.nic_index);
+  });
+}
+
+}  // namespace spray::engine
