@@ -209,6 +209,7 @@ Planner::IndexLists Planner::find_image_holders(const Workers& workers,
 
 Planner::Workers Planner::list_members(const Plan& plan) const {
   Workers workers;
+  workers.reserve(plan.members.size());
   for (const PlanMember& member : plan.members) {
     workers.push_back(&membership_.get_worker(member.id));
   }
@@ -240,6 +241,7 @@ std::vector<double> Planner::measure_owner_speeds(const Plan& plan) const {
   }
   const double median_slowdown = compute_median(slowdowns);
   std::vector<double> speeds;
+  speeds.reserve(slowdowns.size());
   for (std::uint32_t rank = 0; rank < plan.routing.owner_count; ++rank) {
     speeds.push_back(std::clamp(capacities[rank].thread_speed * median_slowdown / slowdowns[rank],
                                 kMinMeasuredSpeed, kMaxMeasuredSpeed));

@@ -67,7 +67,7 @@ class WorkerLossTest(ClusterTestCase):
         coordinator.wait_for_log(CHECKPOINT)
         # Rounds continue without the spare, but a checkpoint waits for its copy of rank 2's image.
         workers[4].send_signal(signal.SIGSTOP)
-        while len(list(self.directory.glob("state1/*.leaf"))) < 4:  # Two images of two checkpoints.
+        while len(list(self.directory.glob("state3/*.leaf"))) < 4:  # Two images of two checkpoints.
             self.assertIsNone(coordinator.process.poll())
         workers[0].kill_process()
         workers[4].kill_process()

@@ -22,6 +22,7 @@ inline Bytes make_bytes(std::size_t size, std::uint64_t seed) {
 template <typename Function>
 void visit_remote_batches(const engine::Model& model, Function visit_batch) {
   std::vector<std::unique_ptr<engine::Partition>> partitions;
+  partitions.reserve(model.topology.get_leaf_count());
   for (std::uint32_t leaf = 0; leaf < model.topology.get_leaf_count(); ++leaf) {
     partitions.push_back(std::make_unique<engine::Partition>(model, std::span(&leaf, 1), 1));
   }

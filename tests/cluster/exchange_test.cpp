@@ -83,6 +83,7 @@ class ExchangeNetwork {
       expected_contents.push_back(serialize_values(round, source, rank));
     }
     std::vector<Bytes> contents;
+    contents.reserve(result.parcels.size());
     for (const Parcel& parcel : result.parcels) {
       contents.push_back(parcel.contents);
     }

@@ -31,40 +31,41 @@ class PlannerTest : public ::testing::Test {
     request.worker.memory_size = 3;
     request.worker.thread_speed = speed;
     request.stored_images = std::move(images);
-    membership_.add_worker(request, std::make_shared<NullChannel>());
+    membership.add_worker(request, std::make_shared<NullChannel>());
   }
 
   Plan make_plan(const Plan& previous_plan = {}) {
-    return planner_.propose_plan(checkpoint_, previous_plan, now_).value();
+    return planner.propose_plan(checkpoint, previous_plan, now).value();
   }
 
   // Records the copies that the owners of `plan` would make.
   void take_checkpoint(const Plan& plan) {
-    checkpoint_.sequence = 1;
+    checkpoint.sequence = 1;
     for (std::uint32_t leaf = 0; leaf < kLeafCount; ++leaf) {
-      checkpoint_.image_checksums.push_back(leaf);
+      checkpoint.image_checksums.push_back(leaf);
       const std::uint32_t owner = plan.leaf_owners[leaf];
       for (const std::uint32_t rank : {owner, plan.list_replica_targets(owner).front()}) {
-        membership_.record_image(plan.members[rank].storage_id, {kRunId, 1, leaf});
+        membership.record_image(plan.members[rank].storage_id, {kRunId, 1, leaf});
       }
     }
   }
 
   static std::vector<std::uint64_t> list_leaf_owner_ids(const Plan& plan) {
     std::vector<std::uint64_t> ids;
+    ids.reserve(kLeafCount);
     for (const std::uint32_t rank : plan.leaf_owners) {
       ids.push_back(plan.members[rank].id);
     }
     return ids;
   }
 
-  Clock::time_point now_ = Clock::now();
-  Membership membership_{1s};
-  Checkpoint checkpoint_;
-  Planner planner_{membership_,
-                   {std::vector<LeafDemand>(kLeafCount, {1.0, 1, {}}), 0, 0},
-                   kRunId,
-                   RoutingMode::kAuto};
+  Clock::time_point now = Clock::now();
+  Membership membership{1s};
+  Checkpoint checkpoint;
+  Planner planner{membership,
+                  {std::vector<LeafDemand>(kLeafCount, {1.0, 1, {}}), 0, 0},
+                  kRunId,
+                  RoutingMode::kAuto};
 };
 
 TEST_F(PlannerTest, TheFastestWorkersOwnTheLeaves) {
@@ -80,7 +81,7 @@ TEST_F(PlannerTest, TheSpareThatHoldsTheImageTakesOver) {
   }
   const Plan first_plan = make_plan();
   take_checkpoint(first_plan);
-  membership_.remove_worker(3, CloseReason::kDisconnected);
+  membership.remove_worker(3, CloseReason::kDisconnected);
   const Plan plan = make_plan(first_plan);
   EXPECT_EQ(plan.checkpoint.sequence, 1);
   EXPECT_THAT(list_leaf_owner_ids(plan), ElementsAre(1, 2, 7, 4));
@@ -92,17 +93,17 @@ TEST_F(PlannerTest, AWorkerThatReturnsWithoutItsImagesHoldsNone) {
   add_worker(2);
   const Plan first_plan = make_plan();
   take_checkpoint(first_plan);
-  membership_.remove_worker(1, CloseReason::kDisconnected);
+  membership.remove_worker(1, CloseReason::kDisconnected);
   add_worker(1);
   EXPECT_EQ(make_plan(first_plan).checkpoint.sequence, 1);
-  membership_.remove_worker(2, CloseReason::kDisconnected);
+  membership.remove_worker(2, CloseReason::kDisconnected);
   add_worker(2, 100.0, {{kRunId, 0, 0}, {kRunId + 1, 1, 0}});
   EXPECT_EQ(make_plan(first_plan).checkpoint.sequence, 0);
 }
 
 TEST_F(PlannerTest, ProposesNothingWithoutTheMemory) {
   add_worker(1);
-  EXPECT_FALSE(planner_.propose_plan({}, {}, now_));
+  EXPECT_FALSE(planner.propose_plan({}, {}, now));
 }
 
 TEST_F(PlannerTest, AMeasuredSlowOwnerLosesItsLeafToASpare) {
@@ -111,34 +112,34 @@ TEST_F(PlannerTest, AMeasuredSlowOwnerLosesItsLeafToASpare) {
   }
   const Plan first_plan = make_plan();
   for (std::uint64_t id = 1; id <= 4; ++id) {
-    membership_.get_worker(id).progress = {.round_count = 10,
-                                           .compute_seconds = id == 2 ? 2.0 : 1.0};
+    membership.get_worker(id).progress = {.round_count = 10,
+                                          .compute_seconds = id == 2 ? 2.0 : 1.0};
   }
-  const std::vector<double> speeds = planner_.measure_owner_speeds(first_plan);
+  const std::vector<double> speeds = planner.measure_owner_speeds(first_plan);
   ASSERT_THAT(speeds, ElementsAre(1.0, 0.5, 1.0, 1.0));
   for (std::uint64_t id = 1; id <= 4; ++id) {
-    membership_.get_worker(id).measured_speed = speeds[id - 1];
+    membership.get_worker(id).measured_speed = speeds[id - 1];
   }
   const Plan plan = make_plan(first_plan);
   EXPECT_THAT(list_leaf_owner_ids(plan), ElementsAre(1, 5, 3, 4));
-  EXPECT_LT(planner_.estimate_makespan(plan), 0.6 * planner_.estimate_makespan(first_plan));
+  EXPECT_LT(planner.estimate_makespan(plan), 0.6 * planner.estimate_makespan(first_plan));
 }
 
 TEST_F(PlannerTest, QuarantinesTheCommonEndOfFailedLinksUnlessItsMemoryIsNeeded) {
   for (const std::uint64_t id : {1, 2, 3}) {
     add_worker(id);
   }
-  EXPECT_THAT(membership_.quarantine_link_ends({{1, 2}, {2, 3}}, now_), ElementsAre(2));
+  EXPECT_THAT(membership.quarantine_link_ends({{1, 2}, {2, 3}}, now), ElementsAre(2));
   EXPECT_EQ(make_plan().members.size(), 2);
-  membership_.remove_worker(3, CloseReason::kDisconnected);
+  membership.remove_worker(3, CloseReason::kDisconnected);
   EXPECT_THAT(list_leaf_owner_ids(make_plan()), ::testing::Contains(2));
 }
 
 TEST_F(PlannerTest, EachTimeoutDoublesTheWorkersNextOne) {
   for (const auto expected_timeout : {1s, 2s, 4s}) {
     add_worker(1);
-    EXPECT_EQ(membership_.get_liveness(membership_.get_worker(1)).timeout, expected_timeout);
-    membership_.remove_worker(1, CloseReason::kTimeout);
+    EXPECT_EQ(membership.get_liveness(membership.get_worker(1)).timeout, expected_timeout);
+    membership.remove_worker(1, CloseReason::kTimeout);
   }
 }
 
