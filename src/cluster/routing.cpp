@@ -11,7 +11,7 @@ namespace {
 
 // Up to this count, sending every byte twice costs more than the messages that a grid saves.
 // See journal/cluster-routing.md.
-constexpr std::uint32_t kMaxDirectOwnerCount = 64;
+constexpr std::uint32_t kMaxDirectOwnerCount = 24;
 
 std::uint32_t compute_floor_square_root(std::uint32_t value) {
   std::uint32_t root = 0;
