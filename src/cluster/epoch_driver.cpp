@@ -19,6 +19,9 @@ constexpr std::uint32_t kMaxFruitlessEpochCount = 30;
 // to this share or less.
 constexpr double kRebalanceThreshold = 0.8;
 
+// An idle machine shows little steal time, so a contended one is remembered for a few checkpoints.
+constexpr double kStealDecay = 0.9;
+
 // Both ends of a failed link, and its neighbors, report within two keepalive intervals.
 constexpr int kLinkVerdictInKeepalives = 2;
 
@@ -216,6 +219,13 @@ void EpochDriver::rebalance_leaves(Clock::time_point now) {
   for (std::uint32_t rank = 0; rank < speeds.size(); ++rank) {
     get_member(rank).measured_speed = speeds[rank];
   }
+  bool has_contended_relay = false;
+  for (std::uint32_t rank = 0; rank < plan_.members.size() && !speeds.empty(); ++rank) {
+    WorkerRecord& member = get_member(rank);
+    member.steal_share = std::max(member.progress.steal_share, kStealDecay * member.steal_share);
+    has_contended_relay |= member.is_contended() && rank >= plan_.routing.owner_count &&
+                           rank < plan_.routing.get_participant_count();
+  }
   if (checkpoints_until_rebalance_ != 0) {
     --checkpoints_until_rebalance_;
     return;
@@ -225,8 +235,8 @@ void EpochDriver::rebalance_leaves(Clock::time_point now) {
     return;
   }
   const double ratio = planner_.estimate_makespan(*plan) / planner_.estimate_makespan(plan_);
-  if (ratio <= kRebalanceThreshold) {
-    log_event(fmt::format("moving leaves: the slowest owner should need {:.0f}% of the time",
+  if (ratio <= kRebalanceThreshold || has_contended_relay) {
+    log_event(fmt::format("changing roles: the slowest owner should need {:.0f}% of the time",
                           100 * ratio));
     checkpoints_until_rebalance_ = rebalance_backoff_;
     rebalance_backoff_ = 2 * rebalance_backoff_ + 1;

@@ -55,4 +55,16 @@ std::uint64_t get_peak_rss_size() {
   return static_cast<std::uint64_t>(usage.ru_maxrss) * 1024;
 }
 
+double get_steal_seconds() {
+  constexpr int kStealColumn = 8;
+  std::ifstream file("/proc/stat");
+  std::string label;
+  file >> label;
+  double tick_count = 0.0;
+  for (int column = 1; column <= kStealColumn; ++column) {
+    file >> tick_count;
+  }
+  return tick_count / static_cast<double>(sysconf(_SC_CLK_TCK) * sysconf(_SC_NPROCESSORS_ONLN));
+}
+
 }  // namespace spray::cluster

@@ -13,4 +13,7 @@ double measure_thread_speed();
 
 std::uint64_t get_peak_rss_size();
 
+// The time since boot for which a hypervisor withheld the mean core; 0 on a physical machine.
+double get_steal_seconds();
+
 }  // namespace spray::cluster

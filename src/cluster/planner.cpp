@@ -22,6 +22,8 @@ constexpr double kMaxRelativeSpeed = 1.35;
 constexpr double kMinMeasuredSpeed = 0.1;
 constexpr double kMaxMeasuredSpeed = 1.6;
 
+constexpr double kContendedSpeedFactor = 0.3;
+
 // Once owners are measured, the benchmark has to promise clearly more for a spare to replace one.
 constexpr double kUnmeasuredSpeedFactor = 0.85;
 
@@ -76,6 +78,8 @@ std::pair<std::vector<std::uint32_t>, std::uint32_t> rank_workers(
       keep_positions(owners, previous_order.first(previous_owner_count));
   std::ranges::copy(keep_positions(others, previous_order.subspan(previous_owner_count)),
                     std::back_inserter(order));
+  std::stable_partition(order.begin() + std::ssize(owners), order.end(),
+                        [&](std::uint32_t worker) { return !workers[worker]->is_contended(); });
   return {order, static_cast<std::uint32_t>(owners.size())};
 }
 
@@ -134,8 +138,10 @@ std::optional<Plan> Planner::propose_plan_for(const Workers& workers, const Chec
   Plan plan;
   plan.epoch = generate_id();
   plan.run_id = run_id_;
-  plan.routing = plan_routing(owner_count, static_cast<std::uint32_t>(order.size()) - owner_count,
-                              routing_mode_);
+  const auto relay_limit = std::count_if(order.begin() + owner_count, order.end(), [&](auto index) {
+    return !workers[index]->is_contended();
+  });
+  plan.routing = plan_routing(owner_count, static_cast<std::uint32_t>(relay_limit), routing_mode_);
   std::vector<std::uint32_t> ranks(workers.size());
   for (const std::uint32_t index : order) {
     ranks[index] = static_cast<std::uint32_t>(plan.members.size());
@@ -177,8 +183,9 @@ std::vector<WorkerCapacity> Planner::compute_capacities(const Workers& workers) 
     const double benchmark_speed =
         std::clamp(description.thread_speed / median_speed, kMinRelativeSpeed, kMaxRelativeSpeed) *
         (has_measurements ? kUnmeasuredSpeedFactor : 1.0);
-    capacities.push_back({is_uniform ? 1.0 : worker->measured_speed.value_or(benchmark_speed),
-                          description.thread_count,
+    const double speed = worker->measured_speed.value_or(benchmark_speed) *
+                         (worker->is_contended() ? kContendedSpeedFactor : 1.0);
+    capacities.push_back({is_uniform ? 1.0 : speed, description.thread_count,
                           memory_size - std::min(memory_size, reserved_size)});
   }
   return capacities;

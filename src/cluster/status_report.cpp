@@ -51,7 +51,8 @@ std::string format_progress_lines(const WorkerProgress& leader) {
 
 std::string format_worker_table(const Membership& membership, const Plan& plan) {
   std::string text = fmt::format(
-      "\nworker role        leaves compute network checkpoint   wait  setup  sent_MiB   rss_MiB  "
+      "\nworker role        leaves compute network checkpoint   wait  steal  setup  sent_MiB   "
+      "rss_MiB  "
       "speed address\n");
   WorkerProgress owner_total;
   for (const WorkerRecord* worker : membership.list_connected_workers()) {
@@ -71,8 +72,9 @@ std::string format_worker_table(const Membership& membership, const Plan& plan) 
       role = "relay";
     }
     text += fmt::format(
-        "{:6} {:11} {:6} {} {:5.1f}s {:9.1f} {:9.1f} {:6.0f} {}, pid {}\n", worker->number, role,
-        std::ranges::count(plan.leaf_owners, rank), compute_time_shares(progress).format_columns(),
+        "{:6} {:11} {:6} {} {:5.1f}% {:5.1f}s {:9.1f} {:9.1f} {:6.0f} {}, pid {}\n", worker->number,
+        role, std::ranges::count(plan.leaf_owners, rank),
+        compute_time_shares(progress).format_columns(), 100 * progress.steal_share,
         progress.setup_seconds, static_cast<double>(progress.packed_size) / kMebibyte,
         static_cast<double>(progress.peak_rss_size) / kMebibyte, worker->description.thread_speed,
         format_address(worker->description.address), worker->description.process_id);

@@ -14,7 +14,8 @@ WorkerEpoch::WorkerEpoch(const WorkerServices& services, ChannelPointer coordina
           [coordinator = std::move(coordinator), epoch = plan->epoch](const ReportBody& body) {
             coordinator->send_message(encode_message(body, epoch));
           }),
-      initial_socket_seconds_(services.network.get_cpu_seconds()) {
+      initial_socket_seconds_(services.network.get_cpu_seconds()),
+      initial_steal_seconds_(get_steal_seconds()) {
   // The mesh can outlive this object on the network thread, so its handlers do not refer to it.
   MeshHandlers handlers{
       merge_round_summaries,
@@ -93,6 +94,8 @@ void WorkerEpoch::report_progress() {
 void WorkerEpoch::send_report(ReportBody body) {
   auto* const step = std::get_if<StepFinished>(&body);
   if (auto* progress = step != nullptr ? &step->progress : std::get_if<WorkerProgress>(&body)) {
+    progress->steal_share = (get_steal_seconds() - initial_steal_seconds_) /
+                            Seconds(Clock::now() - start_time_).count();
     progress->peak_rss_size = get_peak_rss_size();
     progress->socket_seconds = services_.network.get_cpu_seconds() - initial_socket_seconds_;
   }

@@ -48,6 +48,7 @@ class WorkerEpoch {
   std::shared_ptr<PeerMesh> mesh_;
   Clock::time_point start_time_ = Clock::now();
   double initial_socket_seconds_;
+  double initial_steal_seconds_;
   std::mutex progress_mutex_;
   WorkerProgress progress_;
   std::jthread simulation_thread_;
