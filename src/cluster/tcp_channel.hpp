@@ -32,7 +32,7 @@ class TcpChannel final : public Channel, public std::enable_shared_from_this<Tcp
  private:
   // Wraps `continuation` as an Asio completion handler that closes the channel on an error.
   template <typename Continuation>
-  auto make_completion_handler(const Continuation& continuation);
+  auto make_completion_handler(Continuation continuation);
   template <typename Function>
   void dispatch_if_open(Function function);
 

@@ -8,7 +8,7 @@ from cli_testing import SMALL_SCENARIO
 from cluster_testing import RESUMED_EPOCH, SECRET, ClusterTestCase
 
 
-class StatusAndInjectTest(ClusterTestCase):
+class StatusTest(ClusterTestCase):
     def test_status_shows_progress_and_each_worker(self) -> None:
         coordinator = self.start_coordinator(2)
         self.assertIn("state: waiting for workers", self.query_status())
@@ -21,6 +21,8 @@ class StatusAndInjectTest(ClusterTestCase):
         self.assertEqual(coordinator.wait_for_exit(), 0)
         self.assertIn("state: finished", self.run_spray("status", "out"))
 
+
+class SlowInjectTest(ClusterTestCase):
     def test_injected_faults_survive_a_rollback_and_a_resume(self) -> None:
         coordinator = self.start_coordinator(3, checkpoint_interval="300ms")
         workers = self.start_workers(3)

@@ -11,7 +11,7 @@ CHECKPOINT = r"checkpoint \d+ at .* copies: 2"
 SHORT_TIMEOUT = "--worker-timeout=600ms"
 
 
-class WorkerLossTest(ClusterTestCase):
+class TakeoverTest(ClusterTestCase):
     def test_survivors_take_over_from_a_destroyed_machine(self) -> None:
         workers = self.start_workers(3)
         coordinator = self.start_coordinator(3)
@@ -24,6 +24,8 @@ class WorkerLossTest(ClusterTestCase):
             self.assertEqual(workers[index].wait_for_exit(), 0)
             self.assertEqual(list((self.directory / f"state{index}").iterdir()), [])
 
+
+class SlowWorkerLossTest(ClusterTestCase):
     def test_a_spare_takes_over_from_a_killed_local_worker(self) -> None:
         coordinator = self.start_spray(
             *("run", "job.toml", "--output=out", "--workers=7", "--threads=1", "--routing=grid"),
@@ -105,7 +107,7 @@ class WorkerLossTest(ClusterTestCase):
         self.assert_undisturbed_results(coordinator, 1)
 
 
-class PartitionTest(ClusterTestCase):
+class SlowPartitionTest(ClusterTestCase):
     def test_a_one_way_cut_from_the_coordinator(self) -> None:
         coordinator = self.start_coordinator(2, SHORT_TIMEOUT)
         proxy = self.start_proxy(("127.0.0.1", 0), self.port)
@@ -137,7 +139,7 @@ class PartitionTest(ClusterTestCase):
         self.cut_off_from_peers(drops_requests=False)
 
 
-class CoordinatorLossTest(ClusterTestCase):
+class SlowCoordinatorLossTest(ClusterTestCase):
     def cut_power_after_checkpoint(self, stale_copy_index: int | None = None) -> None:
         """Kills the coordinator and its 3 workers."""
         coordinator = self.start_coordinator(3)
