@@ -5,8 +5,6 @@
 namespace spray::transport {
 namespace {
 
-// Trim share from which a window jumps to the fair share.
-constexpr float kOverloadTrimShare = 0.25F;
 // The multiple of the fair share beyond which a window is open again.
 constexpr float kMaxShareMultiple = 4;
 
@@ -20,7 +18,35 @@ Picoseconds scale_duration(Picoseconds duration, float factor) {
   return convert_to_duration(convert_to_float(duration) * factor);
 }
 
+float compute_fair_size(const Profile& profile, const CongestionFeedback& feedback) {
+  return profile.packet_rate * (feedback.base_round_trip + convert_to_float(profile.target_delay)) *
+         feedback.relative_weight / static_cast<float>(feedback.sender_count);
+}
+
 }  // namespace
+
+bool AdaptiveWindow::is_binding(const Profile& profile, const CongestionFeedback& feedback) {
+  // A connection that sends less than a stripe in two round trips has no feedback in time to
+  // regulate by. It responds to an overload alone.
+  return feedback.trim_share >= kOverloadTrimShare ||
+         (feedback.trim_share >= 2.0F * profile.target_trim_share &&
+          2.0F * compute_fair_size(profile, feedback) >= static_cast<float>(profile.stripe_size));
+}
+
+std::uint32_t AdaptiveWindow::get_burst_limit(const Profile& profile, std::uint32_t in_flight_count,
+                                              Picoseconds now) const {
+  if (fair_size_ == 0 || size_ >= 2 * kMaxStripeSize) {
+    // Pacing enforces the window. The in-flight count is a backstop, with room for lost packets.
+    return static_cast<float>(in_flight_count) < std::min(2 * size_, profile.max_window)
+               ? profile.stripe_size
+               : 0;
+  }
+  // A connection that waited for its turn has earned a longer stripe.
+  const float earned_count = std::clamp(
+      convert_to_float(now - next_send_time_) * size_ / round_trip_, 0.0F, float{kMaxStripeSize});
+  return std::min(get_paced_stripe_size(profile) + static_cast<std::uint32_t>(earned_count),
+                  profile.stripe_size);
+}
 
 void AdaptiveWindow::record_transmission(const Profile& profile, std::uint32_t packet_count,
                                          Picoseconds now) {
@@ -29,9 +55,14 @@ void AdaptiveWindow::record_transmission(const Profile& profile, std::uint32_t p
   if (fair_size_ == 0) {
     return;
   }
-  // A wait for a port or for another connection is made up, to a bound.
-  next_send_time_ = std::max(next_send_time_, now - profile.ack_delay - profile.send_ahead_time) +
-                    convert_to_duration(count * round_trip_ / size_);
+  // A wait for a port or for another connection is made up, by a stripe at most.
+  next_send_time_ =
+      std::max(next_send_time_,
+               now - std::max(profile.ack_delay,
+                              compute_interval(
+                                  profile, static_cast<float>(profile.stripe_size -
+                                                              get_paced_stripe_size(profile))))) +
+      compute_interval(profile, count);
 }
 
 void AdaptiveWindow::handle_feedback(NicContext& nic, const CongestionFeedback& feedback,
@@ -45,9 +76,7 @@ void AdaptiveWindow::handle_feedback(NicContext& nic, const CongestionFeedback& 
   if (feedback.arrived_count != 0) {
     update_round_trip(profile, feedback);
   }
-  const float fair_size = profile.packet_rate *
-                          (feedback.base_round_trip + convert_to_float(profile.target_delay)) *
-                          feedback.relative_weight / static_cast<float>(feedback.sender_count);
+  const float fair_size = compute_fair_size(profile, feedback);
   if (is_open) {
     // A connection that shares its NIC with many uses a small part of its window.
     const std::uint32_t reported_count = feedback.arrived_count + feedback.dropped_count;
@@ -103,10 +132,16 @@ void AdaptiveWindow::update_round_trip(const Profile& profile, const CongestionF
   // sample acts two intervals late, and following it fully makes the senders oscillate together.
   constexpr float kDelayResponse = 0.3F;
   const float response =
-      kDelayResponse * std::min(1.0F, size_ / static_cast<float>(get_burst_limit(profile, 0)));
+      kDelayResponse * std::min(1.0F, size_ / static_cast<float>(get_paced_stripe_size(profile)));
   const float target_delay = convert_to_float(profile.target_delay);
   round_trip_ =
       feedback.base_round_trip + target_delay + response * (feedback.queueing_delay - target_delay);
+}
+
+// The bound keeps a connection from being silent for so long that it would time out.
+Picoseconds AdaptiveWindow::compute_interval(const Profile& profile, float packet_count) const {
+  return convert_to_duration(
+      std::min(packet_count * round_trip_ / size_, convert_to_float(profile.config.timeout / 16)));
 }
 
 void AdaptiveWindow::follow_fair_size(float fair_size, Picoseconds now) {
@@ -126,10 +161,9 @@ void AdaptiveWindow::cut_to_fair_size(NicContext& nic, const CongestionFeedback&
   hold_end_time_ = now + profile.overload_hold_time;
   // All senders cut at once; a random phase keeps them from sending at once too.
   constexpr std::uint32_t kPhaseCount = 1024;
-  const float interval = static_cast<float>(get_burst_limit(profile, 0)) * round_trip_ / size_;
-  next_send_time_ =
-      now +
-      convert_to_duration(interval * static_cast<float>(nic.draw_below(kPhaseCount)) / kPhaseCount);
+  const Picoseconds interval =
+      compute_interval(profile, static_cast<float>(get_paced_stripe_size(profile)));
+  next_send_time_ = now + interval / kPhaseCount * nic.draw_below(kPhaseCount);
 }
 
 }  // namespace spray::transport

@@ -18,22 +18,11 @@ class AdaptiveWindow {
   explicit AdaptiveWindow(const Profile& profile) : size_(profile.max_window) {}
 
   // Whether `feedback` ends the state in which a window is open.
-  [[nodiscard]] static bool is_binding(const Profile& profile, const CongestionFeedback& feedback) {
-    return feedback.trim_share >= 2 * profile.target_trim_share;
-  }
+  [[nodiscard]] static bool is_binding(const Profile& profile, const CongestionFeedback& feedback);
 
   // Packets that may be sent as one stripe with `in_flight_count` outstanding; 0 if none.
-  [[nodiscard]] std::uint32_t get_burst_limit(const Profile& profile,
-                                              std::uint32_t in_flight_count) const {
-    // Pacing enforces the window. The in-flight count is only a backstop, with room for lost
-    // packets.
-    if (static_cast<float>(in_flight_count) >=
-            std::min(2 * (size_ + kMaxStripeSize), profile.max_window) &&
-        size_ >= 2 * kMaxStripeSize) {
-      return 0;
-    }
-    return std::clamp(static_cast<std::uint32_t>(2 * size_), 1U, profile.stripe_size);
-  }
+  [[nodiscard]] std::uint32_t get_burst_limit(const Profile& profile, std::uint32_t in_flight_count,
+                                              Picoseconds now) const;
 
   void record_transmission(const Profile& profile, std::uint32_t packet_count, Picoseconds now);
   void handle_feedback(NicContext& nic, const CongestionFeedback& feedback, Picoseconds now);
@@ -48,6 +37,11 @@ class AdaptiveWindow {
 
  private:
   [[nodiscard]] bool has_seen_overload() const { return hold_end_time_.count() != 0; }
+  [[nodiscard]] Picoseconds compute_interval(const Profile& profile, float packet_count) const;
+  // Stripes are short enough that two at least are sent in a round trip.
+  [[nodiscard]] std::uint32_t get_paced_stripe_size(const Profile& profile) const {
+    return std::clamp(static_cast<std::uint32_t>(2 * size_), 1U, profile.stripe_size);
+  }
   void adjust_size(const Profile& profile, const CongestionFeedback& feedback);
   void update_round_trip(const Profile& profile, const CongestionFeedback& feedback);
   void follow_fair_size(float fair_size, Picoseconds now);

@@ -22,10 +22,11 @@ WindowHandle CongestionController::add_connection(const Profile& profile) {
 }
 
 SendLimit CongestionController::get_window_limit(const Profile& profile, WindowHandle window,
-                                                 std::uint32_t in_flight_count) const {
+                                                 std::uint32_t in_flight_count,
+                                                 Picoseconds now) const {
   if (!adaptive_windows_.empty()) {
     const AdaptiveWindow& adaptive = adaptive_windows_[window.index];
-    return {adaptive.get_burst_limit(profile, in_flight_count), adaptive.get_next_send_time()};
+    return {adaptive.get_burst_limit(profile, in_flight_count, now), adaptive.get_next_send_time()};
   }
   return {host_windows_.empty()
               ? nscc_windows_[window.index].get_burst_limit(profile, in_flight_count)

@@ -27,12 +27,12 @@ class CongestionController {
   [[nodiscard]] WindowHandle add_connection(const Profile& profile);
 
   [[nodiscard]] SendLimit get_limit(const Profile& profile, WindowHandle window,
-                                    std::uint32_t in_flight_count) const {
+                                    std::uint32_t in_flight_count, Picoseconds now) const {
     if (window.index == kNoIndex) {
       const bool is_open = static_cast<float>(in_flight_count) < profile.max_window;
       return {is_open ? profile.stripe_size : 0, Picoseconds{0}};
     }
-    return get_window_limit(profile, window, in_flight_count);
+    return get_window_limit(profile, window, in_flight_count, now);
   }
 
   void record_transmission(const Profile& profile, WindowHandle window, std::uint32_t packet_count,
@@ -53,8 +53,11 @@ class CongestionController {
   }
 
   [[nodiscard]] bool has_overload_since(WindowHandle window, Picoseconds time) const {
-    return window.index != kNoIndex && !adaptive_windows_.empty() &&
-           adaptive_windows_[window.index].has_overload_since(time);
+    if (window.index == kNoIndex || !host_windows_.empty()) {
+      return false;
+    }
+    return nscc_windows_.empty() ? adaptive_windows_[window.index].has_overload_since(time)
+                                 : nscc_windows_[window.index].has_overload_since(time);
   }
 
   void prefetch_window(WindowHandle window) const {
@@ -79,7 +82,7 @@ class CongestionController {
 
  private:
   [[nodiscard]] SendLimit get_window_limit(const Profile& profile, WindowHandle window,
-                                           std::uint32_t in_flight_count) const;
+                                           std::uint32_t in_flight_count, Picoseconds now) const;
 
   NicWindow nic_window_;
   // At most one of these tables has entries.

@@ -15,6 +15,8 @@ inline Picoseconds convert_to_duration(float picoseconds) {
 
 // Floor of a moving average, since subnormal operands are slow.
 inline constexpr float kMinShare = 1e-6F;
+// Trim share from which a receiver is overloaded, and its senders jump to their fair shares.
+inline constexpr float kOverloadTrimShare = 0.25F;
 // Part of the lost share that a window gives up in one round trip.
 inline constexpr float kLossGain = 0.5F;
 // Mark share from which the queues are long enough not to run empty.

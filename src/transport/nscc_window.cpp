@@ -30,6 +30,7 @@ std::uint32_t NsccWindow::get_burst_limit(const Profile& profile,
 
 void NsccWindow::handle_feedback(const Profile& profile, const CongestionFeedback& feedback,
                                  Picoseconds now) {
+  last_overload_time_ = feedback.trim_share >= kOverloadTrimShare ? now : last_overload_time_;
   if (feedback.arrived_count + feedback.dropped_count == 0) {
     return;
   }

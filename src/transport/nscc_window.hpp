@@ -15,6 +15,9 @@ class NsccWindow {
   [[nodiscard]] std::uint32_t get_burst_limit(const Profile& profile,
                                               std::uint32_t in_flight_count) const;
   void handle_feedback(const Profile& profile, const CongestionFeedback& feedback, Picoseconds now);
+  [[nodiscard]] bool has_overload_since(Picoseconds time) const {
+    return last_overload_time_ >= time;
+  }
   [[nodiscard]] float get_size() const { return size_; }
 
  private:
@@ -29,6 +32,7 @@ class NsccWindow {
   void handle_arrivals(const Profile& profile, const Constants& constants,
                        const CongestionFeedback& feedback, Picoseconds now);
 
+  Picoseconds last_overload_time_{-1};  // For loss detection, which all policies share.
   Picoseconds last_adjustment_time_{0};
   Picoseconds last_decrease_time_{0};
   Picoseconds period_end_time_{0};  // Of quick adapt; 0 before the first feedback.

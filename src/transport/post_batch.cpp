@@ -71,9 +71,11 @@ void assign_latin_square(const NicContext& nic, std::span<const PostedWrite> bat
   const std::uint32_t group_offset =
       reduce_to_range(hash_values(profile.seed, id_sum), spine_count);
   visit_group(batch, writes, packet_count, [&](const PostedWrite& posted, std::uint32_t position) {
+    // The factor spreads the members on one leaf, whose ranks are adjacent, over the spines.
     const std::uint32_t peer_rank = (rank + position) % (peer_count + 1);
     writes[posted.write_index].spines = {
-        .next = static_cast<std::uint16_t>((rank + peer_rank + group_offset) % spine_count),
+        .next = static_cast<std::uint16_t>(
+            (std::uint64_t{rank} * profile.port_stride + peer_rank + group_offset) % spine_count),
         .stride = static_cast<std::uint16_t>(stride)};
   });
 }

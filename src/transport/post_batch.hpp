@@ -18,7 +18,7 @@ struct PostedWrite {
 void sort_by_peer(std::span<PostedWrite> batch);
 
 // If the sorted `batch` is this NIC's part of a uniform all-to-all, gives its writes the spines of
-// a Latin square: stripe r between the members of ranks i and j takes spine i + j + r * stride.
+// a Latin square: stripe r between the members of ranks i and j takes spine a * i + j + r * stride.
 // Every sender and every receiver then steps through the spines in turn, which bounds the queues of
 // both tiers. No message is needed, since each member derives the same ranks from its own batch.
 void assign_latin_square(const NicContext& nic, std::span<const PostedWrite> batch,

@@ -199,6 +199,10 @@ void Receiver::record_congestion(const Profile& profile, std::uint32_t packet_co
   mark_share_ += gain * (static_cast<float>(marked_count + trimmed_count) - count * mark_share_);
 
   trim_share_ = std::max(trim_share_, kMinShare);
+  const float round_gain =
+      std::min(gain, 1 / (static_cast<float>(std::max(sender_count_, 1U) * profile.stripe_size)));
+  round_trim_share_ += round_gain * (static_cast<float>(trimmed_count) - count * round_trim_share_);
+  round_trim_share_ = std::max(round_trim_share_, kMinShare);
   mark_share_ = std::max(mark_share_, kMinShare);
 }
 
@@ -235,7 +239,9 @@ void Receiver::send_ack(NicContext& nic, const PathHealth& health, const Pending
                 .trimmed = ack.trimmed,
                 .corrupt = ack.corrupt,
                 .status = ack.status,
-                .trim_share = encode_share(trim_share_),
+                .trim_share = encode_share(trim_share_ >= kOverloadTrimShare
+                                               ? trim_share_
+                                               : std::min(trim_share_, round_trim_share_)),
                 .mark_share = encode_share(mark_share_),
                 .advertisement = health.get_advertisement(nic)};
 }

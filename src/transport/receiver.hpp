@@ -43,7 +43,7 @@ class Receiver {
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(connections_, regions_, acks_, tracker_, deliveries_, sender_count_, trim_share_,
-            mark_share_, next_ack_plane_);
+            mark_share_, round_trim_share_, next_ack_plane_);
     recent_region_.reset();
   }
 
@@ -102,6 +102,7 @@ class Receiver {
   std::uint32_t next_ack_plane_ = 0;
   float trim_share_ = 0;  // Moving averages over the packets of all senders.
   float mark_share_ = 0;
+  float round_trim_share_ = 0;  // Over a stripe from every sender, if that is longer.
   Pool<Delivery> deliveries_;
   SequenceTracker tracker_;
   FlatMap<Region> regions_;

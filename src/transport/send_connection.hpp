@@ -29,6 +29,18 @@ struct alignas(64) SendConnection {
   bool is_in_repair_queue = false;
   bool is_silent = false;  // The peer has stopped answering: only probes are sent.
   bool has_silence_timer = false;
+
+  // Returns true if `slot_count` more packet slots finish a turn of `turn_size`: one slot of each
+  // plane that reaches the peer. Counting whole turns keeps the order of the peers, and the Latin
+  // square, intact when stripes are partial.
+  bool use_slots(std::uint32_t slot_count, std::uint32_t turn_size) {
+    const int size = static_cast<int>(turn_size);
+    const int used_count = turn_slot_count + static_cast<int>(slot_count);
+    const bool is_finished = 2 * used_count > size;
+    turn_slot_count =
+        static_cast<std::int8_t>(is_finished ? std::min(used_count - size, size / 2) : used_count);
+    return is_finished;
+  }
 };
 static_assert(sizeof(SendConnection) == 128);
 

@@ -51,8 +51,9 @@ class Sender {
   void visit_state(Archive& archive) {
     archive(next_send_time_, port_ready_time_, virtual_time_, mean_weight_, weight_sample_count_,
             in_flight_count_, congestion_, connections_, writes_, scheduler_, repair_queue_,
-            paced_connections_, posted_writes_, loss_detector_, silence_timers_, path_selector_,
-            connection_indices_, first_incarnation_, unused_incarnation_);
+            paced_connections_, posted_writes_, loss_detector_, silence_timers_,
+            next_stalled_query_time_, path_selector_, connection_indices_, first_incarnation_,
+            unused_incarnation_);
   }
 
  private:
@@ -85,6 +86,7 @@ class Sender {
                       Stripe& stripe);
   Turn take_turn(NicContext& nic, const PathHealth& health, std::uint32_t connection_index,
                  SendOpportunity& opportunity, Stripe& stripe);
+  void take_new_packets(NicContext& nic, SentStripe& sent, bool is_turn_finished);
   SentStripe* find_repair(SendConnection& connection);
   void emit_stripe(NicContext& nic, const SentStripe& sent, Stripe& stripe);
 
@@ -101,7 +103,8 @@ class Sender {
   void repair_cumulative_sequence(std::uint32_t connection_index, Picoseconds now);
 
   // sender_timers.cpp
-  void send_query(NicContext& nic, const PathHealth& health, std::uint32_t stripe_id);
+  void send_query(NicContext& nic, const PathHealth& health, std::uint32_t stripe_id,
+                  Picoseconds now);
   void declare_loss(NicContext& nic, PathHealth& health, std::uint32_t stripe_id, Picoseconds now);
   void confirm_host_loss(NicContext& nic, PathHealth& health, std::uint32_t stripe_id,
                          Picoseconds now);
@@ -126,6 +129,7 @@ class Sender {
   FlatArray<PostedWrite> posted_writes_;  // Since the last poll.
   LossDetector loss_detector_;
   IndexHeap<Picoseconds> silence_timers_;
+  Picoseconds next_stalled_query_time_{0};
   PathSelector path_selector_;
   FlatMap<std::uint32_t> connection_indices_;
   std::uint32_t first_incarnation_;

@@ -30,8 +30,9 @@ void Sender::handle_ack(NicContext& nic, PathHealth& health, const PacketHeader&
   connection.last_answer_time = now;
   connection.is_silent = false;
   connection.paths.advertisement = ack.advertisement;
-  connection.writes.record_acknowledgement(header.sequence);
-  if ((ack.placed | ack.trimmed) != 0) {
+  const bool has_advanced = connection.writes.record_acknowledgement(header.sequence);
+  if (has_advanced || (ack.arrived | ack.trimmed) != 0 ||
+      (is_stripe_known && (ack.placed & stripe->outstanding) != 0)) {
     connection.last_progress_time = now;
     connection.paths.has_verified_route = false;
   }

@@ -55,7 +55,7 @@ void Sender::run_timers(NicContext& nic, PathHealth& health, Picoseconds now) {
       release_if_resolved(expiry->stripe_id);
       repair_cumulative_sequence(index, now);
     } else if (expiry->action == LossDetector::Action::kQuery) {
-      send_query(nic, health, expiry->stripe_id);
+      send_query(nic, health, expiry->stripe_id, now);
     } else {
       declare_loss(nic, health, expiry->stripe_id, now);
     }
@@ -66,12 +66,21 @@ void Sender::run_timers(NicContext& nic, PathHealth& health, Picoseconds now) {
   }
 }
 
-void Sender::send_query(NicContext& nic, const PathHealth& health, std::uint32_t stripe_id) {
+void Sender::send_query(NicContext& nic, const PathHealth& health, std::uint32_t stripe_id,
+                        Picoseconds now) {
   const SentStripe& stripe = loss_detector_.get_stripe(stripe_id);
   SendConnection& connection = connections_[stripe.connection_index];
   // Queries would only add to an overload, which explains the delay.
   if (connection.is_silent || congestion_.has_overload_since(connection.window, stripe.send_time)) {
     return;
+  }
+  // Queries have priority, and on a slow link they could be what keeps the data from arriving.
+  if (nic.profile->has_control_priority &&
+      now - connection.last_progress_time > nic.profile->loss_deadline) {
+    if (now < next_stalled_query_time_) {
+      return;
+    }
+    next_stalled_query_time_ = now + nic.profile->round_trip;
   }
   const bool has_answered = connection.last_answer_time > stripe.send_time;
   const PlaneMask peer_planes =
@@ -126,7 +135,7 @@ void Sender::declare_loss(NicContext& nic, PathHealth& health, std::uint32_t str
     blame_paths(nic, health, stripe, stripe.outstanding, now);
     if (stripe.has_sibling) {
       // It may be only their ACK that was lost.
-      send_query(nic, health, stripe_id);
+      send_query(nic, health, stripe_id, now);
       stripe.suspected = stripe.outstanding;
       loss_detector_.await_suspected_members(profile, stripe_id, now);
     } else {
@@ -158,7 +167,7 @@ void Sender::confirm_host_loss(NicContext& nic, PathHealth& health, std::uint32_
     mark_lost(nic, stripe_id, stripe.outstanding, now);
     return;
   }
-  send_query(nic, health, stripe_id);
+  send_query(nic, health, stripe_id, now);
   loss_detector_.await_query_reply(profile, stripe_id, now);
   // Silence suppresses queries, so after an answer it waits until every timer has expired once.
   if (silent_time >= 2 * loss_detector_.get_loss_deadline(profile)) {

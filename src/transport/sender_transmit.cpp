@@ -145,7 +145,8 @@ bool Sender::poll_scheduler(NicContext& nic, const PathHealth& health, SendOppor
     if (turn == Turn::kBlocked) {
       connection.is_scheduled = false;
     } else if (turn == Turn::kPaced) {
-      paced_connections_.push(congestion_.get_limit(profile, connection.window, 0).time, index);
+      paced_connections_.push(
+          congestion_.get_limit(profile, connection.window, 0, opportunity.now).time, index);
     } else {
       const PlaneMask planes =
           PathSelector::get_peer_planes(nic, connection.paths, opportunity.usable_planes);
@@ -164,8 +165,8 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
   SendConnection& connection = connections_[connection_index];
   SentStripe* repair = connection.first_repair == kNoIndex ? nullptr : find_repair(connection);
   const std::uint32_t first_member = repair != nullptr ? find_lowest_bit(repair->lost) : 0;
-  const SendLimit limit =
-      congestion_.get_limit(profile, connection.window, connection.in_flight_count);
+  const SendLimit limit = congestion_.get_limit(profile, connection.window,
+                                                connection.in_flight_count, opportunity.now);
   NicWindow& nic_window = congestion_.get_nic_window();
   const std::uint32_t max_count = std::min(
       repair != nullptr
@@ -220,6 +221,7 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
                     : PortPacer::take_in_rotation(route.planes, max_count, connection.next_plane);
   sent.label = static_cast<std::uint16_t>(route.label);
   const std::uint32_t packet_count = count_bits(sent.planes);
+  const std::uint32_t slot_count = packet_count + count_bits(route.idle_planes);
   bool is_turn_finished = false;
   if (repair != nullptr) {
     sent.write_index = repair->write_index;
@@ -227,25 +229,9 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
     repair->lost &= static_cast<MemberMask>(~(make_member_mask(packet_count) << first_member));
     nic.counters.retransmitted_packets += packet_count;
   } else {
-    sent.write_index = connection.writes.get_current_index();
-    sent.sequence = connection.writes.get_next_sequence();
-    if (!connection.writes.has_unacknowledged_packets()) {
-      connection.last_answer_time = opportunity.now;
-      connection.last_progress_time = opportunity.now;
-    }
-    // A turn is one slot of each plane that reaches the peer. Counting whole turns keeps the order
-    // of the peers, and the Latin square, intact when stripes are partial.
-    const auto turn_size = static_cast<int>(std::min(profile.stripe_size, count_bits(peer_planes)));
-    const int slot_count =
-        connection.turn_slot_count + static_cast<int>(packet_count + count_bits(route.idle_planes));
-    is_turn_finished = 2 * slot_count > turn_size;
-    connection.turn_slot_count = static_cast<std::int8_t>(
-        is_turn_finished ? std::min(slot_count - turn_size, turn_size / 2) : slot_count);
-    if (is_turn_finished) {
-      writes_[sent.write_index].spines.advance(profile.label_count);
-    }
-    connection.writes.record_transmission(writes_, packet_count);
-    nic.counters.data_packets += packet_count;
+    is_turn_finished =
+        connection.use_slots(slot_count, std::min(profile.stripe_size, count_bits(peer_planes)));
+    take_new_packets(nic, sent, is_turn_finished);
   }
   sent.outstanding = make_member_mask(packet_count);
   sent.is_in_nic_window = true;
@@ -253,8 +239,7 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
       static_cast<std::uint16_t>(connection.in_flight_count + packet_count);
   in_flight_count_ += packet_count;
   congestion_.record_transmission(profile, connection.window, packet_count, opportunity.now);
-  nic_window.record_transmission(profile, packet_count + count_bits(route.idle_planes),
-                                 count_bits(peer_planes), opportunity.now);
+  nic_window.record_transmission(profile, slot_count, count_bits(peer_planes), opportunity.now);
   emit_stripe(nic, sent, stripe);
   if (repair != nullptr && find_repair(connection) != nullptr) {
     schedule_connection(connection_index);
@@ -263,6 +248,22 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
     PathHealth::probe_peer_planes(nic, connection.paths, opportunity.now);
   }
   return is_turn_finished ? Turn::kFinished : Turn::kSent;
+}
+
+// Gives `sent` the connection's next packets, one for each of its planes.
+void Sender::take_new_packets(NicContext& nic, SentStripe& sent, bool is_turn_finished) {
+  SendConnection& connection = connections_[sent.connection_index];
+  sent.write_index = connection.writes.get_current_index();
+  sent.sequence = connection.writes.get_next_sequence();
+  if (!connection.writes.has_unacknowledged_packets()) {
+    connection.last_answer_time = sent.send_time;
+    connection.last_progress_time = sent.send_time;
+  }
+  if (is_turn_finished) {
+    writes_[sent.write_index].spines.advance(nic.profile->label_count);
+  }
+  connection.writes.record_transmission(writes_, count_bits(sent.planes));
+  nic.counters.data_packets += count_bits(sent.planes);
 }
 
 SentStripe* Sender::find_repair(SendConnection& connection) {

@@ -69,11 +69,14 @@ class WriteQueue {
     }
   }
 
-  // Ignores a `cumulative_sequence` that is stale or was never sent.
-  void record_acknowledgement(std::uint32_t cumulative_sequence) {
-    if (cumulative_sequence - acknowledged_sequence_ <= next_sequence_ - acknowledged_sequence_) {
-      acknowledged_sequence_ = cumulative_sequence;
+  // Returns false for a `cumulative_sequence` that is not new, or was never sent.
+  bool record_acknowledgement(std::uint32_t cumulative_sequence) {
+    if (cumulative_sequence - acknowledged_sequence_ - 1 >=
+        next_sequence_ - acknowledged_sequence_) {
+      return false;
     }
+    acknowledged_sequence_ = cumulative_sequence;
+    return true;
   }
 
   // The members of the stripe at `sequence` that the cumulative sequence covers.
