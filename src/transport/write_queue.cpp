@@ -1,6 +1,19 @@
 #include "transport/write_queue.hpp"
 
 namespace spray::transport {
+namespace {
+
+// A repeat of `previous` carries the same bytes, since a source does not change while a write from
+// it is outstanding. The order in which the two are placed is therefore immaterial.
+bool continues_run(const QueuedWrite& previous, const QueuedWrite& write) {
+  const bool is_repeat = previous.source_address == write.source_address &&
+                         previous.remote_offset == write.remote_offset &&
+                         previous.size == write.size;
+  return previous.key == write.key &&
+         (is_repeat || previous.remote_offset + previous.size <= write.remote_offset);
+}
+
+}  // namespace
 
 std::uint32_t WriteQueue::push(WritePool& pool, const WriteRequest& request,
                                std::uint32_t packet_count) {
@@ -44,8 +57,7 @@ void WriteQueue::start_write(WritePool& pool, std::uint32_t previous_index, std:
   }
   QueuedWrite& write = pool[index];
   write.first_sequence = next_sequence_;
-  if (previous_index == kNoIndex || pool[previous_index].key != write.key ||
-      pool[previous_index].remote_offset + pool[previous_index].size > write.remote_offset) {
+  if (previous_index == kNoIndex || !continues_run(pool[previous_index], write)) {
     run_sequence_ = next_sequence_;
   } else if (compute_distance(run_sequence_, acknowledged_sequence_) > 0) {
     run_sequence_ = acknowledged_sequence_;  // Keeps it comparable across wraparound.

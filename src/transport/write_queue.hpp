@@ -125,7 +125,7 @@ class WriteQueue {
   std::uint32_t newest_ = kNoIndex;
   std::uint32_t next_sequence_ = 0;
   std::uint32_t acknowledged_sequence_ = 0;
-  // Start of the latest run of writes to ascending addresses, which cannot overlap each other.
+  // Start of the latest run of repeated writes or writes to ascending addresses; none conflict.
   std::uint32_t run_sequence_ = 0;
   bool is_stopped_ = false;
 };

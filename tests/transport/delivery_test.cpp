@@ -97,6 +97,20 @@ TEST(DeliveryTest, LateDuplicateLeavesAReusedBufferAlone) {
   EXPECT_EQ(network.get_completions(kReceiver).size(), 1);
 }
 
+TEST(DeliveryTest, RepeatedWritesDoNotWaitForEachOther) {
+  TestNetwork network;
+  WriteRequest request = TestNetwork::make_request(2, 0, 4096);
+  network.post_write(0, request);
+  network.post_write(0, request);
+  request.source_address = 4096;
+  network.post_write(0, request);
+  network.run_for(network.get_profile().round_trip / 2);
+
+  EXPECT_EQ(network.get_endpoint(0).get_counters().data_packets, 2);
+  ASSERT_TRUE(network.run_until_idle());
+  EXPECT_EQ(network.get_statuses(0), std::vector(3, WriteStatus::kOk));
+}
+
 TEST(DeliveryTest, OverlappingWritesEndWithTheLastOnePosted) {
   TestNetwork network;
   bool has_dropped = false;
