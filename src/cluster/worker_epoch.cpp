@@ -33,6 +33,10 @@ WorkerEpoch::WorkerEpoch(const WorkerServices& services, ChannelPointer coordina
   context_->thread_count = services_.thread_count;
   context_->send_report = [this](ReportBody body) { send_report(std::move(body)); };
   context_->submit_round = [this](RoundData data) {
+    if (context_->plan->routing.get_participant_count() == 1) {  // Saves two thread wake-ups.
+      context_->round_results.push_value(std::move(data));
+      return;
+    }
     services_.network.post_task(
         [mesh = mesh_, send = send_to_coordinator_, data = std::move(data)]() mutable {
           try {
