@@ -44,6 +44,9 @@ comma-separated file, and otherwise refuses.
 - 44 machine-made variants of a list file and 28 of a scenario: none misread. The refusals are damaged
   cells, ambiguous numbers, full-width characters and Markdown fences, each with its line and value.
   No-break spaces as thousands separators were refused at first, and are now read.
+- Mutating valid files found one crash: toml++ 3.3 asserts on `a = [}` in builds without `NDEBUG`.
+  Its assertions are now off, and it reports the syntax error.
+- A fault process over 1,000 steps of 128 NICs, on 2 threads: 174 faults in 3.6 s, 34,176 in 23 s.
 - uet-htsim's 110 sample matrices: 109 load. `a2a.cm` declares 3,600 connections and has 240; htsim's
   loader has the same check.
 - A million rows (21 MB) load, sort and enter the traffic plan in 0.5 to 0.9 s on a busy machine. The

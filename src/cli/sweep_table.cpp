@@ -35,9 +35,10 @@ std::string format_csv_figures(const SweepResult& result) {
   const auto format_nanoseconds = [](Picoseconds time) {
     return time == kNever ? "" : std::to_string(time / std::chrono::nanoseconds{1});
   };
-  return fmt::format("{},{},{},{},{},{},{},{},{},{},{:016x}",
+  return fmt::format("{},{},{},{},{},{},{},{},{},{},{},{:016x}",
                      result.failed_write_count == 0 ? "ok" : "writes_failed",
                      format_nanoseconds(result.slowest_time), format_nanoseconds(result.ideal_time),
+                     format_nanoseconds(result.p99_step_time),
                      result.slowdown ? fmt::format("{:.6f}", *result.slowdown) : "",
                      result.failed_write_count, result.counters.data_packets,
                      result.counters.retransmitted_packets, result.trimmed_packet_count,
@@ -97,7 +98,8 @@ std::string align_columns(const std::vector<Row>& rows, std::size_t text_column_
 }  // namespace
 
 SweepResult::SweepResult(const report::RunResults& results)
-    : counters(results.totals.counters),
+    : p99_step_time(results.collect_step_times().get_percentile(99).value_or(kNever)),
+      counters(results.totals.counters),
       trimmed_packet_count(results.sum_ports().trimmed_packets),
       lost_packet_count(results.sum_fault_losses()),
       digest(results.totals.digest) {
@@ -116,13 +118,13 @@ SweepResult::SweepResult(const report::RunResults& results)
 
 std::string format_sweep_csv(const SweepPlan& plan, std::span<const SweepRun> runs) {
   std::string text = fmt::format(
-      "run,{}seed,status,slowest_ns,ideal_ns,slowdown,failed_writes,data_packets,"
+      "run,{}seed,status,slowest_ns,ideal_ns,p99_step_ns,slowdown,failed_writes,data_packets,"
       "retransmitted_packets,trimmed_packets,lost_packets,timeouts,digest\n",
       format_csv_prefix(plan.swept_keys));
   for (const SweepRun& run : runs) {
     text += fmt::format("{},{}{},{}\n", run.name,
                         format_csv_prefix(plan.points[run.point_index].swept_values), run.seed,
-                        run.result ? format_csv_figures(*run.result) : "unfinished,,,,,,,,,,");
+                        run.result ? format_csv_figures(*run.result) : "unfinished,,,,,,,,,,,");
   }
   return text;
 }

@@ -16,6 +16,7 @@ struct SweepResult {
 
   Picoseconds slowest_time{0};  // Of the slowest step, as is `ideal_time`.
   Picoseconds ideal_time{0};
+  Picoseconds p99_step_time;
   std::optional<double> slowdown;  // The largest of any step; nothing if a write failed.
   std::uint64_t failed_write_count;
   transport::Counters counters;

@@ -34,6 +34,16 @@ void RunResults::add_step(const metrics::ResultChunk& chunk, std::size_t block_c
   totals.merge(chunk.totals);
 }
 
+metrics::Histogram RunResults::collect_step_times() const {
+  metrics::Histogram times;
+  for (const StepResult& step : steps) {
+    if (step.slowest_time != metrics::kUnset) {
+      times.add_value(step.slowest_time);
+    }
+  }
+  return times;
+}
+
 metrics::WriteTotals RunResults::sum_writes() const {
   metrics::WriteTotals sum;
   for (const auto& [block, writes] : totals.blocks) {

@@ -51,6 +51,8 @@ struct RunResults {
   // Takes the merged chunk of all leaves, for the next step.
   void add_step(const metrics::ResultChunk& chunk, std::size_t block_count);
 
+  // The slowest write of each step that had one.
+  [[nodiscard]] metrics::Histogram collect_step_times() const;
   // Over all traffic blocks.
   [[nodiscard]] metrics::WriteTotals sum_writes() const;
   // Over all ports, or those of one tier.

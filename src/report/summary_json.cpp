@@ -44,16 +44,6 @@ Json make_writes(const metrics::WriteTotals& writes) {
           {"max_gap_ns", make_time_json(writes.max_gap)}};
 }
 
-Json make_step_percentiles(const RunResults& results) {
-  metrics::Histogram times;
-  for (const StepResult& step : results.steps) {
-    if (step.slowest_time != metrics::kUnset) {
-      times.add_value(step.slowest_time);
-    }
-  }
-  return make_percentiles(times);
-}
-
 Json make_packets(const RunResults& results) {
   Json packets;
   for (const metrics::CounterField& field : metrics::kCounterFields) {
@@ -173,7 +163,7 @@ Json make_totals_json(const RunSummary& summary) {
           {"seed", summary.scenario.seed},
           {"digest", fmt::format("{:016x}", results.totals.digest)},
           {"writes", writes},
-          {"step_ns", make_step_percentiles(results)},
+          {"step_ns", make_percentiles(results.collect_step_times())},
           {"packets", make_packets(results)},
           {"tiers", make_tiers(results)},
           {"loss_repair_ns", make_percentiles(results.totals.loss_repair_times)},

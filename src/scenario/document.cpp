@@ -2,6 +2,10 @@
 
 #include <fmt/format.h>
 
+// toml++ 3.3 asserts conditions that malformed input such as "a = [}" violates, and with NDEBUG it
+// lets the compiler assume them. With neither, it reports the syntax error.
+#undef NDEBUG
+#define TOML_ASSERT(condition) static_cast<void>(0)
 #define TOML_ENABLE_FORMATTERS 0
 #include <toml++/toml.h>
 

@@ -75,7 +75,11 @@ class SweepTest(CliTestCase):
                 f"--set=transport.path_selection={row['transport.path_selection']}",
             )
             self.assertEqual(row["digest"], expected_digest)
-            self.assertEqual(self.read_summary(f"out/{row['run']}")["digest"], expected_digest)
+            summary = self.read_summary(f"out/{row['run']}")
+            self.assertEqual(summary["digest"], expected_digest)
+            self.assertEqual(int(row["slowest_ns"]), int(summary["steps"][0]["slowest_ns"]))
+            self.assertEqual(int(row["p99_step_ns"]), int(summary["step_ns"]["p99"]))
+            self.assertEqual(int(row["lost_packets"]), summary["packets"]["dropped_by_faults"])
 
     def test_bad_input_is_refused_before_any_run(self) -> None:
         for option, expected_message in [

@@ -87,6 +87,21 @@ class RunTest(CliTestCase):
         self.assertEqual(int(rows["5"]["posted_ns"]), 30_000)
         self.assertEqual(int(rows["12"]["posted_ns"]), int(rows["5"]["completed_ns"]) + 8_000)
 
+    def test_rail_optimized_cabling_keeps_a_ring_inside_its_leaves(self) -> None:
+        # With 8 NICs on a leaf, each rail has a leaf of its own and no write needs a spine.
+        options = [
+            "--set=fabric.nics_per_leaf=8",
+            "--set=traffic.pattern=ring",
+            "--set=fault.0={target='spine', kind='drop', probability=0.5, count=16}",
+        ]
+        lost_counts = {}
+        for cabling in ["sequential", "rail-optimized"]:
+            self.compute_digest("job.toml", *options, f"--set=fabric.cabling={cabling}")
+            lost_counts[cabling] = self.read_summary("last")["packets"]["dropped_by_faults"]
+
+        self.assertGreater(lost_counts["sequential"], 0)
+        self.assertEqual(lost_counts["rail-optimized"], 0)
+
     def test_failed_write_gives_status_1(self) -> None:
         self.run_spray(
             "run",
