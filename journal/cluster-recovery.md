@@ -1,0 +1,52 @@
+# Recovery from lost machines
+
+## Problem
+
+At 1,000 machines some always fail, and the result must not depend on which. Every round needs every
+owner, so one loss stops the run.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Log every message and replay only the lost leaf | Not built. A leaf of meridian receives about 0.35 MB a round, 0.5 GB a run, and the others still wait while it replays. It saves CPU time that nobody else can use. |
+| Every worker rolls back to a common checkpoint | Chosen. The rounds are already a barrier, so a consistent cut is free, and the simulation is deterministic, so repeated steps can simply be dropped. |
+
+## Decisions
+
+- **An epoch is a set of connections.** The first design kept connections across epochs and tagged
+  each message. Closing them instead needs no drain, no ready/start handshake and no queue of messages
+  from a future epoch. At 256 machines a new epoch starts 0.1 s after a loss is noticed.
+- **Images are named by their checksum, and only the coordinator's record lists a checkpoint.** Empty,
+  stale, foreign and corrupt directories are then one case: the file is not there or does not verify.
+  A worker lists its files when it joins. A stored directory id was rejected: cloned machines share it.
+- **Directives ride on rank 0's round summary.** A checkpoint or an injected fault reaches every owner
+  at the same boundary, and the coordinator stays off the rounds' path.
+- **Timeouts count ticks, not wall time.** Otherwise a coordinator that was stopped for 10 s wakes up
+  and evicts everyone.
+- **Link failures wait two keepalive intervals** for a lost worker to explain them. What remains is
+  covered greedily: on real machines, cutting one worker from 40 others quarantined that one alone.
+- **An injected fault can invalidate a checkpoint.** Found by reading, not by a test: a run that has
+  fallen back to time 0 takes a fault at 20 us; a holder returns; the run jumps to the checkpoint at
+  100 us, which lacks the fault. A checkpoint now stores its fault horizon and is dropped in that case.
+
+## The cost of a checkpoint
+
+One full-size meridian leaf; its image is 18 MB.
+
+| Version | Pause, development machine | Pause, one-core VM |
+| --- | --- | --- |
+| Serialize into a vector, then zstd -1 | 0.67 to 0.73 s | 1.3 to 2.0 s |
+| Stream into zstd -1 | 0.20 to 0.26 s | 0.5 to 0.8 s |
+
+The wrong guess was that compression dominated; two thirds were page faults on the growing vector.
+Compressing in the background would gain nothing on one core, where every owner does it at once.
+
+## Bugs that the tests found
+
+- A stopped network thread left its channels open, because their handlers refer to them. It showed as
+  a 3 s wait at the end of in-process runs.
+- The engine reordered two fields of its packet record, and the decoder's positional initializer
+  swapped port and plane. The decoder's range check stopped the run instead of giving a wrong digest.
+- The first test of a failure during a checkpoint watched a directory that holds no copies, and so
+  never saw one in progress.
