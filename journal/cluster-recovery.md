@@ -44,6 +44,9 @@ Compressing in the background would gain nothing on one core, where every owner 
 
 ## Bugs that the tests found
 
+- On real machines, a power loss on the coordinator left scenario.toml empty, because only the CSV
+  files and the record were synced, and `--resume` refused the directory as not a run's. `kill -9`
+  keeps the page cache, so no local test had shown it. They now empty that file too.
 - A stopped network thread left its channels open, because their handlers refer to them. It showed as
   a 3 s wait at the end of in-process runs.
 - The engine reordered two fields of its packet record, and the decoder's positional initializer

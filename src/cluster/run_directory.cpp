@@ -30,6 +30,13 @@ std::uint64_t compute_scenario_checksum(const Scenario& scenario) {
   return compute_checksum(std::as_bytes(std::span(text)));
 }
 
+void write_scenario_files_durably(const Scenario& scenario, const fs::path& output_directory) {
+  for (const ScenarioFile& file : format_scenario_files(scenario)) {
+    report::replace_file(output_directory / file.name, file.contents);
+    report::OutputFile(output_directory / file.name).sync_data();
+  }
+}
+
 // Without a record, only scenario.toml tells whose results a resume would replace.
 void require_same_scenario_file(const Scenario& scenario, const fs::path& output_directory) {
   const fs::path path = output_directory / kScenarioFileName;
@@ -72,13 +79,16 @@ RunDirectory::RunDirectory(Scenario scenario, const fs::path& output_directory,
     : scenario_(std::move(scenario)), output_directory_(output_directory) {
   const bool is_resumed = mode == report::OpenMode::kResume;
   try {
-    if (is_resumed && !fs::exists(output_directory / kScenarioFileName)) {
+    const bool has_record = is_resumed && fs::exists(get_record_path(output_directory));
+    if (is_resumed && !has_record && !fs::exists(output_directory / kScenarioFileName)) {
       throw RunError("it holds no run");
     }
     fs::create_directories(output_directory);
     lock_.emplace(output_directory);
-    if (is_resumed && fs::exists(get_record_path(output_directory))) {
+    if (has_record) {
       load_record();
+      // A power loss can have emptied the file by which `open_output` recognizes a run's directory.
+      write_scenario_files_durably(scenario_, output_directory);
       writer_.emplace(open_output(scenario_, mode));
       deserialize_values(record_.writer_state, *writer_);
       record_.restart_count += is_finished() ? 0 : 1;
@@ -93,6 +103,7 @@ RunDirectory::RunDirectory(Scenario scenario, const fs::path& output_directory,
       record_.run_id = generate_id();
       record_.scenario_checksum = compute_scenario_checksum(scenario_);
     }
+    write_scenario_files_durably(scenario_, output_directory);
     save_record();
   } catch (const InputError&) {
     throw;
@@ -167,7 +178,7 @@ void RunDirectory::commit_faults(const std::vector<Fault>& faults) {
     record_.checkpoint = {};
   }
   save_record();
-  report::replace_file(output_directory_ / kScenarioFileName, format_scenario(scenario_));
+  write_scenario_files_durably(scenario_, output_directory_);
 }
 
 void RunDirectory::write_summary(report::RunStatus status, std::uint32_t worker_count) {

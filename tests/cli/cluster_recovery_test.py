@@ -157,6 +157,7 @@ class SlowCoordinatorLossTest(ClusterTestCase):
             process.kill_process()
         with (self.directory / "out/writes.csv").open("a") as file:
             file.write("a torn row")
+        self.write_file("out/scenario.toml", "")
 
     def corrupt_images(self, pattern: str) -> None:
         for path in self.directory.glob(f"{pattern}/*.leaf"):
