@@ -164,6 +164,9 @@ bool apply_hints(const fi_info& hints, fi_info& info) {
   int supported_modes = FI_MR_PROV_KEY;
   if (const fi_domain_attr* domain = hints.domain_attr) {
     supported_modes = domain->mr_mode;
+    if (domain->control_progress != FI_PROGRESS_UNSPEC) {
+      info.domain_attr->control_progress = domain->control_progress;
+    }
     info.domain_attr->av_type = domain->av_type == FI_AV_MAP ? FI_AV_MAP : FI_AV_TABLE;
   }
   info.domain_attr->mr_mode = supported_modes & FI_MR_PROV_KEY;
@@ -205,6 +208,8 @@ bool resolve_addresses(const char* node, const char* service, std::uint64_t flag
     set_address(&lookup.name, info.dest_addr, info.dest_addrlen);
     set_address(&source, info.src_addr, info.src_addrlen);
   }
+  const SourceAddress default_source;
+  set_address(&default_source, info.src_addr, info.src_addrlen);
   set_address(hints.dest_addr, info.dest_addr, info.dest_addrlen);
   return true;
 }

@@ -15,6 +15,7 @@ TEST(ProviderSetupTest, OffersOnlyReliableDatagramEndpoints) {
   EXPECT_STREQ(info->fabric_attr->prov_name, "spray");
   EXPECT_EQ(info->ep_attr->type, FI_EP_RDM);
   EXPECT_EQ(info->domain_attr->mr_mode, FI_MR_PROV_KEY);
+  EXPECT_NE(info->src_addr, nullptr);
   EXPECT_EQ(info->next, nullptr);
 }
 
