@@ -21,10 +21,11 @@ class LabelCache {
     entries_[head_++ % kSize] = {planes, static_cast<std::uint16_t>(label), true};
   }
 
-  void freeze_until(Picoseconds time) { frozen_until_ = time; }
+  void remember_loss_until(Picoseconds time) { loss_end_time_ = time; }
+  [[nodiscard]] bool has_recent_loss(Picoseconds now) const { return now < loss_end_time_; }
 
   // The oldest unused entry that has one of `planes`.
-  std::optional<Entry> take_entry(PlaneMask planes, Picoseconds now) {
+  std::optional<Entry> take_entry(PlaneMask planes, bool is_frozen) {
     for (std::uint32_t age = 0; age < kSize; ++age) {
       Entry& entry = entries_[(head_ + age) % kSize];
       if (entry.is_unused && (entry.planes & planes) != 0) {
@@ -32,7 +33,7 @@ class LabelCache {
         return entry;
       }
     }
-    for (std::uint32_t count = 0; count < kSize && now < frozen_until_; ++count) {
+    for (std::uint32_t count = 0; count < kSize && is_frozen; ++count) {
       const Entry& entry = entries_[next_frozen_++ % kSize];
       if ((entry.planes & planes) != 0) {
         return entry;
@@ -45,7 +46,7 @@ class LabelCache {
   static constexpr std::uint32_t kSize = 8;
 
   std::array<Entry, kSize> entries_{};
-  Picoseconds frozen_until_{0};
+  Picoseconds loss_end_time_{0};
   std::uint32_t head_ = 0;
   std::uint32_t next_frozen_ = 0;
 };

@@ -39,8 +39,10 @@ Route PathSelector::select_route(NicContext& nic, const PathHealth& health, cons
             reduce_to_range(hash_values(profile.seed, request.now.count()), profile.label_count)};
   }
   if (profile.recycles_labels) {
-    if (const auto entry =
-            caches_[request.connection_index].take_entry(ready_planes, request.now)) {
+    LabelCache& cache = caches_[request.connection_index];
+    const bool is_frozen =
+        profile.config.path_selection == PathSelection::kReps && cache.has_recent_loss(request.now);
+    if (const auto entry = cache.take_entry(ready_planes, is_frozen)) {
       return {profile.stripe_size == 1 ? entry->planes : ready_planes, entry->label};
     }
   }
@@ -98,9 +100,8 @@ Route PathSelector::select_source_route(NicContext& nic, const PathHealth& healt
                                  : (spine + 1) % profile.label_count;
     const PlaneMask planes = ready_planes & ~health.find_retired_routes(nic, paths, spine);
     if (planes != 0) {
-      // A later slot has this usable spine, unless the write's own sequence fixes the spine.
-      const bool is_idling = request.is_congested && request.planned_spine == kNoIndex;
-      return is_idling ? Route{0, spine, ready_planes} : Route{planes, spine};
+      // Idling is safe only now, when a later slot is known to have a usable spine.
+      return request.is_congested ? Route{0, spine, ready_planes} : Route{planes, spine};
     }
   }
   return {ready_planes, spine};

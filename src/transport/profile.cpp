@@ -131,6 +131,8 @@ void Profile::derive_common_constants() {
   probe_interval = 4 * round_trip;
   hold_down_time = 256 * round_trip;
   const std::uint32_t route_count = port_count * label_count;
+  // The fewer routes there are, the more a wrong verdict on one of them costs.
+  lossy_route_hold_time = std::min(hold_down_time, route_count * round_trip);
   max_lossy_route_count = std::clamp(route_count / 64, 2U, 16U);
   max_retired_route_count = std::clamp(route_count, 8U, 256U);
 }

@@ -88,7 +88,8 @@ struct Profile {
 
   // Path health.
   Picoseconds probe_interval{};
-  Picoseconds hold_down_time{};  // A lossy link stays retired this long.
+  Picoseconds hold_down_time{};  // Evidence of a fault counts for this long.
+  Picoseconds lossy_route_hold_time{};
   std::uint32_t max_lossy_route_count = 0;
   std::uint32_t max_retired_route_count = 0;
 

@@ -89,7 +89,7 @@ void RouteTable::handle_probe_reply(NicContext& nic, std::uint32_t leaf, std::ui
         return true;
       }
       route.state = RetiredRoute::State::kLossy;
-      route.due_time = now + nic.profile->hold_down_time;
+      route.due_time = now + nic.profile->lossy_route_hold_time;
     }
     lossy_counts[is_own_link ? 1 : 0] += route.state == RetiredRoute::State::kLossy ? 1 : 0;
     return false;

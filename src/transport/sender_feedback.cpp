@@ -92,9 +92,9 @@ void Sender::handle_stripe_ack(NicContext& nic, PathHealth& health, const Packet
     health.withdraw_losses(nic, connection.paths, get_member_planes(stripe.planes, exonerated),
                            stripe.label, now);
   }
-  if (profile.recycles_labels && arrived == make_member_mask(count_bits(stripe.planes)) &&
-      !feedback.is_marked) {
-    path_selector_.record_clean_route(stripe.connection_index, {stripe.planes, stripe.label});
+  if (profile.recycles_labels && arrived == make_member_mask(count_bits(stripe.planes))) {
+    path_selector_.record_delivery(profile, stripe.connection_index, {stripe.planes, stripe.label},
+                                   feedback.is_marked, now);
   }
   // Without trimming, a sibling that waited in a nearly full queue shows that it may have
   // overflowed.

@@ -209,6 +209,9 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
   nic.ports.occupy_ports(route.idle_planes, opportunity.now, profile.slot_time);
   if (route.planes == 0) {
     opportunity.ready.planes &= ~route.idle_planes;
+    if (repair == nullptr) {
+      writes_[connection.writes.get_current_index()].spines.advance(profile.label_count);
+    }
     nic_window.record_transmission(profile, count_bits(route.idle_planes), count_bits(peer_planes),
                                    opportunity.now);
     return Turn::kNoPort;

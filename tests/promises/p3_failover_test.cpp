@@ -5,6 +5,7 @@
 #include "base/topology.hpp"
 #include "promises/fabric_variants.hpp"
 #include "scenario/quantity.hpp"
+#include "scenario/writer.hpp"
 
 // P3: when any one link, switch or whole plane fails, no connection errors out, and throughput is
 // back to 85% of the surviving capacity within 200 us. The test computes both from throughput.csv
@@ -69,58 +70,81 @@ double compute_window_capacity(const Scenario& scenario, NicId nic, LostLinks lo
          static_cast<double>(kWindow.count()) * mtu / (mtu + kHeaderSize);
 }
 
+Fault make_failure(FaultTarget target, bool is_silent = true) {
+  return {.target = target,
+          .is_silent = is_silent,
+          .plane = 1,
+          .leaf = 1,
+          .spine = 1,
+          .nic = 5,
+          .start = kFaultTime};
+}
+
+// The lowest goodput of any NIC in any judged window, as a share of its surviving capacity.
+std::pair<double, std::string> find_worst_window(const Scenario& scenario,
+                                                 const fuzz::RunRecord& record) {
+  std::map<std::pair<NicId, Picoseconds>, double> placed_sizes;
+  for (std::string_view rows = record.throughput_rows; !rows.empty();) {
+    const std::vector<std::string_view> fields = fuzz::pop_csv_row(rows);
+    placed_sizes[{static_cast<NicId>(parse_decimal(fields[1]).value()),
+                  std::chrono::nanoseconds{parse_decimal(fields[0]).value()}}] =
+        static_cast<double>(parse_decimal(fields[2]).value());
+  }
+  const Topology topology(scenario.fabric);
+  std::pair<double, std::string> worst{2.0, ""};
+  for (NicId nic = 0; nic < scenario.fabric.get_nic_count(); ++nic) {
+    LostLinks lost;
+    for (const Fault& fault : scenario.faults) {
+      const LostLinks fault_lost = count_lost_links(topology, fault, nic);
+      lost.port_count += fault_lost.port_count;
+      lost.uplink_count += fault_lost.uplink_count;
+    }
+    const double capacity = compute_window_capacity(scenario, nic, lost);
+    for (Picoseconds time = kFaultTime + kRecoveryLimit; time < kJudgedEnd; time += kWindow) {
+      worst = std::min(worst, {placed_sizes[{nic, time}] / capacity,
+                               fmt::format("NIC {} at {} us", nic, time / 1us)});
+    }
+  }
+  return worst;
+}
+
 class FailoverTest : public PromiseTest {
  protected:
-  static void expect_recovery(FaultTarget target, bool is_silent,
-                              FaultDirection direction = FaultDirection::kBoth) {
-    Scenario scenario = make_scenario(kScenario);
+  // `faults` must be in different planes, and start at kFaultTime or earlier.
+  void expect_recovery(const std::vector<Fault>& faults,
+                       const std::vector<std::string>& overrides = {}) {
+    Scenario scenario = make_scenario(kScenario, overrides);
+    scenario.faults = faults;
     if (scenario.fabric.nic_ports == NicPorts::kOnePlane) {
-      if (target != FaultTarget::kFabricLink && target != FaultTarget::kSpine) {
+      if (faults[0].target != FaultTarget::kFabricLink && faults[0].target != FaultTarget::kSpine) {
         GTEST_SKIP() << "a NIC with one port has no second path past its leaf";
       }
       scenario.fabric.nics_per_host *= scenario.fabric.plane_count;
     }
     // Every NIC still has data to send at the end of the last judged window.
-    scenario.traffic[0].min_size = scenario.traffic[0].max_size = static_cast<std::uint64_t>(
-        compute_window_capacity(scenario, 0, {}) * static_cast<double>(kJudgedEnd / kWindow + 1));
-    const Fault fault{.target = target,
-                      .direction = direction,
-                      .is_silent = is_silent,
-                      .plane = 1,
-                      .leaf = 1,
-                      .spine = 1,
-                      .nic = 5,
-                      .start = kFaultTime};
-    scenario.faults.push_back(fault);
+    TrafficBlock& traffic = scenario.traffic[0];
+    const std::uint32_t peer_count =
+        traffic.pattern == TrafficPattern::kRing ? 1 : scenario.fabric.host_count - 1;
+    constexpr auto kSaturatedWindowCount = static_cast<double>(kJudgedEnd / kWindow + 1);
+    traffic.min_size = traffic.max_size = static_cast<std::uint64_t>(
+        compute_window_capacity(scenario, 0, {}) * kSaturatedWindowCount / peer_count);
 
     const fuzz::RunRecord record = run_scenario(scenario);
     EXPECT_EQ(count_errors(record), 0);
     EXPECT_GT(record.totals.faults.get_value(0).lost_packets, 0);
-
-    std::map<std::pair<NicId, Picoseconds>, double> placed_sizes;
-    for (std::string_view rows = record.throughput_rows; !rows.empty();) {
-      const std::vector<std::string_view> fields = fuzz::pop_csv_row(rows);
-      placed_sizes[{static_cast<NicId>(parse_decimal(fields[1]).value()),
-                    std::chrono::nanoseconds{parse_decimal(fields[0]).value()}}] =
-          static_cast<double>(parse_decimal(fields[2]).value());
-    }
-    const Topology topology(scenario.fabric);
-    std::pair<double, std::string> worst{2.0, ""};
-    for (NicId nic = 0; nic < scenario.fabric.get_nic_count(); ++nic) {
-      const double capacity =
-          compute_window_capacity(scenario, nic, count_lost_links(topology, fault, nic));
-      for (Picoseconds time = kFaultTime + kRecoveryLimit; time < kJudgedEnd; time += kWindow) {
-        worst = std::min(worst, {placed_sizes[{nic, time}] / capacity,
-                                 fmt::format("NIC {} at {} us", nic, time / 1us)});
-      }
-    }
-    EXPECT_GE(worst.first, 0.85) << worst.second << (is_silent ? ", silent" : ", signalled");
+    const auto [share, window] = find_worst_window(scenario, record);
+    EXPECT_GE(share, 0.85) << window << ", " << describe_fault(faults[0]);
+    worst_share_ = std::min(worst_share_, share);
+    RecordProperty("worst_share", fmt::format("{:.3f}", worst_share_));
   }
 
-  static void expect_recovery(FaultTarget target) {
-    expect_recovery(target, /*is_silent=*/true);
-    expect_recovery(target, /*is_silent=*/false);
+  void expect_recovery(FaultTarget target) {
+    expect_recovery({make_failure(target)});
+    expect_recovery({make_failure(target, /*is_silent=*/false)});
   }
+
+ private:
+  double worst_share_ = 1.0;
 };
 
 TEST_P(FailoverTest, RecoversFromFabricLinkFailure) { expect_recovery(FaultTarget::kFabricLink); }
@@ -130,8 +154,35 @@ TEST_P(FailoverTest, RecoversFromSpineFailure) { expect_recovery(FaultTarget::kS
 TEST_P(FailoverTest, RecoversFromPlaneFailure) { expect_recovery(FaultTarget::kPlane); }
 
 TEST_P(FailoverTest, RecoversFromFailureOfOneDirection) {
-  expect_recovery(FaultTarget::kFabricLink, /*is_silent=*/true, FaultDirection::kUp);
-  expect_recovery(FaultTarget::kNicLink, /*is_silent=*/true, FaultDirection::kDown);
+  Fault fault = make_failure(FaultTarget::kFabricLink);
+  fault.direction = FaultDirection::kUp;
+  expect_recovery({fault});
+  fault.target = FaultTarget::kNicLink;
+  fault.direction = FaultDirection::kDown;
+  expect_recovery({fault});
+}
+
+TEST_P(FailoverTest, RecoversFromOverlappingFailures) {
+  Fault earlier = make_failure(FaultTarget::kSpine);
+  earlier.plane = 0;
+  earlier.start -= 15us;
+  expect_recovery({make_failure(FaultTarget::kPlane), earlier});
+}
+
+// A connection sees only a small part of its NIC's losses.
+TEST_P(FailoverTest, RecoversInAllToAll) {
+  for (const FaultTarget target : {FaultTarget::kSpine, FaultTarget::kPlane}) {
+    expect_recovery({make_failure(target)}, {"traffic.0.pattern=all-to-all", "fabric.hosts=9"});
+  }
+}
+
+// The flapping link counts as lost throughout.
+TEST_P(FailoverTest, KeepsThroughputBesideFlappingLink) {
+  Fault fault = make_failure(FaultTarget::kFabricLink);
+  fault.kind = FaultKind::kFlap;
+  fault.period = 50us;
+  fault.down_time = 20us;
+  expect_recovery({fault});
 }
 
 SPRAY_INSTANTIATE_PROMISE_TEST(FailoverTest);

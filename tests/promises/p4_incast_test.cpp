@@ -1,3 +1,5 @@
+#include <fmt/core.h>
+
 #include "promises/fabric_variants.hpp"
 
 // P4: under 512-to-1 incast every flow makes progress, and p99 completion is within 3x the ideal
@@ -27,8 +29,8 @@ Picoseconds compute_fair_share_time(const Scenario& scenario) {
 class IncastTest : public PromiseTest {
  protected:
   // Returns the longest time that a flow waited for its first or next bytes, over the ideal time.
-  static double expect_bounded_completion(const std::string& size) {
-    const Scenario scenario = make_scenario(kScenario, {"traffic.0.size=" + size});
+  static double expect_bounded_completion(const std::string& size, const std::string& faults = "") {
+    const Scenario scenario = make_scenario(kScenario + faults, {"traffic.0.size=" + size});
     const fuzz::RunRecord record = run_scenario(scenario);
     EXPECT_EQ(record.writes.size(), kSenderCount);
     EXPECT_EQ(count_errors(record), 0);
@@ -40,7 +42,9 @@ class IncastTest : public PromiseTest {
       max_wait = std::max({max_wait, write.first_placement_time, write.max_gap});
     }
     std::ranges::sort(slowdowns);
-    EXPECT_LE(slowdowns.at(kSenderCount * 99 / 100), 3.0);
+    const double p99_slowdown = slowdowns.at(kSenderCount * 99 / 100);
+    EXPECT_LE(p99_slowdown, 3.0);
+    RecordProperty("p99_slowdown", fmt::format("{:.3f}", p99_slowdown));
     return static_cast<double>(max_wait.count()) / ideal_time;
   }
 };
@@ -52,6 +56,14 @@ TEST_P(IncastTest, LongFlowsAllProgressAndFinishInTime) {
 }
 
 TEST_P(IncastTest, ShortFlowsFinishInTime) { expect_bounded_completion("64KiB"); }
+
+TEST_P(IncastTest, FlowsFinishInTimeUnderFaults) {
+  expect_bounded_completion("256KiB", R"(fault = [
+    { target = "nic-link", nic = 0, plane = 0, kind = "drop", probability = 0.02, silent = true },
+    { target = "spine", plane = 0, spine = 1, kind = "down", at = "50us", silent = true },
+    { target = "fabric-link", plane = 0, leaf = 3, spine = 0, kind = "flap", period = "90us", down_time = "30us", silent = true },
+  ])");
+}
 
 SPRAY_INSTANTIATE_PROMISE_TEST(IncastTest);
 
