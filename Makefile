@@ -2,6 +2,7 @@
 PREFIX ?= /usr/local
 JOBS ?= $(shell nproc)
 
+CONFIGURE := cmake --preset release --log-level=WARNING >/dev/null
 BUILD := cmake --build --preset release --parallel $(JOBS)
 
 .PHONY: build demo test lint bench compare install package clean configure
@@ -32,8 +33,11 @@ compare: build
 install: build
 	cmake --install build --prefix $(PREFIX)
 
-package: build
-	@scripts/install-dependencies package
+# Debian's libfabric looks for providers in the multiarch library directory.
+package:
+	@scripts/install-dependencies build package
+	$(CONFIGURE) -DCMAKE_INSTALL_LIBDIR=lib/$$(dpkg-architecture -qDEB_HOST_MULTIARCH)
+	$(BUILD) --target products
 	cpack --config build/CPackConfig.cmake -B build
 
 clean:
@@ -41,4 +45,4 @@ clean:
 
 configure:
 	@scripts/install-dependencies build
-	cmake --preset release --log-level=WARNING >/dev/null
+	$(CONFIGURE)
