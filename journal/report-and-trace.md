@@ -10,7 +10,7 @@
 | Chart.js 4 and its matrix plug-in, vendored | Chosen: 236 kB, MIT, and the build needs no npm |
 
 The data is reduced before it is embedded. A report of step.toml is about 0.3 MB and loads in 0.3 to
-0.4 s in headless Chromium.
+0.4 s in headless Chromium; one of the 131,072-NIC fabric with 26 faults is 0.44 MB and loads in 1.1 s.
 
 ## What the first version got wrong
 

@@ -76,8 +76,7 @@ void RecoveryTracker::end_step(std::uint32_t nic_index, Picoseconds next_start_t
                                std::uint64_t placed_size, ResultChunk& chunk) {
   advance_time(nic_index, next_start_time, placed_size, chunk);
   if (!receivers_[nic_index].judged_faults.empty()) {
-    commit_failed_window(nic_index, fault_selector_.get_faults(chunk.start_time, next_start_time),
-                         chunk);
+    commit_windows(nic_index, fault_selector_.get_faults(chunk.start_time, next_start_time), chunk);
   }
   receivers_[nic_index] = Receiver{};
 }
@@ -89,7 +88,7 @@ void RecoveryTracker::start_judging(const Window& window, const FaultList& fault
   if (first_fault == faults.end() || (*first_fault)->start >= window.end_time + kSlot) {
     return;
   }
-  commit_failed_window(window.nic_index, faults, chunk);
+  commit_windows(window.nic_index, faults, chunk);
   if (window.size == 0 || !is_saturated(window, faults, chunk.step)) {
     return;
   }
@@ -108,9 +107,6 @@ void RecoveryTracker::start_judging(const Window& window, const FaultList& fault
       const std::uint32_t fault_index = fault_selector_.get_index(**fault);
       receiver.judged_faults.push_back(fault_index);
       receiver.first_fault_end = std::min(receiver.first_fault_end, (*fault)->end);
-      FaultTotals& totals = chunk.totals.faults[fault_index];
-      totals.recovery.merge({Picoseconds{0}, nic});
-      totals.isolated_recovery.merge({Picoseconds{0}, nic});
     }
   }
 }
@@ -124,15 +120,16 @@ void RecoveryTracker::judge_window(const Window& window, const FaultList& faults
   if (!receiver.judged_faults.empty() && !has_backlog(window, chunk)) {
     end_judging(window.nic_index, kNever, faults, chunk);
   }
-  if (!receiver.judged_faults.empty() && !is_saturated(window, faults, chunk.step)) {
-    receiver.failed_window_end = window.end_time;
+  if (!receiver.judged_faults.empty()) {
+    const bool has_passed = is_saturated(window, faults, chunk.step);
+    (has_passed ? receiver.passed_window_end : receiver.failed_window_end) = window.end_time;
   }
 }
 
 // Ends the judging of the faults that end before `time`; of all faults if that is kNever.
 void RecoveryTracker::end_judging(std::uint32_t nic_index, Picoseconds time,
                                   const FaultList& faults, ResultChunk& chunk) {
-  commit_failed_window(nic_index, faults, chunk);
+  commit_windows(nic_index, faults, chunk);
   Receiver& receiver = receivers_[nic_index];
   const std::vector<Fault>& all_faults = context_.scenario->faults;
   std::erase_if(receiver.judged_faults, [&](std::uint32_t index) {
@@ -144,22 +141,26 @@ void RecoveryTracker::end_judging(std::uint32_t nic_index, Picoseconds time,
   }
 }
 
-void RecoveryTracker::commit_failed_window(std::uint32_t nic_index, const FaultList& faults,
-                                           ResultChunk& chunk) {
+void RecoveryTracker::commit_windows(std::uint32_t nic_index, const FaultList& faults,
+                                     ResultChunk& chunk) {
   Receiver& receiver = receivers_[nic_index];
-  const Picoseconds end_time = std::exchange(receiver.failed_window_end, kUnset);
-  const Picoseconds start_time = end_time - kWindow;
-  for (const std::uint32_t fault_index : receiver.judged_faults) {
-    const Fault& fault = context_.scenario->faults[fault_index];
-    if (start_time < fault.start) {
-      continue;
-    }
-    const Recovery recovery{start_time + kSlot - fault.start, context_.get_nics()[nic_index]};
-    FaultTotals& totals = chunk.totals.faults[fault_index];
-    totals.recovery.merge(recovery);
-    const auto next_fault = find_first_start(faults, fault.start + Picoseconds{1});
-    if (next_fault == faults.end() || (*next_fault)->start >= end_time) {
-      totals.isolated_recovery.merge(recovery);
+  for (const bool has_passed : {true, false}) {
+    const Picoseconds end_time =
+        std::exchange(has_passed ? receiver.passed_window_end : receiver.failed_window_end, kUnset);
+    const Picoseconds start_time = end_time - kWindow;
+    for (const std::uint32_t fault_index : receiver.judged_faults) {
+      const Fault& fault = context_.scenario->faults[fault_index];
+      if (start_time < fault.start) {
+        continue;
+      }
+      const Recovery recovery{has_passed ? Picoseconds{0} : start_time + kSlot - fault.start,
+                              context_.get_nics()[nic_index]};
+      FaultTotals& totals = chunk.totals.faults[fault_index];
+      totals.recovery.merge(recovery);
+      const auto next_fault = find_first_start(faults, fault.start + Picoseconds{1});
+      if (next_fault == faults.end() || (*next_fault)->start >= end_time) {
+        totals.isolated_recovery.merge(recovery);
+      }
     }
   }
 }
@@ -178,7 +179,7 @@ void RecoveryTracker::judge_empty_windows(Window last_window, const FaultList& f
   }
   std::sort(end_times.begin(), end_times.end());
   for (const Picoseconds end_time : end_times) {
-    commit_failed_window(last_window.nic_index, faults, chunk);
+    commit_windows(last_window.nic_index, faults, chunk);
     last_window.end_time = end_time;
     judge_window(last_window, faults, chunk);
   }

@@ -45,15 +45,17 @@ class RecoveryTracker {
     std::uint64_t released_size = 0;           // A lower bound on the bytes posted to the NIC.
     std::vector<std::uint32_t> judged_faults;  // Affected and saturated; not over yet.
     Picoseconds first_fault_end = kNever;      // Among those.
-    // Of the last window below the required share. It is committed to the faults' totals only when
-    // a fault starts or its judging ends, so that a slot's cost does not grow with the faults.
+    // Of the last windows above and below the required share. They are committed to the faults'
+    // totals only when a fault starts or its judging ends, so a slot's cost is constant.
+    Picoseconds passed_window_end = kUnset;
     Picoseconds failed_window_end = kUnset;
     // The step's placed bytes at the last boundaries, modulo 2^32, by slot modulo the array's size.
     std::array<std::uint32_t, kWindowSlotCount> history{};
 
     template <typename Archive>
     void visit_state(Archive& archive) {
-      archive(next_slot, released_size, judged_faults, first_fault_end, failed_window_end, history);
+      archive(next_slot, released_size, judged_faults, first_fault_end, passed_window_end,
+              failed_window_end, history);
     }
   };
 
@@ -69,7 +71,7 @@ class RecoveryTracker {
   void judge_window(const Window& window, const FaultList& faults, ResultChunk& chunk);
   void end_judging(std::uint32_t nic_index, Picoseconds time, const FaultList& faults,
                    ResultChunk& chunk);
-  void commit_failed_window(std::uint32_t nic_index, const FaultList& faults, ResultChunk& chunk);
+  void commit_windows(std::uint32_t nic_index, const FaultList& faults, ResultChunk& chunk);
   void judge_empty_windows(Window last_window, const FaultList& faults, ResultChunk& chunk);
   [[nodiscard]] bool is_saturated(const Window& window, const FaultList& faults,
                                   std::uint32_t step);

@@ -104,7 +104,7 @@ struct Counter {
 
 // The largest recovery time, and the lowest NIC id that has it.
 struct Recovery {
-  Picoseconds duration = kUnset;  // kUnset if no affected NIC was saturated.
+  Picoseconds duration = kUnset;  // kUnset if no window was judged.
   std::uint64_t nic = 0;
 
   void merge(const Recovery& other);

@@ -67,7 +67,8 @@ PromiseResult judge_failover(const RunSummary& summary) {
         "{} writes failed{}.", format_count(writes.get_write_count() - writes.get_ok_count()),
         is_one_failure ? "" : ", under more faults than the promise covers");
   } else if (worst_recovery.duration == metrics::kUnset) {
-    result.evidence = "No write failed, but no affected NIC was saturated before a failure.";
+    result.evidence =
+        "No write failed, but no affected NIC was saturated before and after a failure.";
   } else {
     result.verdict =
         worst_recovery.duration <= kMaxRecoveryTime ? Verdict::kHeld : Verdict::kBroken;

@@ -97,6 +97,13 @@ TEST(RecoveryTest, IsNotMeasuredOnANicThatWasNotSaturated) {
   EXPECT_EQ(measure_fault(kSenderLinkDown, [](int) { return 0.8; }).recovery.duration, kUnset);
 }
 
+TEST(RecoveryTest, IsNotMeasuredWithoutAWholeWindowAfterTheFault) {
+  const auto get_share = [](int) { return 1.0; };
+  for (const std::string assignment : {"fault.0.at=670us", "fault.0.duration=19us"}) {
+    EXPECT_EQ(measure_fault(kSenderLinkDown, get_share, {assignment}).recovery.duration, kUnset);
+  }
+}
+
 TEST(RecoveryTest, JudgesSaturationAgainstAnOversubscribedLeafsShare) {
   const auto get_share = [](int) { return 0.45; };
   EXPECT_EQ(measure_fault(kSenderLinkDown, get_share, {"fabric.spines=1"}).recovery.duration, 0us);
