@@ -1,0 +1,146 @@
+"""Process failures in a batch run, whose files must equal those of an undisturbed run."""
+
+import json
+import shutil
+import signal
+import time
+from collections import Counter
+from pathlib import Path
+
+from test_bed import Cluster, TestBed, Violation, wait_until
+
+WORKER_COUNT = 4
+WORKER_TIMEOUT_SECONDS = 0.5
+CHECKPOINT_PATTERN = r"checkpoint \d+ at"
+INJECTED_FAULT = "target=spine plane=1 spine=1 kind=drop probability=0.03"
+
+SCENARIO = """
+seed = {seed}
+
+[fabric]
+hosts = 11
+nics_per_host = 2
+nics_per_leaf = 4
+planes = 3
+
+[transport]
+timeout = "300us"
+
+[job]
+steps = 150
+step_period = "200us"
+payload = "{payload}"
+
+[[traffic]]
+pattern = "all-to-all"
+size = ["1KiB", "64KiB"]
+skew = 1.0
+
+[[fault_process]]
+target = "fabric-link"
+kind = "drop"
+probability = 0.1
+per_hour = 100000
+repair_time = ["50us", "2ms"]
+
+[[fault_process]]
+target = "host"
+kind = "crash"
+per_hour = 100000
+repair_time = ["50us", "500us"]
+"""
+
+
+def compare_results(directory: Path, expected_directory: Path) -> None:
+    for name in ("writes.csv", "throughput.csv", "scenario.toml", "summary.json"):
+        contents = [(path / name).read_bytes() for path in (directory, expected_directory)]
+        if name == "summary.json":
+            contents = [json.dumps(json.loads(text) | {"run": None}).encode() for text in contents]
+        if contents[0] != contents[1]:
+            raise Violation(f"5: {name} differs from that of an undisturbed run")
+
+
+class BatchFaults:
+    """Each public method is one fault. The run may finish during any of them."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self._cluster = cluster
+        self._bed = cluster.bed
+        self.is_fault_confirmed = False
+
+    def _restart_worker(self, index: int, erases_disk: bool) -> None:
+        self._cluster.workers[index].kill()
+        self._cluster.workers[index].wait()
+        if erases_disk:
+            shutil.rmtree(self._bed.directory / f"state{index}", ignore_errors=True)
+        self._cluster.workers[index] = self._cluster.start_worker(index)
+
+    def _hold_fault(self) -> None:
+        time.sleep(WORKER_TIMEOUT_SECONDS * self._bed.random.uniform(0.5, 2))
+
+    def kill_worker(self) -> None:
+        self._restart_worker(self._bed.random.randrange(WORKER_COUNT), erases_disk=False)
+
+    def erase_two_workers(self) -> None:
+        for index in self._bed.random.sample(range(WORKER_COUNT), 2):
+            self._restart_worker(index, erases_disk=True)
+
+    def pause_process(self) -> None:
+        process = self._bed.random.choice([self._cluster.coordinator, *self._cluster.workers])
+        process.send_signal(signal.SIGSTOP)
+        self._hold_fault()
+        process.send_signal(signal.SIGCONT)
+
+    def cut_off_worker(self) -> None:
+        host = self._cluster.get_host(self._bed.random.randrange(WORKER_COUNT))
+        self._bed.set_filter_rules(f"ip {self._bed.random.choice(('saddr', 'daddr'))} {host} drop")
+        self._hold_fault()
+        self._bed.set_filter_rules()
+
+    def kill_coordinator(self) -> None:
+        self._cluster.coordinator.kill()
+        if self._cluster.coordinator.wait() == -signal.SIGKILL:
+            for index, worker in enumerate(self._cluster.workers):
+                if worker.poll() is not None:
+                    self._restart_worker(index, erases_disk=False)
+            self._cluster.start_coordinator("--resume")
+
+    def inject_fault_and_kill_coordinator(self) -> None:
+        self.is_fault_confirmed = self._cluster.start_injection(INJECTED_FAULT).wait() == 0
+        self.kill_coordinator()
+
+
+def check_batch_process_faults(bed: TestBed) -> Counter[str]:
+    scenario = SCENARIO.format(
+        seed=bed.random.randrange(1 << 30), payload=bed.random.choice(("synthetic", "bytes"))
+    )
+    cluster = Cluster(
+        *(bed, scenario, WORKER_COUNT, "run", "--checkpoint-interval=50ms"),
+        f"--worker-timeout={WORKER_TIMEOUT_SECONDS}s",
+        f"--routing={bed.random.choice(('direct', 'grid'))}",
+    )
+    faults = BatchFaults(cluster)
+    actions = [faults.kill_worker, faults.erase_two_workers, faults.pause_process]
+    actions += [faults.kill_coordinator, faults.inject_fault_and_kill_coordinator]
+    actions += [faults.cut_off_worker] if bed.has_filter else []
+    counts: Counter[str] = Counter()
+    for action in bed.random.sample(actions, len(actions)):
+        cluster.wait_for_log(CHECKPOINT_PATTERN, bed.count_log_matches("spray", CHECKPOINT_PATTERN))
+        time.sleep(bed.random.uniform(0, 0.06))
+        if cluster.coordinator.poll() is None:
+            bed.log_action(action.__name__)
+            action()
+            counts[action.__name__] += 1
+    wait_until(lambda: cluster.coordinator.poll() is not None, "17: the run did not finish")
+
+    results = bed.directory / "results"
+    if faults.is_fault_confirmed and "0.03\n" not in (results / "scenario.toml").read_text():
+        raise Violation("18: scenario.toml lacks the injected fault")
+    source = "results/scenario.toml" if counts["inject_fault_and_kill_coordinator"] else "job.toml"
+    expected_status = bed.start_program(
+        "undisturbed", "spray", "run", source, "--output=expected", "--threads=1"
+    ).wait()
+    if expected_status > 1 or cluster.coordinator.returncode != expected_status:
+        raise Violation(f"17: exit status {cluster.coordinator.returncode}, not {expected_status}")
+    compare_results(results, bed.directory / "expected")
+    return counts

@@ -1,0 +1,83 @@
+"""Checks the promises of docs/promises.md from outside, while networks and processes fail."""
+
+import argparse
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+from collections import Counter
+from pathlib import Path
+
+import batch_checks
+import client_checks
+import doctored_records
+from test_bed import TestBed, Violation
+
+CHECKS = {
+    "doctored_records": doctored_records.check_doctored_records,
+    "udp_network_faults": client_checks.check_udp_network_faults,
+    "udp_process_faults": client_checks.check_udp_process_faults,
+    "serve_fabric_faults": client_checks.check_serve_fabric_faults,
+    "serve_host_faults": client_checks.check_serve_host_faults,
+    "serve_process_faults": client_checks.check_serve_process_faults,
+    "batch_process_faults": batch_checks.check_batch_process_faults,
+}
+SKIP_STATUS = 77
+NAMESPACE_VARIABLE = "CHECKER_HAS_OWN_NAMESPACE"
+NAMESPACE_LAUNCHER = (
+    *("unshare", "--map-root-user", "--net", "sh", "-c"),
+    *('PATH=$PATH:/usr/sbin; ip link set lo up && nft add table ip faults && exec "$@"', "sh"),
+)
+
+
+def enter_namespace() -> bool:
+    """Restarts this program in a new network namespace, if the system allows a filter in one."""
+    if NAMESPACE_VARIABLE in os.environ:
+        return True
+    if subprocess.run([*NAMESPACE_LAUNCHER, "true"], capture_output=True).returncode != 0:
+        return False
+    command = [*NAMESPACE_LAUNCHER, *sys.orig_argv]
+    os.execvpe(command[0], command, {**os.environ, NAMESPACE_VARIABLE: "1"})
+
+
+def run_check(name: str, bed: TestBed) -> Counter[str]:
+    try:
+        counts = CHECKS[name](bed)
+    finally:
+        bed.stop_processes()
+    bed.check_logs()
+    return counts
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("check", choices=[*CHECKS, "all"])
+    parser.add_argument("--binary-directory", type=Path, default=Path("build/bin"))
+    parser.add_argument("--first-seed", type=int, default=1)
+    parser.add_argument("--seeds", type=int, default=1, help="runs of each check")
+    options = parser.parse_args()
+    names = list(CHECKS) if options.check == "all" else [options.check]
+    has_filter = enter_namespace()
+    if not has_filter:
+        print("no network namespace with nftables: no packet is filtered and no process cut off")
+        names = [name for name in names if name != "udp_network_faults"]
+
+    status = 0 if names else SKIP_STATUS
+    for name in names:
+        counts: Counter[str] = Counter()
+        for seed in range(options.first_seed, options.first_seed + options.seeds):
+            directory = Path(tempfile.mkdtemp(prefix=f"spray-{name}-{seed}-"))
+            bed = TestBed(options.binary_directory.resolve(), directory, seed, has_filter)
+            try:
+                counts.update(run_check(name, bed), passed_seeds=1)
+                shutil.rmtree(directory)
+            except Violation as violation:
+                print(f"FAILED {name}, seed {seed}, logs in {directory}:\n{violation}", flush=True)
+                status = 1
+        print(f"{name}:", ", ".join(f"{counts[key]} {key}" for key in sorted(counts)), flush=True)
+    return status
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,131 @@
+"""The processes of one check, and the packet filter of its network namespace."""
+
+import os
+import random
+import re
+import socket
+import subprocess
+import time
+from collections.abc import Callable, Mapping
+from pathlib import Path
+
+# Only a hang reaches it; no check depends on speed.
+HANG_TIMEOUT_SECONDS = 200.0
+EPOCH_PATTERN = r"epoch \d+ starts"
+
+
+class Violation(Exception):
+    """The message starts with the number of a promise in docs/promises.md."""
+
+
+def wait_until(condition: Callable[[], object], failure: str, interval: float = 0.005) -> None:
+    deadline = time.monotonic() + HANG_TIMEOUT_SECONDS
+    while not condition():
+        if time.monotonic() > deadline:
+            raise Violation(f"{failure} within {HANG_TIMEOUT_SECONDS} s")
+        time.sleep(interval)
+
+
+class TestBed:
+    def __init__(self, binary_directory: Path, directory: Path, seed: int, has_filter: bool):
+        self.binary_directory = binary_directory
+        self.directory = directory
+        self.random = random.Random(seed)
+        self.has_filter = has_filter
+        self.processes: list[subprocess.Popen[bytes]] = []
+        self._secret = os.urandom(16).hex()
+
+    def start_program(
+        self,
+        log_name: str,
+        *command: str,
+        variables: Mapping[str, str] | None = None,
+        has_pipes: bool = False,
+    ) -> subprocess.Popen[bytes]:
+        environment = {key: value for key, value in os.environ.items() if "SPRAY_" not in key}
+        with (self.directory / f"{log_name}.log").open("ab") as log:
+            process = subprocess.Popen(
+                [self.binary_directory / command[0], *command[1:]],
+                cwd=self.directory,
+                env={**environment, "SPRAY_TOKEN": self._secret, **(variables or {})},
+                stdin=subprocess.PIPE if has_pipes else subprocess.DEVNULL,
+                stdout=subprocess.PIPE if has_pipes else log,
+                stderr=log,
+                bufsize=0,
+            )
+        self.processes.append(process)
+        return process
+
+    def count_log_matches(self, log_name: str, pattern: str) -> int:
+        return len(re.findall(pattern, (self.directory / f"{log_name}.log").read_text()))
+
+    def log_action(self, text: str) -> None:
+        with (self.directory / "actions.log").open("a") as log:
+            print(time.strftime("%T"), text, file=log)
+
+    def set_filter_rules(self, *rules: str) -> None:
+        """Replaces the nftables rules for the namespace's incoming packets."""
+        chain = "\n".join(["type filter hook input priority 0;", *rules])
+        script = f"flush table ip faults\ntable ip faults {{\nchain input {{\n{chain}\n}}\n}}\n"
+        subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True)
+
+    def stop_processes(self) -> None:
+        for process in self.processes:
+            process.kill()
+            process.wait()
+        if self.has_filter:
+            self.set_filter_rules()
+
+    def check_logs(self) -> None:
+        """A killed process has no exit status that could carry a sanitizer's report."""
+        for path in self.directory.glob("*.log"):
+            if match := re.search(r".*(Sanitizer|runtime error:).*", path.read_text()):
+                raise Violation(f"{path.name}: {match[0]}")
+
+
+class Cluster:
+    """A coordinator and its workers. Each process reaches the coordinator at its own address."""
+
+    def __init__(self, bed: TestBed, scenario: str, worker_count: int, *arguments: str) -> None:
+        self.bed = bed
+        (bed.directory / "job.toml").write_text(scenario)
+        # The socket keeps the port from other programs; spray binds it too, with SO_REUSEADDR.
+        self._port_holder = socket.socket()
+        self._port_holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        self._port_holder.bind(("127.0.0.1", 0))
+        self.port: int = self._port_holder.getsockname()[1]
+        self._arguments = (
+            *(*arguments, "job.toml", "--output=results", f"--expect-workers={worker_count}"),
+            f"--listen={'0.0.0.0' if bed.has_filter else '127.0.0.1'}:{self.port}",
+        )
+        (bed.directory / "spray.log").touch()
+        self.workers = [self.start_worker(index) for index in range(worker_count)]
+        self.start_coordinator()
+
+    def get_host(self, index: int) -> str:
+        return f"127.2.{index // 200}.{index % 200 + 1}" if self.bed.has_filter else "127.0.0.1"
+
+    def start_coordinator(self, *options: str) -> None:
+        epoch_count = self.bed.count_log_matches("spray", EPOCH_PATTERN)
+        self.coordinator = self.bed.start_program("spray", "spray", *self._arguments, *options)
+        self.wait_for_log(EPOCH_PATTERN, epoch_count)
+
+    def start_worker(self, index: int) -> subprocess.Popen[bytes]:
+        host = self.get_host(index)
+        return self.bed.start_program(
+            *(f"worker{index}", "spray", "worker", f"--join={host}:{self.port}", "--threads=1"),
+            *(f"--listen={host}:0", f"--advertise={host}", f"--state-dir=state{index}"),
+        )
+
+    def start_injection(self, fault: str) -> subprocess.Popen[bytes]:
+        self.bed.log_action(f"inject {fault}")
+        address = f"127.0.0.1:{self.port}"
+        return self.bed.start_program("inject", "spray", "inject", address, *fault.split())
+
+    def wait_for_log(self, pattern: str, old_count: int) -> None:
+        """Waits for over `old_count` matches in the coordinator's log, or for its exit."""
+        wait_until(
+            lambda: self.coordinator.poll() is not None
+            or self.bed.count_log_matches("spray", pattern) > old_count,
+            f"16: the coordinator did not log {pattern!r}",
+        )
