@@ -1,0 +1,62 @@
+# The UDP data path and its threads
+
+## Roofline
+
+A 25-line program that sends 64 KB offloaded messages on loopback, and copies them once more on
+receipt, is bound by the sender's `sendmsg` (97% busy): allocating, zeroing and filling pages, then
+running the receive path. It gave 2,200 to 3,900 MiB/s with 1,392-byte segments and 2,300 to 5,700
+with 16,256-byte ones, with no trend from 8,096 to 65,000. Core placement matters more than size.
+
+## Steps
+
+First version against the last, alternately on an idle machine; MiB/s, three runs each:
+
+| MTU, write | First | Last |
+| --- | --- | --- |
+| 1,392, 1 MiB | 900, 986, 989 | 1,785, 1,955, 2,069 |
+| 1,392, 4 KiB | 497, 524, 587 | 1,345, 1,424, 1,485 |
+| 1,392, 64 B | 28, 29, 30 | 57, 59, 66 |
+| 16,256, 1 MiB | 1,275, 1,568, 1,652 | 2,619, 2,947, 3,021 |
+| 32,640, 1 MiB | 1,733, 1,900, 2,200 | 2,444, 2,476, 4,183 |
+| 65,000, 1 MiB | 2,101, 2,332, 2,345 | 2,003, 2,361, 2,613 |
+
+Larger packets stop paying at about 16 KB, and would leave a default socket buffer three packets a
+plane, so that is the largest default. The steps themselves were measured on a busy machine:
+
+| Step | Gain |
+| --- | --- |
+| Together, not separated: one label for each batch (a random label for each stripe split a batch over four sockets); AVX2 checksum; a progress thread that spins; one offloaded message from each plane in turn | 661 and 795 to 1,300 and 1,172 at MTU 1,392 |
+| Sort a batch by size, since each write's short last packet ended an offloaded message | 4 KiB: 394, 375, 462 to 615, 889, 1,138 |
+| Keep the progress thread in standby during a long post | Default MTU: median 1,268 to 1,690. None at 1,392 |
+| Do not hold a write that repeats the previous one | `fi_rma_bw` 1 KiB: 58 to 114 MB/s; 4 KiB: 136 to 195; **1 MiB: 2,168 down to 1,690** |
+
+The last step also pipelines over a real round trip, which is why it stays. Debian has XXH3's own
+dispatcher only in the shared library, hence the two files. A profile blamed `decode_packet` for 8%;
+the samples sit on one load that seems to wait for the previous packet's stores, so the cost is the
+placement's cache misses.
+
+## Who runs the driver
+
+Manual progress fails a sender whose peer is merely computing. A progress thread alone puts two
+wake-ups into every message. So a polling application runs the driver itself, and the thread takes
+over within 0.5 ms of its last call.
+
+Spinning with `sched_yield` is right on idle cores and terrible beside a busy process, which keeps the
+whole time slice: 1,963 us for 64 bytes. The first guess, to stop spinning after four long idle
+periods, changed nothing in a 128-to-1 incast (55, 61, 62 against 48, 74, 45 MiB/s). Stopping for 50 ms
+after one slow yield gives 46 us, and 81, 91, 104 against 38, 60, 73. It costs about 4 us of median
+latency on a loaded machine.
+
+## Not built
+
+- Sending the ACK after the application's reply would take a datagram off the latency path. An
+  application that does not reply would delay its sender's completion, and one that exits would fail it.
+- A sending thread for each plane could pass the single-core limit. Without offload that limit is
+  about 250,000 packets a second, and it is why the lead over rxd at 1 MiB is only 1.5 times there.
+- Receiving straight into the region is ruled out: the checksum must pass first.
+
+## Measuring mistakes
+
+`gso_max_segs 1`, to make losses hit single packets, cut TCP to 29 MiB/s and showed a tenfold lead
+that does not exist; with `ethtool` TCP has 520. Unpinned, TCP's rate on loopback falls by half or more
+in some runs, probably with both ends on one core, so the comparison pins each end.
