@@ -52,9 +52,11 @@ class Pool {
   const Value& operator[](std::uint32_t index) const { return values_[index]; }
 
   void prefetch_free_list() const { prefetch_line(free_indices_.data() + free_indices_.size()); }
-  void prefetch_free_value() const {
-    if (!free_indices_.empty()) {
-      prefetch_object(values_[free_indices_.back()]);
+  // The slots of the next `count` allocations.
+  void prefetch_free_values(std::size_t count) const {
+    for (const std::uint32_t index :
+         std::span(free_indices_).last(std::min(count, free_indices_.size()))) {
+      prefetch_object(values_[index]);
     }
   }
 

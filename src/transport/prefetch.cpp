@@ -80,14 +80,14 @@ void LossDetector::prefetch_state(PrefetchLevel level, std::uint32_t turn_count)
     stripes_.prefetch_free_list();
     prefetch_elements(timers_.get_first_entries(kPrefetchedHeapSize));
   } else if (level == PrefetchLevel::kRecords) {
-    for (std::uint32_t position = 0; position < std::min(turn_count, send_order_.get_size());
+    for (std::uint32_t position = 0; position < std::min(2 * turn_count, send_order_.get_size());
          ++position) {
       prefetch_object(stripes_[send_order_[position].stripe_id]);
     }
     for (const auto& timer : timers_.get_first_entries(3)) {
       prefetch_object(stripes_[timer.index]);
     }
-    stripes_.prefetch_free_value();
+    stripes_.prefetch_free_values(turn_count / 2);
   }
 }
 
