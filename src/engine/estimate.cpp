@@ -10,11 +10,14 @@ namespace {
 // Bytes for each packet that a leaf sends and receives in one window: its share of the stripe
 // table, the outboxes and the queues, or of a thread's buffers.
 constexpr double kLeafBytesPerPacket = 130.0;
+// Faults add deep queues and records of losses; real bytes, an attachment for each packet.
+constexpr double kFaultBytesPerPacket = 200.0;
+constexpr double kPayloadBytesPerPacket = 280.0;
 constexpr double kThreadBytesPerPacket = 60.0;
 constexpr double kBytesPerRow = 200.0;  // Of writes.csv: the record, then its text.
 constexpr double kBytesPerPort = 24.0;
 constexpr std::uint64_t kLeafBaseSize = 16 << 10;
-constexpr std::uint64_t kThreadBaseSize = 3 << 20;  // A heap grows by huge pages.
+constexpr std::uint64_t kThreadBaseSize = 2 << 20;  // A heap grows by huge pages.
 constexpr std::uint64_t kProcessBaseSize = 8 << 20;
 constexpr std::uint64_t kModelBytesPerNic = 32;
 constexpr std::uint64_t kModelBytesPerNicAndBlock = 32;
@@ -48,14 +51,17 @@ std::uint64_t estimate_leaf_memory_size(const Model& model, std::uint32_t leaf) 
   const FabricConfig& config = model.scenario.fabric;
   const double port_count = 2.0 * config.plane_count * (config.nics_per_leaf + config.spine_count);
   const workload::TrafficPlan& plan = model.environment.plan;
+  const double bytes_per_packet =
+      kLeafBytesPerPacket + (model.scenario.faults.empty() ? 0.0 : kFaultBytesPerPacket) +
+      (model.scenario.job.payload == PayloadMode::kBytes ? kPayloadBytesPerPacket : 0.0);
   const double row_count =
-      static_cast<double>(plan.compute_incoming_load(model.topology.get_leaf_nics(leaf)).write_count) *
+      static_cast<double>(
+          plan.compute_incoming_load(model.topology.get_leaf_nics(leaf)).write_count) *
       metrics::compute_write_share(model.scenario, plan);
   return kLeafBaseSize + static_cast<std::uint64_t>(kBytesPerRow * row_count) +
          nic::estimate_memory_size(model.environment, model.topology.get_leaf_nics(leaf)) +
          static_cast<std::uint64_t>(kBytesPerPort * port_count +
-                                    kLeafBytesPerPacket *
-                                        estimate_window_packet_count(model, leaf));
+                                    bytes_per_packet * estimate_window_packet_count(model, leaf));
 }
 
 std::uint64_t estimate_model_memory_size(const Model& model) {

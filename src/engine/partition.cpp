@@ -224,7 +224,16 @@ Partition::Partition(const Model& model, std::span<const std::uint32_t> leaves,
                      std::uint32_t thread_count)
     : implementation_(std::make_unique<Implementation>(model, leaves, thread_count)) {}
 
-Partition::~Partition() = default;
+// One thread takes seconds to free the tables of a large run.
+Partition::~Partition() {
+  Implementation& self = *implementation_;
+  for (std::uint32_t slot = 0; slot < self.slots.size(); ++slot) {
+    self.pool.add_task(slot, self.get_home_thread(slot));
+  }
+  self.pool.run_tasks(
+      [&](std::uint32_t slot, std::uint32_t /*thread*/) { self.slots[slot].leaf.reset(); },
+      /*is_parallel=*/true);
+}
 
 RoundStatus Partition::run_round(const RoundCommand& command,
                                  const OutboundHandler& handle_outbound) {

@@ -70,9 +70,16 @@ void Endpoint::handle_port_backlog(std::uint32_t plane, Picoseconds idle_time) {
 }
 
 bool Endpoint::poll_stripe(Picoseconds now, Stripe& stripe) {
-  if (next_deadline_ > now) {
-    return false;
+  // The search for data can release a stripe, which may show that the next one's timer is due.
+  while (next_deadline_ <= now) {
+    if (run_due_events(now, stripe)) {
+      return true;
+    }
   }
+  return false;
+}
+
+bool Endpoint::run_due_events(Picoseconds now, Stripe& stripe) {
   const Profile& profile = *nic_.profile;
   if (receiver_.get_next_deadline(profile) <= now) {
     receiver_.send_expired_acks(nic_, health_, now);

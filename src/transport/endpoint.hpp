@@ -88,6 +88,8 @@ class Endpoint {
  private:
   [[gnu::noinline]] void handle_control_packet(const PacketHeader& header, Member member,
                                                Picoseconds now);
+  // Returns whether it has filled `stripe`.
+  bool run_due_events(Picoseconds now, Stripe& stripe);
   void update_deadline();
 
   Picoseconds next_deadline_ = kNever;
