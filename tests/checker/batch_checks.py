@@ -10,6 +10,7 @@ from pathlib import Path
 from test_bed import Cluster, TestBed, Violation, wait_until
 
 WORKER_COUNT = 4
+INTERRUPTED_STATUS = 3
 WORKER_TIMEOUT_SECONDS = 0.5
 CHECKPOINT_PATTERN = r"checkpoint \d+ at"
 INJECTED_FAULT = "target=spine plane=1 spine=1 kind=drop probability=0.03"
@@ -105,7 +106,17 @@ class BatchFaults:
                     self._restart_worker(index, erases_disk=False)
             self._cluster.start_coordinator("--resume")
 
+    def interrupt_coordinator(self) -> None:
+        self._cluster.coordinator.send_signal(signal.SIGINT)
+        if self._cluster.coordinator.wait() == INTERRUPTED_STATUS:
+            for index in range(WORKER_COUNT):
+                self._restart_worker(index, erases_disk=False)
+            self._cluster.start_coordinator("--resume")
+
     def inject_fault_and_kill_coordinator(self) -> None:
+        # After a rollback to time 0, the fault must still start after the finished steps.
+        for index in range(self._bed.random.choice((0, 1, WORKER_COUNT))):
+            self._restart_worker(index, erases_disk=True)
         self.is_fault_confirmed = self._cluster.start_injection(INJECTED_FAULT).wait() == 0
         self.kill_coordinator()
 
@@ -122,6 +133,7 @@ def check_batch_process_faults(bed: TestBed) -> Counter[str]:
     faults = BatchFaults(cluster)
     actions = [faults.kill_worker, faults.erase_two_workers, faults.pause_process]
     actions += [faults.kill_coordinator, faults.inject_fault_and_kill_coordinator]
+    actions += [faults.interrupt_coordinator]
     actions += [faults.cut_off_worker] if bed.has_filter else []
     counts: Counter[str] = Counter()
     for action in bed.random.sample(actions, len(actions)):

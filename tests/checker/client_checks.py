@@ -78,12 +78,14 @@ def judge_record(load: ClientLoad) -> Counter[str]:
 
 
 def start_udp_load(bed: TestBed, timeout_ms: int) -> ClientLoad:
+    mtu = bed.random.choice((1024, 256, 4096, 16256))
+
     def get_variables(slot: int) -> dict[str, str]:
         addresses = (f"127.1.{plane}.{slot + 1}" for plane in range(UDP_PLANE_COUNT))
         return {
             "SPRAY_ADDRESSES": ",".join(addresses),
             "SPRAY_PLANES": str(UDP_PLANE_COUNT),
-            "SPRAY_MTU": "1024",
+            "SPRAY_MTU": str(mtu),
             "SPRAY_TIMEOUT_MS": str(timeout_ms),
             # A restarted client gets its predecessor's ports, which are free in a new namespace.
             "SPRAY_PORT": "9000" if bed.has_filter else "0",
@@ -116,6 +118,12 @@ def kill_client(load: ClientLoad, _streams: list[Stream]) -> None:
     load.bed.random.choice(load.slots).process.kill()
 
 
+def close_client(load: ClientLoad, _streams: list[Stream]) -> None:
+    client = load.bed.random.choice(load.slots)
+    client.unsent_input += b"abandon\n"
+    load.record_until(lambda: client.has_exited, "16: spray_close_endpoint did not return")
+
+
 def pause_client(load: ClientLoad, is_long: bool, streams: list[Stream]) -> None:
     """A long pause lasts until the peers' writes have ended."""
     client: Client = load.bed.random.choice(load.slots)
@@ -138,6 +146,7 @@ def cut_addresses(load: ClientLoad, addresses: str, is_long: bool, _streams: lis
 def list_client_faults(load: ClientLoad) -> dict[str, Fault]:
     return {
         "kill a client": functools.partial(kill_client, load),
+        "close a client": functools.partial(close_client, load),
         "pause a client briefly": functools.partial(pause_client, load, False),
         "pause a client": functools.partial(pause_client, load, True),
     }

@@ -5,6 +5,7 @@
 //   receive STREAM        registers the stream's region file
 //   send STREAM ADDRESS KEY
 //   revoke STREAM_ID
+//   abandon               closes the endpoint, whatever is outstanding
 // where STREAM is: ID REGION_FILE REGION_SIZE REVOKING_WRITE_ID WRITE_COUNT WRITE...
 //
 // A region is a shared file mapping. It therefore outlives a killed receiver, and the sender can
@@ -313,7 +314,8 @@ int main(int argument_count, char** arguments) {
       client.poll_completions();
     }
   });
-  for (std::string command; std::cin >> command;) {
+  std::string command;
+  while (std::cin >> command && command != "abandon") {
     client.execute_command(command);
   }
   is_stopping = true;
@@ -322,5 +324,6 @@ int main(int argument_count, char** arguments) {
   spray_counters counters{};
   check_result(spray_get_counters(endpoint, &counters));
   spray_close_endpoint(endpoint);
-  print_event("close", counters.retransmitted_packets, counters.spurious_packets);
+  print_event(command == "abandon" ? "abandon" : "close", counters.retransmitted_packets,
+              counters.spurious_packets);
 }
