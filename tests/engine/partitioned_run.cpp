@@ -67,6 +67,7 @@ bool PartitionedRun::run_round() {
 
 void PartitionedRun::move_leaves(std::uint32_t partition_count) {
   std::vector<std::byte> state;
+  state.reserve(sizeof(controller_));  // Avoids a false -Wstringop-overflow of GCC 12.
   ArchiveWriter writer(state);
   writer(controller_);
   for (std::uint32_t leaf = 0; leaf < model_.topology.get_leaf_count(); ++leaf) {
