@@ -40,6 +40,14 @@ void Sender::handle_ack(NicContext& nic, PathHealth& health, const PacketHeader&
     handle_stripe_ack(nic, health, header, now);
   } else {
     congestion_.record_late_arrivals(connection.window, count_bits(ack.arrived));
+    // On a route slower than the loss deadline, every rejection outlives its stripe's record.
+    const auto status = static_cast<WriteStatus>(ack.status);
+    const std::uint32_t write_index =
+        status == WriteStatus::kOk ? kNoIndex
+                                   : connection.writes.find_write(writes_, ack.stripe_sequence);
+    if (write_index != kNoIndex) {
+      connection.writes.reject_write(writes_, write_index, status);
+    }
   }
   complete_writes(nic, index);
   repair_cumulative_sequence(index, now);

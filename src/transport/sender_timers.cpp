@@ -28,9 +28,11 @@ void Sender::handle_probe_reply(NicContext& nic, PathHealth& health, const Packe
       connection.paths.has_verified_route = true;
       connection.paths.verified_plane = static_cast<std::uint8_t>(plane);
       connection.paths.verified_label = header.label;
-      // The only route left may be slower than the deadline.
+      // The only route left may be slower than the deadline. The reply to a long-delayed duplicate
+      // must not stretch the deadline past the timeout.
       if (nic.profile->topology != nullptr) {
-        loss_detector_.record_probe_round_trip(now - Picoseconds{header.probe.send_time_ps});
+        loss_detector_.record_probe_round_trip(std::min(
+            now - Picoseconds{header.probe.send_time_ps}, nic.profile->config.timeout / 8));
       }
     }
     schedule_connection(*index);

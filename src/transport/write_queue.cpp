@@ -50,6 +50,17 @@ const QueuedWrite& WriteQueue::pop_oldest(WritePool& pool) {
   return write;
 }
 
+std::uint32_t WriteQueue::find_write(const WritePool& pool, std::uint32_t sequence) const {
+  if (sequence - acknowledged_sequence_ >= next_sequence_ - acknowledged_sequence_) {
+    return kNoIndex;
+  }
+  std::uint32_t index = oldest_;
+  while (compute_distance(pool[index].get_end_sequence(), sequence) >= 0) {
+    index = pool[index].next;
+  }
+  return index;
+}
+
 void WriteQueue::start_write(WritePool& pool, std::uint32_t previous_index, std::uint32_t index) {
   current_ = index;
   if (index == kNoIndex) {

@@ -92,6 +92,9 @@ class WriteQueue {
     is_stopped_ = true;
   }
 
+  // The write that holds `sequence`, or kNoIndex if that is acknowledged or was never sent.
+  [[nodiscard]] std::uint32_t find_write(const WritePool& pool, std::uint32_t sequence) const;
+
   // Whether every packet of the oldest write is acknowledged. Requires !is_empty().
   [[nodiscard]] bool is_oldest_acknowledged(const WritePool& pool) const {
     return oldest_ != current_ &&
