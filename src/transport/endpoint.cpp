@@ -92,6 +92,13 @@ bool Endpoint::run_due_events(Picoseconds now, Stripe& stripe) {
   while (!has_stripe && !nic_.control_packets.is_empty()) {
     stripe = {nic_.control_packets[0], 0};
     nic_.control_packets.pop_front();
+    // A degraded port can fall behind the ACKs. One that would come after the loss deadline only
+    // delays the later ones, which repeat its cumulative sequence.
+    if (profile.topology != nullptr && stripe.header.kind == PacketKind::kAck &&
+        nic_.ports.find_earliest_idle_time(stripe.header.plane_mask) > now + profile.loss_deadline)
+        [[unlikely]] {
+      continue;
+    }
     // A NIC can be the arbiter of its own loss report.
     has_stripe =
         stripe.header.destination != nic_.id || stripe.header.kind != PacketKind::kLossReport;

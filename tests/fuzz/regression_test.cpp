@@ -35,5 +35,17 @@ TEST(RegressionTest, DelayedDuplicateOfProbeDoesNotStretchLossDeadline) {
     ])");
 }
 
+TEST(RegressionTest, AcknowledgementsDoNotQueueWithoutBoundAtDegradedPort) {
+  expect_no_violation(R"(
+    seed = 1023612
+    fabric = { hosts = 8, nics_per_host = 1, planes = 2, nic_ports = "one-plane", nics_per_leaf = 7, link_rate = "56Gbps", link_delay = "500ns", port_buffer = "40KiB" }
+    transport = { mtu = 256, timeout = "65212260ns" }
+    traffic = [{ pattern = "incast", size = 69035, senders = 7, receiver = 2 }]
+    fault = [
+      { target = "plane", kind = "degrade", plane = 0, rate = "9333333333bps", duration = "263333206ps" },
+      { target = "nic-link", kind = "degrade", nic = 2, plane = 0, rate = "4307692307bps", at = "56073511ps", direction = "up" },
+    ])");
+}
+
 }  // namespace
 }  // namespace spray::fuzz
