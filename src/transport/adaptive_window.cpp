@@ -18,6 +18,12 @@ Picoseconds scale_duration(Picoseconds duration, float factor) {
   return convert_to_duration(convert_to_float(duration) * factor);
 }
 
+// A connection that sends less than a stripe in two round trips has no feedback in time to regulate
+// by. It responds to an overload alone.
+bool has_stale_feedback(const Profile& profile, float fair_size) {
+  return 2 * fair_size < static_cast<float>(profile.stripe_size);
+}
+
 float compute_fair_size(const Profile& profile, const CongestionFeedback& feedback) {
   return profile.packet_rate * (feedback.base_round_trip + convert_to_float(profile.target_delay)) *
          feedback.relative_weight / static_cast<float>(feedback.sender_count);
@@ -26,11 +32,9 @@ float compute_fair_size(const Profile& profile, const CongestionFeedback& feedba
 }  // namespace
 
 bool AdaptiveWindow::is_binding(const Profile& profile, const CongestionFeedback& feedback) {
-  // A connection that sends less than a stripe in two round trips has no feedback in time to
-  // regulate by. It responds to an overload alone.
   return feedback.trim_share >= kOverloadTrimShare ||
-         (feedback.trim_share >= 2.0F * profile.target_trim_share &&
-          2.0F * compute_fair_size(profile, feedback) >= static_cast<float>(profile.stripe_size));
+         (feedback.trim_share >= 2 * profile.target_trim_share &&
+          !has_stale_feedback(profile, compute_fair_size(profile, feedback)));
 }
 
 std::uint32_t AdaptiveWindow::get_burst_limit(const Profile& profile, std::uint32_t in_flight_count,
@@ -102,11 +106,17 @@ void AdaptiveWindow::handle_feedback(NicContext& nic, const CongestionFeedback& 
     next_send_time_ = std::min(next_send_time_, now);
   }
   size_ = std::min(std::max(size_, profile.min_share_multiple * fair_size), profile.max_window);
+  // Among as many peers as the receiver has senders, the scheduler already holds a connection near
+  // its fair share, and a window would only keep it from catching up.
+  const bool is_redundant = has_stale_feedback(profile, fair_size) &&
+                            2 * feedback.peer_count >= feedback.sender_count &&
+                            feedback.peer_count > 1;
   if (feedback.trim_share < profile.target_trim_share &&
-      size_ >= std::min(kMaxShareMultiple * fair_size, profile.max_window)) {
+      (is_redundant || size_ >= std::min(kMaxShareMultiple * fair_size, profile.max_window))) {
     size_ = profile.max_window;
     fair_size_ = 0;
     hold_end_time_ = Picoseconds{0};
+    next_send_time_ = Picoseconds{0};
   }
 }
 

@@ -36,6 +36,7 @@ struct CongestionFeedback {
   float queueing_delay = 0;           // Mean over the arrived packets.
   std::uint32_t in_flight_count = 0;  // Of the connection, the reported packets included.
   std::uint32_t nic_in_flight_count = 0;
+  std::uint32_t peer_count = 0;  // Connections of the NIC that have data to send.
   std::uint32_t arrived_count = 0;
   std::uint32_t dropped_count = 0;  // Trimmed, or lost to a full queue.
   bool is_marked = false;

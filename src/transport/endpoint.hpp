@@ -77,7 +77,7 @@ class Endpoint {
   // The congestion window towards `peer` in packets, or 0 without a connection. For measurement.
   [[nodiscard]] double get_window(NicId peer) const;
   [[nodiscard]] const Counters& get_counters() const { return nic_.counters; }
-  // Bytes held: this object and the capacity of its tables, which shrink only in reset().
+  // Bytes held: this object and the capacity of its tables.
   [[nodiscard]] std::size_t get_memory_size() const;
 
   template <typename Archive>

@@ -30,6 +30,7 @@ struct SentStripe {
   bool has_sibling : 1 = false;     // A member is placed, so the others' delay is predictable.
   bool has_congestion : 1 = false;  // A full queue explains a missing member.
   bool is_in_nic_window : 1 = false;
+  bool has_lost_member : 1 = false;
 
   [[nodiscard]] MemberMask get_unresolved_members() const { return outstanding | lost | suspected; }
 };

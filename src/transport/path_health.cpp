@@ -34,14 +34,19 @@ void PathHealth::record_loss(NicContext& nic, PeerPaths& paths, std::uint32_t pl
     return;
   }
 
+  // A source route is retired on its first loss, so a short run shows that the plane is down.
+  // Entropy labels keep hashing to a dead link, and short runs happen by chance.
+  const std::uint32_t down_length =
+      profile.retires_links || profile.topology == nullptr ? 3 : LossRuns::kMaxLength;
   const bool has_other_planes = nic.location.plane_mask != plane_bit;
   const bool is_new_leaf = std::exchange(last_loss_leaf_, paths.leaf) != paths.leaf;
-  if (has_other_planes && is_new_leaf && loss_runs_.record_loss(plane_bit, kNoIndex)) {
+  if (has_other_planes && is_new_leaf && loss_runs_.record_loss(plane) >= down_length) {
     retired_planes_ |= plane_bit;
     next_timer_time_ = now;
     routes_.forget_plane(nic, nic.location.leaf, plane, now);
     record_plane_event(nic, nic.id, plane, true, now);
-  } else if (has_other_planes && paths.loss_runs.record_loss(plane_bit, profile.label_count)) {
+  } else if (has_other_planes &&
+             paths.loss_runs.record_loss(plane) >= std::min(down_length, profile.label_count)) {
     paths.retired_planes |= plane_bit;
     if (paths.leaf != nic.location.leaf) {
       routes_.forget_plane(nic, paths.leaf, plane, now);

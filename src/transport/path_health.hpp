@@ -6,29 +6,34 @@
 
 namespace spray::transport {
 
-// A two-bit count of consecutive losses for each plane.
+// A three-bit count of consecutive losses for each plane, stored as one mask a bit.
 class LossRuns {
  public:
+  static constexpr std::uint32_t kMaxLength = 7;
+
   void record_deliveries(PlaneMask planes) {
-    lost_once_ &= ~planes;
-    lost_twice_ &= ~planes;
+    for (PlaneMask& bit : bits_) {
+      bit &= ~planes;
+    }
   }
 
-  // Returns true if the plane is down, not merely lossy: on the third consecutive loss, or once
-  // there has been one for each of its `route_count` routes.
-  [[nodiscard]] bool record_loss(PlaneMask plane_bit, std::uint32_t route_count) {
-    const bool is_down =
-        route_count == 1 || ((route_count == 2 ? lost_once_ : lost_twice_) & plane_bit) != 0;
-    lost_twice_ |= lost_once_ & plane_bit;
-    lost_once_ |= plane_bit;
-    return is_down;
+  // Returns the length of the plane's run, which stops at kMaxLength.
+  [[nodiscard]] std::uint32_t record_loss(std::uint32_t plane) {
+    std::uint32_t length = 0;
+    for (std::uint32_t index = 0; index < bits_.size(); ++index) {
+      length |= ((bits_[index] >> plane) & 1) << index;
+    }
+    const std::uint32_t next_length = std::min(length + 1, kMaxLength);
+    for (std::uint32_t index = 0; index < bits_.size(); ++index) {
+      bits_[index] ^= (((length ^ next_length) >> index) & 1) << plane;
+    }
+    return next_length;
   }
 
-  [[nodiscard]] PlaneMask get_suspect_planes() const { return lost_once_; }
+  [[nodiscard]] PlaneMask get_suspect_planes() const { return bits_[0] | bits_[1] | bits_[2]; }
 
  private:
-  PlaneMask lost_once_ = 0;
-  PlaneMask lost_twice_ = 0;
+  std::array<PlaneMask, 3> bits_{};
 };
 
 // What a sender knows of the paths to one peer.

@@ -52,8 +52,8 @@ class Sender {
     archive(next_send_time_, port_ready_time_, virtual_time_, mean_weight_, weight_sample_count_,
             in_flight_count_, congestion_, connections_, writes_, scheduler_, repair_queue_,
             paced_connections_, posted_writes_, loss_detector_, silence_timers_,
-            next_stalled_query_time_, path_selector_, connection_indices_, first_incarnation_,
-            unused_incarnation_);
+            next_stalled_query_time_, next_idle_time_, path_selector_, connection_indices_,
+            first_incarnation_, unused_incarnation_);
   }
 
  private:
@@ -78,6 +78,9 @@ class Sender {
   void fail_connection(NicContext& nic, std::uint32_t connection_index, WriteStatus status);
 
   // sender_transmit.cpp
+  [[nodiscard]] std::uint32_t count_sending_connections() const {
+    return static_cast<std::uint32_t>(scheduler_.get_size() + paced_connections_.get_size());
+  }
   void schedule_connection(std::uint32_t connection_index);
   void admit_posted_writes(const NicContext& nic);
   bool poll_repairs(NicContext& nic, const PathHealth& health, SendOpportunity& opportunity,
@@ -86,6 +89,7 @@ class Sender {
                       Stripe& stripe);
   Turn take_turn(NicContext& nic, const PathHealth& health, std::uint32_t connection_index,
                  SendOpportunity& opportunity, Stripe& stripe);
+  void idle_unreachable_ports(NicContext& nic, PlaneMask planes, Picoseconds now);
   void take_new_packets(NicContext& nic, SentStripe& sent, bool is_turn_finished);
   SentStripe* find_repair(SendConnection& connection);
   void emit_stripe(NicContext& nic, const SentStripe& sent, Stripe& stripe);
@@ -130,6 +134,7 @@ class Sender {
   LossDetector loss_detector_;
   IndexHeap<Picoseconds> silence_timers_;
   Picoseconds next_stalled_query_time_{0};
+  Picoseconds next_idle_time_{0};
   PathSelector path_selector_;
   FlatMap<std::uint32_t> connection_indices_;
   std::uint32_t first_incarnation_;

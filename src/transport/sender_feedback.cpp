@@ -100,7 +100,9 @@ void Sender::handle_stripe_ack(NicContext& nic, PathHealth& health, const Packet
     health.withdraw_losses(nic, connection.paths, get_member_planes(stripe.planes, exonerated),
                            stripe.label, now);
   }
-  if (profile.recycles_labels && arrived == make_member_mask(count_bits(stripe.planes))) {
+  // Members with one entropy label take unrelated paths, so the last of them decides.
+  if (profile.recycles_labels && arrived != 0 && (stripe.outstanding & ~ack.placed) == 0 &&
+      !stripe.has_lost_member) {
     path_selector_.record_delivery(profile, stripe.connection_index, {stripe.planes, stripe.label},
                                    feedback.is_marked, now);
   }
@@ -139,6 +141,7 @@ void Sender::handle_congestion(NicContext& nic, std::uint32_t connection_index,
   feedback.relative_weight = static_cast<float>(connection.weight) / mean_weight_;
   feedback.in_flight_count = connection.in_flight_count;
   feedback.nic_in_flight_count = in_flight_count_;
+  feedback.peer_count = count_sending_connections();
   congestion_.handle_feedback(nic, connection.window, feedback, now);
 }
 
@@ -160,6 +163,7 @@ void Sender::mark_lost(NicContext& nic, std::uint32_t stripe_id, MemberMask memb
   }
   resolve_members(stripe, members);
   stripe.lost |= members;
+  stripe.has_lost_member = true;
   if (!stripe.is_in_repair_list) {
     stripe.is_in_repair_list = true;
     stripe.next_repair = kNoIndex;

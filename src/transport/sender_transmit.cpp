@@ -87,6 +87,11 @@ void Sender::admit_posted_writes(const NicContext& nic) {
     }
   }
   posted_writes_.clear();
+  // A large batch is rare, and its memory is better used by the stripes that now go in flight.
+  constexpr std::size_t kMaxIdleCapacity = 16;
+  if (posted_writes_.capacity() > kMaxIdleCapacity) {
+    posted_writes_.shrink_to_fit();
+  }
 }
 
 bool Sender::poll_repairs(NicContext& nic, const PathHealth& health, SendOpportunity& opportunity,
@@ -202,7 +207,7 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
       .planned_spine = repair != nullptr
                            ? kNoIndex
                            : writes_[connection.writes.get_current_index()].spines.get_spine(),
-      .has_other_peers = scheduler_.get_size() + paced_connections_.get_size() > 1,
+      .has_other_peers = count_sending_connections() > 1,
       .is_congested = nic_window.is_congested(),
       .now = opportunity.now};
   const Route route = path_selector_.select_route(nic, health, connection.paths, request);
@@ -215,6 +220,10 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
     nic_window.record_transmission(profile, count_bits(route.idle_planes), count_bits(peer_planes),
                                    opportunity.now);
     return Turn::kNoPort;
+  }
+  if (const PlaneMask unreachable_planes = opportunity.ready.planes & ~peer_planes;
+      unreachable_planes != 0) {
+    idle_unreachable_ports(nic, unreachable_planes, opportunity.now);
   }
   SentStripe sent;
   sent.send_time = opportunity.now;
@@ -251,6 +260,19 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
     PathHealth::probe_peer_planes(nic, connection.paths, opportunity.now);
   }
   return is_turn_finished ? Turn::kFinished : Turn::kSent;
+}
+
+// Ports that do not reach one peer could serve the next. But that is the same peer for every member
+// of an all-to-all, and its port would get twice its rate. They idle, for a bounded share of the
+// time.
+void Sender::idle_unreachable_ports(NicContext& nic, PlaneMask planes, Picoseconds now) {
+  constexpr std::int64_t kSlotsPerIdleSlot = 8;
+  constexpr std::int64_t kMaxIdleBurst = 32;
+  const Picoseconds interval = kSlotsPerIdleSlot * nic.profile->packet_time;
+  if (next_idle_time_ <= now + kMaxIdleBurst * interval) {
+    next_idle_time_ = std::max(next_idle_time_, now) + interval;
+    nic.ports.occupy_ports(planes, now, nic.profile->packet_time);
+  }
 }
 
 // Gives `sent` the connection's next packets, one for each of its planes.
