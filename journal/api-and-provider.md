@@ -30,6 +30,10 @@ libspray has only writes, and the provider is to use nothing else, so that it ru
   each `fi_writedata` would double the packets; the upper 3 bits are sent only when they change.
 - A sender that waits for a grant has no write outstanding, so a dead receiver would hang it. It sends
   an empty write every 500 ms.
+- That was not enough. When only one side timed out, it stopped granting while the other's empty writes
+  kept succeeding, and the other waited for ever. Revoking the mailbox misses a failure before the
+  greeting, so the failed side reports its failure. It may know the peer only by handle, which showed
+  that the API needed `spray_reset_peer`.
 - Regions belong to a domain in libfabric and to an endpoint here. `FI_MR_ENDPOINT` would exclude many
   applications, and one endpoint for each domain others, hence `spray_register_memory_with_key`.
 

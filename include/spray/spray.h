@@ -147,6 +147,9 @@ SPRAY_EXPORT spray_result spray_revoke_memory(spray_endpoint* endpoint, spray_ke
 SPRAY_EXPORT spray_result spray_connect_peer(spray_endpoint* endpoint, const spray_address* address,
                                              spray_peer* peer);
 
+/* Takes `peer` out of the error state, for a caller that has its handle but not its address. */
+SPRAY_EXPORT spray_result spray_reset_peer(spray_endpoint* endpoint, spray_peer peer);
+
 /* Queues `write_count` writes in order, all or none. Each yields one SPRAY_COMPLETION_SEND. A
  * failed write puts its peer in the error state, in which every later write is flushed. */
 SPRAY_EXPORT spray_result spray_post_writes(spray_endpoint* endpoint, const spray_write* writes,

@@ -74,6 +74,8 @@ class Endpoint {
     return get_output<spray_peer>(spray_connect_peer, get_handle(), &address);
   }
 
+  void reset_peer(spray_peer peer) { check_result(spray_reset_peer(get_handle(), peer)); }
+
   void post_writes(std::span<const spray_write> writes) {
     check_result(spray_post_writes(get_handle(), writes.data(), writes.size()));
   }

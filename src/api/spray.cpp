@@ -161,6 +161,10 @@ spray_result spray_connect_peer(spray_endpoint* endpoint, const spray_address* a
   });
 }
 
+spray_result spray_reset_peer(spray_endpoint* endpoint, spray_peer peer) {
+  return run_call([&] { get_backend(endpoint).reset_peer(peer); });
+}
+
 spray_result spray_post_writes(spray_endpoint* endpoint, const spray_write* writes,
                                size_t write_count) {
   return run_call([&] {

@@ -126,13 +126,17 @@ class SimulatedBackend final : public backend::Backend {
     return peer.client;
   }
 
+  void reset_peer(spray_peer peer) override {
+    const Lock lock(mutex_);
+    check_peer(peer);
+    writes_.clear_error_state(peer);
+  }
+
   void post_writes(std::span<const spray_write> writes) override {
     const Lock lock(mutex_);
     check_failure();
     for (const spray_write& write : writes) {
-      if (!writes_.contains_peer(write.peer)) {
-        throw InputError(fmt::format("write.peer {} is not a peer of this endpoint", write.peer));
-      }
+      check_peer(write.peer);
       if (write.size > nic::kMaxClientWriteSize) {
         throw InputError(fmt::format("write.size {} exceeds a simulated cluster's limit of {}",
                                      write.size, nic::kMaxClientWriteSize));
@@ -189,6 +193,12 @@ class SimulatedBackend final : public backend::Backend {
     std::span<std::byte> memory;
     bool is_revoking;
   };
+
+  void check_peer(spray_peer peer) const {
+    if (!writes_.contains_peer(peer)) {
+      throw InputError(fmt::format("peer {} is not a peer of this endpoint", peer));
+    }
+  }
 
   void check_failure() const {
     if (failure_) {

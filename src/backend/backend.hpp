@@ -36,9 +36,12 @@ class Backend {
   // peer's error state. An endpoint may connect to itself.
   [[nodiscard]] virtual spray_peer connect_peer(const spray_address& address) = 0;
 
+  // Clears the error state of `peer`.
+  virtual void reset_peer(spray_peer peer) = 0;
+
   // Queues all of `writes`, or none if it throws. The peer of a receive completion is a valid
   // destination without connect_peer. Once a write fails, every write to that peer that was posted
-  // after it and before the next connect_peer completes with SPRAY_WRITE_FLUSHED, in order, and
+  // after it and before that state is cleared completes with SPRAY_WRITE_FLUSHED, in order, and
   // gives the peer no completion: otherwise the receiver could observe a gap.
   virtual void post_writes(std::span<const spray_write> writes) = 0;
 

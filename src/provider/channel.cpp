@@ -1,6 +1,7 @@
 #include "provider/channel.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace spray::provider {
 namespace {
@@ -37,11 +38,6 @@ Channel::Channel(ChannelContext& context, spray_peer peer)
       mailbox_(std::make_unique_for_overwrite<Mailbox>()),
       mailbox_region_(
           context.endpoint.register_memory(std::as_writable_bytes(std::span{mailbox_.get(), 1}))) {}
-
-void Channel::connect_to(const Name& name) {
-  writes_.set_address(name.address);
-  send_greeting(name.contact_key);
-}
 
 void Channel::send_greeting(spray_key key) {
   if (!peer_key_) {
@@ -101,16 +97,34 @@ bool Channel::handle_completion(const spray_completion& completion) {
   bool has_message = false;
   if (completion.kind == SPRAY_COMPLETION_SEND) {
     writes_.handle_completion(completion.status);
-  } else if (has_peer_greeting_) {
-    has_message = handle_notification(completion);
-  } else if (completion.size == 0) {
-    send_greeting(completion.immediate);
-    peer_key_ = completion.immediate;
-    has_peer_greeting_ = true;
-    credit_count_ = kSlotCount;
+  } else if (completion.immediate == make_notification(Kind::kFailure) && completion.size != 0) {
+    writes_.fail_queue(SPRAY_WRITE_TIMEOUT);
+  } else {
+    has_message = has_peer_greeting_ && handle_notification(completion);
+    if (!has_peer_greeting_ && completion.size == 0) {
+      handle_greeting(completion.immediate);
+    }
+    report_failure();
   }
   fail_waiting_operations();
   return has_message;
+}
+
+void Channel::handle_greeting(spray_key key) {
+  send_greeting(key);
+  peer_key_ = key;
+  has_peer_greeting_ = true;
+  credit_count_ = kSlotCount;
+}
+
+// A peer that was only paused or cut off does not know of the failure, and would wait for ever for
+// a greeting, grant or credit. Its liveness checks repeat until a report gets through.
+void Channel::report_failure() {
+  static constexpr std::array<std::byte, 1> kMarker{};
+  if (writes_.get_failure() != SPRAY_WRITE_OK && has_peer_greeting_) {
+    writes_.post_after_failure(make_write(*peer_key_, offsetof(Mailbox, failure_marker), kMarker,
+                                          make_notification(Kind::kFailure)));
+  }
 }
 
 bool Channel::handle_notification(const spray_completion& completion) {
@@ -131,6 +145,8 @@ bool Channel::handle_notification(const spray_completion& completion) {
       break;
     case Kind::kCredit:
       credit_count_ += value;
+      break;
+    case Kind::kFailure:
       break;
     case Kind::kUpperData:
       received_upper_data_ = value;

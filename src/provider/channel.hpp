@@ -3,7 +3,6 @@
 #include <memory>
 
 #include "provider/mailbox.hpp"
-#include "provider/name.hpp"
 #include "provider/write_queue.hpp"
 
 namespace spray::provider {
@@ -14,8 +13,8 @@ class Channel {
  public:
   Channel(ChannelContext& context, spray_peer peer);
 
-  // Must precede post_send and post_rma_write.
-  void connect_to(const Name& name);
+  // Must precede post_send and post_rma_write. Only the first call has an effect.
+  void send_greeting(spray_key key);
 
   // Returns false if the peer has not greeted yet or its mailbox is full.
   [[nodiscard]] bool post_send(const Operation& operation);
@@ -44,9 +43,10 @@ class Channel {
     Region region;
   };
 
-  void send_greeting(spray_key key);
   void post_notification(std::uint32_t immediate);
   void send_credit();
+  void handle_greeting(spray_key key);
+  void report_failure();
   bool handle_notification(const spray_completion& completion);
   void handle_grant();
   void fail_waiting_operations();

@@ -30,6 +30,7 @@ struct Grant {
 struct Mailbox {
   std::array<MessageSlot, kSlotCount> slots;
   std::array<Grant, kSlotCount> grants;
+  std::byte failure_marker;  // Makes a kFailure longer than a greeting. Never read.
 };
 
 // The first immediate from a peer is its greeting: the key of its mailbox. Each later one has a
@@ -41,6 +42,7 @@ enum class NotificationKind : std::uint8_t {
   kCredit,       // Value: the number of slots that have become free.
   kUpperData,    // Value: the upper bits of the remote data of the following kRemoteWrites.
   kRemoteWrite,  // An RMA write with remote data is placed. Value: the lower bits of that data.
+  kFailure,      // The peer's channel has failed. It may come in place of the greeting.
 };
 
 inline constexpr int kNotificationValueBitCount = 29;

@@ -83,7 +83,7 @@ Channel& Messenger::connect_channel(const Name& name) {
     return *entry->second;
   }
   Channel& channel = get_channel(endpoint_->connect_peer(name.address));
-  channel.connect_to(name);
+  channel.send_greeting(name.contact_key);
   return *(named_channels_[name] = &channel);
 }
 

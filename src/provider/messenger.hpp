@@ -5,6 +5,7 @@
 #include <unordered_map>
 
 #include "provider/channel.hpp"
+#include "provider/name.hpp"
 
 namespace spray::provider {
 

@@ -15,16 +15,27 @@ bool is_rejected_rma_write(const WriteQueue::Entry& entry, spray_write_status st
 }  // namespace
 
 void WriteQueue::post_entry(Entry entry) {
-  entry.write.peer = peer_;
-  if (!entry.staged_bytes.empty()) {
-    entry.write.source = entry.staged_bytes.data();
-    entry.write.size = entry.staged_bytes.size();
-  }
   if (failure_ != SPRAY_WRITE_OK) {
     if (entry.operation) {
       complete_operation(context_.transmit_completions, *entry.operation, failure_);
     }
     return;
+  }
+  append_entry(std::move(entry));
+}
+
+void WriteQueue::post_after_failure(const spray_write& write) {
+  if (entries_.empty()) {
+    context_.endpoint.reset_peer(peer_);
+    append_entry({.write = write});
+  }
+}
+
+void WriteQueue::append_entry(Entry entry) {
+  entry.write.peer = peer_;
+  if (!entry.staged_bytes.empty()) {
+    entry.write.source = entry.staged_bytes.data();
+    entry.write.size = entry.staged_bytes.size();
   }
   const Entry& stored_entry = entries_.emplace_back(std::move(entry));
   try {
@@ -48,7 +59,7 @@ void WriteQueue::handle_completion(spray_write_status status) {
     entries_.pop_front();
   }
   if (status != SPRAY_WRITE_OK && failure_ == SPRAY_WRITE_OK && flushed_count_ == entries_.size()) {
-    context_.endpoint.connect_peer(address_);
+    context_.endpoint.reset_peer(peer_);
     for (const Entry& entry : entries_) {
       context_.endpoint.post_write(entry.write);
     }

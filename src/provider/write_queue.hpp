@@ -32,14 +32,17 @@ class WriteQueue {
 
   WriteQueue(ChannelContext& context, spray_peer peer) : context_(context), peer_(peer) {}
 
-  // Must precede the first RMA write.
-  void set_address(const spray_address& address) { address_ = address; }
-
   // Sets the write's peer. After a failure, it ends the entry's operation at once.
   void post_entry(Entry entry);
 
   // Takes the completion of the oldest outstanding write.
   void handle_completion(spray_write_status status);
+
+  // Ends the use of the peer, with `status` as the cause.
+  void fail_queue(spray_write_status status);
+
+  // Posts `write` although the queue has failed, unless an earlier write is still outstanding.
+  void post_after_failure(const spray_write& write);
 
   [[nodiscard]] bool is_empty() const { return entries_.empty(); }
 
@@ -47,13 +50,11 @@ class WriteQueue {
   [[nodiscard]] spray_write_status get_failure() const { return failure_; }
 
  private:
-  // Ends the use of the peer, with `status` as the cause.
-  void fail_queue(spray_write_status status);
+  void append_entry(Entry entry);
   void finish_entry(const Entry& entry, spray_write_status status);
 
   ChannelContext& context_;
   spray_peer peer_;
-  spray_address address_{};
   std::deque<Entry> entries_;
   std::size_t flushed_count_ = 0;  // The prefix of `entries_` that waits to be posted again.
   spray_write_status failure_ = SPRAY_WRITE_OK;

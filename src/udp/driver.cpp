@@ -59,15 +59,18 @@ spray_peer Driver::connect_peer(const spray_address& address) {
         "attached to a simulated cluster");
   }
   const NicId id = peers_.add_peer(*decoded);
-  peers_.get_peer(id).is_in_error_state = false;
+  reset_peer(id);
   return id;
+}
+
+void Driver::reset_peer(spray_peer peer) {
+  check_peer(peer);
+  peers_.get_peer(peer).is_in_error_state = false;
 }
 
 void Driver::post_writes(std::span<const spray_write> writes) {
   for (const spray_write& write : writes) {
-    if (!peers_.contains_peer(write.peer)) {
-      throw InputError(fmt::format("write.peer {} is not a peer of this endpoint", write.peer));
-    }
+    check_peer(write.peer);
   }
   advance_clock();
   for (const spray_write& write : writes) {
@@ -106,6 +109,12 @@ std::size_t Driver::take_completions(std::span<spray_completion> completions) {
   std::copy_n(completions_.begin(), count, completions.begin());
   completions_.erase(completions_.begin(), completions_.begin() + count);
   return count;
+}
+
+void Driver::check_peer(spray_peer peer) const {
+  if (!peers_.contains_peer(peer)) {
+    throw InputError(fmt::format("peer {} is not a peer of this endpoint", peer));
+  }
 }
 
 void Driver::advance_clock() {

@@ -25,6 +25,7 @@ class Driver {
   [[nodiscard]] bool register_region(spray_key key, std::span<std::byte> memory);
   [[nodiscard]] bool revoke_region(spray_key key) { return endpoint_.revoke_region(key); }
   [[nodiscard]] spray_peer connect_peer(const spray_address& address);
+  void reset_peer(spray_peer peer);
   void post_writes(std::span<const spray_write> writes);
   [[nodiscard]] spray_counters get_counters() const;
 
@@ -48,6 +49,7 @@ class Driver {
   [[nodiscard]] WallTime get_last_data_time() const { return last_data_time_; }
 
  private:
+  void check_peer(spray_peer peer) const;
   void advance_clock();
   void handle_datagram(const ReceivedDatagram& datagram, std::uint32_t plane);
   void handle_introduction(std::span<const std::byte> bytes);

@@ -62,6 +62,11 @@ class UdpBackend final : public backend::Backend {
     return driver_.connect_peer(address);
   }
 
+  void reset_peer(spray_peer peer) override {
+    const auto lock = lock_driver();
+    driver_.reset_peer(peer);
+  }
+
   void post_writes(std::span<const spray_write> writes) override {
     const auto lock = lock_driver();
     check_failure();

@@ -126,6 +126,19 @@ TEST_F(ContractTest, RepliesToPeerOfReceiveCompletion) {
   EXPECT_EQ(receiver_.connect_to(sender_), peer);
 }
 
+TEST_F(ContractTest, ResetsPeerThatIsKnownOnlyByHandle) {
+  ASSERT_EQ(sender_.complete_write(make_prefix_write(0, 0)), SPRAY_WRITE_OK);
+  const spray_peer peer = receiver_.wait_for_completions(1).front().peer;
+  const spray_key key = sender_.region.get_key();
+  ASSERT_EQ(receiver_.complete_write(make_write(peer, key + 1, 0, {})), SPRAY_WRITE_INVALID_KEY);
+  ASSERT_EQ(receiver_.complete_write(make_write(peer, key, 0, {})), SPRAY_WRITE_FLUSHED);
+
+  receiver_.endpoint.reset_peer(peer);
+
+  EXPECT_EQ(receiver_.complete_write(make_write(peer, key, 0, {})), SPRAY_WRITE_OK);
+  EXPECT_THROW(receiver_.endpoint.reset_peer(0xfffffff0), Error);
+}
+
 TEST_F(ContractTest, WritesToItself) {
   receiver_.endpoint.post_write(
       make_write(receiver_.connect_to(receiver_), receiver_.region.get_key(), 0, source_));
