@@ -1,0 +1,54 @@
+# Loss detection
+
+## Problem
+
+Nearly every packet arrives out of order, so a sequence gap says nothing. The only hard bound is a
+round trip plus three full queues, 44 us on the default fabric. A link that dies in the last 40 us of a
+16 MiB permutation then costs 45 us, and `gray-ring.toml` needs repairs within 30 us.
+
+## Decision
+
+Four signals, earliest first: NACKs, the siblings of a stripe, a query, the deadline
+([protocol.md](../docs/protocol.md)). Each row removes one from the final design; seed 1, slowest write
+in us.
+
+| Scenario | All | No siblings | No queries |
+| --- | ---: | ---: | ---: |
+| Permutation, link down at 165 us | 195.3 | 223.7 | |
+| Permutation, link down at 50 us (packets lost) | 183.6 (124) | 183.6 (297) | 183.6 (124) |
+| Permutation, plane down (packets lost) | 201.4 (54,066) | 202.7 (137,217) | 201.5 (54,066) |
+| `gray-ring.toml` (longest gap) | 1,071 (17) | 1,083 (42) | |
+| `step.toml` (spurious repeats) | 1,630.7 (1,872) | 1,619.7 (0) | 1,655.7 (9,007) |
+
+Siblings are not a gain everywhere: `step.toml` was 11 us faster without them on this seed, at 43% more
+lost packets. They stay for the tail of short writes.
+
+## Options and wrong guesses
+
+- **A probe on the same route in the data class**, as proof by FIFO order. Not built: it proves a loss
+  only on a link that still works, so a dead link would wait for the deadline anyway.
+- **Repeating the last few ACKs in each ACK.** Not built: with 511 peers the next ACK of a connection
+  comes 190 us later. A query costs a round trip and works for every traffic pattern.
+- **Blaming a path as soon as a sibling timer fires** was wrong. After a plane failure `step.toml` ran at
+  96% instead of 99% until its end, and took 1.056 to 1.077 of the ideal time. The first guess was the
+  accounting of seven-member stripes; fixing that removed the trims but not the 3%. The second was
+  members that were merely late; withdrawing those changed nothing either. A dump of one NIC's route
+  table showed healthy links in planes 0 and 7 retired as lossy. The cause: a stripe was acknowledged in
+  two parts, the second part died on the failing plane, and its members looked lost. A loss is now
+  reported only two round trips later, and a query sent with the retransmission withdraws it if the
+  members were placed. Result: 1.036 to 1.042.
+- **A speculative repeat of the tail**, two ACK delays after the siblings, for a NIC that has nothing else
+  to send and knows of a fault. `step.toml`, three seeds: 1,634, 1,653, 1,641 us with it and 1,638, 1,649,
+  1,641 without, at over 100,000 spurious repeats instead of 3,500. Removed.
+- **Unbounded queries** can cause a collapse, because control packets have priority. With NSCC, a 1 MiB
+  incast took 68,000 us at 700 repeats a packet: replies filled the receiver's link and starved the
+  trimmed headers. No query is sent to an overloaded receiver (5,582 us, 2.0 repeats), and stalled
+  connections get one a round trip.
+
+## Silent peers
+
+The first version probed a silent peer and resumed on any answer. The fault campaign found four ways
+for that to loop: the repeat went to the same dead plane every time; the only surviving route was slower
+than the deadline; the cycle locked on to a flapping link; a peer answered while no data could pass.
+The answer's route now carries the data, its round trip stretches the deadline, intervals are random,
+and backoff follows the time without progress, not the time without an answer.

@@ -1,0 +1,57 @@
+# Spine selection
+
+## Problem
+
+In the main job every link of every tier is fully loaded. A queue with random arrivals at full load is a
+random walk between empty and full, and loses about 1 / (2 B) of its capacity: 1.6% with 31 packets of
+buffer, in each of two tiers. That, and not faults, was the largest part of the excess over ideal.
+
+## Options
+
+A slot-level model of one plane (4,096 NICs, 256 spines, groups of 512, the ring included) gave:
+
+| Rule | Time over the bound | Trimmed at uplinks | At spine ports |
+| --- | ---: | ---: | ---: |
+| Random for each stripe | 1.028 | 1.60% | 0.85% |
+| Clock: leaf port + time slot + an offset of the leaf | 1.020 | 0 | 1.74% |
+| Latin square: sender's rank + receiver's rank + round | 1.006 | 0.02% | 0.20% |
+
+Considered and not built, because feedback is too old: with 511 peers a connection sends once in 511
+slots, in which a queue moves by 22 packets.
+
+- Spines assigned by the receiver in its ACKs: balances the spine ports, and moves the random walk to the
+  uplinks.
+- A probe one round trip ahead of each stripe: fresh, but doubles the control packets.
+- Serving 32 peers at a time, so that recycling good paths works: conflicts with shares by backlog.
+
+## Decision
+
+The Latin square for a uniform all-to-all, and the clock for everything else. The transport has no ranks,
+so it derives them from the ids in a batch of equal writes; every member of the group gets the same. In
+the simulator, seed 1, slowest write in us:
+
+| Scenario | Final | Clock only | Random |
+| --- | ---: | ---: | ---: |
+| `random-placement.toml` | 1,384.0 | 1,398.8 | 1,407.3 |
+| `step.toml` | 1,630.7 | 1,640.2 | |
+| `permutation.toml` | 182.6 | 182.6 | 197.1 |
+
+The square loses on short transfers (model, groups of 8 and 32: 1.078 and 1.048 against 1.039 and 1.025),
+hence its minimum of eight stripes a spine. Unequal sizes get no square.
+
+## Details that mattered
+
+- **A fixed leaf offset resonates** with the period of the peer order: `random-placement.toml` takes 1,695 us
+  with the clock and no redraw. But redrawing costs a lone connection its regular spacing (permutation 185.7
+  against 182.6), so only a NIC with several peers redraws.
+- **Adjacent ports must not take adjacent spines.** A host's eight NICs then reach each spine port as one
+  burst. With redraws, `failover-spine.toml` trimmed 0.06% and took 1,398 us; with a golden-ratio stride,
+  nothing and 1,389. The same holds for adjacent ranks in the square: on an 8,192-NIC copy of the main job,
+  spine trims fell from 0.81% to 0.16%.
+- **A retired spine's slot stays idle.** Filling it from another spine overloads that plane: permutation with a
+  dead link 190.7 against 183.6, `step.toml` 1,653.6 against 1,630.7.
+- **A slot that cannot reach one peer stays idle too.** It first went to the next peer, which is the same NIC
+  for all 511 senders. In the main job the leaves after the failed one got twice their rate on one plane, and
+  the step took 1.109 of the ideal time.
+- **Turns count slots, not packets.** Counting packets gave seven-member stripes a double turn every eighth
+  round, at all senders at once.
