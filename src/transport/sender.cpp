@@ -19,7 +19,8 @@ void report_completion(NicContext& nic, const SendConnection& connection, const 
 void Sender::reserve_connections(std::uint32_t count) {
   connections_.reserve(count);
   connection_indices_.reserve(count);
-  writes_.reserve(count);
+  // A few peers have a second write, which must not double the pool.
+  writes_.reserve(count + count / 64 + 1);
   posted_writes_.reserve(count);
 }
 

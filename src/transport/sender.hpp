@@ -89,6 +89,8 @@ class Sender {
                       Stripe& stripe);
   Turn take_turn(NicContext& nic, const PathHealth& health, std::uint32_t connection_index,
                  SendOpportunity& opportunity, Stripe& stripe);
+  Route select_route(NicContext& nic, const PathHealth& health, std::uint32_t connection_index,
+                     const SentStripe* repair, PortPacer::ReadyPorts ready, Picoseconds now);
   void idle_unreachable_ports(NicContext& nic, PlaneMask planes, Picoseconds now);
   void take_new_packets(NicContext& nic, SentStripe& sent, bool is_turn_finished);
   SentStripe* find_repair(SendConnection& connection);

@@ -195,28 +195,9 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
   if (ready.planes == 0) {
     return Turn::kNoPort;
   }
-  if (repair != nullptr && !repair->has_congestion) {
-    // A plane that has just lost a packet is the last choice for a retransmission.
-    ready.planes = select_nonempty(ready.planes & ~connection.paths.loss_runs.get_suspect_planes(),
-                                   ready.planes);
-  }
-
-  const RouteRequest request = {
-      .connection_index = connection_index,
-      .ready = ready,
-      .planned_spine = repair != nullptr
-                           ? kNoIndex
-                           : writes_[connection.writes.get_current_index()].spines.get_spine(),
-      .has_other_peers = count_sending_connections() > 1,
-      .is_congested = nic_window.is_congested(),
-      .now = opportunity.now};
-  const Route route = path_selector_.select_route(nic, health, connection.paths, request);
-  nic.ports.occupy_ports(route.idle_planes, opportunity.now, profile.slot_time);
+  const Route route = select_route(nic, health, connection_index, repair, ready, opportunity.now);
   if (route.planes == 0) {
     opportunity.ready.planes &= ~route.idle_planes;
-    if (repair == nullptr) {
-      writes_[connection.writes.get_current_index()].spines.advance(profile.label_count);
-    }
     nic_window.record_transmission(profile, count_bits(route.idle_planes), count_bits(peer_planes),
                                    opportunity.now);
     return Turn::kNoPort;
@@ -260,6 +241,35 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
     PathHealth::probe_peer_planes(nic, connection.paths, opportunity.now);
   }
   return is_turn_finished ? Turn::kFinished : Turn::kSent;
+}
+
+// `repair` is null for new data. Occupies the ports that the route leaves idle.
+Route Sender::select_route(NicContext& nic, const PathHealth& health,
+                           std::uint32_t connection_index, const SentStripe* repair,
+                           PortPacer::ReadyPorts ready, Picoseconds now) {
+  const Profile& profile = *nic.profile;
+  const SendConnection& connection = connections_[connection_index];
+  if (repair != nullptr && !repair->has_congestion) {
+    // A plane that has just lost a packet is the last choice for a retransmission.
+    ready.planes = select_nonempty(ready.planes & ~connection.paths.loss_runs.get_suspect_planes(),
+                                   ready.planes);
+  }
+
+  const RouteRequest request = {
+      .connection_index = connection_index,
+      .ready = ready,
+      .planned_spine = repair != nullptr
+                           ? kNoIndex
+                           : writes_[connection.writes.get_current_index()].spines.get_spine(),
+      .has_other_peers = count_sending_connections() > 1,
+      .is_congested = congestion_.get_nic_window().is_congested(),
+      .now = now};
+  const Route route = path_selector_.select_route(nic, health, connection.paths, request);
+  nic.ports.occupy_ports(route.idle_planes, now, profile.slot_time);
+  if (route.planes == 0 && repair == nullptr) {
+    writes_[connection.writes.get_current_index()].spines.advance(profile.label_count);
+  }
+  return route;
 }
 
 // Ports that do not reach one peer could serve the next. But that is the same peer for every member
