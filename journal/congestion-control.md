@@ -61,8 +61,9 @@ the end), and they delay the median write. They stay, since the slowest write of
 
 ## Known weaknesses
 
-- A NIC that loses one port on an oversubscribed leaf cannot tell that from a lost plane. It keeps half of the
-  plane's share: about 91% of its entitlement in the first case, 6% trims in the second.
+- A NIC that loses one port on an oversubscribed leaf cannot tell that from a lost plane. It keeps up to half of
+  the plane's share and gives that up as it is trimmed; a fixed half cost 6% trims and equal shares when the plane was
+  down (1.044 against 1.009 on four planes). With a dead port it gets about 90% of its entitlement.
 - A port that is slow rather than dead throttles the whole connection: one NIC link at 25 of 100 Gbit/s takes an
   all-to-all to 1.13 of ideal.
 - A hot leaf's links run at about 5% trims.

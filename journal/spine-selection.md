@@ -55,3 +55,5 @@ hence its minimum of eight stripes a spine. Unequal sizes get no square.
   the step took 1.109 of the ideal time.
 - **Turns count slots, not packets.** Counting packets gave seven-member stripes a double turn every eighth
   round, at all senders at once.
+- **Sending a write's short remainder at once**, instead of a round later, did not help: `step.toml` 1,636 and
+  1,637 us against 1,633 and 1,634, and no less memory. With the idle slot above, the main job took 1.033.

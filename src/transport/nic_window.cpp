@@ -16,6 +16,11 @@ void NicWindow::handle_feedback(const Profile& profile, const CongestionFeedback
   const float round_trip_share = std::min(packet_count / used_size, 1.0F);
   const float mark_sample = feedback.is_marked || dropped_count != 0 ? 1 : kMinShare;
   mark_share_ += round_trip_share * (mark_sample - mark_share_);
+
+  lost_plane_share_ = std::clamp(
+      lost_plane_share_ + round_trip_share * (profile.target_trim_share / 3 -
+                                              static_cast<float>(dropped_count) / packet_count),
+      0.0F, kMaxLostPlaneShare);
   // The fair share is safe, so the window can yield at a far lower loss than a connection's, and
   // faster.
   const float excess_drop_share =

@@ -20,11 +20,15 @@ class NicWindow {
   // The NIC has used, or left idle, `slot_count` packet slots of `plane_count` planes.
   void record_transmission(const Profile& profile, std::uint32_t slot_count,
                            std::uint32_t plane_count, Picoseconds now) {
-    // A lost plane may be only a port, which leaves the uplinks and the fair share as they were.
-    // The NIC cannot tell, and keeps half of that plane's share.
+    if (profile.fair_packet_time.count() == 0) {
+      return;
+    }
+    const float share_count =
+        static_cast<float>(plane_count) +
+        lost_plane_share_ * static_cast<float>(profile.port_count - plane_count);
     next_fair_time_ =
         std::clamp(next_fair_time_, now - profile.ack_delay, now) +
-        profile.fair_packet_time * (2 * slot_count) / (plane_count + profile.port_count);
+        convert_to_duration(convert_to_float(profile.fair_packet_time * slot_count) / share_count);
   }
 
   void handle_feedback(const Profile& profile, const CongestionFeedback& feedback);
@@ -36,8 +40,13 @@ class NicWindow {
   }
 
  private:
+  static constexpr float kMaxLostPlaneShare = 0.5F;
+
   Picoseconds next_fair_time_{0};
   float size_;
+  // A lost plane may be only a port, which leaves the uplinks and the fair share as they were. The
+  // NIC keeps this part of that plane's share, and gives it up as its packets are trimmed.
+  float lost_plane_share_ = kMaxLostPlaneShare;
   float mark_share_ = 0;  // Moving average over about a round trip.
 };
 
