@@ -127,10 +127,6 @@ void PathHealth::probe_peer_planes(NicContext& nic, PeerPaths& paths, Picosecond
 
 void PathHealth::handle_probe_reply(NicContext& nic, PeerPaths* paths, const PacketHeader& header,
                                     std::uint32_t plane, Picoseconds now) {
-  // A route this slow would lose every data packet to the deadline.
-  if (header.probe.send_time_ps < (now - nic.profile->loss_deadline).count()) {
-    return;
-  }
   const PlaneMask plane_bit = PlaneMask{1} << plane;
   if ((retired_planes_ & plane_bit) != 0) {
     retired_planes_ &= ~plane_bit;

@@ -222,9 +222,11 @@ void Receiver::send_ack(NicContext& nic, const PathHealth& health, const Pending
   // The ACK retraces a route that has just delivered a packet.
   const PlaneMask planes =
       select_nonempty(ack.return_planes & health.get_usable_planes(nic), ack.return_planes);
-  PacketHeader& header =
-      nic.queue_control_packet(PacketKind::kAck, ack.source,
-                               PortPacer::take_in_rotation(planes, 1, next_ack_plane_), ack.label);
+  // No later ACK or query reply repeats a rejection, so it takes every such route.
+  const bool is_rejection = ack.status != static_cast<std::uint8_t>(WriteStatus::kOk);
+  PacketHeader& header = nic.queue_control_packet(
+      PacketKind::kAck, ack.source,
+      is_rejection ? planes : PortPacer::take_in_rotation(planes, 1, next_ack_plane_), ack.label);
   header.flags = ack.flags;
   header.incarnation = ack.incarnation;
   header.sequence = connection.placed.cumulative;

@@ -31,8 +31,9 @@ void Sender::handle_ack(NicContext& nic, PathHealth& health, const PacketHeader&
   connection.is_silent = false;
   connection.paths.advertisement = ack.advertisement;
   const bool has_advanced = connection.writes.record_acknowledgement(header.sequence);
-  if (has_advanced || (ack.arrived | ack.trimmed) != 0 ||
-      (is_stripe_known && (ack.placed & stripe->outstanding) != 0)) {
+  // An arrival that outlived its stripe's record may be a duplicate, which is no progress.
+  if (has_advanced || ack.trimmed != 0 ||
+      (is_stripe_known && (ack.arrived | (ack.placed & stripe->outstanding)) != 0)) {
     connection.last_progress_time = now;
     connection.paths.has_verified_route = false;
   }

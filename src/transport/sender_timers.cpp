@@ -19,8 +19,12 @@ constexpr std::int64_t kMinProbeCount = 128;
 void Sender::handle_probe_reply(NicContext& nic, PathHealth& health, const PacketHeader& header,
                                 std::uint32_t plane, Picoseconds now) {
   const std::uint32_t* index = connection_indices_.find(header.source);
-  health.handle_probe_reply(nic, index != nullptr ? &connections_[*index].paths : nullptr, header,
-                            plane, now);
+  // A route this slow would lose every data packet to the deadline, but it may be the only one.
+  const bool is_slow = header.probe.send_time_ps < (now - nic.profile->loss_deadline).count();
+  if (!is_slow || (index != nullptr && connections_[*index].is_silent)) {
+    health.handle_probe_reply(nic, index != nullptr ? &connections_[*index].paths : nullptr, header,
+                              plane, now);
+  }
   if (index != nullptr) {
     SendConnection& connection = connections_[*index];
     connection.last_answer_time = now;
@@ -146,8 +150,9 @@ void Sender::declare_loss(NicContext& nic, PathHealth& health, std::uint32_t str
     }
   }
   // Repeats that keep failing back off like probes, although the peer answers.
-  if (now - connection.last_progress_time > kStallDeadlineCount * profile.loss_deadline &&
-      !stripe.has_congestion) {
+  const Picoseconds stall_time = now - connection.last_progress_time;
+  if (stall_time > kStallDeadlineCount * profile.loss_deadline &&
+      (!stripe.has_congestion || stall_time > profile.config.timeout / 4)) {
     begin_silence(nic, index, now);
   }
   mark_lost(nic, stripe_id, stripe.outstanding, now);

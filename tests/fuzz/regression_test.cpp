@@ -47,5 +47,39 @@ TEST(RegressionTest, AcknowledgementsDoNotQueueWithoutBoundAtDegradedPort) {
     ])");
 }
 
+TEST(RegressionTest, RejectionAvoidsDeadReturnPath) {
+  expect_no_violation(R"(
+    seed = 2221924
+    fabric = { hosts = 11, nics_per_host = 3, planes = 2, nics_per_leaf = 4, link_delay = "130ns", switch_latency = "400ns", port_buffer = 8704, trimming = false }
+    transport = { mtu = 1024, timeout = "1763136ns" }
+    traffic = [{ pattern = "all-to-all", size = 1025, hosts = "6-7" }]
+    fault = [
+      { target = "nic-link", kind = "down", nic = 19, plane = 0, direction = "down", silent = true },
+      { target = "host", kind = "crash", host = 7, at = "3611309ps", duration = "388021ps" },
+    ])");
+}
+
+TEST(RegressionTest, StallThatLooksLikeCongestionEndsInProbes) {
+  expect_no_violation(R"(
+    seed = 2342352
+    fabric = { hosts = 11, nics_per_host = 2, planes = 16, nics_per_leaf = 2, spines = 1, link_rate = "3200Gbps", switch_latency = "70ns", port_buffer = 8704, trimming = false }
+    transport = { path_selection = "reps", mtu = 1024, timeout = "849616ns" }
+    job = { steps = 2, step_period = "42110710ps" }
+    traffic = [{ pattern = "all-to-all", size = 1 }]
+    fault = [{ target = "spine", kind = "down", plane = 5, spine = 0, at = "16212623ps" }])");
+}
+
+TEST(RegressionTest, LateDuplicatesAreNoProgress) {
+  expect_no_violation(R"(
+    seed = 2100752
+    fabric = { hosts = 2, nics_per_host = 1, planes = 3, nics_per_leaf = 5, spines = 1, link_rate = "56Gbps", port_buffer = "10KiB" }
+    transport = { mtu = 256, timeout = "50286ns" }
+    traffic = [{ pattern = "all-to-all", size = 89600 }]
+    fault = [
+      { target = "nic", kind = "delay", nic = 1, extra_delay = "14672868ps", at = "2864063ps" },
+      { target = "plane", kind = "down", plane = 0, at = "24511055ps", silent = true },
+    ])");
+}
+
 }  // namespace
 }  // namespace spray::fuzz
