@@ -153,9 +153,17 @@ def list_client_faults(load: ClientLoad) -> dict[str, Fault]:
 
 
 def run_process_faults(load: ClientLoad, faults: dict[str, Fault]) -> None:
-    for name in load.bed.random.sample(sorted(faults), len(faults)):
-        load.bed.log_action(name)
-        load.run_round(faults[name])
+    """Fires each fault alone, then pairs whose second fault hits the first one's recovery."""
+
+    def fire_faults(names: list[str], streams: list[Stream]) -> None:
+        for name in names:
+            load.bed.log_action(name)
+            faults[name](streams)
+
+    schedule = [[name] for name in load.bed.random.sample(sorted(faults), len(faults))]
+    schedule += [load.bed.random.sample(sorted(faults), 2) for _ in range(len(faults) // 3)]
+    for names in schedule:
+        load.run_round(functools.partial(fire_faults, names))
         load.wait_for_recovery()
 
 

@@ -128,8 +128,21 @@ class RecordChecker:
             if status is not None and status not in allowed_statuses:
                 promise = 3 if expected_status == Status.OK else 13
                 yield f"{promise}: {write} ended as {status.name}"
+            if status == Status.INVALID_KEY:
+                yield from self.check_untouched_range(stream, write)
             if status != Status.OK:
                 return
+
+    def check_untouched_range(self, stream: Stream, write: Write) -> Iterator[str]:
+        """Only a revocation, which includes the receiver's exit, can reject a write halfway."""
+        previous_write = self.writes.get(write.id - 1, write)
+        if (
+            not stream.revoking_write_id
+            and stream.receiver in self.closed_clients
+            and Role.OVERWRITTEN not in (write.role, previous_write.role)
+            and any(stream.memory[write.offset : write.offset + write.size])
+        ):
+            yield f"13: write {write.id} ended as INVALID_KEY, but changed bytes"
 
     def check_memory(self, stream: Stream) -> Iterator[str]:
         checksum = zlib.crc32(stream.memory[: stream.region_size])
