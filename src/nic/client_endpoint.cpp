@@ -95,7 +95,7 @@ void ClientEndpoint::post_write(const ClientCommand& command, bool is_host_crash
   const std::size_t slot = free_slots_.back();
   free_slots_.pop_back();
   writes_[slot] = {std::exchange(uploaded_source_, {}), command.peer, command.peer_nic,
-                   command.generation};
+                   command.generation, now};
 
   const auto failure = failed_generations_.find(command.peer);
   if (failure != failed_generations_.end() && command.generation <= failure->second) {
@@ -119,7 +119,7 @@ void ClientEndpoint::post_write(const ClientCommand& command, bool is_host_crash
   if (!std::exchange(has_posted_, true)) {
     output_.first_incarnation = incarnation;
   }
-  drain_completions();
+  drain_completions(now);
 }
 
 void ClientEndpoint::complete_write(std::size_t slot, std::uint32_t status) {
@@ -131,10 +131,24 @@ void ClientEndpoint::complete_write(std::size_t slot, std::uint32_t status) {
   }
 }
 
-void ClientEndpoint::drain_completions() {
+// A restarted receiver also rejects the repeats of a write that it had placed or delivered. Only a
+// timeout leaves that outcome open; a rejection or a flush would deny it.
+transport::WriteStatus ClientEndpoint::choose_status(const transport::Completion& completion,
+                                                     Picoseconds now) const {
+  const Write& write = writes_[completion.context];
+  const workload::HostSchedule& schedule = environment_->host_schedule;
+  return completion.status != transport::WriteStatus::kOk &&
+                 schedule.get_restart_count(write.peer_nic, write.post_time) !=
+                     schedule.get_restart_count(write.peer_nic, now)
+             ? transport::WriteStatus::kTimeout
+             : completion.status;
+}
+
+void ClientEndpoint::drain_completions(Picoseconds now) {
   while (const std::optional<transport::Completion> completion = endpoint_.poll_completion()) {
     if (completion->kind == transport::CompletionKind::kSend) {
-      complete_write(completion->context, static_cast<std::uint32_t>(completion->status));
+      complete_write(completion->context,
+                     static_cast<std::uint32_t>(choose_status(*completion, now)));
     } else {
       output_.deliveries.push_back(
           {completion->size, completion->immediate, completion->peer, completion->incarnation, 0});
@@ -180,7 +194,7 @@ void ClientEndpoint::handle_packet(transport::PacketHeader header, transport::Me
     }
     output_.payload.insert(output_.payload.end(), payload.begin(), payload.end());
   }
-  drain_completions();
+  drain_completions(now);
 }
 
 void ClientEndpoint::handle_link_signal(std::uint32_t plane, bool is_up, Picoseconds now) {
@@ -216,7 +230,7 @@ bool ClientEndpoint::poll_stripe(Picoseconds now, transport::Stripe& stripe) {
   if (has_stripe) {
     stripe.header.incarnation |= kClientPacketBit;
   } else {
-    drain_completions();
+    drain_completions(now);
   }
   return has_stripe;
 }

@@ -86,6 +86,7 @@ class ClientEndpoint {
     ClientId peer = 0;  // 0 if the slot is free.
     NicId peer_nic = 0;
     std::uint32_t generation = 0;
+    Picoseconds post_time{0};
   };
 
   [[nodiscard]] transport::MemoryKey compute_key_mask(ClientId client, NicId nic,
@@ -94,7 +95,9 @@ class ClientEndpoint {
   void apply_command(const ClientCommand& command, bool is_host_crashed, Picoseconds now);
   void post_write(const ClientCommand& command, bool is_host_crashed, Picoseconds now);
   void complete_write(std::size_t slot, std::uint32_t status);
-  void drain_completions();
+  void drain_completions(Picoseconds now);
+  [[nodiscard]] transport::WriteStatus choose_status(const transport::Completion& completion,
+                                                     Picoseconds now) const;
   [[nodiscard]] bool poll_stripe(Picoseconds now, transport::Stripe& stripe);
   void occupy_ports(const transport::PacketHeader& header, Picoseconds now);
 

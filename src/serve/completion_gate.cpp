@@ -3,13 +3,16 @@
 #include "base/error.hpp"
 
 namespace spray::serve {
+namespace {
 
-CompletionGate::Entry CompletionGate::revoke_success(Entry entry) {
+CompletionGate::Entry revoke_success(CompletionGate::Entry entry) {
   if (entry.completion.status == static_cast<std::uint32_t>(transport::WriteStatus::kOk)) {
     entry.completion.status = static_cast<std::uint32_t>(transport::WriteStatus::kTimeout);
   }
   return entry;
 }
+
+}  // namespace
 
 void CompletionGate::record_output(const nic::ClientOutput& output) {
   ++output_count_;

@@ -20,9 +20,6 @@ class CompletionGate {
     nic::ClientCompletion completion;
   };
 
-  // Replaces a success with a timeout.
-  [[nodiscard]] static Entry revoke_success(Entry entry);
-
   // Takes an output for the receiver that needs confirmation, also after close_gate.
   void record_output(const nic::ClientOutput& output);
   // Throws RunError if no output is unconfirmed.

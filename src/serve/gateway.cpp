@@ -278,7 +278,11 @@ class Gateway final : public cluster::ClientService {
         receiver->gate.add_completion(entry);
         receivers.insert(receiver);
       } else {
-        unconfirmable_entries.push_back(CompletionGate::revoke_success(entry));
+        // The NIC's new client also rejects the repeats of what its predecessor had received.
+        nic::ClientCompletion& completion = unconfirmable_entries.emplace_back(entry).completion;
+        if (completion.status != nic::kHostCrashedStatus) {
+          completion.status = static_cast<std::uint32_t>(transport::WriteStatus::kTimeout);
+        }
       }
     }
     send_completions(unconfirmable_entries);

@@ -99,7 +99,7 @@ TEST_F(ClientFailureTest, KeepsWritesToEarlierClientFromSuccessorWithSameKey) {
   successor.region = successor.endpoint.register_memory(successor.memory, ReceiverProcess::kKey);
 
   sender_.endpoint.connect_peer(receiver_.address);
-  EXPECT_EQ(sender_.complete_write(make_slot_write(0)), SPRAY_WRITE_INVALID_KEY);
+  EXPECT_EQ(sender_.complete_write(make_slot_write(0)), SPRAY_WRITE_TIMEOUT);
   EXPECT_TRUE(is_zero(successor.memory));
 
   const spray_peer earlier_peer = std::exchange(peer_, sender_.connect_to(successor));

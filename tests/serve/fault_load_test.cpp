@@ -219,12 +219,14 @@ until = "20s"
   Ring ring(cluster);
   ring.run_until([&] {
     return ring.count_status(SPRAY_WRITE_HOST_CRASHED) != 0 &&
-           ring.count_status(SPRAY_WRITE_INVALID_KEY) != 0;
+           ring.count_status(SPRAY_WRITE_TIMEOUT) != 0;
   });
   ring.run_successes(100);
   ring.check_records();
 
   EXPECT_THAT(ring.get_member(0).statuses, testing::Each(SPRAY_WRITE_OK));
+  // These writes may have been delivered before the crash, which a rejection would deny.
+  EXPECT_EQ(ring.count_status(SPRAY_WRITE_INVALID_KEY), 0);
 }
 
 }  // namespace
