@@ -5,7 +5,7 @@ import signal
 from collections import Counter
 from collections.abc import Callable
 
-from client_load import CLIENT_COUNT, Client, ClientLoad
+from client_load import Client, ClientLoad
 from record_checker import find_violations
 from record_model import Stream
 from test_bed import Cluster, TestBed, Violation
@@ -14,6 +14,7 @@ Fault = Callable[[list[Stream]], None]
 
 WORKER_COUNT = 3
 UDP_PLANE_COUNT = 4
+SLOT_NICS = (0, 2, 4, 1, 3, 5)  # Different leaves first.
 # A check that allows no error uses timeouts that a loaded machine does not reach.
 LONG_TIMEOUT_MS = 150_000
 SHORT_TIMEOUT_MS = 500
@@ -105,7 +106,7 @@ def start_serve_load(bed: TestBed, timeout_ms: int, faults: str = "") -> tuple[C
 
     def get_variables(slot: int) -> dict[str, str]:
         address = f"{cluster.get_host(WORKER_COUNT + slot)}:{cluster.port}"
-        return {"SPRAY_CLUSTER": address, "SPRAY_NIC": str(2 * slot)}
+        return {"SPRAY_CLUSTER": address, "SPRAY_NIC": str(SLOT_NICS[slot])}
 
     return cluster, ClientLoad(bed, get_variables)
 
@@ -188,7 +189,7 @@ def check_udp_process_faults(bed: TestBed) -> Counter[str]:
     load.may_fail = True
     faults = list_client_faults(load)
     if bed.has_filter:
-        slot_number = bed.random.randint(1, CLIENT_COUNT)
+        slot_number = bed.random.randint(1, len(load.slots))
         addresses = ",".join(f"127.1.{plane}.{slot_number}" for plane in range(UDP_PLANE_COUNT))
         faults["cut off a client"] = functools.partial(
             cut_addresses, load, f"{{{addresses}}}", True
@@ -256,7 +257,7 @@ def check_serve_process_faults(bed: TestBed) -> Counter[str]:
     }
     if bed.has_filter:
         worker_host = cluster.get_host(bed.random.randrange(WORKER_COUNT))
-        client_host = cluster.get_host(WORKER_COUNT + bed.random.randrange(CLIENT_COUNT))
+        client_host = cluster.get_host(WORKER_COUNT + bed.random.randrange(len(load.slots)))
         faults["cut off a worker"] = functools.partial(cut_addresses, load, worker_host, True)
         faults["cut off a client"] = functools.partial(cut_addresses, load, client_host, True)
     run_process_faults(load, faults)

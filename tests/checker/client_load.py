@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import json
+import math
 import os
 import selectors
 import subprocess
@@ -10,17 +11,25 @@ import time
 from collections import Counter
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from record_model import Event, Record, Role, Status, Stream, Write
 from test_bed import TestBed, Violation, wait_until
 
-CLIENT_COUNT = 3
-PAYLOAD_SIZE = 1 << 20
 GUARD_SIZE = 1 << 16
-STREAM_LENGTH = 24
 LIBRARY_ERROR_STATUS = 10
 SPRAY_ERROR_SYSTEM = 4
 BOUNDARY_SIZES = (0, 1, 1023, 1024, 1025, 4095, 4096, 4097, 8192, 32768, 32769)
+
+
+class LoadShape(NamedTuple):
+    client_count: int
+    stream_length: int
+    max_write_size: int
+
+
+# Successive seeds take these in turn.
+LOAD_SHAPES = (LoadShape(3, 24, 1 << 19), LoadShape(6, 32, 1 << 14), LoadShape(2, 16, 1 << 23))
 
 
 @dataclass(eq=False)
@@ -39,7 +48,8 @@ class ClientLoad:
 
     def __init__(self, bed: TestBed, get_variables: Callable[[int], Mapping[str, str]]) -> None:
         self.bed = bed
-        self.record = Record(bed.random.randbytes(PAYLOAD_SIZE))
+        self.shape = LOAD_SHAPES[(bed.seed - 1) % len(LOAD_SHAPES)]
+        self.record = Record(bed.random.randbytes(2 * self.shape.max_write_size + GUARD_SIZE))
         self.may_fail = False
         self.clients: list[Client] = []
         self._get_variables = get_variables
@@ -49,7 +59,7 @@ class ClientLoad:
         self._delivered_ids: set[int] = set()
         self._write_ids = itertools.count(1)
         (bed.directory / "payload").write_bytes(self.record.payload)
-        self.slots = [self._start_client(slot) for slot in range(CLIENT_COUNT)]
+        self.slots = [self._start_client(slot) for slot in range(self.shape.client_count)]
 
     def _start_client(self, slot: int) -> Client:
         process = self.bed.start_program(
@@ -112,25 +122,28 @@ class ClientLoad:
         random = self.bed.random
         writes: list[Write] = []
         end_offset = 0
-        for index in range(STREAM_LENGTH):
-            is_last = index == STREAM_LENGTH - 1
+        for index in range(self.shape.stream_length):
+            is_last = index == self.shape.stream_length - 1
             if writes and writes[-1].role == Role.OVERWRITTEN:
                 offset, size = writes[-1].offset, writes[-1].size
             else:
                 offset = end_offset + random.choice((0, 1, 64))
                 size = random.choice(
-                    (random.choice(BOUNDARY_SIZES), int(2 ** random.uniform(0, 19)))
+                    (
+                        random.choice(BOUNDARY_SIZES),
+                        int(self.shape.max_write_size ** random.random()),
+                    )
                 )
                 end_offset = offset + size
             role = Role(random.choices(range(3), (2, 2, 0 if is_last else 1))[0])
-            payload_offset = random.randint(0, PAYLOAD_SIZE - size)
+            payload_offset = random.randint(0, len(self.record.payload) - size)
             has_immediate = is_last or random.random() < 0.7
             writes.append(
                 Write(next(self._write_ids), offset, size, payload_offset, has_immediate, role)
             )
         region_size = end_offset + GUARD_SIZE
         revoking_write_id = 0
-        index = random.randrange(STREAM_LENGTH)
+        index = random.randrange(self.shape.stream_length)
         defect = random.choices((None, Role.WRONG_KEY, Role.OUT_OF_BOUNDS, "revoke"), (9, 1, 1, 1))[
             0
         ]
@@ -175,7 +188,9 @@ class ClientLoad:
             address = self.clients[stream.receiver].address
             self._send_command(stream.sender, "send", stream, *address, self._keys[stream.id])
         self._transfer_lines()
-        completion_count = len(self._statuses) + self.bed.random.randint(0, STREAM_LENGTH)
+        completion_count = len(self._statuses) + self.bed.random.randint(
+            0, self.shape.stream_length
+        )
         self.record_until(
             lambda: len(self._statuses) >= completion_count or self._have_ended(streams),
             "7: no write completed",
@@ -208,7 +223,7 @@ class ClientLoad:
         streams = self.prepare_streams()
         self.start_streams(streams)
         fire_fault(streams)
-        return self.finish_streams(streams) and len(streams) == CLIENT_COUNT * (CLIENT_COUNT - 1)
+        return self.finish_streams(streams) and len(streams) == math.perm(len(self.slots), 2)
 
     def replace_clients(self) -> None:
         self.slots = [

@@ -30,6 +30,7 @@ class TestBed:
     def __init__(self, binary_directory: Path, directory: Path, seed: int, has_filter: bool):
         self.binary_directory = binary_directory
         self.directory = directory
+        self.seed = seed
         self.random = random.Random(seed)
         self.has_filter = has_filter
         self.processes: list[subprocess.Popen[bytes]] = []
