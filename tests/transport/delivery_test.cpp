@@ -11,10 +11,6 @@ namespace {
 using namespace std::chrono_literals;
 using ::testing::ElementsAre;
 
-constexpr NicId kSender = 0;
-constexpr NicId kReceiver = 2;
-constexpr std::uint64_t kMebibyte = 1 << 20;
-
 TEST(DeliveryTest, PlacesWritesOfEverySizeAndCompletesThemInOrder) {
   TestNetwork network;
   const std::vector<std::uint64_t> sizes = {0, 1, 4095, 4096, 4097, 0, 32'768, kMebibyte + 1};

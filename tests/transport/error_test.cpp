@@ -11,10 +11,6 @@ namespace {
 using namespace std::chrono_literals;
 using ::testing::ElementsAre;
 
-constexpr NicId kSender = 0;
-constexpr NicId kReceiver = 2;
-constexpr std::uint64_t kMebibyte = 1 << 20;
-
 TEST(ErrorTest, RejectedWriteChangesNoByteAndFlushesLaterWrites) {
   for (const WriteStatus expected : {WriteStatus::kInvalidKey, WriteStatus::kOutOfBounds}) {
     TestNetwork network;

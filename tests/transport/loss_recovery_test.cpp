@@ -11,10 +11,6 @@ namespace {
 using namespace std::chrono_literals;
 using ::testing::ElementsAre;
 
-constexpr NicId kSender = 0;
-constexpr NicId kReceiver = 2;
-constexpr std::uint64_t kMebibyte = 1 << 20;
-
 // Applies `change` to the first transmission of packet 11 of a 1 MiB write.
 Counters run_with_changed_packet(const std::function<bool(TestPacket&)>& change,
                                  Picoseconds time_limit) {

@@ -7,10 +7,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr NicId kSender = 0;
-constexpr NicId kReceiver = 2;
-constexpr std::uint64_t kMebibyte = 1 << 20;
-
 // Each NIC of leaf 0 keeps writing to a different leaf. Returns the data packets for which
 // `is_on_path` held during `duration`; they and control packets are dropped if `is_down`.
 std::uint32_t count_path_packets(TestNetwork& network,

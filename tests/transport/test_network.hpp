@@ -8,6 +8,11 @@
 
 namespace spray::transport {
 
+// On different leaves.
+inline constexpr NicId kSender = 0;
+inline constexpr NicId kReceiver = 2;
+inline constexpr std::uint64_t kMebibyte = 1 << 20;
+
 struct TestPacket {
   Stripe stripe;
   Member member;
