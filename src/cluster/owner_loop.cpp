@@ -267,7 +267,8 @@ void OwnerLoop::apply_directive(const TakeCheckpoint& directive) {
 }
 
 void OwnerLoop::apply_directive(InjectFaults directive) {
-  const Picoseconds min_start = std::max(directive.min_start, controller_.get_fault_horizon());
+  const Picoseconds min_start = std::chrono::ceil<std::chrono::microseconds>(
+      std::max(directive.min_start, controller_.get_fault_horizon()));
   for (Fault& fault : directive.faults) {
     const Picoseconds delay = std::max(min_start - fault.start, Picoseconds{0});
     fault.start += delay;

@@ -114,7 +114,8 @@ std::string format_status_report(std::string_view state, const RunDirectory& dir
     text += fmt::format("roles: {}\n", describe_roles(plan));
     text += format_progress_lines(membership.get_worker(plan.members.front().id).progress);
   }
-  return text + format_worker_table(membership, plan);
+  return membership.get_connected_count() == 0 ? text
+                                               : text + format_worker_table(membership, plan);
 }
 
 }  // namespace spray::cluster

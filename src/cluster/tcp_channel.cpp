@@ -1,5 +1,6 @@
 #include "cluster/tcp_channel.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <asio/connect.hpp>
@@ -92,6 +93,7 @@ void TcpChannel::start_accepted(tcp::socket socket) {
 void TcpChannel::exchange_greetings() {
   std::error_code ignored_error;  // The first write reports a broken socket.
   socket_.set_option(tcp::no_delay(true), ignored_error);
+  fcntl(socket_.native_handle(), F_SETFD, FD_CLOEXEC);
   const tcp::endpoint local_endpoint = socket_.local_endpoint(ignored_error);
   const tcp::endpoint remote_endpoint = socket_.remote_endpoint(ignored_error);
   remote_host_ = remote_endpoint.address().to_string();

@@ -125,6 +125,19 @@ TEST_F(PlannerTest, AMeasuredSlowOwnerLosesItsLeafToASpare) {
   EXPECT_LT(planner.estimate_makespan(plan), 0.6 * planner.estimate_makespan(first_plan));
 }
 
+TEST_F(PlannerTest, AContendedMachineBecomesASpare) {
+  for (std::uint64_t id = 1; id <= 8; ++id) {
+    add_worker(id);
+  }
+  const Plan first_plan = make_plan();
+  membership.get_worker(2).steal_share = 0.2;
+  membership.get_worker(5).steal_share = 0.2;
+  const Plan plan = make_plan(first_plan);
+  EXPECT_THAT(list_leaf_owner_ids(plan), ElementsAre(1, 6, 3, 4));
+  EXPECT_THAT((std::array{plan.members[6].id, plan.members[7].id}),
+              ::testing::UnorderedElementsAre(2, 5));
+}
+
 TEST_F(PlannerTest, QuarantinesTheCommonEndOfFailedLinksUnlessItsMemoryIsNeeded) {
   for (const std::uint64_t id : {1, 2, 3}) {
     add_worker(id);
