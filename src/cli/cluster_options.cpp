@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <array>
 
 #include "base/error.hpp"
 #include "base/machine.hpp"
@@ -17,13 +18,13 @@ constexpr std::uint32_t kMaxWorkerCount = 4096;
 constexpr cluster::Milliseconds kMinWorkerTimeout{100};
 
 cluster::RoutingMode parse_routing_mode(const std::string& text) {
-  if (text.empty() || text == "auto") {
-    return cluster::RoutingMode::kAuto;
+  constexpr std::array<std::string_view, 4> kNames{"auto", "direct", "grid", "double-grid"};
+  const auto* const name = std::ranges::find(kNames, text.empty() ? "auto" : text);
+  if (name == kNames.end()) {
+    throw InputError(
+        fmt::format("--routing {}: expected auto, direct, grid or double-grid", quote_text(text)));
   }
-  if (text != "direct" && text != "grid") {
-    throw InputError(fmt::format("--routing {}: expected auto, direct or grid", quote_text(text)));
-  }
-  return text == "direct" ? cluster::RoutingMode::kDirect : cluster::RoutingMode::kGrid;
+  return static_cast<cluster::RoutingMode>(name - kNames.begin());
 }
 
 }  // namespace
@@ -60,7 +61,8 @@ std::vector<Option> ClusterOptions::declare_options(std::vector<Option> options)
         "With --listen: start once N workers have joined", false, 1, kMaxWorkerCount},
        {"--resume", &resumes, "", "Continue the interrupted run in the output directory"},
        declare_token_file_option(token_file),
-       {"--routing", &routing, "MODE", "Paths between workers: auto (default), direct or grid"},
+       {"--routing", &routing, "MODE",
+        "Paths between workers: auto (default), direct, grid or double-grid"},
        {"--checkpoint-interval", &checkpoint_interval, "TIME",
         "Wall time between checkpoints; 0s: none (default: 12s, more if they are slow)"},
        {"--worker-timeout", &worker_timeout, "TIME",

@@ -7,7 +7,9 @@
 namespace spray::cluster {
 
 void Exchange::Collection::add_data(std::uint32_t sender, RoundData data) {
-  SPRAY_CHECK(std::ranges::find(senders, sender) == senders.end());
+  if (std::ranges::find(senders, sender) != senders.end()) {
+    return;
+  }
   senders.push_back(sender);
   summaries.push_back(std::move(data.summary));
   std::ranges::move(data.parcels, std::back_inserter(parcels));
@@ -27,8 +29,12 @@ void Exchange::submit_round(RoundData data) {
   for (std::uint32_t offset = 1; offset <= routing_.column_count; ++offset) {
     const std::uint32_t column = routing_.get_column(rank_ + offset);
     const std::uint32_t cell = routing_.get_row(rank_) * routing_.column_count + column;
-    send_hop(routing_.relays[cell],
-             {round, cell, 0, {data.summary, std::move(column_parcels[column])}});
+    HopMessage message{round, cell, 0, {data.summary, std::move(column_parcels[column])}};
+    if (const std::uint32_t twin = cell + routing_.get_cell_count();
+        twin < routing_.relays.size()) {
+      send_hop(routing_.relays[twin], {round, twin, 0, message.data});
+    }
+    send_hop(routing_.relays[cell], std::move(message));
   }
 }
 
@@ -54,7 +60,7 @@ void Exchange::send_hop(std::uint32_t rank, HopMessage message) {
 }
 
 void Exchange::collect_at_relay(std::uint32_t source, HopMessage message) {
-  const std::uint32_t row = message.cell / routing_.column_count;
+  const std::uint32_t row = message.cell % routing_.get_cell_count() / routing_.column_count;
   const std::uint32_t column = message.cell % routing_.column_count;
   SPRAY_CHECK(routing_.relays[message.cell] == rank_);
   SPRAY_CHECK(source < routing_.owner_count && routing_.get_row(source) == row);
@@ -85,12 +91,15 @@ void Exchange::collect_at_owner(std::uint32_t source, HopMessage message) {
   SPRAY_CHECK(rank_ < routing_.owner_count && routing_.relays[message.cell] == source);
   SPRAY_CHECK(message.cell % routing_.column_count == routing_.get_column(rank_));
   // Another row can be one round ahead, but no more: its round needed this owner's summary.
-  SPRAY_CHECK(message.round >= delivered_count_ && message.round <= submitted_count_);
+  SPRAY_CHECK(message.round <= submitted_count_);
+  if (message.round < delivered_count_) {
+    return;  // The cell's other relay was faster.
+  }
   for (const Parcel& parcel : message.data.parcels) {
     SPRAY_CHECK(parcel.destination == rank_);
   }
   const auto entry = owner_collections_.try_emplace(message.round).first;
-  entry->second.add_data(message.cell, std::move(message.data));
+  entry->second.add_data(message.cell % routing_.get_cell_count(), std::move(message.data));
   if (entry->second.senders.size() == routing_.get_row_count()) {
     SPRAY_CHECK(message.round == delivered_count_ && delivered_count_ < submitted_count_);
     ++delivered_count_;

@@ -70,6 +70,7 @@ class Exchange {
     std::vector<Bytes> summaries;
     std::vector<Parcel> parcels;
 
+    // Ignores a second copy from `sender`.
     void add_data(std::uint32_t sender, RoundData data);
   };
 

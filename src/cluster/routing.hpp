@@ -5,7 +5,7 @@
 
 namespace spray::cluster {
 
-enum class RoutingMode : std::uint8_t { kAuto, kDirect, kGrid };
+enum class RoutingMode : std::uint8_t { kAuto, kDirect, kGrid, kDoubleGrid };
 
 // The paths of one window's all-to-all exchange. The participants of an epoch are numbered from 0:
 // first the owners of leaves, then the workers that only relay.
@@ -13,20 +13,21 @@ enum class RoutingMode : std::uint8_t { kAuto, kDirect, kGrid };
 // Owners are laid out in rows of `row_size`, and belong to column (rank mod `column_count`). A
 // packet goes from its source to the relay of (source's row, destination's column), then to its
 // destination. Direct routing is the grid of one row, in which every owner relays for itself.
+//
+// In a double grid each cell has two relays. Both get every packet and the destination takes the
+// first copy, so a stalled connection or relay delays no round.
 struct Routing {
   std::uint32_t owner_count = 0;
   std::uint32_t row_size = 0;
   std::uint32_t column_count = 0;
-  std::vector<std::uint32_t> relays;  // Ranks, row by row.
+  std::vector<std::uint32_t> relays;  // Ranks, row by row; then again for the second relays.
 
   [[nodiscard]] std::uint32_t get_row_count() const {
     return (owner_count + row_size - 1) / row_size;
   }
   [[nodiscard]] std::uint32_t get_row(std::uint32_t owner) const { return owner / row_size; }
   [[nodiscard]] std::uint32_t get_column(std::uint32_t owner) const { return owner % column_count; }
-  [[nodiscard]] std::uint32_t get_relay(std::uint32_t row, std::uint32_t column) const {
-    return relays[row * column_count + column];
-  }
+  [[nodiscard]] std::uint32_t get_cell_count() const { return get_row_count() * column_count; }
   [[nodiscard]] std::uint32_t get_participant_count() const;
   [[nodiscard]] std::vector<std::uint32_t> list_row_owners(std::uint32_t row) const;
   [[nodiscard]] std::vector<std::uint32_t> list_column_owners(std::uint32_t column) const;

@@ -92,9 +92,10 @@ std::string describe_roles(const Plan& plan) {
   return fmt::format(
       "{} owners, {} relays, {} spares, {}", routing.owner_count,
       participant_count - routing.owner_count, plan.members.size() - participant_count,
-      is_direct
-          ? "direct routing"
-          : fmt::format("grid routing ({} x {})", routing.get_row_count(), routing.column_count));
+      is_direct ? "direct routing"
+                : fmt::format("{}grid routing ({} x {})",
+                              routing.relays.size() > routing.get_cell_count() ? "double-" : "",
+                              routing.get_row_count(), routing.column_count));
 }
 
 std::string format_status_report(std::string_view state, const RunDirectory& directory,

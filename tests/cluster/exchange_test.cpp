@@ -103,7 +103,9 @@ TEST(ExchangeTest, DeliversEveryParcelOnceInEveryLayout) {
     SCOPED_TRACE(owner_count);
     ExchangeNetwork(plan_routing(owner_count, 0, RoutingMode::kDirect)).run_rounds();
     for (const std::uint32_t spare_count : {0U, (owner_count + 1) / 2, 2 * owner_count}) {
-      ExchangeNetwork(plan_routing(owner_count, spare_count, RoutingMode::kGrid)).run_rounds();
+      for (const RoutingMode mode : {RoutingMode::kGrid, RoutingMode::kDoubleGrid}) {
+        ExchangeNetwork(plan_routing(owner_count, spare_count, mode)).run_rounds();
+      }
     }
   }
 }
