@@ -48,3 +48,16 @@ in this entry are single runs unless they say otherwise. docs/performance.md has
 
 The profile is now flat: no line has over 2.5% of the time. The fabric has 46% of it, and the transport,
 the placement check and the measurements the rest.
+
+## The result, and the miss
+
+The target for the main job was 240 s and 40 GiB. Two runs at bc6037a took 337 and 350 s in 42.5 GiB.
+
+- The slices above looked like 240 to 280 s, because they stop before the faults. The whole run sends 0.30
+  control packets for each data packet against 0.18 in the slice, and each has a header of its own.
+- In the step's last windows a leaf held 32,000 stripes instead of 6,000, as the writes' last packets left
+  in short stripes. The tables of headers grew by about 6 GiB for those few windows.
+- On a quiet machine huge pages gave 4% on the 2,048-host slice (10.6 against 11.1 s), less than the trial
+  with jemalloc suggested. Non-temporal prefetches of NIC state gave nothing (10.6 to 11.0 s against 10.0 to
+  12.6 s, three runs each).
+- Entropy labels are the slowest corner, at 2.2 times the time of source routes. They were not profiled.
