@@ -37,4 +37,6 @@ Six defects were put into the product, one at a time. The first seed caught each
   stands still while clients are active, so a round lasts well under a millisecond. They are now 100 to 550 a second.
 - Fifty seeds of every check passed, and the product still had a wrong answer. It took six clients and
   small writes to crash a host between a delivery and its ACK; the write then ended as `INVALID_KEY`,
-  which promises that no byte changed. Another shape of load found more than more seeds did.
+  which promises that no byte changed. Seeds now vary the clients and the sizes too.
+- P3 was taken as held, because its tests pass on 15 fabrics. They judge 200 to 300 us after the failure;
+  judged to the end of the step, a quarter of random fabrics miss it (`survey_failover.py`).
