@@ -52,6 +52,9 @@ the end), and they delay the median write. They stay, since the slowest write of
 - **A NIC window driven by its own trims** is too noisy to be fair: four NICs on two uplinks held 83% to 117% of
   their shares. The share of the uplinks is known from the fabric's shape, so it is now a floor. Retransmissions
   first bypassed that window and sustained a 4% overload by themselves.
+- **The last write of `moe.toml` is not always to a hot receiver.** On one seed it came from a heavy sender whose
+  NIC window stayed at its floor, held by marks from a hot leaf (1.084). Weighting marks by 0.7 for that window gave
+  1.060; by 0.5, 1.065 and less equal shares.
 - **An unbounded decrease** emptied the hot leaf's links for 200 us (75% load), since the report lags.
 - **Binding every connection at 6% trims** took an 8,192-NIC copy of the main job to 1.125, and a shorter copy to
   1.34 against 1.04 with no windows at all. A connection that sends once in 20 round trips cannot regulate.
@@ -66,4 +69,7 @@ the end), and they delay the median write. They stay, since the slowest write of
   down (1.044 against 1.009 on four planes). With a dead port it gets about 90% of its entitlement.
 - A port that is slow rather than dead throttles the whole connection: one NIC link at 25 of 100 Gbit/s takes an
   all-to-all to 1.13 of ideal.
+- Shares of an oversubscribed leaf are not exactly equal: with full uplink queues the trims fall on some NICs more than
+  on others, and single 20 us windows reach 72% of a share. More room for ACKs in the floor, a smaller part of the lost
+  plane and a higher binding threshold each left the measured recovery above 320 us.
 - A hot leaf's links run at about 5% trims.

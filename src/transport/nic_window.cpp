@@ -21,12 +21,15 @@ void NicWindow::handle_feedback(const Profile& profile, const CongestionFeedback
       lost_plane_share_ + round_trip_share * (profile.target_trim_share / 3 -
                                               static_cast<float>(dropped_count) / packet_count),
       0.0F, kMaxLostPlaneShare);
+  // Long uplink queues mark every packet; a lower share comes from a few hot destinations.
+  constexpr float kUplinkMarkWeight = 0.7F;
   // The fair share is safe, so the window can yield at a far lower loss than a connection's, and
   // faster.
+
   const float excess_drop_share =
       static_cast<float>(dropped_count) / packet_count - 0.1F * profile.target_trim_share;
-  size_ +=
-      round_trip_share * size_ * compute_window_correction(2.0F * excess_drop_share, mark_share_);
+  size_ += round_trip_share * size_ *
+           compute_window_correction(2.0F * excess_drop_share, kUplinkMarkWeight * mark_share_);
   size_ = std::clamp(size_, profile.min_nic_window, profile.max_window);
 }
 
