@@ -123,6 +123,7 @@ class PathHealth {
   // `paths` is null if there is no connection to the source of the reply.
   void handle_probe_reply(NicContext& nic, PeerPaths* paths, const PacketHeader& header,
                           std::uint32_t plane, Picoseconds now);
+  void postpone_probes(Picoseconds time) { next_timer_time_ = std::max(next_timer_time_, time); }
   // Takes a loss report or a link verdict.
   void handle_link_packet(NicContext& nic, const PacketHeader& header, Picoseconds now);
 

@@ -25,6 +25,11 @@ void Sender::handle_probe_reply(NicContext& nic, PathHealth& health, const Packe
     health.handle_probe_reply(nic, index != nullptr ? &connections_[*index].paths : nullptr, header,
                               plane, now);
   }
+  if (is_slow && nic.profile->topology != nullptr) {
+    // Probes have priority, and on a degraded link they can be the queue that makes them slow.
+    constexpr std::int64_t kBackoffFactor = 4;
+    health.postpone_probes(now + kBackoffFactor * (now - Picoseconds{header.probe.send_time_ps}));
+  }
   if (index != nullptr) {
     SendConnection& connection = connections_[*index];
     connection.last_answer_time = now;

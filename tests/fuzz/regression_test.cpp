@@ -81,5 +81,14 @@ TEST(RegressionTest, LateDuplicatesAreNoProgress) {
     ])");
 }
 
+TEST(RegressionTest, ProbesDoNotFillDegradedLink) {
+  expect_no_violation(R"(
+    seed = 2298010
+    fabric = { hosts = 11, nics_per_host = 4, planes = 1, nics_per_leaf = 3, link_rate = "25Gbps", link_delay = "500ns", switch_latency = "70ns", port_buffer = "10KiB" }
+    transport = { mtu = 256 }
+    traffic = [{ pattern = "incast", size = 4608, senders = 24, receiver = 19 }]
+    fault = [{ target = "plane", kind = "degrade", rate = "2083333333bps", silent = true }])");
+}
+
 }  // namespace
 }  // namespace spray::fuzz
