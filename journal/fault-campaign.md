@@ -30,9 +30,22 @@ None was a safety violation. Rates are from the run that found each.
 | An unbounded pacing gap, longer than the timeout | 1 in 100,000 |
 | An advance of the cumulative sequence did not count as progress | 1 in 100,000 |
 | Queries filled a degraded link and starved the data behind them | 1 in 100,000 |
+| After a receiver's restart, on a route slower than the loss deadline, every rejection outlived its stripe's record: a livelock | 12 in 300,000 |
+| The reply to a long-delayed duplicate probe stretched the loss deadline past the timeout | 1 in 300,000 |
+| ACKs queued without bound at a degraded NIC port | 1 in 300,000 |
+| A rejection took the same dead return plane every time | 1 in 400,000 |
+| A slow plane stayed retired when it was the only one left | 1 in 400,000 |
+| With trimming off, a dead route passed for congestion, and so never led to probes | 1 in 400,000 |
+| Late duplicates counted as progress: a livelock | 1 in 400,000 |
+| Route probes filled a link at a twelfth of its rate | 1 in 400,000 |
 
-The last three appeared only after the generator gained extreme settings and timeouts of one to four round
-trips. The promise tests found what the campaign does not judge: under oversubscription one NIC settled at 70%
+Two seeds still fail. Backing off the probes took seed 2298010 from 24 timeouts to none at the default timeout,
+but not at its own 1.5 ms. Seed 3151933 (`nscc`, trimming off, a plane at a ninth of its rate) passed before
+late arrivals stopped counting as progress: an ACK does not say whether an arrival was new, and a flag for that is
+the next thing to try.
+
+Those from the pacing gap on appeared only after the generator gained extreme settings and timeouts of one to four
+round trips, and a clean run of 100,000 seeds did not mean that the next 300,000 were clean. The promise tests found what the campaign does not judge: under oversubscription one NIC settled at 70%
 of its share while the total was full.
 
 Mistake: the first liveness limit was on simulated time alone. Minimizing one livelock at line rate took seven
