@@ -73,7 +73,8 @@ Routing plan_routing(std::uint32_t owner_count, std::uint32_t spare_count, Routi
   const bool is_direct = mode == RoutingMode::kDirect ||
                          (mode == RoutingMode::kAuto && owner_count <= kMaxDirectOwnerCount);
   // A relay moves owner_count / relay_count times an owner's bytes, and computes nothing.
-  const bool has_dedicated_relays = !is_direct && 2 * spare_count >= owner_count;
+  const bool has_dedicated_relays =
+      mode == RoutingMode::kRelayGrid && 2 * spare_count >= owner_count;
   Routing routing;
   routing.owner_count = owner_count;
   if (has_dedicated_relays) {
@@ -94,7 +95,7 @@ Routing plan_routing(std::uint32_t owner_count, std::uint32_t spare_count, Routi
       routing.relays[cell] = column % (routing.get_row_count() - 1) * routing.row_size + column;
     }
   }
-  if (mode == RoutingMode::kDoubleGrid ||
+  if (mode == RoutingMode::kDoubleGrid || mode == RoutingMode::kRelayGrid ||
       (mode == RoutingMode::kAuto && owner_count > kMaxSingleGridOwnerCount)) {
     // The diagonal neighbor's relay shares no connection with the cell's first path.
     for (std::uint32_t cell = 0; cell < routing.get_cell_count(); ++cell) {

@@ -5,7 +5,10 @@
 
 namespace spray::cluster {
 
-enum class RoutingMode : std::uint8_t { kAuto, kDirect, kGrid, kDoubleGrid };
+// kRelayGrid is a double grid whose relays own no leaves. It halves the owners' socket work, which
+// made 64 owners 15% faster. kAuto never picks it, because its one-way connections stalled more
+// often among 1,000 virtual machines. Try it on a quiet network. See journal/cluster-routing.md.
+enum class RoutingMode : std::uint8_t { kAuto, kDirect, kGrid, kDoubleGrid, kRelayGrid };
 
 // The paths of one window's all-to-all exchange. The participants of an epoch are numbered from 0:
 // first the owners of leaves, then the workers that only relay.
@@ -44,7 +47,7 @@ struct Routing {
   }
 };
 
-// Makes relays of up to `spare_count` workers without leaves, if that relieves the owners.
+// RoutingMode::kRelayGrid makes relays of up to `spare_count` workers, if there are enough.
 Routing plan_routing(std::uint32_t owner_count, std::uint32_t spare_count, RoutingMode mode);
 
 }  // namespace spray::cluster

@@ -28,7 +28,8 @@ class TakeoverTest(ClusterTestCase):
 class SlowWorkerLossTest(ClusterTestCase):
     def test_a_spare_takes_over_from_a_killed_local_worker(self) -> None:
         coordinator = self.start_spray(
-            *("run", "job.toml", "--output=out", "--workers=7", "--threads=1", "--routing=grid"),
+            *("run", "job.toml", "--output=out", "--workers=7", "--threads=1"),
+            "--routing=relay-grid",
             "--checkpoint-interval=100ms",
         )
         coordinator.wait_for_log("4 owners, [1-3] relays")

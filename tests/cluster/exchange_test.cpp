@@ -103,7 +103,8 @@ TEST(ExchangeTest, DeliversEveryParcelOnceInEveryLayout) {
     SCOPED_TRACE(owner_count);
     ExchangeNetwork(plan_routing(owner_count, 0, RoutingMode::kDirect)).run_rounds();
     for (const std::uint32_t spare_count : {0U, (owner_count + 1) / 2, 2 * owner_count}) {
-      for (const RoutingMode mode : {RoutingMode::kGrid, RoutingMode::kDoubleGrid}) {
+      for (const RoutingMode mode :
+           {RoutingMode::kGrid, RoutingMode::kDoubleGrid, RoutingMode::kRelayGrid}) {
         ExchangeNetwork(plan_routing(owner_count, spare_count, mode)).run_rounds();
       }
     }
@@ -121,7 +122,7 @@ TEST(RoutingTest, EveryWorkerCountHasAValidGridWithFewNeighbors) {
 }
 
 TEST(RoutingTest, SparesRelayForTheOwners) {
-  const Routing routing = plan_routing(512, 488, RoutingMode::kAuto);
+  const Routing routing = plan_routing(512, 488, RoutingMode::kRelayGrid);
   EXPECT_THAT(routing.relays, ::testing::Each(::testing::Ge(512)));
   EXPECT_EQ(routing.get_participant_count(), 512 + 22 * 22);
 }
