@@ -71,5 +71,5 @@ the end), and they delay the median write. They stay, since the slowest write of
   all-to-all to 1.13 of ideal.
 - Shares of an oversubscribed leaf are not exactly equal: with full uplink queues the trims fall on some NICs more than
   on others, and single 20 us windows reach 72% of a share. More room for ACKs in the floor, a smaller part of the lost
-  plane and a higher binding threshold each left the measured recovery above 320 us.
+  plane, a higher binding threshold, jitter in the floor's pacing and a four times faster decrease each left the measured recovery above 320 us.
 - A hot leaf's links run at about 5% trims.
