@@ -35,3 +35,7 @@ was still growing. The link alone was 20 s on both cores. What remained was to g
 packet path needs, or to build less. `make demo` therefore builds `spray-demo`, 25 lines over the same
 engine and report libraries, and `make build` reuses those objects. The cost is that `make demo` does
 not leave `build/bin/spray`.
+
+`make demo` now takes 55 and 56 s (two runs, about 104 CPU-seconds) on 2 cores of a machine that was
+busy with other work, with the packages already installed. The margin is small: the report's JSON
+code and the scenario parser are the next 25 CPU-seconds to look at.
