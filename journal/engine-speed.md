@@ -51,12 +51,14 @@ the placement check and the measurements the rest.
 
 ## The result, and the miss
 
-The target for the main job was 240 s and 40 GiB. Two runs at bc6037a took 337 and 350 s in 42.5 GiB.
+The target for the main job was 240 s and 40 GiB. Two runs at bc6037a took 337 and 350 s in 42.5 GiB;
+one at f2771ef, with a later transport and on a busier host, 376 s in 41.6 GiB.
 
-- The slices above looked like 240 to 280 s, because they stop before the faults. The whole run sends 0.30
+- The slices above looked like 240 to 280 s, probably because they end before most of the faults. The whole run sends 0.30
   control packets for each data packet against 0.18 in the slice, and each has a header of its own.
-- In the step's last windows a leaf held 32,000 stripes instead of 6,000, as the writes' last packets left
-  in short stripes. The tables of headers grew by about 6 GiB for those few windows.
+- Near the step's end the outbox of a leaf grew to 32,000 stripes a window instead of 6,000, and its table of
+  headers to 100,000 (heap profile of a 512-host run): about 6 GiB at full scale. The likely cause, not
+  confirmed, is that the writes' last packets leave in short stripes, each with its own ACK.
 - On a quiet machine huge pages gave 4% on the 2,048-host slice (10.6 against 11.1 s), less than the trial
   with jemalloc suggested. Non-temporal prefetches of NIC state gave nothing (10.6 to 11.0 s against 10.0 to
   12.6 s, three runs each).

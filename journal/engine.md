@@ -5,7 +5,7 @@
 
 **Chosen.** Windows of 4 link delays, run stage by stage, with the leaf index as the unit of ownership
 (docs/architecture.md). An event heap in the tests is the oracle. The first run of both on a congested,
-faulty scenario gave the same digest; no later change altered one.
+faulty scenario gave the same digest, and the tests have required that of every change since.
 
 ## Decisions inside it
 
@@ -27,5 +27,7 @@ faulty scenario gave the same digest; no later change altered one.
   the sorter was read three times. The cause: one leaf's self-check had thrown, and the same thread ran
   the next leaf on buffers that still held the first leaf's packets. A round now stops at its first error.
 - **The first version ran at 0.9 M packets a second**, a tenth of the guess. See engine-speed.md.
+- **One random scenario in 12,000** broke the rule that a polled NIC has no deadline in the past. Looking for
+  data had released a stripe and revealed an overdue one. `Endpoint::poll_stripe` now repeats until none is due.
 - **Reordering the fields of a packet** for a faster lane index broke the cluster's decoder, which
   initialized them by position.
