@@ -49,8 +49,8 @@ the end), and they delay the median write. They stay, since the slowest write of
   5,495 us. Removed.
 - **Probing above the fair share** raised the incast's repeats to 1.01 and gained nothing. After an overload only
   short queues raise a window.
-- **A NIC window driven by its own trims** is too noisy to be fair: four NICs on two uplinks held 83% to 117% of
-  their shares. The share of the uplinks is known from the fabric's shape, so it is now a floor. Retransmissions
+- **A NIC window with no floor** was not fair. Driven by delay, four NICs on two uplinks held 75% to 117% of their
+  shares; driven by its own trims, it was estimated to be as noisy. The share of the uplinks is known from the fabric's shape, so it is now a floor. Retransmissions
   first bypassed that window and sustained a 4% overload by themselves.
 - **The last write of `moe.toml` is not always to a hot receiver.** On one seed it came from a heavy sender whose
   NIC window stayed at its floor, held by marks from a hot leaf (1.084). Weighting marks by 0.7 for that window gave
@@ -64,6 +64,8 @@ the end), and they delay the median write. They stay, since the slowest write of
 
 ## Known weaknesses
 
+- Times and windows follow from the fabric, but the dimensionless gains were chosen by measuring `moe.toml` and
+  `incast.toml`: the mark weight of 0.7, the cap on the decrease, and the delay response of 0.3.
 - A NIC that loses one port on an oversubscribed leaf cannot tell that from a lost plane. It keeps up to half of
   the plane's share and gives that up as it is trimmed; a fixed half cost 6% trims and equal shares when the plane was
   down (1.044 against 1.009 on four planes). With a dead port it gets about 90% of its entitlement.

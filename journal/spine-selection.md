@@ -52,8 +52,9 @@ hence its minimum of eight stripes a spine. Unequal sizes get no square.
   dead link 190.7 against 183.6, `step.toml` 1,653.6 against 1,630.7.
 - **A slot that cannot reach one peer stays idle too.** It first went to the next peer, which is the same NIC
   for all 511 senders. In the main job the leaves after the failed one got twice their rate on one plane, and
-  the step took 1.109 of the ideal time.
+  the step took 1.109 of the ideal time. With this and the reopening of redundant windows, measured only together,
+  it takes 1.033.
 - **Turns count slots, not packets.** Counting packets gave seven-member stripes a double turn every eighth
   round, at all senders at once.
 - **Sending a write's short remainder at once**, instead of a round later, did not help: `step.toml` 1,636 and
-  1,637 us against 1,633 and 1,634, and no less memory. With the idle slot above, the main job took 1.033.
+  1,637 us against 1,633 and 1,634, and no less memory. 

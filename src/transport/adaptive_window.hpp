@@ -38,7 +38,7 @@ class AdaptiveWindow {
  private:
   [[nodiscard]] bool has_seen_overload() const { return hold_end_time_.count() != 0; }
   [[nodiscard]] Picoseconds compute_interval(const Profile& profile, float packet_count) const;
-  // Stripes are short enough that two at least are sent in a round trip.
+  // Stripes are short enough that one is sent every two round trips, down to single packets.
   [[nodiscard]] std::uint32_t get_paced_stripe_size(const Profile& profile) const {
     return std::clamp(static_cast<std::uint32_t>(2 * size_), 1U, profile.stripe_size);
   }

@@ -25,7 +25,6 @@ Profile::Profile(const TransportConfig& transport_config, const Topology& fabric
       plane_count(fabric_topology.get_config().plane_count),
       port_count(count_bits(fabric_topology.get_location(0).plane_mask)),
       has_trimming(fabric_topology.get_config().trimming),
-      has_ecn(true),
       has_control_priority(true),
       packet_time(link_rate.compute_serialization_delay(config.mtu + kHeaderSize)),
       header_time(link_rate.compute_serialization_delay(kHeaderSize)) {

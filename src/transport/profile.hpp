@@ -48,7 +48,6 @@ struct Profile {
   std::uint32_t port_stride = 1;         // Between the scheduled spines of adjacent leaf ports.
   std::uint32_t stripe_size = 1;         // Members of a full stripe.
   bool has_trimming = false;
-  bool has_ecn = false;
   bool has_control_priority = false;  // A control packet can overtake queued data.
   bool retires_planes = false;
   bool retires_links = false;
