@@ -12,6 +12,7 @@ from pathlib import Path
 import batch_checks
 import client_checks
 import doctored_records
+import machine_checks
 from test_bed import TestBed, Violation
 
 CHECKS = {
@@ -22,6 +23,7 @@ CHECKS = {
     "serve_host_faults": client_checks.check_serve_host_faults,
     "serve_process_faults": client_checks.check_serve_process_faults,
     "batch_process_faults": batch_checks.check_batch_process_faults,
+    "machine_records": machine_checks.check_machine_records,
 }
 SKIP_STATUS = 77
 NAMESPACE_VARIABLE = "CHECKER_HAS_OWN_NAMESPACE"

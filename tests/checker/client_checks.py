@@ -6,7 +6,7 @@ from collections import Counter
 from collections.abc import Callable
 
 from client_load import Client, ClientLoad
-from record_checker import find_violations
+from record_checker import count_outcomes, find_violations
 from record_model import Stream
 from test_bed import Cluster, TestBed, Violation
 
@@ -75,7 +75,7 @@ until = "10s"
 def judge_record(load: ClientLoad) -> Counter[str]:
     if violations := find_violations(load.close_clients()):
         raise Violation("\n".join(violations[:20]))
-    return load.count_outcomes()
+    return count_outcomes(load.record)
 
 
 def start_udp_load(bed: TestBed, timeout_ms: int) -> ClientLoad:

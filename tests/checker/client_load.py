@@ -8,28 +8,15 @@ import os
 import selectors
 import subprocess
 import time
-from collections import Counter
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
-from typing import NamedTuple
 
-from record_model import Event, Record, Role, Status, Stream, Write
+from record_model import Event, Record, Status, Stream
+from stream_generator import LOAD_SHAPES, draw_stream, format_command
 from test_bed import TestBed, Violation, wait_until
 
-GUARD_SIZE = 1 << 16
 LIBRARY_ERROR_STATUS = 10
 SPRAY_ERROR_SYSTEM = 4
-BOUNDARY_SIZES = (0, 1, 1023, 1024, 1025, 4095, 4096, 4097, 8192, 32768, 32769)
-
-
-class LoadShape(NamedTuple):
-    client_count: int
-    stream_length: int
-    max_write_size: int
-
-
-# Successive seeds take these in turn.
-LOAD_SHAPES = (LoadShape(3, 24, 1 << 19), LoadShape(6, 32, 1 << 14), LoadShape(2, 16, 1 << 23))
 
 
 @dataclass(eq=False)
@@ -49,7 +36,7 @@ class ClientLoad:
     def __init__(self, bed: TestBed, get_variables: Callable[[int], Mapping[str, str]]) -> None:
         self.bed = bed
         self.shape = LOAD_SHAPES[(bed.seed - 1) % len(LOAD_SHAPES)]
-        self.record = Record(bed.random.randbytes(2 * self.shape.max_write_size + GUARD_SIZE))
+        self.record = Record(self.shape.draw_payload(bed.random))
         self.may_fail = False
         self.clients: list[Client] = []
         self._get_variables = get_variables
@@ -118,63 +105,22 @@ class ClientLoad:
         end_time = time.monotonic() + seconds
         self.record_until(lambda: time.monotonic() >= end_time, "the clock did not advance")
 
-    def _draw_stream(self, sender: Client, receiver: Client) -> Stream:
-        random = self.bed.random
-        writes: list[Write] = []
-        end_offset = 0
-        for index in range(self.shape.stream_length):
-            is_last = index == self.shape.stream_length - 1
-            if writes and writes[-1].role == Role.OVERWRITTEN:
-                offset, size = writes[-1].offset, writes[-1].size
-            else:
-                offset = end_offset + random.choice((0, 1, 64))
-                size = random.choice(
-                    (
-                        random.choice(BOUNDARY_SIZES),
-                        int(self.shape.max_write_size ** random.random()),
-                    )
-                )
-                end_offset = offset + size
-            role = Role(random.choices(range(3), (2, 2, 0 if is_last else 1))[0])
-            payload_offset = random.randint(0, len(self.record.payload) - size)
-            has_immediate = is_last or random.random() < 0.7
-            writes.append(
-                Write(next(self._write_ids), offset, size, payload_offset, has_immediate, role)
-            )
-        region_size = end_offset + GUARD_SIZE
-        revoking_write_id = 0
-        index = random.randrange(self.shape.stream_length)
-        defect = random.choices((None, Role.WRONG_KEY, Role.OUT_OF_BOUNDS, "revoke"), (9, 1, 1, 1))[
-            0
-        ]
-        if isinstance(defect, Role):
-            offset = end_offset + (GUARD_SIZE // 2 if defect == Role.OUT_OF_BOUNDS else 0)
-            writes[index] = Write(writes[index].id, offset, GUARD_SIZE, 0, True, defect)
-        elif defect == "revoke":
-            revoking_write_id = writes[index].id
-        stream_id = len(self.record.streams)
-        return Stream(
-            stream_id, sender.id, receiver.id, writes, region_size, revoking_write_id, self.may_fail
-        )
-
     def _send_command(self, client_id: int, command: str, stream: Stream, *arguments: int) -> None:
-        values = [stream.region_size, stream.revoking_write_id, len(stream.writes)]
-        values += [int(value) for write in stream.writes for value in write]
-        line = (
-            f"{command} {stream.id} region{stream.id} {' '.join(map(str, (*values, *arguments)))}\n"
-        )
-        self.clients[client_id].unsent_input += line.encode()
+        region_file = stream.get_region_path(self.bed.directory).name
+        line = format_command(command, stream, region_file, *arguments)
+        self.clients[client_id].unsent_input += line
 
     def prepare_streams(self) -> list[Stream]:
         """Registers a region for each ordered pair of running clients."""
         streams = []
         running_clients = [client for client in self.slots if not client.has_exited]
         for sender, receiver in itertools.permutations(running_clients, 2):
-            stream = self._draw_stream(sender, receiver)
+            stream_id = len(self.record.streams)
+            stream = draw_stream(self.bed.random, self.shape, stream_id, self._write_ids)
+            stream.sender, stream.receiver, stream.may_fail = sender.id, receiver.id, self.may_fail
             self.record.streams.append(stream)
             streams.append(stream)
-            with (self.bed.directory / f"region{stream.id}").open("wb") as region_file:
-                region_file.truncate(stream.region_size + GUARD_SIZE)
+            stream.create_region(self.bed.directory)
             self._send_command(receiver.id, "receive", stream)
         self.record_until(
             lambda: all(s.id in self._keys or self.clients[s.receiver].has_exited for s in streams),
@@ -263,12 +209,6 @@ class ClientLoad:
             if (status := client.process.wait()) not in (0, LIBRARY_ERROR_STATUS, -9):
                 raise Violation(f"16: client {client.id} exited with status {status}")
         for stream in self.record.streams:
-            stream.memory = (self.bed.directory / f"region{stream.id}").read_bytes()
+            memory = stream.get_region_path(self.bed.directory).read_bytes()
+            stream.memory = stream.summarize_memory(memory)
         return self.record
-
-    def count_outcomes(self) -> Counter[str]:
-        counts = Counter(Status(status).name.lower() for status in self._statuses.values())
-        for event in self.record.events:
-            if event.kind == "close":
-                counts.update(retransmitted=event.values[0], spurious=event.values[1])
-        return counts

@@ -4,6 +4,7 @@ import copy
 import dataclasses
 from collections import Counter
 from collections.abc import Iterator
+from pathlib import Path
 
 from client_checks import LONG_TIMEOUT_MS, judge_record, start_udp_load
 from record_checker import find_violations
@@ -14,8 +15,9 @@ from test_bed import TestBed, Violation
 class RecordEditor:
     """Each editing method returns a changed copy of the record."""
 
-    def __init__(self, record: Record) -> None:
+    def __init__(self, record: Record, region_directory: Path) -> None:
         self.record = record
+        self._region_directory = region_directory
 
     def find_event(self, kind: str, identifier: int, client: int | None = None) -> Event:
         return next(
@@ -34,10 +36,11 @@ class RecordEditor:
         return self.replace_events({event: [event._replace(values=values)]})
 
     def flip_bit(self, stream: Stream, offset: int) -> Record:
-        memory = bytearray(stream.memory)
+        memory = bytearray(stream.get_region_path(self._region_directory).read_bytes())
         memory[offset] ^= 1
         streams = copy.copy(self.record.streams)
-        streams[stream.id] = dataclasses.replace(stream, memory=bytes(memory))
+        summary = stream.summarize_memory(bytes(memory))
+        streams[stream.id] = dataclasses.replace(stream, memory=summary)
         return dataclasses.replace(self.record, streams=streams)
 
 
@@ -77,8 +80,8 @@ def falsify_rejection(
     yield "14 write after the revocation", editor.flip_bit(stream, 0)
 
 
-def falsify_record(record: Record) -> Iterator[tuple[str, Record]]:
-    editor = RecordEditor(record)
+def falsify_record(record: Record, region_directory: Path) -> Iterator[tuple[str, Record]]:
+    editor = RecordEditor(record, region_directory)
     for stream in record.streams:
         invalid_writes = [write for write in stream.writes if write.role >= Role.WRONG_KEY]
         if invalid_writes:
@@ -96,7 +99,7 @@ def check_doctored_records(bed: TestBed) -> Counter[str]:
     load.run_round()
     judge_record(load)
     rejected_names = set()
-    for name, record in falsify_record(load.record):
+    for name, record in falsify_record(load.record, bed.directory):
         if name not in rejected_names:
             if not any(text.startswith(f"{name.split()[0]}:") for text in find_violations(record)):
                 raise Violation(f"the checker accepted the doctored record {name!r}")

@@ -1,7 +1,7 @@
 """Judges a record against docs/promises.md. Each violation starts with its promise's number."""
 
 import zlib
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 from record_model import REUSED_BYTE, Event, Record, Role, Status, Stream, Write
@@ -36,8 +36,15 @@ class RecordChecker:
             yield from self.check_first_error(stream)
             yield from self.check_memory(stream)
 
-    def get_payload(self, write: Write) -> bytes:
-        return self.record.payload[write.payload_offset : write.payload_offset + write.size]
+    def compute_payload_checksum(self, write: Write) -> int:
+        return zlib.crc32(memoryview(self.record.payload)[write.payload_offset :][: write.size])
+
+    def get_final_checksum(self, write: Write) -> int:
+        stream = self.streams[write.id]
+        return stream.memory.range_checksums[write.id - stream.writes[0].id]
+
+    def is_range_changed(self, write: Write) -> bool:
+        return self.get_final_checksum(write) != zlib.crc32(bytes(write.size))
 
     def check_send_order(self) -> Iterator[str]:
         outstanding_ids: defaultdict[tuple[int, int], list[int]] = defaultdict(list)
@@ -93,7 +100,7 @@ class RecordChecker:
 
     def check_reads(self) -> Iterator[str]:
         for client, _, (write_id, checksum) in self.events["read"]:
-            if checksum != zlib.crc32(self.get_payload(self.writes[write_id])):
+            if checksum != self.compute_payload_checksum(self.writes[write_id]):
                 if client == self.streams[write_id].sender:
                     yield f"1: write {write_id} succeeded before its bytes were in memory"
                 else:
@@ -140,30 +147,33 @@ class RecordChecker:
             not stream.revoking_write_id
             and stream.receiver in self.closed_clients
             and Role.OVERWRITTEN not in (write.role, previous_write.role)
-            and any(stream.memory[write.offset : write.offset + write.size])
+            and self.is_range_changed(write)
         ):
             yield f"13: write {write.id} ended as INVALID_KEY, but changed bytes"
 
     def check_memory(self, stream: Stream) -> Iterator[str]:
-        checksum = zlib.crc32(stream.memory[: stream.region_size])
+        checksum = stream.memory.region_checksum
         if self.revoked_checksums.get(stream.id, checksum) != checksum:
             yield f"14: the region of stream {stream.id} changed after its revocation"
-        remainder = bytearray(stream.memory)
-        for write in stream.writes:
-            if write.id not in self.ids["post"] or write.role in REJECTION_STATUSES:
-                continue
-            span = slice(write.offset, write.offset + write.size)
-            remainder[span] = bytes(write.size)
-            if self.statuses.get(write.id) == Status.OK and write.role != Role.OVERWRITTEN:
-                yield from self.check_final_bytes(write, stream.memory[span])
-        if remainder.count(0) != len(remainder):
+        if stream.memory.stray_byte_count:
             yield f"13: stream {stream.id} changed bytes outside its valid writes"
+        posted_ranges = set()
+        for write in stream.writes:
+            if write.role in REJECTION_STATUSES:
+                continue
+            if write.id in self.ids["post"]:
+                posted_ranges.add((write.offset, write.size))
+            elif (write.offset, write.size) not in posted_ranges and self.is_range_changed(write):
+                yield f"13: the range of write {write.id} changed, though it was not posted"
+            if self.statuses.get(write.id) == Status.OK and write.role != Role.OVERWRITTEN:
+                yield from self.check_final_bytes(write)
 
-    def check_final_bytes(self, write: Write, contents: bytes) -> Iterator[str]:
+    def check_final_bytes(self, write: Write) -> Iterator[str]:
+        checksum = self.get_final_checksum(write)
         if write.id in self.ids["reused"]:
-            if contents != REUSED_BYTE * write.size:
+            if checksum != zlib.crc32(REUSED_BYTE * write.size):
                 yield f"11: the range of write {write.id} changed after the receiver reused it"
-        elif write.id not in self.ids["reuse"] and contents != self.get_payload(write):
+        elif write.id not in self.ids["reuse"] and checksum != self.compute_payload_checksum(write):
             previous_write = self.writes.get(write.id - 1)
             is_overlapping = previous_write and previous_write.role == Role.OVERWRITTEN
             yield f"{10 if is_overlapping else 1}: write {write.id} succeeded, but its bytes differ"
@@ -178,3 +188,14 @@ class RecordChecker:
 
 def find_violations(record: Record) -> list[str]:
     return list(RecordChecker(record).find_violations())
+
+
+def count_outcomes(record: Record) -> Counter[str]:
+    counts: Counter[str] = Counter()
+    for _, kind, values in record.events:
+        if kind == "complete":
+            counts[Status(values[1]).name.lower()] += 1
+            counts["ok_bytes"] += values[2] if values[1] == Status.OK else 0
+        elif kind == "close":
+            counts.update(retransmitted=values[0], spurious=values[1])
+    return counts

@@ -1,10 +1,13 @@
 """What the clients were told to write, what they reported, and what their memory holds."""
 
 import enum
+import zlib
 from dataclasses import dataclass, field
+from pathlib import Path
 from typing import NamedTuple
 
 REUSED_BYTE = b"\xee"
+GUARD_SIZE = 1 << 16
 
 
 class Role(enum.IntEnum):
@@ -37,18 +40,44 @@ class Write(NamedTuple):
     role: Role
 
 
+class MemorySummary(NamedTuple):
+    """A region and the guard after it, once every process has exited. Checksums are CRC-32."""
+
+    region_checksum: int
+    range_checksums: list[int]  # Of each write's target range, in the stream's order.
+    stray_byte_count: int  # Bytes other than zero outside the ranges of the valid writes.
+
+
 @dataclass
 class Stream:
     """Consecutive writes to one new region, after one call of spray_connect_peer."""
 
     id: int
-    sender: int
-    receiver: int
     writes: list[Write]
     region_size: int
     revoking_write_id: int  # The receiver revokes the region on this delivery; 0 for none.
-    may_fail: bool  # A process failure or an outage of every path can affect it.
-    memory: bytes = b""  # The region and a guard after it, once every process has exited.
+    sender: int = -1
+    receiver: int = -1
+    may_fail: bool = False  # A process failure or an outage of every path can affect it.
+    memory: MemorySummary = MemorySummary(0, [], 0)
+
+    def get_region_path(self, directory: Path) -> Path:
+        return directory / f"region{self.id}"
+
+    def create_region(self, directory: Path) -> None:
+        with self.get_region_path(directory).open("xb") as region_file:
+            region_file.truncate(self.region_size + GUARD_SIZE)
+
+    def summarize_memory(self, memory: bytes) -> MemorySummary:
+        remainder = bytearray(memory)
+        for write in self.writes:
+            if write.role < Role.WRONG_KEY:
+                remainder[write.offset : write.offset + write.size] = bytes(write.size)
+        return MemorySummary(
+            zlib.crc32(memory[: self.region_size]),
+            [zlib.crc32(memory[write.offset : write.offset + write.size]) for write in self.writes],
+            len(remainder) - remainder.count(0),
+        )
 
 
 class Event(NamedTuple):

@@ -9,7 +9,8 @@
 // where STREAM is: ID REGION_FILE REGION_SIZE REVOKING_WRITE_ID WRITE_COUNT WRITE...
 //
 // A region is a shared file mapping. It therefore outlives a killed receiver, and the sender can
-// read the receiver's memory at the instant of its own completion.
+// read the receiver's memory at the instant of its own completion. A sender on another machine gets
+// "-" as REGION_FILE.
 
 #include <fcntl.h>
 #include <spray/spray.h>
@@ -120,7 +121,9 @@ Stream read_stream() {
   std::size_t region_size = 0;
   std::size_t write_count = 0;
   std::cin >> stream.id >> path >> region_size >> stream.revoking_write_id >> write_count;
-  stream.region = map_file(path).first(region_size);
+  if (path != "-") {
+    stream.region = map_file(path).first(region_size);
+  }
   stream.writes.resize(write_count);
   for (Write& write : stream.writes) {
     int role = 0;
@@ -231,7 +234,8 @@ class Client {
     }
     Stream& stream = outgoing_streams_.lower_bound(completion.context)->second;
     const Write& write = stream.writes[completion.context - stream.writes.front().id];
-    if (completion.status == SPRAY_WRITE_OK && write.role == Role::kKept) {
+    if (completion.status == SPRAY_WRITE_OK && write.role == Role::kKept &&
+        !stream.region.empty()) {
       print_event("read", write.id,
                   compute_checksum(stream.region.subspan(write.offset, write.size)));
     }
@@ -291,8 +295,9 @@ void print_address(spray_endpoint* endpoint) {
   check_result(spray_get_address(endpoint, &address));
   std::string values;
   for (const std::uint8_t byte : address.bytes) {
-    values += (values.empty() ? "" : ",") + std::to_string(byte);
+    values.append(std::to_string(byte)).push_back(',');
   }
+  values.pop_back();
   print_event("open", values);
 }
 

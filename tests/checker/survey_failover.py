@@ -48,12 +48,13 @@ def draw_scenario(seed: int) -> tuple[str, str]:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--program", default="build/bin/spray")
+    parser.add_argument("--first-seed", type=int, default=1)
     parser.add_argument("--seeds", type=int, default=240)
     options = parser.parse_args()
     verdicts: dict[str, Counter[str]] = {}
     failed_write_count = 0
     slowdowns = []
-    for seed in range(1, options.seeds + 1):
+    for seed in range(options.first_seed, options.first_seed + options.seeds):
         class_name, text = draw_scenario(seed)
         with tempfile.TemporaryDirectory() as directory:
             Path(directory, "job.toml").write_text(text)
