@@ -34,13 +34,13 @@ void LossDetector::release_stripe(std::uint32_t stripe_id) {
   update_deadline();
 }
 
-void LossDetector::record_round_trip(SentStripe& stripe, float round_trip) {
-  update_peak(peak_round_trip_, round_trip);
+void LossDetector::record_round_trip(SentStripe& stripe, float round_trip, float skew) {
+  update_peak(peak_round_trip_, round_trip + skew);
   if (stripe.first_round_trip == 0) {
     stripe.first_round_trip = round_trip;
   }
   // The constant keeps the peak from decaying into the slow subnormal range.
-  update_peak(peak_skew_, std::max(round_trip - stripe.first_round_trip, 1.0F));
+  update_peak(peak_skew_, std::max(round_trip + skew - stripe.first_round_trip, 1.0F));
 }
 
 void LossDetector::await_remaining_members(const Profile& profile, std::uint32_t stripe_id,

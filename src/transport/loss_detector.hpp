@@ -63,8 +63,8 @@ class LossDetector {
   // Every id is below this; released stripes have no outstanding or lost member.
   [[nodiscard]] std::uint32_t get_id_bound() const { return stripes_.get_slot_count(); }
 
-  // Members of `stripe` arrived, with this mean round trip.
-  void record_round_trip(SentStripe& stripe, float round_trip);
+  // Members of `stripe` arrived, with this mean round trip; the last of them `skew` after the mean.
+  void record_round_trip(SentStripe& stripe, float round_trip, float skew);
   void record_probe_round_trip(Picoseconds round_trip) {
     peak_round_trip_ = std::max(peak_round_trip_, static_cast<float>(round_trip.count()));
   }

@@ -61,8 +61,9 @@ struct Profile {
   Picoseconds local_round_trip{};  // The same inside a leaf.
 
   // Loss detection.
-  Picoseconds ack_delay{};           // Longest wait for the rest of a stripe.
-  Picoseconds reorder_margin{};      // Added to the longest delays seen, before a member is lost.
+  Picoseconds ack_delay{};            // Wait for the rest of a stripe, if the planes are in step.
+  Picoseconds max_extra_ack_delay{};  // Added to it while their queues differ.
+  Picoseconds reorder_margin{};       // Added to the longest delays seen, before a member is lost.
   Picoseconds initial_skew{};        // Assumed difference between the delays of a stripe's members.
   Picoseconds loss_deadline{};       // No packet that is still queued can be acknowledged later.
   Picoseconds timeout_threshold{};   // Later loss detections count in Counters::timeouts.

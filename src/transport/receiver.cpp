@@ -129,7 +129,20 @@ PendingAck* Receiver::open_ack(NicContext& nic, const PathHealth& health,
   ack.connection_slot = slot_hint;
   ack.awaited = make_member_mask(member_count) ^
                 tracker_.find_members(connection->placed, header.sequence, member_count);
+  adapt_ack_delay(*nic.profile, ack.awaited != make_member_mask(member_count));
   return &ack;
+}
+
+// `is_split`: a member arrived after its stripe's first ACK. The delay settles where that is rare.
+// A lost member never arrives, so a fault does not lengthen it. An overload needs prompt reports.
+void Receiver::adapt_ack_delay(const Profile& profile, bool is_split) {
+  const std::int64_t kStripesPerSplit = 32;
+  const Picoseconds step = profile.ack_delay / 4;
+  extra_ack_delay_ =
+      trim_share_ >= kOverloadTrimShare
+          ? Picoseconds{0}
+          : std::clamp(extra_ack_delay_ + (is_split ? step : -step / kStripesPerSplit),
+                       Picoseconds{0}, profile.max_extra_ack_delay);
 }
 
 void Receiver::queue_delivery(Connection& connection, const Delivery& delivery) {

@@ -32,7 +32,8 @@ class Receiver {
   // Acknowledges the stripes whose remaining members have not arrived within the ACK delay.
   void send_expired_acks(NicContext& nic, const PathHealth& health, Picoseconds now);
   [[nodiscard]] Picoseconds get_next_deadline(const Profile& profile) const {
-    return acks_.is_empty() ? kNever : acks_.get_oldest().open_time + profile.ack_delay;
+    return acks_.is_empty() ? kNever
+                            : acks_.get_oldest().open_time + profile.ack_delay + extra_ack_delay_;
   }
 
   void prefetch_state(PrefetchLevel level, std::uint32_t stripe_count) const;
@@ -42,8 +43,8 @@ class Receiver {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(connections_, regions_, acks_, tracker_, deliveries_, sender_count_, trim_share_,
-            mark_share_, round_trim_share_, next_ack_plane_);
+    archive(connections_, regions_, acks_, extra_ack_delay_, tracker_, deliveries_, sender_count_,
+            trim_share_, mark_share_, round_trim_share_, next_ack_plane_);
     recent_region_.reset();
   }
 
@@ -88,6 +89,7 @@ class Receiver {
   std::uint32_t pop_delivery(Connection& connection);
   void deliver_writes(NicContext& nic, NicId source, Connection& connection);
   void update_sender_count(Connection& connection);
+  void adapt_ack_delay(const Profile& profile, bool is_split);
   void record_congestion(const Profile& profile, std::uint32_t packet_count,
                          std::uint32_t trimmed_count, std::uint32_t marked_count);
   void send_ack(NicContext& nic, const PathHealth& health, const PendingAck& ack,
@@ -98,6 +100,7 @@ class Receiver {
   std::optional<Region> recent_region_;  // A copy of the region of `recent_key_`.
   MemoryKey recent_key_ = 0;
   AckCoalescer acks_;
+  Picoseconds extra_ack_delay_{0};  // Follows the skew between the planes.
   std::uint32_t sender_count_ = 0;
   std::uint32_t next_ack_plane_ = 0;
   float trim_share_ = 0;  // Moving averages over the packets of all senders.

@@ -82,11 +82,16 @@ void Sender::handle_stripe_ack(NicContext& nic, PathHealth& health, const Packet
   if (arrived != 0) {
     const float round_trip = std::max(convert_to_float(arrival_time - stripe.send_time), 1.0F);
     feedback.queueing_delay = std::max(round_trip - feedback.base_round_trip, 0.0F);
-    // A long pause of a host must not stretch the timers of later losses up to the timeout.
-    loss_detector_.record_round_trip(
-        stripe, profile.topology != nullptr
-                    ? round_trip
-                    : std::min(round_trip, convert_to_float(profile.config.timeout / 16)));
+    if (profile.topology == nullptr) {
+      // A long pause of a host must not stretch the timers of later losses up to the timeout.
+      loss_detector_.record_round_trip(
+          stripe, std::min(round_trip, convert_to_float(profile.config.timeout / 16)), 0);
+    } else {
+      // The member that completes a stripe is acknowledged at once.
+      const bool is_complete = (stripe.outstanding & ~(arrived | trimmed)) == 0;
+      loss_detector_.record_round_trip(stripe, round_trip,
+                                       is_complete ? convert_to_float(now - arrival_time) : 0);
+    }
   }
   handle_congestion(nic, stripe.connection_index, feedback, now);
   health.record_deliveries(nic, connection.paths,
