@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <optional>
 
+#include "base/flat_map.hpp"
 #include "metrics/capacity.hpp"
 
 namespace spray::metrics {
@@ -20,6 +21,32 @@ PlaneCapacities compute_fabric_access(const Topology& topology, const FaultList&
   return capacities;
 }
 
+// All of one NIC's writes to a receiver in the step.
+struct Sender {
+  NicId nic;
+  double size;
+  bool is_finished;
+};
+
+std::vector<Sender> list_senders(const workload::TrafficPlan& plan, std::uint32_t step,
+                                 NicId receiver, const DeliveredWrites& delivered) {
+  std::vector<Sender> senders;
+  FlatMap<std::uint32_t> positions;
+  positions.reserve(plan.get_incoming_count(receiver));
+  for (std::uint32_t index = 0; index < plan.get_incoming_count(receiver); ++index) {
+    const workload::PlannedWrite write = plan.get_incoming_write(step, receiver, index);
+    const std::uint32_t* position = positions.find(write.source);
+    if (position == nullptr) {
+      position = &positions.insert(write.source, static_cast<std::uint32_t>(senders.size()));
+      senders.push_back({.nic = write.source, .size = 0.0, .is_finished = true});
+    }
+    Sender& sender = senders[*position];
+    sender.size += static_cast<double>(write.size);
+    sender.is_finished = sender.is_finished && delivered.contains(index);
+  }
+  return senders;
+}
+
 }  // namespace
 
 GoodputLimit::GoodputLimit(const LeafContext& context)
@@ -31,31 +58,47 @@ GoodputLimit::GoodputLimit(const LeafContext& context)
                     context.scenario->transport.mtu /
                     (context.scenario->transport.mtu + kHeaderSize)) {}
 
-double GoodputLimit::compute_allowed_size(std::uint32_t step, std::uint32_t nic_index,
-                                          const FaultList& faults, Picoseconds begin,
-                                          Picoseconds end) {
-  if (segments_.empty() || step != step_ || context_.scenario->faults.size() != fault_count_) {
-    step_ = step;
+bool GoodputLimit::is_reached(double size, const Interval& interval, const FaultList& faults,
+                              const DeliveredWrites& delivered) {
+  if (segments_.empty() || interval.step != step_ ||
+      context_.scenario->faults.size() != fault_count_) {
+    step_ = interval.step;
     fault_count_ = context_.scenario->faults.size();
     segments_.assign(context_.get_nics().size(), {});
   }
-  std::vector<Segment>& segments = segments_[nic_index];
-  std::erase_if(segments, [&](const Segment& segment) { return segment.end <= begin; });
-  if (!segments.empty() && segments.front().begin > begin) {
-    segments.clear();
+  std::vector<Segment>& segments = segments_[interval.nic_index];
+  std::erase_if(segments, [&](const Segment& segment) {
+    return segment.delivered_count > delivered.get_count();
+  });
+  // A delivery never raises the limit, so the cached one is recomputed only if it is not reached.
+  if (size >= compute_allowed_size(interval, faults, delivered)) {
+    return true;
   }
+  const auto outdated_count = std::erase_if(segments, [&](const Segment& segment) {
+    return segment.delivered_count != delivered.get_count();
+  });
+  return outdated_count != 0 && size >= compute_allowed_size(interval, faults, delivered);
+}
+
+double GoodputLimit::compute_allowed_size(const Interval& interval, const FaultList& faults,
+                                          const DeliveredWrites& delivered) {
+  const Picoseconds begin = interval.begin;
+  const Picoseconds end = interval.end;
+  const NicId nic = context_.get_nics()[interval.nic_index];
+  std::vector<Segment>& segments = segments_[interval.nic_index];
+  std::erase_if(segments, [&](const Segment& segment) { return segment.end <= begin; });
 
   double capacity_integral = 0.0;
-  auto segment = segments.begin();
   // The sum follows the faults' changes, not the segments, so that the cache cannot alter it.
   for (Picoseconds time = begin; time < end;) {
-    segment = std::find_if(segment, segments.end(),
-                           [&](const Segment& candidate) { return candidate.end > time; });
+    auto segment = std::ranges::find_if(segments, [&](const Segment& candidate) {
+      return candidate.begin <= time && time < candidate.end;
+    });
     const Picoseconds next_change = get_next_change(faults, time);
     if (segment == segments.end()) {
-      segment = segments.insert(segment,
-                                {time, std::min(next_change, time + kLookahead),
-                                 compute_capacity(context_.get_nics()[nic_index], faults, time)});
+      segment = segments.insert(
+          segment, {time, std::min(next_change, time + kLookahead),
+                    compute_capacity(nic, faults, time, delivered), delivered.get_count()});
     }
     const Picoseconds next_time = std::min(next_change, end);
     capacity_integral += segment->capacity * static_cast<double>((next_time - time).count());
@@ -64,8 +107,8 @@ double GoodputLimit::compute_allowed_size(std::uint32_t step, std::uint32_t nic_
   return capacity_integral * link_goodput_;
 }
 
-double GoodputLimit::compute_capacity(NicId receiver, const FaultList& faults,
-                                      Picoseconds time) const {
+double GoodputLimit::compute_capacity(NicId receiver, const FaultList& faults, Picoseconds time,
+                                      const DeliveredWrites& delivered) const {
   const Topology& topology = *context_.topology;
   FaultList active_faults;
   FaultList local_faults;  // Those that do not affect every leaf alike.
@@ -92,22 +135,29 @@ double GoodputLimit::compute_capacity(NicId receiver, const FaultList& faults,
   std::optional<double> common_capacity;
   double weighted_sum = 0.0;
   double total_weight = 0.0;
-  for (std::uint32_t index = 0; index < context_.plan->get_incoming_count(receiver); ++index) {
-    const workload::PlannedWrite write = context_.plan->get_incoming_write(step_, receiver, index);
-    const std::uint32_t leaf = topology.get_location(write.source).leaf;
+  double offered_sum = 0.0;
+  bool has_finished_sender = false;
+  for (const Sender& sender : list_senders(*context_.plan, step_, receiver, delivered)) {
+    const std::uint32_t leaf = topology.get_location(sender.nic).leaf;
     const bool is_common =
         leaf != context_.leaf && leaf + 1 != topology.get_leaf_count() &&
         std::none_of(local_faults.begin(), local_faults.end(), [&](const Fault* fault) {
-          return covers_paths(*fault, topology, write.source);
+          return covers_paths(*fault, topology, sender.nic);
         });
     if (is_common && !common_capacity) {
-      common_capacity = compute_connection(write.source);
+      common_capacity = compute_connection(sender.nic);
     }
-    const auto weight = static_cast<double>(write.size);
-    weighted_sum += weight * (is_common ? *common_capacity : compute_connection(write.source));
-    total_weight += weight;
+    const double capacity = is_common ? *common_capacity : compute_connection(sender.nic);
+    weighted_sum += sender.size * capacity;
+    total_weight += sender.size;
+    has_finished_sender = has_finished_sender || sender.is_finished;
+    if (!sender.is_finished && delivered.get_count() != 0) {
+      const double sent_size = context_.plan->compute_outgoing_load({&sender.nic, 1}).payload_bytes;
+      offered_sum += capacity * sender.size / std::max({sent_size, sender.size, 1.0});
+    }
   }
-  return total_weight > 0.0 ? weighted_sum / total_weight : 0.0;
+  const double mean_capacity = total_weight > 0.0 ? weighted_sum / total_weight : 0.0;
+  return has_finished_sender ? std::min(mean_capacity, offered_sum) : mean_capacity;
 }
 
 }  // namespace spray::metrics

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "metrics/delivered_writes.hpp"
 #include "metrics/fault_scope.hpp"
 #include "metrics/leaf_context.hpp"
 
@@ -11,11 +12,20 @@ namespace spray::metrics {
 // The goodput that the surviving capacity allows each receiver of one leaf. For one sender it is
 // the sum over the planes of the least of four capacities: the ports at both ends and, between
 // leaves, one NIC's equal share of each leaf's fabric links. For several senders it is the mean,
-// weighted by their bytes in the step. It only caches, and has no state to save.
+// weighted by their bytes in the step. Once a sender has finished, it is at most what the others
+// offer: each its capacity, times the part of its bytes that goes to this receiver. It only caches,
+// and has no state to save.
 class GoodputLimit {
  public:
   // How long a cached capacity is used at most.
   static constexpr Picoseconds kLookahead = std::chrono::milliseconds{2};
+
+  struct Interval {
+    std::uint32_t step;
+    std::uint32_t nic_index;
+    Picoseconds begin;
+    Picoseconds end;
+  };
 
   explicit GoodputLimit(const LeafContext& context);
 
@@ -24,21 +34,24 @@ class GoodputLimit {
     return port_count_ * link_goodput_ * static_cast<double>(duration.count());
   }
 
-  // Payload bytes allowed in [`begin`, `end`). `faults` must include those that overlap
-  // [`begin`, `end` + kLookahead).
-  double compute_allowed_size(std::uint32_t step, std::uint32_t nic_index, const FaultList& faults,
-                              Picoseconds begin, Picoseconds end);
+  // Whether at most `size` payload bytes are allowed in `interval`. `faults` must include those
+  // that overlap [begin, end + kLookahead). `delivered` is empty, or the NIC's set at the end.
+  [[nodiscard]] bool is_reached(double size, const Interval& interval, const FaultList& faults,
+                                const DeliveredWrites& delivered);
 
  private:
-  // The capacity in [begin, end).
+  // The capacity in [begin, end), after `delivered_count` deliveries.
   struct Segment {
     Picoseconds begin;
     Picoseconds end;
     double capacity;
+    std::uint64_t delivered_count;
   };
 
-  [[nodiscard]] double compute_capacity(NicId receiver, const FaultList& faults,
-                                        Picoseconds time) const;
+  double compute_allowed_size(const Interval& interval, const FaultList& faults,
+                              const DeliveredWrites& delivered);
+  [[nodiscard]] double compute_capacity(NicId receiver, const FaultList& faults, Picoseconds time,
+                                        const DeliveredWrites& delivered) const;
 
   LeafContext context_;
   double port_count_;

@@ -55,6 +55,10 @@ class LeafRecorder {
     prefetch_line(&progress_[nic_index]);
     recovery_.prefetch_receiver(nic_index);
   }
+  // Takes the receiver's completion of its write `incoming_index`.
+  void record_delivery(std::uint32_t nic_index, std::uint32_t incoming_index) {
+    recovery_.record_delivery(nic_index, incoming_index);
+  }
   // Takes the arrival of a trimmed header.
   void record_trimmed_header(std::uint32_t nic_index) { ++progress_[nic_index].trimmed_count; }
   // Takes each write once, at its destination's leaf.

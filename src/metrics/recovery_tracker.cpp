@@ -89,7 +89,7 @@ void RecoveryTracker::start_judging(const Window& window, const FaultList& fault
     return;
   }
   commit_windows(window.nic_index, faults, chunk);
-  if (window.size == 0 || !is_saturated(window, faults, chunk.step)) {
+  if (window.size == 0 || !is_saturated(window, faults, chunk.step, {})) {
     return;
   }
   Receiver& receiver = receivers_[window.nic_index];
@@ -121,7 +121,7 @@ void RecoveryTracker::judge_window(const Window& window, const FaultList& faults
     end_judging(window.nic_index, kNever, faults, chunk);
   }
   if (!receiver.judged_faults.empty()) {
-    const bool has_passed = is_saturated(window, faults, chunk.step);
+    const bool has_passed = is_saturated(window, faults, chunk.step, receiver.delivered_writes);
     (has_passed ? receiver.passed_window_end : receiver.failed_window_end) = window.end_time;
   }
 }
@@ -186,12 +186,13 @@ void RecoveryTracker::judge_empty_windows(Window last_window, const FaultList& f
 }
 
 bool RecoveryTracker::is_saturated(const Window& window, const FaultList& faults,
-                                   std::uint32_t step) {
+                                   std::uint32_t step, const DeliveredWrites& delivered) {
   const auto size = static_cast<double>(window.size);
   return size >= kRequiredShare * goodput_limit_.get_line_size(kWindow) ||
-         size >= kRequiredShare * goodput_limit_.compute_allowed_size(
-                                      step, window.nic_index, faults, window.end_time - kWindow,
-                                      window.end_time);
+         goodput_limit_.is_reached(
+             size / kRequiredShare,
+             {step, window.nic_index, window.end_time - kWindow, window.end_time}, faults,
+             delivered);
 }
 
 // Whether a window's worth of bytes was unsent at the window's start. Those of one one-way delay

@@ -28,6 +28,11 @@ class RecoveryTracker {
   Picoseconds advance_time(std::uint32_t nic_index, Picoseconds time, std::uint64_t placed_size,
                            ResultChunk& chunk);
 
+  // Takes the delivery of an incoming write, after the placement that caused it.
+  void record_delivery(std::uint32_t nic_index, std::uint32_t incoming_index) {
+    receivers_[nic_index].delivered_writes.insert(incoming_index);
+  }
+
   void prefetch_receiver(std::uint32_t nic_index) const { prefetch_object(receivers_[nic_index]); }
 
   // Ends the judging of the NIC's step at `next_start_time`. `placed_size` restarts from 0.
@@ -51,11 +56,12 @@ class RecoveryTracker {
     Picoseconds failed_window_end = kUnset;
     // The step's placed bytes at the last boundaries, modulo 2^32, by slot modulo the array's size.
     std::array<std::uint32_t, kWindowSlotCount> history{};
+    DeliveredWrites delivered_writes;
 
     template <typename Archive>
     void visit_state(Archive& archive) {
       archive(next_slot, released_size, judged_faults, first_fault_end, passed_window_end,
-              failed_window_end, history);
+              failed_window_end, history, delivered_writes);
     }
   };
 
@@ -73,8 +79,8 @@ class RecoveryTracker {
                    ResultChunk& chunk);
   void commit_windows(std::uint32_t nic_index, const FaultList& faults, ResultChunk& chunk);
   void judge_empty_windows(Window last_window, const FaultList& faults, ResultChunk& chunk);
-  [[nodiscard]] bool is_saturated(const Window& window, const FaultList& faults,
-                                  std::uint32_t step);
+  [[nodiscard]] bool is_saturated(const Window& window, const FaultList& faults, std::uint32_t step,
+                                  const DeliveredWrites& delivered);
   [[nodiscard]] bool has_backlog(const Window& window, const ResultChunk& chunk);
 
   LeafContext context_;

@@ -326,6 +326,7 @@ class BasicSimulatedNic {
       ledger_.handle_send_completion(*completion, now);
     } else if (memory_.deliver_write(completion->immediate, completion->peer, completion->size,
                                      now)) {
+      recorder_->record_delivery(index_, completion->immediate);
       ledger_.handle_delivery(completion->immediate, now);
     }
   }

@@ -93,6 +93,36 @@ TEST(RecoveryTest, IgnoresTheTailOfTheTraffic) {
       0us);
 }
 
+// NIC 0 of an all-to-all receives at the line rate for 300 us, and then at `later_share`. Its
+// writes from `finished_sources` are delivered at that time.
+Picoseconds measure_all_to_all_tail(const std::vector<NicId>& finished_sources,
+                                    double later_share) {
+  const MeasuredScenario model(std::string(test::kSmallRing).append(kSenderLinkDown),
+                               {"traffic.0.pattern=all-to-all"});
+  LeafRecorder recorder = model.make_recorder(0);
+  for (int time = 0; time < 500; ++time) {
+    const auto size = static_cast<std::uint32_t>((time < 300 ? 1.0 : later_share) * kLineSize);
+    recorder.record_placement(0, {}, 0, size, time * 1us + 500ns);
+    for (std::uint32_t index = 0; time == 300 && index < 3; ++index) {
+      if (std::ranges::count(finished_sources, model.plan.get_incoming_write(0, 0, index).source) !=
+          0) {
+        recorder.record_delivery(0, index);
+      }
+    }
+  }
+  return recorder.end_step(300ms).totals.faults.get_value(0).recovery.duration;
+}
+
+TEST(RecoveryTest, AllowsOnlyWhatTheUnfinishedSendersOffer) {
+  // NIC 3 has seven planes for three peers: 85% of that is 24.8% of the line rate.
+  EXPECT_EQ(measure_all_to_all_tail({1, 2}, 0.25), 0us);
+  EXPECT_EQ(measure_all_to_all_tail({1, 2}, 0.245), 281us);
+  // With NIC 2 as well, it is 53.1%.
+  EXPECT_EQ(measure_all_to_all_tail({1}, 0.535), 0us);
+  EXPECT_EQ(measure_all_to_all_tail({1}, 0.525), 281us);
+  EXPECT_EQ(measure_all_to_all_tail({}, 0.8), 281us);
+}
+
 TEST(RecoveryTest, IsNotMeasuredOnANicThatWasNotSaturated) {
   EXPECT_EQ(measure_fault(kSenderLinkDown, [](int) { return 0.8; }).recovery.duration, kUnset);
 }
