@@ -90,9 +90,9 @@ cluster::CoordinatorOptions ClusterOptions::make_coordinator_options(
     throw InputError("--listen requires --expect-workers or --workers");
   }
   cluster::CoordinatorOptions options;
-  options.open_mode = resumes      ? report::OpenMode::kResume
-                      : overwrites ? report::OpenMode::kOverwrite
-                                   : report::OpenMode::kCreate;
+  options.open_mode = resumes      ? cluster::OpenMode::kResume
+                      : overwrites ? cluster::OpenMode::kOverwrite
+                                   : cluster::OpenMode::kCreate;
   if (!listen_address.empty()) {
     options.listen_address = cluster::parse_address(listen_address, "--listen");
     options.secret = cluster::load_secret(token_file);

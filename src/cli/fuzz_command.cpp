@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/files.hpp"
 #include "base/machine.hpp"
 #include "cli/command.hpp"
 #include "cli/interrupt.hpp"
@@ -91,7 +92,7 @@ class FuzzCommand : public Command {
     if (!output_directory_.empty()) {
       const std::filesystem::path directory =
           output_directory_ / fmt::format("seed-{}", scenario.seed);
-      std::filesystem::create_directories(directory);
+      create_directory_tree(directory);
       save_scenario_files(files, directory);
     }
   }

@@ -1,10 +1,9 @@
 #include <fmt/core.h>
 
-#include <cerrno>
-#include <cstdio>
 #include <system_error>
 
 #include "base/error.hpp"
+#include "base/files.hpp"
 #include "cli/command.hpp"
 
 namespace spray::cli {
@@ -66,14 +65,10 @@ class InitCommand : public Command {
   }
 
   ExitStatus execute() override {
-    std::FILE* file = std::fopen(path_.c_str(), "wx");
-    if (file == nullptr) {
-      throw InputError(fmt::format("cannot create {}: {}", path_.string(),
-                                   std::generic_category().message(errno)));
-    }
-    fmt::print(file, "{}", kStarterScenario);
-    if (std::fclose(file) != 0) {
-      throw std::system_error(errno, std::generic_category(), "cannot write " + path_.string());
+    try {
+      create_file(path_, kStarterScenario);
+    } catch (const std::system_error& error) {
+      throw InputError(error.what());
     }
     fmt::print("Wrote {0}. Run it with: spray run {0} --output results\n", path_.string());
     return ExitStatus::kSuccess;

@@ -3,39 +3,12 @@
 #include <fmt/core.h>
 
 #include <array>
-#include <cerrno>
-#include <fstream>
-#include <system_error>
 
 #include "base/error.hpp"
 #include "base/machine.hpp"
-#include "scenario/writer.hpp"
+#include "report/output_directory.hpp"
 
 namespace spray::cli {
-namespace {
-
-// --overwrite replaces an earlier run's files, but never a file that the user wrote, such as a list
-// file named writes.csv. The resolved scenario marks a directory as a run's.
-void check_file_ownership(const std::filesystem::path& output_directory,
-                          const std::vector<ScenarioFile>& files) {
-  std::ifstream scenario_file(output_directory / files.front().name);
-  std::string first_line;
-  if (std::getline(scenario_file, first_line) && first_line + '\n' == kResolvedScenarioHeading) {
-    return;
-  }
-  std::vector<std::string> names(report::kOutputFileNames.begin(), report::kOutputFileNames.end());
-  for (const ScenarioFile& file : files) {
-    names.push_back(file.name);
-  }
-  for (const std::string& name : names) {
-    if (std::error_code error; std::filesystem::exists(output_directory / name, error)) {
-      throw InputError(fmt::format("{} exists and is not a run's output; choose another --output",
-                                   (output_directory / name).string()));
-    }
-  }
-}
-
-}  // namespace
 
 std::string format_byte_count(double byte_count) {
   constexpr std::array kUnits{"KiB", "MiB", "GiB", "TiB", "PiB"};
@@ -57,18 +30,10 @@ void check_memory_size(const std::filesystem::path& scenario_path, std::uint64_t
   }
 }
 
-report::OutputWriter open_output(const Scenario& scenario,
-                                 const std::filesystem::path& output_directory,
-                                 report::OpenMode mode) {
-  const std::vector<ScenarioFile> files = format_scenario_files(scenario);
-  check_file_ownership(output_directory, files);
-  report::OutputWriter writer(scenario, output_directory, mode);
-  save_scenario_files(files, output_directory);
-  return writer;
-}
-
-void run_locally(const engine::Model& model, report::OutputWriter& writer,
-                 const LocalRunOptions& options) {
+report::OutputWriter run_locally(const engine::Model& model, const LocalRunOptions& options) {
+  const report::OutputDirectory directory(options.output_directory);
+  directory.start_run(model.scenario, options.overwrites);
+  report::OutputWriter writer(model.scenario, options.output_directory);
   const auto write_summary = [&](report::RunStatus status) {
     const std::chrono::duration<double> elapsed =
         std::chrono::steady_clock::now() - options.start_time;
@@ -92,6 +57,7 @@ void run_locally(const engine::Model& model, report::OutputWriter& writer,
                                writer.get_finished_step_count(), model.scenario.job.step_count));
   }
   write_summary(report::RunStatus::kFinished);
+  return writer;
 }
 
 }  // namespace spray::cli

@@ -19,22 +19,17 @@ std::string format_byte_count(double byte_count);
 // Throws InputError if `required_size` bytes are more than this machine has available.
 void check_memory_size(const std::filesystem::path& scenario_path, std::uint64_t required_size);
 
-// Prepares `output_directory` and writes the resolved scenario there. Throws InputError if that
-// fails or would replace a file that the user wrote or that `mode` protects.
-report::OutputWriter open_output(const Scenario& scenario,
-                                 const std::filesystem::path& output_directory,
-                                 report::OpenMode mode);
-
 struct LocalRunOptions {
+  std::filesystem::path output_directory;
+  bool overwrites;
   std::uint32_t thread_count;
   std::chrono::steady_clock::time_point start_time;  // run.wall_seconds counts from here.
   const std::atomic<bool>* interrupt_flag;
   std::function<void(const engine::Progress&)> handle_progress{};
 };
 
-// Simulates `model` in this process. Writes the finished steps' summary however the run ends, then
-// throws RunError if the run was interrupted or failed.
-void run_locally(const engine::Model& model, report::OutputWriter& writer,
-                 const LocalRunOptions& options);
+// Simulates `model` in this process. Throws InputError if the output directory is refused. Writes
+// the finished steps' summary however the run ends, then throws if it was interrupted or failed.
+report::OutputWriter run_locally(const engine::Model& model, const LocalRunOptions& options);
 
 }  // namespace spray::cli

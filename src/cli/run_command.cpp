@@ -46,16 +46,11 @@ class RunCommand : public Command {
     }
     const std::uint32_t thread_count = scenario_options_.get_thread_count();
     check_memory_size(scenario_options_.path, engine::estimate_memory_size(model, thread_count));
-    const std::atomic<bool>& interrupt_flag = install_interrupt_handler();
-    report::OutputWriter writer =
-        open_output(model.scenario, output_directory_,
-                    overwrites_ ? report::OpenMode::kOverwrite : report::OpenMode::kCreate);
-    cluster::remove_cluster_directory(output_directory_);
-    {
+    const report::OutputWriter writer = [&] {
       ProgressBar bar;
-      run_locally(model, writer,
-                  {thread_count, start_time, &interrupt_flag, make_progress_handler(model, bar)});
-    }
+      return run_locally(model, {output_directory_, overwrites_, thread_count, start_time,
+                                 &install_interrupt_handler(), make_progress_handler(model, bar)});
+    }();
     return print_results(writer.format_result_table(), writer.get_failed_write_count());
   }
 
@@ -68,9 +63,6 @@ class RunCommand : public Command {
     }
     ProgressBar bar;
     options.output_directory = output_directory_;
-    options.open_output = [this](const Scenario& scenario, report::OpenMode mode) {
-      return open_output(scenario, output_directory_, mode);
-    };
     options.handle_progress = make_progress_handler(model, bar);
     options.interrupt_flag = &install_interrupt_handler();
     return cluster::run_coordinator(model, options);

@@ -55,9 +55,6 @@ class ServeCommand : public Command {
       create_temporary_output_directory();
     }
     options.output_directory = output_directory_;
-    options.open_output = [this](const Scenario& scenario, report::OpenMode mode) {
-      return open_output(scenario, output_directory_, mode);
-    };
     options.make_client_service = [&] {
       return serve::make_gateway(model.topology, options.worker_timeout);
     };

@@ -11,12 +11,25 @@
 #include "cli/scenario_options.hpp"
 #include "cli/sweep_table.hpp"
 #include "engine/estimate.hpp"
-#include "report/output_file.hpp"
+#include "report/output_directory.hpp"
 
 namespace spray::cli {
 namespace {
 
 constexpr std::string_view kTableFileName = "sweep.csv";
+constexpr std::string_view kRunPrefix = "run-";
+
+std::vector<std::filesystem::path> list_run_directories(const std::filesystem::path& directory) {
+  std::vector<std::filesystem::path> paths;
+  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
+    const std::string name = entry.path().filename();
+    if (entry.is_directory() && !entry.is_symlink() && name.starts_with(kRunPrefix) &&
+        name.find_first_not_of("0123456789", kRunPrefix.size()) == std::string::npos) {
+      paths.push_back(entry.path());
+    }
+  }
+  return paths;
+}
 
 class SweepCommand : public Command {
  public:
@@ -33,6 +46,7 @@ class SweepCommand : public Command {
     plan_ = plan_sweep(scenario_options_.overrides, seed_list_);
     const std::uint64_t run_memory_size = validate_points();
     interrupt_flag_ = &install_interrupt_handler();
+    const report::OutputDirectory lock(output_directory_);
     prepare_directory();
     execute_runs(run_memory_size);
     write_table_file();
@@ -71,7 +85,7 @@ class SweepCommand : public Command {
       check_memory_size(scenario_options_.path, max_size);
       for (const std::uint64_t seed :
            plan_.seeds.empty() ? std::vector{model.scenario.seed} : plan_.seeds) {
-        runs_.push_back({fmt::format("run-{}", runs_.size()), index, seed});
+        runs_.push_back({fmt::format("{}{}", kRunPrefix, runs_.size()), index, seed});
       }
     }
     return max_size;
@@ -83,18 +97,32 @@ class SweepCommand : public Command {
   }
 
   void write_table_file() const {
-    report::replace_file(output_directory_ / kTableFileName, format_sweep_csv(plan_, runs_));
+    replace_file(output_directory_ / kTableFileName, format_sweep_csv(plan_, runs_));
   }
 
   void prepare_directory() const {
     try {
-      std::filesystem::create_directories(output_directory_);
-      if (!overwrites_ && std::filesystem::exists(output_directory_ / kTableFileName)) {
+      const bool has_sweep = std::filesystem::exists(output_directory_ / kTableFileName);
+      if (has_sweep && !overwrites_) {
         throw InputError(fmt::format(
             "{} holds an earlier sweep's results; choose another --output, or add --overwrite",
             output_directory_.string()));
       }
+      const auto earlier_runs = has_sweep ? list_run_directories(output_directory_)
+                                          : std::vector<std::filesystem::path>{};
+      for (const std::filesystem::path& path : earlier_runs) {
+        if (std::filesystem::equivalent(
+                std::filesystem::absolute(scenario_options_.path).parent_path(), path)) {
+          throw InputError(fmt::format("--overwrite would remove {}; choose another --output",
+                                       scenario_options_.path.string()));
+        }
+      }
       write_table_file();
+      for (const std::filesystem::path& path : earlier_runs) {
+        report::OutputDirectory(path).remove_run();
+        std::error_code has_user_files;
+        std::filesystem::remove(path, has_user_files);
+      }
     } catch (const std::runtime_error& error) {
       throw InputError(error.what());
     }
@@ -103,10 +131,9 @@ class SweepCommand : public Command {
   void execute_run(SweepRun& run, std::uint32_t thread_count) const {
     const auto start_time = std::chrono::steady_clock::now();
     const engine::Model model(load_point(run.point_index, run.seed));
-    report::OutputWriter writer =
-        open_output(model.scenario, output_directory_ / run.name,
-                    overwrites_ ? report::OpenMode::kOverwrite : report::OpenMode::kCreate);
-    run_locally(model, writer, {thread_count, start_time, interrupt_flag_});
+    const report::OutputWriter writer = run_locally(
+        model,
+        {output_directory_ / run.name, overwrites_, thread_count, start_time, interrupt_flag_});
     run.result.emplace(writer.get_results());
   }
 

@@ -1,9 +1,9 @@
 #include <fmt/core.h>
 
+#include "base/files.hpp"
 #include "cli/local_run.hpp"
 #include "cli/scenario_options.hpp"
 #include "engine/estimate.hpp"
-#include "report/output_file.hpp"
 #include "report/packet_trace.hpp"
 #include "scenario/quantity.hpp"
 
@@ -64,7 +64,7 @@ class TraceCommand : public Command {
     check_output_path();
 
     record_trace(model, trace);
-    report::replace_file(output_path_, trace.format_json());
+    replace_file(output_path_, trace.format_json());
     fmt::print("Wrote {} hop events to {}. Open it at https://ui.perfetto.dev\n",
                trace.get_event_count(), output_path_.string());
     return ExitStatus::kSuccess;
@@ -78,7 +78,12 @@ class TraceCommand : public Command {
       throw InputError(fmt::format("{} exists; choose another --output{}", output_path_.string(),
                                    overwrites_ ? "" : ", or add --overwrite"));
     }
-    report::check_file_replaceable(output_path_);
+    try {
+      check_file_replaceable(output_path_);
+    } catch (const std::system_error& failure) {
+      throw InputError(
+          fmt::format("cannot create {}: {}", output_path_.string(), failure.code().message()));
+    }
   }
 
   void record_trace(const engine::Model& model, const report::PacketTrace& trace) const {

@@ -2,7 +2,7 @@ spray_add_library(cluster spray_channel spray_engine spray_report)
 target_link_libraries(spray_cluster PRIVATE spray::sodium spray::xxhash spray::zstd)
 
 # The authenticated connections are a library of their own, because libspray links them too.
-set(channel_sources address authentication files frame log network serialization tcp_channel)
+set(channel_sources address authentication frame log network serialization tcp_channel)
 list(TRANSFORM channel_sources REPLACE ".+" "${CMAKE_CURRENT_SOURCE_DIR}/\\0.cpp")
 get_target_property(cluster_sources spray_cluster SOURCES)
 list(REMOVE_ITEM cluster_sources ${channel_sources})

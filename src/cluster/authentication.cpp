@@ -6,7 +6,7 @@
 #include <cstdlib>
 #include <system_error>
 
-#include "cluster/files.hpp"
+#include "base/files.hpp"
 #include "cluster/serialization.hpp"
 
 namespace spray::cluster {

@@ -7,8 +7,8 @@
 #include <optional>
 #include <system_error>
 
+#include "base/files.hpp"
 #include "base/hash.hpp"
-#include "cluster/files.hpp"
 #include "cluster/log.hpp"
 #include "cluster/machine.hpp"
 
@@ -89,7 +89,7 @@ CheckpointStore::CheckpointStore(fs::path state_directory)
 bool CheckpointStore::write_image(const ImageId& id, ByteSpan image) const {
   try {
     create_private_directory(state_directory_);
-    write_file_durably(get_image_path(id), image);
+    replace_private_file(get_image_path(id), image);
     return true;
   } catch (const std::system_error& error) {
     log_event(fmt::format("cannot write a checkpoint image: {}", error.what()));

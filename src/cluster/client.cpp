@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "base/files.hpp"
 #include "cluster/request.hpp"
 #include "cluster/run_directory.hpp"
 
@@ -57,12 +58,12 @@ std::string ask_coordinator(const Contact& contact, const CoordinatorRequest& re
 
 void write_contact_file(const fs::path& output_directory, const Contact& contact) {
   fs::remove(get_status_path(output_directory));
-  write_file_durably(get_contact_path(output_directory),
-                     serialize_values(kContactFileVersion, contact.address, contact.secret));
+  replace_private_file(get_contact_path(output_directory),
+                       serialize_values(kContactFileVersion, contact.address, contact.secret));
 }
 
 void write_final_status(const fs::path& output_directory, const std::string& status) {
-  write_file_durably(get_status_path(output_directory), std::as_bytes(std::span(status)));
+  replace_private_file(get_status_path(output_directory), std::as_bytes(std::span(status)));
   fs::remove(get_contact_path(output_directory));
 }
 

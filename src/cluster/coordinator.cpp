@@ -35,8 +35,7 @@ class Coordinator {
                                     [this](const ChannelPointer& channel, const Bytes& message) {
                                       accept_channel(channel, message);
                                     });
-      directory_.emplace(model.scenario, options.output_directory, options.open_mode,
-                         options.open_output);
+      directory_.emplace(model.scenario, options.output_directory, options.open_mode);
       driver_.emplace(*directory_, membership_, estimate_run_demand(model), options.routing_mode,
                       options.checkpoint_interval);
       compressed_scenario_ = compress_value(directory_->get_initial_scenario());
@@ -50,6 +49,11 @@ class Coordinator {
   ~Coordinator() { network_.stop_thread(); }
 
   CoordinatorResult run_to_end() {
+    if (const auto failure_count = directory_->get_earlier_failure_count()) {
+      return {*failure_count,
+              fmt::format("The run in {} has finished already; its results are unchanged.\n",
+                          options_.output_directory.string())};
+    }
     try {
       start_accepting_workers();
       if (client_service_) {
@@ -75,7 +79,7 @@ class Coordinator {
       throw;
     }
     dismiss_workers("");
-    std::filesystem::remove_all(get_local_state_directory());
+    directory_->remove_local_images();
     const report::OutputWriter& writer = directory_->get_writer();
     return {writer.get_failed_write_count(), writer.format_result_table()};
   }
@@ -102,10 +106,6 @@ class Coordinator {
     return options_.local_worker_count >= options_.expected_worker_count;
   }
 
-  [[nodiscard]] std::filesystem::path get_local_state_directory() const {
-    return get_cluster_directory(options_.output_directory) / "state";
-  }
-
   void start_accepting_workers() {
     Address local_address = address_;
     if (is_wildcard_host(address_.host)) {
@@ -118,7 +118,7 @@ class Coordinator {
     }
     std::vector<std::string> arguments{"--join",      format_address(local_address),
                                        "--threads",   std::to_string(options_.local_thread_count),
-                                       "--state-dir", get_local_state_directory()};
+                                       "--state-dir", directory_->get_local_state_directory()};
     if (!is_self_contained()) {
       arguments.insert(arguments.end(), {"--listen", format_address({address_.host, 0})});
       log_event(fmt::format("listening at {} for {} workers", format_address(address_),
@@ -329,10 +329,6 @@ class Coordinator {
 
 CoordinatorResult run_coordinator(const engine::Model& model, const CoordinatorOptions& options) {
   return Coordinator(model, options).run_to_end();
-}
-
-void remove_cluster_directory(const std::filesystem::path& output_directory) {
-  std::filesystem::remove_all(get_cluster_directory(output_directory));
 }
 
 }  // namespace spray::cluster

@@ -9,9 +9,9 @@
 
 #include "cluster/client_service.hpp"
 #include "cluster/routing.hpp"
+#include "cluster/run_directory.hpp"
 #include "cluster/worker.hpp"
 #include "engine/simulation.hpp"
-#include "report/output_writer.hpp"
 
 namespace spray::cluster {
 
@@ -19,8 +19,7 @@ inline constexpr Milliseconds kDefaultWorkerTimeout = std::chrono::seconds{6};
 
 struct CoordinatorOptions {
   std::filesystem::path output_directory;
-  report::OpenMode open_mode = report::OpenMode::kCreate;
-  std::function<report::OutputWriter(const Scenario&, report::OpenMode)> open_output;
+  OpenMode open_mode = OpenMode::kCreate;
   std::optional<Address> listen_address;  // Unset: any loopback port, with a secret drawn here.
   std::string secret;
   std::uint32_t expected_worker_count = 1;  // The local ones included.
@@ -46,8 +45,5 @@ struct CoordinatorResult {
 // RunError if the run is interrupted or cannot finish; it can then be resumed. Call on the main
 // thread.
 CoordinatorResult run_coordinator(const engine::Model& model, const CoordinatorOptions& options);
-
-// Removes what a coordinator left in `output_directory`, whose results have been replaced.
-void remove_cluster_directory(const std::filesystem::path& output_directory);
 
 }  // namespace spray::cluster

@@ -8,15 +8,13 @@
 
 #include "cluster/authentication.hpp"
 #include "cluster/log.hpp"
-#include "report/output_file.hpp"
+#include "scenario/parser.hpp"
 #include "scenario/writer.hpp"
 
 namespace spray::cluster {
 namespace {
 
 namespace fs = std::filesystem;
-
-constexpr std::string_view kScenarioFileName = "scenario.toml";
 
 fs::path get_record_path(const fs::path& output_directory) {
   return get_cluster_directory(output_directory) / "record";
@@ -30,109 +28,152 @@ std::uint64_t compute_scenario_checksum(const Scenario& scenario) {
   return compute_checksum(std::as_bytes(std::span(text)));
 }
 
-void write_scenario_files_durably(const Scenario& scenario, const fs::path& output_directory) {
-  for (const ScenarioFile& file : format_scenario_files(scenario)) {
-    report::replace_file(output_directory / file.name, file.contents);
-    report::OutputFile(output_directory / file.name).sync_data();
+const fs::path& require_run(const fs::path& output_directory) {
+  std::error_code error;
+  if (!fs::exists(get_record_path(output_directory), error) &&
+      list_saved_scenario_files(output_directory).empty()) {
+    throw InputError(fmt::format("cannot resume in output directory {}: it holds no run",
+                                 output_directory.string()));
+  }
+  return output_directory;
+}
+
+std::optional<StoredRecord> read_record(const fs::path& output_directory) {
+  const fs::path path = get_record_path(output_directory);
+  try {
+    return fs::exists(path) ? std::optional(decode_run_record(read_file(path))) : std::nullopt;
+  } catch (const RunError& error) {
+    log_event(fmt::format("ignoring {}: {}", path.string(), error.what()));
+    return std::nullopt;
   }
 }
 
-// Without a record, only scenario.toml tells whose results a resume would replace.
-void require_same_scenario_file(const Scenario& scenario, const fs::path& output_directory) {
-  const fs::path path = output_directory / kScenarioFileName;
-  const std::string text = format_scenario(scenario);
-  if (!std::ranges::equal(read_file(path), std::as_bytes(std::span(text)))) {
-    throw RunError(fmt::format("{} is another scenario", path.string()));
+// `scenario` without the faults at its end that were injected. A run's scenario.toml lists them,
+// but lacks the last ones if the coordinator died before it confirmed those.
+Scenario remove_injected_faults(Scenario scenario, std::span<const Fault> injected_faults) {
+  std::vector<Fault>& faults = scenario.faults;
+  std::size_t count = std::min(faults.size(), injected_faults.size());
+  while (!std::ranges::equal(std::span(faults).last(count), injected_faults.first(count))) {
+    --count;
   }
+  faults.resize(faults.size() - count);
+  return scenario;
+}
+
+// Returns the scenario that the run in `output_directory` started with. Throws RunError unless
+// `scenario` is that one, with or without the injected faults.
+Scenario match_initial_scenario(const Scenario& scenario, const fs::path& output_directory,
+                                const std::optional<StoredRecord>& record) {
+  const RunInputs inputs = record ? record->inputs : RunInputs{};
+  if (record && compute_scenario_checksum(scenario) == inputs.scenario_checksum) {
+    return scenario;
+  }
+  Scenario initial_scenario = remove_injected_faults(scenario, inputs.injected_faults);
+  const std::uint64_t checksum = compute_scenario_checksum(initial_scenario);
+  if (record && checksum == inputs.scenario_checksum) {
+    return initial_scenario;
+  }
+  // Another build may write the same scenario differently, so its checksum proves no difference.
+  const fs::path saved_path = output_directory / kResolvedScenarioName;
+  if ((!record || !record->progress) &&
+      checksum == compute_scenario_checksum(
+                      remove_injected_faults(load_scenario(saved_path), inputs.injected_faults))) {
+    return initial_scenario;
+  }
+  throw RunError(fmt::format("its run has another scenario, seed or --set value, which {} holds",
+                             saved_path.string()));
 }
 
 }  // namespace
 
 fs::path get_cluster_directory(const fs::path& output_directory) {
-  return output_directory / ".cluster";
+  return output_directory / report::kClusterDirectoryName;
 }
 
-Bytes encode_run_record(const RunRecord& record) {
-  const Bytes body = serialize_values(record);
-  return serialize_values(kRunRecordVersion, get_build_id(), compute_checksum(body), body);
-}
-
-RunRecord decode_run_record(ByteSpan bytes) {
-  std::uint32_t version = 0;
-  std::uint64_t build_id = 0;
-  std::uint64_t checksum = 0;
-  Bytes body;
-  deserialize_values(bytes, version, build_id, checksum, body);
-  if (version != kRunRecordVersion || build_id != get_build_id()) {
-    throw RunError("a different build of spray started the run");
-  }
-  if (checksum != compute_checksum(body)) {
-    throw RunError("the run's record fails its checksum");
-  }
-  RunRecord record;
-  deserialize_values(body, record);
-  return record;
-}
-
-RunDirectory::RunDirectory(Scenario scenario, const fs::path& output_directory,
-                           report::OpenMode mode, const OutputOpener& open_output)
-    : scenario_(std::move(scenario)), output_directory_(output_directory) {
-  const bool is_resumed = mode == report::OpenMode::kResume;
+RunDirectory::RunDirectory(Scenario scenario, const fs::path& output_directory, OpenMode mode)
+    : scenario_(std::move(scenario)),
+      directory_(mode == OpenMode::kResume ? require_run(output_directory) : output_directory) {
   try {
-    const bool has_record = is_resumed && fs::exists(get_record_path(output_directory));
-    if (is_resumed && !has_record && !fs::exists(output_directory / kScenarioFileName)) {
-      throw RunError("it holds no run");
-    }
-    fs::create_directories(output_directory);
-    lock_.emplace(output_directory);
-    if (has_record) {
-      load_record();
-      // A power loss can have emptied the file by which `open_output` recognizes a run's directory.
-      write_scenario_files_durably(scenario_, output_directory);
-      writer_.emplace(open_output(scenario_, mode));
-      deserialize_values(record_.writer_state, *writer_);
-      record_.restart_count += is_finished() ? 0 : 1;
+    if (mode == OpenMode::kResume) {
+      resume_run();
     } else {
-      if (is_resumed) {
-        require_same_scenario_file(scenario_, output_directory);
-        log_event("the run had no workers, and so no checkpoint");
-      }
-      writer_.emplace(open_output(scenario_, is_resumed ? report::OpenMode::kOverwrite : mode));
-      fs::remove_all(get_cluster_directory(output_directory));
-      create_private_directory(get_cluster_directory(output_directory));
-      record_.run_id = generate_id();
-      record_.scenario_checksum = compute_scenario_checksum(scenario_);
+      start_run(mode == OpenMode::kOverwrite);
     }
-    write_scenario_files_durably(scenario_, output_directory);
-    save_record();
   } catch (const InputError&) {
     throw;
   } catch (const std::runtime_error& error) {
     throw InputError(fmt::format("cannot {} output directory {}: {}",
-                                 is_resumed ? "resume in" : "use", output_directory.string(),
-                                 error.what()));
+                                 mode == OpenMode::kResume ? "resume in" : "use",
+                                 output_directory.string(), error.what()));
   }
 }
 
-void RunDirectory::load_record() {
-  record_ = decode_run_record(read_file(get_record_path(output_directory_)));
-  const std::vector<Fault>& injected_faults = record_.injected_faults;
-  if (compute_scenario_checksum(scenario_) == record_.scenario_checksum) {
-    scenario_.faults.insert(scenario_.faults.end(), injected_faults.begin(), injected_faults.end());
-  } else if (scenario_.faults.size() < injected_faults.size() ||
-             !std::equal(injected_faults.rbegin(), injected_faults.rend(),
-                         scenario_.faults.rbegin()) ||
-             compute_scenario_checksum(get_initial_scenario()) != record_.scenario_checksum) {
-    // The directory's own scenario.toml, which lists the injected faults, is accepted too.
-    throw RunError("its run has another scenario, seed or --set value");
-  }
-  earlier_wall_seconds_ = record_.wall_seconds;
+void RunDirectory::start_run(bool overwrites) {
+  directory_.start_run(scenario_, overwrites);
+  create_private_directory(get_cluster_directory(directory_.get_path()));
+  writer_.emplace(scenario_, directory_.get_path());
+  record_.run_id = generate_id();
+  record_.scenario_checksum = compute_scenario_checksum(scenario_);
+  save_record();
 }
+
+void RunDirectory::resume_run() {
+  const std::optional<StoredRecord> stored = read_record(directory_.get_path());
+  scenario_ = match_initial_scenario(scenario_, directory_.get_path(), stored);
+  earlier_failure_count_ = directory_.read_finished_failure_count();
+  if (earlier_failure_count_) {
+    remove_local_images();
+    return;
+  }
+  if (!stored) {
+    log_event("the run has no checkpoint; recomputing it from time 0");
+    start_run(/*overwrites=*/true);
+    return;
+  }
+  // The run keeps its id, so the workers remove another build's images at its end too.
+  record_.run_id = stored->inputs.run_id;
+  record_.scenario_checksum = compute_scenario_checksum(scenario_);
+  record_.injected_faults = stored->inputs.injected_faults;
+  std::ranges::copy(record_.injected_faults, std::back_inserter(scenario_.faults));
+  directory_.remove_summary();
+  if (!stored->progress) {
+    log_event(fmt::format(
+        "another build of spray started the run, and its checkpoint is of no use to this one; "
+        "recomputing every step from time 0, with the scenario and its {} injected faults",
+        record_.injected_faults.size()));
+  }
+  if (!stored->progress || !restore_progress(*stored->progress)) {
+    directory_.remove_results();
+    remove_local_images();
+    writer_.emplace(scenario_, directory_.get_path());
+  }
+  save_scenario_files(format_scenario_files(scenario_), directory_.get_path());
+  save_record();
+}
+
+bool RunDirectory::restore_progress(const RunProgress& progress) {
+  try {
+    deserialize_values(progress.writer_state, writer_.emplace(scenario_, directory_.get_path()));
+  } catch (const RunError& error) {
+    log_event(fmt::format("{}; recomputing every step from time 0", error.what()));
+    return false;
+  }
+  static_cast<RunProgress&>(record_) = progress;
+  record_.restart_count += is_finished() ? 0 : 1;
+  earlier_wall_seconds_ = record_.wall_seconds;
+  return true;
+}
+
+fs::path RunDirectory::get_local_state_directory() const {
+  return get_cluster_directory(directory_.get_path()) / "state";
+}
+
+void RunDirectory::remove_local_images() const { fs::remove_all(get_local_state_directory()); }
 
 void RunDirectory::save_record() {
   record_.wall_seconds = get_wall_seconds();
   record_.writer_state = serialize_values(*writer_);
-  write_file_durably(get_record_path(output_directory_), encode_run_record(record_));
+  replace_private_file(get_record_path(directory_.get_path()), encode_run_record(record_));
 }
 
 Scenario RunDirectory::get_initial_scenario() const {
@@ -178,7 +219,7 @@ void RunDirectory::commit_faults(const std::vector<Fault>& faults) {
     record_.checkpoint = {};
   }
   save_record();
-  write_scenario_files_durably(scenario_, output_directory_);
+  replace_file(directory_.get_path() / kResolvedScenarioName, format_scenario(scenario_));
 }
 
 void RunDirectory::write_summary(report::RunStatus status, std::uint32_t worker_count) {

@@ -11,9 +11,8 @@ int main() {
   try {
     const auto start_time = std::chrono::steady_clock::now();
     const spray::engine::Model model(spray::load_scenario(kScenarioPath));
-    spray::report::OutputWriter writer = spray::cli::open_output(
-        model.scenario, kOutputDirectory, spray::report::OpenMode::kOverwrite);
-    spray::cli::run_locally(model, writer, {spray::get_usable_core_count(), start_time, nullptr});
+    const spray::report::OutputWriter writer = spray::cli::run_locally(
+        model, {kOutputDirectory, true, spray::get_usable_core_count(), start_time, nullptr});
     fmt::print("\n{}\nThat was {}; open {}/report.html for its report.\n",
                writer.format_result_table(), kScenarioPath, kOutputDirectory);
     fmt::print("To run other scenarios, `make build` builds build/bin/spray.\n");

@@ -1,39 +1,60 @@
 #include "report/output_writer.hpp"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/resource.h>
 
 #include <algorithm>
-#include <array>
 #include <chrono>
 #include <optional>
 #include <utility>
 
 #include "metrics/write_rows.hpp"
 #include "report/html_report.hpp"
-#include "report/output_file.hpp"
+#include "report/output_directory.hpp"
 #include "report/result_table.hpp"
 #include "report/summary_json.hpp"
 
 namespace spray::report {
 namespace {
 
-void prepare_directory(const std::filesystem::path& output_directory, OpenMode mode) {
-  std::filesystem::create_directories(output_directory);
-  for (const char* name :
-       {kSummaryName, kReportName, kWritesName, kThroughputName, "scenario.toml"}) {
-    if (mode == OpenMode::kCreate && std::filesystem::exists(output_directory / name)) {
-      throw InputError(fmt::format(
-          "output directory {} already has {}; choose another directory or pass --overwrite",
-          output_directory.string(), name));
+// A CSV file that grows by whole steps.
+class RowFile {
+ public:
+  RowFile(const std::filesystem::path& path, std::string_view header)
+      : path_(path), file_(path, O_WRONLY | O_CREAT | O_APPEND) {
+    if (file_.get_size() == 0) {
+      file_.write_text(header);
     }
+    commit_rows();
   }
-  if (mode == OpenMode::kOverwrite) {
-    for (const char* name : kOutputFileNames) {
-      std::filesystem::remove(output_directory / name);
+
+  void append_rows(std::string_view rows) const { file_.write_text(rows); }
+  void commit_rows() { committed_size_ = file_.get_size(); }
+
+  // Drops the rows of a step that a failed write cut short.
+  void sync_committed_rows() const {
+    if (file_.get_size() > committed_size_) {
+      file_.truncate_to(committed_size_);
     }
+    file_.sync_to_disk();
   }
-}
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(committed_size_);
+    if (file_.get_size() < committed_size_) {
+      throw RunError(fmt::format("{} has {} bytes, but the saved state needs its first {}",
+                                 path_.string(), file_.get_size(), committed_size_));
+    }
+    sync_committed_rows();
+  }
+
+ private:
+  std::filesystem::path path_;
+  File file_;
+  std::uint64_t committed_size_ = 0;
+};
 
 std::uint64_t measure_peak_rss_size() {
   rusage usage{};
@@ -48,17 +69,12 @@ struct OutputWriter::Implementation {
       : scenario(&run_scenario),
         output_directory(std::move(directory)),
         topology(run_scenario.fabric),
-        throughput_file(output_directory / kThroughputName) {
+        throughput_file(output_directory / kThroughputName, "time_ns,nic,bytes\n") {
     if (scenario->output.write_share != 0.0) {
-      writes_file.emplace(output_directory / kWritesName);
+      row_files.push_back(
+          &writes_file.emplace(output_directory / kWritesName, metrics::kWritesHeader));
     }
-  }
-
-  void write_headers() {
-    throughput_file.append_text("time_ns,nic,bytes\n");
-    if (writes_file) {
-      writes_file->append_text(metrics::kWritesHeader);
-    }
+    sync_directory(output_directory);
   }
 
   void write_rows(metrics::ResultChunk& chunk) {
@@ -67,20 +83,24 @@ struct OutputWriter::Implementation {
       const auto time = std::chrono::floor<std::chrono::nanoseconds>(bin * scenario->output.bin);
       total_rows += fmt::format("{},all,{}\n", time.count(), size.value);
     }
-    throughput_file.append_text(total_rows);
+    throughput_file.append_rows(total_rows);
 
+    std::uint64_t row_count = results.write_row_count;
     std::sort(chunk.rows.begin(), chunk.rows.end(),
               [](const auto& left, const auto& right) { return left.leaf < right.leaf; });
     for (std::uint32_t leaf = 0; leaf < topology.get_leaf_count(); ++leaf) {
       const metrics::LeafRows rows = std::move(chunk.rows.at(leaf));
       SPRAY_CHECK(rows.leaf == leaf);
-      throughput_file.append_text(rows.throughput_rows);
-      if (writes_file &&
-          (scenario->output.write_share ||
-           results.write_row_count + rows.write_row_count <= metrics::kDefaultMaxRowCount)) {
-        writes_file->append_text(rows.write_rows);
-        results.write_row_count += rows.write_row_count;
+      throughput_file.append_rows(rows.throughput_rows);
+      if (writes_file && (scenario->output.write_share ||
+                          row_count + rows.write_row_count <= metrics::kDefaultMaxRowCount)) {
+        writes_file->append_rows(rows.write_rows);
+        row_count += rows.write_row_count;
       }
+    }
+    results.write_row_count = row_count;
+    for (RowFile* file : row_files) {
+      file->commit_rows();
     }
   }
 
@@ -96,45 +116,24 @@ struct OutputWriter::Implementation {
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(results, pending_chunks);
-    for (OutputFile* file : {&throughput_file, writes_file ? &*writes_file : nullptr}) {
-      if (file == nullptr) {
-        continue;
-      }
-      std::uint64_t size = file->get_size();
-      archive(size);
-      if constexpr (Archive::kIsReader) {
-        file->truncate_to(size);
-      } else {
-        file->sync_data();
-      }
+    for (RowFile* file : row_files) {
+      archive(*file);
     }
   }
 
   const Scenario* scenario;
   std::filesystem::path output_directory;
   Topology topology;
-  OutputFile throughput_file;
-  std::optional<OutputFile> writes_file;
+  RowFile throughput_file;
+  std::optional<RowFile> writes_file;
+  std::vector<RowFile*> row_files{&throughput_file};
   RunResults results;
   metrics::KeyedTable<std::uint32_t, metrics::ResultChunk> pending_chunks;  // By step.
   std::string result_table;
 };
 
-OutputWriter::OutputWriter(const Scenario& scenario, const std::filesystem::path& output_directory,
-                           OpenMode mode) {
-  try {
-    prepare_directory(output_directory, mode);
-    implementation_ = std::make_unique<Implementation>(scenario, output_directory);
-    if (mode != OpenMode::kResume) {
-      implementation_->write_headers();
-    }
-  } catch (const std::filesystem::filesystem_error& error) {
-    throw InputError(fmt::format("cannot use output directory {}: {}", output_directory.string(),
-                                 error.code().message()));
-  } catch (const RunError& error) {
-    throw InputError(error.what());
-  }
-}
+OutputWriter::OutputWriter(const Scenario& scenario, const std::filesystem::path& output_directory)
+    : implementation_(std::make_unique<Implementation>(scenario, output_directory)) {}
 
 OutputWriter::OutputWriter(OutputWriter&&) noexcept = default;
 OutputWriter& OutputWriter::operator=(OutputWriter&&) noexcept = default;
@@ -161,6 +160,9 @@ void OutputWriter::add_chunk(metrics::ResultChunk chunk) {
 void OutputWriter::write_summary(RunStatus status, const RunCost& cost) {
   const auto start_time = std::chrono::steady_clock::now();
   Implementation& state = *implementation_;
+  for (const RowFile* file : state.row_files) {
+    file->sync_committed_rows();
+  }
   const workload::TrafficPlan plan(*state.scenario, state.topology);
   RunSummary summary{*state.scenario, state.topology, plan, state.results, status, cost};
   replace_file(state.output_directory / kReportName, format_html_report(summary));

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <filesystem>
 #include <memory>
@@ -12,19 +11,6 @@
 #include "scenario/scenario.hpp"
 
 namespace spray::report {
-
-inline constexpr const char* kSummaryName = "summary.json";
-inline constexpr const char* kReportName = "report.html";
-inline constexpr const char* kWritesName = "writes.csv";
-inline constexpr const char* kThroughputName = "throughput.csv";
-inline constexpr std::array kOutputFileNames{kSummaryName, kReportName, kWritesName,
-                                             kThroughputName};
-
-enum class OpenMode : std::uint8_t {
-  kCreate,     // Refuses a directory that holds an earlier run's results.
-  kOverwrite,  // Deletes an earlier run's results.
-  kResume,     // Keeps them; visit_state(ArchiveReader&) must follow.
-};
 
 enum class RunStatus : std::uint8_t { kFinished, kInterrupted, kFailed };
 
@@ -38,22 +24,22 @@ struct RunCost {
 
 // Turns result chunks into the files that docs/outputs.md describes, apart from scenario.toml. A
 // step counts once the chunks of all its leaves are added; memory does not grow with the rows of
-// finished steps. Not thread-safe.
+// finished steps. A file that cannot be written throws std::system_error. Not thread-safe.
 class OutputWriter {
  public:
-  // Creates `output_directory`. Throws InputError if it is not writable or `mode` refuses it.
-  // `scenario` must outlive the writer; faults may be appended to it between calls.
-  OutputWriter(const Scenario& scenario, const std::filesystem::path& output_directory,
-               OpenMode mode);
+  // Appends to the CSV files in `output_directory`; if they exist, visit_state(ArchiveReader&) must
+  // follow. `scenario` must outlive the writer; faults may be appended to it between calls.
+  OutputWriter(const Scenario& scenario, const std::filesystem::path& output_directory);
   OutputWriter(OutputWriter&&) noexcept;
   OutputWriter& operator=(OutputWriter&&) noexcept;
   ~OutputWriter();
 
   // Takes each leaf's chunk of each step exactly once, merged or not, in any order. Throws RunError
-  // if a file cannot be written or a step beats its fault-free ideal time.
+  // if a step beats its fault-free ideal time.
   void add_chunk(metrics::ResultChunk chunk);
 
   // Writes summary.json and report.html for the finished steps, adding its own duration to `cost`.
+  // Returns once every file is on disk; summary.json gets there last.
   void write_summary(RunStatus status, const RunCost& cost);
 
   [[nodiscard]] const RunResults& get_results() const;

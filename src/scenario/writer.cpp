@@ -2,11 +2,9 @@
 
 #include <fmt/format.h>
 
-#include <cerrno>
 #include <fstream>
-#include <system_error>
 
-#include "base/error.hpp"
+#include "base/files.hpp"
 #include "scenario/connection_matrix.hpp"
 #include "scenario/fault_keys.hpp"
 #include "scenario/limits.hpp"
@@ -16,6 +14,10 @@
 
 namespace spray {
 namespace {
+
+// Marks a scenario.toml as a run's, in every release.
+constexpr std::string_view kResolvedScenarioHeading =
+    "# Written by spray: the scenario as it ran, with every default and drawn fault.\n";
 
 class TomlWriter {
  public:
@@ -46,8 +48,8 @@ class TomlWriter {
   std::string text_{kResolvedScenarioHeading};
 };
 
-std::string get_list_file_name(const TrafficBlock& block, std::size_t block_index) {
-  return fmt::format("traffic-{}.{}", block_index, block.trigger_count == 0 ? "csv" : "cm");
+std::string format_list_file_name(std::size_t block_index, bool has_triggers) {
+  return fmt::format("traffic-{}.{}", block_index, has_triggers ? "cm" : "csv");
 }
 
 void write_fabric(TomlWriter& writer, const FabricConfig& fabric) {
@@ -114,7 +116,7 @@ void write_traffic(TomlWriter& writer, const TrafficBlock& block, std::size_t bl
   writer.begin_table("[[traffic]]");
   writer.write_enum("pattern", block.pattern);
   if (block.pattern == TrafficPattern::kList) {
-    writer.write_string("file", get_list_file_name(block, block_index));
+    writer.write_string("file", format_list_file_name(block_index, block.trigger_count != 0));
     writer.write_string("format", block.trigger_count == 0 ? "csv" : "htsim");
     if (block.trigger_count != 0) {
       writer.write_string("start_unit", "ps");
@@ -210,11 +212,11 @@ std::string format_scenario(const Scenario& scenario) {
 }
 
 std::vector<ScenarioFile> format_scenario_files(const Scenario& scenario) {
-  std::vector<ScenarioFile> files{{"scenario.toml", format_scenario(scenario)}};
+  std::vector<ScenarioFile> files{{kResolvedScenarioName, format_scenario(scenario)}};
   for (std::size_t index = 0; index < scenario.traffic.size(); ++index) {
     const TrafficBlock& block = scenario.traffic[index];
     if (block.pattern == TrafficPattern::kList) {
-      files.push_back({get_list_file_name(block, index),
+      files.push_back({format_list_file_name(index, block.trigger_count != 0),
                        block.trigger_count == 0
                            ? format_write_list(block.listed_writes)
                            : format_connection_matrix(block.listed_writes, block.trigger_count,
@@ -227,12 +229,30 @@ std::vector<ScenarioFile> format_scenario_files(const Scenario& scenario) {
 void save_scenario_files(const std::vector<ScenarioFile>& files,
                          const std::filesystem::path& directory) {
   for (const ScenarioFile& file : files) {
-    const std::filesystem::path path = directory / file.name;
-    if (!(std::ofstream(path, std::ios::binary) << file.contents << std::flush)) {
-      throw InputError(fmt::format("cannot write {}: {}", path.string(),
-                                   std::generic_category().message(errno)));
+    replace_file(directory / file.name, file.contents);
+  }
+}
+
+std::vector<std::string> list_saved_scenario_files(const std::filesystem::path& directory) {
+  std::ifstream file(directory / kResolvedScenarioName);
+  std::string line;
+  if (!std::getline(file, line) || line + '\n' != kResolvedScenarioHeading) {
+    return {};
+  }
+  std::vector<std::string> names{kResolvedScenarioName};
+  for (std::size_t block_count = 0; std::getline(file, line);) {
+    block_count += line == "[[traffic]]" ? 1 : 0;
+    if (!line.starts_with("file = ")) {
+      continue;
+    }
+    for (const bool has_triggers : {false, true}) {
+      const std::string name = format_list_file_name(block_count - 1, has_triggers);
+      if (line == fmt::format("file = \"{}\"", name)) {
+        names.push_back(name);
+      }
     }
   }
+  return names;
 }
 
 std::string describe_fault(const Fault& fault) {

@@ -96,7 +96,7 @@ class ClusterOptionsTest(ClusterTestCase):
     def test_resume_refuses_a_live_run_and_another_scenario(self) -> None:
         coordinator = self.start_coordinator(1)
         resume = ("run", "job.toml", "--output=out", "--resume")
-        self.assertIn("another coordinator", self.run_spray(*resume, expected_status=2))
+        self.assertIn("another run is using", self.run_spray(*resume, expected_status=2))
         coordinator.send_signal(signal.SIGTERM)
         self.assertEqual(coordinator.wait_for_exit(), 3)
         self.assertIn("another scenario", self.run_spray(*resume, "--seed=2", expected_status=2))

@@ -214,6 +214,14 @@ class SlowCoordinatorLossTest(ClusterTestCase):
         self.corrupt_images("state1")
         self.assert_resumes_from_checkpoint()
 
+    def test_rows_that_the_record_counts_are_missing(self) -> None:
+        self.cut_power_after_checkpoint()
+        self.write_file("out/writes.csv", "step")
+        coordinator = self.resume_on_three_workers()
+        coordinator.wait_for_log("starts at 0us")
+        self.assert_undisturbed_results(coordinator, 0)
+        self.assertIn("recomputing every step from time 0", coordinator.log)
+
     def test_every_copy_is_corrupt(self) -> None:
         self.cut_power_after_checkpoint()
         self.corrupt_images("state*")

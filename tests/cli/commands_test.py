@@ -100,6 +100,17 @@ class SweepTest(CliTestCase):
         self.run_spray("sweep", "job.toml", "--output=out", expected_status=2)
         self.assertEqual(self.read_rows("out/sweep.csv")[0]["status"], "ok")
 
+    def test_overwrite_leaves_no_run_of_a_larger_sweep(self) -> None:
+        self.run_spray("sweep", "job.toml", "--output=out", "--seeds=1-3")
+        self.write_file("out/run-2/notes.txt", "the user's")
+        arguments = ("--output=out", "--overwrite")
+
+        self.run_spray("sweep", "out/run-1/scenario.toml", *arguments, expected_status=2)
+        self.run_spray("sweep", "job.toml", *arguments)
+
+        self.assertFalse((self.directory / "out/run-1").exists())
+        self.assertEqual([path.name for path in self.directory.glob("out/run-2/*")], ["notes.txt"])
+
     def test_user_text_is_not_a_formula(self) -> None:
         for name in ["=a.csv", "b.csv"]:
             self.write_file(name, "src,dst,bytes,start_ns\n0,9,1,0\n")

@@ -150,6 +150,58 @@ class RunTest(CliTestCase):
                 self.run_spray("run", "job.toml", "--output=.", "--overwrite", expected_status=2)
                 self.assertEqual(self.read_file(name), SMALL_SCENARIO)
 
+    def test_overwrite_removes_the_earlier_runs_list_files_and_no_others(self) -> None:
+        list_block = '[[traffic]]\npattern="list"\nfile="w.csv"\n'
+        self.write_file("w.csv", "src,dst,bytes,start_ns\n0,9,1,0\n")
+        for count in (1, 2, 3):
+            self.write_file(f"lists-{count}.toml", SMALL_FABRIC + count * list_block)
+        self.run_spray("run", "lists-2.toml", "--output=out")
+        self.write_file("out/traffic-2.csv", "the user's")
+
+        for option in ("--threads=1", "--workers=1"):
+            arguments = ("--output=out", "--overwrite", option)
+            message = self.run_spray("run", "lists-3.toml", *arguments, expected_status=2)
+            self.assertIn("traffic-2.csv exists", message)
+            self.run_spray("run", "lists-2.toml", *arguments)
+            self.run_spray("run", "lists-1.toml", *arguments)
+            names = sorted(path.name for path in self.directory.glob("out/traffic-*"))
+            self.assertEqual(names, ["traffic-0.csv", "traffic-2.csv"])
+        self.assertEqual(self.read_file("out/traffic-2.csv"), "the user's")
+
+    def test_a_users_cluster_directory_is_kept(self) -> None:
+        (self.directory / ".cluster").mkdir()
+        self.write_file(".cluster/hosts", "a")
+
+        self.run_spray("run", "job.toml", "--output=.", expected_status=2)
+
+        self.assertEqual(self.read_file(".cluster/hosts"), "a")
+
+    def test_a_running_runs_directory_is_refused(self) -> None:
+        with subprocess.Popen(ENDLESS_RUN, cwd=self.directory, stderr=subprocess.PIPE) as process:
+            try:
+                wait_until((self.directory / "out/writes.csv").exists)
+                for option in ("--overwrite", "--resume"):
+                    message = self.run_spray(*ENDLESS_RUN[1:], option, expected_status=2)
+                    self.assertIn("another run is using it", message)
+            finally:
+                process.kill()
+
+    def test_a_full_disk_leaves_whole_steps(self) -> None:
+        script = 'trap "" XFSZ; ulimit -f 3000; exec "$@"'
+        result = subprocess.run(
+            ["sh", "-c", script, "sh", *ENDLESS_RUN],
+            cwd=self.directory,
+            capture_output=True,
+            text=True,
+            check=False,
+        )
+
+        summary = self.read_summary("out")
+        self.assertEqual((result.returncode, summary["status"]), (3, "failed"))
+        self.assertIn("cannot write out/writes.csv: File too large", result.stderr)
+        self.assertEqual(len(self.read_rows("out/writes.csv")), len(summary["steps"]) * 16 * 7)
+        self.assertEqual(summary["writes"]["csv_rows"], len(summary["steps"]) * 16 * 7)
+
     def test_interrupt_saves_the_finished_steps(self) -> None:
         writes_path = self.directory / "out/writes.csv"
         with subprocess.Popen(ENDLESS_RUN, cwd=self.directory, stderr=subprocess.PIPE) as process:

@@ -18,9 +18,6 @@ CoordinatorResult run_on_workers(const engine::Model& model,
                                  std::uint32_t worker_count, RoutingMode routing_mode) {
   CoordinatorOptions options;
   options.output_directory = directory.get_path();
-  options.open_output = [&](const Scenario& scenario, report::OpenMode mode) {
-    return report::OutputWriter(scenario, directory.get_path(), mode);
-  };
   // No other test binds this loopback address, so the port stays free.
   options.listen_address = Network(make_credentials("")).listen_at({"127.0.1.77", 0}, {});
   options.expected_worker_count = worker_count;
@@ -52,7 +49,7 @@ class WorkerDigestTest : public ::testing::TestWithParam<std::uint64_t> {};
 TEST_P(WorkerDigestTest, OneTwoAndFiveWorkersGiveTheResultsOfOneProcess) {
   const engine::Model model(fuzz::generate_scenario(GetParam()));
   const test::TemporaryDirectory expected;
-  report::OutputWriter writer(model.scenario, expected.get_path(), report::OpenMode::kCreate);
+  report::OutputWriter writer(model.scenario, expected.get_path());
   engine::RunOptions options;
   options.handle_result = [&](metrics::ResultChunk chunk) { writer.add_chunk(std::move(chunk)); };
   engine::run_simulation(model, options);

@@ -37,9 +37,8 @@ class OutputWriterTest : public testing::Test {
     return chunks;
   }
 
-  [[nodiscard]] OutputWriter open_writer(const TemporaryDirectory& directory,
-                                         OpenMode mode = OpenMode::kCreate) const {
-    return {model.scenario, directory.get_path(), mode};
+  [[nodiscard]] OutputWriter open_writer(const TemporaryDirectory& directory) const {
+    return {model.scenario, directory.get_path()};
   }
 
   [[nodiscard]] std::vector<std::string> write_files(std::vector<ResultChunk> chunks) const {
@@ -78,7 +77,7 @@ TEST_F(OutputWriterTest, ResumingDiscardsTheRowsAfterTheSavedState) {
       writer.add_chunk(chunk);
     }
   }
-  OutputWriter writer = open_writer(output, OpenMode::kResume);
+  OutputWriter writer = open_writer(output);
   test::restore_state(writer, state);
   writer.add_chunk(chunks.back());
 
@@ -124,20 +123,6 @@ TEST_F(OutputWriterTest, RefusesAChunkThatItAlreadyHas) {
 TEST_F(OutputWriterTest, AStepThatBeatsItsFaultFreeIdealFailsTheSelfCheck) {
   EXPECT_THAT([&] { static_cast<void>(write_files(make_chunks(689us))); },
               testing::ThrowsMessage<RunError>(testing::HasSubstr("fault-free ideal")));
-}
-
-TEST_F(OutputWriterTest, ReplacesEarlierResultsOnlyOnRequest) {
-  output.write_file("summary.json", "{}");
-  EXPECT_THROW(static_cast<void>(open_writer(output)), InputError);
-  EXPECT_EQ(output.read_file("summary.json"), "{}");
-
-  static_cast<void>(open_writer(output, OpenMode::kOverwrite));
-  EXPECT_FALSE(std::filesystem::exists(output.get_path() / "summary.json"));
-}
-
-TEST_F(OutputWriterTest, RefusesAnOutputDirectoryThatIsAFile) {
-  EXPECT_THROW(OutputWriter(model.scenario, output.write_file("file", ""), OpenMode::kCreate),
-               InputError);
 }
 
 }  // namespace

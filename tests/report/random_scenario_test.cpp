@@ -9,7 +9,7 @@ namespace {
 
 std::vector<std::string> run_scenario(const engine::Model& model, std::uint32_t thread_count) {
   const test::TemporaryDirectory directory;
-  OutputWriter writer(model.scenario, directory.get_path(), OpenMode::kCreate);
+  OutputWriter writer(model.scenario, directory.get_path());
   engine::run_simulation(
       model,
       {.thread_count = thread_count,

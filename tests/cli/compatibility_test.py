@@ -1,0 +1,150 @@
+"""What an earlier release stored opens in this one. To this build, the fixtures are another's."""
+
+import shutil
+import struct
+import tomllib
+from pathlib import Path
+from typing import Any
+
+from cluster_testing import ClusterTestCase, SprayProcess
+
+FIXTURE_DIRECTORY = Path(__file__).resolve().parent / "fixtures/version-1"
+INJECTED_FAULT_COUNT = 3
+
+
+def flatten_values(value: Any, path: str = "") -> dict[str, Any]:
+    """Maps the path of each scalar in a TOML or JSON document to its value."""
+    if not isinstance(value, (dict, list)):
+        return {path: value}
+    children = value.items() if isinstance(value, dict) else enumerate(value)
+    return {
+        child_path: scalar
+        for key, child in children
+        for child_path, scalar in flatten_values(child, f"{path}/{key}").items()
+    }
+
+
+class FixtureTestCase(ClusterTestCase):
+    def copy_fixture(self, name: str) -> None:
+        shutil.copytree(FIXTURE_DIRECTORY / name, self.directory / "out")
+
+    def read_output_files(self) -> dict[Path, bytes]:
+        paths = (self.directory / "out").rglob("*")
+        return {path: path.read_bytes() for path in paths if path.is_file()}
+
+
+class StoredScenarioTest(FixtureTestCase):
+    def test_a_resolved_scenario_runs_with_every_value_and_list_row(self) -> None:
+        stored = FIXTURE_DIRECTORY / "scenario"
+
+        self.compute_digest(str(stored / "scenario.toml"))
+
+        expected = flatten_values(tomllib.loads((stored / "scenario.toml").read_text()))
+        actual = flatten_values(tomllib.loads(self.read_file("last/scenario.toml")))
+        self.assertEqual({path: actual.get(path) for path in expected}, expected)
+        for name in ("traffic-4.csv", "traffic-5.cm"):
+            self.assertEqual(self.read_file(f"last/{name}"), (stored / name).read_text())
+
+
+class StoredResultsTest(FixtureTestCase):
+    def setUp(self) -> None:
+        super().setUp()
+        self.copy_fixture("results")
+
+    def test_new_results_have_every_stored_key_and_column(self) -> None:
+        self.compute_digest("out/scenario.toml")
+
+        expected = flatten_values(self.read_summary("out"))
+        actual = flatten_values(self.read_summary("last"))
+        for path, value in expected.items():
+            # A null may stand for an object, and whether a figure is measured depends on the run.
+            if value is not None and not path.startswith("/faults/"):
+                self.assertIsInstance(actual.get(path), type(value), path)
+        self.assertLessEqual(
+            self.read_summary("out")["faults"][0].keys(),
+            self.read_summary("last")["faults"][0].keys(),
+        )
+        self.assertEqual(actual["/format_version"], 1)
+        for name in ("writes.csv", "throughput.csv"):
+            columns = list(self.read_rows(f"out/{name}")[0])
+            self.assertEqual(list(self.read_rows(f"last/{name}")[0])[: len(columns)], columns)
+
+    def test_resume_leaves_finished_results_unchanged(self) -> None:
+        self.assertIn("state: finished", self.run_spray("status", "out"))
+        for _ in ("with a record", "as a run without workers left it"):
+            expected_files = self.read_output_files()
+            message = self.run_spray("run", "out/scenario.toml", "--output=out", "--resume")
+            self.assertIn("finished already", message)
+            self.assertEqual(self.read_output_files(), expected_files)
+            shutil.rmtree(self.directory / "out/.cluster", ignore_errors=True)
+
+    def test_only_overwrite_replaces_them(self) -> None:
+        self.write_file("job.toml", "[fabric]\nhosts = 2\n")
+        message = self.run_spray("run", "job.toml", "--output=out", expected_status=2)
+        self.assertIn("--overwrite", message)
+
+        self.run_spray("run", "job.toml", "--output=out", "--overwrite")
+
+        self.assertEqual(
+            {path.name for path in self.read_output_files()},
+            {"report.html", "scenario.toml", "summary.json", "throughput.csv", "writes.csv"},
+        )
+
+
+class StoredInterruptedRunTest(FixtureTestCase):
+    def setUp(self) -> None:
+        super().setUp()
+        self.copy_fixture("interrupted")
+        self.record_path = self.directory / "out/.cluster/record"
+        shutil.copy(self.directory / "out/traffic-1.csv", self.directory)
+        self.write_file("job.toml", self.remove_last_faults(INJECTED_FAULT_COUNT))
+        # Rows that this build would never write, even where its transport is the same.
+        self.write_file("out/writes.csv", self.read_file("out/writes.csv").replace(",ok", ",OK"))
+
+    def remove_last_faults(self, count: int) -> str:
+        tables, output_table = self.read_file("out/scenario.toml").split("[output]")
+        return tables.rsplit("[[fault]]", count)[0] + "[output]" + output_table
+
+    def resume_run(self, scenario: str) -> SprayProcess:
+        process = self.start_spray("run", scenario, "--output=out", "--resume")
+        stored_scenario = FIXTURE_DIRECTORY / "interrupted/scenario.toml"
+        self.assert_undisturbed_results(process, 0, str(stored_scenario))
+        self.assertEqual(len(self.read_summary("out")["faults"]), 1 + INJECTED_FAULT_COUNT)
+        self.assertEqual(list(self.directory.rglob("*.leaf")), [])
+        return process
+
+    def test_the_original_scenario_resumes_with_the_injected_faults(self) -> None:
+        log = self.resume_run("job.toml").log
+
+        self.assertRegex(log, "another build .* from time 0, .* 3 injected faults")
+
+    def test_the_directorys_own_scenario_resumes(self) -> None:
+        self.resume_run("out/scenario.toml")
+
+    def test_a_fault_that_only_the_record_holds_is_kept(self) -> None:
+        self.write_file("out/scenario.toml", self.remove_last_faults(1))
+
+        self.resume_run("out/scenario.toml")
+
+    def test_a_damaged_record_leaves_the_directorys_own_scenario(self) -> None:
+        self.record_path.write_bytes(self.record_path.read_bytes()[:-1])
+        message = self.run_spray("run", "job.toml", "--output=out", "--resume", expected_status=2)
+        self.assertIn("out/scenario.toml", message)
+
+        self.assertIn("ignoring out/.cluster/record", self.resume_run("out/scenario.toml").log)
+
+    def assert_refused(self, expected_text: str, *options: str) -> None:
+        expected_files = self.read_output_files()
+        arguments = ("run", "job.toml", "--output=out", "--resume", *options)
+        self.assertIn(expected_text, self.run_spray(*arguments, expected_status=2))
+        self.assertEqual(self.read_output_files(), expected_files)
+
+    def test_another_scenario_or_list_file_is_refused(self) -> None:
+        self.assert_refused("another scenario", "--seed=8")
+        self.write_file("traffic-1.csv", self.read_file("traffic-1.csv").replace("4096", "4097"))
+        self.assert_refused("another scenario")
+
+    def test_a_later_format_version_is_refused(self) -> None:
+        self.record_path.write_bytes(struct.pack("<I", 1000) + self.record_path.read_bytes()[4:])
+
+        self.assert_refused("format version 1000")
