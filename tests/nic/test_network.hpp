@@ -22,6 +22,7 @@ struct RecordList {
 
   void record_write(const WriteRecord& record) { records.push_back(record); }
   void record_placement(const auto&... /*arguments*/) {}
+  void record_delivery(const auto&... /*arguments*/) {}
   void record_missing_packet(const auto&... /*arguments*/) {}
   void record_trimmed_header(const auto&... /*arguments*/) {}
   void record_path_event(const auto&... /*arguments*/) {}
