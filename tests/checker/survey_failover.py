@@ -1,14 +1,21 @@
 """Counts the verdicts on P3 for one failure in random 64-NIC fabrics. A measurement, not a test."""
 
 import argparse
+import functools
 import json
+import os
 import random
+import statistics
 import subprocess
 import tempfile
-from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
+from typing import NamedTuple
+
+from failover_judge import FailoverJudge
 
 BUSY_TIME_US = 500
+PROMISED_RECOVERY_US = 200
 
 
 def draw_scenario(seed: int) -> tuple[str, str]:
@@ -41,8 +48,42 @@ def draw_scenario(seed: int) -> tuple[str, str]:
         kind = "down"
         at = "{generator.randint(60, 120)}us"
         silent = {choose(("true", "false"))}
+        [output]
+        bin = "1us"
+        watch_nics = "all"
     """
     return f"{path_label}, {oversubscription}:1, peers: {peer_count}", text
+
+
+class Outcome(NamedTuple):
+    seed: int
+    class_name: str
+    verdict: str  # Of summary.json.
+    recovery_us: int | None  # By FailoverJudge.
+    failed_write_count: int
+    slowdown: float
+
+
+def run_seed(program: str, seed: int) -> Outcome:
+    class_name, text = draw_scenario(seed)
+    with tempfile.TemporaryDirectory() as directory:
+        Path(directory, "job.toml").write_text(text)
+        command = ["run", f"{directory}/job.toml", f"--output={directory}", "--threads=1"]
+        subprocess.run([program, *command], capture_output=True)
+        summary = json.loads(Path(directory, "summary.json").read_text())
+        recovery_us = FailoverJudge(Path(directory)).measure_recovery()
+    verdict = next(entry["verdict"] for entry in summary["promises"] if entry["name"] == "P3")
+    slowdown = summary["steps"][0]["slowdown"] or float("inf")
+    return Outcome(seed, class_name, verdict, recovery_us, summary["writes"]["failed"], slowdown)
+
+
+def print_misses(title: str, outcomes: list[Outcome]) -> None:
+    verdicts = [outcome.verdict for outcome in outcomes if outcome.verdict != "not_tested"]
+    times = [outcome.recovery_us for outcome in outcomes if outcome.recovery_us is not None]
+    print(
+        f"{title}: missed in {verdicts.count('broken')} of {len(verdicts)} by summary.json,",
+        f"in {sum(time > PROMISED_RECOVERY_US for time in times)} of {len(times)} by the CSV files",
+    )
 
 
 def main() -> None:
@@ -50,26 +91,19 @@ def main() -> None:
     parser.add_argument("--program", default="build/bin/spray")
     parser.add_argument("--first-seed", type=int, default=1)
     parser.add_argument("--seeds", type=int, default=240)
+    parser.add_argument("--verbose", action="store_true", help="print every seed's outcome")
     options = parser.parse_args()
-    verdicts: dict[str, Counter[str]] = {}
-    failed_write_count = 0
-    slowdowns = []
-    for seed in range(options.first_seed, options.first_seed + options.seeds):
-        class_name, text = draw_scenario(seed)
-        with tempfile.TemporaryDirectory() as directory:
-            Path(directory, "job.toml").write_text(text)
-            command = ["run", f"{directory}/job.toml", f"--output={directory}", "--threads=1"]
-            subprocess.run([options.program, *command], capture_output=True)
-            summary = json.loads(Path(directory, "summary.json").read_text())
-        verdict = next(entry["verdict"] for entry in summary["promises"] if entry["name"] == "P3")
-        verdicts.setdefault(class_name, Counter())[verdict] += 1
-        failed_write_count += summary["writes"]["failed"]
-        slowdowns.append(summary["steps"][0]["slowdown"] or float("inf"))
-    for class_name, counts in sorted(verdicts.items()):
-        print(f"{class_name}: {dict(sorted(counts.items()))}")
-    slowdowns.sort()
-    print(f"failed writes: {failed_write_count}")
-    print(f"slowdown: median {slowdowns[len(slowdowns) // 2]:.2f}, worst {slowdowns[-1]:.2f}")
+    seeds = range(options.first_seed, options.first_seed + options.seeds)
+    with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as executor:
+        outcomes = list(executor.map(functools.partial(run_seed, options.program), seeds))
+    if options.verbose:
+        print(*outcomes, sep="\n")
+    for class_name in sorted({outcome.class_name for outcome in outcomes}):
+        print_misses(class_name, [entry for entry in outcomes if entry.class_name == class_name])
+    print_misses("all", outcomes)
+    print(f"failed writes: {sum(outcome.failed_write_count for outcome in outcomes)}")
+    slowdowns = [outcome.slowdown for outcome in outcomes]
+    print(f"slowdown: median {statistics.median(slowdowns):.2f}, worst {max(slowdowns):.2f}")
 
 
 if __name__ == "__main__":
