@@ -22,7 +22,7 @@ record only after it had written the new scenario, and took no lock without work
 | Test | Verdict |
 | --- | --- |
 | `kill -9`, then look | Useless: the page cache survives |
-| A loop device, copied while mounted | Needs root, and ext4's `auto_da_alloc` and ordered journal hide most missing syncs |
+| A loop device, copied while mounted | Not built. It needs root, and ext4's `auto_da_alloc` would hide a missing sync before a rename |
 | Replay `strace` output on a model that keeps only what `fsync` covered | Chosen. It checks every call instead of one instant. All four of its tests fail on 0.1.0 |
 
 ## Another build's checkpoint

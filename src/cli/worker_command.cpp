@@ -1,6 +1,9 @@
+#include <cstdlib>
+
 #include "cli/cluster_options.hpp"
 #include "cli/scenario_options.hpp"
 #include "cluster/authentication.hpp"
+#include "cluster/process.hpp"
 #include "cluster/worker.hpp"
 
 namespace spray::cli {
@@ -33,6 +36,12 @@ class WorkerCommand : public Command {
     options_.secret = cluster::load_secret(token_file_);
     options_.join_timeout =
         parse_wall_duration("--join-timeout", join_timeout_, options_.join_timeout);
+    const cluster::WorkerRestarter restarter;
+    options_.hang_policy = {[restarter](const std::string& description) {
+                              restarter.restart_process(description);
+                              std::_Exit(static_cast<int>(ExitStatus::kRunFailed));
+                            },
+                            restarter.get_restart_count()};
     cluster::run_worker(options_);
     return ExitStatus::kSuccess;
   }

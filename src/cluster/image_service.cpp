@@ -92,7 +92,9 @@ Bytes ImageService::fetch_image(const Plan& plan, std::uint32_t rank, std::uint3
   Bytes image = store_.read_image(id);
   for (const std::uint32_t holder : plan.image_holders[leaf]) {
     if (image.empty() && holder != rank) {
+      ++fetch_count_;
       ask_peer(plan, rank, holder, encode_message<PeerRequest>(FetchImage{id}), stop_token, image);
+      --fetch_count_;
     }
   }
   return image;

@@ -33,6 +33,9 @@ class ImageService {
   Bytes fetch_image(const Plan& plan, std::uint32_t rank, std::uint32_t leaf,
                     const std::stop_token& stop_token);
 
+  // Whether fetch_image waits for a peer.
+  [[nodiscard]] bool is_fetching() const { return fetch_count_ != 0; }
+
  private:
   // Leaves `reply` unchanged if the request fails.
   template <typename Reply>
@@ -41,6 +44,7 @@ class ImageService {
 
   Network& network_;
   CheckpointStore store_;
+  std::atomic<int> fetch_count_ = 0;
   TaskQueue disk_tasks_;
   std::jthread disk_thread_;
 };

@@ -7,36 +7,18 @@
 
 #include <cerrno>
 #include <csignal>
-#include <filesystem>
 #include <system_error>
+#include <utility>
 
 #include "cluster/authentication.hpp"
+#include "cluster/process.hpp"
 
 namespace spray::cluster {
-namespace {
-
-std::vector<char*> make_pointer_array(std::vector<std::string>& strings) {
-  std::vector<char*> pointers;
-  pointers.reserve(strings.size() + 1);
-  for (std::string& string : strings) {
-    pointers.push_back(string.data());
-  }
-  pointers.push_back(nullptr);
-  return pointers;
-}
-
-}  // namespace
 
 void LocalWorkers::start_workers(std::uint32_t count, std::vector<std::string> arguments,
                                  const std::string& secret) {
-  arguments.insert(arguments.begin(), {std::filesystem::read_symlink("/proc/self/exe"), "worker"});
-  // getenv returns the first match.
-  std::vector<std::string> environment{fmt::format("{}={}", kSecretVariable, secret)};
-  for (char** variable = environ; *variable != nullptr; ++variable) {
-    environment.emplace_back(*variable);
-  }
-  const std::vector<char*> argument_pointers = make_pointer_array(arguments);
-  const std::vector<char*> environment_pointers = make_pointer_array(environment);
+  arguments.insert(arguments.begin(), "worker");
+  const ProgramCall call(std::move(arguments), fmt::format("{}={}", kSecretVariable, secret));
   const pid_t parent_id = getpid();
   for (std::uint32_t index = 0; index < count; ++index) {
     const pid_t process_id = fork();
@@ -46,7 +28,7 @@ void LocalWorkers::start_workers(std::uint32_t count, std::vector<std::string> a
     if (process_id == 0) {
       // Its own process group keeps a terminal's interrupt for the coordinator alone.
       if (setpgid(0, 0) == 0 && prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == parent_id) {
-        execve(argument_pointers.front(), argument_pointers.data(), environment_pointers.data());
+        call.execute_program();
       }
       _exit(EXIT_FAILURE);
     }

@@ -27,7 +27,10 @@ class Mailbox {
   std::optional<Value> wait_for_value(const std::stop_token& stop_token,
                                       Clock::time_point deadline = Clock::time_point::max()) {
     std::unique_lock lock(mutex_);
-    if (!condition_.wait_until(lock, stop_token, deadline, [this] { return !values_.empty(); })) {
+    ++waiter_count_;
+    condition_.wait_until(lock, stop_token, deadline, [this] { return !values_.empty(); });
+    --waiter_count_;
+    if (values_.empty()) {
       return std::nullopt;
     }
     std::optional<Value> value = std::move(values_.front());
@@ -40,10 +43,17 @@ class Mailbox {
     return std::exchange(values_, {});
   }
 
+  // Whether a thread waits for a value that has not been pushed yet.
+  [[nodiscard]] bool is_awaited() {
+    const std::lock_guard lock(mutex_);
+    return waiter_count_ != 0 && values_.empty();
+  }
+
  private:
   std::mutex mutex_;
   std::condition_variable_any condition_;
   std::deque<Value> values_;
+  int waiter_count_ = 0;
 };
 
 using TaskQueue = Mailbox<std::function<void()>>;

@@ -172,8 +172,9 @@ class Worker {
       tasks_.push_value([description] { throw RunError(description); });
     };
     epoch_ = std::make_unique<WorkerEpoch>(
-        WorkerServices{network_, images_, options_.thread_count, abort_worker}, coordinator_,
-        scenario_, plan, static_cast<std::uint32_t>(member - plan->members.begin()));
+        WorkerServices{network_, images_, options_.thread_count, abort_worker,
+                       options_.hang_policy},
+        coordinator_, scenario_, plan, static_cast<std::uint32_t>(member - plan->members.begin()));
     network_.post_task([this, mesh = epoch_->get_mesh()] { current_mesh_ = mesh; });
     timer_deadline_ = Clock::now() + kLeaderReportInterval;
   }

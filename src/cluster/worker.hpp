@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <string>
 
@@ -11,6 +12,13 @@
 namespace spray::cluster {
 
 inline constexpr Milliseconds kDefaultJoinTimeout = std::chrono::minutes{10};
+
+// What a worker does about a simulation thread that hangs.
+struct HangPolicy {
+  // Ends or replaces the process, on any thread. Unset: hangs are not detected.
+  std::function<void(const std::string& description)> handle_hang;
+  std::uint32_t restart_count = 0;
+};
 
 struct WorkerOptions {
   Address coordinator_address;
@@ -22,6 +30,7 @@ struct WorkerOptions {
   std::filesystem::path state_directory;  // Default: one for each user in the temporary directory.
   std::string secret;
   Milliseconds join_timeout = kDefaultJoinTimeout;  // Also after the coordinator is lost.
+  HangPolicy hang_policy;
 };
 
 // Serves a run until it has finished. Throws InputError if an address cannot be used or the

@@ -1,5 +1,6 @@
 #include "cluster/worker_epoch.hpp"
 
+#include <algorithm>
 #include <utility>
 
 #include "cluster/machine.hpp"
@@ -51,6 +52,7 @@ WorkerEpoch::WorkerEpoch(const WorkerServices& services, ChannelPointer coordina
     progress_ = progress;
   };
   if (rank < context_->plan->routing.owner_count) {
+    start_watchdog();
     simulation_thread_ =
         std::jthread([this, scenario = std::move(scenario)](const std::stop_token& stop_token) {
           simulate_leaves(*scenario, stop_token);
@@ -59,6 +61,7 @@ WorkerEpoch::WorkerEpoch(const WorkerServices& services, ChannelPointer coordina
 }
 
 WorkerEpoch::~WorkerEpoch() {
+  is_stopping_ = true;
   services_.network.post_task([mesh = mesh_] { mesh->close_links(); });
 }
 
@@ -70,6 +73,29 @@ void WorkerEpoch::simulate_leaves(const Scenario& scenario, const std::stop_toke
   } catch (const std::exception& error) {  // Out of memory or threads: another worker may not be.
     services_.abort_worker(error.what());
   }
+  has_simulation_ended_ = true;
+}
+
+void WorkerEpoch::start_watchdog() {
+  const HangPolicy& policy = services_.hang_policy;
+  if (policy.handle_hang) {
+    const Plan& plan = *context_->plan;
+    const auto leaf_count =
+        static_cast<std::uint32_t>(std::ranges::count(plan.leaf_owners, get_rank()));
+    watchdog_.emplace(
+        HangDetector(plan.members[get_rank()].liveness, leaf_count / services_.thread_count,
+                     policy.restart_count),
+        [this] { return sample_activity(); }, policy.handle_hang);
+  }
+}
+
+ThreadActivity WorkerEpoch::sample_activity() {
+  const bool awaits_peer = context_->round_results.is_awaited() ||
+                           context_->committed_step_counts.is_awaited() ||
+                           services_.images.is_fetching();
+  const std::lock_guard lock(progress_mutex_);
+  return {progress_.round_count, has_simulation_ended_ || (awaits_peer && !is_stopping_),
+          services_.network.get_cpu_seconds()};
 }
 
 void WorkerEpoch::handle_order(ApplyDirective order) {

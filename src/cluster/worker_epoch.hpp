@@ -7,6 +7,8 @@
 
 #include "cluster/owner_loop.hpp"
 #include "cluster/peer_mesh.hpp"
+#include "cluster/watchdog.hpp"
+#include "cluster/worker.hpp"
 
 namespace spray::cluster {
 
@@ -17,6 +19,7 @@ struct WorkerServices {
   std::uint32_t thread_count;
   // Ends this worker, on any thread, after an error that is not the simulation's own.
   std::function<void(const std::string& description)> abort_worker;
+  const HangPolicy& hang_policy;
 };
 
 // One worker's role in one epoch: owner, relay or spare. Destruction stops it.
@@ -40,6 +43,8 @@ class WorkerEpoch {
 
  private:
   void simulate_leaves(const Scenario& scenario, const std::stop_token& stop_token);
+  void start_watchdog();
+  ThreadActivity sample_activity();
   void send_report(ReportBody body);
 
   WorkerServices services_;
@@ -51,6 +56,9 @@ class WorkerEpoch {
   double initial_steal_seconds_;
   std::mutex progress_mutex_;
   WorkerProgress progress_;
+  std::atomic<bool> is_stopping_ = false;
+  std::atomic<bool> has_simulation_ended_ = false;
+  std::optional<Watchdog> watchdog_;  // Outlives the simulation thread, so it guards the join too.
   std::jthread simulation_thread_;
 };
 

@@ -5,7 +5,9 @@ import json
 import os
 import subprocess
 import tempfile
+import time
 import unittest
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -35,6 +37,14 @@ probability = 0.1
 count = 2
 """
 )
+
+
+def wait_until(condition: Callable[[], bool], timeout_seconds: float = 300) -> None:
+    deadline = time.monotonic() + timeout_seconds
+    while not condition():
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"condition is still false after {timeout_seconds} s")
+        time.sleep(0.01)
 
 
 class CliTestCase(unittest.TestCase):

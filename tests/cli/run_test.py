@@ -4,10 +4,8 @@ import os
 import pty
 import signal
 import subprocess
-import time
-from collections.abc import Callable
 
-from cli_testing import PROGRAM, SMALL_FABRIC, SMALL_SCENARIO, CliTestCase
+from cli_testing import PROGRAM, SMALL_FABRIC, SMALL_SCENARIO, CliTestCase, wait_until
 
 ENDLESS_RUN = [
     PROGRAM,
@@ -18,14 +16,6 @@ ENDLESS_RUN = [
     "--set=job.steps=1000000",
     "--set=output.writes=1.0",
 ]
-
-
-def wait_until(condition: Callable[[], bool], timeout_seconds: float = 300) -> None:
-    deadline = time.monotonic() + timeout_seconds
-    while not condition():
-        if time.monotonic() > deadline:
-            raise TimeoutError(f"condition is still false after {timeout_seconds} s")
-        time.sleep(0.01)
 
 
 class RunTest(CliTestCase):
