@@ -1,7 +1,6 @@
 """A worker whose simulation thread hangs, while its keepalives continue, starts over."""
 
 import os
-import re
 import signal
 from pathlib import Path
 
@@ -64,15 +63,16 @@ class SlowHangTest(ClusterTestCase):
 
         wait_until(lambda: not is_running(process_id))
 
-    def test_workers_that_wait_for_a_hung_one_do_not_restart(self) -> None:
-        coordinator = self.start_coordinator(3, SHORT_TIMEOUT)
-        workers = self.start_workers(3)
+    def test_a_worker_that_waits_for_a_hung_one_does_not_restart(self) -> None:
+        # Each of two disks holds every image, so each worker restores from its own.
+        coordinator = self.start_coordinator(2, SHORT_TIMEOUT)
+        workers = self.start_workers(2)
         coordinator.wait_for_log(r"checkpoint \d+ at .* copies: 2")
         for process in (coordinator, *workers):
             process.kill_process()
         self.hang_disk("state1")
-        workers = self.start_workers(3)
-        coordinator = self.start_coordinator(3, SHORT_TIMEOUT, "--resume")
+        workers = self.start_workers(2)
+        coordinator = self.start_coordinator(2, SHORT_TIMEOUT, "--resume")
 
         workers[1].wait_for_log(RESTART)
         self.repair_disk()
@@ -80,5 +80,5 @@ class SlowHangTest(ClusterTestCase):
         coordinator.wait_for_log("is lost")
         coordinator.wait_for_log(RESUMED_EPOCH)
         self.assert_undisturbed_results(coordinator, 2)
-        self.assertEqual([worker.wait_for_exit() for worker in workers], [0, 0, 0])
-        self.assertIsNone(re.search(RESTART, workers[0].log + workers[2].log))
+        self.assertEqual([worker.wait_for_exit() for worker in workers], [0, 0])
+        self.assertNotRegex(workers[0].log, RESTART)
