@@ -18,12 +18,11 @@ constexpr std::uint32_t kMaxWorkerCount = 4096;
 constexpr cluster::Milliseconds kMinWorkerTimeout{100};
 
 cluster::RoutingMode parse_routing_mode(const std::string& text) {
-  constexpr std::array<std::string_view, 5> kNames{"auto", "direct", "grid", "double-grid",
-                                                   "relay-grid"};
+  constexpr std::array<std::string_view, 4> kNames{"auto", "direct", "grid", "cube"};
   const auto* const name = std::ranges::find(kNames, text.empty() ? "auto" : text);
   if (name == kNames.end()) {
-    throw InputError(fmt::format(
-        "--routing {}: expected auto, direct, grid, double-grid or relay-grid", quote_text(text)));
+    throw InputError(
+        fmt::format("--routing {}: expected auto, direct, grid or cube", quote_text(text)));
   }
   return static_cast<cluster::RoutingMode>(name - kNames.begin());
 }
@@ -63,7 +62,7 @@ std::vector<Option> ClusterOptions::declare_options(std::vector<Option> options)
        {"--resume", &resumes, "", "Continue the interrupted run in the output directory"},
        declare_token_file_option(token_file),
        {"--routing", &routing, "MODE",
-        "Paths between workers: auto (default), direct, grid, double-grid or relay-grid"},
+        "Paths between workers: auto (default), direct, grid or cube"},
        {"--checkpoint-interval", &checkpoint_interval, "TIME",
         "Wall time between checkpoints; 0s: none (default: 12s, more if they are slow)"},
        {"--worker-timeout", &worker_timeout, "TIME",

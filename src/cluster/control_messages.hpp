@@ -164,7 +164,7 @@ struct WorkerProgress {
   double packing_seconds = 0.0;
   double socket_seconds = 0.0;  // CPU time of the network thread.
   double checkpoint_seconds = 0.0;
-  double steal_share = 0.0;  // Of the time since the epoch started.
+  double steal_share = 0.0;  // Of the last few seconds, whatever their epoch.
 };
 
 struct LeafResult {

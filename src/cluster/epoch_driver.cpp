@@ -19,9 +19,6 @@ constexpr std::uint32_t kMaxFruitlessEpochCount = 30;
 // to this share or less.
 constexpr double kRebalanceThreshold = 0.8;
 
-// An idle machine shows little steal time, so a contended one is remembered for a few checkpoints.
-constexpr double kStealDecay = 0.9;
-
 // Both ends of a failed link, and its neighbors, report within two keepalive intervals.
 constexpr int kLinkVerdictInKeepalives = 2;
 
@@ -116,7 +113,7 @@ void EpochDriver::handle_worker_loss(std::uint64_t worker_id) {
   if (entry == ranks_.end()) {
     return;
   }
-  if (is_running_ && entry->second < plan_.routing.get_participant_count()) {
+  if (is_running_ && entry->second < plan_.routing.owner_count) {
     end_epoch();
   }
   ranks_.erase(entry);
@@ -219,12 +216,9 @@ void EpochDriver::rebalance_leaves(Clock::time_point now) {
   for (std::uint32_t rank = 0; rank < speeds.size(); ++rank) {
     get_member(rank).measured_speed = speeds[rank];
   }
-  bool has_contended_relay = false;
-  for (std::uint32_t rank = 0; rank < plan_.members.size() && !speeds.empty(); ++rank) {
+  for (std::uint32_t rank = 0; rank < plan_.members.size(); ++rank) {
     WorkerRecord& member = get_member(rank);
-    member.steal_share = std::max(member.progress.steal_share, kStealDecay * member.steal_share);
-    has_contended_relay |= member.is_contended() && rank >= plan_.routing.owner_count &&
-                           rank < plan_.routing.get_participant_count();
+    member.description.steal_share = member.progress.steal_share;
   }
   if (checkpoints_until_rebalance_ != 0) {
     --checkpoints_until_rebalance_;
@@ -235,7 +229,7 @@ void EpochDriver::rebalance_leaves(Clock::time_point now) {
     return;
   }
   const double ratio = planner_.estimate_makespan(*plan) / planner_.estimate_makespan(plan_);
-  if (ratio <= kRebalanceThreshold || has_contended_relay) {
+  if (ratio <= kRebalanceThreshold) {
     log_event(fmt::format("changing roles: the slowest owner should need {:.0f}% of the time",
                           100 * ratio));
     checkpoints_until_rebalance_ = rebalance_backoff_;

@@ -5,107 +5,100 @@
 #include <utility>
 
 namespace spray::cluster {
+namespace {
 
-void Exchange::Collection::add_data(std::uint32_t sender, RoundData data) {
-  if (std::ranges::find(senders, sender) != senders.end()) {
-    return;
+std::shared_ptr<const Bytes> encode_hop(HopHeader header, RoundData& data) {
+  constexpr std::size_t kMaxFieldsSize = 16;  // Of a parcel or a RoundData, without their bytes.
+  std::size_t size = sizeof(header) + kMaxFieldsSize + data.summary.size();
+  for (const Parcel& parcel : data.parcels) {
+    size += kMaxFieldsSize + parcel.contents.size();
   }
-  senders.push_back(sender);
+  auto message = std::make_shared<Bytes>();
+  message->reserve(size);
+  ArchiveWriter{*message}(header, data);
+  return message;
+}
+
+}  // namespace
+
+void Exchange::Collection::add_data(std::uint32_t source, RoundData data) {
+  sources.push_back(source);
   summaries.push_back(std::move(data.summary));
   std::ranges::move(data.parcels, std::back_inserter(parcels));
 }
 
 Exchange::Exchange(Routing routing, std::uint32_t rank, ExchangeHandlers handlers)
-    : routing_(std::move(routing)), rank_(rank), handlers_(std::move(handlers)) {}
+    : routing_(std::move(routing)), rank_(rank), handlers_(std::move(handlers)) {
+  for (std::uint32_t hop = 0; hop < routing_.get_hop_count(); ++hop) {
+    hop_sources_.push_back(routing_.list_sources(rank_, hop));
+  }
+}
 
 void Exchange::submit_round(RoundData data) {
-  SPRAY_CHECK(rank_ < routing_.owner_count && submitted_count_ == delivered_count_);
-  const std::uint64_t round = submitted_count_++;
-  std::vector<std::vector<Parcel>> column_parcels(routing_.column_count);
-  for (Parcel& parcel : data.parcels) {
-    column_parcels[routing_.get_column(parcel.destination)].push_back(std::move(parcel));
+  SPRAY_CHECK(rank_ < routing_.owner_count && submitted_count_ == round_);
+  ++submitted_count_;
+  send_current_hop(std::move(data));
+  finish_complete_hops();
+}
+
+void Exchange::handle_message(ByteSpan message) {
+  HopHeader header;
+  ArchiveReader{message}(header);
+  SPRAY_CHECK(header.target == rank_ && header.source != rank_);
+  SPRAY_CHECK(header.hop < hop_sources_.size() &&
+              std::ranges::binary_search(hop_sources_[header.hop], header.source));
+  // A source can be one round ahead, but no more: its round needed this owner's summary.
+  SPRAY_CHECK(header.round <= submitted_count_);
+  const HopKey key{header.round, header.hop};
+  if (key < HopKey{round_, hop_} ||
+      std::ranges::count(collections_[key].sources, header.source) != 0) {
+    return;  // Another copy was faster.
   }
-  // Each owner starts at another column, so that no relay gets every first or every last message.
-  for (std::uint32_t offset = 1; offset <= routing_.column_count; ++offset) {
-    const std::uint32_t column = routing_.get_column(rank_ + offset);
-    const std::uint32_t cell = routing_.get_row(rank_) * routing_.column_count + column;
-    HopMessage message{round, cell, 0, {data.summary, std::move(column_parcels[column])}};
-    if (const std::uint32_t twin = cell + routing_.get_cell_count();
-        twin < routing_.relays.size()) {
-      send_hop(routing_.relays[twin], {round, twin, 0, message.data});
+  RoundData data;
+  deserialize_values(message, header, data);
+  for (const Parcel& parcel : data.parcels) {
+    SPRAY_CHECK(parcel.destination < routing_.owner_count);
+    for (std::uint32_t hop = 0; hop <= header.hop; ++hop) {
+      SPRAY_CHECK(routing_.get_digit(parcel.destination, hop) == routing_.get_digit(rank_, hop));
     }
-    send_hop(routing_.relays[cell], std::move(message));
   }
+  collections_[key].add_data(header.source, std::move(data));
+  finish_complete_hops();
 }
 
-void Exchange::handle_message(std::uint32_t source, ByteSpan message) {
-  HopMessage hop;
-  deserialize_values(message, hop);
-  SPRAY_CHECK(hop.cell < routing_.relays.size());
-  if (hop.is_from_relay != 0) {
-    collect_at_owner(source, std::move(hop));
-  } else {
-    collect_at_relay(source, std::move(hop));
+void Exchange::send_current_hop(RoundData data) {
+  const std::uint32_t radix = routing_.radices[hop_];
+  std::vector<std::vector<Parcel>> digit_parcels(radix);
+  for (Parcel& parcel : data.parcels) {
+    digit_parcels[routing_.get_digit(parcel.destination, hop_)].push_back(std::move(parcel));
   }
+  std::vector<HopMessage> messages;
+  // Each owner starts after its own digit, so that no target gets every first or last message.
+  for (std::uint32_t offset = 1; offset <= radix; ++offset) {
+    const std::uint32_t digit = (routing_.get_digit(rank_, hop_) + offset) % radix;
+    RoundData share{data.summary, std::move(digit_parcels[digit])};
+    const std::optional<std::uint32_t> target = routing_.find_target(rank_, hop_, digit);
+    if (target == rank_) {
+      collections_[{round_, hop_}].add_data(rank_, std::move(share));
+    } else if (target) {
+      messages.push_back({*target, encode_hop({round_, hop_, rank_, *target}, share)});
+    }
+  }
+  handlers_.send_messages(std::move(messages));
 }
 
-void Exchange::send_hop(std::uint32_t rank, HopMessage message) {
-  if (rank != rank_) {
-    handlers_.send_message(rank, serialize_values(message));
-  } else if (message.is_from_relay != 0) {
-    collect_at_owner(rank_, std::move(message));
-  } else {
-    collect_at_relay(rank_, std::move(message));
-  }
-}
-
-void Exchange::collect_at_relay(std::uint32_t source, HopMessage message) {
-  const std::uint32_t row = message.cell % routing_.get_cell_count() / routing_.column_count;
-  const std::uint32_t column = message.cell % routing_.column_count;
-  SPRAY_CHECK(routing_.relays[message.cell] == rank_);
-  SPRAY_CHECK(source < routing_.owner_count && routing_.get_row(source) == row);
-  for (const Parcel& parcel : message.data.parcels) {
-    SPRAY_CHECK(parcel.destination < routing_.owner_count &&
-                routing_.get_column(parcel.destination) == column);
-  }
-  const auto entry = relay_collections_.try_emplace({message.round, message.cell}).first;
-  entry->second.add_data(source, std::move(message.data));
-  if (entry->second.senders.size() < routing_.list_row_owners(row).size()) {
-    return;
-  }
-  Collection collection = std::move(relay_collections_.extract(entry).mapped());
-  const Bytes summary = handlers_.merge_summaries(collection.summaries);
-  const std::vector<std::uint32_t> owners = routing_.list_column_owners(column);
-  std::vector<std::vector<Parcel>> owner_parcels(owners.size());
-  for (Parcel& parcel : collection.parcels) {
-    owner_parcels[parcel.destination / routing_.column_count].push_back(std::move(parcel));
-  }
-  for (std::size_t offset = 1; offset <= owners.size(); ++offset) {
-    const std::size_t index = (row + offset) % owners.size();
-    send_hop(owners[index],
-             {message.round, message.cell, 1, {summary, std::move(owner_parcels[index])}});
-  }
-}
-
-void Exchange::collect_at_owner(std::uint32_t source, HopMessage message) {
-  SPRAY_CHECK(rank_ < routing_.owner_count && routing_.relays[message.cell] == source);
-  SPRAY_CHECK(message.cell % routing_.column_count == routing_.get_column(rank_));
-  // Another row can be one round ahead, but no more: its round needed this owner's summary.
-  SPRAY_CHECK(message.round <= submitted_count_);
-  if (message.round < delivered_count_) {
-    return;  // The cell's other relay was faster.
-  }
-  for (const Parcel& parcel : message.data.parcels) {
-    SPRAY_CHECK(parcel.destination == rank_);
-  }
-  const auto entry = owner_collections_.try_emplace(message.round).first;
-  entry->second.add_data(message.cell % routing_.get_cell_count(), std::move(message.data));
-  if (entry->second.senders.size() == routing_.get_row_count()) {
-    SPRAY_CHECK(message.round == delivered_count_ && delivered_count_ < submitted_count_);
-    ++delivered_count_;
-    Collection collection = std::move(owner_collections_.extract(entry).mapped());
-    handlers_.deliver_result(
-        {handlers_.merge_summaries(collection.summaries), std::move(collection.parcels)});
+void Exchange::finish_complete_hops() {
+  // A collection lacks this owner's own share until the hop before it is complete.
+  while (collections_[{round_, hop_}].sources.size() == hop_sources_[hop_].size()) {
+    Collection collection = std::move(collections_.extract({round_, hop_}).mapped());
+    RoundData data{handlers_.merge_summaries(collection.summaries), std::move(collection.parcels)};
+    if (++hop_ < routing_.get_hop_count()) {
+      send_current_hop(std::move(data));
+    } else {
+      hop_ = 0;
+      ++round_;
+      handlers_.deliver_result(std::move(data));
+    }
   }
 }
 

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <memory>
 #include <vector>
 
 #include "cluster/routing.hpp"
@@ -32,59 +33,62 @@ struct RoundData {
   }
 };
 
+// The first bytes of every message of an Exchange.
+struct HopHeader {
+  std::uint64_t round = 0;
+  std::uint64_t hop = 0;
+  std::uint32_t source = 0;  // Ranks of this hop's ends.
+  std::uint32_t target = 0;
+};
+
+struct HopMessage {
+  std::uint32_t target = 0;
+  std::shared_ptr<const Bytes> contents;
+};
+
 struct ExchangeHandlers {
-  std::function<void(std::uint32_t rank, Bytes message)> send_message;
+  // The messages of one hop. They may arrive in any order and more than once.
+  std::function<void(std::vector<HopMessage> messages)> send_messages;
   // Must be associative and commutative.
   std::function<Bytes(const std::vector<Bytes>& summaries)> merge_summaries;
   std::function<void(RoundData result)> deliver_result;
 };
 
-// One participant's part in the rounds of an epoch, without I/O. A round is an all-to-all of
-// parcels, an all-reduce of summaries and a barrier, in two hops: owner, relay, owner.
+// One owner's part in the rounds of an epoch, without I/O. A round is an all-to-all of parcels, an
+// all-reduce of summaries and a barrier, in the hops of a Routing.
 class Exchange {
  public:
   Exchange(Routing routing, std::uint32_t rank, ExchangeHandlers handlers);
 
-  // For an owner, first and then once after each result.
+  // Call first, and then once after each result.
   void submit_round(RoundData data);
 
-  // Throws RunError if `message` is malformed or not one that `source` may send now.
-  void handle_message(std::uint32_t source, ByteSpan message);
+  // Throws RunError if `message` is malformed or not one that its source may send now.
+  void handle_message(ByteSpan message);
 
  private:
-  struct HopMessage {
-    std::uint64_t round = 0;
-    std::uint32_t cell = 0;  // Index into Routing::relays.
-    std::uint8_t is_from_relay = 0;
-    RoundData data;
+  using HopKey = std::pair<std::uint64_t, std::uint64_t>;  // Round, hop.
 
-    template <typename Archive>
-    void visit_state(Archive& archive) {
-      archive(round, cell, is_from_relay, data);
-    }
-  };
-
-  // The messages of one round that have reached a relay cell or an owner.
+  // The messages of one hop that have arrived.
   struct Collection {
-    std::vector<std::uint32_t> senders;
+    std::vector<std::uint32_t> sources;
     std::vector<Bytes> summaries;
     std::vector<Parcel> parcels;
 
-    // Ignores a second copy from `sender`.
-    void add_data(std::uint32_t sender, RoundData data);
+    void add_data(std::uint32_t source, RoundData data);
   };
 
-  void send_hop(std::uint32_t rank, HopMessage message);
-  void collect_at_relay(std::uint32_t source, HopMessage message);
-  void collect_at_owner(std::uint32_t source, HopMessage message);
+  void send_current_hop(RoundData data);
+  void finish_complete_hops();
 
   Routing routing_;
   std::uint32_t rank_;
   ExchangeHandlers handlers_;
+  std::vector<std::vector<std::uint32_t>> hop_sources_;
   std::uint64_t submitted_count_ = 0;
-  std::uint64_t delivered_count_ = 0;
-  std::map<std::pair<std::uint64_t, std::uint32_t>, Collection> relay_collections_;
-  std::map<std::uint64_t, Collection> owner_collections_;
+  std::uint64_t round_ = 0;  // With hop_, the first hop that is not complete.
+  std::uint32_t hop_ = 0;
+  std::map<HopKey, Collection> collections_;
 };
 
 }  // namespace spray::cluster

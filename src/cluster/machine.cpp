@@ -7,8 +7,11 @@
 #include <array>
 #include <chrono>
 #include <climits>
+#include <cmath>
 #include <fstream>
 #include <string>
+#include <thread>
+#include <utility>
 #include <vector>
 
 #include "base/hash.hpp"
@@ -65,6 +68,40 @@ double get_steal_seconds() {
     file >> tick_count;
   }
   return tick_count / static_cast<double>(sysconf(_SC_CLK_TCK) * sysconf(_SC_NPROCESSORS_ONLN));
+}
+
+void StealMeter::run_probe(std::chrono::milliseconds duration) {
+  using std::chrono::steady_clock;
+  constexpr std::chrono::microseconds kWorkDuration{200};
+  constexpr std::chrono::microseconds kSleepDuration{800};
+  if (get_steal_seconds() == 0.0) {
+    return;
+  }
+  end_interval(0.0);
+  for (const auto end_time = steady_clock::now() + duration; steady_clock::now() < end_time;) {
+    for (const auto work_end = steady_clock::now() + kWorkDuration;
+         steady_clock::now() < work_end;) {
+    }
+    std::this_thread::sleep_for(kSleepDuration);
+  }
+  end_interval(1.0);
+}
+
+void StealMeter::end_interval(double weight) {
+  constexpr double kDecaySeconds = 8.0;
+  const std::lock_guard lock(mutex_);
+  const auto start_time = std::exchange(sample_time_, std::chrono::steady_clock::now());
+  const double start_steal_seconds = std::exchange(sample_steal_seconds_, get_steal_seconds());
+  const double seconds = std::chrono::duration<double>(sample_time_ - start_time).count();
+  const double decay = std::exp(-seconds / kDecaySeconds);
+  observed_seconds_ = decay * observed_seconds_ + weight * seconds;
+  steal_seconds_ =
+      decay * steal_seconds_ + weight * std::max(0.0, sample_steal_seconds_ - start_steal_seconds);
+}
+
+double StealMeter::get_share() const {
+  const std::lock_guard lock(mutex_);
+  return observed_seconds_ == 0.0 ? 0.0 : std::min(1.0, steal_seconds_ / observed_seconds_);
 }
 
 }  // namespace spray::cluster

@@ -13,8 +13,6 @@
 namespace spray::cluster {
 
 struct WorkerRecord {
-  static constexpr double kMaxStealShare = 0.07;
-
   WorkerDescription description;
   std::uint32_t number = 0;  // In the order of first joins.
   ChannelPointer channel;    // Null while the worker is lost.
@@ -24,11 +22,7 @@ struct WorkerRecord {
   WorkerProgress progress;
   // As an owner, relative to the median worker. It replaces the benchmark's speed.
   std::optional<double> measured_speed;
-  double steal_share = 0.0;  // The decaying maximum over the checkpoints.
 
-  // A hypervisor withholds a contended machine's core for tens of milliseconds at a time, which
-  // stalls every owner: far worse than the share of time suggests.
-  [[nodiscard]] bool is_contended() const { return steal_share > kMaxStealShare; }
   [[nodiscard]] std::string format_name() const;
 };
 

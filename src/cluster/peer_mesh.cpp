@@ -7,6 +7,9 @@ namespace {
 
 constexpr Milliseconds kMinRetryDelay{5};
 
+// Several round trips of a data center's network, with both ends' cores busy.
+constexpr Milliseconds kStallTimeout{12};
+
 }  // namespace
 
 PeerMesh::PeerMesh(Network& network, std::shared_ptr<const Plan> plan, std::uint32_t rank,
@@ -15,16 +18,13 @@ PeerMesh::PeerMesh(Network& network, std::shared_ptr<const Plan> plan, std::uint
       plan_(std::move(plan)),
       rank_(rank),
       handlers_(std::move(handlers)),
+      router_(plan_->routing, rank,
+              {std::bind_front(&PeerMesh::send_on_link, this),
+               std::bind_front(&PeerMesh::is_link_stalled, this),
+               std::bind_front(&PeerMesh::schedule_check, this)}),
       exchange_(plan_->routing, rank,
-                {[this](std::uint32_t peer, Bytes message) {
-                   Link& link = links_.at(peer);
-                   if (link.is_established) {
-                     link.channel->send_message(std::move(message));
-                   } else {
-                     link.queued_messages.push_back(std::move(message));
-                   }
-                 },
-                 handlers_.merge_summaries, handlers_.deliver_result}) {
+                {std::bind_front(&DetourRouter::send_messages, &router_), handlers_.merge_summaries,
+                 handlers_.deliver_result}) {
   for (const std::uint32_t peer : plan_->routing.list_neighbors(rank)) {
     links_.try_emplace(peer);
   }
@@ -78,16 +78,42 @@ void PeerMesh::accept_link(const ChannelPointer& channel, const OpenLink& reques
 void PeerMesh::establish_link(std::uint32_t peer) {
   Link& link = links_.at(peer);
   link.is_established = true;
+  link.channel->track_acknowledgements();
   link.channel->set_handlers(
-      {[self = shared_from_this(), peer](const Bytes& message) {
-         self->exchange_.handle_message(peer, message);
+      {[self = shared_from_this(), peer](Bytes message) {
+         if (const auto own_message =
+                 self->router_.route_inbound_message(peer, std::move(message))) {
+           self->exchange_.handle_message(*own_message);
+         }
        },
        [self = shared_from_this(), peer](CloseReason, const std::string& description) {
          self->handlers_.report_link_failure(peer, description);
        }});
-  for (Bytes& message : std::exchange(link.queued_messages, {})) {
-    link.channel->send_message(std::move(message));
+  for (auto& message : std::exchange(link.queued_messages, {})) {
+    link.channel->send_shared_message(std::move(message));
   }
+}
+
+void PeerMesh::send_on_link(std::uint32_t peer, std::shared_ptr<const Bytes> message) {
+  Link& link = links_.at(peer);
+  if (link.is_established) {
+    link.channel->send_shared_message(std::move(message));
+  } else {
+    link.queued_messages.push_back(std::move(message));
+  }
+}
+
+bool PeerMesh::is_link_stalled(std::uint32_t peer) {
+  const Link& link = links_.at(peer);
+  return !link.is_established || link.channel->get_unacknowledged_age() >= kStallTimeout;
+}
+
+void PeerMesh::schedule_check(std::function<void()> check) {
+  network_.schedule_task(kStallTimeout, [self = shared_from_this(), check = std::move(check)] {
+    if (!self->is_closed_) {
+      check();
+    }
+  });
 }
 
 void PeerMesh::close_links() {

@@ -21,11 +21,12 @@ struct WorkerDescription {
   std::uint32_t thread_count = 1;
   std::uint64_t memory_size = 0;  // Available on its machine before it owned leaves.
   double thread_speed = 0.0;      // 0, the slowest, on the coordinator's machine.
+  double steal_share = 0.0;       // See StealMeter. The coordinator updates it from the reports.
 
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(id, machine_id, storage_id, address, process_id, thread_count, memory_size,
-            thread_speed);
+            thread_speed, steal_share);
   }
 };
 
@@ -60,7 +61,7 @@ struct PlanMember {
 struct Plan {
   std::uint64_t epoch = 0;  // Drawn at random, so unique across runs and coordinators.
   std::uint64_t run_id = 0;
-  std::vector<PlanMember> members;  // By rank: owners, then relays, then spares.
+  std::vector<PlanMember> members;  // By rank: owners, then spares.
   Routing routing;
   std::vector<std::uint32_t> leaf_owners;  // Ranks, by leaf.
   Checkpoint checkpoint;

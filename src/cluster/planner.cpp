@@ -22,7 +22,12 @@ constexpr double kMaxRelativeSpeed = 1.35;
 constexpr double kMinMeasuredSpeed = 0.1;
 constexpr double kMaxMeasuredSpeed = 1.6;
 
-constexpr double kContendedSpeedFactor = 0.3;
+// A contended machine waits for its core at every message, so it delays the rounds by far more than
+// its steal share: 40% cost as much as a core of less than half the speed.
+constexpr double kSlowdownPerStealShare = 4.0;
+
+// The coordinator's machine also handles every worker's reports.
+constexpr double kCoordinatorSlowdownPerWorker = 0.002;
 
 // Once owners are measured, the benchmark has to promise clearly more for a spare to replace one.
 constexpr double kUnmeasuredSpeedFactor = 0.85;
@@ -59,27 +64,21 @@ std::vector<std::uint32_t> keep_positions(std::vector<std::uint32_t> workers,
 
 // Returns worker indices by rank, and the number of owners among them.
 std::pair<std::vector<std::uint32_t>, std::uint32_t> rank_workers(
-    const std::vector<const WorkerRecord*>& workers, const Assignment& assignment,
+    std::size_t worker_count, const Assignment& assignment,
     std::span<const std::uint32_t> previous_order, std::uint32_t previous_owner_count) {
-  std::vector<bool> owns_leaves(workers.size());
+  std::vector<bool> owns_leaves(worker_count);
   for (const std::uint32_t worker : assignment.leaf_workers) {
     owns_leaves[worker] = true;
   }
   std::vector<std::uint32_t> owners;
   std::vector<std::uint32_t> others;
-  for (std::uint32_t worker = 0; worker < workers.size(); ++worker) {
+  for (std::uint32_t worker = 0; worker < worker_count; ++worker) {
     (owns_leaves[worker] ? owners : others).push_back(worker);
   }
-  // The slowest workers become spares rather than relays.
-  std::ranges::stable_sort(others, std::greater{}, [&](std::uint32_t worker) {
-    return workers[worker]->description.thread_speed;
-  });
   std::vector<std::uint32_t> order =
       keep_positions(owners, previous_order.first(previous_owner_count));
   std::ranges::copy(keep_positions(others, previous_order.subspan(previous_owner_count)),
                     std::back_inserter(order));
-  std::stable_partition(order.begin() + std::ssize(owners), order.end(),
-                        [&](std::uint32_t worker) { return !workers[worker]->is_contended(); });
   return {order, static_cast<std::uint32_t>(owners.size())};
 }
 
@@ -134,14 +133,11 @@ std::optional<Plan> Planner::propose_plan_for(const Workers& workers, const Chec
   }
 
   const auto [order, owner_count] =
-      rank_workers(workers, *assignment, previous_order, previous_plan.routing.owner_count);
+      rank_workers(workers.size(), *assignment, previous_order, previous_plan.routing.owner_count);
   Plan plan;
   plan.epoch = generate_id();
   plan.run_id = run_id_;
-  const auto relay_limit = std::count_if(order.begin() + owner_count, order.end(), [&](auto index) {
-    return !workers[index]->is_contended();
-  });
-  plan.routing = plan_routing(owner_count, static_cast<std::uint32_t>(relay_limit), routing_mode_);
+  plan.routing = plan_routing(owner_count, routing_mode_);
   std::vector<std::uint32_t> ranks(workers.size());
   for (const std::uint32_t index : order) {
     ranks[index] = static_cast<std::uint32_t>(plan.members.size());
@@ -183,8 +179,12 @@ std::vector<WorkerCapacity> Planner::compute_capacities(const Workers& workers) 
     const double benchmark_speed =
         std::clamp(description.thread_speed / median_speed, kMinRelativeSpeed, kMaxRelativeSpeed) *
         (has_measurements ? kUnmeasuredSpeedFactor : 1.0);
-    const double speed = worker->measured_speed.value_or(benchmark_speed) *
-                         (worker->is_contended() ? kContendedSpeedFactor : 1.0);
+    const double slowdown =
+        1.0 + kSlowdownPerStealShare * description.steal_share +
+        (description.thread_speed == 0.0
+             ? kCoordinatorSlowdownPerWorker * static_cast<double>(workers.size())
+             : 0.0);
+    const double speed = worker->measured_speed.value_or(benchmark_speed) / slowdown;
     capacities.push_back({is_uniform ? 1.0 : speed, description.thread_count,
                           memory_size - std::min(memory_size, reserved_size)});
   }

@@ -1,7 +1,6 @@
 #include "cluster/routing.hpp"
 
 #include <algorithm>
-#include <numeric>
 #include <set>
 
 #include "base/error.hpp"
@@ -9,101 +8,115 @@
 namespace spray::cluster {
 namespace {
 
-// Up to this count, sending every byte twice costs more than the messages that a grid saves.
-// See journal/cluster-routing.md.
+constexpr std::uint32_t kMaxHopCount = 3;
+
+// Up to these counts, one more hop costs more than the messages that it saves. See
+// journal/cluster-routing.md.
 constexpr std::uint32_t kMaxDirectOwnerCount = 24;
+constexpr std::uint32_t kMaxGridOwnerCount = 196;
 
-// Above this count, most rounds have a message that stalls for longer than sending twice takes.
-constexpr std::uint32_t kMaxSingleGridOwnerCount = 128;
-
-std::uint32_t compute_floor_square_root(std::uint32_t value) {
-  std::uint32_t root = 0;
-  while ((root + 1) * (root + 1) <= value) {
-    ++root;
+std::uint32_t choose_hop_count(std::uint32_t owner_count, RoutingMode mode) {
+  if (mode == RoutingMode::kAuto) {
+    return owner_count <= kMaxDirectOwnerCount ? 1 : (owner_count <= kMaxGridOwnerCount ? 2 : 3);
   }
-  return root;
+  return mode == RoutingMode::kDirect ? 1 : (mode == RoutingMode::kGrid ? 2 : 3);
+}
+
+std::uint32_t compute_ceiling_root(std::uint32_t value, std::uint32_t degree) {
+  for (std::uint32_t root = 1;; ++root) {
+    std::uint64_t power = 1;
+    for (std::uint32_t index = 0; index < degree; ++index) {
+      power *= root;
+    }
+    if (power >= value) {
+      return root;
+    }
+  }
 }
 
 }  // namespace
 
-std::uint32_t Routing::get_participant_count() const {
-  return std::max(owner_count, std::ranges::max(relays) + 1);
-}
-
-std::vector<std::uint32_t> Routing::list_row_owners(std::uint32_t row) const {
-  std::vector<std::uint32_t> owners(std::min(row_size, owner_count - row * row_size));
-  std::iota(owners.begin(), owners.end(), row * row_size);
-  return owners;
-}
-
-std::vector<std::uint32_t> Routing::list_column_owners(std::uint32_t column) const {
-  std::vector<std::uint32_t> owners;
-  for (std::uint32_t owner = column; owner < owner_count; owner += column_count) {
-    owners.push_back(owner);
+std::uint32_t Routing::get_stride(std::uint32_t hop) const {
+  std::uint32_t stride = 1;
+  for (std::uint32_t index = 0; index < hop; ++index) {
+    stride *= radices[index];
   }
-  return owners;
+  return stride;
+}
+
+std::optional<std::uint32_t> Routing::find_target(std::uint32_t rank, std::uint32_t hop,
+                                                  std::uint32_t digit) const {
+  const std::uint32_t stride = get_stride(hop);
+  const std::uint32_t own_digit = get_digit(rank, hop);
+  const std::uint32_t target = rank - own_digit * stride + digit * stride;
+  if (target < owner_count) {
+    return target;
+  }
+  const std::uint32_t last_hop = get_hop_count() - 1;
+  if (hop == last_hop) {
+    return std::nullopt;
+  }
+  // Each sender picks another substitute, which spreads the missing rank's load.
+  const std::uint32_t top_stride = get_stride(last_hop);
+  return target % top_stride + (target + own_digit) % (radices[last_hop] - 1) * top_stride;
+}
+
+std::vector<std::uint32_t> Routing::list_sources(std::uint32_t rank, std::uint32_t hop) const {
+  const std::uint32_t digit = get_digit(rank, hop);
+  std::vector<std::uint32_t> sources;
+  for (std::uint32_t source = 0; source < owner_count; ++source) {
+    if (find_target(source, hop, digit) == rank) {
+      sources.push_back(source);
+    }
+  }
+  return sources;
 }
 
 std::vector<std::uint32_t> Routing::list_neighbors(std::uint32_t rank) const {
+  if (rank >= owner_count) {
+    return {};
+  }
   std::set<std::uint32_t> neighbors;
-  for (std::uint32_t index = 0; index < relays.size(); ++index) {
-    const std::uint32_t row = index % get_cell_count() / column_count;
-    const std::uint32_t column = index % column_count;
-    if (relays[index] == rank) {
-      for (const auto& owners : {list_row_owners(row), list_column_owners(column)}) {
-        neighbors.insert(owners.begin(), owners.end());
-      }
-    } else if (rank < owner_count && (get_row(rank) == row || get_column(rank) == column)) {
-      neighbors.insert(relays[index]);
+  for (std::uint32_t hop = 0; hop < get_hop_count(); ++hop) {
+    const std::vector<std::uint32_t> sources = list_sources(rank, hop);
+    neighbors.insert(sources.begin(), sources.end());
+    for (std::uint32_t digit = 0; digit < radices[hop]; ++digit) {
+      neighbors.insert(find_target(rank, hop, digit).value_or(rank));
     }
   }
   neighbors.erase(rank);
   return {neighbors.begin(), neighbors.end()};
 }
 
-void Routing::validate_shape(std::size_t participant_count) const {
-  SPRAY_CHECK(owner_count <= participant_count);
-  SPRAY_CHECK(row_size >= 1 && row_size <= owner_count);
-  SPRAY_CHECK(column_count >= 1 && column_count <= owner_count);
-  SPRAY_CHECK(relays.size() == get_cell_count() || relays.size() == 2 * get_cell_count());
-  SPRAY_CHECK(std::ranges::max(relays) < participant_count);
+bool Routing::share_line(std::uint32_t rank, std::uint32_t other_rank) const {
+  std::uint32_t difference_count = 0;
+  for (std::uint32_t hop = 0; hop < get_hop_count(); ++hop) {
+    difference_count += get_digit(rank, hop) != get_digit(other_rank, hop) ? 1 : 0;
+  }
+  return difference_count == 1;
 }
 
-Routing plan_routing(std::uint32_t owner_count, std::uint32_t spare_count, RoutingMode mode) {
-  const bool is_direct = mode == RoutingMode::kDirect ||
-                         (mode == RoutingMode::kAuto && owner_count <= kMaxDirectOwnerCount);
-  // A relay moves owner_count / relay_count times an owner's bytes, and computes nothing.
-  const bool has_dedicated_relays =
-      mode == RoutingMode::kRelayGrid && 2 * spare_count >= owner_count;
+void Routing::validate_shape(std::size_t member_count) const {
+  SPRAY_CHECK(owner_count >= 1 && owner_count <= member_count);
+  SPRAY_CHECK(!radices.empty() && radices.size() <= kMaxHopCount);
+  std::uint32_t remaining_count = owner_count;
+  for (std::uint32_t hop = 0; hop + 1 < get_hop_count(); ++hop) {
+    SPRAY_CHECK(radices[hop] >= 1 && radices[hop] < remaining_count);
+    remaining_count = (remaining_count + radices[hop] - 1) / radices[hop];
+  }
+  SPRAY_CHECK(radices.back() == remaining_count);
+}
+
+Routing plan_routing(std::uint32_t owner_count, RoutingMode mode) {
   Routing routing;
   routing.owner_count = owner_count;
-  if (has_dedicated_relays) {
-    const std::uint32_t relay_limit = std::min(spare_count, owner_count);
-    routing.column_count = compute_floor_square_root(relay_limit);
-    const std::uint32_t row_limit = relay_limit / routing.column_count;
-    routing.row_size = (owner_count + row_limit - 1) / row_limit;
-  } else {
-    routing.column_count = is_direct ? owner_count : compute_floor_square_root(owner_count - 1) + 1;
-    routing.row_size = routing.column_count;
-  }
-  routing.relays.resize(routing.get_cell_count());
-  std::iota(routing.relays.begin(), routing.relays.end(), has_dedicated_relays ? owner_count : 0);
-  if (!has_dedicated_relays) {
-    // The cells that a partial last row lacks go to owners of the same column, in different rows.
-    for (std::uint32_t cell = owner_count; cell < routing.relays.size(); ++cell) {
-      const std::uint32_t column = cell % routing.column_count;
-      routing.relays[cell] = column % (routing.get_row_count() - 1) * routing.row_size + column;
-    }
-  }
-  if (mode == RoutingMode::kDoubleGrid || mode == RoutingMode::kRelayGrid ||
-      (mode == RoutingMode::kAuto && owner_count > kMaxSingleGridOwnerCount)) {
-    // The diagonal neighbor's relay shares no connection with the cell's first path.
-    for (std::uint32_t cell = 0; cell < routing.get_cell_count(); ++cell) {
-      const std::uint32_t row = (cell / routing.column_count + 1) % routing.get_row_count();
-      const std::uint32_t column = (cell + 1) % routing.column_count;
-      routing.relays.push_back(routing.relays[row * routing.column_count + column]);
-    }
-  }
+  std::uint32_t remaining_count = owner_count;
+  std::uint32_t degree = choose_hop_count(owner_count, mode);
+  do {
+    const std::uint32_t radix = compute_ceiling_root(remaining_count, degree--);
+    routing.radices.push_back(radix);
+    remaining_count = (remaining_count + radix - 1) / radix;
+  } while (remaining_count > 1);
   return routing;
 }
 

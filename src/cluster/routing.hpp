@@ -1,53 +1,59 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 namespace spray::cluster {
 
-// kRelayGrid is a double grid whose relays own no leaves. It halves the owners' socket work, which
-// made 64 owners 15% faster. kAuto never picks it, because its one-way connections stalled more
-// often among 1,000 virtual machines. Try it on a quiet network. See journal/cluster-routing.md.
-enum class RoutingMode : std::uint8_t { kAuto, kDirect, kGrid, kDoubleGrid, kRelayGrid };
+enum class RoutingMode : std::uint8_t { kAuto, kDirect, kGrid, kCube };
 
-// The paths of one window's all-to-all exchange. The participants of an epoch are numbered from 0:
-// first the owners of leaves, then the workers that only relay.
+// The paths of one window's all-to-all exchange among the owners, which are ranks from 0.
 //
-// Owners are laid out in rows of `row_size`, and belong to column (rank mod `column_count`). A
-// packet goes from its source to the relay of (source's row, destination's column), then to its
-// destination. Direct routing is the grid of one row, in which every owner relays for itself.
+// A rank is a mixed-radix number with one digit for each hop, the lowest first. In hop h a parcel
+// moves to the rank that has its destination's digit h, so an owner talks only to the ranks that
+// differ from it in one digit: its lines. Direct routing has one digit, a grid two, a cube three.
 //
-// In a double grid each cell has two relays. Both get every packet and the destination takes the
-// first copy, so a stalled connection or relay delays no round.
+// The ranks with the highest top digit may be incomplete. A parcel that needs one of the missing
+// ranks goes to a rank with the same lower digits instead.
 struct Routing {
   std::uint32_t owner_count = 0;
-  std::uint32_t row_size = 0;
-  std::uint32_t column_count = 0;
-  std::vector<std::uint32_t> relays;  // Ranks, row by row; then again for the second relays.
+  std::vector<std::uint32_t> radices;  // By hop.
 
-  [[nodiscard]] std::uint32_t get_row_count() const {
-    return (owner_count + row_size - 1) / row_size;
+  [[nodiscard]] std::uint32_t get_hop_count() const {
+    return static_cast<std::uint32_t>(radices.size());
   }
-  [[nodiscard]] std::uint32_t get_row(std::uint32_t owner) const { return owner / row_size; }
-  [[nodiscard]] std::uint32_t get_column(std::uint32_t owner) const { return owner % column_count; }
-  [[nodiscard]] std::uint32_t get_cell_count() const { return get_row_count() * column_count; }
-  [[nodiscard]] std::uint32_t get_participant_count() const;
-  [[nodiscard]] std::vector<std::uint32_t> list_row_owners(std::uint32_t row) const;
-  [[nodiscard]] std::vector<std::uint32_t> list_column_owners(std::uint32_t column) const;
+  [[nodiscard]] std::uint32_t get_digit(std::uint32_t rank, std::uint32_t hop) const {
+    return rank / get_stride(hop) % radices[hop];
+  }
 
-  // The other participants that `rank` sends to or receives from, in ascending order.
+  // Where `rank` sends, in `hop`, the parcels whose destinations have `digit`. May be `rank`
+  // itself. Returns nothing if no such parcel can exist.
+  [[nodiscard]] std::optional<std::uint32_t> find_target(std::uint32_t rank, std::uint32_t hop,
+                                                         std::uint32_t digit) const;
+
+  // The ranks that send to `rank` in `hop`, itself included, in ascending order.
+  [[nodiscard]] std::vector<std::uint32_t> list_sources(std::uint32_t rank,
+                                                        std::uint32_t hop) const;
+
+  // The other ranks that `rank` sends to or receives from, in ascending order.
   [[nodiscard]] std::vector<std::uint32_t> list_neighbors(std::uint32_t rank) const;
 
-  // Throws RunError unless every accessor is safe for ranks below `participant_count`.
-  void validate_shape(std::size_t participant_count) const;
+  // Whether the ranks differ in exactly one digit. Such ranks are neighbors.
+  [[nodiscard]] bool share_line(std::uint32_t rank, std::uint32_t other_rank) const;
+
+  // Throws RunError unless every accessor is safe and `owner_count` is at most `member_count`.
+  void validate_shape(std::size_t member_count) const;
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(owner_count, row_size, column_count, relays);
+    archive(owner_count, radices);
   }
+
+ private:
+  [[nodiscard]] std::uint32_t get_stride(std::uint32_t hop) const;
 };
 
-// RoutingMode::kRelayGrid makes relays of up to `spare_count` workers, if there are enough.
-Routing plan_routing(std::uint32_t owner_count, std::uint32_t spare_count, RoutingMode mode);
+Routing plan_routing(std::uint32_t owner_count, RoutingMode mode);
 
 }  // namespace spray::cluster

@@ -1,6 +1,6 @@
 #include "cluster/status_report.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 
@@ -68,8 +68,6 @@ std::string format_worker_table(const Membership& membership, const Plan& plan) 
       owner_total.packing_seconds += progress.packing_seconds;
       owner_total.socket_seconds += progress.socket_seconds;
       owner_total.checkpoint_seconds += progress.checkpoint_seconds;
-    } else if (rank < plan.members.size() && rank < plan.routing.get_participant_count()) {
-      role = "relay";
     }
     text += fmt::format(
         "{:6} {:11} {:6} {} {:5.1f}% {:5.1f}s {:9.1f} {:9.1f} {:6.0f} {}, pid {}\n", worker->number,
@@ -87,15 +85,12 @@ std::string format_worker_table(const Membership& membership, const Plan& plan) 
 
 std::string describe_roles(const Plan& plan) {
   const Routing& routing = plan.routing;
-  const std::uint32_t participant_count = routing.get_participant_count();
-  const bool is_direct = routing.get_row_count() == 1 && participant_count == routing.owner_count;
   return fmt::format(
-      "{} owners, {} relays, {} spares, {}", routing.owner_count,
-      participant_count - routing.owner_count, plan.members.size() - participant_count,
-      is_direct ? "direct routing"
-                : fmt::format("{}grid routing ({} x {})",
-                              routing.relays.size() > routing.get_cell_count() ? "double-" : "",
-                              routing.get_row_count(), routing.column_count));
+      "{} owners, {} spares, {}", routing.owner_count, plan.members.size() - routing.owner_count,
+      routing.get_hop_count() == 1
+          ? "direct routing"
+          : fmt::format("{} routing ({})", routing.get_hop_count() == 2 ? "grid" : "cube",
+                        fmt::join(routing.radices, " x ")));
 }
 
 std::string format_status_report(std::string_view state, const RunDirectory& directory,

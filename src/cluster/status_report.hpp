@@ -8,7 +8,7 @@
 
 namespace spray::cluster {
 
-// "512 owners, 484 relays, 4 spares, grid routing (22 x 22)".
+// "512 owners, 4 spares, cube routing (8 x 8 x 8)".
 std::string describe_roles(const Plan& plan);
 
 // The text of `spray status`. `plan` is the current or last one, and has no members before the

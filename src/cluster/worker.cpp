@@ -14,6 +14,7 @@ namespace spray::cluster {
 namespace {
 
 constexpr Liveness kJoinLiveness{Milliseconds{1000}, Milliseconds{8000}};
+constexpr Milliseconds kJoinProbeDuration{1000};
 constexpr Milliseconds kMinJoinDelay{10};
 constexpr Milliseconds kMaxJoinDelay{1000};
 constexpr Milliseconds kLeaderReportInterval{200};  // Rank 0 feeds the progress bar.
@@ -47,6 +48,8 @@ class Worker {
     description_.memory_size = get_available_memory_size();
     if (!is_loopback_host(options.coordinator_address.host)) {
       description_.thread_speed = measure_thread_speed();
+      steal_meter_.run_probe(kJoinProbeDuration);
+      description_.steal_share = steal_meter_.get_share();
     }
     description_.address = network_.listen_at(choose_listen_address(options),
                                               [this](const ChannelPointer& channel, Bytes message) {
@@ -172,7 +175,7 @@ class Worker {
       tasks_.push_value([description] { throw RunError(description); });
     };
     epoch_ = std::make_unique<WorkerEpoch>(
-        WorkerServices{network_, images_, options_.thread_count, abort_worker,
+        WorkerServices{network_, images_, steal_meter_, options_.thread_count, abort_worker,
                        options_.hang_policy},
         coordinator_, scenario_, plan, static_cast<std::uint32_t>(member - plan->members.begin()));
     network_.post_task([this, mesh = epoch_->get_mesh()] { current_mesh_ = mesh; });
@@ -212,6 +215,7 @@ class Worker {
   TaskQueue tasks_;
   Network network_;
   ImageService images_;
+  StealMeter steal_meter_;
   WorkerDescription description_;
   std::weak_ptr<PeerMesh> current_mesh_;  // Used on the network thread only.
 

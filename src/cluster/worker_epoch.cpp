@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "cluster/machine.hpp"
-
 namespace spray::cluster {
 
 WorkerEpoch::WorkerEpoch(const WorkerServices& services, ChannelPointer coordinator,
@@ -15,8 +13,7 @@ WorkerEpoch::WorkerEpoch(const WorkerServices& services, ChannelPointer coordina
           [coordinator = std::move(coordinator), epoch = plan->epoch](const ReportBody& body) {
             coordinator->send_message(encode_message(body, epoch));
           }),
-      initial_socket_seconds_(services.network.get_cpu_seconds()),
-      initial_steal_seconds_(get_steal_seconds()) {
+      initial_socket_seconds_(services.network.get_cpu_seconds()) {
   // The mesh can outlive this object on the network thread, so its handlers do not refer to it.
   MeshHandlers handlers{
       merge_round_summaries,
@@ -34,7 +31,7 @@ WorkerEpoch::WorkerEpoch(const WorkerServices& services, ChannelPointer coordina
   context_->thread_count = services_.thread_count;
   context_->send_report = [this](ReportBody body) { send_report(std::move(body)); };
   context_->submit_round = [this](RoundData data) {
-    if (context_->plan->routing.get_participant_count() == 1) {  // Saves two thread wake-ups.
+    if (context_->plan->routing.owner_count == 1) {  // Saves two thread wake-ups.
       context_->round_results.push_value(std::move(data));
       return;
     }
@@ -57,6 +54,8 @@ WorkerEpoch::WorkerEpoch(const WorkerServices& services, ChannelPointer coordina
         std::jthread([this, scenario = std::move(scenario)](const std::stop_token& stop_token) {
           simulate_leaves(*scenario, stop_token);
         });
+  } else if (context_->plan->members[rank].machine_id != context_->plan->members[0].machine_id) {
+    probe_thread_ = std::jthread(std::bind_front(&WorkerEpoch::probe_machine, this));
   }
 }
 
@@ -74,6 +73,16 @@ void WorkerEpoch::simulate_leaves(const Scenario& scenario, const std::stop_toke
     services_.abort_worker(error.what());
   }
   has_simulation_ended_ = true;
+}
+
+void WorkerEpoch::probe_machine(const std::stop_token& stop_token) const {
+  constexpr Milliseconds kProbeDuration{100};
+  constexpr Milliseconds kProbeInterval{400};
+  Mailbox<bool> timer;
+  while (!stop_token.stop_requested()) {
+    services_.steal_meter.run_probe(kProbeDuration);
+    timer.wait_for_value(stop_token, Clock::now() + kProbeInterval);
+  }
 }
 
 void WorkerEpoch::start_watchdog() {
@@ -124,8 +133,10 @@ void WorkerEpoch::report_progress() {
 void WorkerEpoch::send_report(ReportBody body) {
   auto* const step = std::get_if<StepFinished>(&body);
   if (auto* progress = step != nullptr ? &step->progress : std::get_if<WorkerProgress>(&body)) {
-    progress->steal_share = (get_steal_seconds() - initial_steal_seconds_) /
-                            Seconds(Clock::now() - start_time_).count();
+    if (get_rank() < context_->plan->routing.owner_count) {
+      services_.steal_meter.add_sample();
+    }
+    progress->steal_share = services_.steal_meter.get_share();
     progress->peak_rss_size = get_peak_rss_size();
     progress->socket_seconds = services_.network.get_cpu_seconds() - initial_socket_seconds_;
   }

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <thread>
 
+#include "cluster/machine.hpp"
 #include "cluster/owner_loop.hpp"
 #include "cluster/peer_mesh.hpp"
 #include "cluster/watchdog.hpp"
@@ -16,13 +17,14 @@ namespace spray::cluster {
 struct WorkerServices {
   Network& network;
   ImageService& images;
+  StealMeter& steal_meter;
   std::uint32_t thread_count;
   // Ends this worker, on any thread, after an error that is not the simulation's own.
   std::function<void(const std::string& description)> abort_worker;
   const HangPolicy& hang_policy;
 };
 
-// One worker's role in one epoch: owner, relay or spare. Destruction stops it.
+// One worker's role in one epoch: owner or spare. Destruction stops it.
 class WorkerEpoch {
  public:
   WorkerEpoch(const WorkerServices& services, ChannelPointer coordinator,
@@ -43,6 +45,7 @@ class WorkerEpoch {
 
  private:
   void simulate_leaves(const Scenario& scenario, const std::stop_token& stop_token);
+  void probe_machine(const std::stop_token& stop_token) const;
   void start_watchdog();
   ThreadActivity sample_activity();
   void send_report(ReportBody body);
@@ -53,13 +56,13 @@ class WorkerEpoch {
   std::shared_ptr<PeerMesh> mesh_;
   Clock::time_point start_time_ = Clock::now();
   double initial_socket_seconds_;
-  double initial_steal_seconds_;
   std::mutex progress_mutex_;
   WorkerProgress progress_;
   std::atomic<bool> is_stopping_ = false;
   std::atomic<bool> has_simulation_ended_ = false;
   std::optional<Watchdog> watchdog_;  // Outlives the simulation thread, so it guards the join too.
   std::jthread simulation_thread_;
+  std::jthread probe_thread_;  // Of a spare.
 };
 
 }  // namespace spray::cluster

@@ -29,10 +29,10 @@ class SlowWorkerLossTest(ClusterTestCase):
     def test_a_spare_takes_over_from_a_killed_local_worker(self) -> None:
         coordinator = self.start_spray(
             *("run", "job.toml", "--output=out", "--workers=7", "--threads=1"),
-            "--routing=relay-grid",
+            "--routing=grid",
             "--checkpoint-interval=100ms",
         )
-        coordinator.wait_for_log("4 owners, [1-3] relays")
+        coordinator.wait_for_log("4 owners, 3 spares, grid")
         coordinator.wait_for_log("checkpoint 1 at")
         owner = re.search(r"owner .* pid (\d+)", self.run_spray("status", "out"))
         assert owner is not None

@@ -7,6 +7,7 @@
 
 #include "cluster/batch_codec.hpp"
 #include "cluster/cluster_testing.hpp"
+#include "cluster/detour_router.hpp"
 #include "cluster/exchange.hpp"
 #include "cluster/frame.hpp"
 #include "cluster/peer_messages.hpp"
@@ -161,21 +162,26 @@ TEST_F(DecoderFuzzTest, MessagesDecodeOrAreRefused) {
 }
 
 TEST_F(DecoderFuzzTest, AnExchangeRefusesMessagesOutsideItsGrid) {
-  const Routing routing = plan_routing(7, 0, RoutingMode::kGrid);
+  const Routing routing = plan_routing(11, RoutingMode::kCube);
   std::vector<Bytes> corpus;
-  const ExchangeHandlers handlers{[&](std::uint32_t rank, const Bytes& message) {
-                                    if (rank == 1) {
-                                      corpus.push_back(message);
+  const ExchangeHandlers handlers{[&](const std::vector<HopMessage>& messages) {
+                                    for (const HopMessage& message : messages) {
+                                      corpus.push_back(*message.contents);
                                     }
                                   },
                                   [](const std::vector<Bytes>&) { return Bytes{}; },
                                   {}};
-  Exchange(routing, 0, handlers).submit_round({{}, {{1, make_bytes(3, 1)}, {4, {}}}});
-  EXPECT_LT(count_accepted_mutants(corpus,
-                                   [&](const Bytes& input) {
-                                     Exchange(routing, 1, handlers).handle_message(0, input);
-                                   }),
-            kMutantCount);
+  Exchange(routing, 0, handlers).submit_round({{}, {{1, make_bytes(3, 1)}, {4, {}}, {2, {}}}});
+  DetourRouter router(routing, 1,
+                      {[](auto, const auto&) {}, [](auto) { return false; }, [](const auto&) {}});
+  EXPECT_LT(
+      count_accepted_mutants(corpus,
+                             [&](const Bytes& input) {
+                               if (const auto message = router.route_inbound_message(0, input)) {
+                                 Exchange(routing, 1, handlers).handle_message(*message);
+                               }
+                             }),
+      kMutantCount);
 }
 
 }  // namespace

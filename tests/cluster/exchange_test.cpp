@@ -3,8 +3,10 @@
 #include <gmock/gmock.h>
 
 #include <deque>
+#include <set>
 
 #include "base/hash.hpp"
+#include "cluster/detour_router.hpp"
 
 namespace spray::cluster {
 namespace {
@@ -19,50 +21,68 @@ Bytes sum_summaries(const std::vector<Bytes>& summaries) {
   return serialize_values(sum);
 }
 
-// Every participant's Exchange, joined by links that keep their own order and no other.
+using RankPair = std::pair<std::uint32_t, std::uint32_t>;
+
+// Every owner's Exchange and DetourRouter. Messages and checks take effect in a random order.
 class ExchangeNetwork {
  public:
   static constexpr std::uint32_t kRoundCount = 3;
 
-  explicit ExchangeNetwork(const Routing& routing)
-      : routing_(routing), finished_round_counts_(routing.owner_count) {
-    for (std::uint32_t rank = 0; rank < routing.get_participant_count(); ++rank) {
-      const auto send_message = [this, rank, neighbors = routing.list_neighbors(rank)](
-                                    std::uint32_t peer, Bytes message) {
-        EXPECT_TRUE(std::ranges::binary_search(neighbors, peer));
-        links_[{rank, peer}].push_back(std::move(message));
-        pending_links_.emplace_back(rank, peer);
+  // `stalled_links` deliver nothing. `slow_links` look stalled, but deliver.
+  explicit ExchangeNetwork(const Routing& routing, std::set<RankPair> stalled_links = {},
+                           std::set<RankPair> slow_links = {})
+      : routing_(routing),
+        stalled_links_(std::move(stalled_links)),
+        slow_links_(std::move(slow_links)),
+        finished_round_counts_(routing.owner_count) {
+    for (std::uint32_t rank = 0; rank < routing.owner_count; ++rank) {
+      const auto is_link_stalled = [this, rank](std::uint32_t peer) {
+        return stalled_links_.contains({rank, peer}) || slow_links_.contains({rank, peer});
       };
-      const auto deliver_result = [this, rank](const RoundData& result) {
-        check_result(rank, result);
-        pending_links_.emplace_back(rank, rank);  // Stands for the owner's next round.
-      };
-      exchanges_.emplace_back(routing, rank,
-                              ExchangeHandlers{send_message, sum_summaries, deliver_result});
+      routers_.emplace_back(
+          routing, rank,
+          DetourHandlers{
+              std::bind_front(&ExchangeNetwork::send_on_link, this, rank), is_link_stalled,
+              [this](std::function<void()> check) { events_.push_back(std::move(check)); }});
+      exchanges_.emplace_back(
+          routing, rank,
+          ExchangeHandlers{std::bind_front(&DetourRouter::send_messages, &routers_.back()),
+                           sum_summaries, [this, rank](const RoundData& result) {
+                             check_result(rank, result);
+                             events_.emplace_back([this, rank] { submit_round(rank); });
+                           }});
+      neighbors_.push_back(routing.list_neighbors(rank));
+      events_.emplace_back([this, rank] { submit_round(rank); });
     }
   }
 
-  void run_rounds() {
-    for (std::uint32_t rank = 0; rank < routing_.owner_count; ++rank) {
-      pending_links_.emplace_back(rank, rank);
-    }
-    for (std::uint64_t draw = 0; !pending_links_.empty(); ++draw) {
-      std::swap(pending_links_[mix_bits(draw) % pending_links_.size()], pending_links_.back());
-      const auto [source, destination] = pending_links_.back();
-      pending_links_.pop_back();
-      if (source == destination) {
-        submit_round(source);
-        continue;
-      }
-      std::deque<Bytes>& link = links_[{source, destination}];
-      const Bytes message = std::move(link.front());
-      link.pop_front();
-      exchanges_[destination].handle_message(source, message);
+  // Returns the number of messages that were sent on links.
+  std::size_t run_rounds() {
+    for (std::uint64_t draw = 0; !events_.empty(); ++draw) {
+      std::swap(events_[mix_bits(draw) % events_.size()], events_.back());
+      const std::function<void()> event = std::move(events_.back());
+      events_.pop_back();
+      event();
     }
     EXPECT_THAT(finished_round_counts_, ::testing::Each(kRoundCount));
+    return message_count_;
   }
 
  private:
+  void send_on_link(std::uint32_t rank, std::uint32_t peer,
+                    const std::shared_ptr<const Bytes>& message) {
+    EXPECT_TRUE(std::ranges::binary_search(neighbors_[rank], peer));
+    EXPECT_TRUE(std::ranges::binary_search(neighbors_[peer], rank));
+    ++message_count_;
+    if (!stalled_links_.contains({rank, peer})) {
+      events_.emplace_back([this, rank, peer, message] {
+        if (const auto own_message = routers_[peer].route_inbound_message(rank, *message)) {
+          exchanges_[peer].handle_message(*own_message);
+        }
+      });
+    }
+  }
+
   void submit_round(std::uint32_t rank) {
     const std::uint32_t round = finished_round_counts_[rank];
     RoundData data{serialize_values(hash_values(round, rank)), {}};
@@ -92,39 +112,68 @@ class ExchangeNetwork {
   }
 
   Routing routing_;
+  std::set<RankPair> stalled_links_;
+  std::set<RankPair> slow_links_;
+  std::deque<DetourRouter> routers_;
   std::deque<Exchange> exchanges_;
-  std::map<std::pair<std::uint32_t, std::uint32_t>, std::deque<Bytes>> links_;
-  std::vector<std::pair<std::uint32_t, std::uint32_t>> pending_links_;
+  std::vector<std::vector<std::uint32_t>> neighbors_;
+  std::vector<std::function<void()>> events_;
   std::vector<std::uint32_t> finished_round_counts_;
+  std::size_t message_count_ = 0;
 };
 
+// Of a cube of 27 owners.
+constexpr std::size_t kCubeMessageCount = std::size_t{27} * 6 * ExchangeNetwork::kRoundCount;
+
 TEST(ExchangeTest, DeliversEveryParcelOnceInEveryLayout) {
-  for (std::uint32_t owner_count = 1; owner_count <= 21; ++owner_count) {
+  for (std::uint32_t owner_count = 1; owner_count <= 38; ++owner_count) {
     SCOPED_TRACE(owner_count);
-    ExchangeNetwork(plan_routing(owner_count, 0, RoutingMode::kDirect)).run_rounds();
-    for (const std::uint32_t spare_count : {0U, (owner_count + 1) / 2, 2 * owner_count}) {
-      for (const RoutingMode mode :
-           {RoutingMode::kGrid, RoutingMode::kDoubleGrid, RoutingMode::kRelayGrid}) {
-        ExchangeNetwork(plan_routing(owner_count, spare_count, mode)).run_rounds();
-      }
+    for (const RoutingMode mode : {RoutingMode::kDirect, RoutingMode::kGrid, RoutingMode::kCube}) {
+      ExchangeNetwork(plan_routing(owner_count, mode)).run_rounds();
     }
   }
 }
 
-TEST(RoutingTest, EveryWorkerCountHasAValidGridWithFewNeighbors) {
-  for (std::uint32_t owner_count = 1; owner_count <= 1000; ++owner_count) {
-    const std::uint32_t spare_count = 1000 - owner_count;
-    const Routing routing = plan_routing(owner_count, spare_count, RoutingMode::kGrid);
-    routing.validate_shape(1000);
-    const std::size_t neighbor_count = routing.list_neighbors(0).size();
-    EXPECT_LE(neighbor_count * neighbor_count, 9 * owner_count) << owner_count;
+TEST(DetourTest, SendsNoCopyWithoutAStall) {
+  EXPECT_EQ(ExchangeNetwork(plan_routing(27, RoutingMode::kCube)).run_rounds(), kCubeMessageCount);
+}
+
+TEST(DetourTest, RoundsFinishWhileAnyOneLinkIsStalled) {
+  for (const auto& [owner_count, mode] :
+       {std::pair{4U, RoutingMode::kDirect}, {9U, RoutingMode::kGrid}, {27U, RoutingMode::kCube}}) {
+    const Routing routing = plan_routing(owner_count, mode);
+    for (const std::uint32_t peer : routing.list_neighbors(1)) {
+      ExchangeNetwork(routing, {{1, peer}, {peer, 1}}).run_rounds();
+    }
   }
 }
 
-TEST(RoutingTest, SparesRelayForTheOwners) {
-  const Routing routing = plan_routing(512, 488, RoutingMode::kRelayGrid);
-  EXPECT_THAT(routing.relays, ::testing::Each(::testing::Ge(512)));
-  EXPECT_EQ(routing.get_participant_count(), 512 + 22 * 22);
+TEST(DetourTest, TheSecondCopyOfAMessageIsIgnored) {
+  const std::set<RankPair> slow_links{{0, 1}, {4, 7}, {13, 22}};
+  EXPECT_EQ(ExchangeNetwork(plan_routing(27, RoutingMode::kCube), {}, slow_links).run_rounds(),
+            kCubeMessageCount + 2 * slow_links.size() * ExchangeNetwork::kRoundCount);
+}
+
+TEST(DetourTest, ASlowOwnerNeitherSendsNorReceivesCopies) {
+  const Routing routing = plan_routing(27, RoutingMode::kCube);
+  std::set<RankPair> slow_links;
+  for (const std::uint32_t peer : routing.list_neighbors(13)) {
+    slow_links.insert({{13, peer}, {peer, 13}});
+  }
+  // Each of its 6 neighbors hands one copy a round to a third owner, which drops it.
+  EXPECT_EQ(ExchangeNetwork(routing, {}, slow_links).run_rounds(),
+            kCubeMessageCount + std::size_t{6} * ExchangeNetwork::kRoundCount);
+}
+
+TEST(RoutingTest, EveryOwnerCountHasAValidShapeWithFewNeighbors) {
+  for (std::uint32_t owner_count = 1; owner_count <= 1000; ++owner_count) {
+    const Routing routing = plan_routing(owner_count, RoutingMode::kAuto);
+    routing.validate_shape(1000);
+    for (const std::uint32_t rank : {0U, owner_count / 2, owner_count - 1}) {
+      EXPECT_LE(routing.list_neighbors(rank).size(), 40) << owner_count;
+    }
+  }
+  EXPECT_THAT(plan_routing(512, RoutingMode::kAuto).radices, ::testing::ElementsAre(8, 8, 8));
 }
 
 }  // namespace

@@ -15,6 +15,8 @@ class NullChannel final : public Channel {
   void send_shared_message(std::shared_ptr<const Bytes> /*message*/) override {}
   void set_liveness(const Liveness& /*liveness*/) override {}
   void set_handlers(ChannelHandlers /*handlers*/) override {}
+  void track_acknowledgements() override {}
+  [[nodiscard]] Clock::duration get_unacknowledged_age() override { return {}; }
   void close() override {}
   [[nodiscard]] std::string get_remote_host() const override { return {}; }
 };
@@ -130,12 +132,19 @@ TEST_F(PlannerTest, AContendedMachineBecomesASpare) {
     add_worker(id);
   }
   const Plan first_plan = make_plan();
-  membership.get_worker(2).steal_share = 0.2;
-  membership.get_worker(5).steal_share = 0.2;
+  membership.get_worker(2).description.steal_share = 0.2;
+  membership.get_worker(5).description.steal_share = 0.2;
   const Plan plan = make_plan(first_plan);
   EXPECT_THAT(list_leaf_owner_ids(plan), ElementsAre(1, 6, 3, 4));
-  EXPECT_THAT((std::array{plan.members[6].id, plan.members[7].id}),
-              ::testing::UnorderedElementsAre(2, 5));
+}
+
+TEST_F(PlannerTest, AFastWorkerTakesASecondLeafRatherThanAContendedOneItsFirst) {
+  for (const std::uint64_t id : {1, 2, 3, 4}) {
+    add_worker(id, id == 3 ? 130.0 : 100.0);
+  }
+  membership.get_worker(1).description.steal_share = 0.05;
+  membership.get_worker(2).description.steal_share = 0.3;
+  EXPECT_THAT(list_leaf_owner_ids(make_plan()), ::testing::UnorderedElementsAre(1, 3, 3, 4));
 }
 
 TEST_F(PlannerTest, QuarantinesTheCommonEndOfFailedLinksUnlessItsMemoryIsNeeded) {
