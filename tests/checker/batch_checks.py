@@ -10,6 +10,7 @@ from pathlib import Path
 from test_bed import Cluster, TestBed, Violation, wait_until
 
 WORKER_COUNT = 4
+MAX_RUN_COUNT = 20
 INTERRUPTED_STATUS = 3
 WORKER_TIMEOUT_SECONDS = 0.5
 CHECKPOINT_PATTERN = r"checkpoint \d+ at"
@@ -121,7 +122,8 @@ class BatchFaults:
         self.kill_coordinator()
 
 
-def check_batch_process_faults(bed: TestBed) -> Counter[str]:
+def check_batch_run(bed: TestBed, fired_counts: Counter[str]) -> Counter[str]:
+    """Fires the faults that `fired_counts` lacks, as far as the run lasts. Returns their counts."""
     scenario = SCENARIO.format(
         seed=bed.random.randrange(1 << 30), payload=bed.random.choice(("synthetic", "bytes"))
     )
@@ -135,6 +137,7 @@ def check_batch_process_faults(bed: TestBed) -> Counter[str]:
     actions += [faults.kill_coordinator, faults.inject_fault_and_kill_coordinator]
     actions += [faults.interrupt_coordinator]
     actions += [faults.cut_off_worker] if bed.has_filter else []
+    actions = [action for action in actions if action.__name__ not in fired_counts]
     counts: Counter[str] = Counter()
     for action in bed.random.sample(actions, len(actions)):
         cluster.wait_for_log(CHECKPOINT_PATTERN, bed.count_log_matches("spray", CHECKPOINT_PATTERN))
@@ -155,4 +158,20 @@ def check_batch_process_faults(bed: TestBed) -> Counter[str]:
     if expected_status > 1 or cluster.coordinator.returncode != expected_status:
         raise Violation(f"17: exit status {cluster.coordinator.returncode}, not {expected_status}")
     compare_results(results, bed.directory / "expected")
+    counts["missed_faults"] = len(actions) - counts.total()
     return counts
+
+
+def check_batch_process_faults(bed: TestBed) -> Counter[str]:
+    """A run can finish before the last fault, so further runs take the remaining ones."""
+    counts: Counter[str] = Counter()
+    for _ in range(MAX_RUN_COUNT):
+        run_counts = check_batch_run(bed, counts)
+        missed_count = run_counts.pop("missed_faults")
+        counts.update(run_counts, runs=1)
+        if missed_count == 0:
+            return counts
+        bed.stop_processes()
+        for name in "results", "expected":
+            shutil.rmtree(bed.directory / name)
+    raise Violation(f"{MAX_RUN_COUNT} runs finished too early for every fault to fire")
