@@ -73,6 +73,12 @@ std::uint64_t get_available_memory_size() {
   return size;
 }
 
+std::uint64_t get_peak_rss_size() {
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  return static_cast<std::uint64_t>(usage.ru_maxrss) * 1024;
+}
+
 void restart_with_huge_pages(char** arguments) {
   // Without the padding a thread's heap grows in steps that are smaller than a huge page.
   constexpr const char* kTunables = "glibc.malloc.hugetlb=1:glibc.malloc.top_pad=67108864";

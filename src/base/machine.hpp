@@ -11,6 +11,8 @@ std::uint32_t get_usable_core_count();
 // Bytes that the process can still allocate and touch without swapping.
 std::uint64_t get_available_memory_size();
 
+std::uint64_t get_peak_rss_size();
+
 // Restarts the program, once, with the C library's heap on transparent huge pages, which only an
 // environment variable can select. A large simulation touches far more pages than the TLB holds.
 // Returns if GLIBC_TUNABLES is set or the restart fails. Call first in main.

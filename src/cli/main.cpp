@@ -1,7 +1,10 @@
 #include <CLI/App.hpp>
 #include <CLI/Config.hpp>
 #include <CLI/Formatter.hpp>
+#include <cerrno>
+#include <cstdio>
 #include <iostream>
+#include <system_error>
 
 #include "base/error.hpp"
 #include "base/machine.hpp"
@@ -76,6 +79,13 @@ ExitStatus execute_command_line(int argument_count, char** arguments) {
   return ExitStatus::kBadInput;
 }
 
+// A reader that has closed its pipe, as `head` does, has all that it asked for.
+void flush_standard_output() {
+  if (std::fflush(stdout) != 0 && errno != EPIPE) {
+    throw std::system_error(errno, std::generic_category(), "cannot write to standard output");
+  }
+}
+
 int report_failure(std::string_view message, ExitStatus status) {
   std::cerr << "spray: " << message << '\n';
   return static_cast<int>(status);
@@ -89,7 +99,9 @@ int main(int argument_count, char** arguments) {
   using spray::cli::report_failure;
   spray::restart_with_huge_pages(arguments);
   try {
-    return static_cast<int>(spray::cli::execute_command_line(argument_count, arguments));
+    const ExitStatus status = spray::cli::execute_command_line(argument_count, arguments);
+    spray::cli::flush_standard_output();
+    return static_cast<int>(status);
   } catch (const spray::InputError& error) {
     return report_failure(error.what(), ExitStatus::kBadInput);
   } catch (const std::bad_alloc&) {

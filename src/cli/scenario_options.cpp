@@ -1,6 +1,8 @@
 #include "cli/scenario_options.hpp"
 
+#include "scenario/limits.hpp"
 #include "scenario/parser.hpp"
+#include "scenario/text.hpp"
 
 namespace spray::cli {
 
@@ -21,12 +23,16 @@ std::vector<Option> ScenarioOptions::declare_options(
   return options;
 }
 
-Scenario ScenarioOptions::load_scenario() const {
+std::string ScenarioOptions::read_scenario_text() const {
+  return read_text_file(path, kMaxScenarioFileSize);
+}
+
+Scenario ScenarioOptions::parse_scenario(std::string_view text) const {
   std::vector<std::string> assignments = overrides;
   if (seed) {
     assignments.push_back("seed=" + std::to_string(*seed));
   }
-  return spray::load_scenario(path, assignments);
+  return spray::parse_scenario(text, assignments, path);
 }
 
 }  // namespace spray::cli

@@ -20,7 +20,10 @@ struct ScenarioOptions {
   // Returns those options, followed by `command_options`.
   std::vector<Option> declare_options(std::initializer_list<Option> command_options);
 
-  [[nodiscard]] Scenario load_scenario() const;
+  [[nodiscard]] Scenario load_scenario() const { return parse_scenario(read_scenario_text()); }
+  // Its two halves, for a command that resolves one file several times.
+  [[nodiscard]] std::string read_scenario_text() const;
+  [[nodiscard]] Scenario parse_scenario(std::string_view text) const;
 
   std::filesystem::path path;
   std::vector<std::string> overrides;

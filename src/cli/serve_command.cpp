@@ -1,6 +1,9 @@
 #include <fmt/core.h>
+#include <unistd.h>
 
+#include <array>
 #include <cerrno>
+#include <climits>
 #include <cstdio>
 #include <cstdlib>
 #include <system_error>
@@ -58,7 +61,12 @@ class ServeCommand : public Command {
     options.make_client_service = [&] {
       return serve::make_gateway(model.topology, options.worker_timeout);
     };
-    options.announce_address = [](const cluster::Address& address) {
+    options.announce_address = [](cluster::Address address) {
+      std::array<char, HOST_NAME_MAX + 1> host_name{};
+      if (cluster::is_wildcard_host(address.host) &&
+          gethostname(host_name.data(), HOST_NAME_MAX) == 0) {
+        address.host = host_name.data();
+      }
       fmt::print("SPRAY_CLUSTER={}\n", cluster::format_address(address));
       static_cast<void>(std::fflush(stdout));
     };

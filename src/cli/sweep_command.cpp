@@ -43,7 +43,13 @@ class SweepCommand : public Command {
   }
 
   ExitStatus execute() override {
-    plan_ = plan_sweep(scenario_options_.overrides, seed_list_);
+    if (scenario_options_.seed && !seed_list_.empty()) {
+      throw InputError("--seed and --seeds exclude each other");
+    }
+    plan_ =
+        plan_sweep(scenario_options_.overrides,
+                   scenario_options_.seed ? std::to_string(*scenario_options_.seed) : seed_list_);
+    scenario_text_ = scenario_options_.read_scenario_text();
     const std::uint64_t run_memory_size = validate_points();
     interrupt_flag_ = &install_interrupt_handler();
     const report::OutputDirectory lock(output_directory_);
@@ -70,7 +76,7 @@ class SweepCommand : public Command {
     ScenarioOptions options = scenario_options_;
     options.overrides = plan_.points[point_index].overrides;
     options.seed = seed;
-    return options.load_scenario();
+    return options.parse_scenario(scenario_text_);
   }
 
   // Lists the runs, and returns the most memory that one of them needs.
@@ -168,6 +174,7 @@ class SweepCommand : public Command {
   }
 
   ScenarioOptions scenario_options_;
+  std::string scenario_text_;  // Read once: the file may be a pipe, or be edited meanwhile.
   std::string seed_list_;
   std::filesystem::path output_directory_;
   bool overwrites_ = false;

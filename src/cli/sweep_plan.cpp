@@ -56,6 +56,16 @@ std::vector<std::uint64_t> parse_seeds(std::string_view seed_list) {
   return seeds;
 }
 
+// The table would label the runs with values that they did not have.
+void check_not_swept(const SweepPlan& plan, std::string_view key, std::string_view option) {
+  for (const std::string& swept_key : plan.swept_keys) {
+    if (convert_to_lowercase(trim_whitespace(swept_key)) ==
+        convert_to_lowercase(trim_whitespace(key))) {
+      throw InputError(fmt::format("{} overrides the swept values of {}", option, swept_key));
+    }
+  }
+}
+
 }  // namespace
 
 SweepPlan plan_sweep(const std::vector<std::string>& assignments, std::string_view seed_list) {
@@ -66,9 +76,11 @@ SweepPlan plan_sweep(const std::vector<std::string>& assignments, std::string_vi
     const std::vector<std::string> values = split_values(assignment.substr(prefix.size()));
     check_run_count(plan.points.size() * values.size() *
                     std::max<std::size_t>(plan.seeds.size(), 1));
+    const std::string key = prefix.substr(0, prefix.size() - 1);
+    check_not_swept(plan, key, "a later --set");
     const bool is_swept = values.size() > 1;
     if (is_swept) {
-      plan.swept_keys.push_back(prefix.substr(0, prefix.size() - 1));
+      plan.swept_keys.push_back(key);
     }
     std::vector<SweepPoint> points;
     for (const SweepPoint& point : plan.points) {
@@ -81,6 +93,9 @@ SweepPlan plan_sweep(const std::vector<std::string>& assignments, std::string_vi
       }
     }
     plan.points = std::move(points);
+  }
+  if (!plan.seeds.empty()) {
+    check_not_swept(plan, "seed", "--seed or --seeds");
   }
   return plan;
 }

@@ -74,7 +74,8 @@ class TraceCommand : public Command {
   void check_output_path() const {
     std::error_code error;
     if (std::filesystem::exists(output_path_, error) &&
-        (!overwrites_ || !std::filesystem::is_regular_file(output_path_, error))) {
+        (!overwrites_ || !std::filesystem::is_regular_file(output_path_, error) ||
+         std::filesystem::equivalent(output_path_, scenario_options_.path, error))) {
       throw InputError(fmt::format("{} exists; choose another --output{}", output_path_.string(),
                                    overwrites_ ? "" : ", or add --overwrite"));
     }

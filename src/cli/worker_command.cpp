@@ -1,6 +1,7 @@
 #include <cstdlib>
 
 #include "cli/cluster_options.hpp"
+#include "cli/interrupt.hpp"
 #include "cli/scenario_options.hpp"
 #include "cluster/authentication.hpp"
 #include "cluster/process.hpp"
@@ -36,6 +37,7 @@ class WorkerCommand : public Command {
     options_.secret = cluster::load_secret(token_file_);
     options_.join_timeout =
         parse_wall_duration("--join-timeout", join_timeout_, options_.join_timeout);
+    ignore_closed_pipes();
     const cluster::WorkerRestarter restarter;
     options_.hang_policy = {[restarter](const std::string& description) {
                               restarter.restart_process(description);

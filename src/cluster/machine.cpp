@@ -1,6 +1,5 @@
 #include "cluster/machine.hpp"
 
-#include <sys/resource.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -50,12 +49,6 @@ double measure_thread_speed() {
   }
   std::ranges::sort(durations);
   return 1.0 / durations[kSampleCount / 2];
-}
-
-std::uint64_t get_peak_rss_size() {
-  rusage usage{};
-  getrusage(RUSAGE_SELF, &usage);
-  return static_cast<std::uint64_t>(usage.ru_maxrss) * 1024;
 }
 
 double get_steal_seconds() {

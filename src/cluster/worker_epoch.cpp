@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/machine.hpp"
+
 namespace spray::cluster {
 
 WorkerEpoch::WorkerEpoch(const WorkerServices& services, ChannelPointer coordinator,

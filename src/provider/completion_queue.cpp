@@ -46,7 +46,7 @@ CompletionQueue::CompletionQueue(Domain& domain, std::size_t entry_size, void* c
       .sreadfrom = wait_for_entries,
       .signal =
           [](fid_cq* handle) {
-            convert_handle(handle).is_signalled_ = true;
+            ++convert_handle(handle).signal_count_;
             return 0;
           },
       .strerror = describe_error<fid_cq>};
@@ -97,10 +97,17 @@ ssize_t CompletionQueue::wait_for_entries(fid_cq* handle, void* buffer, std::siz
                                           fi_addr_t* sources, const void* /*condition*/,
                                           int timeout_ms) {
   const auto start = std::chrono::steady_clock::now();
+  CompletionQueue& queue = convert_handle(handle);
+  const std::uint64_t old_signal_count = queue.delivered_signal_count_;
   while (true) {
     const ssize_t result = read_entries(handle, buffer, count, sources);
+    if (result == -FI_EAGAIN && queue.signal_count_ != old_signal_count) {
+      const auto lock = queue.domain_->lock_objects();  // Keeps the count from decreasing.
+      queue.delivered_signal_count_ = queue.signal_count_.load();
+      return result;
+    }
     const auto elapsed = std::chrono::steady_clock::now() - start;
-    if (result != -FI_EAGAIN || convert_handle(handle).is_signalled_.exchange(false) ||
+    if (result != -FI_EAGAIN ||
         (timeout_ms >= 0 && elapsed >= std::chrono::milliseconds{timeout_ms})) {
       return result;
     }

@@ -26,7 +26,9 @@ class CompletionQueue : public Object<CompletionQueue, fid_cq> {
   Reference<Domain> domain_;
   std::size_t entry_size_;
   CompletionList entries_;
-  std::atomic<bool> is_signalled_ = false;
+  // A signal ends every blocking read in progress, or else the next one.
+  std::atomic<std::uint64_t> signal_count_ = 0;
+  std::atomic<std::uint64_t> delivered_signal_count_ = 0;
 };
 
 // The provider has no wait object that an application could hold.

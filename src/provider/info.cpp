@@ -173,6 +173,10 @@ bool apply_hints(const fi_info& hints, fi_info& info) {
   if (info.domain_attr->mr_mode == 0) {
     info.caps &= ~kRmaCapabilities;
   }
+  // fi_mr(3): a provider never clears the modes from before version 1.5.
+  if (supported_modes == FI_MR_BASIC || supported_modes == FI_MR_SCALABLE) {
+    info.domain_attr->mr_mode = supported_modes;
+  }
   info.tx_attr->caps = info.caps & (FI_MSG | FI_SEND | FI_RMA | FI_WRITE);
   info.rx_attr->caps = info.caps & (FI_MSG | FI_RECV | FI_RMA | FI_REMOTE_WRITE);
   return is_subset(hints.caps, info.caps);

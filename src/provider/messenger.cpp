@@ -60,7 +60,8 @@ bool Messenger::post_receive(const Operation& operation) {
 
 bool Messenger::cancel_receive(void* context) {
   const auto receive = std::ranges::find(unmatched_receives_, context, &Operation::context);
-  if (receive == unmatched_receives_.end()) {
+  // fi_endpoint(3): an operation without a context cannot be canceled.
+  if (context == nullptr || receive == unmatched_receives_.end()) {
     return false;
   }
   fail_operation(context_.receive_completions, *receive, FI_ECANCELED, SPRAY_WRITE_OK);

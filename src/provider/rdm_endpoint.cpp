@@ -222,6 +222,9 @@ ssize_t RdmEndpoint::post_transmit(const fi_msg& message, const fi_rma_iov* targ
         (operation->is_injected ? kMaxInjectSize : SPRAY_MAX_WRITE_SIZE)) {
       return -FI_EMSGSIZE;
     }
+    if ((flags & kNoCompletion) != 0) {
+      operation->context = fid.context;  // fi_endpoint(3): an inject call's error carries this.
+    }
     operation->completion_flags = target == nullptr ? FI_MSG | FI_SEND : FI_RMA | FI_WRITE;
     if (target == nullptr
             ? messenger_->post_send(*name, *operation)

@@ -2,13 +2,13 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
-#include <sys/resource.h>
 
 #include <algorithm>
 #include <chrono>
 #include <optional>
 #include <utility>
 
+#include "base/machine.hpp"
 #include "metrics/write_rows.hpp"
 #include "report/html_report.hpp"
 #include "report/output_directory.hpp"
@@ -55,12 +55,6 @@ class RowFile {
   File file_;
   std::uint64_t committed_size_ = 0;
 };
-
-std::uint64_t measure_peak_rss_size() {
-  rusage usage{};
-  ::getrusage(RUSAGE_SELF, &usage);
-  return static_cast<std::uint64_t>(usage.ru_maxrss) * 1024;
-}
 
 }  // namespace
 
@@ -169,7 +163,7 @@ void OutputWriter::write_summary(RunStatus status, const RunCost& cost) {
 
   summary.cost.wall_seconds +=
       std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count();
-  summary.cost.peak_rss_size = std::max(cost.peak_rss_size, measure_peak_rss_size());
+  summary.cost.peak_rss_size = std::max(cost.peak_rss_size, get_peak_rss_size());
   replace_file(state.output_directory / kSummaryName, format_summary_json(summary));
   state.result_table = report::format_result_table(summary);
 }
@@ -184,8 +178,6 @@ std::uint64_t OutputWriter::get_failed_write_count() const {
   const metrics::WriteTotals writes = implementation_->results.sum_writes();
   return writes.get_write_count() - writes.get_ok_count();
 }
-
-std::uint64_t OutputWriter::get_digest() const { return implementation_->results.totals.digest; }
 
 std::string OutputWriter::format_result_table() const { return implementation_->result_table; }
 

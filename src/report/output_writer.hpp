@@ -45,7 +45,6 @@ class OutputWriter {
   [[nodiscard]] const RunResults& get_results() const;
   [[nodiscard]] std::uint32_t get_finished_step_count() const;
   [[nodiscard]] std::uint64_t get_failed_write_count() const;
-  [[nodiscard]] std::uint64_t get_digest() const;
   // The short table for a terminal. Requires write_summary.
   [[nodiscard]] std::string format_result_table() const;
 

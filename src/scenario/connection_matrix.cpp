@@ -42,6 +42,10 @@ class MatrixParser {
         parse_line(tokens);
       }
     }
+    if (writes_.empty() && !declared_connections_) {
+      reader_.set_line_number(1);
+      reader_.throw_error("the file has neither a Connections line nor a connection");
+    }
     check_count("connections", declared_connections_, writes_.size());
     check_count("triggers", declared_triggers_, triggers_.size());
     link_triggers();

@@ -1,8 +1,9 @@
 """spray init, check and sweep, and the help texts."""
 
 import re
+import subprocess
 
-from cli_testing import SCENARIO_DIRECTORY, CliTestCase
+from cli_testing import PROGRAM, SCENARIO_DIRECTORY, SMALL_SCENARIO, CliTestCase
 
 
 class HelpTest(CliTestCase):
@@ -85,11 +86,14 @@ class SweepTest(CliTestCase):
         for option, expected_message in [
             ("--set=fabric.planes=2,99", "planes = 99"),
             ("--seeds=5-1", "--seeds"),
+            ("--seeds=1-2 --seed=3", "exclude each other"),
+            ("--set=seed=1,2 --seeds=3", "overrides the swept values of seed"),
+            ("--set=fabric.hosts=4,5 --set=fabric.hosts=6", "overrides the swept values"),
             ("--seeds=0-18446744073709551615", "limit of 100000 runs"),
         ]:
             with self.subTest(option):
                 message = self.run_spray(
-                    "sweep", "job.toml", "--output=out", option, expected_status=2
+                    "sweep", "job.toml", "--output=out", *option.split(), expected_status=2
                 )
                 self.assertIn(expected_message, message)
                 self.assertFalse((self.directory / "out").exists())
@@ -99,6 +103,13 @@ class SweepTest(CliTestCase):
 
         self.run_spray("sweep", "job.toml", "--output=out", expected_status=2)
         self.assertEqual(self.read_rows("out/sweep.csv")[0]["status"], "ok")
+
+    def test_the_scenario_is_read_once(self) -> None:
+        command = [PROGRAM, "sweep", "/dev/stdin", "--output=out", "--seeds=1-2"]
+
+        subprocess.run(command, cwd=self.directory, input=SMALL_SCENARIO, text=True, check=True)
+
+        self.assertEqual([row["status"] for row in self.read_rows("out/sweep.csv")], ["ok"] * 2)
 
     def test_overwrite_leaves_no_run_of_a_larger_sweep(self) -> None:
         self.run_spray("sweep", "job.toml", "--output=out", "--seeds=1-3")

@@ -192,6 +192,23 @@ class RunTest(CliTestCase):
         self.assertEqual(len(self.read_rows("out/writes.csv")), len(summary["steps"]) * 16 * 7)
         self.assertEqual(summary["writes"]["csv_rows"], len(summary["steps"]) * 16 * 7)
 
+    def test_a_run_outlives_the_reader_of_its_output(self) -> None:
+        reader, writer = os.pipe()
+        os.close(reader)
+        self.addCleanup(os.close, writer)
+        command = [PROGRAM, "run", "job.toml", "--output=out", "--workers=1"]
+
+        subprocess.run(command, cwd=self.directory, stdout=writer, stderr=writer, check=True)
+
+        self.assertEqual(self.read_summary("out")["status"], "finished")
+
+    def test_output_to_a_full_disk_is_an_error(self) -> None:
+        command = [PROGRAM, "check", "job.toml", "--print-scenario"]
+        with open("/dev/full", "wb") as output:
+            result = subprocess.run(command, cwd=self.directory, stdout=output, check=False)
+
+        self.assertEqual(result.returncode, 3)
+
     def test_interrupt_saves_the_finished_steps(self) -> None:
         writes_path = self.directory / "out/writes.csv"
         with subprocess.Popen(ENDLESS_RUN, cwd=self.directory, stderr=subprocess.PIPE) as process:

@@ -89,6 +89,7 @@ class TraceTest(CliTestCase):
         self.write_file("kept.json", "text")
         for arguments, expected_text in [
             ((*CONNECTION, "--output=kept.json"), "--overwrite"),
+            ((*CONNECTION, "--output=lossy.toml", "--overwrite"), "lossy.toml exists"),
             ((*CONNECTION, "--output=missing/trace.json"), "missing/trace.json"),
             ((*CONNECTION, "--output=new.json", "--until=5"), "--until 5"),
             (("trace", "lossy.toml", "--src=0", "--dst=3", "--output=new.json"), "NIC 15"),

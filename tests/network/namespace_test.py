@@ -114,6 +114,22 @@ class ReceiverKillTest(NamespaceTestCase):
 
 
 @unittest.skipUnless(shutil.which("fi_pingpong"), "needs fi_pingpong, from libfabric-bin")
+class ServeAddressTest(NamespaceTestCase):
+    def test_a_wildcard_address_is_announced_as_the_host_name(self) -> None:
+        scenario = Path(__file__).resolve().parents[2] / "scenarios/serve.toml"
+        process = self.server.start_program(
+            *(PROGRAM, "serve", str(scenario), "--listen=0.0.0.0:7000", "--workers=1"),
+            variables={"SPRAY_TOKEN": "test-secret"},
+        )
+        assert process.stdout is not None
+
+        line = next(line for line in process.stdout if line.startswith("SPRAY_CLUSTER="))
+        process.terminate()
+
+        self.assertEqual(line, f"SPRAY_CLUSTER={os.uname().nodename}:7000\n")
+        self.wait_for_exit(process)
+
+
 class SlowLibfabricClientTest(NamespaceTestCase):
     def test_pingpong_checks_data_over_impaired_planes(self) -> None:
         self.impair_planes()

@@ -52,7 +52,7 @@ FabricNode::FabricNode(InfoPointer info, std::uint64_t bind_flags) {
   SPRAY_CHECK(fi_domain(fabric, info.get(), &domain, nullptr) == 0);
   SPRAY_CHECK(fi_av_open(domain, &vector_attributes, &address_vector, nullptr) == 0);
   SPRAY_CHECK(fi_cq_open(domain, &queue_attributes, &queue, nullptr) == 0);
-  SPRAY_CHECK(fi_endpoint(domain, info.get(), &endpoint, nullptr) == 0);
+  SPRAY_CHECK(fi_endpoint(domain, info.get(), &endpoint, this) == 0);
   SPRAY_CHECK(fi_ep_bind(endpoint, &address_vector->fid, 0) == 0);
   SPRAY_CHECK(fi_ep_bind(endpoint, &queue->fid, FI_TRANSMIT | FI_RECV | bind_flags) == 0);
   SPRAY_CHECK(fi_enable(endpoint) == 0);

@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <future>
+
 #include "provider/fabric_node.hpp"
 #include "socket/tcp_stream.hpp"
 
@@ -36,6 +38,17 @@ TEST(ProviderSetupTest, RefusesHintsThatItCannotSatisfy) {
     changes[index](*hints);
     EXPECT_EQ(find_info(*hints), nullptr) << "change " << index;
   }
+}
+
+TEST(ProviderSetupTest, KeepsTheBasicRegistrationModeOfAnApplicationWithoutRma) {
+  const InfoPointer hints = make_hints();
+  hints->domain_attr->mr_mode = FI_MR_BASIC;
+  EXPECT_EQ(find_info(*hints), nullptr);
+
+  hints->caps = FI_MSG;
+  const InfoPointer info = find_info(*hints);
+  ASSERT_NE(info, nullptr);
+  EXPECT_EQ(info->domain_attr->mr_mode, FI_MR_BASIC);
 }
 
 TEST(ProviderSetupTest, KeepsObjectsThatAreInUseOpen) {
@@ -82,6 +95,29 @@ TEST(ProviderSetupTest, EndsBlockingReadOnTimeoutOrSignal) {
   EXPECT_EQ(fi_cq_sread(node.queue, &entry, 1, nullptr, 5), -FI_EAGAIN);
   ASSERT_EQ(fi_cq_signal(node.queue), 0);
   EXPECT_EQ(fi_cq_sread(node.queue, &entry, 1, nullptr, -1), -FI_EAGAIN);
+}
+
+// With a signal for each timeout, the test ends however late a reader starts.
+TEST(ProviderSetupTest, OneSignalEndsSeveralBlockingReads) {
+  constexpr int kReaderCount = 8;
+  const FabricNode node;
+  std::vector<std::future<ssize_t>> readers(kReaderCount);
+  for (std::future<ssize_t>& reader : readers) {
+    reader = std::async(std::launch::async, [&] {
+      fi_cq_data_entry entry{};
+      return fi_cq_sread(node.queue, &entry, 1, nullptr, -1);
+    });
+  }
+
+  int signal_count = 0;
+  for (std::future<ssize_t>& reader : readers) {
+    while (reader.wait_for(std::chrono::milliseconds{500}) == std::future_status::timeout) {
+      ASSERT_EQ(fi_cq_signal(node.queue), 0);
+      ++signal_count;
+    }
+    EXPECT_EQ(reader.get(), -FI_EAGAIN);
+  }
+  EXPECT_LT(signal_count, kReaderCount);
 }
 
 }  // namespace

@@ -111,6 +111,23 @@ TEST_F(ProviderTransferTest, CancelsUnmatchedReceive) {
   expect_message(0, 200);
 }
 
+TEST_F(ProviderTransferTest, CancelsNoReceiveThatLacksAContext) {
+  ASSERT_EQ(fi_recv(receiver_->endpoint, buffer_.data(), 100, nullptr, FI_ADDR_UNSPEC, nullptr), 0);
+  EXPECT_EQ(fi_cancel(&receiver_->endpoint->fid, nullptr), -FI_ENOENT);
+
+  post_send(0, 100);
+  EXPECT_EQ(receiver_->wait_for_entry().len, 100);
+}
+
+TEST_F(ProviderTransferTest, ReportsFailedInjectWithTheEndpointsContext) {
+  const std::uint64_t key = receiver_->register_memory(std::span(buffer_).first(1));
+  ASSERT_EQ(fi_inject_write(sender_.endpoint, "ab", 2, address_, 0, key), 0);
+
+  const fi_cq_err_entry entry = sender_.wait_for_entry();
+  EXPECT_EQ(entry.err, FI_EINVAL);
+  EXPECT_EQ(entry.op_context, &sender_);
+}
+
 TEST_F(ProviderTransferTest, DeliversInjectedMessageOfClosedEndpoint) {
   {
     const FabricNode client(find_info(*make_hints()));
