@@ -130,7 +130,7 @@ def check_batch_run(bed: TestBed, fired_counts: Counter[str]) -> Counter[str]:
     cluster = Cluster(
         *(bed, scenario, WORKER_COUNT, "run", "--checkpoint-interval=50ms"),
         f"--worker-timeout={WORKER_TIMEOUT_SECONDS}s",
-        f"--routing={bed.random.choice(('direct', 'grid'))}",
+        f"--routing={bed.random.choice(('direct', 'grid', 'cube'))}",
     )
     faults = BatchFaults(cluster)
     actions = [faults.kill_worker, faults.erase_two_workers, faults.pause_process]
