@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <utility>
 #include <vector>
 
@@ -38,6 +39,13 @@ class FlatMap {
       return slots_[slot_hint].is_used ? &slots_[slot_hint].value : nullptr;
     }
     return &slots_[slot_hint].value;
+  }
+
+  // Returns null unless `key` is in the slot `slot_hint`, which find has set.
+  [[nodiscard]] Value* find_at(std::uint32_t key, std::uint32_t slot_hint) {
+    Slot* const slot = slots_.data() + slot_hint;
+    return slot < std::to_address(slots_.end()) && slot->key == key && slot->is_used ? &slot->value
+                                                                                     : nullptr;
   }
 
   // Requires that `key` is absent.

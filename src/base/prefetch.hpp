@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <ranges>
@@ -46,5 +47,50 @@ template <std::ranges::contiguous_range Range>
   prefetch_bytes(std::ranges::data(elements),
                  std::ranges::size(elements) * sizeof(std::ranges::range_value_t<Range>));
 }
+
+// Address ranges that a loop with work of its own loads a few lines at a time. A processor drops
+// most of a burst of prefetches beyond its two dozen outstanding misses.
+class PrefetchQueue {
+ public:
+  // Ignored if the queue is full.
+  template <std::ranges::contiguous_range Range>
+  void add_elements(const Range& elements) {
+    if (range_count_ < ranges_.size() && !std::ranges::empty(elements)) {
+      const auto begin = reinterpret_cast<std::uintptr_t>(std::ranges::data(elements));
+      ranges_[range_count_++] = {
+          begin, begin + std::ranges::size(elements) * sizeof(std::ranges::range_value_t<Range>)};
+    }
+  }
+
+  void clear() {
+    range_count_ = 0;
+    current_ = {};
+  }
+
+  // Loads the next lines. The range that was added last comes first.
+  [[gnu::always_inline]] void load_lines() {
+    constexpr std::size_t kStepSize = 8 * kCacheLineSize;
+    if (current_.begin >= current_.end) {
+      if (range_count_ == 0) {
+        return;
+      }
+      current_ = ranges_[--range_count_];
+    }
+    for (std::size_t offset = 0; offset < kStepSize; offset += kCacheLineSize) {
+      prefetch_line(reinterpret_cast<const void*>(current_.begin + offset));
+    }
+    current_.begin += kStepSize;
+  }
+
+ private:
+  struct AddressRange {
+    std::uintptr_t begin = 0;
+    std::uintptr_t end = 0;
+  };
+
+  AddressRange current_;
+  std::size_t range_count_ = 0;
+  std::array<AddressRange, 8> ranges_;
+};
 
 }  // namespace spray

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bit>
 #include <chrono>
 #include <cstdint>
 
@@ -16,6 +17,21 @@ using NicId = std::uint32_t;
 // Bit p is set if plane p is in the set.
 using PlaneMask = std::uint32_t;
 inline constexpr std::uint32_t kMaxPlaneCount = 32;
+
+// Calls `visit` with each of `planes`, in ascending order. Unrolled for the usual 8 planes.
+template <typename Visitor>
+[[gnu::always_inline]] inline void visit_planes(PlaneMask planes, Visitor visit) {
+  if (planes == 0xff) {
+#pragma GCC unroll 8
+    for (std::uint32_t plane = 0; plane < 8; ++plane) {
+      visit(plane);
+    }
+    return;
+  }
+  for (; planes != 0; planes &= planes - 1) {
+    visit(static_cast<std::uint32_t>(std::countr_zero(planes)));
+  }
+}
 
 // Wire bytes of a data packet beyond its payload; also the size of a trimmed or control packet.
 inline constexpr std::uint32_t kHeaderSize = 64;

@@ -127,20 +127,30 @@ void Leaf::run_window(Picoseconds start_time, const fabric::WindowFaults& faults
   // New arrivals come after the stage's last horizon, by up to a window and a serialization delay.
   const Picoseconds arrival_duration = window_duration_ + model_->network.full_packet_duration +
                                        model_->scenario.fabric.switch_latency;
+  PrefetchQueue& prefetch_queue = workspace.ports.prefetch_queue;
   const auto run_ports = [&](std::vector<fabric::SwitchPorts>& tier, std::size_t plane,
                              Picoseconds horizon, Picoseconds period,
                              fabric::Buffer<Packet>& arrivals,
                              std::span<fabric::Buffer<Packet>> outputs) {
-    tier[std::min(plane + 1, plane_count - 1)].prefetch_state();
     tier[plane].run_until(horizon, {horizon - period, arrival_duration}, arrivals, outputs, links_,
                           workspace.ports);
+    prefetch_queue.clear();
+  };
+  const auto queue_next_plane = [&](std::vector<fabric::SwitchPorts>& tier, std::size_t plane,
+                                    const fabric::PlaneBuffers& arrivals) {
+    if (plane + 1 < plane_count) {
+      tier[plane + 1].queue_state(prefetch_queue);
+      prefetch_queue.add_elements(arrivals[plane + 1]);
+    }
   };
 
   for (std::size_t plane = 0; plane < plane_count; ++plane) {
     fabric::Buffer<Packet>& packets = workspace.remote_packets[plane];
+    downlinks[plane].queue_state(prefetch_queue);
     run_ports(spines, plane, get_horizon(PortTier::kSpine), window_duration_, packets,
               {&packets, 1});
     spines[plane].mark_stripes(stripes);
+    queue_next_plane(spines, plane, workspace.remote_packets);
     run_ports(downlinks, plane, get_horizon(PortTier::kLeafDownlink) - half_window, half_window,
               packets, workspace.nic_arrivals);
   }
@@ -148,6 +158,7 @@ void Leaf::run_window(Picoseconds start_time, const fabric::WindowFaults& faults
   nic_stage_.run_interval(start_time, start_time + half_window, workspace);
 
   for (std::size_t plane = 0; plane < plane_count; ++plane) {
+    queue_next_plane(downlinks, plane, workspace.local_packets);
     run_ports(downlinks, plane, get_horizon(PortTier::kLeafDownlink), half_window,
               workspace.local_packets[plane], workspace.nic_arrivals);
     downlinks[plane].mark_stripes(stripes);
@@ -160,6 +171,7 @@ void Leaf::run_window(Picoseconds start_time, const fabric::WindowFaults& faults
     downlinks[plane].hold_packets(workspace.local_packets[plane]);
     workspace.local_packets[plane].clear();
     fabric::Buffer<Packet>& packets = workspace.remote_packets[plane];
+    queue_next_plane(uplinks, plane, workspace.remote_packets);
     run_ports(uplinks, plane, get_horizon(PortTier::kLeafUplink), window_duration_, packets,
               {&packets, 1});
     uplinks[plane].mark_stripes(stripes);

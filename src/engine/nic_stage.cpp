@@ -84,6 +84,7 @@ void NicStage::run_block(std::size_t block_index, Picoseconds begin, Picoseconds
 void NicStage::list_tasks(Block& block, std::span<const fabric::Lane> lanes, Picoseconds end,
                           fabric::Buffer<NicTask>& tasks) const {
   tasks.clear();
+  fabric::HeldLanes::Writer held(block.held, lanes.size());
   block.next_arrival_time = kNever;
   block.next_wake_time = kNever;
   for (std::uint32_t lane = 0; lane < lanes_.lane_count; ++lane) {
@@ -99,7 +100,8 @@ void NicStage::list_tasks(Block& block, std::span<const fabric::Lane> lanes, Pic
       if (const auto later_packets = packets.subspan(task.arrival_count); !later_packets.empty()) {
         block.next_arrival_time =
             std::min(block.next_arrival_time, fabric::get_key_time(later_packets.front().key, end));
-        block.held.append(later_packets);
+        held.reserve_packets(later_packets.size());
+        held.append_lane(lane, later_packets);
       }
     }
     if (task.nic_index == kNoIndex) {
@@ -123,7 +125,7 @@ Picoseconds NicStage::get_next_event_time() const {
 
 void NicStage::mark_stripes() {
   for (const Block& block : blocks_) {
-    links_->stripes.mark_packets(block.held);
+    links_->stripes.mark_packets(block.held.get_packets());
   }
 }
 

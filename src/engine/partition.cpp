@@ -17,7 +17,7 @@ namespace spray::engine {
 namespace {
 
 constexpr std::uint32_t kNotOwned = std::numeric_limits<std::uint32_t>::max();
-constexpr std::uint32_t kLeafStateVersion = 1;
+constexpr std::uint32_t kLeafStateVersion = 2;
 
 // A round that is expected to take less than this is not worth waking other threads for.
 constexpr std::chrono::microseconds kMinParallelDuration{20};
@@ -36,7 +36,7 @@ struct Mailbox {
 };
 
 struct alignas(64) ThreadState {
-  ThreadState(const Topology& topology, std::size_t slot_count) : workspace(topology) {
+  ThreadState(const fabric::Network& network, std::size_t slot_count) : workspace(network) {
     for (Mailbox& mailbox : mailboxes) {
       mailbox.batches.resize(slot_count);
     }
@@ -104,7 +104,7 @@ Partition::Implementation::Implementation(const Model& shared_model,
           std::max<std::size_t>(1, std::min<std::size_t>(thread_count, leaves.size())))) {
   threads.reserve(pool.get_thread_count());
   for (std::uint32_t thread = 0; thread < pool.get_thread_count(); ++thread) {
-    threads.emplace_back(model->topology, slots.size());
+    threads.emplace_back(model->network, slots.size());
   }
   std::vector<std::uint32_t> sorted_leaves(leaves.begin(), leaves.end());
   std::ranges::sort(sorted_leaves);

@@ -13,9 +13,10 @@ namespace spray::engine {
 // The buffers between the stages of one leaf's round. They are empty between rounds, so one set
 // serves all the leaves of a thread and stays in that core's cache.
 struct Workspace {
-  explicit Workspace(const Topology& topology)
-      : nic_arrivals(fabric::count_nic_blocks(topology.get_config())),
-        batch_builder(topology.get_leaf_count()) {}
+  explicit Workspace(const fabric::Network& network)
+      : nic_arrivals(fabric::count_nic_blocks(network.config)),
+        ports(network),
+        batch_builder(network.topology.get_leaf_count()) {}
 
   // The input of the spines, then their output; later the same for the uplinks.
   fabric::PlaneBuffers remote_packets;

@@ -47,6 +47,9 @@ class Buffer {
     return end_;
   }
 
+  // The end of the reserved room.
+  [[nodiscard]] const Element* get_limit() const { return std::to_address(storage_.end()); }
+
   // Requires a pointer into the reserved room, or before it.
   void set_end(Element* new_end) { end_ = new_end; }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 
@@ -22,6 +23,8 @@ class EcnMarker {
           config.ecn_min_share + fraction * (config.ecn_max_share - config.ecn_min_share);
       sizes_[level] = static_cast<std::uint32_t>(share * config.port_buffer_size);
       packet_counts_[level] = sizes_[level] / full_wire_size + 1;
+      short_packet_counts_[level] =
+          static_cast<std::uint8_t>(std::min(packet_counts_[level], 255U));
     }
   }
 
@@ -40,6 +43,11 @@ class EcnMarker {
     return packet_counts_[draw_level(multiplier, key)];
   }
 
+  // draw_packet_count for each value of the highest byte of `key` * `multiplier`, or 255 if larger.
+  [[nodiscard]] const std::uint8_t* get_short_packet_counts() const {
+    return short_packet_counts_.data();
+  }
+
  private:
   static constexpr int kLevelBitCount = 8;
   static constexpr std::size_t kLevelCount = 1 << kLevelBitCount;
@@ -51,6 +59,7 @@ class EcnMarker {
   std::uint64_t seed_;
   std::array<std::uint32_t, kLevelCount> sizes_{};
   std::array<std::uint32_t, kLevelCount> packet_counts_{};
+  alignas(64) std::array<std::uint8_t, kLevelCount> short_packet_counts_{};
 };
 
 }  // namespace spray::fabric

@@ -5,12 +5,10 @@
 #include <algorithm>
 
 #include "base/error.hpp"
-#include "fabric/packet_sorter.hpp"
 
 namespace spray::fabric {
 
-Picoseconds GeneralPort::run_port(const Context& context, PortArrivals arrivals,
-                                  Buffer<Packet>& held) {
+Picoseconds GeneralPort::run_port(const Context& context, PortArrivals arrivals, HeldLanes& held) {
   context_ = context;
   config_ = &context.links->network->config;
   data_.clear();
@@ -38,12 +36,13 @@ Picoseconds GeneralPort::run_port(const Context& context, PortArrivals arrivals,
     }
   }
 
-  const std::size_t first_held = held.size();
+  remaining_.clear();
   waiting_headers_.clear();
   merge_packets(trimmed_.get_packets(), control_.get_packets(), waiting_headers_);
-  merge_packets(data_.get_packets(), waiting_headers_, held);
-  held.append({arrivals_end, arrivals_.end()});
-  const Picoseconds first_time = held.size() == first_held ? kNever : get_time(held[first_held]);
+  merge_packets(data_.get_packets(), waiting_headers_, remaining_);
+  remaining_.append({arrivals_end, arrivals_.end()});
+  hold_remaining_packets(held);
+  const Picoseconds first_time = remaining_.empty() ? kNever : get_time(remaining_[0]);
   if (first_time < context.horizon - kMaxQueueingDelay) {
     throw RunError(
         fmt::format("a packet has waited over {} s in a queue of leaf {} in plane {}; reduce "
@@ -51,6 +50,19 @@ Picoseconds GeneralPort::run_port(const Context& context, PortArrivals arrivals,
                     kMaxQueueingDelay.count(), context.link.leaf, context.link.plane));
   }
   return first_time;
+}
+
+void GeneralPort::hold_remaining_packets(HeldLanes& held) {
+  for (const Packet& packet : remaining_) {
+    remaining_lanes_[PortLanes::get_lane(packet) % 2].push_back(packet);
+  }
+  HeldLanes::Writer writer(held, remaining_lanes_.size());
+  writer.reserve_packets(remaining_.size());
+  for (std::uint32_t lane = 2 * context_.port_index; Buffer<Packet> & packets : remaining_lanes_) {
+    packets.reserve_tail(HeldLanes::kMaxBlockSize);
+    writer.append_lane(lane++, packets);
+    packets.clear();
+  }
 }
 
 void GeneralPort::merge_packets(std::span<const Packet> left, std::span<const Packet> right,

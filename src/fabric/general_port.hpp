@@ -1,9 +1,11 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <span>
 
 #include "fabric/buffer.hpp"
+#include "fabric/lane.hpp"
 #include "fabric/leaf_links.hpp"
 #include "fabric/port.hpp"
 
@@ -55,6 +57,7 @@ class GeneralPort {
     FaultSpan faults;
     std::uint64_t ecn_multiplier;
     Picoseconds horizon;
+    std::uint32_t port_index;
     Port* port;
     PortCounters* counters;
     Buffer<Packet>* output;
@@ -62,7 +65,8 @@ class GeneralPort {
 
   // Commits the transmissions that start before the horizon, and appends the packets that wait or
   // arrive later to `held`, in order. Returns the arrival time of the first of those, or kNever.
-  Picoseconds run_port(const Context& context, PortArrivals arrivals, Buffer<Packet>& held);
+  [[gnu::noinline]] Picoseconds run_port(const Context& context, PortArrivals arrivals,
+                                         HeldLanes& held);
 
  private:
   [[nodiscard]] bool is_empty() const {
@@ -72,6 +76,7 @@ class GeneralPort {
     return get_key_time(packet.key, context_.horizon);
   }
 
+  void hold_remaining_packets(HeldLanes& held);
   void enqueue_packet(Packet packet);
   void enqueue_header(const Packet& packet, PacketQueue& queue, std::uint64_t& drop_count);
   Packet dequeue_packet();
@@ -88,6 +93,8 @@ class GeneralPort {
   PacketQueue control_;
   Buffer<Packet> arrivals_;
   Buffer<Packet> waiting_headers_;
+  Buffer<Packet> remaining_;  // Of the port, after the run.
+  std::array<Buffer<Packet>, 2> remaining_lanes_;
 };
 
 }  // namespace spray::fabric

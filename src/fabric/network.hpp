@@ -4,6 +4,7 @@
 #include <mutex>
 #include <vector>
 
+#include "base/avx512.hpp"
 #include "base/hash.hpp"
 #include "base/topology.hpp"
 #include "fabric/ecn_marker.hpp"
@@ -73,6 +74,8 @@ class Network {
   const Picoseconds header_duration;
   const EcnMarker ecn;
   FaultSchedule faults;
+  // Sort and run ports with vector instructions. No effect on results.
+  bool uses_avx512 = has_avx512();
 
  private:
   [[nodiscard]] std::uint32_t select_live_uplink(std::uint64_t hash, std::uint32_t leaf,

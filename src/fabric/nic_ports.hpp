@@ -161,25 +161,34 @@ class NicPortGroup {
   const bool is_hashed = network.has_entropy_labels && !stripe.is_local;
   const std::uint64_t flow_hash = is_hashed ? network.hash_flow(header) : 0;
   Picoseconds* const idle_times = get_idle_times(request.nic_index);
-  Packet packet = stripe.prototype;
-  packet.flags = is_control ? PacketFlags::kControl : PacketFlags::kFullSize;
-  for (PlaneMask planes = healthy_planes; planes != 0; planes &= planes - 1) {
-    const auto plane = static_cast<std::uint32_t>(std::countr_zero(planes));
+  Packet prototype = stripe.prototype;
+  prototype.flags = is_control ? PacketFlags::kControl : PacketFlags::kFullSize;
+  const auto send_member = [&](std::uint32_t plane, auto select_port) {
     const Picoseconds end_time = std::max(now, idle_times[plane]) + duration;
     if (end_time >= max_end_time) [[unlikely]] {
       other_planes |= PlaneMask{1} << plane;
-      continue;
+      return;
     }
     idle_times[plane] = end_time;
-    if (is_hashed) {
-      packet.port = static_cast<std::uint16_t>(network.select_uplink(
-          flow_hash, links.leaf, plane, links.window_faults.active, end_time + hop_delay));
+    Packet packet = prototype;
+    packet.port = select_port(end_time);
+    store_words({make_order_key(end_time, 0) + key_offset,
+                 std::bit_cast<PacketWords>(packet).fields +
+                     (std::uint64_t{plane} << get_field_shift(offsetof(Packet, plane)))},
+                outputs[plane].append_element());
+  };
+  if (is_hashed) {
+    for (PlaneMask planes = healthy_planes; planes != 0; planes &= planes - 1) {
+      const auto plane = static_cast<std::uint32_t>(std::countr_zero(planes));
+      send_member(plane, [&](Picoseconds end_time) {
+        return static_cast<std::uint16_t>(network.select_uplink(
+            flow_hash, links.leaf, plane, links.window_faults.active, end_time + hop_delay));
+      });
     }
-    outputs[plane].append_element() = {.key = make_order_key(end_time, 0) + key_offset,
-                                       .stripe = packet.stripe,
-                                       .plane = static_cast<std::uint8_t>(plane),
-                                       .flags = packet.flags,
-                                       .port = packet.port};
+  } else {
+    visit_planes(healthy_planes, [&](std::uint32_t plane) {
+      send_member(plane, [&](Picoseconds /*end_time*/) { return prototype.port; });
+    });
   }
   return other_planes;
 }

@@ -3,6 +3,7 @@
 #include <bit>
 #include <cstddef>
 #include <cstdint>
+#include <cstring>
 #include <vector>
 
 #include "fabric/fault_schedule.hpp"
@@ -52,6 +53,25 @@ struct Packet {
   std::uint16_t port;  // The spine index, or the downlink of the destination's leaf.
 };
 static_assert(sizeof(Packet) == 16);
+
+// A packet as two integers. In hot loops GCC would otherwise assemble it field by field.
+struct PacketWords {
+  OrderKey key;
+  std::uint64_t fields;
+};
+
+// The position in PacketWords::fields of the field at byte `offset` of a Packet.
+constexpr int get_field_shift(std::size_t offset) {
+  static_assert(std::endian::native == std::endian::little);
+  return static_cast<int>(8 * (offset - sizeof(OrderKey)));
+}
+
+[[gnu::always_inline]] inline void store_words(PacketWords words, Packet& packet) {
+  packet.key = words.key;
+  asm("" : "+r"(words.fields));  // Two stores are cheaper than the vector that GCC would build.
+  std::memcpy(reinterpret_cast<char*>(&packet) + sizeof(OrderKey), &words.fields,
+              sizeof(words.fields));
+}
 
 // What a packet carries beyond the header, if anything.
 struct Attachment {

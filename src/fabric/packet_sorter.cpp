@@ -4,6 +4,7 @@
 #include <numeric>
 #include <utility>
 
+#include "base/avx512.hpp"
 #include "base/prefetch.hpp"
 
 namespace spray::fabric {
@@ -30,17 +31,14 @@ constexpr OrderKey kSentinelDistance = OrderKey{1} << 62;
   return distance < kMaxInsertionDistance;
 }
 
-// Calls `visit` with each of `packets`. On the way it loads as many packets from `output` on, in
-// address order, which a later pass writes at random.
+// Calls `visit` with each of `packets`, a cache line at a time.
 template <typename Visitor>
-[[gnu::always_inline]] inline void visit_packets(std::span<const Packet> packets,
-                                                 const Packet* output, Visitor visit) {
+[[gnu::always_inline]] inline void visit_packets(std::span<const Packet> packets, Visitor visit) {
   constexpr std::size_t kLineSize = kCacheLineSize / sizeof(Packet);
   const Packet* packet = packets.data();
   for (const Packet* const end = packet + packets.size() / kLineSize * kLineSize; packet != end;
-       packet += kLineSize, output += kLineSize) {
+       packet += kLineSize) {
     prefetch_ahead(packet);
-    prefetch_line(output);
     for (std::size_t index = 0; index < kLineSize; ++index) {
       visit(packet[index]);
     }
@@ -51,40 +49,135 @@ template <typename Visitor>
 }  // namespace
 
 template <typename Layout>
-std::span<const Lane> PacketSorter::sort_packets(Buffer<Packet>& held, Buffer<Packet>& fresh,
+std::span<const Lane> PacketSorter::sort_packets(HeldLanes& held, Buffer<Packet>& fresh,
                                                  Layout layout, TimeRange range,
                                                  const StripeTable& stripes) {
-  const std::size_t packet_count = held.size() + fresh.size();
-  const std::size_t max_used_count = std::min<std::size_t>(packet_count, layout.lane_count);
-  by_lane_.resize(packet_count + 2 * max_used_count + kCopyBlockSize);
-  lane_sizes_.resize(layout.lane_count);
+  list_groups(held, fresh, layout);
+  by_lane_.resize(held.get_packets().size() + fresh.size() +
+                  2 * (Layout::kGroupSize * groups_.size() + kLanePadding));
   lane_ends_.resize(layout.lane_count);
-  std::uint32_t* const lane_sizes = lane_sizes_.begin();
-  visit_packets(held, by_lane_.end() - held.size(),
-                [=](const Packet& packet) { ++lane_sizes[layout.get_lane(packet)]; });
-  sort_by_time(fresh, layout, range);
-
-  lanes_.clear();
-  Lane* lane = lanes_.reserve_tail(max_used_count + 1);
-  if (packet_count * kLanesPerSparsePacket < layout.lane_count) {
-    list_sparse_lanes(held, fresh, layout);
-  } else {
-    for (std::uint32_t index = 0; index < layout.lane_count; ++index) {
-      lane->index = index;
-      lane += lane_sizes[index] != 0 ? 1 : 0;
-    }
-    lanes_.set_end(lane);
+  if (!uses_avx512_) {
+    lay_out_lanes<Layout::kGroupSize, false>(held, make_order_key(range.begin, 0));
   }
-  lay_out_lanes(make_order_key(range.begin, 0));
-  sort_by_lane(held, layout, stripes);
+  if (!uses_avx512_ || !try_sort_with_networks(held, fresh, layout, range, stripes)) {
+    sort_by_time(fresh, range);
+    insert_in_lanes(layout, stripes);
+  }
   held.clear();
   fresh.clear();
   return lanes_;
 }
 
-// Fills `by_time_`, and adds the packets to `lane_sizes_`.
+// Lays the lanes out. Returns false, without adding `fresh` to them, if one is too long.
 template <typename Layout>
-void PacketSorter::sort_by_time(std::span<const Packet> packets, Layout layout, TimeRange range) {
+bool PacketSorter::try_sort_with_networks(const HeldLanes& held, std::span<const Packet> fresh,
+                                          Layout layout, TimeRange range,
+                                          const StripeTable& stripes) {
+#if defined(SPRAY_TARGET_AVX512)
+  if (lay_out_lanes_avx512(held, Layout::kGroupSize, make_order_key(range.begin, 0)) <=
+      NetworkSorter::kMaxFreshCount) {
+    visit_packets(fresh, [layout, lane_ends = lane_ends_.begin()](const Packet& packet) {
+      *lane_ends[layout.get_lane(packet)]++ = packet;
+    });
+    network_sorter_.sort_lanes(fresh_parts_, range, stripes);
+    return true;
+  }
+#endif
+  return false;
+}
+
+// Fills `held_counts_`, `fresh_counts_` and `groups_`.
+template <typename Layout>
+void PacketSorter::list_groups(const HeldLanes& held, std::span<const Packet> fresh,
+                               Layout layout) {
+  held_counts_.resize(layout.lane_count);
+  fresh_counts_.resize(layout.lane_count);
+  std::uint32_t* const held_counts = held_counts_.begin();
+  std::uint32_t* const fresh_counts = fresh_counts_.begin();
+  for (const HeldLanes::Segment& segment : held.get_segments()) {
+    held_counts[segment.lane] = segment.count;
+  }
+  visit_packets(fresh, [=](const Packet& packet) { ++fresh_counts[layout.get_lane(packet)]; });
+
+  constexpr std::uint32_t kGroupSize = Layout::kGroupSize;
+  groups_.clear();
+  if ((held.get_segments().size() + fresh.size()) * kLanesPerSparsePacket >= layout.lane_count) {
+    std::uint32_t* group = groups_.reserve_tail(layout.lane_count + 1);
+    for (std::uint32_t first_lane = 0; first_lane < layout.lane_count; first_lane += kGroupSize) {
+      std::uint32_t counts = 0;
+      for (std::size_t lane = first_lane; lane < std::size_t{first_lane} + kGroupSize; ++lane) {
+        counts |= held_counts[lane] | fresh_counts[lane];
+      }
+      *group = first_lane;
+      group += counts != 0 ? 1 : 0;
+    }
+    groups_.set_end(group);
+    return;
+  }
+  for (const HeldLanes::Segment& segment : held.get_segments()) {
+    groups_.push_back(segment.lane & -kGroupSize);
+  }
+  for (const Packet& packet : fresh) {
+    groups_.push_back(layout.get_lane(packet) & -kGroupSize);
+  }
+  std::ranges::sort(groups_);
+  groups_.set_end(std::ranges::unique(groups_).begin());
+}
+
+// Puts each lane's held packets in `by_lane_`, and points `lane_ends_` at the room after them.
+template <std::uint32_t kGroupSize, bool kListsFreshParts>
+[[gnu::always_inline]] inline std::uint32_t PacketSorter::lay_out_lanes(const HeldLanes& held,
+                                                                        OrderKey begin_key) {
+  std::uint32_t* const held_counts = held_counts_.begin();
+  std::uint32_t* const fresh_counts = fresh_counts_.begin();
+  Packet** const lane_ends = lane_ends_.begin();
+  lanes_.resize(kGroupSize * groups_.size());
+  Lane* lane = lanes_.begin();
+  fresh_parts_.clear();
+  std::span<Packet>* fresh_part = fresh_parts_.reserve_tail(lanes_.size() + 1);
+  // Even a copy of no packets reads a block.
+  const Packet* held_packet =
+      held.get_packets().empty() ? by_lane_.begin() : held.get_packets().data();
+  Packet* position = by_lane_.begin() + kLanePadding;
+  std::uint32_t max_fresh_count = 0;
+  for (const std::uint32_t first_lane : groups_) {
+#pragma GCC unroll 2
+    for (std::uint32_t offset = 0; offset < kGroupSize; ++offset) {
+      const std::uint32_t index = first_lane + offset;
+      const std::uint32_t held_count = std::exchange(held_counts[index], 0);
+      const std::uint32_t fresh_count = std::exchange(fresh_counts[index], 0);
+      (position++)->key = begin_key - kSentinelDistance;
+      *lane++ = {index, held_count + fresh_count, position};
+      position =
+          offset + 1 < kGroupSize
+              ? copy_packet_blocks<HeldLanes::kMinBlockSize>({held_packet, held_count}, position)
+              : copy_packet_blocks<HeldLanes::kMaxBlockSize>({held_packet, held_count}, position);
+      held_packet += held_count;
+      lane_ends[index] = position;
+      if constexpr (kListsFreshParts) {
+        *fresh_part = {position, fresh_count};
+        fresh_part += std::min(fresh_count, 1U);
+        max_fresh_count = std::max(max_fresh_count, fresh_count);
+      }
+      position += fresh_count;
+      (position++)->key = begin_key + kSentinelDistance;
+    }
+  }
+  fresh_parts_.set_end(fresh_part);
+  return max_fresh_count;
+}
+
+#if defined(SPRAY_TARGET_AVX512)
+[[SPRAY_TARGET_AVX512]] std::uint32_t PacketSorter::lay_out_lanes_avx512(const HeldLanes& held,
+                                                                         std::uint32_t group_size,
+                                                                         OrderKey begin_key) {
+  return group_size == 1 ? lay_out_lanes<1, true>(held, begin_key)
+                         : lay_out_lanes<2, true>(held, begin_key);
+}
+#endif
+
+// Fills `by_time_`.
+void PacketSorter::sort_by_time(std::span<const Packet> packets, TimeRange range) {
   const auto duration = static_cast<std::uint64_t>(range.duration.count());
   const int time_shift = static_cast<int>(
       std::bit_width(duration / std::clamp<std::size_t>(packets.size() / 2, 1, kMaxBucketCount)));
@@ -98,59 +191,27 @@ void PacketSorter::sort_by_time(std::span<const Packet> packets, Layout layout, 
   std::ranges::fill(bucket_offsets_, 0);
   by_time_.resize(packets.size());
   std::uint32_t* const bucket_offsets = bucket_offsets_.begin();
-  std::uint32_t* const lane_sizes = lane_sizes_.begin();
   Packet* const by_time = by_time_.begin();
-  visit_packets(packets, by_time, [=](const Packet& packet) {
-    const std::uint32_t lane = layout.get_lane(packet);
-    ++bucket_offsets[get_bucket(packet)];
-    ++lane_sizes[lane];
-  });
+  visit_packets(packets, [=](const Packet& packet) { ++bucket_offsets[get_bucket(packet)]; });
   std::exclusive_scan(bucket_offsets, bucket_offsets_.end(), bucket_offsets, 0U);
-  visit_packets(packets, by_lane_.begin(), [=](const Packet& packet) {
+  visit_packets(packets, [=](const Packet& packet) {
     by_time[bucket_offsets[get_bucket(packet)]++] = packet;
   });
 }
 
+// Appends `by_time_` to the lanes.
 template <typename Layout>
-void PacketSorter::list_sparse_lanes(std::span<const Packet> held, std::span<const Packet> fresh,
-                                     Layout layout) {
-  for (const std::span<const Packet> packets : {held, fresh}) {
-    for (const Packet& packet : packets) {
-      lanes_.push_back({.index = layout.get_lane(packet), .count = 0, .packets = nullptr});
-    }
-  }
-  std::ranges::sort(lanes_, {}, &Lane::index);
-  lanes_.set_end(std::ranges::unique(lanes_, {}, &Lane::index).begin());
-}
-
-void PacketSorter::lay_out_lanes(OrderKey begin_key) {
-  Packet* position = by_lane_.begin();
-  for (Lane& lane : lanes_) {
-    lane.count = std::exchange(lane_sizes_[lane.index], 0);
-    (position++)->key = begin_key - kSentinelDistance;
-    lane.packets = position;
-    lane_ends_[lane.index] = position;
-    position += lane.count;
-    (position++)->key = begin_key + kSentinelDistance;
-  }
-}
-
-template <typename Layout>
-void PacketSorter::sort_by_lane(std::span<const Packet> held, Layout layout,
-                                const StripeTable& stripes) {
+void PacketSorter::insert_in_lanes(Layout layout, const StripeTable& stripes) {
   Packet** const lane_ends = lane_ends_.begin();
-  for (const Packet& packet : held) {
-    *lane_ends[layout.get_lane(packet)]++ = packet;
-  }
   unordered_lanes_.clear();
-  for (const Packet& packet : by_time_) {
+  visit_packets(by_time_, [&, layout, lane_ends](const Packet& packet) {
     Packet* const position = lane_ends[layout.get_lane(packet)]++;
     const bool is_in_order = is_key_lower(position[-1].key, packet.key);
     *position = packet;
     if (!is_in_order && !insert_packet(position, stripes)) [[unlikely]] {
       unordered_lanes_.push_back(layout.get_lane(packet));
     }
-  }
+  });
 
   std::ranges::sort(unordered_lanes_);
   unordered_lanes_.set_end(std::ranges::unique(unordered_lanes_).begin());
@@ -163,9 +224,9 @@ void PacketSorter::sort_by_lane(std::span<const Packet> held, Layout layout,
   }
 }
 
-template std::span<const Lane> PacketSorter::sort_packets(Buffer<Packet>&, Buffer<Packet>&,
-                                                          PortLanes, TimeRange, const StripeTable&);
-template std::span<const Lane> PacketSorter::sort_packets(Buffer<Packet>&, Buffer<Packet>&,
-                                                          NicLanes, TimeRange, const StripeTable&);
+template std::span<const Lane> PacketSorter::sort_packets(HeldLanes&, Buffer<Packet>&, PortLanes,
+                                                          TimeRange, const StripeTable&);
+template std::span<const Lane> PacketSorter::sort_packets(HeldLanes&, Buffer<Packet>&, NicLanes,
+                                                          TimeRange, const StripeTable&);
 
 }  // namespace spray::fabric

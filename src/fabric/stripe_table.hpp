@@ -23,6 +23,7 @@ class StripeTable {
     free_indices_.pop_back();
     if (free_indices_.size() > kPrefetchDistance) {
       const std::uint32_t later_index = free_indices_.end()[-kPrefetchDistance];
+      prefetch_ahead(std::to_address(free_indices_.end()), -4 * kCacheLineSize);
       prefetch_line(&entries_[later_index]);
       prefetch_line(&targets_[later_index]);
     }

@@ -4,27 +4,11 @@
 #include <utility>
 
 #include "fabric/uniform_port.hpp"
+#include "fabric/vector_port.hpp"
 
 namespace spray::fabric {
-namespace {
 
-// Takes the lanes of the next port from `lane`, which is before `lanes_end`.
-[[gnu::always_inline]] inline PortArrivals take_port_lanes(const Lane*& lane,
-                                                           const Lane* lanes_end) {
-  const Lane& first = *lane++;
-  const std::span<const Packet> first_packets(first.packets, first.count);
-  const std::span<const Packet> no_packets = first_packets.last(0);
-  if (first.index % 2 != 0) {
-    return {.full_size = first_packets, .other = no_packets};
-  }
-  if (lane == lanes_end || lane->index != first.index + 1) {
-    return {.full_size = no_packets, .other = first_packets};
-  }
-  const Lane& second = *lane++;
-  return {.full_size = {second.packets, second.count}, .other = first_packets};
-}
-
-}  // namespace
+constexpr std::uint32_t kMaxPortCount = std::max(kMaxSpineCount, kMaxNicsPerLeaf);
 
 SwitchPorts::SwitchPorts(const Network& network, Hop hop, std::uint32_t plane)
     : hop_(hop),
@@ -43,67 +27,124 @@ void SwitchPorts::run_until(Picoseconds horizon, TimeRange range, Buffer<Packet>
   const std::span<const Lane> lanes = workspace.sorter.sort_packets(
       held_, arrivals, PortLanes{2 * static_cast<std::uint32_t>(ports_.size())}, range,
       links.stripes);
-  links.select_plane_faults(hop_, plane_, workspace.plane_faults);
-  workspace.link_faults.clear();
-  if (hop_ == Hop::kLeafToSpine) {
-    run_lanes<Hop::kLeafToSpine>(lanes, horizon, outputs, links, workspace);
-  } else if (hop_ == Hop::kSpineToLeaf) {
-    run_lanes<Hop::kSpineToLeaf>(lanes, horizon, outputs, links, workspace);
-  } else {
-    run_lanes<Hop::kLeafToNic>(lanes, horizon, outputs, links, workspace);
+  list_faulty_ports(lanes, links, workspace);
+  const Run run{lanes, horizon, outputs, &links, &workspace};
+#if defined(SPRAY_TARGET_AVX512)
+  if (links.network->uses_avx512 && VectorPort::supports_fabric(*links.network)) {
+    run_lanes_avx512(run);
+  } else
+#endif
+  {
+    run_lanes<UniformPort>(run);
+  }
+  if (held_.get_packets().empty()) {
+    next_event_time_ = kNever;
+  }
+  if (hop_ == Hop::kSpineToLeaf) {
+    const std::uint32_t* const targets = links.stripes.get_targets();
+    for (Packet& packet : outputs.front()) {
+      packet.port = static_cast<std::uint16_t>(targets[packet.stripe]);
+    }
   }
 }
 
-template <Hop kHop>
-void SwitchPorts::run_lanes(std::span<const Lane> lanes, Picoseconds horizon,
-                            std::span<Buffer<Packet>> outputs, LeafLinks& links,
-                            PortWorkspace& workspace) {
-  const auto make_uniform_port = [&] {
-    return UniformPort<kHop>(links, plane_, ecn_multiplier_, horizon, counters_.peak_queue_size);
-  };
-  UniformPort<kHop> uniform_port = make_uniform_port();
-  const bool has_faults = !workspace.plane_faults.empty();
-  Picoseconds next_event_time = kNever;
-  const Lane* const lanes_end = lanes.data() + lanes.size();
-  for (const Lane* lane = lanes.data(); lane != lanes_end;) {
-    const std::uint32_t port_index = lane->index / 2;
-    Port& port = ports_[port_index];
-    Buffer<Packet>& output = outputs[kHop == Hop::kLeafToNic ? port_index / kNicBlockSize : 0];
-    PortArrivals arrivals = take_port_lanes(lane, lanes_end);
-    if (has_faults) {
-      links.select_link_faults(workspace.plane_faults, links.get_link(kHop, plane_, port_index),
-                               workspace.link_faults);
+template <typename FastPort>
+[[gnu::always_inline]] inline void SwitchPorts::run_lanes(Run run) {
+  FastPort fast_port(*run.links->network, hop_, plane_, run.horizon);
+  const std::uint32_t ports_per_output = hop_ == Hop::kLeafToNic ? kNicBlockSize : kMaxPortCount;
+  const std::uint32_t* faulty_port = run.workspace->faulty_ports.begin();
+  next_event_time_ = kNever;
+  while (!run.lanes.empty()) {
+    const std::uint32_t output_index = run.lanes.front().index / 2 / ports_per_output;
+    const std::uint32_t end_port = (output_index + 1) * ports_per_output;
+    Buffer<Packet>& output = run.outputs[output_index];
+    if (run.lanes.front().index / 2 != *faulty_port) {
+      fast_port.set_peak_queue_size(counters_.peak_queue_size);
+      run.lanes = run_fast_ports(fast_port, run, std::min(end_port, *faulty_port), output);
     }
-    Packet* departure = output.reserve_tail(arrivals.full_size.size() + arrivals.other.size());
-    Picoseconds first_held_time = kNever;
-    if ((!has_faults || workspace.link_faults.empty()) &&
-        uniform_port.try_run_port(port, arrivals, departure)) [[likely]] {
-      output.set_end(departure);
-      const std::size_t held_count = arrivals.full_size.size() + arrivals.other.size();
-      held_.set_end(copy_lane_packets(
-          arrivals.other,
-          copy_lane_packets(arrivals.full_size, held_.reserve_tail(held_count + kCopyBlockSize))));
-      first_held_time = held_count == 0
-                            ? kNever
-                            : std::min(get_key_time(arrivals.full_size.data()->key, horizon),
-                                       get_key_time(arrivals.other.data()->key, horizon));
-    } else {
-      first_held_time =
-          workspace.general_port.run_port({.links = &links,
-                                           .link = links.get_link(kHop, plane_, port_index),
-                                           .faults = workspace.link_faults,
-                                           .ecn_multiplier = ecn_multiplier_,
-                                           .horizon = horizon,
-                                           .port = &port,
-                                           .counters = &counters_,
-                                           .output = &output},
-                                          arrivals, held_);
-      uniform_port = make_uniform_port();
+    if (!run.lanes.empty() && run.lanes.front().index / 2 < end_port) {
+      faulty_port += run.lanes.front().index / 2 == *faulty_port ? 1 : 0;
+      run_general_port(run, output);
+      run.lanes = run.lanes.subspan(2);
     }
-    next_event_time = std::min(next_event_time, std::max(first_held_time, port.idle_time));
   }
-  next_event_time_ = next_event_time;
 }
+
+template <typename FastPort>
+[[gnu::always_inline]] inline std::span<const Lane> SwitchPorts::run_fast_ports(
+    const FastPort& fast_port, const Run& run, std::uint32_t end_port, Buffer<Packet>& output) {
+  const Lane* lane = run.lanes.data();
+  const Lane* const end = std::to_address(std::ranges::partition_point(
+      run.lanes, [&](const Lane& other) { return other.index < 2 * end_port; }));
+  // The lanes are consecutive in memory.
+  Packet* departure =
+      output.reserve_tail(static_cast<std::size_t>(end[-1].packets - lane->packets) +
+                          end[-1].count + FastPort::kOutputPadding);
+  HeldLanes::Writer held(held_, static_cast<std::size_t>(end - lane));
+  PrefetchQueue& prefetch_queue = run.workspace->prefetch_queue;
+  Port* const ports = ports_.data();
+  Picoseconds min_delay = kMaxQueueingDelay;
+  for (; lane != end; lane += 2) {
+    prefetch_queue.load_lines();
+    Port& port = ports[lane->index / 2];
+    PortArrivals arrivals{.full_size = {lane[1].packets, lane[1].count},
+                          .other = {lane[0].packets, lane[0].count}};
+    if (!fast_port.try_run_port(port, arrivals, departure)) [[unlikely]] {
+      break;
+    }
+    held.reserve_packets(arrivals.other.size() + arrivals.full_size.size());
+    held.append_lane<HeldLanes::kMinBlockSize>(lane[0].index, arrivals.other);
+    held.append_lane(lane[1].index, arrivals.full_size);
+    min_delay = std::min(min_delay, fast_port.get_next_delay(port, arrivals));
+  }
+  output.set_end(departure);
+  next_event_time_ = std::min(next_event_time_, run.horizon + min_delay);
+  return {lane, std::to_address(run.lanes.end())};
+}
+
+void SwitchPorts::list_faulty_ports(std::span<const Lane> lanes, const LeafLinks& links,
+                                    PortWorkspace& workspace) const {
+  links.select_plane_faults(hop_, plane_, workspace.plane_faults);
+  workspace.faulty_ports.clear();
+  for (; !workspace.plane_faults.empty() && !lanes.empty(); lanes = lanes.subspan(2)) {
+    const std::uint32_t port_index = lanes.front().index / 2;
+    const Link link = links.get_link(hop_, plane_, port_index);
+    if (std::ranges::any_of(workspace.plane_faults, [&](std::uint32_t index) {
+          return FaultSchedule::affects_link(links.network->faults.get_faults()[index], link);
+        })) {
+      workspace.faulty_ports.push_back(port_index);
+    }
+  }
+  workspace.faulty_ports.push_back(kMaxPortCount);
+}
+
+[[gnu::noinline]] void SwitchPorts::run_general_port(const Run& run, Buffer<Packet>& output) {
+  const std::uint32_t port_index = run.lanes[0].index / 2;
+  const Link link = run.links->get_link(hop_, plane_, port_index);
+  PortWorkspace& workspace = *run.workspace;
+  run.links->select_link_faults(workspace.plane_faults, link, workspace.link_faults);
+  Port& port = ports_[port_index];
+  const Picoseconds first_held_time =
+      workspace.general_port.run_port({.links = run.links,
+                                       .link = link,
+                                       .faults = workspace.link_faults,
+                                       .ecn_multiplier = ecn_multiplier_,
+                                       .horizon = run.horizon,
+                                       .port_index = port_index,
+                                       .port = &port,
+                                       .counters = &counters_,
+                                       .output = &output},
+                                      {.full_size = {run.lanes[1].packets, run.lanes[1].count},
+                                       .other = {run.lanes[0].packets, run.lanes[0].count}},
+                                      held_);
+  next_event_time_ = std::min(next_event_time_, std::max(first_held_time, port.idle_time));
+}
+
+#if defined(SPRAY_TARGET_AVX512)
+[[SPRAY_TARGET_AVX512, gnu::flatten]] void SwitchPorts::run_lanes_avx512(const Run& run) {
+  run_lanes<VectorPort>(run);
+}
+#endif
 
 void SwitchPorts::hold_packets(std::span<const Packet> arrivals) {
   if (!arrivals.empty()) {

@@ -16,10 +16,14 @@ namespace spray::fabric {
 
 // Buffers that the ports of all leaves on one thread reuse.
 struct PortWorkspace {
+  explicit PortWorkspace(const Network& network) : sorter(network.uses_avx512) {}
+
   PacketSorter sorter;
+  PrefetchQueue prefetch_queue;  // Advances with each port that runs.
   GeneralPort general_port;
   FaultList plane_faults;
   FaultList link_faults;
+  Buffer<std::uint32_t> faulty_ports;  // Ascending; the last is beyond every port.
 };
 
 // The egress ports of one hop, plane and leaf index: the uplinks or downlinks of a leaf switch, or
@@ -38,11 +42,12 @@ class SwitchPorts {
   void run_until(Picoseconds horizon, TimeRange range, Buffer<Packet>& arrivals,
                  std::span<Buffer<Packet>> outputs, LeafLinks& links, PortWorkspace& workspace);
 
-  // Starts loading what the next run reads, unless the ports are idle.
-  void prefetch_state() const {
-    if (!held_.empty()) {
-      prefetch_elements(held_);
-      prefetch_elements(ports_);
+  // Queues what the next run reads, unless the ports are idle.
+  void queue_state(PrefetchQueue& queue) const {
+    if (!held_.get_packets().empty()) {
+      queue.add_elements(ports_);
+      queue.add_elements(held_.get_packets());
+      queue.add_elements(held_.get_segments());
     }
   }
 
@@ -52,7 +57,7 @@ class SwitchPorts {
   // A run with a horizon up to this time and no arrivals does nothing.
   [[nodiscard]] Picoseconds get_next_event_time() const { return next_event_time_; }
   void mark_stripes(StripeTable& stripes) const {
-    stripes.mark_packets(held_);
+    stripes.mark_packets(held_.get_packets());
     stripes.mark_packets(unsorted_);
   }
   [[nodiscard]] PortCounters take_counters();
@@ -63,9 +68,27 @@ class SwitchPorts {
   }
 
  private:
-  template <Hop kHop>
-  void run_lanes(std::span<const Lane> lanes, Picoseconds horizon,
-                 std::span<Buffer<Packet>> outputs, LeafLinks& links, PortWorkspace& workspace);
+  struct Run {
+    std::span<const Lane> lanes;
+    Picoseconds horizon;
+    std::span<Buffer<Packet>> outputs;
+    LeafLinks* links;
+    PortWorkspace* workspace;
+  };
+
+  // `FastPort` is UniformPort or VectorPort.
+  template <typename FastPort>
+  void run_lanes(Run run);
+  void run_lanes_avx512(const Run& run);
+  // Runs the first of `run.lanes`, up to `end_port` or to a port that needs a GeneralPort. Returns
+  // the lanes that are left.
+  template <typename FastPort>
+  std::span<const Lane> run_fast_ports(const FastPort& fast_port, const Run& run,
+                                       std::uint32_t end_port, Buffer<Packet>& output);
+  // Runs the first port of `run.lanes`.
+  void run_general_port(const Run& run, Buffer<Packet>& output);
+  void list_faulty_ports(std::span<const Lane> lanes, const LeafLinks& links,
+                         PortWorkspace& workspace) const;
 
   Picoseconds next_event_time_ = kNever;
   Hop hop_;
@@ -73,7 +96,7 @@ class SwitchPorts {
   std::uint64_t ecn_multiplier_;
   PortCounters counters_;
   std::vector<Port> ports_;
-  Buffer<Packet> held_;  // In order within each lane.
+  HeldLanes held_;
   Buffer<Packet> unsorted_;
 };
 

@@ -3,38 +3,42 @@
 #include <algorithm>
 #include <cstdint>
 
-#include "fabric/leaf_links.hpp"
+#include "fabric/network.hpp"
 #include "fabric/port.hpp"
 
 namespace spray::fabric {
 
 // Runs a port without building its queues, in the common case: the link is healthy, every packet is
-// full-size data or control, and the data queue stays within `peak_queue_size`, so that nothing is
+// full-size data or control, and the data queue stays within its peak so far, so that nothing is
 // trimmed. The queue behind a departure then has n packets or more if the n-th next one has
 // arrived. The results equal those of GeneralPort.
 //
 // Times are OrderKeys relative to the horizon, so a negative time is before it.
-template <Hop kHop>
 class UniformPort {
  public:
-  UniformPort(const LeafLinks& links, std::uint32_t plane, std::uint64_t ecn_multiplier,
-              Picoseconds horizon, std::uint64_t peak_queue_size)
-      : ecn_(&links.network->ecn),
-        targets_(links.stripes.get_targets()),
+  static constexpr std::size_t kOutputPadding = 0;  // Packets written beyond the departures.
+
+  UniformPort(const Network& network, Hop hop, std::uint32_t plane, Picoseconds horizon)
+      : ecn_(&network.ecn),
         horizon_(horizon),
         horizon_key_(make_order_key(horizon, 0)),
         // A NIC takes simultaneous arrivals in plane order.
-        departure_offset_(make_order_key(horizon + links.network->get_hop_delay(kHop),
-                                         kHop == Hop::kLeafToNic ? plane : 0)),
-        ecn_multiplier_(ecn_multiplier),
-        data_duration_(links.network->full_packet_duration.count() << kSaltBitCount),
-        control_duration_(links.network->header_duration.count() << kSaltBitCount),
-        max_control_count_(links.network->config.control_buffer_size / kHeaderSize),
-        max_data_count_(static_cast<std::uint32_t>(peak_queue_size) /
-                        (links.network->mtu + kHeaderSize)) {}
+        departure_offset_(make_order_key(horizon + network.get_hop_delay(hop),
+                                         hop == Hop::kLeafToNic ? plane : 0)),
+        kept_salt_mask_(hop == Hop::kLeafToNic ? 0 : kSaltMask),
+        ecn_multiplier_(network.ecn.get_multiplier(hop, plane)),
+        data_duration_(network.full_packet_duration.count() << kSaltBitCount),
+        control_duration_(network.header_duration.count() << kSaltBitCount),
+        max_control_count_(network.config.control_buffer_size / kHeaderSize),
+        full_wire_size_(network.mtu + kHeaderSize) {}
+
+  void set_peak_queue_size(std::uint64_t size) {
+    max_data_count_ = static_cast<std::uint32_t>(size) / full_wire_size_;
+  }
 
   // Returns false, with nothing changed, if the port needs a GeneralPort. Otherwise advances
-  // `output` past the departures, and leaves the other packets in `arrivals`.
+  // `output` past the departures, whose `port` is unchanged, and leaves the other packets in
+  // `arrivals`.
   [[gnu::always_inline]] bool try_run_port(Port& port, PortArrivals& arrivals,
                                            Packet*& output) const {
     const Packet* data = arrivals.full_size.data();
@@ -44,41 +48,41 @@ class UniformPort {
     if (arrivals.other.size() > max_control_count_ || port.trimmed_size != 0) {
       return false;
     }
-    // From here on, fewer packets are left than a queue may hold.
-    const Packet* const safe_data = data_end - std::min(max_data_count_, arrivals.full_size.size());
     Packet* departure = output;
     std::int64_t idle_time =
         std::max<Picoseconds>(port.idle_time - horizon_, -kMaxQueueingDelay).count() *
         (std::int64_t{1} << kSaltBitCount);
-    std::int64_t control_time = std::min<std::int64_t>(get_time(*control), 0);
-
     while (true) {
-      const std::int64_t start_time = std::max(idle_time, get_time(*data));
-      if (control_time <= start_time) {
-        idle_time = std::max(idle_time, control_time);
-        if (idle_time >= 0) {
-          break;
+      const std::int64_t control_time = std::min<std::int64_t>(get_time(*control), 0);
+      // Only a lane that is longer than the peak can exceed it.
+      while (static_cast<std::size_t>(data_end - data) > max_data_count_ &&
+             std::max(idle_time, get_time(*data)) < control_time)
+        [[unlikely]] {
+          idle_time = std::max(idle_time, get_time(*data));
+          if (get_time(data[max_data_count_]) <= idle_time) {
+            return false;
+          }
+          send_data_packet(data++, data_end, idle_time, *departure++);
         }
-        if (!is_plain_control(*control)) {
-          return false;
-        }
-        idle_time += control_duration_;
-        store_departure(*control++, idle_time, 0, *departure++);
-        control_time = std::min<std::int64_t>(get_time(*control), 0);
-        continue;
+      for (std::int64_t start_time = std::max(idle_time, get_time(*data));
+           start_time < control_time; start_time = std::max(idle_time, get_time(*data))) {
+        idle_time = start_time;
+        send_data_packet(data++, data_end, idle_time, *departure++);
       }
-      if (data < safe_data && get_time(data[max_data_count_]) <= start_time) {
+      idle_time = std::max(idle_time, control_time);
+      if (idle_time >= 0) {
+        break;
+      }
+      if (!is_plain_control(*control)) [[unlikely]] {
         return false;
       }
-      const std::ptrdiff_t marking_distance = std::min<std::ptrdiff_t>(
-          ecn_->draw_packet_count(ecn_multiplier_, data->key), data_end - data);
-      const bool is_marked = get_time(data[marking_distance]) <= start_time;
-      idle_time = start_time + data_duration_;
-      store_departure(*data++, idle_time, is_marked ? PacketFlags::kEcn : 0, *departure++);
+      idle_time += control_duration_;
+      store_departure(*control++, idle_time, 0, *departure++);
     }
 
-    if ((data < safe_data && get_time(data[max_data_count_]) < 0) ||
-        !std::all_of(control, control_end, is_plain_control)) {
+    if ((static_cast<std::size_t>(data_end - data) > max_data_count_ &&
+         get_time(data[max_data_count_]) < 0) ||
+        has_irregular_arrival(control)) [[unlikely]] {
       return false;
     }
     port.idle_time = horizon_ + Picoseconds{idle_time >> kSaltBitCount};
@@ -87,7 +91,15 @@ class UniformPort {
     return true;
   }
 
- private:
+  // From the horizon to when `port` can next send one of `arrivals`; about 70 s if it has none.
+  [[nodiscard]] Picoseconds get_next_delay(const Port& port, const PortArrivals& arrivals) const {
+    const auto first_time =
+        std::min(static_cast<std::int64_t>(arrivals.full_size.data()->key - horizon_key_),
+                 static_cast<std::int64_t>(arrivals.other.data()->key - horizon_key_));
+    return std::max(Picoseconds{first_time >> kSaltBitCount}, port.idle_time - horizon_);
+  }
+
+ protected:
   static bool is_plain_control(const Packet& packet) {
     return (packet.flags & (PacketFlags::kControl | PacketFlags::kTraced)) == PacketFlags::kControl;
   }
@@ -96,30 +108,48 @@ class UniformPort {
     return static_cast<std::int64_t>((packet.key - horizon_key_) & ~kSaltMask);
   }
 
-  void store_departure(const Packet& packet, std::int64_t end_time, std::uint8_t marks,
-                       Packet& departure) const {
-    const OrderKey salt = kHop == Hop::kLeafToNic ? 0 : packet.key & kSaltMask;
-    const std::uint32_t stripe = packet.stripe;
-    const auto flags = static_cast<std::uint8_t>(packet.flags | marks);
-    prefetch_ahead(&departure);
-    departure = packet;
-    departure.key = end_time + departure_offset_ + salt;
-    departure.flags = flags;
-    if constexpr (kHop == Hop::kSpineToLeaf) {
-      departure.port = static_cast<std::uint16_t>(targets_[stripe]);
+  // Whether a packet from `control` on has arrived that is not plain control.
+  [[nodiscard]] bool has_irregular_arrival(const Packet* control) const {
+    for (; get_time(*control) < 0; ++control) {
+      if (!is_plain_control(*control)) {
+        return true;
+      }
     }
+    return false;
+  }
+
+  // Sends `*data` at `time`, which it advances.
+  [[gnu::always_inline]] void send_data_packet(const Packet* data, const Packet* data_end,
+                                               std::int64_t& time, Packet& departure) const {
+    const Packet* const marker =
+        std::min(data + ecn_->draw_packet_count(ecn_multiplier_, data->key), data_end);
+    // Negative if `*marker` has arrived by `time`.
+    const OrderKey lead = marker->key - (horizon_key_ + kSaltMask + 1) - time;
+    time += data_duration_;
+    store_departure(*data, time, lead >> 63, departure);
+  }
+
+  // `marks` is 0 or PacketFlags::kEcn.
+  [[gnu::always_inline]] void store_departure(const Packet& packet, std::int64_t end_time,
+                                              std::uint64_t marks, Packet& departure) const {
+    static_assert(PacketFlags::kEcn == 1);
+    const auto [key, fields] = std::bit_cast<PacketWords>(packet);
+    store_words({end_time + departure_offset_ + (key & kept_salt_mask_),
+                 fields | marks << get_field_shift(offsetof(Packet, flags))},
+                departure);
   }
 
   const EcnMarker* ecn_;
-  const std::uint32_t* targets_;  // Valid until a stripe is added.
   Picoseconds horizon_;
   OrderKey horizon_key_;
   OrderKey departure_offset_;
+  OrderKey kept_salt_mask_;
   std::uint64_t ecn_multiplier_;
   std::int64_t data_duration_;
   std::int64_t control_duration_;
   std::size_t max_control_count_;
-  std::size_t max_data_count_;
+  std::uint32_t full_wire_size_;
+  std::size_t max_data_count_ = 0;
 };
 
 }  // namespace spray::fabric

@@ -37,15 +37,23 @@ class SequenceTracker {
 
   // Requires that `sequence` is not in `set`.
   void insert(SequenceSet& set, std::uint32_t sequence) {
-    const std::uint32_t distance = sequence - set.cumulative;
-    if (set.bitmap_index != kNoIndex || distance >= kWordBits - 1) {
+    if (!try_insert(set, sequence)) {
       insert_in_bitmap(set, sequence);
-      return;
     }
-    set.bits |= std::uint64_t{1} << distance;
-    const int advance = std::countr_one(set.bits);
-    set.bits >>= advance;
+  }
+
+  // Returns false, with nothing changed, if `sequence` is in `set` or needs a borrowed bitmap.
+  [[nodiscard]] static bool try_insert(SequenceSet& set, std::uint32_t sequence) {
+    const std::uint32_t distance = sequence - set.cumulative;
+    if (set.bitmap_index != kNoIndex || distance >= kWordBits - 1 ||
+        (set.bits >> distance & 1) != 0) {
+      return false;
+    }
+    const std::uint64_t bits = set.bits | std::uint64_t{1} << distance;
+    const int advance = std::countr_one(bits);
+    set.bits = bits >> advance;
     set.cumulative += advance;
+    return true;
   }
 
   // Inserts every sequence before `end_sequence`, which may be beyond the sequence range.

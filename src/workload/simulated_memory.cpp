@@ -44,7 +44,7 @@ void SimulatedMemory::record_boundary_placement(std::uint32_t index, std::uint64
     half.last_placement_time = now;
   }
   add_placement(half, offset, size, now);
-  if (half.missing_size == 0 && half.coverage_hash != mix_bits(half.size) - mix_bits(0)) {
+  if (half.missing_size == 0 && half.coverage_hash != hash_offset(half.size) - hash_offset(0)) {
     throw_violation(index, "its placements overlap and leave a gap", now);
   }
 }

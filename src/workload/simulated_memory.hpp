@@ -7,7 +7,6 @@
 #include <string_view>
 #include <vector>
 
-#include "base/hash.hpp"
 #include "base/prefetch.hpp"
 #include "transport/work.hpp"
 #include "workload/address.hpp"
@@ -28,7 +27,7 @@ struct alignas(64) ReceiverHalf {
 
   std::uint64_t size = 0;
   std::uint64_t missing_size = 0;
-  // The sum of mix(end) - mix(begin) over the placements. It telescopes to mix(size) - mix(0)
+  // The sum of hash(end) - hash(begin) over the placements. It telescopes to hash(size) - hash(0)
   // exactly if they tile the buffer, in whatever order they came.
   std::uint64_t coverage_hash = 0;
   Picoseconds first_placement_time = kNever;
@@ -64,12 +63,21 @@ class SimulatedMemory {
   // Returns false if the payload belongs to a write that failed in an earlier step.
   bool place_payload(const transport::Placement& placement, const Payload& payload,
                      Picoseconds now) {
+    return payload.is_corrupt || (payload.source_address & kRealPayloadBit) != 0
+               ? place_irregular_payload(placement, payload, now)
+               : place_synthetic_payload(placement, payload.source_address, now);
+  }
+
+  // As place_payload, for an intact payload without real bytes.
+  [[gnu::always_inline]] bool place_synthetic_payload(transport::Placement placement,
+                                                      std::uint64_t source_address,
+                                                      Picoseconds now) {
     const std::uint64_t index = placement.address >> kOffsetBits;
     const std::uint64_t offset = placement.address & kOffsetMask;
-    if (index >= halves_.size() || payload.is_corrupt ||
-        (payload.source_address & kRealPayloadBit) != 0 ||
-        payload.source_address != get_expected_source_address(index) + offset) [[unlikely]] {
-      return place_irregular_payload(placement, payload, now);
+    if (index >= halves_.size() || source_address != get_expected_source_address(index) + offset)
+        [[unlikely]] {
+      return place_irregular_payload({placement.address, placement.size},
+                                     {source_address, {}, /*is_corrupt=*/false}, now);
     }
     record_placement(static_cast<std::uint32_t>(index), offset, placement.size, now);
     return true;
@@ -115,20 +123,28 @@ class SimulatedMemory {
     add_placement(half, offset, size, now);
   }
 
+  // The two halves of a 128-bit product that is quadratic in `offset`, folded: a third of the
+  // instructions of mix_bits.
+  static std::uint64_t hash_offset(std::uint64_t offset) {
+    __extension__ using Product = unsigned __int128;
+    const Product product = Product{offset ^ 0x9e3779b97f4a7c15} * (offset ^ 0xbf58476d1ce4e5b9);
+    return static_cast<std::uint64_t>(product) ^ static_cast<std::uint64_t>(product >> 64);
+  }
+
   static void add_placement(ReceiverHalf& half, std::uint64_t offset, std::uint32_t size,
                             Picoseconds now) {
     half.missing_size -= size;
-    half.coverage_hash += mix_bits(offset + size) - mix_bits(offset);
+    half.coverage_hash += hash_offset(offset + size) - hash_offset(offset);
     half.max_gap = std::max(half.max_gap, now - half.last_placement_time);
     half.last_placement_time = now;
   }
 
   // The first or last placement of a write, or one too many.
-  void record_boundary_placement(std::uint32_t index, std::uint64_t offset, std::uint32_t size,
-                                 Picoseconds now);
+  [[gnu::noinline]] void record_boundary_placement(std::uint32_t index, std::uint64_t offset,
+                                                   std::uint32_t size, Picoseconds now);
   // Real bytes, an overlapping write, a packet of a failed write, or a violation.
-  bool place_irregular_payload(const transport::Placement& placement, const Payload& payload,
-                               Picoseconds now);
+  [[gnu::noinline]] bool place_irregular_payload(const transport::Placement& placement,
+                                                 const Payload& payload, Picoseconds now);
   // Whether the earlier writes into the buffer of write `index` are placed.
   [[nodiscard]] bool is_range_settled(std::uint32_t index) const;
   [[nodiscard]] bool expects_stale_packets(std::uint32_t index) const;

@@ -103,6 +103,25 @@ TEST(DeterminismTest, ThreadCountDoesNotChangeResults) {
   check_random_scenarios(1'000'000, 60, check);
 }
 
+TEST(DeterminismTest, VectorInstructionsDoNotChangeResults) {
+  if (!has_avx512()) {
+    GTEST_SKIP() << "the processor has no AVX-512";
+  }
+  const auto check = [](const Scenario& scenario) {
+    Model model(scenario);
+    const RunSummary expected = run_model(model);
+    model.network.uses_avx512 = false;
+    expect_same_results(run_model(model), expected);
+  };
+  check(make_congested_scenario());
+  // Lanes of over 16, 32, 128 and 255 packets, with arrivals that tie.
+  for (const char* rate : {"200Gbps", "400Gbps", "1600Gbps"}) {
+    check(make_congested_scenario({std::string("fabric.link_rate=") + rate, "transport.mtu=1024",
+                                   "fabric.port_buffer=512KiB"}));
+  }
+  check_random_scenarios(5'000'000, 100, check);
+}
+
 TEST(DeterminismTest, PayloadModeDoesNotChangeResults) {
   check_random_scenarios(2'000'000, 100, [](Scenario scenario) {
     scenario.job.payload = PayloadMode::kSynthetic;

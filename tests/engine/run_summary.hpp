@@ -38,9 +38,7 @@ struct RunSummary {
   }
 };
 
-inline RunSummary run_staged(const Scenario& scenario, std::uint32_t thread_count = 1,
-                             fabric::TraceOptions trace = {}) {
-  const Model model(scenario, std::move(trace));
+inline RunSummary run_model(const Model& model, std::uint32_t thread_count = 1) {
   RunSummary summary;
   run_simulation(
       model, {.thread_count = thread_count,
@@ -51,6 +49,11 @@ inline RunSummary run_staged(const Scenario& scenario, std::uint32_t thread_coun
                     ++summary.round_count;
                   }});
   return summary;
+}
+
+inline RunSummary run_staged(const Scenario& scenario, std::uint32_t thread_count = 1,
+                             fabric::TraceOptions trace = {}) {
+  return run_model(Model(scenario, std::move(trace)), thread_count);
 }
 
 }  // namespace spray::engine
