@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -46,6 +47,16 @@ class FlatMap {
     Slot* const slot = slots_.data() + slot_hint;
     return slot < std::to_address(slots_.end()) && slot->key == key && slot->is_used ? &slot->value
                                                                                      : nullptr;
+  }
+
+  // Iterates: the key in the first used slot from `slot_index` on, which is left behind that slot.
+  [[nodiscard]] std::optional<std::uint32_t> find_next_key(std::uint32_t& slot_index) const {
+    while (slot_index < slots_.size()) {
+      if (const Slot& slot = slots_[slot_index++]; slot.is_used) {
+        return slot.key;
+      }
+    }
+    return std::nullopt;
   }
 
   // Requires that `key` is absent.

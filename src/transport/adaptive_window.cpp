@@ -18,12 +18,6 @@ Picoseconds scale_duration(Picoseconds duration, float factor) {
   return convert_to_duration(convert_to_float(duration) * factor);
 }
 
-// A connection that sends less than a stripe in two round trips has no feedback in time to regulate
-// by. It responds to an overload alone.
-bool has_stale_feedback(const Profile& profile, float fair_size) {
-  return 2 * fair_size < static_cast<float>(profile.stripe_size);
-}
-
 float compute_fair_size(const Profile& profile, const CongestionFeedback& feedback) {
   return profile.packet_rate * (feedback.base_round_trip + convert_to_float(profile.target_delay)) *
          feedback.relative_weight / static_cast<float>(feedback.sender_count);
@@ -31,10 +25,12 @@ float compute_fair_size(const Profile& profile, const CongestionFeedback& feedba
 
 }  // namespace
 
+// Connections with stale feedback cannot regulate, and respond to an overload alone. A heavier one
+// among them does the same, or it would yield for all of them.
 bool AdaptiveWindow::is_binding(const Profile& profile, const CongestionFeedback& feedback) {
   return feedback.trim_share >= kOverloadTrimShare ||
          (feedback.trim_share >= 2 * profile.target_trim_share &&
-          !has_stale_feedback(profile, compute_fair_size(profile, feedback)));
+          !profile.has_stale_feedback(feedback.sender_count));
 }
 
 std::uint32_t AdaptiveWindow::get_burst_limit(const Profile& profile, std::uint32_t in_flight_count,
@@ -108,7 +104,7 @@ void AdaptiveWindow::handle_feedback(NicContext& nic, const CongestionFeedback& 
   size_ = std::min(std::max(size_, profile.min_share_multiple * fair_size), profile.max_window);
   // Among as many peers as the receiver has senders, the scheduler already holds a connection near
   // its fair share, and a window would only keep it from catching up.
-  const bool is_redundant = has_stale_feedback(profile, fair_size) &&
+  const bool is_redundant = profile.has_stale_feedback(feedback.sender_count) &&
                             2 * feedback.peer_count >= feedback.sender_count &&
                             feedback.peer_count > 1;
   if (feedback.trim_share < profile.target_trim_share &&

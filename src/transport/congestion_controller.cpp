@@ -45,7 +45,15 @@ void CongestionController::handle_feedback(NicContext& nic, WindowHandle& window
     nscc_windows_[window.index].handle_feedback(profile, feedback, now);
     return;
   }
-  nic_window_.handle_feedback(profile, feedback);
+  const std::uint32_t dropped_count = feedback.count_fabric_drops();
+  const float mark_sample = feedback.is_marked || dropped_count != 0 ? 1 : kMinShare;
+  mark_share_ +=
+      std::min(static_cast<float>(feedback.arrived_count + dropped_count) / profile.max_window,
+               1.0F) *
+      (mark_sample - mark_share_);
+  if (profile.paces_uplinks && !feedback.is_same_leaf) {
+    uplink_pacer_.handle_feedback(profile, feedback);
+  }
   if (window.index == kNoIndex && AdaptiveWindow::is_binding(profile, feedback)) {
     window = append_window(adaptive_windows_, AdaptiveWindow(profile));
   }

@@ -2,8 +2,8 @@
 
 #include "transport/adaptive_window.hpp"
 #include "transport/host_window.hpp"
-#include "transport/nic_window.hpp"
 #include "transport/nscc_window.hpp"
+#include "transport/uplink_pacer.hpp"
 
 namespace spray::transport {
 
@@ -22,8 +22,6 @@ struct SendLimit {
 // The congestion windows of one NIC, under the policy of its profile.
 class CongestionController {
  public:
-  explicit CongestionController(const Profile& profile) : nic_window_(profile) {}
-
   [[nodiscard]] WindowHandle add_connection(const Profile& profile);
 
   [[nodiscard]] SendLimit get_limit(const Profile& profile, WindowHandle window,
@@ -68,7 +66,12 @@ class CongestionController {
     }
   }
 
-  NicWindow& get_nic_window() { return nic_window_; }
+  UplinkPacer& get_uplink_pacer() { return uplink_pacer_; }
+  // Whether the NIC's packets have lately met queues.
+  [[nodiscard]] bool is_congested() const {
+    constexpr float kMinMarkShare = 0.05F;
+    return mark_share_ >= kMinMarkShare;
+  }
   [[nodiscard]] float get_window_size(const Profile& profile, WindowHandle window) const;
   [[nodiscard]] std::size_t get_memory_size() const {
     return adaptive_windows_.get_memory_size() + nscc_windows_.get_memory_size() +
@@ -77,14 +80,15 @@ class CongestionController {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(nic_window_, adaptive_windows_, nscc_windows_, host_windows_);
+    archive(mark_share_, uplink_pacer_, adaptive_windows_, nscc_windows_, host_windows_);
   }
 
  private:
   [[nodiscard]] SendLimit get_window_limit(const Profile& profile, WindowHandle window,
                                            std::uint32_t in_flight_count, Picoseconds now) const;
 
-  NicWindow nic_window_;
+  float mark_share_ = 0;  // Moving average over about a full window.
+  UplinkPacer uplink_pacer_;
   // At most one of these tables has entries.
   FlatArray<AdaptiveWindow> adaptive_windows_;
   FlatArray<NsccWindow> nscc_windows_;

@@ -35,16 +35,22 @@ struct CongestionFeedback {
   float relative_weight = 1;          // Of the connection, over the mean of the NIC's connections.
   float queueing_delay = 0;           // Mean over the arrived packets.
   std::uint32_t in_flight_count = 0;  // Of the connection, the reported packets included.
-  std::uint32_t nic_in_flight_count = 0;
+
   std::uint32_t peer_count = 0;  // Connections of the NIC that have data to send.
   std::uint32_t arrived_count = 0;
   std::uint32_t dropped_count = 0;  // Trimmed, or lost to a full queue.
+  bool is_same_leaf = false;
   bool is_marked = false;
   bool is_dropped_at_last_hop = false;
   // The receiver's report; `sender_count` is 0 if there is none.
   std::uint32_t sender_count = 0;
   float trim_share = 0;
   float mark_share = 0;
+
+  // Those before the last hop.
+  [[nodiscard]] std::uint32_t count_fabric_drops() const {
+    return is_dropped_at_last_hop ? 0 : dropped_count;
+  }
 };
 
 }  // namespace spray::transport

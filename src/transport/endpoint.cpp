@@ -45,11 +45,13 @@ void Endpoint::handle_control_packet(const PacketHeader& header, Member member, 
     case PacketKind::kQuery:
       receiver_.handle_query(nic_, health_, header, member, now);
       break;
-    case PacketKind::kProbe:
-      nic_.queue_control_packet(PacketKind::kProbeReply, header.source,
-                                PlaneMask{1} << member.plane, header.label)
-          .probe = header.probe;
+    case PacketKind::kProbe: {
+      PacketHeader& reply = nic_.queue_control_packet(PacketKind::kProbeReply, header.source,
+                                                      PlaneMask{1} << member.plane, header.label);
+      reply.flags = receiver_.is_congested(*nic_.profile, now) ? HeaderFlags::kIsCongested : 0;
+      reply.probe = header.probe;
       break;
+    }
     case PacketKind::kProbeReply:
       sender_.handle_probe_reply(nic_, health_, header, member.plane, now);
       break;
@@ -114,6 +116,9 @@ bool Endpoint::run_due_events(Picoseconds now, Stripe& stripe) {
     if (has_stripe && health_.has_due_timer(now)) {
       health_.run_timers(nic_, nic_.id, now);
     }
+  }
+  if (nic_.control_packets.is_empty()) {
+    receiver_.announce_planes(nic_, health_, now);
   }
   update_deadline();
   return has_stripe;

@@ -43,6 +43,20 @@ void LossDetector::record_round_trip(SentStripe& stripe, float round_trip, float
   update_peak(peak_skew_, std::max(round_trip + skew - stripe.first_round_trip, 1.0F));
 }
 
+void LossDetector::record_slow_route(const Profile& profile, Picoseconds round_trip) {
+  // The reply to a long-delayed duplicate must not stretch the deadline past the timeout.
+  peak_round_trip_ = std::max(peak_round_trip_,
+                              convert_to_float(std::min(round_trip, profile.config.timeout / 8)));
+}
+
+void LossDetector::extend_deadline(const Profile& profile, Picoseconds now) {
+  if (now >= next_extension_time_) {
+    const Picoseconds deadline = get_loss_deadline(profile);
+    next_extension_time_ = now + deadline;
+    record_slow_route(profile, deadline);
+  }
+}
+
 void LossDetector::await_remaining_members(const Profile& profile, std::uint32_t stripe_id,
                                            Picoseconds sibling_time) {
   SentStripe& stripe = stripes_[stripe_id];

@@ -29,7 +29,7 @@ struct SentStripe {
   bool is_in_repair_list : 1 = false;
   bool has_sibling : 1 = false;     // A member is placed, so the others' delay is predictable.
   bool has_congestion : 1 = false;  // A full queue explains a missing member.
-  bool is_in_nic_window : 1 = false;
+
   bool has_lost_member : 1 = false;
 
   [[nodiscard]] MemberMask get_unresolved_members() const { return outstanding | lost | suspected; }
@@ -65,9 +65,10 @@ class LossDetector {
 
   // Members of `stripe` arrived, with this mean round trip; the last of them `skew` after the mean.
   void record_round_trip(SentStripe& stripe, float round_trip, float skew);
-  void record_probe_round_trip(Picoseconds round_trip) {
-    peak_round_trip_ = std::max(peak_round_trip_, static_cast<float>(round_trip.count()));
-  }
+  // Raises the loss deadline above `round_trip`, which was not measured on a stripe.
+  void record_slow_route(const Profile& profile, Picoseconds round_trip);
+  // An ACK came after its stripe was declared lost. Acts once in a loss deadline.
+  void extend_deadline(const Profile& profile, Picoseconds now);
   // Restarts the timer of a stripe that has both placed and outstanding members.
   void await_remaining_members(const Profile& profile, std::uint32_t stripe_id,
                                Picoseconds sibling_time);
@@ -91,8 +92,8 @@ class LossDetector {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(next_deadline_, peak_round_trip_, peak_skew_, overdue_margin_, stripes_, send_order_,
-            timers_);
+    archive(next_deadline_, peak_round_trip_, peak_skew_, overdue_margin_, next_extension_time_,
+            stripes_, send_order_, timers_);
   }
 
  private:
@@ -111,6 +112,7 @@ class LossDetector {
 
   Picoseconds next_deadline_ = kNever;
   Picoseconds overdue_margin_;
+  Picoseconds next_extension_time_{0};
   float peak_round_trip_;  // Decaying maxima over all connections, in picoseconds.
   float peak_skew_;
   Pool<SentStripe> stripes_;

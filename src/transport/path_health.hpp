@@ -88,12 +88,13 @@ class PathHealth {
   void prefetch_routes() const { routes_.prefetch_routes(); }
   [[nodiscard]] std::size_t get_retired_route_count() const { return routes_.get_route_count(); }
 
+  [[nodiscard]] PlaneMask get_advertised_planes(const NicContext& nic) const {
+    return nic.profile->retires_planes
+               ? retired_planes_ | (nic.location.plane_mask & ~nic.up_planes)
+               : 0;
+  }
   [[nodiscard]] PathAdvertisement get_advertisement(const NicContext& nic) const {
-    if (!nic.profile->retires_planes) {
-      return kEmptyAdvertisement;
-    }
-    return {retired_planes_ | (nic.location.plane_mask & ~nic.up_planes),
-            routes_.get_advertised_links()};
+    return {get_advertised_planes(nic), routes_.get_advertised_links()};
   }
 
   // The peer acknowledged packets that were sent on `planes`.

@@ -5,15 +5,18 @@ namespace {
 
 // Every NIC of a leaf steps through the spines once a slot, each from its own port's offset, so
 // they load the uplinks evenly. A NIC with several peers draws the leaf's offset anew in each
-// cycle: a fixed one would resonate with the period of its peer order.
-std::uint32_t get_scheduled_spine(const NicContext& nic, Picoseconds start_time,
-                                  bool has_other_peers) {
+// cycle: a fixed one would resonate with the period of its peer order. A paced NIC keeps no slots,
+// and steps once a stripe.
+std::uint32_t get_scheduled_spine(const NicContext& nic, const RouteRequest& request) {
   const Profile& profile = *nic.profile;
-  const auto slot = static_cast<std::uint64_t>(start_time / profile.slot_time);
+  const auto slot =
+      profile.paces_uplinks
+          ? request.paced_stripe_count
+          : static_cast<std::uint64_t>(request.ready.latest_start_time / profile.slot_time);
   const std::uint64_t cycle = slot / profile.label_count;
-  const std::uint32_t offset =
-      reduce_to_range(hash_values(profile.seed + nic.location.leaf, has_other_peers ? cycle : 0),
-                      profile.label_count);
+  const std::uint32_t offset = reduce_to_range(
+      hash_values(profile.seed + nic.location.leaf, request.has_other_peers ? cycle : 0),
+      profile.label_count);
   const auto position = static_cast<std::uint32_t>(slot - cycle * profile.label_count);
   return (nic.location.port * profile.port_stride + position + offset) % profile.label_count;
 }
@@ -73,9 +76,7 @@ Route PathSelector::select_source_route(NicContext& nic, const PathHealth& healt
   const PlaneMask ready_planes = request.ready.planes;
   const Profile& profile = *nic.profile;
   const std::uint32_t scheduled_spine =
-      request.planned_spine != kNoIndex
-          ? request.planned_spine
-          : get_scheduled_spine(nic, request.ready.latest_start_time, request.has_other_peers);
+      request.planned_spine != kNoIndex ? request.planned_spine : get_scheduled_spine(nic, request);
   const PlaneMask retired_planes =
       health.find_retired_routes(nic, paths, scheduled_spine) & ready_planes;
   if (retired_planes == 0) {

@@ -10,6 +10,7 @@ struct RouteRequest {
   PortPacer::ReadyPorts ready;
   std::uint32_t planned_spine;  // kNoIndex unless the write has spines of its own.
   bool has_other_peers;
+  std::uint64_t paced_stripe_count;  // Through the uplinks of an oversubscribed leaf.
   bool is_congested;
   Picoseconds now;
 };

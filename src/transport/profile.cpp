@@ -35,8 +35,10 @@ Profile::Profile(const TransportConfig& transport_config, const Topology& fabric
     // The golden ratio spreads any run of ports, such as one host's, evenly over the spines.
     port_stride = find_coprime(label_count * 382 / 1000, label_count);
   }
-  drain_time = packet_time * std::max(fabric.port_buffer_size, config.mtu + kHeaderSize) /
-               (config.mtu + kHeaderSize);
+  const std::uint32_t packet_size = config.mtu + kHeaderSize;
+  const std::uint32_t buffer_size = std::max(fabric.port_buffer_size, packet_size);
+  drain_time = packet_time * (buffer_size / packet_size) +
+               packet_time * (buffer_size % packet_size) / packet_size;
   round_trip = fabric.get_unloaded_round_trip() + 4 * (packet_time + header_time);
   local_round_trip =
       4 * fabric.link_delay + 2 * fabric.switch_latency + 2 * (packet_time + header_time);
@@ -53,16 +55,18 @@ Profile::Profile(const TransportConfig& transport_config, const Topology& fabric
   target_delay = drain_time * 5 / 8;
   derive_common_constants();
 
+  balances_planes = retires_planes && port_count > 1;
+  balance_packet_count = static_cast<std::uint32_t>(
+      std::clamp(packet_rate * convert_to_float(round_trip + target_delay),
+                 16.0F * static_cast<float>(port_count), 0x1p15F));
+
   if (fabric.spine_count < fabric.nics_per_leaf &&
       config.congestion_control == CongestionControl::kAdaptive) {
     slot_time = packet_time * fabric.nics_per_leaf / fabric.spine_count;
-    fair_packet_time =
-        (packet_time + header_time / stripe_size) * fabric.nics_per_leaf / fabric.spine_count;
-    const float uplink_share = divide(packet_time, slot_time);
-    min_share_multiple *= uplink_share;
-    min_nic_window = std::max(bandwidth_delay_product * uplink_share / 2, 1.0F);
-    initial_nic_window = std::max(
-        packet_rate * convert_to_float(round_trip + target_delay) * uplink_share, min_nic_window);
+    paces_uplinks = true;
+    // Hashed labels load the links unevenly, and need longer queues to keep all of them busy.
+    uplink_target_delay = drain_time * (is_source_routed ? 7 : 14) / 16;
+    min_share_multiple *= divide(packet_time, slot_time);
   }
 }
 
@@ -90,8 +94,7 @@ Profile::Profile(const TransportConfig& transport_config, const HostNetwork& net
 
   derive_common_constants();
   max_window = 2 * bandwidth_delay_product;
-  min_nic_window = max_window;
-  initial_nic_window = max_window;
+
   probe_interval = network.max_scheduling_delay;
   recycles_labels = false;
 }
@@ -117,6 +120,8 @@ void Profile::derive_common_constants() {
   bandwidth_delay_product = count_sent_packets(round_trip);
   packet_rate = count_sent_packets(Picoseconds{1});
   max_window = std::max(count_sent_packets(round_trip + ack_delay + 2 * drain_time), 1.0F);
+  max_fresh_connection_count =
+      static_cast<std::uint32_t>(2 * count_sent_packets(round_trip + target_delay)) / stripe_size;
   target_trim_share = std::min(divide(packet_time, drain_time), 0.1F);
   min_share_multiple = 0.125F;
   // Enough stripes that one full queue among many does not look like an overload.
@@ -124,8 +129,7 @@ void Profile::derive_common_constants() {
   report_gain = 1 / report_packet_count;
   overload_hold_time = round_trip + convert_to_duration(4 * report_packet_count / packet_rate);
   slot_time = packet_time;
-  min_nic_window = max_window;
-  initial_nic_window = max_window;
+
   max_weight = static_cast<std::uint32_t>(std::clamp(128 * bandwidth_delay_product, 1.0F, 0x1p24F));
 
   probe_interval = 4 * round_trip;

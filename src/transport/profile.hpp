@@ -38,6 +38,12 @@ struct Profile {
     return size == 0 ? 1 : static_cast<std::uint32_t>((size - 1) / config.mtu + 1);
   }
 
+  // Whether each of `connection_count` connections that share a NIC sends less than a stripe in two
+  // round trips.
+  [[nodiscard]] bool has_stale_feedback(std::uint32_t connection_count) const {
+    return connection_count > max_fresh_connection_count;
+  }
+
   TransportConfig config;
   const Topology* topology = nullptr;  // Null on a host network.
   std::uint64_t seed;
@@ -52,6 +58,8 @@ struct Profile {
   bool retires_planes = false;
   bool retires_links = false;
   bool recycles_labels = false;
+  bool balances_planes = false;
+  bool paces_uplinks = false;  // The leaves are oversubscribed.
 
   Picoseconds packet_time{};       // Serialization of a full data packet.
   Picoseconds header_time{};       // Serialization of a control packet.
@@ -79,10 +87,9 @@ struct Profile {
   float report_gain = 0;         // Weight of one packet in the receiver's moving averages.
   Picoseconds overload_hold_time{};  // The receiver's averages forget an overload within this time.
   Picoseconds slot_time{};  // In which a leaf's uplinks carry one packet of each of its ports.
-  Picoseconds
-      fair_packet_time{};  // The same with room for ACKs; 0 if the leaf is not oversubscribed.
-  float min_nic_window = 0;
-  float initial_nic_window = 0;
+  Picoseconds uplink_target_delay{};  // Queueing delay when all NICs of a leaf share its uplinks.
+  std::uint32_t max_fresh_connection_count = 0;
+  std::uint32_t balance_packet_count = 0;  // Reported between two comparisons of the planes.
   std::uint32_t max_weight =
       0;  // Backlog, in packets, beyond which a connection's share is constant.
 

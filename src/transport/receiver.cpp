@@ -261,10 +261,44 @@ void Receiver::send_ack(NicContext& nic, const PathHealth& health, const Pending
                 .advertisement = health.get_advertisement(nic)};
 }
 
+// Each of many senders has its next ACK many round trips later. Until then it would send into a
+// dead port, or leave a repaired one idle.
+void Receiver::queue_announcement(NicContext& nic, const PathHealth& health, Picoseconds now) {
+  const Profile& profile = *nic.profile;
+  if (announcement_slot_ == kNoIndex) {
+    if (now < next_announcement_time_) {
+      return;
+    }
+    announced_planes_ = health.get_advertised_planes(nic);
+    if (profile.topology == nullptr ||
+        static_cast<float>(sender_count_ * profile.stripe_size) < profile.bandwidth_delay_product) {
+      return;
+    }
+    next_announcement_time_ = now + profile.probe_interval;
+    announcement_slot_ = 0;
+  }
+  while (const std::optional<NicId> source = connections_.find_next_key(announcement_slot_)) {
+    if (const Connection& connection = *connections_.find(*source); connection.is_active) {
+      PendingAck ack{};
+      ack.source = *source;
+      ack.incarnation = connection.incarnation;
+      ack.sequence = connection.placed.cumulative - profile.sequence_range;  // Of no open stripe.
+      ack.label = static_cast<std::uint16_t>(nic.draw_below(profile.label_count));
+      ack.open_time = now;
+      ack.return_planes = nic.location.plane_mask;
+      send_ack(nic, health, ack, 0, now);
+      return;
+    }
+  }
+  announcement_slot_ = kNoIndex;
+}
+
 void Receiver::close_ack(NicContext& nic, const PathHealth& health, PendingAck& ack,
                          Picoseconds now) {
   record_congestion(*nic.profile, count_bits(ack.arrived | ack.trimmed), count_bits(ack.trimmed),
                     count_bits(ack.marked & ~ack.trimmed));
+  const bool is_marked = ack.marked != 0 && (ack.flags & HeaderFlags::kHasNewBytes) != 0;
+  last_marked_time_ = is_marked ? now : last_marked_time_;
   send_ack(nic, health, ack, count_bits(ack.stripe_planes), now);
   acks_.close(ack);
 }

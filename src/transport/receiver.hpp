@@ -36,6 +36,18 @@ class Receiver {
                             : acks_.get_oldest().open_time + profile.ack_delay + extra_ack_delay_;
   }
 
+  // After a port is retired or restored, each call queues an ACK for one more active sender.
+  void announce_planes(NicContext& nic, const PathHealth& health, Picoseconds now) {
+    if (health.get_advertised_planes(nic) != announced_planes_ || announcement_slot_ != kNoIndex)
+        [[unlikely]] {
+      queue_announcement(nic, health, now);
+    }
+  }
+
+  [[nodiscard]] bool is_congested(const Profile& profile, Picoseconds now) const {
+    return now - profile.loss_deadline <= last_marked_time_;
+  }
+
   void prefetch_state(PrefetchLevel level, std::uint32_t stripe_count) const;
   void prefetch_connection(NicId source) const { connections_.prefetch(source); }
   [[nodiscard]] bool is_placed(const PacketHeader& header, std::uint32_t member_index) const;
@@ -43,8 +55,9 @@ class Receiver {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(connections_, regions_, acks_, extra_ack_delay_, tracker_, deliveries_, sender_count_,
-            trim_share_, mark_share_, round_trim_share_, next_ack_plane_);
+    archive(connections_, regions_, acks_, extra_ack_delay_, last_marked_time_, tracker_,
+            deliveries_, sender_count_, trim_share_, mark_share_, round_trim_share_,
+            next_ack_plane_, announced_planes_, announcement_slot_, next_announcement_time_);
     recent_region_.reset();
   }
 
@@ -94,18 +107,23 @@ class Receiver {
                          std::uint32_t trimmed_count, std::uint32_t marked_count);
   void send_ack(NicContext& nic, const PathHealth& health, const PendingAck& ack,
                 std::uint32_t member_count, Picoseconds now);
+  void queue_announcement(NicContext& nic, const PathHealth& health, Picoseconds now);
   void close_ack(NicContext& nic, const PathHealth& health, PendingAck& ack, Picoseconds now);
 
   FlatMap<Connection> connections_;
   std::optional<Region> recent_region_;  // A copy of the region of `recent_key_`.
   MemoryKey recent_key_ = 0;
   AckCoalescer acks_;
-  Picoseconds extra_ack_delay_{0};  // Follows the skew between the planes.
+  Picoseconds extra_ack_delay_{0};          // Follows the skew between the planes.
+  Picoseconds last_marked_time_ = -kNever;  // Of a stripe with new bytes.
   std::uint32_t sender_count_ = 0;
   std::uint32_t next_ack_plane_ = 0;
   float trim_share_ = 0;  // Moving averages over the packets of all senders.
   float mark_share_ = 0;
   float round_trim_share_ = 0;  // Over a stripe from every sender, if that is longer.
+  PlaneMask announced_planes_ = 0;
+  std::uint32_t announcement_slot_ = kNoIndex;  // In `connections_`, while announcing.
+  Picoseconds next_announcement_time_{0};
   Pool<Delivery> deliveries_;
   SequenceTracker tracker_;
   FlatMap<Region> regions_;
@@ -178,6 +196,7 @@ class Receiver {
   const std::uint64_t write_offset = get_write_offset(header, member_index, mtu);
   const std::uint32_t size = get_payload_size(header, member_index, mtu);
   tracker_.insert(connection.placed, sequence);
+  ack.flags |= HeaderFlags::kHasNewBytes;
   if (write_offset + size == data.write_size && (header.flags & HeaderFlags::kHasImmediate) != 0) {
     queue_delivery(connection, {data.write_size, sequence + 1, data.immediate, kNoIndex});
   }

@@ -3,6 +3,7 @@
 #include "base/flat_map.hpp"
 #include "transport/loss_detector.hpp"
 #include "transport/path_selector.hpp"
+#include "transport/plane_balancer.hpp"
 #include "transport/post_batch.hpp"
 #include "transport/prefetch_level.hpp"
 #include "transport/scheduler.hpp"
@@ -16,8 +17,7 @@ namespace spray::transport {
 class Sender {
  public:
   Sender(const Profile& profile, std::uint32_t first_incarnation)
-      : congestion_(profile),
-        loss_detector_(profile),
+      : loss_detector_(profile),
         first_incarnation_(first_incarnation),
         unused_incarnation_(first_incarnation) {}
 
@@ -50,10 +50,10 @@ class Sender {
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(next_send_time_, port_ready_time_, virtual_time_, mean_weight_, weight_sample_count_,
-            in_flight_count_, congestion_, connections_, writes_, scheduler_, repair_queue_,
+            congestion_, plane_balancer_, connections_, writes_, scheduler_, repair_queue_,
             paced_connections_, posted_writes_, loss_detector_, silence_timers_,
-            next_stalled_query_time_, next_idle_time_, path_selector_, connection_indices_,
-            first_incarnation_, unused_incarnation_);
+            next_stalled_query_time_, next_idle_time_, fault_evidence_end_time_, path_selector_,
+            connection_indices_, first_incarnation_, unused_incarnation_);
   }
 
  private:
@@ -109,6 +109,8 @@ class Sender {
   void repair_cumulative_sequence(std::uint32_t connection_index, Picoseconds now);
 
   // sender_timers.cpp
+  [[nodiscard]] bool is_repeat_worthwhile(const NicContext& nic, const PathHealth& health,
+                                          const SentStripe& stripe, Picoseconds now) const;
   void send_query(NicContext& nic, const PathHealth& health, std::uint32_t stripe_id,
                   Picoseconds now);
   void declare_loss(NicContext& nic, PathHealth& health, std::uint32_t stripe_id, Picoseconds now);
@@ -125,8 +127,9 @@ class Sender {
   std::uint64_t virtual_time_ = 0;
   float mean_weight_ = 0;
   std::uint32_t weight_sample_count_ = 0;
-  std::uint32_t in_flight_count_ = 0;  // Late stripes excluded, so a dead peer blocks no other.
+
   CongestionController congestion_;
+  PlaneBalancer plane_balancer_;
   FlatArray<SendConnection> connections_;
   WritePool writes_;
   Scheduler scheduler_;
@@ -137,6 +140,7 @@ class Sender {
   IndexHeap<Picoseconds> silence_timers_;
   Picoseconds next_stalled_query_time_{0};
   Picoseconds next_idle_time_{0};
+  Picoseconds fault_evidence_end_time_{0};  // A path has lately lost a packet.
   PathSelector path_selector_;
   FlatMap<std::uint32_t> connection_indices_;
   std::uint32_t first_incarnation_;

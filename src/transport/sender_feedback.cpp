@@ -31,8 +31,8 @@ void Sender::handle_ack(NicContext& nic, PathHealth& health, const PacketHeader&
   connection.is_silent = false;
   connection.paths.advertisement = ack.advertisement;
   const bool has_advanced = connection.writes.record_acknowledgement(header.sequence);
-  // An arrival that outlived its stripe's record may be a duplicate, which is no progress.
-  if (has_advanced || ack.trimmed != 0 ||
+  const bool was_stalled = now - connection.last_progress_time > nic.profile->loss_deadline;
+  if (has_advanced || ack.trimmed != 0 || (header.flags & HeaderFlags::kHasNewBytes) != 0 ||
       (is_stripe_known && (ack.arrived | (ack.placed & stripe->outstanding)) != 0)) {
     connection.last_progress_time = now;
     connection.paths.has_verified_route = false;
@@ -41,6 +41,12 @@ void Sender::handle_ack(NicContext& nic, PathHealth& health, const PacketHeader&
     handle_stripe_ack(nic, health, header, now);
   } else {
     congestion_.record_late_arrivals(connection.window, count_bits(ack.arrived));
+    // A deadline that expires before the ACKs come leaves the sender without round-trip samples
+    // and congestion reports, and its repeats then keep the queues full.
+    if (nic.profile->topology != nullptr &&
+        (ack.trimmed != 0 || (was_stalled && ack.arrived != 0))) {
+      loss_detector_.extend_deadline(*nic.profile, now);
+    }
     // On a route slower than the loss deadline, every rejection outlives its stripe's record.
     const auto status = static_cast<WriteStatus>(ack.status);
     const std::uint32_t write_index =
@@ -52,7 +58,15 @@ void Sender::handle_ack(NicContext& nic, PathHealth& health, const PacketHeader&
   }
   complete_writes(nic, index);
   repair_cumulative_sequence(index, now);
-  schedule_connection(index);
+  // Repeats that are sent at once circulate through a slightly overloaded leaf, a round trip each,
+  // until its trims look like an incast. They wait for the connection's next turn instead.
+  if (ack.trimmed != 0 && connection.is_scheduled &&
+      nic.profile->has_stale_feedback(count_sending_connections()) &&
+      decode_share(ack.trim_share) >= nic.profile->target_trim_share) {
+    wake_transmission();
+  } else {
+    schedule_connection(index);
+  }
 }
 
 void Sender::handle_stripe_ack(NicContext& nic, PathHealth& health, const PacketHeader& header,
@@ -96,6 +110,12 @@ void Sender::handle_stripe_ack(NicContext& nic, PathHealth& health, const Packet
   handle_congestion(nic, stripe.connection_index, feedback, now);
   health.record_deliveries(nic, connection.paths,
                            get_member_planes(stripe.planes, arrived | trimmed));
+  if (profile.balances_planes) {
+    plane_balancer_.record_report(profile,
+                                  {.arrived = get_member_planes(stripe.planes, arrived),
+                                   .marked = get_member_planes(stripe.planes, ack.marked & arrived),
+                                   .dropped = get_member_planes(stripe.planes, trimmed)});
+  }
   // A query overtakes the retransmission, so what its reply shows placed came by the original
   // route.
   const bool is_query_reply = (ack.arrived | ack.trimmed | ack.corrupt) == 0;
@@ -146,7 +166,7 @@ void Sender::handle_congestion(NicContext& nic, std::uint32_t connection_index,
   SendConnection& connection = connections_[connection_index];
   feedback.relative_weight = static_cast<float>(connection.weight) / mean_weight_;
   feedback.in_flight_count = connection.in_flight_count;
-  feedback.nic_in_flight_count = in_flight_count_;
+  feedback.is_same_leaf = connection.paths.leaf == nic.location.leaf;
   feedback.peer_count = count_sending_connections();
   congestion_.handle_feedback(nic, connection.window, feedback, now);
 }
@@ -155,7 +175,7 @@ void Sender::resolve_members(SentStripe& stripe, MemberMask members) {
   const std::uint32_t count = count_bits(stripe.outstanding & members);
   SendConnection& connection = connections_[stripe.connection_index];
   connection.in_flight_count = static_cast<std::uint16_t>(connection.in_flight_count - count);
-  in_flight_count_ -= stripe.is_in_nic_window ? count : 0;
+
   stripe.outstanding &= static_cast<MemberMask>(~members);
   stripe.lost &= static_cast<MemberMask>(~members);
 }
@@ -187,6 +207,7 @@ void Sender::blame_paths(NicContext& nic, PathHealth& health, const SentStripe& 
     health.record_loss(nic, connections_[stripe.connection_index].paths, find_lowest_bit(planes),
                        stripe.label, now);
     path_selector_.record_loss(*nic.profile, stripe.connection_index, now);
+    fault_evidence_end_time_ = now + nic.profile->hold_down_time;
   }
 }
 

@@ -11,6 +11,9 @@ constexpr std::int64_t kProgressTimeoutFactor = 2;
 // Loss deadlines without progress after which a connection backs off.
 constexpr std::int64_t kStallDeadlineCount = 4;
 
+// The interval of a stalled connection's probes and queries is its stall time over this.
+constexpr std::int64_t kStallTimePerBackoff = 8;
+
 // Probes in one timeout at least, for a path that loses most of them.
 constexpr std::int64_t kMinProbeCount = 128;
 
@@ -33,15 +36,19 @@ void Sender::handle_probe_reply(NicContext& nic, PathHealth& health, const Packe
   if (index != nullptr) {
     SendConnection& connection = connections_[*index];
     connection.last_answer_time = now;
+    // Without trimming, other senders can lock a connection out of a full queue until they finish.
+    if ((header.flags & HeaderFlags::kIsCongested) != 0) {
+      connection.last_progress_time =
+          std::max(connection.last_progress_time, now - nic.profile->config.timeout);
+    }
     if (std::exchange(connection.is_silent, false)) {
       connection.paths.has_verified_route = true;
       connection.paths.verified_plane = static_cast<std::uint8_t>(plane);
       connection.paths.verified_label = header.label;
-      // The only route left may be slower than the deadline. The reply to a long-delayed duplicate
-      // must not stretch the deadline past the timeout.
+      // The only route left may be slower than the deadline.
       if (nic.profile->topology != nullptr) {
-        loss_detector_.record_probe_round_trip(std::min(
-            now - Picoseconds{header.probe.send_time_ps}, nic.profile->config.timeout / 8));
+        loss_detector_.record_slow_route(*nic.profile,
+                                         now - Picoseconds{header.probe.send_time_ps});
       }
     }
     schedule_connection(*index);
@@ -58,15 +65,15 @@ void Sender::run_timers(NicContext& nic, PathHealth& health, Picoseconds now) {
       const PlaneMask planes = get_member_planes(stripe.planes, std::exchange(stripe.suspected, 0));
       health.report_losses(nic, connections_[index].paths, planes, stripe.label, now);
     }
-    if (stripe.is_in_nic_window) {
-      stripe.is_in_nic_window = false;
-      in_flight_count_ -= count_bits(stripe.outstanding);
-    }
+
     if (stripe.outstanding == 0) {
       release_if_resolved(expiry->stripe_id);
       repair_cumulative_sequence(index, now);
     } else if (expiry->action == LossDetector::Action::kQuery) {
       send_query(nic, health, expiry->stripe_id, now);
+      if (is_repeat_worthwhile(nic, health, stripe, now)) {
+        mark_lost(nic, expiry->stripe_id, stripe.outstanding, now);
+      }
     } else {
       declare_loss(nic, health, expiry->stripe_id, now);
     }
@@ -75,6 +82,19 @@ void Sender::run_timers(NicContext& nic, PathHealth& health, Picoseconds now) {
   while (!silence_timers_.is_empty() && silence_timers_.get_top().key <= now) {
     probe_silent_peer(nic, silence_timers_.pop().index, now);
   }
+}
+
+// Whether to repeat an overdue stripe before its loss is certain. At the end of a NIC's writes the
+// ports are idle and each delay is the slowest write's, so a known fault is evidence enough.
+bool Sender::is_repeat_worthwhile(const NicContext& nic, const PathHealth& health,
+                                  const SentStripe& stripe, Picoseconds now) const {
+  const Profile& profile = *nic.profile;
+  const SendConnection& connection = connections_[stripe.connection_index];
+  return profile.topology != nullptr && profile.retires_planes &&
+         count_sending_connections() == 0 &&
+         (now < fault_evidence_end_time_ || health.get_retired_route_count() != 0) &&
+         now - connection.last_progress_time <= profile.loss_deadline &&
+         !congestion_.has_overload_since(connection.window, stripe.send_time);
 }
 
 void Sender::send_query(NicContext& nic, const PathHealth& health, std::uint32_t stripe_id,
@@ -86,12 +106,13 @@ void Sender::send_query(NicContext& nic, const PathHealth& health, std::uint32_t
     return;
   }
   // Queries have priority, and on a slow link they could be what keeps the data from arriving.
-  if (nic.profile->has_control_priority &&
-      now - connection.last_progress_time > nic.profile->loss_deadline) {
+  if (const Picoseconds stall_time = now - connection.last_progress_time;
+      nic.profile->has_control_priority && stall_time > nic.profile->loss_deadline) {
     if (now < next_stalled_query_time_) {
       return;
     }
-    next_stalled_query_time_ = now + nic.profile->round_trip;
+    next_stalled_query_time_ =
+        now + std::max(nic.profile->round_trip, stall_time / kStallTimePerBackoff);
   }
   const bool has_answered = connection.last_answer_time > stripe.send_time;
   const PlaneMask peer_planes =
@@ -123,7 +144,9 @@ void Sender::declare_loss(NicContext& nic, PathHealth& health, std::uint32_t str
   SentStripe& stripe = loss_detector_.get_stripe(stripe_id);
   const std::uint32_t index = stripe.connection_index;
   SendConnection& connection = connections_[index];
-  if ((now - connection.last_progress_time) / kProgressTimeoutFactor >= profile.config.timeout) {
+  const Picoseconds stall_time = now - connection.last_progress_time;
+  const bool is_stalled = stall_time > kStallDeadlineCount * profile.loss_deadline;
+  if (stall_time / kProgressTimeoutFactor >= profile.config.timeout) {
     fail_connection(nic, index, WriteStatus::kTimeout);
     return;
   }
@@ -142,7 +165,8 @@ void Sender::declare_loss(NicContext& nic, PathHealth& health, std::uint32_t str
     handle_congestion(
         nic, index,
         {.send_time = stripe.send_time, .dropped_count = count_bits(stripe.outstanding)}, now);
-  } else {
+  } else if (!is_stalled) {
+    // A stall says nothing about one route, and reports and route probes could prolong it.
     blame_paths(nic, health, stripe, stripe.outstanding, now);
     if (stripe.has_sibling) {
       // It may be only their ACK that was lost.
@@ -154,10 +178,14 @@ void Sender::declare_loss(NicContext& nic, PathHealth& health, std::uint32_t str
                            get_member_planes(stripe.planes, stripe.outstanding), stripe.label, now);
     }
   }
+  if (profile.balances_planes && !profile.has_trimming && stripe.has_congestion) {
+    plane_balancer_.record_report(
+        profile, {.arrived = 0,
+                  .marked = 0,
+                  .dropped = get_member_planes(stripe.planes, stripe.outstanding)});
+  }
   // Repeats that keep failing back off like probes, although the peer answers.
-  const Picoseconds stall_time = now - connection.last_progress_time;
-  if (stall_time > kStallDeadlineCount * profile.loss_deadline &&
-      (!stripe.has_congestion || stall_time > profile.config.timeout / 4)) {
+  if (is_stalled && (!stripe.has_congestion || stall_time > profile.config.timeout / 4)) {
     begin_silence(nic, index, now);
   }
   mark_lost(nic, stripe_id, stripe.outstanding, now);
@@ -197,7 +225,7 @@ Picoseconds Sender::find_next_probe_time(NicContext& nic, const SendConnection& 
   const Picoseconds remaining_time =
       std::max(connection.last_answer_time + profile.config.timeout - now, Picoseconds{0});
   const Picoseconds interval =
-      std::max(std::min({(now - connection.last_progress_time) / 8,
+      std::max(std::min({(now - connection.last_progress_time) / kStallTimePerBackoff,
                          profile.config.timeout / kMinProbeCount, remaining_time / 2}),
                profile.probe_interval / 4);
   constexpr std::uint32_t kStepCount = 256;

@@ -47,8 +47,7 @@ bool Sender::poll_data(NicContext& nic, const PathHealth& health, Picoseconds no
     }
   }
   next_send_time_ = paced_connections_.is_empty() ? kNever : paced_connections_.get_top().key;
-  if (const Picoseconds fair_time =
-          congestion_.get_nic_window().get_next_send_time(in_flight_count_);
+  if (const Picoseconds fair_time = congestion_.get_uplink_pacer().get_next_send_time();
       fair_time > now && !(scheduler_.is_empty() && repair_queue_.is_empty())) {
     next_send_time_ = std::min(next_send_time_, fair_time);
   }
@@ -172,7 +171,8 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
   const std::uint32_t first_member = repair != nullptr ? find_lowest_bit(repair->lost) : 0;
   const SendLimit limit = congestion_.get_limit(profile, connection.window,
                                                 connection.in_flight_count, opportunity.now);
-  NicWindow& nic_window = congestion_.get_nic_window();
+  UplinkPacer& uplink_pacer = congestion_.get_uplink_pacer();
+  const bool is_uplink_paced = profile.paces_uplinks && connection.paths.leaf != nic.location.leaf;
   const std::uint32_t max_count = std::min(
       repair != nullptr
           ? static_cast<std::uint32_t>(std::countr_one(std::uint32_t{repair->lost} >> first_member))
@@ -185,7 +185,7 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
     return Turn::kPaced;
   }
   if (!loss_detector_.can_add_stripe(repair != nullptr) ||
-      nic_window.get_next_send_time(in_flight_count_) > opportunity.now) {
+      (is_uplink_paced && uplink_pacer.get_next_send_time() > opportunity.now)) {
     return Turn::kWaiting;
   }
   PortPacer::ReadyPorts ready = opportunity.ready;
@@ -198,8 +198,10 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
   const Route route = select_route(nic, health, connection_index, repair, ready, opportunity.now);
   if (route.planes == 0) {
     opportunity.ready.planes &= ~route.idle_planes;
-    nic_window.record_transmission(profile, count_bits(route.idle_planes), count_bits(peer_planes),
-                                   opportunity.now);
+    if (is_uplink_paced) {
+      uplink_pacer.record_transmission(profile, count_bits(route.idle_planes),
+                                       count_bits(peer_planes), opportunity.now);
+    }
     return Turn::kNoPort;
   }
   if (const PlaneMask unreachable_planes = opportunity.ready.planes & ~peer_planes;
@@ -227,12 +229,14 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
     take_new_packets(nic, sent, is_turn_finished);
   }
   sent.outstanding = make_member_mask(packet_count);
-  sent.is_in_nic_window = true;
+
   connection.in_flight_count =
       static_cast<std::uint16_t>(connection.in_flight_count + packet_count);
-  in_flight_count_ += packet_count;
+
   congestion_.record_transmission(profile, connection.window, packet_count, opportunity.now);
-  nic_window.record_transmission(profile, slot_count, count_bits(peer_planes), opportunity.now);
+  if (is_uplink_paced) {
+    uplink_pacer.record_transmission(profile, slot_count, count_bits(peer_planes), opportunity.now);
+  }
   emit_stripe(nic, sent, stripe);
   if (repair != nullptr && find_repair(connection) != nullptr) {
     schedule_connection(connection_index);
@@ -262,10 +266,16 @@ Route Sender::select_route(NicContext& nic, const PathHealth& health,
                            ? kNoIndex
                            : writes_[connection.writes.get_current_index()].spines.get_spine(),
       .has_other_peers = count_sending_connections() > 1,
-      .is_congested = congestion_.get_nic_window().is_congested(),
+      .paced_stripe_count = congestion_.get_uplink_pacer().get_stripe_count(),
+      .is_congested = congestion_.is_congested(),
       .now = now};
-  const Route route = path_selector_.select_route(nic, health, connection.paths, request);
-  nic.ports.occupy_ports(route.idle_planes, now, profile.slot_time);
+  Route route = path_selector_.select_route(nic, health, connection.paths, request);
+  if (const PlaneMask skipped_planes = plane_balancer_.take_skipped_planes(route.planes);
+      skipped_planes != 0 && !connection.paths.has_verified_route) {
+    route.planes ^= skipped_planes;
+    route.idle_planes |= skipped_planes;
+  }
+  nic.ports.occupy_ports(route.idle_planes, now, profile.packet_time);
   if (route.planes == 0 && repair == nullptr) {
     writes_[connection.writes.get_current_index()].spines.advance(profile.label_count);
   }

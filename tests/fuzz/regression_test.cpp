@@ -81,6 +81,26 @@ TEST(RegressionTest, LateDuplicatesAreNoProgress) {
     ])");
 }
 
+TEST(RegressionTest, LateAcknowledgementsExtendLossDeadline) {
+  expect_no_violation(R"(
+    seed = 2298010
+    fabric = { hosts = 11, nics_per_host = 4, planes = 1, nics_per_leaf = 3, link_rate = "25Gbps", link_delay = "500ns", switch_latency = "70ns", port_buffer = "10KiB" }
+    transport = { mtu = 256, timeout = "1466us" }
+    traffic = [{ pattern = "incast", size = 4608, senders = 24, receiver = 19 }]
+    fault = [{ target = "plane", kind = "degrade", rate = "2083333333bps", silent = true }])");
+}
+
+TEST(RegressionTest, ConnectionLockedOutOfFullQueueDoesNotTimeOut) {
+  for (const std::string jitter : {"0us", "24us"}) {
+    expect_no_violation(R"(
+      seed = 3151933
+      fabric = { hosts = 8, nics_per_host = 4, planes = 1, cabling = "rail-optimized", nics_per_leaf = 3, port_buffer = 72512, trimming = false }
+      transport = { congestion_control = "nscc", mtu = 9000, timeout = "2830336ns" }
+      fault = [{ target = "plane", kind = "degrade", rate = "11111111111bps", at = "264211458ps" }]
+      traffic = [{ pattern = "incast", size = "378kB", writes = 2, senders = 26, receiver = 7, jitter = ")" + jitter + "\" }]");
+  }
+}
+
 TEST(RegressionTest, ProbesDoNotFillDegradedLink) {
   expect_no_violation(R"(
     seed = 2298010
