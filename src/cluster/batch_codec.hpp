@@ -4,14 +4,11 @@
 #include <deque>
 #include <vector>
 
-#include "base/topology.hpp"
-#include "cluster/byte_stream.hpp"
+#include "cluster/serialization.hpp"
+#include "engine/model.hpp"
 #include "engine/round.hpp"
-#include "scenario/scenario.hpp"
 
-// The wire format of the packets that cross between workers. A stripe is the XOR with the batch's
-// last stripe of its class, without the zero bytes. Its packets follow it, each as the difference
-// from the previous packet's time, and the other fields only where they are not the predicted ones.
+// The packets that cross between workers, as bytes. StripeFormat defines most of them.
 namespace spray::cluster {
 
 // Holds scratch memory; use one on each thread.
@@ -19,7 +16,7 @@ class BatchEncoder {
  public:
   // Requires packets sorted by stripe. The result is valid until the next call. Encoded batches may
   // be concatenated.
-  ByteSpan encode_batch(const engine::Batch& batch);
+  ByteSpan encode_batch(const engine::Model& model, const engine::Batch& batch);
 
  private:
   Bytes output_;
@@ -28,8 +25,7 @@ class BatchEncoder {
 // Owns the data of the batches that it decodes.
 class BatchDecoder {
  public:
-  BatchDecoder(const Topology& topology, const Scenario& scenario)
-      : topology_(topology), scenario_(scenario) {}
+  explicit BatchDecoder(const engine::Model& model) : model_(model) {}
 
   // Decodes the batches of `parcels`, which stay valid until the next call. Throws RunError if one
   // is malformed or has an index outside the fabric.
@@ -48,12 +44,12 @@ class BatchDecoder {
     std::size_t packet_count;
   };
 
-  void decode_batch(ByteReader& reader);
+  // Returns the bytes after the batch.
+  ByteSpan decode_batch(ByteSpan input);
   void validate_header(const transport::PacketHeader& header, const engine::Batch& batch) const;
   void validate_batch(const engine::Batch& batch) const;
 
-  const Topology& topology_;
-  const Scenario& scenario_;
+  const engine::Model& model_;
   std::vector<engine::Batch> batches_;
   std::vector<Extent> extents_;
   std::vector<transport::Stripe> stripes_;

@@ -82,8 +82,7 @@ OwnerLoop::OwnerLoop(const Scenario& scenario, OwnerContext& context, ImageServi
       leaves_(list_owned_leaves(plan_, context.rank)),
       model_(append_faults(scenario, plan_.injected_faults)),
       controller_(model_.scenario),
-      decoders_{BatchDecoder(model_.topology, model_.scenario),
-                BatchDecoder(model_.topology, model_.scenario)},
+      decoders_{BatchDecoder(model_), BatchDecoder(model_)},
       partition_(model_, leaves_, context.thread_count),
       committed_step_count_(plan_.committed_step_count),
       outbound_parcels_(plan_.routing.owner_count),
@@ -187,7 +186,7 @@ void OwnerLoop::pack_batches(std::span<const engine::Batch> batches) {
   thread_local BatchEncoder encoder;
   const auto start_time = Clock::now();
   for (const engine::Batch& batch : batches) {
-    const ByteSpan bytes = encoder.encode_batch(batch);
+    const ByteSpan bytes = encoder.encode_batch(model_, batch);
     const std::uint32_t rank = plan_.leaf_owners[batch.destination_leaf];
     const std::lock_guard lock(parcel_mutexes_[rank]);
     outbound_parcels_[rank].insert(outbound_parcels_[rank].end(), bytes.begin(), bytes.end());

@@ -23,9 +23,9 @@ TEST(BatchCodecTest, RestoresEveryBatchOfRandomScenarios) {
   for (std::uint64_t seed = 1; seed <= 40; ++seed) {
     const engine::Model model(fuzz::generate_scenario(seed));
     BatchEncoder encoder;
-    BatchDecoder decoder(model.topology, model.scenario);
+    BatchDecoder decoder(model);
     visit_remote_batches(model, [&](const engine::Batch& batch) {
-      const ByteSpan bytes = encoder.encode_batch(batch);
+      const ByteSpan bytes = encoder.encode_batch(model, batch);
       Bytes parcel(bytes.begin(), bytes.end());
       parcel.insert(parcel.end(), bytes.begin(), bytes.end());
       const auto decoded_batches = decoder.decode_batches(std::array{ByteSpan(parcel)});
@@ -40,7 +40,40 @@ TEST(BatchCodecTest, RestoresEveryBatchOfRandomScenarios) {
   EXPECT_GT(loss_notice_count, 0);
 }
 
-TEST(BatchCodecTest, PacksAnAllToAllIntoHalfItsSizeInMemory) {
+TEST(BatchCodecTest, RestoresFieldsThatDefeatEveryPrediction) {
+  const engine::Model model(parse_scenario(R"(
+      fabric = {hosts = 8, nics_per_leaf = 16}
+      traffic = [{pattern = "all-to-all", size = "1KiB"}])"));
+  std::vector<transport::Stripe> stripes(2000);
+  std::vector<fabric::Packet> packets;
+  for (std::uint32_t index = 0; index < stripes.size(); ++index) {
+    deserialize_values(make_bytes(sizeof(transport::Stripe), index), stripes[index]);
+    transport::PacketHeader& header = stripes[index].header;
+    header.source %= 64;
+    header.destination = 16 + header.destination % 16;
+    header.kind = static_cast<transport::PacketKind>(index % 3);
+    header.plane_mask = index % 7 == 0 ? 0 : header.plane_mask;
+    for (std::uint32_t member = 0; member < index % 11; ++member) {
+      const std::uint64_t draw = hash_values(index, member);
+      packets.push_back({.key = mix_bits(draw),
+                         .stripe = index,
+                         .plane = static_cast<std::uint8_t>(draw % 8),
+                         .flags = static_cast<std::uint8_t>(
+                             draw >> 8 & ~unsigned{fabric::PacketFlags::kHasAttachment}),
+                         .port = static_cast<std::uint16_t>((draw >> 16) % 16)});
+    }
+  }
+  engine::Batch batch;
+  batch.destination_leaf = 1;
+  batch.stripes = stripes;
+  batch.packets = packets;
+  BatchEncoder encoder;
+  const ByteSpan bytes = encoder.encode_batch(model, batch);
+  EXPECT_TRUE(dump_batch(BatchDecoder(model).decode_batches(std::array{bytes}).front()) ==
+              dump_batch(batch));
+}
+
+TEST(BatchCodecTest, PacksAnAllToAllIntoAQuarterOfItsSizeInMemory) {
   const engine::Model model(parse_scenario(R"(
       fabric = {hosts = 8, nics_per_leaf = 16}
       traffic = [{pattern = "all-to-all", size = "256KiB"}])"));
@@ -48,10 +81,10 @@ TEST(BatchCodecTest, PacksAnAllToAllIntoHalfItsSizeInMemory) {
   std::size_t encoded_size = 0;
   std::size_t memory_size = 0;
   visit_remote_batches(model, [&](const engine::Batch& batch) {
-    encoded_size += encoder.encode_batch(batch).size();
+    encoded_size += encoder.encode_batch(model, batch).size();
     memory_size += batch.stripes.size_bytes() + batch.packets.size_bytes();
   });
-  EXPECT_LT(encoded_size, memory_size / 2);
+  EXPECT_LT(encoded_size, memory_size / 4);
 }
 
 }  // namespace

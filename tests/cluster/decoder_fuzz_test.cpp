@@ -97,10 +97,10 @@ TEST_F(DecoderFuzzTest, AcceptedBatchesStayInsideTheFabric) {
     BatchEncoder encoder;
     std::vector<Bytes> corpus{Bytes{}};
     visit_remote_batches(model, [&](const engine::Batch& batch) {
-      const ByteSpan bytes = encoder.encode_batch(batch);
+      const ByteSpan bytes = encoder.encode_batch(model, batch);
       corpus.emplace_back(bytes.begin(), bytes.end());
     });
-    BatchDecoder decoder(model.topology, model.scenario);
+    BatchDecoder decoder(model);
     const int accepted_count = count_accepted_mutants(corpus, [&](const Bytes& input) {
       for (const engine::Batch& batch : decoder.decode_batches(std::array{ByteSpan(input)})) {
         for (const fabric::Packet& packet : batch.packets) {
