@@ -31,6 +31,29 @@ Six defects were put into the product, one at a time. The first seed caught each
 | A revoked region stays cached | `udp_network_faults` | 14: changed after the revocation |
 | `--resume` does not cut the CSV files back | `batch_process_faults` | 5: writes.csv differs |
 
+## Separate machines
+
+One machine cannot suffer a real partition or a power loss, and the first design depended on being one: a
+central driver fed every client's pipe, and senders mapped the receivers' regions.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Who drives the clients | The central driver, over TCP; each machine by itself | Each machine. The driver's connections would fail with the faults under test. A stream is a function of the seed and its id, so machines exchange only ids, addresses and keys |
+| Their channel | TCP; datagrams | Datagrams: nothing to reconnect, and a lost one only abandons a stream |
+| Where a client's events go | Through the load program; straight to a file | The file. A power loss kills both, and a post that is still in the pipe would look like a delivery of nothing |
+| Early success | Compare clocks; read the range when the sender's report arrives | The report. Clocks agree only within tens of milliseconds. With the gateway's confirmation removed and one client stopped for 2 s on loopback, the check reported 65 violations |
+| Final memory | Copy the regions, 8 GB in a four-minute run; checksums of each range | Checksums, for the local checks too, so there is one judge |
+| Errors | Allow all; allow them only in streams that overlap a fault | The second. A third of the streams lie between the faults, and must be clean |
+
+## A second judge of P3
+
+The survey took its verdicts from summary.json. When the product's limit on goodput became lower for
+a receiver whose senders have partly finished, nothing independent showed whether that hid misses.
+`failover_judge.py` recomputes the recovery time from the CSV files, and expects a sender to give the capacity of
+its finished connections to the rest. On seeds 1 to 240 the two agreed 238 times; in the other two, both all-to-alls on
+oversubscribed leaves, only the second judge saw a miss. Testing "a window's worth is unsent" at a window's end
+instead of its start was proposed and refused: it would exempt a second window.
+
 ## Wrong guesses
 
 - The first host faults, 5 a second for each host, caused no error in 72 streams: the simulated clock
@@ -40,3 +63,4 @@ Six defects were put into the product, one at a time. The first seed caught each
   which promises that no byte changed. Seeds now vary the clients and the sizes too.
 - P3 was taken as held, because its tests pass on 15 fabrics. They judge 200 to 300 us after the failure;
   judged to the end of the step, a quarter of random fabrics miss it (`survey_failover.py`).
+- The batch check was taken to fire all seven faults. A fast run finished first, once after five. Further runs now take the rest.
