@@ -26,8 +26,7 @@ void append_elements(std::span<Element> elements, ArchiveWriter& archive) {
 
 }  // namespace
 
-[[gnu::flatten]] ByteSpan BatchEncoder::encode_batch(const engine::Model& model,
-                                                     const engine::Batch& batch) {
+ByteSpan BatchEncoder::encode_batch(const engine::Model& model, const engine::Batch& batch) {
   const std::size_t max_size = kMaxBatchHeaderSize +
                                batch.stripes.size() * StripeFormat::kMaxStripeSize +
                                batch.packets.size() * StripeFormat::kMaxPacketSize;
@@ -88,7 +87,7 @@ std::span<const engine::Batch> BatchDecoder::decode_batches(std::span<const Byte
   return batches_;
 }
 
-[[gnu::flatten]] ByteSpan BatchDecoder::decode_batch(ByteSpan input) {
+ByteSpan BatchDecoder::decode_batch(ByteSpan input) {
   BitReader reader(input);
   engine::Batch& batch = batches_.emplace_back();
   batch.source_leaf = static_cast<std::uint32_t>(reader.transfer_number(0, kLeafOrder));
