@@ -112,10 +112,13 @@ void Profile::derive_common_constants() {
   const auto count_sent_packets = [&](Picoseconds duration) {
     return static_cast<float>(port_count) * divide(duration, packet_time);
   };
-  // A loss and the loss of its retransmission must not stall the connection.
+  // A loss and the loss of its retransmission must not stall the connection; nor two more, where
+  // full queues drop silently.
   constexpr float kMaxSequenceRange = 32'768;
   sequence_range = std::bit_ceil(static_cast<std::uint32_t>(
-      std::clamp(count_sent_packets(2 * loss_deadline + round_trip), 128.0F, kMaxSequenceRange)));
+      std::clamp(count_sent_packets((has_trimming || topology == nullptr ? 2 : 4) * loss_deadline +
+                                    round_trip),
+                 128.0F, kMaxSequenceRange)));
 
   bandwidth_delay_product = count_sent_packets(round_trip);
   packet_rate = count_sent_packets(Picoseconds{1});
@@ -136,7 +139,9 @@ void Profile::derive_common_constants() {
   hold_down_time = 256 * round_trip;
   const std::uint32_t route_count = port_count * label_count;
   // The fewer routes there are, the more a wrong verdict on one of them costs.
-  lossy_route_hold_time = std::min(hold_down_time, route_count * round_trip);
+  // Without trimming, a full queue often causes one.
+  lossy_route_hold_time =
+      std::min(hold_down_time, route_count * round_trip / (has_trimming ? 1 : 16));
   max_lossy_route_count = std::clamp(route_count / 64, 2U, 16U);
   max_retired_route_count = std::clamp(route_count, 8U, 256U);
 }

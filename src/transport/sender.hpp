@@ -52,8 +52,8 @@ class Sender {
     archive(next_send_time_, port_ready_time_, virtual_time_, mean_weight_, weight_sample_count_,
             congestion_, plane_balancer_, connections_, writes_, scheduler_, repair_queue_,
             paced_connections_, posted_writes_, loss_detector_, silence_timers_,
-            next_stalled_query_time_, next_idle_time_, fault_evidence_end_time_, path_selector_,
-            connection_indices_, first_incarnation_, unused_incarnation_);
+            next_stalled_query_time_, fault_evidence_end_time_, path_selector_, connection_indices_,
+            first_incarnation_, unused_incarnation_);
   }
 
  private:
@@ -81,6 +81,13 @@ class Sender {
   [[nodiscard]] std::uint32_t count_sending_connections() const {
     return static_cast<std::uint32_t>(scheduler_.get_size() + paced_connections_.get_size());
   }
+  // Planes can be compared only on a connection that uses all of them.
+  [[nodiscard]] static bool is_balanced(const NicContext& nic, const PathHealth& health,
+                                        const SendConnection& connection) {
+    const PlaneMask planes = health.get_usable_planes(nic);
+    return nic.profile->balances_planes &&
+           PathSelector::get_peer_planes(nic, connection.paths, planes) == planes;
+  }
   void schedule_connection(std::uint32_t connection_index);
   void admit_posted_writes(const NicContext& nic);
   bool poll_repairs(NicContext& nic, const PathHealth& health, SendOpportunity& opportunity,
@@ -91,7 +98,7 @@ class Sender {
                  SendOpportunity& opportunity, Stripe& stripe);
   Route select_route(NicContext& nic, const PathHealth& health, std::uint32_t connection_index,
                      const SentStripe* repair, PortPacer::ReadyPorts ready, Picoseconds now);
-  void idle_unreachable_ports(NicContext& nic, PlaneMask planes, Picoseconds now);
+
   void take_new_packets(NicContext& nic, SentStripe& sent, bool is_turn_finished);
   SentStripe* find_repair(SendConnection& connection);
   void emit_stripe(NicContext& nic, const SentStripe& sent, Stripe& stripe);
@@ -139,7 +146,7 @@ class Sender {
   LossDetector loss_detector_;
   IndexHeap<Picoseconds> silence_timers_;
   Picoseconds next_stalled_query_time_{0};
-  Picoseconds next_idle_time_{0};
+
   Picoseconds fault_evidence_end_time_{0};  // A path has lately lost a packet.
   PathSelector path_selector_;
   FlatMap<std::uint32_t> connection_indices_;

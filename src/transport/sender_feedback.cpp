@@ -110,7 +110,7 @@ void Sender::handle_stripe_ack(NicContext& nic, PathHealth& health, const Packet
   handle_congestion(nic, stripe.connection_index, feedback, now);
   health.record_deliveries(nic, connection.paths,
                            get_member_planes(stripe.planes, arrived | trimmed));
-  if (profile.balances_planes) {
+  if (is_balanced(nic, health, connection)) {
     plane_balancer_.record_report(profile,
                                   {.arrived = get_member_planes(stripe.planes, arrived),
                                    .marked = get_member_planes(stripe.planes, ack.marked & arrived),
@@ -165,6 +165,7 @@ void Sender::handle_congestion(NicContext& nic, std::uint32_t connection_index,
                                CongestionFeedback feedback, Picoseconds now) {
   SendConnection& connection = connections_[connection_index];
   feedback.relative_weight = static_cast<float>(connection.weight) / mean_weight_;
+
   feedback.in_flight_count = connection.in_flight_count;
   feedback.is_same_leaf = connection.paths.leaf == nic.location.leaf;
   feedback.peer_count = count_sending_connections();

@@ -93,8 +93,7 @@ bool Sender::is_repeat_worthwhile(const NicContext& nic, const PathHealth& healt
   return profile.topology != nullptr && profile.retires_planes &&
          count_sending_connections() == 0 &&
          (now < fault_evidence_end_time_ || health.get_retired_route_count() != 0) &&
-         now - connection.last_progress_time <= profile.loss_deadline &&
-         !congestion_.has_overload_since(connection.window, stripe.send_time);
+         now - connection.last_progress_time <= profile.loss_deadline;
 }
 
 void Sender::send_query(NicContext& nic, const PathHealth& health, std::uint32_t stripe_id,
@@ -178,7 +177,7 @@ void Sender::declare_loss(NicContext& nic, PathHealth& health, std::uint32_t str
                            get_member_planes(stripe.planes, stripe.outstanding), stripe.label, now);
     }
   }
-  if (profile.balances_planes && !profile.has_trimming && stripe.has_congestion) {
+  if (!profile.has_trimming && stripe.has_congestion && is_balanced(nic, health, connection)) {
     plane_balancer_.record_report(
         profile, {.arrived = 0,
                   .marked = 0,

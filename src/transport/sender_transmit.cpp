@@ -204,9 +204,12 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
     }
     return Turn::kNoPort;
   }
-  if (const PlaneMask unreachable_planes = opportunity.ready.planes & ~peer_planes;
-      unreachable_planes != 0) {
-    idle_unreachable_ports(nic, unreachable_planes, opportunity.now);
+  // Ports that do not reach this peer could serve the next. But that is the same peer for every
+  // member of an all-to-all, and its ports would get twice their rate. A minority of them idles.
+  if (peer_planes != opportunity.usable_planes && profile.retires_planes &&
+      2 * count_bits(peer_planes) >= count_bits(opportunity.usable_planes)) {
+    nic.ports.occupy_ports(opportunity.ready.planes & ~peer_planes, opportunity.now,
+                           profile.packet_time);
   }
   SentStripe sent;
   sent.send_time = opportunity.now;
@@ -271,7 +274,9 @@ Route Sender::select_route(NicContext& nic, const PathHealth& health,
       .now = now};
   Route route = path_selector_.select_route(nic, health, connection.paths, request);
   if (const PlaneMask skipped_planes = plane_balancer_.take_skipped_planes(route.planes);
-      skipped_planes != 0 && !connection.paths.has_verified_route) {
+      skipped_planes != 0 &&
+      PathSelector::get_peer_planes(nic, connection.paths, health.get_usable_planes(nic)) !=
+          skipped_planes) {
     route.planes ^= skipped_planes;
     route.idle_planes |= skipped_planes;
   }
@@ -280,19 +285,6 @@ Route Sender::select_route(NicContext& nic, const PathHealth& health,
     writes_[connection.writes.get_current_index()].spines.advance(profile.label_count);
   }
   return route;
-}
-
-// Ports that do not reach one peer could serve the next. But that is the same peer for every member
-// of an all-to-all, and its port would get twice its rate. They idle, for a bounded share of the
-// time.
-void Sender::idle_unreachable_ports(NicContext& nic, PlaneMask planes, Picoseconds now) {
-  constexpr std::int64_t kSlotsPerIdleSlot = 8;
-  constexpr std::int64_t kMaxIdleBurst = 32;
-  const Picoseconds interval = kSlotsPerIdleSlot * nic.profile->packet_time;
-  if (next_idle_time_ <= now + kMaxIdleBurst * interval) {
-    next_idle_time_ = std::max(next_idle_time_, now) + interval;
-    nic.ports.occupy_ports(planes, now, nic.profile->packet_time);
-  }
 }
 
 // Gives `sent` the connection's next packets, one for each of its planes.

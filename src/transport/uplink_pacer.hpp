@@ -5,8 +5,9 @@
 
 namespace spray::transport {
 
-// Paces all that a NIC sends to other leaves, if its own is oversubscribed. Each NIC keeps the same
-// number of packets queued, as in FAST TCP, so NICs that meet the same queues get the same rate.
+// Paces all that a NIC sends to other leaves, if its own is oversubscribed. As in FAST TCP, the
+// equilibrium rate is a function of the queueing delay, so NICs that meet the same queues get the
+// same rate.
 // Rates are multiples of the NIC's equal share of the uplinks, in each plane that it can use.
 class UplinkPacer {
  public:
@@ -24,12 +25,17 @@ class UplinkPacer {
   static constexpr std::uint64_t kSlotsPerStripe = 720'720;  // Divisible by 1 to 16.
 
   [[nodiscard]] float compute_rate(const Profile& profile) const;
+  // In one round trip.
+  [[nodiscard]] float compute_rate_change(const Profile& profile, float rate,
+                                          float round_trip) const;
 
-  Picoseconds next_send_time_{0};
+  Picoseconds next_send_time_ = -kNever;
   std::uint64_t slot_count_ = 0;
+
   float base_rate_ = 1;       // At the target delay.
   float queueing_delay_ = 0;  // Moving average.
   float plane_count_ = 1;     // Of the latest stripe.
+  bool is_starting_ = true;   // No queue was seen since the NIC was last idle.
 };
 
 }  // namespace spray::transport
