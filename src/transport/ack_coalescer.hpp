@@ -8,7 +8,7 @@
 namespace spray::transport {
 
 // The members of one stripe that have arrived since its last ACK.
-struct PendingAck {
+struct alignas(64) PendingAck {
   NicId source;
   std::uint32_t incarnation;
   std::uint32_t sequence;
@@ -16,11 +16,13 @@ struct PendingAck {
   std::uint16_t label;
   Picoseconds open_time;
   Picoseconds arrival_offset_sum;  // Over `arrived`, from `open_time`.
+  std::uint64_t address;           // Of member 0's payload, unless `plain_members` is empty.
   PlaneMask stripe_planes;
   PlaneMask return_planes;        // Planes that delivered a member.
   std::uint32_t connection_slot;  // A hint for FlatMap::find.
   std::uint8_t flags;
-  MemberMask awaited;  // 0 once the ACK is sent.
+  MemberMask awaited;        // 0 once the ACK is sent.
+  MemberMask plain_members;  // In a region that was checked, and before the write's last packet.
   MemberMask arrived;
   MemberMask marked;
   MemberMask trimmed;
@@ -67,6 +69,12 @@ class AckCoalescer {
     }
   }
 
+  void clear_plain_members() {
+    for (std::uint32_t position = 0; position < pending_.get_size(); ++position) {
+      pending_[position].plain_members = 0;
+    }
+  }
+
   [[nodiscard]] const RingQueue<PendingAck>& get_pending() const { return pending_; }
   [[nodiscard]] bool is_full() const { return pending_.get_size() == kMaxPendingCount; }
   [[nodiscard]] bool is_empty() const { return pending_.is_empty(); }
@@ -90,10 +98,9 @@ class AckCoalescer {
   }
 
   static bool is_match(const PendingAck& ack, const PacketHeader& header) {
-    return ((ack.source ^ header.source) | (ack.sequence ^ header.sequence) |
-            (ack.stripe_id ^ header.data.stripe_id) | (ack.incarnation ^ header.incarnation) |
-            (ack.stripe_planes ^ header.plane_mask)) == 0 &&
-           ack.awaited != 0;
+    return ack.source == header.source && ack.sequence == header.sequence &&
+           ack.stripe_id == header.data.stripe_id && ack.incarnation == header.incarnation &&
+           ack.stripe_planes == header.plane_mask && ack.awaited != 0;
   }
 
   RingQueue<PendingAck> pending_;

@@ -42,6 +42,11 @@ class Endpoint {
   [[nodiscard]] std::optional<Placement> handle_packet(const PacketHeader& header, Member member,
                                                        Picoseconds now);
 
+  // A shortcut for most data packets, whose `member` has no mark but ECN. Unless it refuses, it has
+  // the effect of handle_packet, whose placement would be one MTU at `address`; no write completes.
+  [[nodiscard]] PlainResult try_place_member(const PacketHeader& header, Member member,
+                                             Picoseconds now, std::uint64_t& address);
+
   // Takes the link-state signal of the NIC's own port in `plane`.
   void handle_link_signal(std::uint32_t plane, bool is_up, Picoseconds now);
 
@@ -116,6 +121,20 @@ class Endpoint {
     return std::nullopt;
   }
   return Placement{placement.address, placement.size};
+}
+
+[[gnu::always_inline]] inline PlainResult Endpoint::try_place_member(const PacketHeader& header,
+                                                                     Member member, Picoseconds now,
+                                                                     std::uint64_t& address) {
+  if (health_.has_due_timer(now)) [[unlikely]] {
+    return PlainResult::kRefused;
+  }
+  const PlainResult result =
+      receiver_.try_place_member(nic_, health_, header, member, now, address);
+  if (result == PlainResult::kAcknowledged) {
+    update_deadline();
+  }
+  return result;
 }
 
 inline void Endpoint::update_deadline() {

@@ -20,30 +20,27 @@ class PortPacer {
   [[nodiscard]] ReadyPorts find_ready_ports(PlaneMask planes, Picoseconds now,
                                             Picoseconds max_backlog) const {
     ReadyPorts ready = {0, now};
-    for (; planes != 0; planes &= planes - 1) {
-      const Picoseconds idle_time = idle_times_[find_lowest_bit(planes)];
-      if (idle_time < now + max_backlog) {
-        ready.planes |= planes & -planes;
-        ready.latest_start_time = std::max(ready.latest_start_time, idle_time);
-      }
-    }
+    visit_planes(planes, [&](std::uint32_t plane) {
+      const bool is_ready = idle_times_[plane] < now + max_backlog;
+      ready.planes |= PlaneMask{is_ready} << plane;
+      ready.latest_start_time =
+          std::max(ready.latest_start_time, is_ready ? idle_times_[plane] : now);
+    });
     return ready;
   }
 
   // kNever if `planes` is empty.
   [[nodiscard]] Picoseconds find_earliest_idle_time(PlaneMask planes) const {
     Picoseconds idle_time = kNever;
-    for (; planes != 0; planes &= planes - 1) {
-      idle_time = std::min(idle_time, idle_times_[find_lowest_bit(planes)]);
-    }
+    visit_planes(planes,
+                 [&](std::uint32_t plane) { idle_time = std::min(idle_time, idle_times_[plane]); });
     return idle_time;
   }
 
   void occupy_ports(PlaneMask planes, Picoseconds now, Picoseconds duration) {
-    for (; planes != 0; planes &= planes - 1) {
-      Picoseconds& idle_time = idle_times_[find_lowest_bit(planes)];
-      idle_time = std::max(idle_time, now) + duration;
-    }
+    visit_planes(planes, [&](std::uint32_t plane) {
+      idle_times_[plane] = std::max(idle_times_[plane], now) + duration;
+    });
   }
 
   void extend_backlog(std::uint32_t plane, Picoseconds idle_time) {

@@ -25,6 +25,7 @@ std::uint8_t encode_share(float share) { return static_cast<std::uint8_t>(share 
 
 bool Receiver::revoke_region(MemoryKey key) {
   recent_region_.reset();
+  acks_.clear_plain_members();
   return regions_.erase(key);
 }
 

@@ -11,6 +11,12 @@
 
 namespace spray::transport {
 
+enum class PlainResult : std::uint8_t {
+  kRefused,       // Nothing has changed.
+  kPlaced,        // No deadline has changed.
+  kAcknowledged,  // Placed, as the last member of its stripe.
+};
+
 // The receiving half of an endpoint: validates and places packets, completes writes in order, and
 // acknowledges.
 class Receiver {
@@ -26,6 +32,11 @@ class Receiver {
   [[nodiscard]] bool handle_data(NicContext& nic, const PathHealth& health,
                                  const PacketHeader& header, Member member, Picoseconds now,
                                  Placement& placement);
+  // As handle_data for an intact member, if an earlier one has checked the stripe's region and no
+  // write can complete. Sets `address` to that of the payload, which is one MTU.
+  [[nodiscard]] PlainResult try_place_member(NicContext& nic, const PathHealth& health,
+                                             const PacketHeader& header, Member member,
+                                             Picoseconds now, std::uint64_t& address);
   void handle_query(NicContext& nic, const PathHealth& health, const PacketHeader& header,
                     Member member, Picoseconds now);
 
@@ -131,6 +142,35 @@ class Receiver {
 
 // The path of every data packet is inlined into the driver's loop.
 
+[[gnu::always_inline]] inline PlainResult Receiver::try_place_member(NicContext& nic,
+                                                                     const PathHealth& health,
+                                                                     const PacketHeader& header,
+                                                                     Member member, Picoseconds now,
+                                                                     std::uint64_t& address) {
+  PendingAck* const ack = acks_.find_by_hint(header);
+  const auto member_bit = static_cast<MemberMask>(1U << member.index);
+  if (ack == nullptr || (ack->plain_members & ack->awaited & member_bit) == 0) [[unlikely]] {
+    return PlainResult::kRefused;
+  }
+  Connection* const connection = connections_.find_at(header.source, ack->connection_slot);
+  if (connection == nullptr || connection->incarnation != header.incarnation ||
+      connection->last_delivery != kNoIndex ||
+      !tracker_.try_insert(connection->placed, header.sequence + member.index)) [[unlikely]] {
+    return PlainResult::kRefused;
+  }
+  address = ack->address + std::uint64_t{member.index} * nic.profile->config.mtu;
+  ack->arrival_offset_sum += now - ack->open_time;
+  ack->return_planes |= PlaneMask{1} << member.plane;
+  ack->arrived |= member_bit;
+  ack->marked |= static_cast<MemberMask>((member.marks & PacketMarks::kEcn) << member.index);
+  ack->awaited ^= member_bit;
+  if (ack->awaited != 0) [[likely]] {
+    return PlainResult::kPlaced;
+  }
+  close_ack(nic, health, *ack, now);
+  return PlainResult::kAcknowledged;
+}
+
 [[gnu::always_inline]] inline bool Receiver::handle_data(NicContext& nic, const PathHealth& health,
                                                          const PacketHeader& header, Member member,
                                                          Picoseconds now, Placement& placement) {
@@ -204,6 +244,10 @@ class Receiver {
     deliver_writes(nic, header.source, connection);
   }
   placement = {region->base_address + data.remote_offset + write_offset, size};
+  const std::uint32_t member_count = count_bits(header.plane_mask);
+  const bool ends_write = get_write_offset(header, member_count, mtu) >= data.write_size;
+  ack.plain_members = make_member_mask(member_count - (ends_write ? 1 : 0));
+  ack.address = placement.address - std::uint64_t{member_index} * mtu;
   return true;
 }
 
