@@ -19,6 +19,8 @@ Windows followed the queueing delay towards 5/8 of a buffer, gated by ECN, as Sw
 At full load a long queue is not a sign of overload: queues wander, and a sender that slows down never
 recovers the time. The final design ignores delay until the receiver reports sustained trimming.
 
+The NIC window below was later replaced: [uplink-sharing.md](uplink-sharing.md).
+
 ## What each part gains
 
 One part removed at a time, seed 1. `moe.toml` is one step; "uneven" is an all-to-all of 256 KiB to 16 MiB
@@ -62,16 +64,33 @@ the end), and they delay the median write. They stay, since the slowest write of
   up. Such connections now respond to an overload only, earn whole stripes while they wait, and reopen as soon as
   the trims stop.
 
+## The main job's slowest writes
+
+They were not the all-to-all's. The last ten were 64 MiB ring writes, some into a leaf with no fault. A trace of their windows
+showed 3% to 6% trims there from the start, at 99% goodput. The senders do not respond, so a deficit of 0.1% accumulates as repeats
+that circulate, and 0.8 us of backlog is already 4% of trims. The ring connection alone had fresh feedback, bound its window, and gave
+up half its rate for all 511 others. A 16,384-NIC copy did not show this (1.015): 1.5% of its traffic stays inside a leaf, which is enough slack.
+
+- Whether feedback is stale now depends on the receiver's sender count, not on the connection's weight.
+- Trimmed packets of such connections wait for their next turn, which makes the same backlog a tenth of the trims.
+- A NIC announces a retired or restored port. Senders had learned of both a round (190 us) late.
+
+Together, on a half-length copy with 32,768 NICs on 512 leaves: 1.030 to 1.024, timeouts from 8,710 to 483, and the recovery
+from the dead leaf from 964 us to 0. They were not measured apart there; the announcement alone saves at least 40% of the lost packets of
+`load_sharing_test.cpp`.
+
+| Tried | Result |
+| --- | --- |
+| Deferring repeats on every connection | An incast into 32 KiB buffers: 1.055 against 1.039 |
+| Announcing a falling sender count at the end of an incast | 1 to 6 us of 361 or 5,485. Removed |
+| A fair share that counts only the receiver's live ports | 57 misses of P3 against 58 in 229 fabrics. Removed |
+| Charging a repeat to the connection's next turn | Not built: the response comes a round late, and would idle the leaf for 7 us each time |
+| Slowing all connections to the pace of the slowest receiver | Not built: it ends without an incast, but costs every other receiver an eighth |
+
 ## Known weaknesses
 
 - Times and windows follow from the fabric, but the dimensionless gains were chosen by measuring `moe.toml` and
-  `incast.toml`: the mark weight of 0.7, the cap on the decrease, and the delay response of 0.3.
-- A NIC that loses one port on an oversubscribed leaf cannot tell that from a lost plane. It keeps up to half of
-  the plane's share and gives that up as it is trimmed; a fixed half cost 6% trims and equal shares when the plane was
-  down (1.044 against 1.009 on four planes). With a dead port it gets about 90% of its entitlement.
-- A port that is slow rather than dead throttles the whole connection: one NIC link at 25 of 100 Gbit/s takes an
-  all-to-all to 1.13 of ideal.
-- Shares of an oversubscribed leaf are not exactly equal: with full uplink queues the trims fall on some NICs more than
-  on others, and single 20 us windows reach 72% of a share. More room for ACKs in the floor, a smaller part of the lost
-  plane, a higher binding threshold, jitter in the floor's pacing and a four times faster decrease each left the measured recovery above 320 us.
+  `incast.toml`: the cap on the decrease, and the delay response of 0.3.
+- When a step ends, the receivers behind a failed leaf get an incast of all that they could not take. Without trimming and with
+  deep buffers, its losses wait for the deadline: up to 1.4 of ideal on a 64-NIC all-to-all.
 - A hot leaf's links run at about 5% trims.

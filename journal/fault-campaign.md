@@ -39,10 +39,15 @@ None was a safety violation. Rates are from the run that found each.
 | Late duplicates counted as progress: a livelock | 1 in 400,000 |
 | Route probes filled a link at a twelfth of its rate | 1 in 400,000 |
 
-Two seeds still fail. Backing off the probes took seed 2298010 from 24 timeouts to none at the default timeout,
-but not at its own 1.5 ms. Seed 3151933 (`nscc`, trimming off, a plane at a ninth of its rate) passed before
-late arrivals stopped counting as progress: an ACK does not say whether an arrival was new, and a flag for that is
-the next thing to try.
+Two more needed several attempts.
+
+- **Seed 2298010** (24-to-1 through a plane at a twelfth of its rate) was a collapse: every ACK came after its stripe's deadline, so
+  the senders had no round trip and no congestion report. Extending the deadline on such ACKs made the seed pass, but its minimized
+  scenario still failed all 24 writes. Counting packets by kind showed queries, probes and loss reports filling the link by themselves. With
+  queries that back off and no blame during a stall, it ends in 1,060 us, twice the ideal.
+- **Seed 3151933** (`nscc`, trimming off) was first blamed on ACKs that do not say whether an arrival was new. They now do, and it still
+  failed: the other senders locked one connection out of a drop-tail queue for two timeouts. A probe reply now says that the receiver is
+  taking new bytes through a long queue, and that time does not count.
 
 Those from the pacing gap on appeared only after the generator gained extreme settings and timeouts of one to four
 round trips, and a clean run of 100,000 seeds did not mean that the next 300,000 were clean. The promise tests found what the campaign does not judge: under oversubscription one NIC settled at 70%

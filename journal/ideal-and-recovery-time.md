@@ -52,3 +52,15 @@ By its definition a permanent fault is blamed for every later dip: in step.toml 
 `isolated_recovery_ns`. The last dip is often in the step's tail, when a receiver's remaining senders
 are busy with others. Testing the unsent bytes at a window's end, and not its start, hides only 25 us of
 that, so the stricter reading stays. A test recomputes `recovery_ns` from 1 us throughput rows and gets the same value.
+
+### The end of an all-to-all
+
+The mean over all senders was wrong once some had finished. With one of two ports dead, a sender outlasts the others and gives each
+of its seven peers 7% of the line rate, all that it has; the receiver was still held to 93%. The limit is now also capped by what the
+unfinished senders offer. That needs one bit for each incoming write, and is recomputed only when a window fails against the cached value.
+
+The sender's side is estimated from the plan, since its progress is on another leaf. `tests/checker/failover_judge.py` has the exact rule, and
+found 43 misses in 240 fabrics where this one found 41.
+
+Rejected in review: testing the unsent bytes at a window's end, as for a fault's end. The threshold is one window so that a window that
+starts there can be filled; moving it would only hide misses. Bytes in queues therefore still count as unsent, which is stricter than the definition.

@@ -52,3 +52,28 @@ for that to loop: the repeat went to the same dead plane every time; the only su
 than the deadline; the cycle locked on to a flapping link; a peer answered while no data could pass.
 The answer's route now carries the data, its round trip stretches the deadline, intervals are random,
 and backoff follows the time without progress, not the time without an answer.
+
+## The ACK delay
+
+With a fixed 1.9 us, the main job sent 0.30 control packets for each data packet, against 0.125 for one ACK a stripe: the planes'
+queues drift apart, and most stripes took two ACKs. The receiver now adds a quarter of the delay whenever a member comes after its
+stripe's ACK, and takes off 1/32 of that otherwise. A lost member never comes, so faults do not lengthen it. `step.toml`, seed 1:
+
+| Extra delay, at most | Control packets | Spurious repeats | Slowest write, us |
+| --- | ---: | ---: | ---: |
+| None | 0.246 | 1,877 | 1,633 |
+| Half a queue | 0.152 | 459 | 1,613 |
+| A queue (chosen) | 0.150 | 389 | 1,616 |
+| Two queues | 0.150 | 375 | 1,617 |
+
+The sender must then learn the skew from the hold times of complete stripes; without that, 580 repeats are spurious.
+
+## The last packets
+
+A packet with no sibling waits for the deadline, and at the end of a step that is the slowest write. The earlier speculative
+repeat fired two ACK delays after the siblings. This one fires only when a stripe is overdue, the NIC has nothing else to send and
+it knows of a fault. All-to-all with many gray links: 1.075 to 1.036; 2% loss on a whole plane: 1.080 to 1.046, and 1.069 to 1.047
+for a ring. Taking a peer's dead port as evidence too changed nothing.
+
+Without trimming, connections stalled at the end of the sequence range after three losses of one packet; the range now covers
+four deadlines (4 misses of P3 in 41 fabrics became 2). Steering the repeat away from the plane that lost it gained nothing.

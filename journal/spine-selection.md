@@ -53,7 +53,8 @@ hence its minimum of eight stripes a spine. Unequal sizes get no square.
 - **A slot that cannot reach one peer stays idle too.** It first went to the next peer, which is the same NIC
   for all 511 senders. In the main job the leaves after the failed one got twice their rate on one plane, and
   the step took 1.109 of the ideal time. With this and the reopening of redundant windows, measured only together,
-  it takes 1.033.
+  it took 1.033. The idling was first limited to an eighth of the slots; a 64-NIC all-to-all has more peers than that behind one
+  leaf, and lifting the limit took 229 such fabrics from 57 misses of P3 to 49.
 - **Turns count slots, not packets.** Counting packets gave seven-member stripes a double turn every eighth
   round, at all senders at once.
 - **Sending a write's short remainder at once**, instead of a round later, did not help: `step.toml` 1,636 and

@@ -10,11 +10,13 @@ using namespace std::chrono_literals;
 class AdaptiveWindowTest : public testing::Test {
  protected:
   // Reports one marked packet that met the target delay.
-  void report(std::uint32_t sender_count, float trim_share, std::uint32_t peer_count = 1) {
+  void report(std::uint32_t sender_count, float trim_share, std::uint32_t peer_count = 1,
+              float relative_weight = 1) {
     now_ += 1ms;
     window_.handle_feedback(nic_,
                             {.send_time = now_,
                              .base_round_trip = convert_to_float(profile_.round_trip),
+                             .relative_weight = relative_weight,
                              .queueing_delay = convert_to_float(profile_.target_delay),
                              .peer_count = peer_count,
                              .arrived_count = 1,
@@ -50,6 +52,11 @@ TEST_F(AdaptiveWindowTest, BindsOnModerateTrimsOnlyWithTimelyFeedback) {
   EXPECT_TRUE(is_open());
   report(16, 0.1F);
   EXPECT_LT(get_rate_share(), 1.0F / 16);
+}
+
+TEST_F(AdaptiveWindowTest, HeavyConnectionDoesNotYieldForManyLightOnes) {
+  report(512, 0.1F, 512, 57);
+  EXPECT_TRUE(is_open());
 }
 
 TEST_F(AdaptiveWindowTest, JumpsToTheFairShareAndFollowsTheSenderCount) {

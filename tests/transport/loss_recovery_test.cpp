@@ -72,6 +72,39 @@ TEST(LossRecoveryTest, LostAckCausesAQueryAndNoRetransmission) {
   EXPECT_EQ(network.get_endpoint(kSender).get_counters().retransmitted_packets, 0);
 }
 
+TEST(LossRecoveryTest, AckDelayFollowsTheSkewBetweenPlanes) {
+  TestNetwork network;
+  network.set_filter([](TestPacket& packet) {
+    packet.delay += packet.is_data() && packet.member.plane == 5 ? 6us : 0us;
+    return true;
+  });
+  network.post_write(kSender, TestNetwork::make_request(kReceiver, 0, kMebibyte));
+  ASSERT_TRUE(network.run_until_idle());
+  const std::uint64_t earlier_count =
+      network.get_endpoint(kReceiver).get_counters().control_packets;
+  network.post_write(kSender, TestNetwork::make_request(kReceiver, 0, 4 * kMebibyte));
+  ASSERT_TRUE(network.run_until_idle());
+
+  // 128 stripes, of which a few probe for a shorter delay.
+  EXPECT_LE(network.get_endpoint(kReceiver).get_counters().control_packets - earlier_count, 160);
+}
+
+// A packet with no sibling otherwise waits for the loss deadline.
+TEST(LossRecoveryTest, RepeatsALastPacketEarlyBesideAKnownFault) {
+  TestNetwork network;
+  std::uint32_t drop_count = 1;
+  network.set_filter([&](TestPacket& packet) {
+    return !packet.is_data() || drop_count == 0 || drop_count-- == 0;
+  });
+  network.post_write(kSender, TestNetwork::make_request(kReceiver, 0, 32'768));
+  ASSERT_TRUE(network.run_until_idle());
+  drop_count = 1;
+  network.post_write(kSender, TestNetwork::make_request(kReceiver, 0, 1));
+  network.run_for(network.get_profile().loss_deadline);
+
+  EXPECT_THAT(network.get_statuses(kSender), ElementsAre(WriteStatus::kOk, WriteStatus::kOk));
+}
+
 TEST(LossRecoveryTest, EveryPolicySurvivesHeavyLoss) {
   for (const PathSelection selection : {PathSelection::kAdaptive, PathSelection::kReps,
                                         PathSelection::kOblivious, PathSelection::kSinglePath}) {

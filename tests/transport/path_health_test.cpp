@@ -71,6 +71,22 @@ TEST(PathHealthTest, SendsNothingOnAPortThatIsSignalledDown) {
   EXPECT_EQ(count_path_packets(network, is_on_port, true, 50us), 0);
 }
 
+TEST(PathHealthTest, RestoresASlowPlaneWhenItIsTheOnlyOneLeft) {
+  TestNetwork network({}, 3);
+  network.set_filter([](TestPacket& packet) { return packet.member.plane != 3; });
+  for (const NicId destination : {kReceiver, kReceiver + 2}) {
+    network.post_write(kSender, TestNetwork::make_request(destination, 0, kMebibyte));
+  }
+  ASSERT_TRUE(network.run_until_idle());
+  network.set_filter([&](TestPacket& packet) {
+    packet.delay += network.get_profile().loss_deadline;
+    return packet.member.plane == 3;
+  });
+  network.post_write(kSender, TestNetwork::make_request(kReceiver, 0, 1));
+  ASSERT_TRUE(network.run_until_idle(50ms));
+  EXPECT_EQ(network.get_statuses(kSender), std::vector(3, WriteStatus::kOk));
+}
+
 TEST(LinkArbiterTest, NeedsTwoRoutesThatShareOnlyTheLink) {
   const TestNetwork network;
   LinkArbiter arbiter;

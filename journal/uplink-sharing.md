@@ -1,0 +1,73 @@
+# Sharing oversubscribed uplinks, and unequal planes
+
+## Problem
+
+A survey of one failure in each of 240 random 64-NIC fabrics (`tests/checker/survey_failover.py`) found a receiver below
+85% after 200 us in 64. Printing each worst receiver's goodput sorted them: 23 ended with a correction of the measure
+([ideal-and-recovery-time.md](ideal-and-recovery-time.md)) and a longer ACK delay, and 22 of the other 41 had an
+oversubscribed leaf. There, the window over a NIC's connections rose and fell by factors, so two NICs kept whatever ratio
+they had. Some sat at the floor, and their retransmissions came out of that floor: slowdowns were up to 1.42.
+
+Six earlier remedies had changed constants of that window. None could work, since nothing in it led to equal shares.
+
+## Decision: the rate is a function of the delay
+
+As in FAST TCP, each NIC settles where its rate times the queueing delay is a constant. The constant follows from the
+leaf: with every NIC active, the queue is 7/16 full. Traffic inside the leaf is not paced; the window had counted it.
+
+Misses and mean slowdown on the survey's 45 source-routed 2:1 fabrics, one change at a time:
+
+| Design | Misses | Slowdown |
+| --- | ---: | ---: |
+| Window with a floor | 16 | 1.090 |
+| Delay pacing, target 1/2 of a buffer, floor 0.9 | 6 | 1.053 |
+| ... with the clock's spine, not the stripe counter's | 9 | 1.067 |
+| ... with a target of 3/4, of a whole buffer | 10, 12 | 1.055, 1.061 |
+| ... with a delay response of 0.3, not 0.7 | 10 | 1.063 |
+
+A floor of 0.98 instead of 0.9 took 91 such fabrics from 23 misses to 16. Entropy labels need twice the target: 1.151 against
+1.087 on their 2:1 fabrics with one peer, since hashed links idle at short queues.
+
+## Wrong guess: the survey covers the regime
+
+Every NIC in the survey wants more than its share. A ring of adjacent hosts uses a quarter of the uplinks, and the first
+version, which started at the equal share, took it to 3.0 and 3.4 of ideal on a 4:1 fabric (the window: 1.52 and 1.51).
+Geometric mean slowdown over 42 healthy runs (2:1 and 4:1; ring, permutation and all-to-all; 1 and 16 MiB; 100G, 400G and entropy):
+
+| Start | Slowdown |
+| --- | ---: |
+| Window with a floor | 1.150 |
+| At the equal share | 1.170 |
+| ... with the square root of the rate in the equilibrium | 1.163 |
+| At 1.5, 2, 4 times the share | 1.158, 1.139, 1.144 |
+| At 2, doubling until a queue appears, then halving | 1.127 |
+
+No start suits both cases: when all NICs send 1 MiB at 400G into 64 KiB buffers, starting at the share gives 1.05 and at twice the
+share 1.49, while a lone ring gets 1.24 and 1.02. The sender cannot know which it is within the first round trip.
+
+## Unequal planes
+
+A NIC splits its load equally over the planes. That overloads a plane with a slow link, with a dead spine under entropy labels,
+or with the load of a neighbour that has lost a port. `PlaneBalancer` leaves such a plane out of some stripes.
+
+| Scenario | Without | With |
+| --- | ---: | ---: |
+| Ring, one NIC link at 25 of 100 Gbit/s | 1.065 | 1.011 |
+| Ring, entropy labels, many dead links | 1.271 | 1.177 |
+| Survey, source routes, 2:1, no trimming | 1.142 | 1.120 |
+| All-to-all, one NIC link at 25 Gbit/s | 1.099 | 1.105 |
+
+The last row is unsolved: one peer in 31 does not show in a NIC's averages. The receiver would have to report it.
+
+- **A mark tolerance of 0.25** throttled planes whose dead spine was already retired: on 16 planes one NIC fell to 81%. It is 0.5,
+  and 0.2 only where other ports can take the load.
+- **Counting every silent loss as a drop** gave no gain; only losses with a sign of congestion count.
+- **A throttled plane can be a peer's only one.** With two planes and a dead leaf, the surviving plane looked congested, the
+  skip share rose to 0.95 and the step took 2.1 of ideal. Planes are now compared only on connections that use all of them, and a peer's last
+  plane is never skipped.
+- **Single packets with REPS** are no remedy for entropy labels: 1.28 against 1.11 and 1.21 against 1.08 on two dead spines, better on others.
+
+## Still weak
+
+A NIC with one of two ports dead on a 2:1 leaf needs twice its share of the other plane, and the floor of its neighbours leaves
+it less: up to 1.48 of ideal.

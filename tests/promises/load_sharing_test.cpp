@@ -1,0 +1,70 @@
+#include <gtest/gtest.h>
+
+#include "fuzz/record_checker.hpp"
+#include "scenario/parser.hpp"
+
+// Simulated completion times where capacity is unequal. Each bound is computed from the scenario.
+namespace spray::promises {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Of 16 MiB on eight ports of 100 Gbit/s.
+constexpr Picoseconds kLineTime = 170'394ns;
+
+constexpr std::string_view kRing = R"(
+  fabric = { hosts = 8 }
+  traffic = [{ pattern = "ring", size = "16MiB" }]
+)";
+
+// The earliest and the latest completion.
+std::pair<Picoseconds, Picoseconds> measure_completions(std::string_view text,
+                                                        const std::vector<std::string>& overrides) {
+  const fuzz::RunRecord record = fuzz::record_run(parse_scenario(text, overrides));
+  EXPECT_TRUE(std::ranges::all_of(record.writes, &fuzz::WriteRow::is_ok));
+  const auto [first, last] = std::ranges::minmax(record.writes, {}, &fuzz::WriteRow::completion_time);
+  return {first.completion_time, last.completion_time};
+}
+
+TEST(LoadSharingTest, NicsShareOversubscribedUplinksEqually) {
+  const auto [first_time, last_time] =
+      measure_completions(kRing, {"fabric.nics_per_leaf=8", "fabric.spines=2"});
+  EXPECT_GE(first_time, 4 * kLineTime * 0.95);
+  EXPECT_LE(last_time, 4 * kLineTime * 1.05);
+}
+
+// One host in four sends through the uplinks, which have a quarter of the leaf's capacity.
+TEST(LoadSharingTest, FewNicsUseAllOfOversubscribedUplinks) {
+  EXPECT_LE(measure_completions(kRing, {"fabric.spines=8"}).second, kLineTime * 1.15);
+}
+
+TEST(LoadSharingTest, SlowPortCostsOnlyItsOwnCapacity) {
+  const std::string text = std::string(kRing) + R"(
+    fault = [{ target = "nic-link", kind = "degrade", rate = "25Gbps", silent = true }])";
+  EXPECT_LE(measure_completions(text, {"traffic.0.size=64MiB"}).second,
+            4 * kLineTime * 8 / 7.25 * 1.05);
+}
+
+// The surviving plane is the more congested one, but the failed leaf's NICs have no other.
+TEST(LoadSharingTest, PeerWithOnePlaneLeftIsNotThrottled) {
+  const std::string_view text = R"(
+    seed = 423
+    fabric = { hosts = 8, planes = 2, nics_per_leaf = 16, link_rate = "400Gbps", link_delay = "500ns", port_buffer = "256KiB" }
+    transport = { path_label = "entropy" }
+    traffic = [{ pattern = "all-to-all", size = 7142857 }]
+    fault = [{ target = "leaf", kind = "down", at = "112us", silent = true }])";
+  // 508 us of data for two planes, of which 396 us go through one.
+  EXPECT_LE(measure_completions(text, {}).second, (112us + 2 * 396us) * 1.1);
+}
+
+// Without an announcement each of the 248 senders would lose a packet to each NIC of the leaf.
+TEST(LoadSharingTest, SendersLearnOfADeadPortBeforeTheirTurn) {
+  const fuzz::RunRecord record = fuzz::record_run(parse_scenario(R"(
+    fabric = { hosts = 256, nics_per_host = 1, nics_per_leaf = 8 }
+    traffic = [{ pattern = "all-to-all", size = "128KiB" }]
+    fault = [{ target = "leaf", kind = "down", at = "100us", silent = true }])"));
+  EXPECT_LT(record.totals.faults.get_value(0).lost_packets, 248 * 8 * 3 / 4);
+}
+
+}  // namespace
+}  // namespace spray::promises

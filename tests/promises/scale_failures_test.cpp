@@ -1,0 +1,48 @@
+#include <gtest/gtest.h>
+
+#include "fuzz/record_checker.hpp"
+#include "scenario/parser.hpp"
+
+// The failures that appear only at scale, beside the incast of P4: a gray link, and the state of
+// thousands of connections on a host.
+namespace spray::promises {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::string_view kGrayRing = R"(
+  fabric = { hosts = 32 }
+  traffic = [{ pattern = "ring", size = "1MiB", placement = "random", rounds = 16 }]
+  fault = [{ target = "fabric-link", kind = "drop", probability = 0.02, plane = 3, leaf = 5, spine = 9, silent = true }]
+)";
+
+TEST(GrayLinkTest, SendersLeaveTheLinkWithinTensOfMicroseconds) {
+  const metrics::Totals totals = fuzz::record_run(parse_scenario(kGrayRing)).totals;
+  const metrics::FaultTotals fault = totals.faults.get_value(0);
+  std::uint32_t sender_count = 0;
+  for (const auto& [nic, sender] : fault.senders) {
+    if (sender.first_loss_time != kNever) {
+      ++sender_count;
+      EXPECT_LE(sender.last_use_time - sender.first_loss_time, 30us) << "NIC " << nic;
+    }
+  }
+  EXPECT_GT(sender_count, 0);
+  EXPECT_EQ(totals.counters.timeouts, 0);
+
+  const Scenario oblivious = parse_scenario(kGrayRing, {"transport.path_selection=oblivious"});
+  EXPECT_LE(4 * fault.lost_packets,
+            fuzz::record_run(oblivious).totals.faults.get_value(0).lost_packets);
+}
+
+// Each NIC has 511 connections in each direction, as on a host with 4,088.
+TEST(ConnectionStateTest, StaysBelow384BytesInAnAllToAll) {
+  const metrics::Totals totals = fuzz::record_run(parse_scenario(R"(
+    fabric = { hosts = 512, nics_per_host = 1 }
+    traffic = [{ pattern = "all-to-all", size = "64KiB", jitter = "20us" }]
+  )")).totals;
+  EXPECT_EQ(totals.counters.opened_connections, 512 * 511);
+  EXPECT_LE(totals.transport_memory_size, 384 * totals.counters.opened_connections);
+}
+
+}  // namespace
+}  // namespace spray::promises

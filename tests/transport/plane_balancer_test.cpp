@@ -1,0 +1,54 @@
+#include "transport/plane_balancer.hpp"
+
+#include <gtest/gtest.h>
+
+namespace spray::transport {
+namespace {
+
+constexpr PlaneMask kAllPlanes = 0xff;
+constexpr PlaneMask kSlowPlane = 0x08;
+
+class PlaneBalancerTest : public testing::Test {
+ protected:
+  void report_round_trips(std::uint32_t count, PlaneMask marked, PlaneMask dropped) {
+    for (std::uint32_t index = 0; index < count * profile_.balance_packet_count / 7; ++index) {
+      balancer_.record_report(profile_, {kAllPlanes & ~dropped, marked, dropped});
+    }
+  }
+
+  // Of the next 100 stripes, those that leave out one of `planes`.
+  std::uint32_t count_skips(PlaneMask planes) {
+    std::uint32_t skip_count = 0;
+    for (std::uint32_t index = 0; index < 100; ++index) {
+      skip_count += (balancer_.take_skipped_planes(kAllPlanes) & planes) != 0 ? 1 : 0;
+    }
+    return skip_count;
+  }
+
+ private:
+  Topology topology_{{.host_count = 8}};
+  Profile profile_{TransportConfig{}, topology_, 1};
+  PlaneBalancer balancer_;
+};
+
+TEST_F(PlaneBalancerTest, IgnoresCongestionThatAllPlanesShare) {
+  report_round_trips(100, kAllPlanes, 0);
+  report_round_trips(100, 0, kAllPlanes);
+  EXPECT_EQ(count_skips(kAllPlanes), 0);
+}
+
+TEST_F(PlaneBalancerTest, ThrottlesOnlyTheCongestedPlaneAndNeverCompletely) {
+  report_round_trips(100, kSlowPlane, 0);
+  EXPECT_NEAR(count_skips(kSlowPlane), 95, 2);
+  EXPECT_EQ(count_skips(kAllPlanes & ~kSlowPlane), 0);
+}
+
+TEST_F(PlaneBalancerTest, RestoresAPlaneOnceItsCongestionEnds) {
+  report_round_trips(2, 0, kSlowPlane);
+  EXPECT_GT(count_skips(kSlowPlane), 50);
+  report_round_trips(40, 0, 0);
+  EXPECT_EQ(count_skips(kSlowPlane), 0);
+}
+
+}  // namespace
+}  // namespace spray::transport
