@@ -76,4 +76,4 @@ it knows of a fault. All-to-all with many gray links: 1.075 to 1.036; 2% loss on
 for a ring. Taking a peer's dead port as evidence too changed nothing.
 
 Without trimming, connections stalled at the end of the sequence range after three losses of one packet; the range now covers
-four deadlines (4 misses of P3 in 41 fabrics became 2). Steering the repeat away from the plane that lost it gained nothing.
+four deadlines (5 misses of P3 in 41 fabrics became 2). Steering the repeat away from the plane that lost it gained nothing.

@@ -22,7 +22,7 @@ Misses and mean slowdown on the survey's 45 source-routed 2:1 fabrics, one chang
 | Window with a floor | 16 | 1.090 |
 | Delay pacing, target 1/2 of a buffer, floor 0.9 | 6 | 1.053 |
 | ... with the clock's spine, not the stripe counter's | 9 | 1.067 |
-| ... with a target of 3/4, of a whole buffer | 10, 12 | 1.055, 1.061 |
+| ... with a target of 3/4, of a whole buffer | 10, 12 | 1.055, 1.062 |
 | ... with a delay response of 0.3, not 0.7 | 10 | 1.063 |
 
 A floor of 0.98 instead of 0.9 took 91 such fabrics from 23 misses to 16. Entropy labels need twice the target: 1.151 against
