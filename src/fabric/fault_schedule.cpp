@@ -191,26 +191,6 @@ FaultList FaultSchedule::find_active_faults(Picoseconds begin, Picoseconds end) 
   return result;
 }
 
-double FaultSchedule::get_capacity_share(FaultSpan faults, Picoseconds time) const {
-  const std::uint64_t nominal_rate = topology_->get_config().link_rate.get_bits_per_second();
-  std::uint64_t rate = nominal_rate;
-  double intact_share = 1.0;
-  for (const std::uint32_t index : faults) {
-    const Fault& fault = faults_[index];
-    if (!is_in_effect(fault, time)) {
-      continue;
-    }
-    if (is_outage(fault)) {
-      return 0.0;
-    }
-    if (fault.kind == FaultKind::kDrop || fault.kind == FaultKind::kCorrupt) {
-      intact_share *= 1.0 - fault.probability;
-    }
-    rate = std::min(rate, rates_[index].get_bits_per_second());
-  }
-  return intact_share * static_cast<double>(rate) / static_cast<double>(nominal_rate);
-}
-
 Picoseconds FaultSchedule::get_next_change(FaultSpan faults, Picoseconds time) const {
   Picoseconds result = kNever;
   for (const std::uint32_t index : faults) {

@@ -62,9 +62,6 @@ class FaultSchedule {
   // The link faults that can influence a transmission or a link signal in [`begin`, `end`).
   [[nodiscard]] FaultList find_active_faults(Picoseconds begin, Picoseconds end) const;
 
-  // The expected share of the nominal rate, in [0, 1], that a link with `faults` delivers intact at
-  // `time`. It is constant until get_next_change(`faults`, `time`).
-  [[nodiscard]] double get_capacity_share(FaultSpan faults, Picoseconds time) const;
   // The first instant after `time` at which one of `faults` starts, ends or flaps, or kNever.
   [[nodiscard]] Picoseconds get_next_change(FaultSpan faults, Picoseconds time) const;
 

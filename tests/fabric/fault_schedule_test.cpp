@@ -54,9 +54,12 @@ TEST(FaultScheduleTest, FlapStartsDownAndIsSignalledLate) {
   const FaultSchedule schedule(get_topology(), faults, 1);
   const FaultList list = {0};
   const Picoseconds cycle_start = 100us + 1'000'000 * 50us;
-  EXPECT_EQ(schedule.get_capacity_share(list, 100us - Picoseconds{1}), 1.0);
-  EXPECT_EQ(schedule.get_capacity_share(list, cycle_start), 0.0);
-  EXPECT_EQ(schedule.get_capacity_share(list, cycle_start + 20us), 1.0);
+  const auto is_lost = [&](Picoseconds time) {
+    return schedule.compute_transmission(list, kUplink, time, 1000).loss_fault != kNoFault;
+  };
+  EXPECT_FALSE(is_lost(100us - Picoseconds{1}));
+  EXPECT_TRUE(is_lost(cycle_start));
+  EXPECT_FALSE(is_lost(cycle_start + 20us));
   EXPECT_EQ(schedule.get_next_change(list, cycle_start), cycle_start + 20us);
   EXPECT_EQ(schedule.get_next_change(list, 1h), kNever);
   EXPECT_FALSE(schedule.is_signalled_down(list, cycle_start + 9us));
@@ -72,7 +75,6 @@ TEST(FaultScheduleTest, FaultsOnOneLinkCombine) {
       make_link_fault({.kind = FaultKind::kDegrade, .bits_per_second = 50'000'000'000})};
   const FaultSchedule schedule(get_topology(), faults, 1);
   const FaultList list = schedule.find_link_faults(kUplink);
-  EXPECT_DOUBLE_EQ(schedule.get_capacity_share(list, 0us), 0.5 * 0.8 * 0.25);
   int delivered_count = 0;
   for (int packet = 0; packet < 100'000; ++packet) {
     const Transmission transmission =
