@@ -1,58 +1,51 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
-#include <memory>
 #include <optional>
 #include <utility>
 #include <vector>
 
+#include "base/flat_array.hpp"
 #include "base/prefetch.hpp"
 
 namespace spray {
 
-// An open-addressing hash table from 32-bit keys to trivially copyable values. Key and value share
-// a slot, so a lookup costs one cache miss and can be prefetched, and the table is one array that
-// a checkpoint copies. Insertion and erasure invalidate pointers.
+// An open-addressing hash table from 32-bit keys to trivially copyable values. The values are a
+// separate array in order of insertion, so a probe sequence is 8 bytes a slot, and keys that recur
+// in that order have neighbouring values. Insertion invalidates pointers.
 template <typename Value>
 class FlatMap {
  public:
   [[nodiscard]] const Value* find(std::uint32_t key) const {
-    if (slots_.empty()) {
-      return nullptr;
-    }
-    const Slot& slot = slots_[find_index(key)];
-    return slot.is_used ? &slot.value : nullptr;
+    const std::uint32_t index = find_value_index(key);
+    return index != kNoIndex ? &values_[index] : nullptr;
   }
 
   [[nodiscard]] Value* find(std::uint32_t key) {
     return const_cast<Value*>(std::as_const(*this).find(key));  // NOLINT(*-const-cast)
   }
 
-  // As find, without a search if `slot_hint` is right. Corrects the hint, which may have any value.
-  [[nodiscard]] Value* find(std::uint32_t key, std::uint32_t& slot_hint) {
-    if (slot_hint >= slots_.size() || slots_[slot_hint].key != key || !slots_[slot_hint].is_used)
-        [[unlikely]] {
-      if (slots_.empty()) {
+  // As find, without a search if an earlier call has set `value_index`, which starts as kNoIndex.
+  // It stays valid until `key` is erased.
+  [[nodiscard]] Value* find(std::uint32_t key, std::uint32_t& value_index) {
+    if (value_index == kNoIndex) [[unlikely]] {
+      value_index = find_value_index(key);
+      if (value_index == kNoIndex) {
         return nullptr;
       }
-      slot_hint = static_cast<std::uint32_t>(find_index(key));
-      return slots_[slot_hint].is_used ? &slots_[slot_hint].value : nullptr;
     }
-    return &slots_[slot_hint].value;
+    return &values_[value_index];
   }
 
-  // Returns null unless `key` is in the slot `slot_hint`, which find has set.
-  [[nodiscard]] Value* find_at(std::uint32_t key, std::uint32_t slot_hint) {
-    Slot* const slot = slots_.data() + slot_hint;
-    return slot < std::to_address(slots_.end()) && slot->key == key && slot->is_used ? &slot->value
-                                                                                     : nullptr;
-  }
+  // Requires a `value_index` that find has set.
+  [[nodiscard]] Value& get_value(std::uint32_t value_index) { return values_[value_index]; }
 
   // Iterates: the key in the first used slot from `slot_index` on, which is left behind that slot.
   [[nodiscard]] std::optional<std::uint32_t> find_next_key(std::uint32_t& slot_index) const {
     while (slot_index < slots_.size()) {
-      if (const Slot& slot = slots_[slot_index++]; slot.is_used) {
+      if (const Slot& slot = slots_[slot_index++]; slot.is_used()) {
         return slot.key;
       }
     }
@@ -61,13 +54,12 @@ class FlatMap {
 
   // Requires that `key` is absent.
   Value& insert(std::uint32_t key, const Value& value) {
-    if (compute_slot_count(size_ + 1) > slots_.size()) {
-      reserve(2 * size_ + 1);
+    if (compute_slot_count(values_.get_live_count() + 1) > slots_.size()) {
+      reserve(2 * values_.get_live_count() + 1);
     }
-    ++size_;
-    Slot& slot = slots_[find_index(key)];
-    slot = {key, true, value};
-    return slot.value;
+    const std::uint32_t index = values_.allocate();
+    slots_[find_slot_index(key)] = {key, index};
+    return values_[index] = value;
   }
 
   // Returns false if `key` is absent.
@@ -75,14 +67,12 @@ class FlatMap {
     if (find(key) == nullptr) {
       return false;
     }
-    std::size_t index = find_index(key);
-    slots_[index].is_used = false;
-    --size_;
+    std::size_t index = find_slot_index(key);
+    values_.release(std::exchange(slots_[index], {}).value_index);
     // Reinsert the rest of the cluster, so that no probe sequence crosses an empty slot.
-    for (index = get_next_index(index); slots_[index].is_used; index = get_next_index(index)) {
-      const Slot moved = slots_[index];
-      slots_[index].is_used = false;
-      slots_[find_index(moved.key)] = moved;
+    for (index = get_next_index(index); slots_[index].is_used(); index = get_next_index(index)) {
+      const Slot moved = std::exchange(slots_[index], {});
+      slots_[find_slot_index(moved.key)] = moved;
     }
     return true;
   }
@@ -91,41 +81,43 @@ class FlatMap {
     if (count == 0 || compute_slot_count(count) <= slots_.size()) {
       return;
     }
+    values_.reserve(count);
     const std::vector<Slot> old_slots =
         std::exchange(slots_, std::vector<Slot>(compute_slot_count(count)));
     for (const Slot& slot : old_slots) {
-      if (slot.is_used) {
-        slots_[find_index(slot.key)] = slot;
+      if (slot.is_used()) {
+        slots_[find_slot_index(slot.key)] = slot;
       }
     }
   }
 
-  // Three lines, since a probe sequence often leaves the first.
-  void prefetch(std::uint32_t key) const {
+  // The first three slots of the probe sequence of `key`.
+  void prefetch_slots(std::uint32_t key) const {
     const Slot* slot = slots_.data() + get_home_index(key);
     prefetch_line(slot);
-    prefetch_ahead(slot, kCacheLineSize);
-    prefetch_ahead(slot, 2 * kCacheLineSize);
+    prefetch_ahead(slot, 2 * sizeof(Slot));
   }
 
-  void prefetch_slot(std::uint32_t slot_hint) const {
-    if (slot_hint < slots_.size()) {
-      prefetch_object(slots_[slot_hint]);
-    }
+  // Reads the slots. If `key` is absent, loads the value that an insertion would take.
+  void prefetch_value(std::uint32_t key) const {
+    values_.prefetch_value(std::min(find_value_index(key), values_.get_slot_count()));
   }
 
-  [[nodiscard]] std::size_t get_memory_size() const { return slots_.size() * sizeof(Slot); }
+  [[nodiscard]] std::size_t get_memory_size() const {
+    return slots_.size() * sizeof(Slot) + values_.get_memory_size();
+  }
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(slots_, size_);
+    archive(slots_, values_);
   }
 
  private:
   struct Slot {
-    std::uint32_t key;
-    bool is_used;
-    Value value;
+    std::uint32_t key = 0;
+    std::uint32_t value_index = kNoIndex;
+
+    [[nodiscard]] bool is_used() const { return value_index != kNoIndex; }
   };
 
   // The load factor stays below 2/3.
@@ -141,16 +133,21 @@ class FlatMap {
   }
 
   // The slot that holds `key`, or the empty slot that would.
-  [[nodiscard]] std::size_t find_index(std::uint32_t key) const {
+  [[nodiscard]] std::size_t find_slot_index(std::uint32_t key) const {
     std::size_t index = get_home_index(key);
-    while (slots_[index].is_used && slots_[index].key != key) {
+    while (slots_[index].key != key && slots_[index].is_used()) {
       index = get_next_index(index);
     }
     return index;
   }
 
+  // kNoIndex if `key` is absent.
+  [[nodiscard]] std::uint32_t find_value_index(std::uint32_t key) const {
+    return slots_.empty() ? kNoIndex : slots_[find_slot_index(key)].value_index;
+  }
+
   std::vector<Slot> slots_;
-  std::size_t size_ = 0;
+  Pool<Value> values_;
 };
 
 }  // namespace spray

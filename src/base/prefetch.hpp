@@ -3,7 +3,12 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <cstring>
 #include <ranges>
+
+#if defined(__SSE2__)
+#include <emmintrin.h>
+#endif
 
 // Hints that start loading memory into the cache. They never fault and never change a result.
 namespace spray {
@@ -46,6 +51,25 @@ template <std::ranges::contiguous_range Range>
 [[gnu::always_inline]] inline void prefetch_elements(const Range& elements) {
   prefetch_bytes(std::ranges::data(elements),
                  std::ranges::size(elements) * sizeof(std::ranges::range_value_t<Range>));
+}
+
+// Overwrites the cache line at `destination`, which is not read soon, without loading it first.
+// Call finish_streaming before another thread reads it.
+[[gnu::always_inline]] inline void stream_line(void* destination, const void* source) {
+#if defined(__SSE2__)
+  for (std::size_t index = 0; index < kCacheLineSize / sizeof(__m128i); ++index) {
+    _mm_stream_si128(static_cast<__m128i*>(destination) + index,
+                     _mm_loadu_si128(static_cast<const __m128i*>(source) + index));
+  }
+#else
+  std::memcpy(destination, source, kCacheLineSize);
+#endif
+}
+
+inline void finish_streaming() {
+#if defined(__SSE2__)
+  _mm_sfence();
+#endif
 }
 
 // Address ranges that a loop with work of its own loads a few lines at a time. A processor drops

@@ -11,6 +11,10 @@ using fabric::Hop;
 using fabric::Packet;
 using metrics::PortTier;
 
+// How far ahead a batch is loaded.
+constexpr std::size_t kStripeLookahead = 12;
+constexpr std::size_t kPacketLookahead = 80;
+
 constexpr std::array<Hop, metrics::kPortTierCount> kTierHops = {Hop::kLeafToSpine,
                                                                 Hop::kSpineToLeaf, Hop::kLeafToNic};
 
@@ -46,11 +50,21 @@ Leaf::Leaf(const Model& model, std::uint32_t leaf)
   }
 }
 
-void Leaf::receive_batches(std::span<const Batch> batches, Workspace& workspace) {
-  for (const Batch& batch : batches) {
-    if (&batch + 1 != batches.data() + batches.size()) {
-      prefetch_elements((&batch)[1].stripes);
-      prefetch_elements((&batch)[1].packets);
+void Leaf::receive_batches(std::span<const Batch* const> batches, Workspace& workspace) {
+  const auto prefetch_head = [](auto elements, std::size_t count) {
+    prefetch_elements(elements.first(std::min(elements.size(), count)));
+  };
+  for (std::size_t index = 0; index < batches.size(); ++index) {
+    if (index + 4 < batches.size()) {
+      prefetch_object(*batches[index + 4]);
+    }
+    if (index + 2 < batches.size()) {
+      prefetch_head(batches[index + 2]->stripes, kStripeLookahead);
+    }
+    const Batch& batch = *batches[index];
+    receive_stripes(batch, workspace);
+    if (index + 2 < batches.size()) {
+      prefetch_head(batches[index + 2]->packets, kPacketLookahead);
     }
     receive_packets(batch, workspace);
     loss_notices_.insert(loss_notices_.end(), batch.loss_notices.begin(), batch.loss_notices.end());
@@ -58,23 +72,32 @@ void Leaf::receive_batches(std::span<const Batch> batches, Workspace& workspace)
       workspace.message_batches.push_back(&batch);
     }
   }
+  finish_streaming();
 }
 
-void Leaf::receive_packets(const Batch& batch, Workspace& workspace) {
+void Leaf::receive_stripes(const Batch& batch, Workspace& workspace) {
   workspace.stripe_indices.resize(batch.stripes.size());
   std::uint32_t* const indices = workspace.stripe_indices.begin();
   for (std::size_t index = 0; index < batch.stripes.size(); ++index) {
+    prefetch_line(&batch.stripes[std::min(index + kStripeLookahead, batch.stripes.size() - 1)]);
     const transport::Stripe& stripe = batch.stripes[index];
-    indices[index] = links_.stripes.add_stripe(
+    indices[index] = links_.stripes.add_inbound_stripe(
         stripe, model_->network.locate_nic(stripe.header.destination).port);
   }
   for (fabric::Attachment& attachment : batch.attachments) {
     links_.stripes.add_attachment(indices[attachment.stripe]) = std::move(attachment);
   }
+}
+
+void Leaf::receive_packets(const Batch& batch, Workspace& workspace) {
+  const std::uint32_t* const indices = workspace.stripe_indices.begin();
+  const Packet* const end = batch.packets.data() + batch.packets.size();
   for (const Packet& packet : batch.packets) {
+    prefetch_line(std::min(&packet + kPacketLookahead, end));
+    const std::uint32_t stripe = indices[packet.stripe];
     Packet& arrival = workspace.remote_packets[packet.plane].append_element();
     arrival = packet;
-    arrival.stripe = indices[packet.stripe];
+    arrival.stripe = stripe;
   }
 }
 
@@ -115,7 +138,6 @@ void Leaf::run_window(Picoseconds start_time, const fabric::WindowFaults& faults
   release_deferred_packets(workspace);
   fabric::StripeTable& stripes = links_.stripes;
   stripes.begin_sweep_if_due();
-  stripes.prefetch_targets(workspace.remote_packets.front().size());
   const auto get_horizon = [&](PortTier tier) {
     return start_time + horizon_offsets_[static_cast<std::size_t>(tier)];
   };
@@ -171,6 +193,8 @@ void Leaf::run_window(Picoseconds start_time, const fabric::WindowFaults& faults
     downlinks[plane].hold_packets(workspace.local_packets[plane]);
     workspace.local_packets[plane].clear();
     fabric::Buffer<Packet>& packets = workspace.remote_packets[plane];
+    workspace.batch_builder.queue_state(outboxes_[outbox_index_ ^ 1], plane, plane_count,
+                                        prefetch_queue);
     queue_next_plane(uplinks, plane, workspace.remote_packets);
     run_ports(uplinks, plane, get_horizon(PortTier::kLeafUplink), window_duration_, packets,
               {&packets, 1});

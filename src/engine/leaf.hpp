@@ -19,7 +19,7 @@ namespace spray::engine {
 // Everything that one leaf index owns: its NICs, its leaf switch in each plane, and the spine ports
 // that point at it. Its members refer to each other.
 //
-// A round is: receive_batches for each list of inbound batches, finish_receiving, the call that the
+// A round is: receive_batches, finish_receiving, the call that the
 // command names, and emit_batches, all with the same workspace.
 class Leaf {
  public:
@@ -29,7 +29,7 @@ class Leaf {
   Leaf& operator=(const Leaf&) = delete;
 
   // `batches` must stay valid until finish_receiving returns.
-  void receive_batches(std::span<const Batch> batches, Workspace& workspace);
+  void receive_batches(std::span<const Batch* const> batches, Workspace& workspace);
   // `runs_window` says whether run_window follows.
   void finish_receiving(bool runs_window, Workspace& workspace);
 
@@ -70,6 +70,7 @@ class Leaf {
   [[nodiscard]] std::vector<fabric::SwitchPorts>& get_ports(metrics::PortTier tier) {
     return ports_[static_cast<std::size_t>(tier)];
   }
+  void receive_stripes(const Batch& batch, Workspace& workspace);
   void receive_packets(const Batch& batch, Workspace& workspace);
   void select_faults(const fabric::WindowFaults& faults, Workspace& workspace);
   void release_deferred_packets(Workspace& workspace);

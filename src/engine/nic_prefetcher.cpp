@@ -46,6 +46,12 @@ void NicPrefetcher::list_stripes(const NicTask& task, StripeLists& lists) {
 
   prefetch_level(1, PrefetchLevel::kWindows);
   prefetch_level(2, PrefetchLevel::kDependents);
+  visit_task(2, [&](const NicTask&, const nic::SimulatedNic& nic, const StripeLists& lists) {
+    for (const std::uint32_t stripe : lists.data) {
+      nic.get_endpoint().prefetch_packet_state(PrefetchLevel::kDependents,
+                                               context.stripes->get_stripe(stripe).header);
+    }
+  });
   prefetch_level(3, PrefetchLevel::kRecords);
   visit_task(3, [&](const NicTask&, const nic::SimulatedNic& nic, const StripeLists& lists) {
     for (const std::uint32_t stripe : lists.data) {

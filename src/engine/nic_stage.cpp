@@ -12,6 +12,7 @@ using fabric::PacketFlags;
 
 namespace {
 
+constexpr std::size_t kMinPrefetchedArrivalCount = 16;
 constexpr std::int64_t kMaxPrefetchedTurnCount = 16;
 
 fabric::NicLanes make_nic_lanes(const FabricConfig& config) {
@@ -67,13 +68,18 @@ void NicStage::run_block(std::size_t block_index, Picoseconds begin, Picoseconds
   if (arrivals.empty() && std::min(block.next_arrival_time, block.next_wake_time) >= end) {
     return;
   }
+  // A trickle of packets touches less state than the prefetcher would load.
+  const bool is_prefetched = arrivals.size() >= kMinPrefetchedArrivalCount;
   const std::span<const fabric::Lane> lanes = workspace.ports.sorter.sort_packets(
       block.held, arrivals, lanes_, {begin, end - begin + links_->network->full_packet_duration},
       links_->stripes);
   fabric::Buffer<NicTask>& tasks = workspace.nic_tasks;
   list_tasks(block, lanes, end, tasks);
-  for (std::ptrdiff_t position = -NicPrefetcher::kDepth; position < std::ssize(tasks); ++position) {
-    workspace.nic_prefetcher.prefetch_tasks(prefetch_context_, tasks, position);
+  for (std::ptrdiff_t position = is_prefetched ? -NicPrefetcher::kDepth : 0;
+       position < std::ssize(tasks); ++position) {
+    if (is_prefetched) {
+      workspace.nic_prefetcher.prefetch_tasks(prefetch_context_, tasks, position);
+    }
     if (position >= 0) {
       run_nic(tasks[position], begin, end, workspace);
       block.next_wake_time = std::min(block.next_wake_time, wake_times_[tasks[position].nic_index]);
@@ -134,7 +140,7 @@ void NicStage::refresh_deadlines() {
     block.next_wake_time = kNever;
     for (const std::uint32_t index : block.nic_indices) {
       if (index != kNoIndex) {
-        wake_times_[index] = get_wake_time(index);
+        wake_times_[index] = get_wake_time(nics_->get_nic(index), signals_[index]);
         block.next_wake_time = std::min(block.next_wake_time, wake_times_[index]);
       }
     }
@@ -148,52 +154,71 @@ void NicStage::invalidate_signals() {
   refresh_deadlines();
 }
 
-inline Picoseconds NicStage::get_wake_time(std::uint32_t index) const {
-  const nic::SimulatedNic& nic = nics_->get_nic(index);
+inline Picoseconds NicStage::get_wake_time(const nic::SimulatedNic& nic,
+                                           const SignalState& signal) {
   const Picoseconds deadline = nic.get_next_deadline();
-  const Picoseconds signal_time = signals_[index].next_change_time;
+  const Picoseconds signal_time = signal.next_change_time;
   return signal_time < deadline && nic.get_transport_deadline() != kNever ? signal_time : deadline;
 }
 
-void NicStage::run_nic(const NicTask& task, Picoseconds begin, Picoseconds end,
-                       Workspace& workspace) {
+[[gnu::noinline]] void NicStage::run_nic(const NicTask& task, Picoseconds begin, Picoseconds end,
+                                         Workspace& workspace) {
   const std::uint32_t index = task.nic_index;
-  const std::span<const Packet> arrivals = task.get_arrivals();
   nic::SimulatedNic& nic = nics_->get_nic(index);
-  const fabric::StripeTable& stripes = links_->stripes;
+  const SignalState& signal = signals_[index];
   Picoseconds wake_time = std::max(wake_times_[index], begin);
-  std::uint64_t data_count = 0;
-  for (const Packet& packet : arrivals) {
+  // Before this time a plain packet needs nothing but its placement.
+  Picoseconds limit = std::min(wake_time, signal.next_change_time);
+  links_->counts.delivered += task.arrival_count;
+  links_->counts.delivered_data += task.arrival_count;
+  for (const Packet& packet : task.get_arrivals()) {
     const Picoseconds now = fabric::get_key_time(packet.key, end);
     if (wake_time < now) {
-      run_timers(index, wake_time, now, workspace);
+      wake_time = run_timers(index, wake_time, now, workspace);
+      limit = std::min(wake_time, signal.next_change_time);
     }
-    if (signals_[index].next_change_time <= now) [[unlikely]] {
-      update_signals(index, now);
+    auto result = transport::PlainResult::kRefused;
+    if (now < limit && (packet.flags & ~PacketFlags::kEcn) == PacketFlags::kFullSize) [[likely]] {
+      const transport::Stripe& stripe = links_->stripes.get_stripe(packet.stripe);
+      result = nic.try_place_member(stripe, fabric::get_member(stripe.header, packet), now);
+      if (result == transport::PlainResult::kPlaced) [[likely]] {
+        continue;
+      }
     }
-    const transport::Stripe& stripe = stripes.get_stripe(packet.stripe);
-    data_count += (packet.flags & (PacketFlags::kControl | PacketFlags::kTrimmed)) == 0 ? 1 : 0;
-    if ((packet.flags & PacketFlags::kHasAttachment) == 0) [[likely]] {
-      nic.handle_packet(stripe, fabric::get_member(stripe.header, packet), now);
-    } else {
-      deliver_attached_packet(nic, packet, now);
+    if (result == transport::PlainResult::kRefused) {
+      deliver_packet(nic, index, packet, now);
     }
-    wake_time = std::max(get_wake_time(index), now);
+    wake_time = std::max(get_wake_time(nic, signal), now);
+    limit = std::min(wake_time, signal.next_change_time);
   }
-  links_->counts.delivered += arrivals.size();
-  links_->counts.delivered_data += data_count;
   wake_times_[index] = run_timers(index, wake_time, end, workspace);
+}
+
+[[gnu::noinline]] void NicStage::deliver_packet(nic::SimulatedNic& nic, std::uint32_t index,
+                                                const Packet& packet, Picoseconds now) {
+  if (signals_[index].next_change_time <= now) [[unlikely]] {
+    update_signals(index, now);
+  }
+  links_->counts.delivered_data -=
+      (packet.flags & (PacketFlags::kControl | PacketFlags::kTrimmed)) != 0 ? 1 : 0;
+  if ((packet.flags & PacketFlags::kHasAttachment) != 0) [[unlikely]] {
+    deliver_attached_packet(nic, packet, now);
+    return;
+  }
+  const transport::Stripe& stripe = links_->stripes.get_stripe(packet.stripe);
+  nic.handle_packet(stripe, fabric::get_member(stripe.header, packet), now);
 }
 
 Picoseconds NicStage::run_timers(std::uint32_t index, Picoseconds wake_time, Picoseconds end,
                                  Workspace& workspace) {
   nic::SimulatedNic& nic = nics_->get_nic(index);
+  const SignalState& signal = signals_[index];
   while (wake_time < end) {
     const Picoseconds now = wake_time;
-    if (signals_[index].next_change_time <= now) [[unlikely]] {
+    if (signal.next_change_time <= now) [[unlikely]] {
       update_signals(index, now);
       if (nic.get_next_deadline() > now) {
-        wake_time = get_wake_time(index);
+        wake_time = get_wake_time(nic, signal);
         continue;
       }
     }
@@ -205,7 +230,7 @@ Picoseconds NicStage::run_timers(std::uint32_t index, Picoseconds wake_time, Pic
                           .has_real_payload = nic::has_real_payload(stripe)},
                          nic, *links_, workspace.remote_packets, workspace.local_packets);
     }
-    wake_time = get_wake_time(index);
+    wake_time = get_wake_time(nic, signal);
     SPRAY_CHECK(wake_time > now);
   }
   return wake_time;

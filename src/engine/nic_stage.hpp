@@ -63,7 +63,8 @@ class NicStage {
     std::vector<std::uint32_t> nic_indices;  // By lane; kNoIndex where no NIC is attached.
   };
 
-  [[nodiscard]] Picoseconds get_wake_time(std::uint32_t index) const;
+  [[nodiscard]] static Picoseconds get_wake_time(const nic::SimulatedNic& nic,
+                                                 const SignalState& signal);
   void run_block(std::size_t block_index, Picoseconds begin, Picoseconds end, Workspace& workspace);
   // Holds the arrivals from `end` on, and lists the NICs with an earlier arrival or deadline.
   // Leaves those NICs out of the block's next wake time.
@@ -73,6 +74,8 @@ class NicStage {
   // Returns the next wake time.
   Picoseconds run_timers(std::uint32_t index, Picoseconds wake_time, Picoseconds end,
                          Workspace& workspace);
+  void deliver_packet(nic::SimulatedNic& nic, std::uint32_t index, const fabric::Packet& packet,
+                      Picoseconds now);
   void deliver_attached_packet(nic::SimulatedNic& nic, const fabric::Packet& packet,
                                Picoseconds now);
   void update_signals(std::uint32_t index, Picoseconds now);

@@ -4,12 +4,25 @@
 #include <utility>
 
 #include "base/prefetch.hpp"
+#include "fabric/lane.hpp"
 
 namespace spray::engine {
 
 using fabric::Packet;
 
 constexpr std::ptrdiff_t kPrefetchDistance = 16;
+// With fewer packets than this share of the table's entries, a scan of the table costs too much.
+constexpr std::size_t kEntriesPerSparsePacket = 4;
+
+void BatchBuilder::queue_state(const Outbox& outbox, std::size_t plane, std::size_t plane_count,
+                               PrefetchQueue& queue) const {
+  if (plane == 0) {
+    queue.add_elements(stripe_uses_);
+  } else {
+    const std::size_t count = outbox.packets.size() / (plane_count - 1);
+    queue.add_elements(std::span(outbox.packets).subspan((plane - 1) * count, count));
+  }
+}
 
 void BatchBuilder::add_packets(fabric::Buffer<Packet>& packets,
                                const fabric::StripeTable& stripes) {
@@ -18,19 +31,34 @@ void BatchBuilder::add_packets(fabric::Buffer<Packet>& packets,
   }
   stripe_uses_.resize(std::max(stripe_uses_.size(), stripes.get_capacity()));
   StripeUse* const uses = stripe_uses_.data();
-  if (inputs_.empty() &&
-      packets.size() * kCacheLineSize > stripes.get_capacity() * sizeof(StripeUse)) {
-    prefetch_bytes(uses, stripes.get_capacity() * sizeof(StripeUse));
-  }
   inputs_.push_back(&packets);
   packet_count_ += packets.size();
-  std::uint32_t* used_stripe = used_stripes_.reserve_tail(packets.size());
-  for (const Packet& packet : packets) {
-    const std::uint32_t stripe = packet.stripe;
-    *used_stripe = stripe;
-    used_stripe += uses[stripe].packet++ == 0 ? 1 : 0;
-    if ((packet.flags & fabric::PacketFlags::kHasAttachment) != 0) [[unlikely]] {
-      attached_packets_.push_back(packet);
+  fabric::visit_packets(packets, [=](const Packet& packet) { ++uses[packet.stripe].packet; });
+  if (stripes.has_attachments()) [[unlikely]] {
+    for (const Packet& packet : packets) {
+      if ((packet.flags & fabric::PacketFlags::kHasAttachment) != 0) {
+        attached_packets_.push_back(packet);
+      }
+    }
+  }
+}
+
+void BatchBuilder::list_used_stripes(std::size_t table_size) {
+  std::uint32_t* used_stripe = used_stripes_.reserve_tail(packet_count_ + 1);
+  StripeUse* const uses = stripe_uses_.data();
+  if (packet_count_ * kEntriesPerSparsePacket >= table_size) {
+    const auto end = static_cast<std::uint32_t>(std::min(table_size, stripe_uses_.size()));
+#pragma GCC unroll 4
+    for (std::uint32_t stripe = 0; stripe < end; ++stripe) {
+      *used_stripe = stripe;
+      used_stripe += uses[stripe].packet != 0 ? 1 : 0;
+    }
+  } else {
+    for (const fabric::Buffer<Packet>* packets : inputs_) {
+      for (const Packet& packet : *packets) {
+        *used_stripe = packet.stripe;
+        used_stripe += std::exchange(uses[packet.stripe].batch_index, 1) == 0 ? 1 : 0;
+      }
     }
   }
   used_stripes_.set_end(used_stripe);
@@ -47,6 +75,7 @@ std::span<const Batch> BatchBuilder::build_batches(fabric::LeafLinks& links,
     return links.network->topology.get_location(loss.notice.header.destination).leaf;
   };
   used_destination_words_.assign(destinations_.size() / 64 + 1, 0);
+  list_used_stripes(links.stripes.get_capacity());
   count_stripes(links.stripes);
   for (const fabric::LossEvent& loss : links.losses) {
     ++touch_destination(get_destination_leaf(loss)).loss_notice;
@@ -82,9 +111,9 @@ BatchBuilder::Destination& BatchBuilder::touch_destination(std::uint32_t leaf) {
 
 void BatchBuilder::count_stripes(const fabric::StripeTable& stripes) {
   const StripeUse* const uses = stripe_uses_.data();
-  stripes.prefetch_targets(used_stripes_.size());
   const std::uint32_t* const targets = stripes.get_targets();
   for (const std::uint32_t stripe : used_stripes_) {
+    prefetch_ahead(&targets[stripe]);
     Destination& destination = touch_destination(targets[stripe]);
     ++destination.stripe;
     destination.packet += uses[stripe].packet;
@@ -121,7 +150,7 @@ void BatchBuilder::lay_out_batches(std::uint32_t source_leaf, Outbox& outbox) {
 void BatchBuilder::copy_packets(fabric::StripeTable& stripes, Outbox& outbox) {
   StripeUse* const uses = stripe_uses_.data();
   const std::uint32_t* const targets = stripes.get_targets();
-  prefetch_elements(outbox.stripes);
+  const bool is_streamed = stripes.exceeds_cache();
   for (const std::uint32_t& stripe : used_stripes_) {
     prefetch_line(&stripes.get_stripe(
         *std::min(&stripe + kPrefetchDistance, &std::as_const(used_stripes_).end()[-1])));
@@ -130,20 +159,23 @@ void BatchBuilder::copy_packets(fabric::StripeTable& stripes, Outbox& outbox) {
     uses[stripe] = {.packet = destination.packet,
                     .batch_index = destination.stripe - destination.first_stripe};
     destination.packet += packet_count;
-    outbox.stripes[destination.stripe++] = stripes.get_stripe(stripe);
+    transport::Stripe& copy = outbox.stripes[destination.stripe++];
+    if (is_streamed) {
+      stream_line(&copy, &stripes.get_stripe(stripe));
+    } else {
+      copy = stripes.get_stripe(stripe);
+    }
   }
+  finish_streaming();
 
-  prefetch_elements(outbox.packets);
-  Packet* const output = outbox.packets.begin();
   for (fabric::Buffer<Packet>* packets : inputs_) {
-    for (const Packet& packet : *packets) {
-      prefetch_ahead(&packet);
+    fabric::visit_packets(*packets, [uses, output = outbox.packets.begin()](const Packet& packet) {
       StripeUse& use = uses[packet.stripe];
       const std::uint32_t batch_index = use.batch_index;
       Packet& copy = output[use.packet++];
       copy = packet;
       copy.stripe = batch_index;
-    }
+    });
     packets->clear();
   }
   for (const Packet& packet : attached_packets_) {
@@ -153,7 +185,7 @@ void BatchBuilder::copy_packets(fabric::StripeTable& stripes, Outbox& outbox) {
     attachment.stripe = uses[packet.stripe].batch_index;
   }
   for (const std::uint32_t stripe : used_stripes_) {
-    uses[stripe].packet = 0;
+    uses[stripe] = {};
   }
   inputs_.clear();
   used_stripes_.clear();

@@ -25,6 +25,10 @@ class BatchBuilder {
  public:
   explicit BatchBuilder(std::uint32_t leaf_count) : destinations_(leaf_count) {}
 
+  // Queues a share of what add_packets and build_batches will touch, before the uplinks of `plane`.
+  void queue_state(const Outbox& outbox, std::size_t plane, std::size_t plane_count,
+                   PrefetchQueue& queue) const;
+
   // Counts `packets` while they are in the cache. The next build_batches takes them and clears
   // them.
   void add_packets(fabric::Buffer<fabric::Packet>& packets, const fabric::StripeTable& stripes);
@@ -46,11 +50,12 @@ class BatchBuilder {
   };
 
   struct StripeUse {
-    std::uint32_t packet;       // First the packet count, then where the next one goes; else 0.
+    std::uint32_t packet;       // First the packet count, then where the next one goes.
     std::uint32_t batch_index;  // Of the stripe in its batch.
   };
 
   Destination& touch_destination(std::uint32_t leaf);
+  void list_used_stripes(std::size_t table_size);
   void count_stripes(const fabric::StripeTable& stripes);
   void lay_out_batches(std::uint32_t source_leaf, Outbox& outbox);
   void copy_packets(fabric::StripeTable& stripes, Outbox& outbox);
@@ -59,7 +64,7 @@ class BatchBuilder {
   std::size_t packet_count_ = 0;
   std::vector<Destination> destinations_;  // By leaf; all zero between calls.
   std::vector<std::uint64_t> used_destination_words_;
-  std::vector<StripeUse> stripe_uses_;  // By index in the leaf's StripeTable.
+  std::vector<StripeUse> stripe_uses_;  // By index in the leaf's StripeTable; zero between calls.
   fabric::Buffer<std::uint32_t> used_stripes_;
   fabric::Buffer<fabric::Packet> attached_packets_;
   std::vector<Batch> batches_;

@@ -168,9 +168,13 @@ bool Partition::Implementation::queue_leaves(const RoundCommand& command) {
 void Partition::Implementation::receive_batches(std::uint32_t slot, bool runs_window,
                                                 Workspace& workspace) {
   Leaf& leaf = *slots[slot].leaf;
+  workspace.inbound_batches.clear();
   for (ThreadState& sender : threads) {
-    leaf.receive_batches(sender.mailboxes[parity].batches[slot], workspace);
+    for (const Batch& batch : sender.mailboxes[parity].batches[slot]) {
+      workspace.inbound_batches.push_back(&batch);
+    }
   }
+  leaf.receive_batches(workspace.inbound_batches, workspace);
   leaf.finish_receiving(runs_window, workspace);
   for (ThreadState& sender : threads) {
     if (std::vector<Batch>& batches = sender.mailboxes[parity].batches[slot]; !batches.empty()) {

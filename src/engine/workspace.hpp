@@ -29,6 +29,7 @@ struct Workspace {
   fabric::PortWorkspace ports;
   fabric::FaultList active_faults;
   fabric::FaultList measured_faults;
+  std::vector<const Batch*> inbound_batches;
   std::vector<const Batch*> message_batches;
   std::vector<nic::LeafMessage> messages;
   BatchBuilder batch_builder;

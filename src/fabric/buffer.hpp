@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <cstring>
@@ -16,7 +17,7 @@ namespace spray::fabric {
 
 // A growable array of trivially copyable elements for hot loops: a caller reserves room once,
 // writes through a pointer and then sets the end. It never shrinks, and clear() initializes
-// nothing.
+// nothing. Its storage is whole cache lines.
 template <typename Element>
 class Buffer {
   static_assert(std::is_trivially_copyable_v<Element>);
@@ -26,29 +27,33 @@ class Buffer {
   Buffer(const Buffer&) = delete;
   Buffer& operator=(const Buffer&) = delete;
   Buffer(Buffer&& other) noexcept
-      : end_(std::exchange(other.end_, nullptr)), storage_(std::move(other.storage_)) {}
+      : end_(std::exchange(other.end_, nullptr)),
+        limit_(std::exchange(other.limit_, nullptr)),
+        storage_(std::move(other.storage_)) {}
 
   [[nodiscard]] std::size_t size() const { return static_cast<std::size_t>(end_ - begin()); }
   [[nodiscard]] bool empty() const { return end_ == begin(); }
-  [[nodiscard]] Element* begin() { return storage_.data(); }
+  [[nodiscard]] Element* begin() { return reinterpret_cast<Element*>(storage_.data()); }
   [[nodiscard]] Element* end() { return end_; }
-  [[nodiscard]] const Element* begin() const { return storage_.data(); }
+  [[nodiscard]] const Element* begin() const {
+    return reinterpret_cast<const Element*>(storage_.data());
+  }
   [[nodiscard]] const Element* end() const { return end_; }
-  [[nodiscard]] Element& operator[](std::size_t index) { return storage_[index]; }
-  [[nodiscard]] const Element& operator[](std::size_t index) const { return storage_[index]; }
+  [[nodiscard]] Element& operator[](std::size_t index) { return begin()[index]; }
+  [[nodiscard]] const Element& operator[](std::size_t index) const { return begin()[index]; }
 
   void clear() { end_ = begin(); }
 
   // Makes room for `count` more elements and returns end().
   Element* reserve_tail(std::size_t count) {
-    if (count > static_cast<std::size_t>(std::to_address(storage_.end()) - end_)) [[unlikely]] {
+    if (count > static_cast<std::size_t>(limit_ - end_)) [[unlikely]] {
       grow_storage(size() + count);
     }
     return end_;
   }
 
   // The end of the reserved room.
-  [[nodiscard]] const Element* get_limit() const { return std::to_address(storage_.end()); }
+  [[nodiscard]] const Element* get_limit() const { return limit_; }
 
   // Requires a pointer into the reserved room, or before it.
   void set_end(Element* new_end) { end_ = new_end; }
@@ -61,7 +66,7 @@ class Buffer {
 
   // Appends an element with an unspecified value.
   Element& append_element() {
-    if (end_ == std::to_address(storage_.end())) [[unlikely]] {
+    if (end_ == limit_) [[unlikely]] {
       grow_storage(size() + 1);
     }
     prefetch_ahead(end_, 8 * kCacheLineSize);
@@ -86,16 +91,22 @@ class Buffer {
   }
 
  private:
+  struct alignas(kCacheLineSize) Line {
+    std::array<std::byte, kCacheLineSize> bytes;
+  };
+
   [[gnu::noinline]] void grow_storage(std::size_t count) {
-    const std::size_t capacity = count + count / 4 + 4;
+    const std::size_t line_count = (count + count / 4 + 4) * sizeof(Element) / sizeof(Line) + 1;
     const std::size_t old_size = size();
-    storage_.reserve(capacity);
-    storage_.resize(capacity);
+    storage_.reserve(line_count);
+    storage_.resize(line_count);
     end_ = begin() + old_size;
+    limit_ = begin() + line_count * sizeof(Line) / sizeof(Element);
   }
 
   Element* end_ = nullptr;
-  std::vector<Element> storage_;
+  Element* limit_ = nullptr;
+  std::vector<Line> storage_;
 };
 
 }  // namespace spray::fabric

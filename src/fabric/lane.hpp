@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <bit>
 #include <cstddef>
 #include <cstdint>
@@ -59,6 +60,9 @@ struct Lane {
 };
 inline constexpr std::size_t kLanePadding = 64;
 
+// Vector instructions do not repay their set-up in a run of fewer packets.
+inline constexpr std::size_t kMinVectorPacketCount = 16;
+
 // Where most new arrivals of a stage are. Others are sorted correctly, but more slowly.
 struct TimeRange {
   Picoseconds begin;
@@ -69,6 +73,21 @@ struct TimeRange {
 inline bool arrives_earlier(const Packet& left, const Packet& right, const StripeTable& stripes) {
   return left.key != right.key ? is_key_lower(left.key, right.key)
                                : stripes.has_lower_content(left, right);
+}
+
+// Calls `visit` with each of `packets`, a cache line at a time.
+template <typename Visitor>
+[[gnu::always_inline]] inline void visit_packets(std::span<const Packet> packets, Visitor visit) {
+  constexpr std::size_t kLineSize = kCacheLineSize / sizeof(Packet);
+  const Packet* packet = packets.data();
+  for (const Packet* const end = packet + packets.size() / kLineSize * kLineSize; packet != end;
+       packet += kLineSize) {
+    prefetch_ahead(packet);
+    for (std::size_t index = 0; index < kLineSize; ++index) {
+      visit(packet[index]);
+    }
+  }
+  std::for_each(packet, packets.data() + packets.size(), visit);
 }
 
 // Copies `packets` to `output` in whole blocks of kBlockSize, at least one, so that the loop's

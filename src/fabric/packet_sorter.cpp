@@ -31,21 +31,6 @@ constexpr OrderKey kSentinelDistance = OrderKey{1} << 62;
   return distance < kMaxInsertionDistance;
 }
 
-// Calls `visit` with each of `packets`, a cache line at a time.
-template <typename Visitor>
-[[gnu::always_inline]] inline void visit_packets(std::span<const Packet> packets, Visitor visit) {
-  constexpr std::size_t kLineSize = kCacheLineSize / sizeof(Packet);
-  const Packet* packet = packets.data();
-  for (const Packet* const end = packet + packets.size() / kLineSize * kLineSize; packet != end;
-       packet += kLineSize) {
-    prefetch_ahead(packet);
-    for (std::size_t index = 0; index < kLineSize; ++index) {
-      visit(packet[index]);
-    }
-  }
-  std::for_each(packet, packets.data() + packets.size(), visit);
-}
-
 }  // namespace
 
 template <typename Layout>
@@ -56,10 +41,11 @@ std::span<const Lane> PacketSorter::sort_packets(HeldLanes& held, Buffer<Packet>
   by_lane_.resize(held.get_packets().size() + fresh.size() +
                   2 * (Layout::kGroupSize * groups_.size() + kLanePadding));
   lane_ends_.resize(layout.lane_count);
-  if (!uses_avx512_) {
+  const bool uses_networks = uses_avx512_ && fresh.size() >= kMinVectorPacketCount;
+  if (!uses_networks) {
     lay_out_lanes<Layout::kGroupSize, false>(held, make_order_key(range.begin, 0));
   }
-  if (!uses_avx512_ || !try_sort_with_networks(held, fresh, layout, range, stripes)) {
+  if (!uses_networks || !try_sort_with_networks(held, fresh, layout, range, stripes)) {
     sort_by_time(fresh, range);
     insert_in_lanes(layout, stripes);
   }

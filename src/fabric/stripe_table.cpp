@@ -3,6 +3,8 @@
 #include <cstring>
 #include <utility>
 
+#include "fabric/lane.hpp"
+
 namespace spray::fabric {
 
 void StripeTable::grow_table() {
@@ -73,11 +75,8 @@ void StripeTable::mark_packets(std::span<const Packet> packets) {
   if (!is_sweeping()) {
     return;
   }
-  std::uint8_t* const marks = marks_.data();
-  for (const Packet& packet : packets) {
-    prefetch_ahead(&packet);
-    marks[packet.stripe] = 1;
-  }
+  visit_packets(packets,
+                [marks = marks_.data()](const Packet& packet) { marks[packet.stripe] = 1; });
 }
 
 void StripeTable::finish_sweep() {

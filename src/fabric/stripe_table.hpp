@@ -16,19 +16,21 @@ class StripeTable {
   // `target` is the destination's leaf index for a stripe that leaves this leaf index, and the
   // destination's downlink for one that does not. Invalidates references into the table.
   std::uint32_t add_stripe(const transport::Stripe& stripe, std::uint32_t target) {
-    if (free_indices_.empty()) [[unlikely]] {
-      grow_table();
-    }
-    const std::uint32_t index = free_indices_.back();
-    free_indices_.pop_back();
+    const std::uint32_t index = allocate_entry(target);
     if (free_indices_.size() > kPrefetchDistance) {
-      const std::uint32_t later_index = free_indices_.end()[-kPrefetchDistance];
-      prefetch_ahead(std::to_address(free_indices_.end()), -4 * kCacheLineSize);
-      prefetch_line(&entries_[later_index]);
-      prefetch_line(&targets_[later_index]);
+      prefetch_line(&entries_[free_indices_.end()[-kPrefetchDistance]]);
     }
     entries_[index].stripe = stripe;
-    targets_[index] = target;
+    return index;
+  }
+
+  // As add_stripe, for one that is not read soon. Requires finish_streaming afterwards.
+  std::uint32_t add_inbound_stripe(const transport::Stripe& stripe, std::uint32_t target) {
+    if (!exceeds_cache()) {
+      return add_stripe(stripe, target);
+    }
+    const std::uint32_t index = allocate_entry(target);
+    stream_line(&entries_[index], &stripe);
     return index;
   }
 
@@ -36,12 +38,9 @@ class StripeTable {
     return entries_[index].stripe;
   }
   [[nodiscard]] const std::uint32_t* get_targets() const { return targets_.data(); }
-  // Loads the targets in address order, if `read_count` reads at random would touch most lines.
-  void prefetch_targets(std::size_t read_count) const {
-    if (read_count * kCacheLineSize > targets_.size() * sizeof(std::uint32_t)) {
-      prefetch_elements(targets_);
-    }
-  }
+  // Whether so many headers are live that new ones will have left the cache before they are read.
+  [[nodiscard]] bool exceeds_cache() const { return live_count_ >= 4096; }
+  [[nodiscard]] bool has_attachments() const { return !attachments_.empty(); }
   [[nodiscard]] std::size_t get_capacity() const { return entries_.size(); }
 
   // Returns the attachment of `packet`, after giving it one, and its own stripe, if it had none.
@@ -83,6 +82,18 @@ class StripeTable {
   struct alignas(64) Entry {
     transport::Stripe stripe;
   };
+
+  std::uint32_t allocate_entry(std::uint32_t target) {
+    if (free_indices_.empty()) [[unlikely]] {
+      grow_table();
+    }
+    const std::uint32_t index = free_indices_.back();
+    prefetch_ahead(&free_indices_.back(), -4 * kCacheLineSize);
+    free_indices_.pop_back();
+    prefetch_ahead(&targets_[index], 8 * kCacheLineSize);
+    targets_[index] = target;
+    return index;
+  }
 
   void grow_table();
   [[nodiscard]] std::uint32_t copy_stripe(std::uint32_t index);

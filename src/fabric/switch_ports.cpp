@@ -24,13 +24,15 @@ void SwitchPorts::run_until(Picoseconds horizon, TimeRange range, Buffer<Packet>
   }
   arrivals.append(unsorted_);
   unsorted_.clear();
+  const std::size_t packet_count = arrivals.size() + held_.get_packets().size();
   const std::span<const Lane> lanes = workspace.sorter.sort_packets(
       held_, arrivals, PortLanes{2 * static_cast<std::uint32_t>(ports_.size())}, range,
       links.stripes);
   list_faulty_ports(lanes, links, workspace);
   const Run run{lanes, horizon, outputs, &links, &workspace};
 #if defined(SPRAY_TARGET_AVX512)
-  if (links.network->uses_avx512 && VectorPort::supports_fabric(*links.network)) {
+  if (packet_count >= kMinVectorPacketCount && links.network->uses_avx512 &&
+      VectorPort::supports_fabric(*links.network)) {
     run_lanes_avx512(run);
   } else
 #endif
@@ -42,6 +44,7 @@ void SwitchPorts::run_until(Picoseconds horizon, TimeRange range, Buffer<Packet>
   }
   if (hop_ == Hop::kSpineToLeaf) {
     const std::uint32_t* const targets = links.stripes.get_targets();
+#pragma GCC unroll 4
     for (Packet& packet : outputs.front()) {
       packet.port = static_cast<std::uint16_t>(targets[packet.stripe]);
     }
@@ -50,7 +53,7 @@ void SwitchPorts::run_until(Picoseconds horizon, TimeRange range, Buffer<Packet>
 
 template <typename FastPort>
 [[gnu::always_inline]] inline void SwitchPorts::run_lanes(Run run) {
-  FastPort fast_port(*run.links->network, hop_, plane_, run.horizon);
+  FastPort fast_port(*run.links->network, {hop_, plane_, ecn_multiplier_, run.horizon});
   const std::uint32_t ports_per_output = hop_ == Hop::kLeafToNic ? kNicBlockSize : kMaxPortCount;
   const std::uint32_t* faulty_port = run.workspace->faulty_ports.begin();
   next_event_time_ = kNever;

@@ -42,9 +42,9 @@ class SwitchPorts {
   void run_until(Picoseconds horizon, TimeRange range, Buffer<Packet>& arrivals,
                  std::span<Buffer<Packet>> outputs, LeafLinks& links, PortWorkspace& workspace);
 
-  // Queues what the next run reads, unless the ports are idle.
+  // Queues what the next run reads, unless the ports are nearly idle.
   void queue_state(PrefetchQueue& queue) const {
-    if (!held_.get_packets().empty()) {
+    if (held_.get_packets().size() >= kMinVectorPacketCount) {
       queue.add_elements(ports_);
       queue.add_elements(held_.get_packets());
       queue.add_elements(held_.get_segments());

@@ -18,15 +18,22 @@ class UniformPort {
  public:
   static constexpr std::size_t kOutputPadding = 0;  // Packets written beyond the departures.
 
-  UniformPort(const Network& network, Hop hop, std::uint32_t plane, Picoseconds horizon)
+  struct Parameters {
+    Hop hop;
+    std::uint32_t plane;
+    std::uint64_t ecn_multiplier;
+    Picoseconds horizon;
+  };
+
+  UniformPort(const Network& network, const Parameters& parameters)
       : ecn_(&network.ecn),
-        horizon_(horizon),
-        horizon_key_(make_order_key(horizon, 0)),
+        horizon_(parameters.horizon),
+        horizon_key_(make_order_key(horizon_, 0)),
         // A NIC takes simultaneous arrivals in plane order.
-        departure_offset_(make_order_key(horizon + network.get_hop_delay(hop),
-                                         hop == Hop::kLeafToNic ? plane : 0)),
-        kept_salt_mask_(hop == Hop::kLeafToNic ? 0 : kSaltMask),
-        ecn_multiplier_(network.ecn.get_multiplier(hop, plane)),
+        departure_offset_(make_order_key(horizon_ + network.get_hop_delay(parameters.hop),
+                                         parameters.hop == Hop::kLeafToNic ? parameters.plane : 0)),
+        kept_salt_mask_(parameters.hop == Hop::kLeafToNic ? 0 : kSaltMask),
+        ecn_multiplier_(parameters.ecn_multiplier),
         data_duration_(network.full_packet_duration.count() << kSaltBitCount),
         control_duration_(network.header_duration.count() << kSaltBitCount),
         max_control_count_(network.config.control_buffer_size / kHeaderSize),

@@ -26,8 +26,8 @@ class VectorPort : public UniformPort {
            Picoseconds{kMaxTime};
   }
 
-  VectorPort(const Network& network, Hop hop, std::uint32_t plane, Picoseconds horizon)
-      : UniformPort(network, hop, plane, horizon) {
+  VectorPort(const Network& network, const Parameters& parameters)
+      : UniformPort(network, parameters) {
     for (int index = 0; index < std::ssize(ramp_); ++index) {
       ramp_[index] = (index - kWidth) * static_cast<std::int32_t>(data_duration_ >> kSaltBitCount);
     }

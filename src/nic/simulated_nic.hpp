@@ -13,6 +13,7 @@
 #include "nic/corruption.hpp"
 #include "nic/send_ledger.hpp"
 #include "transport/prefetch_level.hpp"
+#include "transport/receiver.hpp"
 #include "workload/simulated_memory.hpp"
 #include "workload/source_memory.hpp"
 
@@ -43,6 +44,7 @@ class BasicSimulatedNic {
         environment_(leaf.environment),
         id_(id),
         index_(environment_->topology->get_location(id).index),
+        mtu_(environment_->profile.config.mtu),
         memory_(*environment_->scenario, environment_->plan, id),
         ledger_(leaf, id),
         endpoint_(environment_->profile, id) {
@@ -59,6 +61,24 @@ class BasicSimulatedNic {
                     .bytes = payload,
                     .is_corrupt = false},
                    now);
+  }
+
+  // A shortcut of handle_packet for an intact synthetic payload of one MTU, which arrives before
+  // get_next_deadline().
+  [[nodiscard, gnu::always_inline]] transport::PlainResult try_place_member(
+      const transport::Stripe& stripe, transport::Member member, Picoseconds now) {
+    if (host_state_ != workload::HostState::kRunning) [[unlikely]] {
+      return transport::PlainResult::kRefused;
+    }
+    transport::Placement placement{.address = 0, .size = get_mtu()};
+    const transport::PlainResult result =
+        endpoint_.try_place_member(stripe.header, member, now, placement.address);
+    if (result != transport::PlainResult::kRefused &&
+        memory_.place_synthetic_payload(placement, get_member_address(stripe, member.index), now))
+        [[likely]] {
+      recorder_->record_placement(index_, stripe.header, member.index, placement.size, now);
+    }
+    return result;
   }
 
   // As handle_packet, with bit `flipped_bit` of the wire bytes inverted.
@@ -210,7 +230,7 @@ class BasicSimulatedNic {
   }
 
  private:
-  [[nodiscard]] std::uint32_t get_mtu() const { return environment_->profile.config.mtu; }
+  [[nodiscard]] std::uint32_t get_mtu() const { return mtu_; }
 
   [[nodiscard]] std::uint64_t get_member_address(const transport::Stripe& stripe,
                                                  std::uint32_t member_index) const {
@@ -342,7 +362,8 @@ class BasicSimulatedNic {
   Recorder* recorder_;
   const Environment* environment_;
   NicId id_;
-  std::uint32_t index_;                 // In the leaf.
+  std::uint32_t index_;  // In the leaf.
+  std::uint32_t mtu_;
   std::uint32_t transition_count_ = 0;  // Host transitions applied.
   workload::HostState host_state_ = workload::HostState::kRunning;
   PlaneMask down_planes_ = 0;  // As signalled.

@@ -11,7 +11,7 @@ namespace spray::transport {
 
 // A stripe with a member that is neither acknowledged nor retransmitted. Its index is the stripe
 // id.
-struct SentStripe {
+struct alignas(64) SentStripe {
   Picoseconds send_time{0};
   Picoseconds due_time = kNever;  // Of its own timer; kNever while it is not late.
   std::uint32_t connection_index = 0;

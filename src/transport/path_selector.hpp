@@ -67,6 +67,12 @@ class PathSelector {
     }
   }
 
+  void prefetch_labels(std::uint32_t connection_index) const {
+    if (!caches_.empty()) {
+      prefetch_object(caches_[connection_index]);
+    }
+  }
+
   [[nodiscard]] std::size_t get_memory_size() const { return caches_.get_memory_size(); }
 
   template <typename Archive>

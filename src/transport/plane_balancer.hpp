@@ -44,9 +44,7 @@ class PlaneBalancer {
 
   template <typename Visitor>
   void for_each_plane(PlaneMask planes, Visitor visit) {
-    for (; planes != 0; planes &= planes - 1) {
-      visit(planes_[find_lowest_bit(planes)]);
-    }
+    visit_planes(planes, [&](std::uint32_t plane) { visit(planes_[plane]); });
   }
   void update_skip_shares(const Profile& profile);
   PlaneMask draw_skipped_planes(PlaneMask planes);

@@ -22,8 +22,16 @@ void Endpoint::prefetch_state(PrefetchLevel level, std::uint32_t turn_count) con
 void Endpoint::prefetch_packet_state(PrefetchLevel level, const PacketHeader& header) const {
   if (header.kind == PacketKind::kAck) {
     sender_.prefetch_ack_state(level, header.ack.stripe_id);
-  } else if (level == PrefetchLevel::kRecords) {
-    receiver_.prefetch_connection(header.source);
+  } else {
+    receiver_.prefetch_connection(level, header.source);
+  }
+}
+
+void Receiver::prefetch_connection(PrefetchLevel level, NicId source) const {
+  if (level == PrefetchLevel::kRecords) {
+    connections_.prefetch_slots(source);
+  } else if (level == PrefetchLevel::kDependents) {
+    connections_.prefetch_value(source);
   }
 }
 
@@ -31,13 +39,6 @@ void Receiver::prefetch_state(PrefetchLevel level, std::uint32_t stripe_count) c
   const RingQueue<PendingAck>& pending = acks_.get_pending();
   if (level == PrefetchLevel::kQueues) {
     pending.prefetch_slots(0, pending.get_size() + stripe_count);
-  } else if (level == PrefetchLevel::kRecords) {
-    for (std::uint32_t position = 0; position < std::min(stripe_count, pending.get_size());
-         ++position) {
-      if (pending[position].awaited != 0) {
-        connections_.prefetch_slot(pending[position].connection_slot);
-      }
-    }
   }
 }
 
@@ -47,8 +48,10 @@ void Sender::prefetch_state(PrefetchLevel level, std::uint32_t turn_count) const
     scheduler_.prefetch_order(turn_count);
     prefetch_elements(paced_connections_.get_first_entries(kPrefetchedHeapSize));
   } else if (level == PrefetchLevel::kRecords) {
-    scheduler_.visit_next_connections(
-        turn_count, [&](std::uint32_t index) { prefetch_object(connections_[index]); });
+    scheduler_.visit_next_connections(turn_count, [&](std::uint32_t index) {
+      prefetch_object(connections_[index]);
+      path_selector_.prefetch_labels(index);
+    });
   } else if (level == PrefetchLevel::kDependents) {
     scheduler_.visit_next_connections(turn_count, [&](std::uint32_t index) {
       const SendConnection& connection = connections_[index];
@@ -69,6 +72,7 @@ void Sender::prefetch_ack_state(PrefetchLevel level, std::uint32_t stripe_id) co
     prefetch_object(stripe);
   } else if (level == PrefetchLevel::kDependents) {
     prefetch_object(connections_[stripe.connection_index]);
+    path_selector_.prefetch_labels(stripe.connection_index);
   } else if (level == PrefetchLevel::kWindows) {
     congestion_.prefetch_window(connections_[stripe.connection_index].window);
   }

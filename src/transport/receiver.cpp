@@ -282,6 +282,7 @@ void Receiver::queue_announcement(NicContext& nic, const PathHealth& health, Pic
     if (const Connection& connection = *connections_.find(*source); connection.is_active) {
       PendingAck ack{};
       ack.source = *source;
+      ack.connection_slot = kNoIndex;
       ack.incarnation = connection.incarnation;
       ack.sequence = connection.placed.cumulative - profile.sequence_range;  // Of no open stripe.
       ack.label = static_cast<std::uint16_t>(nic.draw_below(profile.label_count));

@@ -60,7 +60,7 @@ class Receiver {
   }
 
   void prefetch_state(PrefetchLevel level, std::uint32_t stripe_count) const;
-  void prefetch_connection(NicId source) const { connections_.prefetch(source); }
+  void prefetch_connection(PrefetchLevel level, NicId source) const;
   [[nodiscard]] bool is_placed(const PacketHeader& header, std::uint32_t member_index) const;
   [[nodiscard]] std::size_t get_memory_size() const;
 
@@ -79,7 +79,7 @@ class Receiver {
   };
 
   // Kept for as long as the endpoint lives: it is what rejects a late duplicate.
-  struct Connection {
+  struct alignas(32) Connection {
     SequenceSet placed;
     std::uint32_t incarnation = 0;
     std::uint32_t end_sequence = 0;          // Follows the last packet of the latest write seen.
@@ -152,10 +152,10 @@ class Receiver {
   if (ack == nullptr || (ack->plain_members & ack->awaited & member_bit) == 0) [[unlikely]] {
     return PlainResult::kRefused;
   }
-  Connection* const connection = connections_.find_at(header.source, ack->connection_slot);
-  if (connection == nullptr || connection->incarnation != header.incarnation ||
-      connection->last_delivery != kNoIndex ||
-      !tracker_.try_insert(connection->placed, header.sequence + member.index)) [[unlikely]] {
+  Connection& connection = connections_.get_value(ack->connection_slot);
+  if (connection.incarnation != header.incarnation || connection.last_delivery != kNoIndex ||
+      !SequenceTracker::try_insert(connection.placed, header.sequence + member.index))
+      [[unlikely]] {
     return PlainResult::kRefused;
   }
   address = ack->address + std::uint64_t{member.index} * nic.profile->config.mtu;

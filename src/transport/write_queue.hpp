@@ -18,7 +18,7 @@ struct SpineSequence {
   }
 };
 
-struct QueuedWrite {
+struct alignas(64) QueuedWrite {
   std::uint64_t remote_offset;
   std::uint64_t source_address;
   std::uint64_t size;

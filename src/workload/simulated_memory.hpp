@@ -123,12 +123,10 @@ class SimulatedMemory {
     add_placement(half, offset, size, now);
   }
 
-  // The two halves of a 128-bit product that is quadratic in `offset`, folded: a third of the
-  // instructions of mix_bits.
+  // Bijective, in half the instructions of mix_bits.
   static std::uint64_t hash_offset(std::uint64_t offset) {
-    __extension__ using Product = unsigned __int128;
-    const Product product = Product{offset ^ 0x9e3779b97f4a7c15} * (offset ^ 0xbf58476d1ce4e5b9);
-    return static_cast<std::uint64_t>(product) ^ static_cast<std::uint64_t>(product >> 64);
+    const std::uint64_t product = offset * 0x9e3779b97f4a7c15;
+    return (product ^ product >> 32) * 0xbf58476d1ce4e5b9;
   }
 
   static void add_placement(ReceiverHalf& half, std::uint64_t offset, std::uint32_t size,
