@@ -28,7 +28,7 @@ std::uint64_t compute_scenario_checksum(const Scenario& scenario) {
   return compute_checksum(std::as_bytes(std::span(text)));
 }
 
-const fs::path& require_run(const fs::path& output_directory) {
+fs::path require_run(const fs::path& output_directory) {
   std::error_code error;
   if (!fs::exists(get_record_path(output_directory), error) &&
       list_saved_scenario_files(output_directory).empty()) {
