@@ -58,6 +58,29 @@ Capping round-trip samples at the base plus 20 ms, so that a pause would not str
 wrong twice. The first sample can be the pause itself, and in the overloaded incast the cap raised
 control packets from about 310,000 to 1,180,000. The cap is a sixteenth of the timeout.
 
+## Small writes under loss
+
+1 KiB writes reached a fifth of TCP's rate between real machines at 2% loss. On veth pairs they are 8 times
+*faster* than TCP, so the cause is the round trip. A TUN bridge with 1.1 ms each way reproduces it: a loss
+was declared 8 ms, 3.6 round trips, after the packet left, and all 512 outstanding writes wait for it.
+MiB/s, three alternating runs of 2 s on a busy machine; TCP had 130 to 179 at 1 KiB:
+
+| Rule | 1 KiB | Repeats | Sender's control packets | 1 MiB |
+| --- | --- | --- | --- | --- |
+| A second query after the nominal round trip | 35, 38, 44 | 2.1% | 17 to 46% | 204, 217, 234 |
+| After the measured one (kept) | 40, 40, 48 | 2.1% | 9 to 22% | 215, 225, 229 |
+| No query once a later packet is acknowledged | 59, 60, 71 | 4.2% | 1 to 4% | 271, 280, 283 |
+
+The nominal round trip is a fraction of a millisecond, so every loss was queried twice and the second
+reply restarted its timer. The last rule was a throwaway patch, without a congestion response. It cannot
+tell a lost ACK from lost data, so it doubles the repeats, and would bring 3% loss to the window's
+threshold of 6%; it also repeated up to 536 packets without any loss. It needs ACKs that list other
+stripes' gaps.
+
+Most of the gap is not loss detection. TCP has 4 MiB outstanding and `spray perf` 512 KiB. With
+`--depth 4096` the old rule gave 46, 75 and 78 against 22, 28 and 32 in the same series, and 65, 87 and 87
+without loss, where the bridge limits it because each write has its own ACK.
+
 ## Still weak
 
 Each overdue stripe has its own queries. With 128 senders starved on 8 busy cores, that is about 0.8

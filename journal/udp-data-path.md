@@ -53,6 +53,9 @@ latency on a loaded machine.
   application that does not reply would delay its sender's completion, and one that exits would fail it.
 - A sending thread for each plane could pass the single-core limit. Without offload that limit is
   about 250,000 packets a second, and it is why the lead over rxd at 1 MiB is only 1.5 times there.
+  A profile there puts 75% of the sender in `sendmmsg`, two thirds of it in the veth pair's receive
+  path, which the kernel runs on the sending core; 12% is `recvmmsg` for the ACKs, and 12% user space.
+  So one thread cannot gain the missing third even with no user-space work at all.
 - Receiving straight into the region is ruled out: the checksum must pass first.
 
 ## Measuring mistakes

@@ -102,7 +102,10 @@ std::optional<LossDetector::Expiry> LossDetector::poll_expiry(const Profile& pro
   if (has_own_timer && (stripe.has_sibling || now >= deadline)) {
     return Expiry{stripe_id, Action::kDeclareLoss};
   }
-  const Picoseconds reply_time = now + profile.round_trip + overdue_margin_;
+  // On a host network a query has no priority, and the profile's round trip is only nominal.
+  const Picoseconds reply_time =
+      now +
+      (profile.topology == nullptr ? get_overdue_age() : profile.round_trip + overdue_margin_);
   const bool has_time_for_another =
       stripe.query_count == 0 && reply_time + profile.round_trip <= deadline;
   set_timer(stripe_id, has_time_for_another

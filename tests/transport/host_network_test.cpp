@@ -71,6 +71,27 @@ TEST(HostNetworkTest, RepairsLossAfterPauseHasLengthenedTimers) {
   EXPECT_THAT(network.get_statuses(0), AllOf(SizeIs(2), Each(WriteStatus::kOk)));
 }
 
+TEST(HostNetworkTest, WaitsAMeasuredRoundTripForTheReplyToAQuery) {
+  TestNetwork network = make_host_network();
+  bool drops_data = false;
+  int query_count = 0;
+  network.set_filter([&](TestPacket& packet) {
+    packet.delay = 2ms;
+    query_count += packet.stripe.header.kind == PacketKind::kQuery ? 1 : 0;
+    return !packet.is_data() || !std::exchange(drops_data, false);
+  });
+  post_writes(network, 1);
+  ASSERT_TRUE(network.run_until_idle(1s));
+
+  drops_data = true;
+  query_count = 0;
+  network.post_write(0, TestNetwork::make_request(1, 0, 1024));
+
+  ASSERT_TRUE(network.run_until_idle(1s));
+  EXPECT_EQ(network.get_endpoint(0).get_counters().retransmitted_packets, 1);
+  EXPECT_EQ(query_count, 2);  // One query, on two planes.
+}
+
 TEST(HostNetworkTest, CompletesUnderRandomDelayLossAndOutages) {
   constexpr std::uint64_t kWriteCount = 8;
   for (std::uint64_t seed = 0; seed < 200; ++seed) {
