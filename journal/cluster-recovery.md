@@ -29,6 +29,10 @@ owner, so one loss stops the run.
 - **An injected fault can invalidate a checkpoint.** Found by reading, not by a test: a run that has
   fallen back to time 0 takes a fault at 20 us; a holder returns; the run jumps to the checkpoint at
   100 us, which lacks the fault. A checkpoint now stores its fault horizon and is dropped in that case.
+- **A checkpoint that lost its holders is kept until it is overtaken.** On real machines an owner and
+  the holder of its copy were cut off together. The run fell back to time 0, and its first new checkpoint
+  (2.2 ms) replaced the one at 50.5 ms two seconds before both returned. The coordinator now remembers
+  the further one, in memory only: losing it costs time, never an answer.
 
 ## The cost of a checkpoint
 

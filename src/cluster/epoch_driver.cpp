@@ -121,9 +121,13 @@ void EpochDriver::handle_worker_loss(std::uint64_t worker_id) {
 
 void EpochDriver::handle_worker_join(Clock::time_point now) {
   checkpoints_until_rebalance_ = 0;
-  const Checkpoint& checkpoint = directory_.get_record().checkpoint;
-  if (!is_running_ || plan_.checkpoint.sequence != 0 ||
-      checkpoint.time <= get_member(0).progress.time) {
+  if (incomplete_checkpoint_.sequence != 0) {
+    const std::optional<Plan> plan = planner_.propose_plan(incomplete_checkpoint_, plan_, now);
+    if (plan && plan->checkpoint.sequence != 0) {
+      directory_.commit_checkpoint(std::exchange(incomplete_checkpoint_, {}));
+    }
+  }
+  if (!is_running_ || directory_.get_record().checkpoint.time <= get_member(0).progress.time) {
     return;
   }
   std::optional<Plan> plan = propose_plan(now);
@@ -196,10 +200,8 @@ void EpochDriver::handle_body(std::uint32_t /*rank*/, CheckpointSaved report) {
                                {plan_.run_id, checkpoint.sequence, image.checksum});
     }
   }
-  directory_.commit_checkpoint(checkpoint);
+  replace_checkpoint(checkpoint);
   get_member(0).progress.time = std::max(get_member(0).progress.time, checkpoint.time);
-  membership_.forget_images_before(checkpoint.sequence);
-  broadcast_order(RemoveImages{0, checkpoint.sequence}, plan_.members.size());
   log_event(
       fmt::format("checkpoint {} at {}: paused for {:.2f} s, on disk after {:.2f} s, copies: {}",
                   checkpoint.sequence, format_duration(checkpoint.time), outcome->pause_seconds,
@@ -207,6 +209,23 @@ void EpochDriver::handle_body(std::uint32_t /*rank*/, CheckpointSaved report) {
   if (!serves_clients_) {
     rebalance_leaves(now);
   }
+}
+
+void EpochDriver::replace_checkpoint(const Checkpoint& checkpoint) {
+  if (directory_.get_record().checkpoint.time > incomplete_checkpoint_.time) {
+    incomplete_checkpoint_ = directory_.get_record().checkpoint;
+  }
+  if (incomplete_checkpoint_.time <= checkpoint.time) {
+    incomplete_checkpoint_ = {};
+  }
+  directory_.commit_checkpoint(checkpoint);
+  const std::uint64_t kept_sequence = incomplete_checkpoint_.sequence;
+  if (kept_sequence != 0) {
+    broadcast_order(RemoveImages{kept_sequence + 1, checkpoint.sequence}, plan_.members.size());
+  }
+  const std::uint64_t first_sequence = kept_sequence != 0 ? kept_sequence : checkpoint.sequence;
+  membership_.forget_images_before(first_sequence);
+  broadcast_order(RemoveImages{0, first_sequence}, plan_.members.size());
 }
 
 // Just after a checkpoint, a change of roles loses the least work. The backoff bounds the cost of
@@ -239,6 +258,7 @@ void EpochDriver::rebalance_leaves(Clock::time_point now) {
 }
 
 void EpochDriver::handle_body(std::uint32_t /*rank*/, const FaultsInjected& report) {
+  incomplete_checkpoint_ = {};  // Its state lacks these faults.
   injections_.commit_faults(report);
 }
 

@@ -49,6 +49,7 @@ class EpochDriver {
 
  private:
   void adopt_plan(Plan plan, Clock::time_point now);
+  void replace_checkpoint(const Checkpoint& checkpoint);
   void rebalance_leaves(Clock::time_point now);
   void end_epoch();
   void send_directive(const Directive& directive);
@@ -77,6 +78,9 @@ class EpochDriver {
   std::uint32_t rebalance_backoff_ = 0;  // In checkpoints.
   std::uint32_t checkpoints_until_rebalance_ = 0;
   Picoseconds max_time_{0};  // The furthest that any epoch has come.
+  // A checkpoint ahead of the recorded one, with images that only lost workers hold. They may
+  // return, so its other images stay until the run has overtaken it. Sequence 0: there is none.
+  Checkpoint incomplete_checkpoint_;
 
   Plan plan_;
   bool serves_clients_ = false;

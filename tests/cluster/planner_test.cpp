@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "cluster/null_channel.hpp"
 #include "cluster/start_policy.hpp"
 
 namespace spray::cluster {
@@ -9,17 +10,6 @@ namespace {
 
 using namespace std::chrono_literals;
 using ::testing::ElementsAre;
-
-class NullChannel final : public Channel {
- public:
-  void send_shared_message(std::shared_ptr<const Bytes> /*message*/) override {}
-  void set_liveness(const Liveness& /*liveness*/) override {}
-  void set_handlers(ChannelHandlers /*handlers*/) override {}
-  void track_acknowledgements() override {}
-  [[nodiscard]] Clock::duration get_unacknowledged_age() override { return {}; }
-  void close() override {}
-  [[nodiscard]] std::string get_remote_host() const override { return {}; }
-};
 
 // Worker i is on machine i, with disk i, and has the memory for three leaves.
 class PlannerTest : public ::testing::Test {

@@ -1,0 +1,18 @@
+#pragma once
+
+#include "cluster/channel.hpp"
+
+namespace spray::cluster {
+
+class NullChannel : public Channel {
+ public:
+  void send_shared_message(std::shared_ptr<const Bytes> /*message*/) override {}
+  void set_liveness(const Liveness& /*liveness*/) override {}
+  void set_handlers(ChannelHandlers /*handlers*/) override {}
+  void track_acknowledgements() override {}
+  [[nodiscard]] Clock::duration get_unacknowledged_age() override { return {}; }
+  void close() override {}
+  [[nodiscard]] std::string get_remote_host() const override { return {}; }
+};
+
+}  // namespace spray::cluster
