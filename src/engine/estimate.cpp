@@ -9,10 +9,13 @@ namespace {
 
 // Bytes for each packet that a leaf sends and receives in one window: its share of the stripe
 // table, the outboxes and the queues, or of a thread's buffers.
-constexpr double kLeafBytesPerPacket = 130.0;
-// Faults add deep queues and records of losses; real bytes, an attachment for each packet.
-constexpr double kFaultBytesPerPacket = 200.0;
-constexpr double kPayloadBytesPerPacket = 280.0;
+constexpr double kLeafBytesPerPacket = 115.0;
+constexpr double kFaultBytesPerPacket = 35.0;  // Records of losses.
+// A NIC with several peers meets standing queues. A fault deepens them, and splits stripes.
+constexpr double kQueueBytesPerPacket = 50.0;
+constexpr double kFaultQueueBytesPerPacket = 150.0;
+constexpr double kEntropyQueueFactor = 2.0;       // A stripe's members take unrelated paths.
+constexpr double kPayloadBytesPerPacket = 300.0;  // An attachment for each packet.
 constexpr double kThreadBytesPerPacket = 60.0;
 constexpr double kBytesPerRow = 200.0;  // Of writes.csv: the record, then its text.
 constexpr double kBytesPerPort = 24.0;
@@ -38,6 +41,18 @@ double estimate_window_packet_count(const Model& model, std::uint32_t leaf) {
   return packet_count;
 }
 
+double estimate_bytes_per_packet(const Model& model, std::uint32_t leaf) {
+  const std::span<const NicId> nics = model.topology.get_leaf_nics(leaf);
+  const bool has_faults = !model.scenario.faults.empty();
+  double size = kLeafBytesPerPacket + (has_faults ? kFaultBytesPerPacket : 0.0) +
+                (model.scenario.job.payload == PayloadMode::kBytes ? kPayloadBytesPerPacket : 0.0);
+  if (model.environment.plan.compute_outgoing_load(nics).connection_count > nics.size()) {
+    size += (kQueueBytesPerPacket + (has_faults ? kFaultQueueBytesPerPacket : 0.0)) *
+            (model.network.has_entropy_labels ? kEntropyQueueFactor : 1.0);
+  }
+  return size;
+}
+
 }  // namespace
 
 double estimate_leaf_load(const Model& model, std::uint32_t leaf) {
@@ -51,9 +66,6 @@ std::uint64_t estimate_leaf_memory_size(const Model& model, std::uint32_t leaf) 
   const FabricConfig& config = model.scenario.fabric;
   const double port_count = 2.0 * config.plane_count * (config.nics_per_leaf + config.spine_count);
   const workload::TrafficPlan& plan = model.environment.plan;
-  const double bytes_per_packet =
-      kLeafBytesPerPacket + (model.scenario.faults.empty() ? 0.0 : kFaultBytesPerPacket) +
-      (model.scenario.job.payload == PayloadMode::kBytes ? kPayloadBytesPerPacket : 0.0);
   const double row_count =
       static_cast<double>(
           plan.compute_incoming_load(model.topology.get_leaf_nics(leaf)).write_count) *
@@ -61,7 +73,8 @@ std::uint64_t estimate_leaf_memory_size(const Model& model, std::uint32_t leaf) 
   return kLeafBaseSize + static_cast<std::uint64_t>(kBytesPerRow * row_count) +
          nic::estimate_memory_size(model.environment, model.topology.get_leaf_nics(leaf)) +
          static_cast<std::uint64_t>(kBytesPerPort * port_count +
-                                    bytes_per_packet * estimate_window_packet_count(model, leaf));
+                                    estimate_bytes_per_packet(model, leaf) *
+                                        estimate_window_packet_count(model, leaf));
 }
 
 std::uint64_t estimate_model_memory_size(const Model& model) {

@@ -8,9 +8,9 @@ namespace {
 // The constants are measured: hash tables, schedulers and records of packets in flight.
 std::uint64_t estimate_transport_memory_size(const workload::TrafficLoad& outgoing,
                                              const workload::TrafficLoad& incoming) {
-  constexpr std::uint64_t kSendConnectionOverhead = 80;
+  constexpr std::uint64_t kSendConnectionOverhead = 64;
   constexpr std::uint64_t kQueuedWriteOverhead = 16;
-  constexpr std::uint64_t kReceiveConnectionSize = 64;
+  constexpr std::uint64_t kReceiveConnectionSize = 44;
   return outgoing.connection_count * (sizeof(transport::SendConnection) + kSendConnectionOverhead) +
          outgoing.write_count * (sizeof(transport::QueuedWrite) + kQueuedWriteOverhead) +
          incoming.connection_count * kReceiveConnectionSize;
@@ -33,6 +33,9 @@ std::uint64_t estimate_memory_size(const Environment& environment, std::span<con
                        SendLedger::estimate_memory_size(outgoing) +
                        incoming.write_count * sizeof(workload::ReceiverHalf) +
                        estimate_transport_memory_size(outgoing, incoming);
+  if (environment.profile.recycles_labels) {
+    size += outgoing.connection_count * sizeof(transport::LabelCache);
+  }
   if (environment.scenario->job.payload == PayloadMode::kBytes) {
     size += incoming.write_count * sizeof(workload::PagedBuffer);
     // A fault makes stripes of odd sizes, after which every second connection has an open page.
