@@ -37,6 +37,9 @@ class Pool {
  public:
   [[nodiscard]] std::uint32_t allocate() {
     if (free_indices_.empty()) {
+      if (values_.size() == values_.capacity()) [[unlikely]] {
+        values_.reserve(values_.size() + values_.size() / 2 + 1);
+      }
       values_.emplace_back();
       return static_cast<std::uint32_t>(values_.size() - 1);
     }

@@ -15,6 +15,8 @@ using metrics::PortTier;
 constexpr std::size_t kStripeLookahead = 12;
 constexpr std::size_t kPacketLookahead = 80;
 
+constexpr std::size_t kMaxIdleMessageCount = 1024;
+
 constexpr std::array<Hop, metrics::kPortTierCount> kTierHops = {Hop::kLeafToSpine,
                                                                 Hop::kSpineToLeaf, Hop::kLeafToNic};
 
@@ -281,6 +283,10 @@ std::span<const Batch> Leaf::emit_batches(Workspace& workspace) {
       workspace.batch_builder.build_batches(links_, nics_.get_outbox(), outboxes_[outbox_index_]);
   links_.losses.clear();
   nics_.get_outbox().clear();
+  // All writes of a step can complete within a few windows; the next leaf reuses the memory.
+  if (nics_.get_outbox().capacity() > kMaxIdleMessageCount) {
+    nics_.get_outbox().shrink_to_fit();
+  }
   links_.stripes.finish_sweep();
   return batches;
 }

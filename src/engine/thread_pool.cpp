@@ -106,7 +106,10 @@ void ThreadPool::wait_for_change(const std::atomic<std::uint32_t>& value,
     const auto deadline = std::chrono::steady_clock::now() + kSpinDuration;
     while (value == old_value && std::chrono::steady_clock::now() < deadline) {
 #if defined(__x86_64__)
-      __builtin_ia32_pause();  // Leaves the core to its other hardware thread.
+      // Leaves the core to its other hardware thread; reading the clock does not.
+      for (int count = 0; count < 16 && value == old_value; ++count) {
+        __builtin_ia32_pause();
+      }
 #endif
     }
   }

@@ -96,7 +96,7 @@ class Buffer {
   };
 
   [[gnu::noinline]] void grow_storage(std::size_t count) {
-    const std::size_t line_count = (count + count / 4 + 4) * sizeof(Element) / sizeof(Line) + 1;
+    const std::size_t line_count = (count + count / 8 + 4) * sizeof(Element) / sizeof(Line) + 1;
     const std::size_t old_size = size();
     storage_.reserve(line_count);
     storage_.resize(line_count);

@@ -95,14 +95,15 @@ template <typename Visitor>
 template <std::size_t kBlockSize>
 [[gnu::always_inline]] inline Packet* copy_packet_blocks(std::span<const Packet> packets,
                                                          Packet* output) {
-  // Moves with the widest registers of the calling function; memcpy would take the baseline's.
-  using Line [[gnu::vector_size(kCacheLineSize), gnu::aligned(1), gnu::may_alias]] = std::uint64_t;
+  // Moves with AVX2 if the calling function has it; memcpy would not.
+  using Vector [[gnu::vector_size(32), gnu::aligned(1), gnu::may_alias]] = std::uint64_t;
   const Packet* const end = packets.data() + packets.size();
   Packet* destination = output;
   const Packet* source = packets.data();
   do {
-    for (std::size_t line = 0; line < kBlockSize * sizeof(Packet) / sizeof(Line); ++line) {
-      reinterpret_cast<Line*>(destination)[line] = reinterpret_cast<const Line*>(source)[line];
+    for (std::size_t index = 0; index < kBlockSize * sizeof(Packet) / sizeof(Vector); ++index) {
+      reinterpret_cast<Vector*>(destination)[index] =
+          reinterpret_cast<const Vector*>(source)[index];
     }
     source += kBlockSize;
     destination += kBlockSize;

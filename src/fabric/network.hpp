@@ -4,8 +4,8 @@
 #include <mutex>
 #include <vector>
 
-#include "base/avx512.hpp"
 #include "base/hash.hpp"
+#include "base/instruction_set.hpp"
 #include "base/topology.hpp"
 #include "fabric/ecn_marker.hpp"
 #include "fabric/fault_schedule.hpp"
@@ -74,8 +74,7 @@ class Network {
   const Picoseconds header_duration;
   const EcnMarker ecn;
   FaultSchedule faults;
-  // Sort and run ports with vector instructions. No effect on results.
-  bool uses_avx512 = has_avx512();
+  InstructionSet instruction_set = detect_instruction_set();  // No effect on results.
 
  private:
   [[nodiscard]] std::uint32_t select_live_uplink(std::uint64_t hash, std::uint32_t leaf,

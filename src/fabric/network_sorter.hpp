@@ -9,7 +9,8 @@
 
 namespace spray::fabric {
 
-// Orders short lanes with bitonic sorting networks in AVX-512 registers. Requires has_avx512().
+// Orders short lanes with bitonic sorting networks in AVX-512 registers. Requires
+// InstructionSet::kAvx512.
 //
 // A network sorts 32-bit words: the leading bits of a packet's key within the time range, above
 // the packet's index. The result is checked against the whole keys, and an insertion sort repairs

@@ -4,7 +4,7 @@
 #include <numeric>
 #include <utility>
 
-#include "base/avx512.hpp"
+#include "base/instruction_set.hpp"
 #include "base/prefetch.hpp"
 
 namespace spray::fabric {
@@ -41,36 +41,50 @@ std::span<const Lane> PacketSorter::sort_packets(HeldLanes& held, Buffer<Packet>
   by_lane_.resize(held.get_packets().size() + fresh.size() +
                   2 * (Layout::kGroupSize * groups_.size() + kLanePadding));
   lane_ends_.resize(layout.lane_count);
-  const bool uses_networks = uses_avx512_ && fresh.size() >= kMinVectorPacketCount;
-  if (!uses_networks) {
-    lay_out_lanes<Layout::kGroupSize, false>(held, make_order_key(range.begin, 0));
-  }
-  if (!uses_networks || !try_sort_with_networks(held, fresh, layout, range, stripes)) {
-    sort_by_time(fresh, range);
-    insert_in_lanes(layout, stripes);
-  }
+  dispatch_sort<Layout>({&held, fresh, layout, range, &stripes});
   held.clear();
   fresh.clear();
   return lanes_;
 }
 
-// Lays the lanes out. Returns false, without adding `fresh` to them, if one is too long.
 template <typename Layout>
-bool PacketSorter::try_sort_with_networks(const HeldLanes& held, std::span<const Packet> fresh,
-                                          Layout layout, TimeRange range,
-                                          const StripeTable& stripes) {
+void PacketSorter::dispatch_sort(const Input<Layout>& input) {
 #if defined(SPRAY_TARGET_AVX512)
-  if (lay_out_lanes_avx512(held, Layout::kGroupSize, make_order_key(range.begin, 0)) <=
-      NetworkSorter::kMaxFreshCount) {
-    visit_packets(fresh, [layout, lane_ends = lane_ends_.begin()](const Packet& packet) {
-      *lane_ends[layout.get_lane(packet)]++ = packet;
-    });
-    network_sorter_.sort_lanes(fresh_parts_, range, stripes);
-    return true;
+  if (instruction_set_ == InstructionSet::kAvx512 && input.fresh.size() >= kMinVectorPacketCount) {
+    sort_with_networks(input);
+    return;
+  }
+  if (instruction_set_ >= InstructionSet::kAvx2) {
+    sort_by_counting_avx2(input);
+    return;
   }
 #endif
-  return false;
+  sort_by_counting(input);
 }
+
+template <typename Layout>
+void PacketSorter::sort_by_counting(const Input<Layout>& input) {
+  lay_out_lanes<Layout::kGroupSize, false>(*input.held, make_order_key(input.range.begin, 0));
+  sort_by_time(input.fresh, input.range);
+  insert_in_lanes(input.layout, *input.stripes);
+}
+
+#if defined(SPRAY_TARGET_AVX512)
+template <typename Layout>
+[[SPRAY_TARGET_AVX2]] void PacketSorter::sort_with_networks(const Input<Layout>& input) {
+  if (lay_out_lanes<Layout::kGroupSize, true>(*input.held, make_order_key(input.range.begin, 0)) >
+      NetworkSorter::kMaxFreshCount) {
+    sort_by_time(input.fresh, input.range);
+    insert_in_lanes(input.layout, *input.stripes);
+    return;
+  }
+  visit_packets(input.fresh,
+                [layout = input.layout, lane_ends = lane_ends_.begin()](const Packet& packet) {
+                  *lane_ends[layout.get_lane(packet)]++ = packet;
+                });
+  network_sorter_.sort_lanes(fresh_parts_, input.range, *input.stripes);
+}
+#endif
 
 // Fills `held_counts_`, `fresh_counts_` and `groups_`.
 template <typename Layout>
@@ -153,15 +167,6 @@ template <std::uint32_t kGroupSize, bool kListsFreshParts>
   return max_fresh_count;
 }
 
-#if defined(SPRAY_TARGET_AVX512)
-[[SPRAY_TARGET_AVX512]] std::uint32_t PacketSorter::lay_out_lanes_avx512(const HeldLanes& held,
-                                                                         std::uint32_t group_size,
-                                                                         OrderKey begin_key) {
-  return group_size == 1 ? lay_out_lanes<1, true>(held, begin_key)
-                         : lay_out_lanes<2, true>(held, begin_key);
-}
-#endif
-
 // Fills `by_time_`.
 void PacketSorter::sort_by_time(std::span<const Packet> packets, TimeRange range) {
   const auto duration = static_cast<std::uint64_t>(range.duration.count());
@@ -198,7 +203,13 @@ void PacketSorter::insert_in_lanes(Layout layout, const StripeTable& stripes) {
       unordered_lanes_.push_back(layout.get_lane(packet));
     }
   });
+  if (!unordered_lanes_.empty()) {
+    sort_unordered_lanes(stripes);
+  }
+}
 
+void PacketSorter::sort_unordered_lanes(const StripeTable& stripes) {
+  Packet** const lane_ends = lane_ends_.begin();
   std::ranges::sort(unordered_lanes_);
   unordered_lanes_.set_end(std::ranges::unique(unordered_lanes_).begin());
   for (const std::uint32_t index : unordered_lanes_) {

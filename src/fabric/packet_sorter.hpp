@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <span>
 
+#include "base/instruction_set.hpp"
 #include "fabric/buffer.hpp"
 #include "fabric/lane.hpp"
 #include "fabric/network_sorter.hpp"
@@ -15,7 +16,7 @@ namespace spray::fabric {
 // One sorter serves all the leaves of a thread, so that its buffers stay in the cache.
 class PacketSorter {
  public:
-  explicit PacketSorter(bool uses_avx512) : uses_avx512_(uses_avx512) {}
+  explicit PacketSorter(InstructionSet instruction_set) : instruction_set_(instruction_set) {}
 
   // Merges `held` and `fresh`, and empties both. Returns the lanes of the groups that are not
   // empty, in ascending order; they are valid until the next call. `Layout` is PortLanes or
@@ -26,20 +27,37 @@ class PacketSorter {
 
  private:
   template <typename Layout>
+  struct Input {
+    const HeldLanes* held;
+    std::span<const Packet> fresh;
+    Layout layout;
+    TimeRange range;
+    const StripeTable* stripes;
+  };
+
+  template <typename Layout>
   void list_groups(const HeldLanes& held, std::span<const Packet> fresh, Layout layout);
+  template <typename Layout>
+  void dispatch_sort(const Input<Layout>& input);
+  template <typename Layout>
+  [[gnu::always_inline]] inline void sort_by_counting(const Input<Layout>& input);
+#if defined(SPRAY_TARGET_AVX512)
+  template <typename Layout>
+  [[SPRAY_TARGET_AVX2]] void sort_by_counting_avx2(const Input<Layout>& input) {
+    sort_by_counting(input);
+  }
+  template <typename Layout>
+  [[SPRAY_TARGET_AVX2]] void sort_with_networks(const Input<Layout>& input);
+#endif
   // With kListsFreshParts, returns the largest number of fresh packets in a lane.
   template <std::uint32_t kGroupSize, bool kListsFreshParts>
   std::uint32_t lay_out_lanes(const HeldLanes& held, OrderKey begin_key);
-  std::uint32_t lay_out_lanes_avx512(const HeldLanes& held, std::uint32_t group_size,
-                                     OrderKey begin_key);
+  [[gnu::always_inline]] inline void sort_by_time(std::span<const Packet> packets, TimeRange range);
   template <typename Layout>
-  bool try_sort_with_networks(const HeldLanes& held, std::span<const Packet> fresh, Layout layout,
-                              TimeRange range, const StripeTable& stripes);
-  void sort_by_time(std::span<const Packet> packets, TimeRange range);
-  template <typename Layout>
-  void insert_in_lanes(Layout layout, const StripeTable& stripes);
+  [[gnu::always_inline]] inline void insert_in_lanes(Layout layout, const StripeTable& stripes);
+  void sort_unordered_lanes(const StripeTable& stripes);
 
-  bool uses_avx512_;
+  InstructionSet instruction_set_;
   Buffer<std::uint32_t> bucket_offsets_;
   Buffer<std::uint32_t> held_counts_;   // By lane; all zero between calls.
   Buffer<std::uint32_t> fresh_counts_;  // The same.

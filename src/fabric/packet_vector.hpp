@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/avx512.hpp"
+#include "base/instruction_set.hpp"
 
 #if defined(SPRAY_TARGET_AVX512)
 // GCC 12 warns of the deliberately undefined operands in its own intrinsics.

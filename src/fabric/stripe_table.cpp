@@ -9,7 +9,7 @@ namespace spray::fabric {
 
 void StripeTable::grow_table() {
   const std::size_t old_size = entries_.size();
-  const std::size_t new_size = old_size + old_size / 4 + kMinGrowth;
+  const std::size_t new_size = old_size + old_size / 8 + kMinGrowth;
   entries_.reserve(new_size);
   entries_.resize(new_size);
   targets_.resize(new_size);

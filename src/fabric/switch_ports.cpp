@@ -29,16 +29,7 @@ void SwitchPorts::run_until(Picoseconds horizon, TimeRange range, Buffer<Packet>
       held_, arrivals, PortLanes{2 * static_cast<std::uint32_t>(ports_.size())}, range,
       links.stripes);
   list_faulty_ports(lanes, links, workspace);
-  const Run run{lanes, horizon, outputs, &links, &workspace};
-#if defined(SPRAY_TARGET_AVX512)
-  if (packet_count >= kMinVectorPacketCount && links.network->uses_avx512 &&
-      VectorPort::supports_fabric(*links.network)) {
-    run_lanes_avx512(run);
-  } else
-#endif
-  {
-    run_lanes<UniformPort>(run);
-  }
+  dispatch_run({lanes, horizon, outputs, &links, &workspace}, packet_count);
   if (held_.get_packets().empty()) {
     next_event_time_ = kNever;
   }
@@ -143,7 +134,27 @@ void SwitchPorts::list_faulty_ports(std::span<const Lane> lanes, const LeafLinks
   next_event_time_ = std::min(next_event_time_, std::max(first_held_time, port.idle_time));
 }
 
+void SwitchPorts::dispatch_run(const Run& run, [[maybe_unused]] std::size_t packet_count) {
 #if defined(SPRAY_TARGET_AVX512)
+  const Network& network = *run.links->network;
+  if (network.instruction_set == InstructionSet::kAvx512 && packet_count >= kMinVectorPacketCount &&
+      VectorPort::supports_fabric(network)) {
+    run_lanes_avx512(run);
+    return;
+  }
+  if (network.instruction_set >= InstructionSet::kAvx2) {
+    run_lanes_avx2(run);
+    return;
+  }
+#endif
+  run_lanes<UniformPort>(run);
+}
+
+#if defined(SPRAY_TARGET_AVX512)
+[[SPRAY_TARGET_AVX2, gnu::flatten]] void SwitchPorts::run_lanes_avx2(const Run& run) {
+  run_lanes<UniformPort>(run);
+}
+
 [[SPRAY_TARGET_AVX512, gnu::flatten]] void SwitchPorts::run_lanes_avx512(const Run& run) {
   run_lanes<VectorPort>(run);
 }

@@ -16,7 +16,7 @@ namespace spray::fabric {
 
 // Buffers that the ports of all leaves on one thread reuse.
 struct PortWorkspace {
-  explicit PortWorkspace(const Network& network) : sorter(network.uses_avx512) {}
+  explicit PortWorkspace(const Network& network) : sorter(network.instruction_set) {}
 
   PacketSorter sorter;
   PrefetchQueue prefetch_queue;  // Advances with each port that runs.
@@ -76,9 +76,11 @@ class SwitchPorts {
     PortWorkspace* workspace;
   };
 
+  void dispatch_run(const Run& run, std::size_t packet_count);
   // `FastPort` is UniformPort or VectorPort.
   template <typename FastPort>
   void run_lanes(Run run);
+  void run_lanes_avx2(const Run& run);
   void run_lanes_avx512(const Run& run);
   // Runs the first of `run.lanes`, up to `end_port` or to a port that needs a GeneralPort. Returns
   // the lanes that are left.

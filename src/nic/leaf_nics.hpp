@@ -68,10 +68,16 @@ class BasicLeafNics {
   bool handle_messages(std::span<LeafMessage> messages) {
     const auto activations = std::ranges::partition(
         messages, [](const LeafMessage& message) { return message.trigger_id == kNoTrigger; });
-    for (const LeafMessage& message : std::span(messages.begin(), activations.begin())) {
-      const NicLocation& location =
-          state_->environment->topology->get_location(message.half.destination);
-      recorder_->record_write(join_write(*state_, message, nics_[location.index].get_memory()));
+    const std::span<const LeafMessage> halves(messages.begin(), activations.begin());
+    const auto get_memory = [&](const LeafMessage& message) -> workload::SimulatedMemory& {
+      return nics_[state_->environment->topology->get_location(message.half.destination).index]
+          .get_memory();
+    };
+    for (std::size_t index = 0; index < halves.size(); ++index) {
+      constexpr std::size_t kPrefetchDistance = 8;
+      const LeafMessage& later = halves[std::min(index + kPrefetchDistance, halves.size() - 1)];
+      get_memory(later).prefetch_buffer(workload::get_buffer_address(later.half.incoming_index));
+      recorder_->record_write(join_write(*state_, halves[index], get_memory(halves[index])));
     }
     std::ranges::sort(activations, {}, &LeafMessage::time);
     for (const LeafMessage& activation : activations) {

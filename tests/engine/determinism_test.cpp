@@ -84,6 +84,13 @@ TEST(DeterminismTest, MatchesOracleUnderCongestion) {
       {"transport.path_label=entropy", "fabric.nics_per_leaf=70", "fabric.spines=40"}));
 }
 
+// Leaves this large write their headers with non-temporal stores.
+TEST(DeterminismTest, MatchesOracleWithThousandsOfHeadersInALeaf) {
+  expect_oracle_results(parse_scenario(R"(
+    fabric = { hosts = 64, nics_per_leaf = 256 }
+    traffic = [{ pattern = "all-to-all", size = "8KiB", jitter = "2us" }])"));
+}
+
 TEST(DeterminismTest, MatchesOracleWhereOrderKeysWrapAround) {
   Scenario scenario = make_congested_scenario({"fabric.hosts=62"});
   const Picoseconds offset = Picoseconds{std::int64_t{1} << 48} - std::chrono::microseconds{15};
@@ -104,14 +111,16 @@ TEST(DeterminismTest, ThreadCountDoesNotChangeResults) {
 }
 
 TEST(DeterminismTest, VectorInstructionsDoNotChangeResults) {
-  if (!has_avx512()) {
-    GTEST_SKIP() << "the processor has no AVX-512";
-  }
   const auto check = [](const Scenario& scenario) {
     Model model(scenario);
     const RunSummary expected = run_model(model);
-    model.network.uses_avx512 = false;
-    expect_same_results(run_model(model), expected);
+    for (const InstructionSet instruction_set :
+         {InstructionSet::kBaseline, InstructionSet::kAvx2}) {
+      if (instruction_set < detect_instruction_set()) {
+        model.network.instruction_set = instruction_set;
+        expect_same_results(run_model(model), expected);
+      }
+    }
   };
   check(make_congested_scenario());
   // Lanes of over 16, 32, 128 and 255 packets, with arrivals that tie.
