@@ -50,21 +50,23 @@ share 1.49, while a lone ring gets 1.24 and 1.02. The sender cannot know which i
 A NIC splits its load equally over the planes. That overloads a plane with a slow link, with a dead spine under entropy labels,
 or with the load of a neighbour that has lost a port. `PlaneBalancer` leaves such a plane out of some stripes.
 
-| Scenario | Without | With |
-| --- | ---: | ---: |
-| Ring, one NIC link at 25 of 100 Gbit/s | 1.065 | 1.011 |
-| Ring, entropy labels, many dead links | 1.271 | 1.177 |
-| Survey, source routes, 2:1, no trimming | 1.142 | 1.120 |
-| All-to-all, one NIC link at 25 Gbit/s | 1.099 | 1.105 |
+It can run at either end. The sender's averages miss one slow peer in 31, so it runs at the receiver, whose ACKs advertise the plane as
+retired for that share of the time. Seed 1:
 
-The last row is unsolved: one peer in 31 does not show in a NIC's averages. The receiver would have to report it.
+| Scenario | Without | At the sender | At the receiver | At both |
+| --- | ---: | ---: | ---: | ---: |
+| Ring, one NIC link at 25 of 100 Gbit/s | 1.065 | 1.011 | 1.013 | 1.012 |
+| All-to-all, the same | 1.099 | 1.105 | 1.036 | 1.036 |
+| Ring, entropy labels, many dead links | 1.271 | 1.177 | 1.178 | 1.229 |
+| Ring, a plane at half its rate | 1.054 | 1.047 | 1.053 | 1.048 |
+
+The sender's version is in commit c41514d. Slower updates for 255 senders, whose response takes a round, changed nothing (1.048 against 1.049).
 
 - **A mark tolerance of 0.25** throttled planes whose dead spine was already retired: on 16 planes one NIC fell to 81%. It is 0.5,
   and 0.2 only where other ports can take the load.
-- **Counting every silent loss as a drop** gave no gain; only losses with a sign of congestion count.
+
 - **A throttled plane can be a peer's only one.** With two planes and a dead leaf, the surviving plane looked congested, the
-  skip share rose to 0.95 and the step took 2.1 of ideal. Planes are now compared only on connections that use all of them, and a peer's last
-  plane is never skipped.
+  skip share rose to 0.95 and the step took 2.1 of ideal. A last plane is never skipped.
 - **Single packets with REPS** are no remedy for entropy labels: 1.28 against 1.11 and 1.21 against 1.08 on two dead spines, better on others.
 
 ## Still weak

@@ -47,7 +47,7 @@ PlaneMask PlaneBalancer::draw_skipped_planes(PlaneMask planes) {
   for (PlaneMask rest = planes & throttled_planes_; rest != 0; rest &= rest - 1) {
     skipped_planes |= planes_[find_lowest_bit(rest)].skip_share > threshold ? rest & -rest : 0;
   }
-  return skipped_planes;
+  return skipped_planes == planes ? 0 : skipped_planes;
 }
 
 }  // namespace spray::transport

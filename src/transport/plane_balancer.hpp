@@ -7,9 +7,9 @@
 
 namespace spray::transport {
 
-// Leaves a plane out of some stripes if it is far more congested than the others: it has lost
-// capacity, or it carries the load of NICs that have lost a port. Congestion that all planes share
-// is left to the windows.
+// Lets a receiver's senders leave a plane out of some stripes, if it is far more congested than the
+// others: it has lost capacity, or it carries the load of NICs that have lost a port. Congestion
+// that all planes share is left to the windows.
 class PlaneBalancer {
  public:
   struct Report {
@@ -28,7 +28,7 @@ class PlaneBalancer {
     }
   }
 
-  // The subset of `planes` that the next stripe leaves out.
+  // The subset of `planes` that the next ACK advertises as retired; never all of them.
   [[nodiscard]] PlaneMask take_skipped_planes(PlaneMask planes) {
     return (planes & throttled_planes_) == 0 ? 0 : draw_skipped_planes(planes);
   }

@@ -260,6 +260,8 @@ void Receiver::send_ack(NicContext& nic, const PathHealth& health, const Pending
                                                : std::min(trim_share_, round_trim_share_)),
                 .mark_share = encode_share(mark_share_),
                 .advertisement = health.get_advertisement(nic)};
+  header.ack.advertisement.retired_planes |=
+      plane_balancer_.take_skipped_planes(health.get_usable_planes(nic));
 }
 
 // Each of many senders has its next ACK many round trips later. Until then it would send into a
@@ -299,6 +301,12 @@ void Receiver::close_ack(NicContext& nic, const PathHealth& health, PendingAck& 
                          Picoseconds now) {
   record_congestion(*nic.profile, count_bits(ack.arrived | ack.trimmed), count_bits(ack.trimmed),
                     count_bits(ack.marked & ~ack.trimmed));
+  if (nic.profile->balances_planes) {
+    plane_balancer_.record_report(*nic.profile,
+                                  {.arrived = get_member_planes(ack.stripe_planes, ack.arrived),
+                                   .marked = get_member_planes(ack.stripe_planes, ack.marked),
+                                   .dropped = get_member_planes(ack.stripe_planes, ack.trimmed)});
+  }
   const bool is_marked = ack.marked != 0 && (ack.flags & HeaderFlags::kHasNewBytes) != 0;
   last_marked_time_ = is_marked ? now : last_marked_time_;
   send_ack(nic, health, ack, count_bits(ack.stripe_planes), now);

@@ -6,6 +6,7 @@
 #include "transport/ack_coalescer.hpp"
 #include "transport/nic_context.hpp"
 #include "transport/path_health.hpp"
+#include "transport/plane_balancer.hpp"
 #include "transport/prefetch_level.hpp"
 #include "transport/sequence_tracker.hpp"
 
@@ -68,7 +69,8 @@ class Receiver {
   void visit_state(Archive& archive) {
     archive(connections_, regions_, acks_, extra_ack_delay_, last_marked_time_, tracker_,
             deliveries_, sender_count_, trim_share_, mark_share_, round_trim_share_,
-            next_ack_plane_, announced_planes_, announcement_slot_, next_announcement_time_);
+            next_ack_plane_, announced_planes_, announcement_slot_, next_announcement_time_,
+            plane_balancer_);
     recent_region_.reset();
   }
 
@@ -135,6 +137,7 @@ class Receiver {
   PlaneMask announced_planes_ = 0;
   std::uint32_t announcement_slot_ = kNoIndex;  // In `connections_`, while announcing.
   Picoseconds next_announcement_time_{0};
+  PlaneBalancer plane_balancer_;
   Pool<Delivery> deliveries_;
   SequenceTracker tracker_;
   FlatMap<Region> regions_;

@@ -3,7 +3,6 @@
 #include "base/flat_map.hpp"
 #include "transport/loss_detector.hpp"
 #include "transport/path_selector.hpp"
-#include "transport/plane_balancer.hpp"
 #include "transport/post_batch.hpp"
 #include "transport/prefetch_level.hpp"
 #include "transport/scheduler.hpp"
@@ -50,10 +49,10 @@ class Sender {
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(next_send_time_, port_ready_time_, virtual_time_, mean_weight_, weight_sample_count_,
-            congestion_, plane_balancer_, connections_, writes_, scheduler_, repair_queue_,
-            paced_connections_, posted_writes_, loss_detector_, silence_timers_,
-            next_stalled_query_time_, fault_evidence_end_time_, path_selector_, connection_indices_,
-            first_incarnation_, unused_incarnation_);
+            congestion_, connections_, writes_, scheduler_, repair_queue_, paced_connections_,
+            posted_writes_, loss_detector_, silence_timers_, next_stalled_query_time_,
+            fault_evidence_end_time_, path_selector_, connection_indices_, first_incarnation_,
+            unused_incarnation_);
   }
 
  private:
@@ -80,13 +79,6 @@ class Sender {
   // sender_transmit.cpp
   [[nodiscard]] std::uint32_t count_sending_connections() const {
     return static_cast<std::uint32_t>(scheduler_.get_size() + paced_connections_.get_size());
-  }
-  // Planes can be compared only on a connection that uses all of them.
-  [[nodiscard]] static bool is_balanced(const NicContext& nic, const PathHealth& health,
-                                        const SendConnection& connection) {
-    const PlaneMask planes = health.get_usable_planes(nic);
-    return nic.profile->balances_planes &&
-           PathSelector::get_peer_planes(nic, connection.paths, planes) == planes;
   }
   void schedule_connection(std::uint32_t connection_index);
   void admit_posted_writes(const NicContext& nic);
@@ -136,7 +128,7 @@ class Sender {
   std::uint32_t weight_sample_count_ = 0;
 
   CongestionController congestion_;
-  PlaneBalancer plane_balancer_;
+
   FlatArray<SendConnection> connections_;
   WritePool writes_;
   Scheduler scheduler_;

@@ -110,12 +110,6 @@ void Sender::handle_stripe_ack(NicContext& nic, PathHealth& health, const Packet
   handle_congestion(nic, stripe.connection_index, feedback, now);
   health.record_deliveries(nic, connection.paths,
                            get_member_planes(stripe.planes, arrived | trimmed));
-  if (is_balanced(nic, health, connection)) {
-    plane_balancer_.record_report(profile,
-                                  {.arrived = get_member_planes(stripe.planes, arrived),
-                                   .marked = get_member_planes(stripe.planes, ack.marked & arrived),
-                                   .dropped = get_member_planes(stripe.planes, trimmed)});
-  }
   // A query overtakes the retransmission, so what its reply shows placed came by the original
   // route.
   const bool is_query_reply = (ack.arrived | ack.trimmed | ack.corrupt) == 0;

@@ -177,12 +177,6 @@ void Sender::declare_loss(NicContext& nic, PathHealth& health, std::uint32_t str
                            get_member_planes(stripe.planes, stripe.outstanding), stripe.label, now);
     }
   }
-  if (!profile.has_trimming && stripe.has_congestion && is_balanced(nic, health, connection)) {
-    plane_balancer_.record_report(
-        profile, {.arrived = 0,
-                  .marked = 0,
-                  .dropped = get_member_planes(stripe.planes, stripe.outstanding)});
-  }
   // Repeats that keep failing back off like probes, although the peer answers.
   if (is_stalled && (!stripe.has_congestion || stall_time > profile.config.timeout / 4)) {
     begin_silence(nic, index, now);

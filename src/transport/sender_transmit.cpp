@@ -272,14 +272,7 @@ Route Sender::select_route(NicContext& nic, const PathHealth& health,
       .paced_stripe_count = congestion_.get_uplink_pacer().get_stripe_count(),
       .is_congested = congestion_.is_congested(),
       .now = now};
-  Route route = path_selector_.select_route(nic, health, connection.paths, request);
-  if (const PlaneMask skipped_planes = plane_balancer_.take_skipped_planes(route.planes);
-      skipped_planes != 0 &&
-      PathSelector::get_peer_planes(nic, connection.paths, health.get_usable_planes(nic)) !=
-          skipped_planes) {
-    route.planes ^= skipped_planes;
-    route.idle_planes |= skipped_planes;
-  }
+  const Route route = path_selector_.select_route(nic, health, connection.paths, request);
   nic.ports.occupy_ports(route.idle_planes, now, profile.packet_time);
   if (route.planes == 0 && repair == nullptr) {
     writes_[connection.writes.get_current_index()].spines.advance(profile.label_count);

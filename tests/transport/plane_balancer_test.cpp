@@ -17,10 +17,10 @@ class PlaneBalancerTest : public testing::Test {
   }
 
   // Of the next 100 stripes, those that leave out one of `planes`.
-  std::uint32_t count_skips(PlaneMask planes) {
+  std::uint32_t count_skips(PlaneMask planes, PlaneMask usable_planes = kAllPlanes) {
     std::uint32_t skip_count = 0;
     for (std::uint32_t index = 0; index < 100; ++index) {
-      skip_count += (balancer_.take_skipped_planes(kAllPlanes) & planes) != 0 ? 1 : 0;
+      skip_count += (balancer_.take_skipped_planes(usable_planes) & planes) != 0 ? 1 : 0;
     }
     return skip_count;
   }
@@ -41,6 +41,11 @@ TEST_F(PlaneBalancerTest, ThrottlesOnlyTheCongestedPlaneAndNeverCompletely) {
   report_round_trips(100, kSlowPlane, 0);
   EXPECT_NEAR(count_skips(kSlowPlane), 95, 2);
   EXPECT_EQ(count_skips(kAllPlanes & ~kSlowPlane), 0);
+}
+
+TEST_F(PlaneBalancerTest, NeverSkipsTheLastPlane) {
+  report_round_trips(100, kSlowPlane, 0);
+  EXPECT_EQ(count_skips(kSlowPlane, kSlowPlane), 0);
 }
 
 TEST_F(PlaneBalancerTest, RestoresAPlaneOnceItsCongestionEnds) {
