@@ -7,7 +7,10 @@ namespace spray::cluster {
 namespace {
 
 // A loss costs the detection timeout, the restore and up to one interval of repeated work.
-constexpr Milliseconds kMinInterval = std::chrono::seconds{12};
+constexpr Milliseconds kMinInterval = std::chrono::seconds{16};
+
+// Leaves move only at a checkpoint, and a run's first assignment rests on a short benchmark.
+constexpr Milliseconds kFirstInterval = std::chrono::seconds{4};
 
 // The pause is lost entirely. The transfers that follow it overlap the run and cost a part.
 constexpr double kIntervalPerPause = 20.0;
@@ -20,7 +23,7 @@ constexpr int kDegradedIntervalDivisor = 2;
 CheckpointSchedule::CheckpointSchedule(std::optional<Milliseconds> fixed_interval,
                                        std::uint64_t last_sequence)
     : fixed_interval_(fixed_interval),
-      interval_(fixed_interval.value_or(kMinInterval)),
+      interval_(fixed_interval.value_or(kFirstInterval)),
       last_sequence_(last_sequence) {}
 
 void CheckpointSchedule::start_epoch(const Plan& plan, bool is_degraded, Clock::time_point now) {

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
 #include "cluster/log.hpp"
@@ -17,7 +18,9 @@ constexpr std::uint32_t kMaxFruitlessEpochCount = 30;
 
 // Leaves move to late joiners or off slow owners if that shortens the slowest owner's expected time
 // to this share or less.
-constexpr double kRebalanceThreshold = 0.8;
+constexpr double kRebalanceThreshold = 0.75;
+constexpr double kUrgentRebalanceThreshold = 0.55;  // Overrides the backoff.
+constexpr std::uint32_t kMaxRebalanceBackoff = 255;
 
 // Both ends of a failed link, and its neighbors, report within two keepalive intervals.
 constexpr int kLinkVerdictInKeepalives = 2;
@@ -233,26 +236,26 @@ void EpochDriver::replace_checkpoint(const Checkpoint& checkpoint) {
 void EpochDriver::rebalance_leaves(Clock::time_point now) {
   const std::vector<double> speeds = planner_.measure_owner_speeds(plan_);
   for (std::uint32_t rank = 0; rank < speeds.size(); ++rank) {
-    get_member(rank).measured_speed = speeds[rank];
+    // Contention comes in bursts, so one good epoch does not outweigh a bad one.
+    std::optional<double>& speed = get_member(rank).measured_speed;
+    speed = std::min(speeds[rank], std::midpoint(speeds[rank], speed.value_or(speeds[rank])));
   }
   for (std::uint32_t rank = 0; rank < plan_.members.size(); ++rank) {
     WorkerRecord& member = get_member(rank);
     member.description.steal_share = member.progress.steal_share;
   }
-  if (checkpoints_until_rebalance_ != 0) {
-    --checkpoints_until_rebalance_;
-    return;
-  }
+  const bool is_backing_off = checkpoints_until_rebalance_ != 0;
+  checkpoints_until_rebalance_ -= is_backing_off ? 1 : 0;
   std::optional<Plan> plan = propose_plan(now);
   if (!plan || plan->checkpoint.sequence == 0) {
     return;
   }
   const double ratio = planner_.estimate_makespan(*plan) / planner_.estimate_makespan(plan_);
-  if (ratio <= kRebalanceThreshold) {
+  if (ratio <= (is_backing_off ? kUrgentRebalanceThreshold : kRebalanceThreshold)) {
     log_event(fmt::format("changing roles: the slowest owner should need {:.0f}% of the time",
                           100 * ratio));
     checkpoints_until_rebalance_ = rebalance_backoff_;
-    rebalance_backoff_ = 2 * rebalance_backoff_ + 1;
+    rebalance_backoff_ = std::min(2 * rebalance_backoff_ + 1, kMaxRebalanceBackoff);
     adopt_plan(std::move(*plan), now);
   }
 }

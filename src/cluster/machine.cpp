@@ -27,17 +27,21 @@ std::uint64_t get_machine_id() {
   return compute_checksum(serialize_values(host_name, boot_id));
 }
 
-double measure_thread_speed() {
+double measure_thread_speed(std::chrono::milliseconds duration) {
+  using std::chrono::steady_clock;
   // Hashing, sorting and scattered updates, which are what a leaf's window consists of.
   constexpr std::uint32_t kTableSize = 1 << 22;
-  constexpr std::size_t kKeyCount = 1 << 14;
-  constexpr std::size_t kSampleCount = 31;
+  constexpr std::size_t kKeyCount = 1 << 13;
+  constexpr std::chrono::milliseconds kSleepDuration{2};
   std::vector<std::uint64_t> table(kTableSize);
   std::vector<std::uint64_t> keys(kKeyCount);
-  std::array<double, kSampleCount> durations{};
   std::uint64_t counter = 0;
-  for (double& duration : durations) {
-    const auto start_time = std::chrono::steady_clock::now();
+  double sample_count = 0.0;
+  std::chrono::duration<double> work_duration{0};
+  const auto end_time = steady_clock::now() + duration;
+  do {
+    std::this_thread::sleep_for(kSleepDuration);
+    const auto start_time = steady_clock::now();
     for (std::uint64_t& key : keys) {
       const std::uint64_t hash = mix_bits(++counter);
       key = table[reduce_to_range(hash, kTableSize)] += hash;
@@ -45,10 +49,10 @@ double measure_thread_speed() {
     }
     std::ranges::sort(keys);
     counter += keys.front();
-    duration = std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count();
-  }
-  std::ranges::sort(durations);
-  return 1.0 / durations[kSampleCount / 2];
+    work_duration += steady_clock::now() - start_time;
+    ++sample_count;
+  } while (steady_clock::now() < end_time);
+  return sample_count / work_duration.count();
 }
 
 double get_steal_seconds() {

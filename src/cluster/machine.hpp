@@ -10,8 +10,9 @@ namespace spray::cluster {
 // Equal for the processes that would fail together with this machine's kernel.
 std::uint64_t get_machine_id();
 
-// Runs a benchmark of about 100 ms on one thread. Only ratios between machines have a meaning.
-double measure_thread_speed();
+// Runs a benchmark on one thread for `duration`, with sleeps as between rounds, and returns its
+// mean rate. Only ratios between machines have a meaning.
+double measure_thread_speed(std::chrono::milliseconds duration);
 
 // The time since boot for which a hypervisor withheld the mean core; 0 on a physical machine.
 double get_steal_seconds();

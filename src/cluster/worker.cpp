@@ -14,7 +14,7 @@ namespace spray::cluster {
 namespace {
 
 constexpr Liveness kJoinLiveness{Milliseconds{1000}, Milliseconds{8000}};
-constexpr Milliseconds kJoinProbeDuration{1000};
+constexpr Milliseconds kBenchmarkDuration{2000};  // Contention on shared hosts comes in bursts.
 constexpr Milliseconds kMinJoinDelay{10};
 constexpr Milliseconds kMaxJoinDelay{1000};
 constexpr Milliseconds kLeaderReportInterval{200};  // Rank 0 feeds the progress bar.
@@ -47,8 +47,8 @@ class Worker {
     description_.thread_count = options.thread_count;
     description_.memory_size = get_available_memory_size();
     if (!is_loopback_host(options.coordinator_address.host)) {
-      description_.thread_speed = measure_thread_speed();
-      steal_meter_.run_probe(kJoinProbeDuration);
+      description_.thread_speed = measure_thread_speed(kBenchmarkDuration);
+      steal_meter_.add_sample();
       description_.steal_share = steal_meter_.get_share();
     }
     description_.address = network_.listen_at(choose_listen_address(options),
