@@ -20,33 +20,18 @@ inline constexpr unsigned kMaxFieldWidth = 56;
 template <typename Derived>
 class BitStream {
  public:
-  bool transfer_flag(bool value) {
+  [[gnu::always_inline]] bool transfer_flag(bool value) {
     return static_cast<Derived&>(*this).transfer_bits(value ? 1 : 0, 1) != 0;
   }
 
-  // Exp-Golomb: `order` + 1 bits for a value below 2^`order`, and two more for each doubling.
-  // Requires a value below 2^55 and an order below 55.
-  std::uint64_t transfer_number(std::uint64_t value, unsigned order) {
-    auto& stream = static_cast<Derived&>(*this);
-    const std::uint64_t biased_value = value + (std::uint64_t{1} << order);
-    const unsigned width =
-        order +
-        stream.transfer_unary(static_cast<unsigned>(std::bit_width(biased_value)) - 1 - order);
-    if constexpr (Derived::kIsReader) {
-      SPRAY_CHECK(width <= kMaxFieldWidth);
-    }
-    const std::uint64_t top_bit = std::uint64_t{1} << width;
-    return (stream.transfer_bits(biased_value & (top_bit - 1), width) | top_bit) -
-           (std::uint64_t{1} << order);
-  }
-
   // One bit if `value` is 0.
-  std::uint64_t transfer_rare_number(std::uint64_t value, unsigned order) {
-    return transfer_flag(value != 0) ? transfer_number(value, order) : 0;
+  [[gnu::always_inline]] std::uint64_t transfer_rare_number(std::uint64_t value, unsigned order) {
+    return transfer_flag(value != 0) ? static_cast<Derived&>(*this).transfer_number(value, order)
+                                     : 0;
   }
 
   // A mask of the nonzero bytes of `value`, then those bytes.
-  std::uint64_t transfer_sparse_word(std::uint64_t value) {
+  [[gnu::always_inline]] std::uint64_t transfer_sparse_word(std::uint64_t value) {
     auto& stream = static_cast<Derived&>(*this);
     std::uint64_t mask = 0;
     for (unsigned index = 0; index < 8; ++index) {
@@ -69,7 +54,7 @@ class BitWriter : public BitStream<BitWriter> {
   explicit BitWriter(std::byte* output) : position_(output) {}
 
   // Requires a `value` below 2^`width`, and a `width` of at most kMaxFieldWidth.
-  std::uint64_t transfer_bits(std::uint64_t value, unsigned width) {
+  [[gnu::always_inline]] std::uint64_t transfer_bits(std::uint64_t value, unsigned width) {
     pending_bits_ |= value << pending_count_;
     pending_count_ += width;
     std::memcpy(position_, &pending_bits_, sizeof(pending_bits_));
@@ -79,8 +64,19 @@ class BitWriter : public BitStream<BitWriter> {
     return value;
   }
 
-  unsigned transfer_unary(unsigned value) {
-    transfer_bits(std::uint64_t{1} << value, value + 1);
+  // Exp-Golomb: `order` + 1 bits for a value below 2^`order`, and two more for each doubling.
+  // Requires a value below 2^55 and an order below 55.
+  [[gnu::always_inline]] std::uint64_t transfer_number(std::uint64_t value, unsigned order) {
+    const std::uint64_t biased_value = value + (std::uint64_t{1} << order);
+    const auto width = static_cast<unsigned>(63 - std::countl_zero(biased_value | 1));
+    const unsigned zero_count = width - order;
+    const std::uint64_t code = (biased_value ^ std::uint64_t{1} << width) << 1 | 1;
+    if (zero_count + width < kMaxFieldWidth) [[likely]] {
+      transfer_bits(code << zero_count, zero_count + width + 1);
+    } else {
+      transfer_bits(0, zero_count);
+      transfer_bits(code, width + 1);
+    }
     return value;
   }
 
@@ -100,16 +96,25 @@ class BitReader : public BitStream<BitReader> {
 
   explicit BitReader(ByteSpan input) : input_(input) {}
 
-  std::uint64_t transfer_bits(std::uint64_t /*value*/, unsigned width) {
+  [[gnu::always_inline]] std::uint64_t transfer_bits(std::uint64_t /*value*/, unsigned width) {
     const std::uint64_t value = peek_bits() & ((std::uint64_t{1} << width) - 1);
     bit_offset_ += width;
     return value;
   }
 
-  unsigned transfer_unary(unsigned /*value*/) {
-    const auto value = static_cast<unsigned>(std::countr_zero(peek_bits()));
-    bit_offset_ += value + 1;
-    return value;
+  [[gnu::always_inline]] std::uint64_t transfer_number(std::uint64_t /*value*/, unsigned order) {
+    const std::uint64_t bits = peek_bits();
+    const auto zero_count = static_cast<unsigned>(std::countr_zero(bits | 1ULL << kMaxFieldWidth));
+    const unsigned width = order + zero_count;
+    std::uint64_t low_bits = bits >> (zero_count + 1);
+    bit_offset_ += zero_count + 1;
+    if (zero_count + width >= kMaxFieldWidth) [[unlikely]] {
+      SPRAY_CHECK(width < kMaxFieldWidth);
+      low_bits = peek_bits();
+    }
+    bit_offset_ += width;
+    const std::uint64_t top_bit = std::uint64_t{1} << width;
+    return (low_bits & (top_bit - 1)) + top_bit - (std::uint64_t{1} << order);
   }
 
   // The bytes after the last one that was read from. Throws RunError if the input was too short.

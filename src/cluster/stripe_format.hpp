@@ -46,7 +46,8 @@ class StripeFormat {
 
   // A reader ignores `stripe`. The result is valid until the next call.
   template <typename Stream>
-  const transport::Stripe& transfer_stripe(Stream& stream, const transport::Stripe& stripe) {
+  [[gnu::always_inline]] const transport::Stripe& transfer_stripe(Stream& stream,
+                                                                  const transport::Stripe& stripe) {
     const std::uint64_t kind = stream.transfer_number(static_cast<unsigned>(stripe.header.kind), 1);
     transport::Stripe& result = last_stripes_[std::min(kind, last_stripes_.size() - 1)];
     transport::PacketHeader& header = result.header;
@@ -69,8 +70,10 @@ class StripeFormat {
   // Transfers the packets of the stripe with `header`. A reader ignores `packets`. Calls
   // `handle_packet` with each, without its stripe index.
   template <typename Stream, typename Function>
-  void transfer_packets(Stream& stream, const transport::PacketHeader& header,
-                        std::span<const fabric::Packet> packets, Function handle_packet) {
+  [[gnu::always_inline]] void transfer_packets(Stream& stream,
+                                               const transport::PacketHeader& header,
+                                               std::span<const fabric::Packet> packets,
+                                               Function handle_packet) {
     const auto member_count = static_cast<std::uint64_t>(std::popcount(header.plane_mask));
     const std::uint64_t count =
         member_count ^ stream.transfer_rare_number(packets.size() ^ member_count, 3);
@@ -144,8 +147,9 @@ class StripeFormat {
 
   // Whether `packets` differ from `prototype` in more than the time, the ECN mark and the planes of
   // `planes` in ascending order.
-  static bool has_surprise(std::span<const fabric::Packet> packets, const fabric::Packet& prototype,
-                           PlaneMask planes) {
+  [[gnu::always_inline]] static bool has_surprise(std::span<const fabric::Packet> packets,
+                                                  const fabric::Packet& prototype,
+                                                  PlaneMask planes) {
     const unsigned free_flags =
         prototype.flags == fabric::PacketFlags::kControl ? 0 : fabric::PacketFlags::kEcn;
     std::uint64_t difference = 0;
@@ -160,23 +164,27 @@ class StripeFormat {
   }
 
   template <typename Stream, typename Field>
-  static void transfer_field(Stream& stream, Field actual, Field& result, unsigned order) {
+  [[gnu::always_inline]] static void transfer_field(Stream& stream, Field actual, Field& result,
+                                                    unsigned order) {
     result = static_cast<Field>(stream.transfer_number(actual, order));
   }
 
   // These two send the XOR with the prediction that `result` holds.
   template <typename Stream, typename Field>
-  static void transfer_change(Stream& stream, Field actual, Field& result, unsigned order) {
+  [[gnu::always_inline]] static void transfer_change(Stream& stream, Field actual, Field& result,
+                                                     unsigned order) {
     result ^= static_cast<Field>(stream.transfer_number(actual ^ result, order));
   }
   template <typename Stream, typename Field>
-  static void transfer_rare_change(Stream& stream, Field actual, Field& result, unsigned order) {
+  [[gnu::always_inline]] static void transfer_rare_change(Stream& stream, Field actual,
+                                                          Field& result, unsigned order) {
     result ^= static_cast<Field>(stream.transfer_rare_number(actual ^ result, order));
   }
 
   // In zigzag order. Returns the two's complement.
   template <typename Stream>
-  static std::uint64_t transfer_signed(Stream& stream, std::int64_t value, unsigned order) {
+  [[gnu::always_inline]] static std::uint64_t transfer_signed(Stream& stream, std::int64_t value,
+                                                              unsigned order) {
     const std::uint64_t code =
         stream.transfer_number(static_cast<std::uint64_t>(value << 1 ^ value >> 63), order);
     return code >> 1 ^ -(code & 1);
@@ -185,17 +193,23 @@ class StripeFormat {
   // Members leave together and mostly queue behind whole packets, whose durations are multiples of
   // a header's.
   template <typename Stream>
-  std::uint64_t transfer_member_delay(Stream& stream, std::int64_t delay) const {
+  [[gnu::always_inline]] std::uint64_t transfer_member_delay(Stream& stream,
+                                                             std::int64_t delay) const {
     const std::int64_t unit_count = delay / time_unit_;
-    const bool is_multiple = stream.transfer_flag(unit_count * time_unit_ == delay);
-    return transfer_signed(stream, is_multiple ? unit_count : delay,
-                           is_multiple ? kMemberUnitOrder : kMemberTimeOrder) *
-           static_cast<std::uint64_t>(is_multiple ? time_unit_ : 1);
+    // All ones or 0. The choice is unpredictable, so it selects by masks.
+    const std::int64_t mask = -static_cast<std::int64_t>(
+        stream.transfer_bits(unit_count * time_unit_ == delay ? 1 : 0, 1));
+    const auto order =
+        static_cast<unsigned>(kMemberTimeOrder - ((kMemberTimeOrder - kMemberUnitOrder) & mask));
+    return transfer_signed(stream, delay + ((unit_count - delay) & mask), order) *
+           static_cast<std::uint64_t>(1 + ((time_unit_ - 1) & mask));
   }
 
   template <typename Stream>
-  void transfer_data_fields(Stream& stream, const transport::PacketHeader& actual,
-                            std::uint32_t last_sequence, transport::Stripe& result) const {
+  [[gnu::always_inline]] void transfer_data_fields(Stream& stream,
+                                                   const transport::PacketHeader& actual,
+                                                   std::uint32_t last_sequence,
+                                                   transport::Stripe& result) const {
     transport::PacketHeader& header = result.header;
     transport::DataFields& data = header.data;
     std::uint32_t first_sequence = last_sequence - data.packet_index;  // Of the write.
@@ -217,8 +231,9 @@ class StripeFormat {
   }
 
   template <typename Stream>
-  void transfer_ack_fields(Stream& stream, const transport::PacketHeader& actual,
-                           transport::PacketHeader& header) const {
+  [[gnu::always_inline]] void transfer_ack_fields(Stream& stream,
+                                                  const transport::PacketHeader& actual,
+                                                  transport::PacketHeader& header) const {
     const unsigned plane = std::countr_zero(actual.plane_mask) & ((1U << plane_width_) - 1);
     header.plane_mask = PlaneMask{1} << stream.transfer_bits(plane, plane_width_);
     transport::AckFields& ack = header.ack;
@@ -234,8 +249,9 @@ class StripeFormat {
   }
 
   template <typename Stream>
-  static void transfer_remainder(Stream& stream, const transport::Stripe& actual,
-                                 transport::Stripe& result) {
+  [[gnu::always_inline]] static void transfer_remainder(Stream& stream,
+                                                        const transport::Stripe& actual,
+                                                        transport::Stripe& result) {
     const auto actual_words = std::bit_cast<StripeWords>(actual);
     auto words = std::bit_cast<StripeWords>(result);
     std::uint64_t mask = 0;
