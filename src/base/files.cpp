@@ -127,6 +127,11 @@ void File::sync_to_disk() const {
   call_checked("write", path_, [&] { return fsync(descriptor_) == 0 || errno == EINVAL ? 0 : -1; });
 }
 
+void File::drop_cached_pages() const {
+  sync_to_disk();
+  posix_fadvise(descriptor_, 0, 0, POSIX_FADV_DONTNEED);  // Advice: a failure only costs memory.
+}
+
 bool File::try_lock() const {
   // Other errors mean that the file system has no locks, which must not stop a run.
   return flock(descriptor_, LOCK_EX | LOCK_NB) == 0 || errno != EWOULDBLOCK;

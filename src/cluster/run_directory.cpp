@@ -196,13 +196,12 @@ void RunDirectory::commit_step(std::vector<StepFinished> reports) {
     std::ranges::move(report.results, std::back_inserter(results));
   }
   std::ranges::sort(results, {}, &LeafResult::leaf);
-  for (std::uint32_t leaf = 0; leaf < results.size(); ++leaf) {
-    SPRAY_CHECK(results[leaf].leaf == leaf);
+  writer_->add_step([&](std::uint32_t leaf) {
+    SPRAY_CHECK(leaf < results.size() && results[leaf].leaf == leaf);
     metrics::ResultChunk chunk;
     deserialize_values(decompress_bytes(std::exchange(results[leaf].compressed_chunk, {})), chunk);
-    writer_->add_chunk(std::move(chunk));
-  }
-  SPRAY_CHECK(writer_->get_finished_step_count() == step + 1);
+    return chunk;
+  });
 }
 
 void RunDirectory::commit_checkpoint(Checkpoint checkpoint) {

@@ -29,7 +29,17 @@ class RowFile {
     commit_rows();
   }
 
-  void append_rows(std::string_view rows) const { file_.write_text(rows); }
+  // Memory that a virtual machine touches for the first time costs more than writing it to disk,
+  // so a large file reuses the same pages of the page cache.
+  void append_rows(std::string_view rows) {
+    constexpr std::size_t kMaxCachedSize = std::size_t{16} << 20;
+    file_.write_text(rows);
+    cached_size_ += rows.size();
+    if (cached_size_ >= kMaxCachedSize) {
+      file_.drop_cached_pages();
+      cached_size_ = 0;
+    }
+  }
   void commit_rows() { committed_size_ = file_.get_size(); }
 
   // Drops the rows of a step that a failed write cut short.
@@ -54,6 +64,7 @@ class RowFile {
   std::filesystem::path path_;
   File file_;
   std::uint64_t committed_size_ = 0;
+  std::size_t cached_size_ = 0;
 };
 
 }  // namespace
@@ -71,7 +82,20 @@ struct OutputWriter::Implementation {
     sync_directory(output_directory);
   }
 
-  void write_rows(metrics::ResultChunk& chunk) {
+  // Moves the rows of writes.csv from `rows` to the file, and adds their number to `row_count`.
+  void append_write_rows(metrics::LeafRows& rows, std::uint64_t& row_count) {
+    std::string text;
+    text.swap(rows.write_rows);  // Unlike clear, this frees the memory.
+    const std::uint64_t added_count = std::exchange(rows.write_row_count, 0);
+    if (writes_file &&
+        (scenario->output.write_share || row_count + added_count <= metrics::kDefaultMaxRowCount)) {
+      writes_file->append_rows(text);
+      row_count += added_count;
+    }
+  }
+
+  // `row_count`: the rows that writes.csv holds.
+  void finish_step(metrics::ResultChunk& chunk, std::uint64_t row_count) {
     std::string total_rows;
     for (const auto& [bin, size] : chunk.goodput) {
       const auto time = std::chrono::floor<std::chrono::nanoseconds>(bin * scenario->output.bin);
@@ -79,23 +103,20 @@ struct OutputWriter::Implementation {
     }
     throughput_file.append_rows(total_rows);
 
-    std::uint64_t row_count = results.write_row_count;
     std::sort(chunk.rows.begin(), chunk.rows.end(),
               [](const auto& left, const auto& right) { return left.leaf < right.leaf; });
     for (std::uint32_t leaf = 0; leaf < topology.get_leaf_count(); ++leaf) {
-      const metrics::LeafRows rows = std::move(chunk.rows.at(leaf));
+      metrics::LeafRows rows = std::move(chunk.rows.at(leaf));
       SPRAY_CHECK(rows.leaf == leaf);
       throughput_file.append_rows(rows.throughput_rows);
-      if (writes_file && (scenario->output.write_share ||
-                          row_count + rows.write_row_count <= metrics::kDefaultMaxRowCount)) {
-        writes_file->append_rows(rows.write_rows);
-        row_count += rows.write_row_count;
-      }
+      append_write_rows(rows, row_count);
     }
     results.write_row_count = row_count;
     for (RowFile* file : row_files) {
       file->commit_rows();
     }
+    results.add_step(chunk, scenario->traffic.size());
+    check_last_step();
   }
 
   void check_last_step() const {
@@ -145,10 +166,22 @@ void OutputWriter::add_chunk(metrics::ResultChunk chunk) {
   while (state.pending_chunks.get_value(get_finished_step_count()).leaf_count ==
          state.topology.get_leaf_count()) {
     auto entry = state.pending_chunks.extract(get_finished_step_count());
-    state.write_rows(entry.mapped());
-    state.results.add_step(entry.mapped(), state.scenario->traffic.size());
-    state.check_last_step();
+    state.finish_step(entry.mapped(), state.results.write_row_count);
   }
+}
+
+void OutputWriter::add_step(const std::function<metrics::ResultChunk(std::uint32_t)>& load_chunk) {
+  Implementation& state = *implementation_;
+  metrics::ResultChunk step_chunk;
+  std::uint64_t row_count = state.results.write_row_count;
+  for (std::uint32_t leaf = 0; leaf < state.topology.get_leaf_count(); ++leaf) {
+    metrics::ResultChunk chunk = load_chunk(leaf);
+    SPRAY_CHECK(chunk.step == get_finished_step_count() && chunk.leaf_count == 1);
+    SPRAY_CHECK(chunk.rows.size() == 1 && chunk.rows.front().leaf == leaf);
+    state.append_write_rows(chunk.rows.front(), row_count);
+    step_chunk.merge(std::move(chunk));
+  }
+  state.finish_step(step_chunk, row_count);
 }
 
 void OutputWriter::write_summary(RunStatus status, const RunCost& cost) {

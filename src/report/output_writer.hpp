@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -37,6 +38,10 @@ class OutputWriter {
   // Takes each leaf's chunk of each step exactly once, merged or not, in any order. Throws RunError
   // if a step beats its fault-free ideal time.
   void add_chunk(metrics::ResultChunk chunk);
+
+  // As add_chunk for every leaf of the next step, but holds only one leaf's rows of writes.csv at a
+  // time. `load_chunk` takes the leaf.
+  void add_step(const std::function<metrics::ResultChunk(std::uint32_t)>& load_chunk);
 
   // Writes summary.json and report.html for the finished steps, adding its own duration to `cost`.
   // Returns once every file is on disk; summary.json gets there last.
