@@ -1,10 +1,12 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstddef>
 #include <cstdint>
 #include <cstring>
 #include <ranges>
+#include <span>
 
 #if defined(__SSE2__)
 #include <emmintrin.h>
@@ -71,6 +73,25 @@ inline void finish_streaming() {
   _mm_sfence();
 #endif
 }
+
+// Loads a range of bytes, one line a call. After its end, it loads the last line again.
+class LineCursor {
+ public:
+  LineCursor() : LineCursor(std::span(&kPlaceholder, 1)) {}
+  explicit LineCursor(std::span<const std::byte> bytes)
+      : address_(reinterpret_cast<std::uintptr_t>(bytes.data())), end_(address_ + bytes.size()) {}
+
+  [[gnu::always_inline]] void load_next_line() {
+    address_ += kCacheLineSize;
+    prefetch_line(reinterpret_cast<const void*>(std::min(address_, end_)));
+  }
+
+ private:
+  static constexpr std::byte kPlaceholder{};  // An unmapped address would cost a page walk.
+
+  std::uintptr_t address_;
+  std::uintptr_t end_;
+};
 
 // Address ranges that a loop with work of its own loads a few lines at a time. A processor drops
 // most of a burst of prefetches beyond its two dozen outstanding misses.

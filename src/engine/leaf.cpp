@@ -195,8 +195,9 @@ void Leaf::run_window(Picoseconds start_time, const fabric::WindowFaults& faults
     downlinks[plane].hold_packets(workspace.local_packets[plane]);
     workspace.local_packets[plane].clear();
     fabric::Buffer<Packet>& packets = workspace.remote_packets[plane];
-    workspace.batch_builder.queue_state(outboxes_[outbox_index_ ^ 1], plane, plane_count,
-                                        prefetch_queue);
+    if (plane == 0) {
+      workspace.batch_builder.queue_state(prefetch_queue);
+    }
     queue_next_plane(uplinks, plane, workspace.remote_packets);
     run_ports(uplinks, plane, get_horizon(PortTier::kLeafUplink), window_duration_, packets,
               {&packets, 1});

@@ -25,9 +25,9 @@ void NicPrefetcher::list_stripes(const NicTask& task, StripeLists& lists) {
   lists.control.set_end(control);
 }
 
-[[gnu::flatten]] void NicPrefetcher::prefetch_tasks(const Context& context,
-                                                    std::span<const NicTask> tasks,
-                                                    std::ptrdiff_t position) {
+[[gnu::flatten]] LineCursor NicPrefetcher::prefetch_tasks(const Context& context,
+                                                          std::span<const NicTask> tasks,
+                                                          std::ptrdiff_t position) {
   using transport::PrefetchLevel;
   const auto visit_task = [&](std::ptrdiff_t distance, auto visit) {
     if (const auto index = static_cast<std::size_t>(position + distance); index < tasks.size()) {
@@ -67,11 +67,19 @@ void NicPrefetcher::list_stripes(const NicTask& task, StripeLists& lists) {
       }
     }
   });
+  LineCursor cursor;
   visit_task(kDepth, [&](const NicTask& task, const nic::SimulatedNic& nic, const StripeLists&) {
-    prefetch_object(nic);
+    // The first line starts the page walk while the other misses of this call hide it.
+    prefetch_line(&nic);
+    const std::size_t spread_size =
+        position < 0 ? 0 : std::min(sizeof(nic), tasks[position].arrival_count * kCacheLineSize);
+    const auto* const bytes = reinterpret_cast<const std::byte*>(&nic);
+    prefetch_bytes(bytes + spread_size, sizeof(nic) - spread_size);
+    cursor = LineCursor({bytes, spread_size});
     context.ports->prefetch_ports(task.nic_index);
     context.recorder->prefetch_receiver(task.nic_index);
   });
+  return cursor;
 }
 
 }  // namespace spray::engine

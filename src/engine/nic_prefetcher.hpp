@@ -39,9 +39,10 @@ class NicPrefetcher {
     std::uint32_t turn_count;  // Stripes that a NIC sends in one interval at line rate.
   };
 
-  // Call before each of `tasks`, with every `position` from -kDepth on.
-  void prefetch_tasks(const Context& context, std::span<const NicTask> tasks,
-                      std::ptrdiff_t position);
+  // Call before each of `tasks`, with every `position` from -kDepth on. The task at `position`
+  // must load one line of the result for each of its arrivals.
+  LineCursor prefetch_tasks(const Context& context, std::span<const NicTask> tasks,
+                            std::ptrdiff_t position);
 
  private:
   static constexpr std::size_t kRingSize = 4;  // Tasks between the first and last use of a list.

@@ -77,11 +77,11 @@ void NicStage::run_block(std::size_t block_index, Picoseconds begin, Picoseconds
   list_tasks(block, lanes, end, tasks);
   for (std::ptrdiff_t position = is_prefetched ? -NicPrefetcher::kDepth : 0;
        position < std::ssize(tasks); ++position) {
-    if (is_prefetched) {
-      workspace.nic_prefetcher.prefetch_tasks(prefetch_context_, tasks, position);
-    }
+    const LineCursor cursor =
+        is_prefetched ? workspace.nic_prefetcher.prefetch_tasks(prefetch_context_, tasks, position)
+                      : LineCursor();
     if (position >= 0) {
-      run_nic(tasks[position], begin, end, workspace);
+      run_nic(tasks[position], begin, end, cursor, workspace);
       block.next_wake_time = std::min(block.next_wake_time, wake_times_[tasks[position].nic_index]);
     }
   }
@@ -162,7 +162,7 @@ inline Picoseconds NicStage::get_wake_time(const nic::SimulatedNic& nic,
 }
 
 [[gnu::noinline]] void NicStage::run_nic(const NicTask& task, Picoseconds begin, Picoseconds end,
-                                         Workspace& workspace) {
+                                         LineCursor cursor, Workspace& workspace) {
   const std::uint32_t index = task.nic_index;
   nic::SimulatedNic& nic = nics_->get_nic(index);
   const SignalState& signal = signals_[index];
@@ -172,6 +172,7 @@ inline Picoseconds NicStage::get_wake_time(const nic::SimulatedNic& nic,
   links_->counts.delivered += task.arrival_count;
   links_->counts.delivered_data += task.arrival_count;
   for (const Packet& packet : task.get_arrivals()) {
+    cursor.load_next_line();
     const Picoseconds now = fabric::get_key_time(packet.key, end);
     if (wake_time < now) {
       wake_time = run_timers(index, wake_time, now, workspace);

@@ -70,7 +70,8 @@ class NicStage {
   // Leaves those NICs out of the block's next wake time.
   void list_tasks(Block& block, std::span<const fabric::Lane> lanes, Picoseconds end,
                   fabric::Buffer<NicTask>& tasks) const;
-  void run_nic(const NicTask& task, Picoseconds begin, Picoseconds end, Workspace& workspace);
+  void run_nic(const NicTask& task, Picoseconds begin, Picoseconds end, LineCursor cursor,
+               Workspace& workspace);
   // Returns the next wake time.
   Picoseconds run_timers(std::uint32_t index, Picoseconds wake_time, Picoseconds end,
                          Workspace& workspace);

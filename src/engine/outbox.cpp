@@ -14,16 +14,6 @@ constexpr std::ptrdiff_t kPrefetchDistance = 16;
 // With fewer packets than this share of the table's entries, a scan of the table costs too much.
 constexpr std::size_t kEntriesPerSparsePacket = 4;
 
-void BatchBuilder::queue_state(const Outbox& outbox, std::size_t plane, std::size_t plane_count,
-                               PrefetchQueue& queue) const {
-  if (plane == 0) {
-    queue.add_elements(stripe_uses_);
-  } else {
-    const std::size_t count = outbox.packets.size() / (plane_count - 1);
-    queue.add_elements(std::span(outbox.packets).subspan((plane - 1) * count, count));
-  }
-}
-
 void BatchBuilder::add_packets(fabric::Buffer<Packet>& packets,
                                const fabric::StripeTable& stripes) {
   if (packets.empty()) {

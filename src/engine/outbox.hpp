@@ -25,9 +25,8 @@ class BatchBuilder {
  public:
   explicit BatchBuilder(std::uint32_t leaf_count) : destinations_(leaf_count) {}
 
-  // Queues a share of what add_packets and build_batches will touch, before the uplinks of `plane`.
-  void queue_state(const Outbox& outbox, std::size_t plane, std::size_t plane_count,
-                   PrefetchQueue& queue) const;
+  // Queues what add_packets will touch.
+  void queue_state(PrefetchQueue& queue) const { queue.add_elements(stripe_uses_); }
 
   // Counts `packets` while they are in the cache. The next build_batches takes them and clears
   // them.
