@@ -77,3 +77,15 @@ for a ring. Taking a peer's dead port as evidence too changed nothing.
 
 Without trimming, connections stalled at the end of the sequence range after three losses of one packet; the range now covers
 four deadlines (5 misses of P3 in 41 fabrics became 2). Steering the repeat away from the plane that lost it gained nothing.
+
+Repeating with the second query, even with no known fault, took the mean slowdown of random fabrics without trimming from 1.076 to 1.073,
+with no healthy run above 0.01% of spurious repeats.
+
+## A slow link
+
+A link at a quarter of its rate was never retired behind deep buffers. Each late member raised the peak skew, the next timer waited twice
+as long, and the queue grew to 84 us, which the last packets then paid: 1.63 of ideal on a 400G all-to-all. A sample above half a queue now
+raises the peak by 5% at most, which outruns its decay only if a whole plane is late: 1.32. Over random fabrics with a degraded link or switch
+the mean went from 1.087 to 1.083.
+
+A plane whose delay exceeds the loss deadline is still treated as dead: 1.25 of ideal with one of four planes 40 us late.

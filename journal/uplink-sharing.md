@@ -45,6 +45,17 @@ Geometric mean slowdown over 42 healthy runs (2:1 and 4:1; ring, permutation and
 No start suits both cases: when all NICs send 1 MiB at 400G into 64 KiB buffers, starting at the share gives 1.05 and at twice the
 share 1.49, while a lone ring gets 1.24 and 1.02. The sender cannot know which it is within the first round trip.
 
+A second sweep, of 800 random fabrics with every traffic pattern and kind of fault, found the next regression: with buffers of four to
+seven packets the target was below the delay of an unloaded port, and a permutation took 1.44 instead of 1.06. Mean slowdown on its 2:1 fabrics:
+
+| Change | Slowdown |
+| --- | ---: |
+| Window with a floor | 1.093 |
+| Delay pacing | 1.094 |
+| ... with a target of at least 8 packets (chosen), 16 packets | 1.085, 1.087 |
+| ... with one packet time taken off each sample | 1.089 |
+| ... with unmarked samples capped at a quarter of the target | 1.086, but more misses of P3 (10 against 4 in 40 fabrics) |
+
 ## Unequal planes
 
 A NIC splits its load equally over the planes. That overloads a plane with a slow link, with a dead spine under entropy labels,

@@ -34,13 +34,22 @@ void LossDetector::release_stripe(std::uint32_t stripe_id) {
   update_deadline();
 }
 
-void LossDetector::record_round_trip(SentStripe& stripe, float round_trip, float skew) {
-  update_peak(peak_round_trip_, round_trip + skew);
+void LossDetector::record_round_trip(const Profile& profile, SentStripe& stripe, float round_trip,
+                                     float skew) {
   if (stripe.first_round_trip == 0) {
     stripe.first_round_trip = round_trip;
   }
+  float last_round_trip = round_trip + skew;
+  // One slow link must not hide behind the skew that it causes. A slow plane raises it in steps.
+  if (profile.retires_links) {
+    constexpr float kMaxSkewGrowth = 1.05F;
+    const float max_skew =
+        std::max(convert_to_float(profile.drain_time / 2), kMaxSkewGrowth * peak_skew_);
+    last_round_trip = std::min(last_round_trip, stripe.first_round_trip + max_skew);
+  }
+  update_peak(peak_round_trip_, last_round_trip);
   // The constant keeps the peak from decaying into the slow subnormal range.
-  update_peak(peak_skew_, std::max(round_trip + skew - stripe.first_round_trip, 1.0F));
+  update_peak(peak_skew_, std::max(last_round_trip - stripe.first_round_trip, 1.0F));
 }
 
 void LossDetector::record_slow_route(const Profile& profile, Picoseconds round_trip) {

@@ -66,6 +66,8 @@ Profile::Profile(const TransportConfig& transport_config, const Topology& fabric
     paces_uplinks = true;
     // Hashed labels load the links unevenly, and need longer queues to keep all of them busy.
     uplink_target_delay = drain_time * (is_source_routed ? 7 : 14) / 16;
+    // A few packets queue even below full load, so a tiny buffer is regulated by its losses.
+    uplink_target_delay = std::max(uplink_target_delay, 8 * packet_time);
     min_share_multiple *= divide(packet_time, slot_time);
   }
 }

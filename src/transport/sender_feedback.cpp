@@ -99,11 +99,11 @@ void Sender::handle_stripe_ack(NicContext& nic, PathHealth& health, const Packet
     if (profile.topology == nullptr) {
       // A long pause of a host must not stretch the timers of later losses up to the timeout.
       loss_detector_.record_round_trip(
-          stripe, std::min(round_trip, convert_to_float(profile.config.timeout / 16)), 0);
+          profile, stripe, std::min(round_trip, convert_to_float(profile.config.timeout / 16)), 0);
     } else {
       // The member that completes a stripe is acknowledged at once.
       const bool is_complete = (stripe.outstanding & ~(arrived | trimmed)) == 0;
-      loss_detector_.record_round_trip(stripe, round_trip,
+      loss_detector_.record_round_trip(profile, stripe, round_trip,
                                        is_complete ? convert_to_float(now - arrival_time) : 0);
     }
   }

@@ -85,15 +85,20 @@ void Sender::run_timers(NicContext& nic, PathHealth& health, Picoseconds now) {
 }
 
 // Whether to repeat an overdue stripe before its loss is certain. At the end of a NIC's writes the
-// ports are idle and each delay is the slowest write's, so a known fault is evidence enough.
+// ports are idle and each delay is the slowest write's, so a known fault is evidence enough, and so
+// is a second query that no overload explains.
 bool Sender::is_repeat_worthwhile(const NicContext& nic, const PathHealth& health,
                                   const SentStripe& stripe, Picoseconds now) const {
   const Profile& profile = *nic.profile;
   const SendConnection& connection = connections_[stripe.connection_index];
-  return profile.topology != nullptr && profile.retires_planes &&
-         count_sending_connections() == 0 &&
-         (now < fault_evidence_end_time_ || health.get_retired_route_count() != 0) &&
-         now - connection.last_progress_time <= profile.loss_deadline;
+  if (profile.topology == nullptr || !profile.retires_planes || count_sending_connections() != 0 ||
+      now - connection.last_progress_time > profile.loss_deadline) {
+    return false;
+  }
+  return now < fault_evidence_end_time_ || health.get_retired_route_count() != 0 ||
+
+         (stripe.query_count > 1 && !stripe.has_congestion &&
+          !congestion_.has_overload_since(connection.window, stripe.send_time));
 }
 
 void Sender::send_query(NicContext& nic, const PathHealth& health, std::uint32_t stripe_id,
