@@ -47,7 +47,7 @@ Two more needed several attempts.
   queries that back off and no blame during a stall, it ends in 1,060 us, twice the ideal.
 - **Seed 3151933** (`nscc`, trimming off) was first blamed on ACKs that do not say whether an arrival was new. They now do, and it still
   failed: the other senders locked one connection out of a drop-tail queue for two timeouts. A probe reply now says that the receiver is
-  taking new bytes through a long queue, and that time does not count.
+  taking new bytes, and that time does not count. Requiring ECN marks as well missed one-packet buffers (seeds 4038517 and 4051103).
 
 Those from the pacing gap on appeared only after the generator gained extreme settings and timeouts of one to four
 round trips, and a clean run of 100,000 seeds did not mean that the next 300,000 were clean. The promise tests found what the campaign does not judge: under oversubscription one NIC settled at 70%

@@ -48,7 +48,7 @@ void Endpoint::handle_control_packet(const PacketHeader& header, Member member, 
     case PacketKind::kProbe: {
       PacketHeader& reply = nic_.queue_control_packet(PacketKind::kProbeReply, header.source,
                                                       PlaneMask{1} << member.plane, header.label);
-      reply.flags = receiver_.is_congested(*nic_.profile, now) ? HeaderFlags::kIsCongested : 0;
+      reply.flags = receiver_.is_busy(*nic_.profile, now) ? HeaderFlags::kIsBusy : 0;
       reply.probe = header.probe;
       break;
     }

@@ -302,13 +302,18 @@ void Receiver::close_ack(NicContext& nic, const PathHealth& health, PendingAck& 
   record_congestion(*nic.profile, count_bits(ack.arrived | ack.trimmed), count_bits(ack.trimmed),
                     count_bits(ack.marked & ~ack.trimmed));
   if (nic.profile->balances_planes) {
+    // Only siblings show a difference between planes. The short stripes of paced senders meet
+    // queues that differ by chance, and so does everything in an overload.
+    const bool is_comparable = 2 * count_bits(ack.stripe_planes) > nic.profile->stripe_size &&
+                               trim_share_ < kOverloadTrimShare;
+    const MemberMask marked = is_comparable ? ack.marked : MemberMask{0};
+    const MemberMask trimmed = is_comparable ? ack.trimmed : MemberMask{0};
     plane_balancer_.record_report(*nic.profile,
                                   {.arrived = get_member_planes(ack.stripe_planes, ack.arrived),
-                                   .marked = get_member_planes(ack.stripe_planes, ack.marked),
-                                   .dropped = get_member_planes(ack.stripe_planes, ack.trimmed)});
+                                   .marked = get_member_planes(ack.stripe_planes, marked),
+                                   .dropped = get_member_planes(ack.stripe_planes, trimmed)});
   }
-  const bool is_marked = ack.marked != 0 && (ack.flags & HeaderFlags::kHasNewBytes) != 0;
-  last_marked_time_ = is_marked ? now : last_marked_time_;
+  last_placement_time_ = (ack.flags & HeaderFlags::kHasNewBytes) != 0 ? now : last_placement_time_;
   send_ack(nic, health, ack, count_bits(ack.stripe_planes), now);
   acks_.close(ack);
 }

@@ -56,8 +56,8 @@ class Receiver {
     }
   }
 
-  [[nodiscard]] bool is_congested(const Profile& profile, Picoseconds now) const {
-    return now - profile.loss_deadline <= last_marked_time_;
+  [[nodiscard]] bool is_busy(const Profile& profile, Picoseconds now) const {
+    return now - profile.loss_deadline <= last_placement_time_;
   }
 
   void prefetch_state(PrefetchLevel level, std::uint32_t stripe_count) const;
@@ -67,7 +67,7 @@ class Receiver {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(connections_, regions_, acks_, extra_ack_delay_, last_marked_time_, tracker_,
+    archive(connections_, regions_, acks_, extra_ack_delay_, last_placement_time_, tracker_,
             deliveries_, sender_count_, trim_share_, mark_share_, round_trim_share_,
             next_ack_plane_, announced_planes_, announcement_slot_, next_announcement_time_,
             plane_balancer_);
@@ -127,8 +127,8 @@ class Receiver {
   std::optional<Region> recent_region_;  // A copy of the region of `recent_key_`.
   MemoryKey recent_key_ = 0;
   AckCoalescer acks_;
-  Picoseconds extra_ack_delay_{0};          // Follows the skew between the planes.
-  Picoseconds last_marked_time_ = -kNever;  // Of a stripe with new bytes.
+  Picoseconds extra_ack_delay_{0};             // Follows the skew between the planes.
+  Picoseconds last_placement_time_ = -kNever;  // Of the latest ACK for new bytes.
   std::uint32_t sender_count_ = 0;
   std::uint32_t next_ack_plane_ = 0;
   float trim_share_ = 0;  // Moving averages over the packets of all senders.

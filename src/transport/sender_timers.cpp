@@ -37,7 +37,7 @@ void Sender::handle_probe_reply(NicContext& nic, PathHealth& health, const Packe
     SendConnection& connection = connections_[*index];
     connection.last_answer_time = now;
     // Without trimming, other senders can lock a connection out of a full queue until they finish.
-    if ((header.flags & HeaderFlags::kIsCongested) != 0) {
+    if ((header.flags & HeaderFlags::kIsBusy) != 0 && nic.profile->topology != nullptr) {
       connection.last_progress_time =
           std::max(connection.last_progress_time, now - nic.profile->config.timeout);
     }

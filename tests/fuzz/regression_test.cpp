@@ -101,6 +101,18 @@ TEST(RegressionTest, ConnectionLockedOutOfFullQueueDoesNotTimeOut) {
   }
 }
 
+TEST(RegressionTest, ConnectionLockedOutOfOnePacketQueueDoesNotTimeOut) {
+  expect_no_violation(R"(
+    seed = 4038517
+    fabric = { hosts = 6, nics_per_host = 4, planes = 1, nics_per_leaf = 7, spines = 1, port_buffer = 4160, trimming = false }
+    transport = { timeout = "1032960ns" }
+    traffic = [
+      { pattern = "ring", size = 0, hosts = "3-4", placement = "strided", jitter = "24us" },
+      { pattern = "incast", size = 626006, senders = 7, receiver = 16 },
+    ]
+    fault = [{ target = "spine", kind = "degrade", rate = "7692307692bps", at = "88123276ps" }])");
+}
+
 TEST(RegressionTest, ProbesDoNotFillDegradedLink) {
   expect_no_violation(R"(
     seed = 2298010
