@@ -64,7 +64,7 @@ std::vector<Option> ClusterOptions::declare_options(std::vector<Option> options)
        {"--routing", &routing, "MODE",
         "Paths between workers: auto (default), direct, grid or cube"},
        {"--checkpoint-interval", &checkpoint_interval, "TIME",
-        "Wall time between checkpoints; 0s: none (default: 12s, more if they are slow)"},
+        "Wall time between checkpoints; 0s: none (default: 16s, more if they are slow)"},
        {"--worker-timeout", &worker_timeout, "TIME",
         "Silence after which a worker is lost (default: 6s)"},
        {"--join-timeout", &join_timeout, "TIME",

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "cluster/checkpoint_schedule.hpp"
 #include "cluster/null_channel.hpp"
 #include "cluster/start_policy.hpp"
 
@@ -162,6 +163,21 @@ TEST(AssignmentTest, BalancesLoadBySpeedAndThreads) {
   const Assignment assignment = assign_leaves(leaves, workers).value();
   EXPECT_THAT(estimate_worker_times(leaves, workers, assignment.leaf_workers),
               ::testing::Each(2.0));
+}
+
+TEST(CheckpointScheduleTest, OnlyTheFirstCheckpointComesEarly) {
+  const Clock::time_point start_time = Clock::now();
+  Plan plan;
+  plan.leaf_owners = {0};
+  CheckpointSchedule schedule(std::nullopt, 0);
+  schedule.start_epoch(plan, false, start_time);
+  EXPECT_FALSE(schedule.poll_request(start_time + 3s));
+  CheckpointSaved report;
+  report.checkpoint.sequence = schedule.poll_request(start_time + 4s).value().sequence;
+  report.images.push_back({0, 1, {0}});
+  ASSERT_TRUE(schedule.add_report(report, start_time + 5s));
+  EXPECT_FALSE(schedule.poll_request(start_time + 19s));
+  EXPECT_TRUE(schedule.poll_request(start_time + 20s));
 }
 
 TEST(StartPolicyTest, StartsWithoutAMissingWorkerOnceJoinsHaveStopped) {
