@@ -44,6 +44,8 @@ One full-size meridian leaf; its image is 18 MB.
 | Stream into zstd -1 | 0.20 to 0.26 s | 0.5 to 0.8 s |
 
 The wrong guess was that compression dominated; two thirds were page faults on the growing vector.
+The interval went from 12 to 16 s when a trace showed that the copying costs as much as the pause: 0.65 s
+of slowed rounds beside a pause of 0.6 s.
 Compressing in the background would gain nothing on one core, where every owner does it at once.
 
 ## Bugs that the tests found
