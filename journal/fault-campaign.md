@@ -46,8 +46,9 @@ Two more needed several attempts.
   scenario still failed all 24 writes. Counting packets by kind showed queries, probes and loss reports filling the link by themselves. With
   queries that back off and no blame during a stall, it ends in 1,060 us, twice the ideal.
 - **Seed 3151933** (`nscc`, trimming off) was first blamed on ACKs that do not say whether an arrival was new. They now do, and it still
-  failed: the other senders locked one connection out of a drop-tail queue for two timeouts. A probe reply now says that the receiver is
-  taking new bytes, and that time does not count. Requiring ECN marks as well missed one-packet buffers (seeds 4038517 and 4051103).
+  failed: the other senders locked one connection out of a drop-tail queue for two timeouts. A flag in the probe reply, that the receiver
+  is taking other data, fixed that seed and not 4038517, whose victim had an idle receiver on the same leaf. The flag is gone: without trimming, a peer
+  that answers now gets 16 timeouts.
 
 Those from the pacing gap on appeared only after the generator gained extreme settings and timeouts of one to four
 round trips, and a clean run of 100,000 seeds did not mean that the next 300,000 were clean. The promise tests found what the campaign does not judge: under oversubscription one NIC settled at 70%

@@ -79,7 +79,7 @@ The sender's version is in commit c41514d. Slower updates for 255 senders, whose
 - **A throttled plane can be a peer's only one.** With two planes and a dead leaf, the surviving plane looked congested, the
   skip share rose to 0.95 and the step took 2.1 of ideal. A last plane is never skipped.
 - **Comparing the planes in an incast** took it from 1.01 to as much as 1.64 of ideal: single paced packets meet queues that differ by chance.
-  Only stripes with most of their members count now, and none during an overload.
+  With many senders only stripes with most of their members count now, and none do during an overload.
 - **Single packets with REPS** are no remedy for entropy labels: 1.28 against 1.11 and 1.21 against 1.08 on two dead spines, better on others.
 
 ## Still weak

@@ -45,13 +45,11 @@ void Endpoint::handle_control_packet(const PacketHeader& header, Member member, 
     case PacketKind::kQuery:
       receiver_.handle_query(nic_, health_, header, member, now);
       break;
-    case PacketKind::kProbe: {
-      PacketHeader& reply = nic_.queue_control_packet(PacketKind::kProbeReply, header.source,
-                                                      PlaneMask{1} << member.plane, header.label);
-      reply.flags = receiver_.is_busy(*nic_.profile, now) ? HeaderFlags::kIsBusy : 0;
-      reply.probe = header.probe;
+    case PacketKind::kProbe:
+      nic_.queue_control_packet(PacketKind::kProbeReply, header.source,
+                                PlaneMask{1} << member.plane, header.label)
+          .probe = header.probe;
       break;
-    }
     case PacketKind::kProbeReply:
       sender_.handle_probe_reply(nic_, health_, header, member.plane, now);
       break;

@@ -137,7 +137,7 @@ PendingAck* Receiver::open_ack(NicContext& nic, const PathHealth& health,
 // `is_split`: a member arrived after its stripe's first ACK. The delay settles where that is rare.
 // A lost member never arrives, so a fault does not lengthen it. An overload needs prompt reports.
 void Receiver::adapt_ack_delay(const Profile& profile, bool is_split) {
-  const std::int64_t kStripesPerSplit = 32;
+  constexpr std::int64_t kStripesPerSplit = 32;
   const Picoseconds step = profile.ack_delay / 4;
   extra_ack_delay_ =
       trim_share_ >= kOverloadTrimShare
@@ -273,8 +273,7 @@ void Receiver::queue_announcement(NicContext& nic, const PathHealth& health, Pic
       return;
     }
     announced_planes_ = health.get_advertised_planes(nic);
-    if (profile.topology == nullptr ||
-        static_cast<float>(sender_count_ * profile.stripe_size) < profile.bandwidth_delay_product) {
+    if (profile.topology == nullptr || !has_many_senders(profile)) {
       return;
     }
     next_announcement_time_ = now + profile.probe_interval;
@@ -302,10 +301,11 @@ void Receiver::close_ack(NicContext& nic, const PathHealth& health, PendingAck& 
   record_congestion(*nic.profile, count_bits(ack.arrived | ack.trimmed), count_bits(ack.trimmed),
                     count_bits(ack.marked & ~ack.trimmed));
   if (nic.profile->balances_planes) {
-    // Only siblings show a difference between planes. The short stripes of paced senders meet
-    // queues that differ by chance, and so does everything in an overload.
-    const bool is_comparable = 2 * count_bits(ack.stripe_planes) > nic.profile->stripe_size &&
-                               trim_share_ < kOverloadTrimShare;
+    // The short stripes of many paced senders meet queues that differ by chance, and so does
+    // everything in an overload.
+    const bool is_comparable = trim_share_ < kOverloadTrimShare &&
+                               (2 * count_bits(ack.stripe_planes) > nic.profile->stripe_size ||
+                                !has_many_senders(*nic.profile));
     const MemberMask marked = is_comparable ? ack.marked : MemberMask{0};
     const MemberMask trimmed = is_comparable ? ack.trimmed : MemberMask{0};
     plane_balancer_.record_report(*nic.profile,
@@ -313,7 +313,6 @@ void Receiver::close_ack(NicContext& nic, const PathHealth& health, PendingAck& 
                                    .marked = get_member_planes(ack.stripe_planes, marked),
                                    .dropped = get_member_planes(ack.stripe_planes, trimmed)});
   }
-  last_placement_time_ = (ack.flags & HeaderFlags::kHasNewBytes) != 0 ? now : last_placement_time_;
   send_ack(nic, health, ack, count_bits(ack.stripe_planes), now);
   acks_.close(ack);
 }

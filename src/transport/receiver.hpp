@@ -56,10 +56,6 @@ class Receiver {
     }
   }
 
-  [[nodiscard]] bool is_busy(const Profile& profile, Picoseconds now) const {
-    return now - profile.loss_deadline <= last_placement_time_;
-  }
-
   void prefetch_state(PrefetchLevel level, std::uint32_t stripe_count) const;
   void prefetch_connection(PrefetchLevel level, NicId source) const;
   [[nodiscard]] bool is_placed(const PacketHeader& header, std::uint32_t member_index) const;
@@ -67,10 +63,9 @@ class Receiver {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(connections_, regions_, acks_, extra_ack_delay_, last_placement_time_, tracker_,
-            deliveries_, sender_count_, trim_share_, mark_share_, round_trim_share_,
-            next_ack_plane_, announced_planes_, announcement_slot_, next_announcement_time_,
-            plane_balancer_);
+    archive(connections_, regions_, acks_, extra_ack_delay_, tracker_, deliveries_, sender_count_,
+            trim_share_, mark_share_, round_trim_share_, next_ack_plane_, announced_planes_,
+            announcement_slot_, next_announcement_time_, plane_balancer_);
     recent_region_.reset();
   }
 
@@ -114,6 +109,11 @@ class Receiver {
   void queue_delivery(Connection& connection, const Delivery& delivery);
   std::uint32_t pop_delivery(Connection& connection);
   void deliver_writes(NicContext& nic, NicId source, Connection& connection);
+  // Whether a sender's share is less than a stripe in a round trip.
+  [[nodiscard]] bool has_many_senders(const Profile& profile) const {
+    return static_cast<float>(sender_count_ * profile.stripe_size) >=
+           profile.bandwidth_delay_product;
+  }
   void update_sender_count(Connection& connection);
   void adapt_ack_delay(const Profile& profile, bool is_split);
   void record_congestion(const Profile& profile, std::uint32_t packet_count,
@@ -127,8 +127,7 @@ class Receiver {
   std::optional<Region> recent_region_;  // A copy of the region of `recent_key_`.
   MemoryKey recent_key_ = 0;
   AckCoalescer acks_;
-  Picoseconds extra_ack_delay_{0};             // Follows the skew between the planes.
-  Picoseconds last_placement_time_ = -kNever;  // Of the latest ACK for new bytes.
+  Picoseconds extra_ack_delay_{0};  // Follows the skew between the planes.
   std::uint32_t sender_count_ = 0;
   std::uint32_t next_ack_plane_ = 0;
   float trim_share_ = 0;  // Moving averages over the packets of all senders.

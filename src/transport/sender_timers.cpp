@@ -6,7 +6,10 @@ namespace spray::transport {
 namespace {
 
 // A peer that answers, while no data reaches it, fails a connection after this many timeouts.
-constexpr std::int64_t kProgressTimeoutFactor = 2;
+// Without trimming, other senders can lock it out of a full queue until they finish.
+std::int64_t get_progress_timeout_factor(const Profile& profile) {
+  return profile.has_trimming || profile.topology == nullptr ? 2 : 16;
+}
 
 // Loss deadlines without progress after which a connection backs off.
 constexpr std::int64_t kStallDeadlineCount = 4;
@@ -36,11 +39,6 @@ void Sender::handle_probe_reply(NicContext& nic, PathHealth& health, const Packe
   if (index != nullptr) {
     SendConnection& connection = connections_[*index];
     connection.last_answer_time = now;
-    // Without trimming, other senders can lock a connection out of a full queue until they finish.
-    if ((header.flags & HeaderFlags::kIsBusy) != 0 && nic.profile->topology != nullptr) {
-      connection.last_progress_time =
-          std::max(connection.last_progress_time, now - nic.profile->config.timeout);
-    }
     if (std::exchange(connection.is_silent, false)) {
       connection.paths.has_verified_route = true;
       connection.paths.verified_plane = static_cast<std::uint8_t>(plane);
@@ -150,7 +148,7 @@ void Sender::declare_loss(NicContext& nic, PathHealth& health, std::uint32_t str
   SendConnection& connection = connections_[index];
   const Picoseconds stall_time = now - connection.last_progress_time;
   const bool is_stalled = stall_time > kStallDeadlineCount * profile.loss_deadline;
-  if (stall_time / kProgressTimeoutFactor >= profile.config.timeout) {
+  if (stall_time / get_progress_timeout_factor(profile) >= profile.config.timeout) {
     fail_connection(nic, index, WriteStatus::kTimeout);
     return;
   }

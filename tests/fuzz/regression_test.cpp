@@ -97,7 +97,8 @@ TEST(RegressionTest, ConnectionLockedOutOfFullQueueDoesNotTimeOut) {
       fabric = { hosts = 8, nics_per_host = 4, planes = 1, cabling = "rail-optimized", nics_per_leaf = 3, port_buffer = 72512, trimming = false }
       transport = { congestion_control = "nscc", mtu = 9000, timeout = "2830336ns" }
       fault = [{ target = "plane", kind = "degrade", rate = "11111111111bps", at = "264211458ps" }]
-      traffic = [{ pattern = "incast", size = "378kB", writes = 2, senders = 26, receiver = 7, jitter = ")" + jitter + "\" }]");
+      traffic = [{ pattern = "incast", size = "378kB", writes = 2, senders = 26, receiver = 7, jitter = ")" +
+                        jitter + "\" }]");
   }
 }
 

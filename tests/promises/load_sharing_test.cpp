@@ -22,7 +22,8 @@ std::pair<Picoseconds, Picoseconds> measure_completions(std::string_view text,
                                                         const std::vector<std::string>& overrides) {
   const fuzz::RunRecord record = fuzz::record_run(parse_scenario(text, overrides));
   EXPECT_TRUE(std::ranges::all_of(record.writes, &fuzz::WriteRow::is_ok));
-  const auto [first, last] = std::ranges::minmax(record.writes, {}, &fuzz::WriteRow::completion_time);
+  const auto [first, last] =
+      std::ranges::minmax(record.writes, {}, &fuzz::WriteRow::completion_time);
   return {first.completion_time, last.completion_time};
 }
 

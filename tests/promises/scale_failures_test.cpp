@@ -39,7 +39,8 @@ TEST(ConnectionStateTest, StaysBelow384BytesInAnAllToAll) {
   const metrics::Totals totals = fuzz::record_run(parse_scenario(R"(
     fabric = { hosts = 512, nics_per_host = 1 }
     traffic = [{ pattern = "all-to-all", size = "64KiB", jitter = "20us" }]
-  )")).totals;
+  )"))
+                                     .totals;
   EXPECT_EQ(totals.counters.opened_connections, 512 * 511);
   EXPECT_LE(totals.transport_memory_size, 384 * totals.counters.opened_connections);
 }

@@ -92,13 +92,12 @@ TEST(LossRecoveryTest, AckDelayFollowsTheSkewBetweenPlanes) {
 // A packet with no sibling otherwise waits for the loss deadline.
 TEST(LossRecoveryTest, RepeatsALastPacketEarlyBesideAKnownFault) {
   TestNetwork network;
-  std::uint32_t drop_count = 1;
-  network.set_filter([&](TestPacket& packet) {
-    return !packet.is_data() || drop_count == 0 || drop_count-- == 0;
-  });
+  bool has_dropped = false;
+  network.set_filter(
+      [&](TestPacket& packet) { return !packet.is_data() || std::exchange(has_dropped, true); });
   network.post_write(kSender, TestNetwork::make_request(kReceiver, 0, 32'768));
   ASSERT_TRUE(network.run_until_idle());
-  drop_count = 1;
+  has_dropped = false;
   network.post_write(kSender, TestNetwork::make_request(kReceiver, 0, 1));
   network.run_for(network.get_profile().loss_deadline);
 
