@@ -79,7 +79,8 @@ Moves of leaves gain less than the planner predicts. It predicted 60 to 76% of t
 times on 512 machines, and the epochs after those moves all took 57 to 61 ms a round: another machine is slow by
 then. In a replay of the traces of 256 machines, dropping the 5 worst cut the slowest owner's mean time from about
 48 to 41 ms, and dropping half cut it to 27. That is why 1,000 machines should beat 512. They took 93 s against
-112, but the builds and the clusters differed too, so the two runs do not isolate it.
+112, but the builds and the clusters differed too, so the two runs do not isolate it. Three more runs on 1,000
+machines, one of them without checkpoints, were made, but their logs were lost with the cluster.
 
 ### Packing
 
