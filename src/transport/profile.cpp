@@ -45,7 +45,7 @@ Profile::Profile(const TransportConfig& transport_config, const Topology& fabric
 
   // Members leave their ports up to a packet time apart, and the last one may be short.
   ack_delay = std::max(std::min(round_trip, drain_time) / 5, 4 * packet_time);
-  max_extra_ack_delay = drain_time * TUNE(XA, 8) / 8;
+  max_extra_ack_delay = drain_time;
   reorder_margin = 2 * ack_delay;
   // Only a source route makes the members of a stripe meet the same traffic.
   initial_skew = is_source_routed ? Picoseconds{0} : drain_time;
