@@ -91,17 +91,20 @@ class Buffer {
   }
 
  private:
+  // NOLINTNEXTLINE(bugprone-sizeof-expression): an element can be a pointer.
+  static constexpr std::size_t kElementSize = sizeof(Element);
+
   struct alignas(kCacheLineSize) Line {
     std::array<std::byte, kCacheLineSize> bytes;
   };
 
   [[gnu::noinline]] void grow_storage(std::size_t count) {
-    const std::size_t line_count = (count + count / 8 + 4) * sizeof(Element) / sizeof(Line) + 1;
+    const std::size_t line_count = (count + count / 8 + 4) * kElementSize / sizeof(Line) + 1;
     const std::size_t old_size = size();
     storage_.reserve(line_count);
     storage_.resize(line_count);
     end_ = begin() + old_size;
-    limit_ = begin() + line_count * sizeof(Line) / sizeof(Element);
+    limit_ = begin() + line_count * sizeof(Line) / kElementSize;
   }
 
   Element* end_ = nullptr;
