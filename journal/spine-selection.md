@@ -55,6 +55,9 @@ hence its minimum of eight stripes a spine. Unequal sizes get no square.
   the step took 1.109 of the ideal time. With this and the reopening of redundant windows, measured only together,
   it took 1.033. The idling was first limited to an eighth of the slots; a 64-NIC all-to-all has more peers than that behind one
   leaf, and lifting the limit took 229 such fabrics from 57 misses of P3 to 49.
+- **With more than eight planes, the start time must be that of the stripe's own ports.** It was the latest of all ready ports,
+  so a second stripe in the same slot sometimes took the next slot's spine. On 16 planes with a dead spine, 30 seeds: 834 trims a run
+  and five misses of P3, against 3 trims and none. The misses were first blamed on the plane balancer, then on the window.
 - **Turns count slots, not packets.** Counting packets gave seven-member stripes a double turn every eighth
   round, at all senders at once.
 - **Sending a write's short remainder at once**, instead of a round later, did not help: `step.toml` 1,636 and

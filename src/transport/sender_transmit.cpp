@@ -255,13 +255,19 @@ Route Sender::select_route(NicContext& nic, const PathHealth& health,
                            std::uint32_t connection_index, const SentStripe* repair,
                            PortPacer::ReadyPorts ready, Picoseconds now) {
   const Profile& profile = *nic.profile;
-  const SendConnection& connection = connections_[connection_index];
+  SendConnection& connection = connections_[connection_index];
   if (repair != nullptr && !repair->has_congestion) {
     // A plane that has just lost a packet is the last choice for a retransmission.
     ready.planes = select_nonempty(ready.planes & ~connection.paths.loss_runs.get_suspect_planes(),
                                    ready.planes);
   }
 
+  if (profile.retires_links && count_bits(ready.planes) > kMaxStripeSize) [[unlikely]] {
+    // The spine follows the start time, which must be that of the stripe's own ports.
+    ready = nic.ports.find_ready_ports(
+        PortPacer::take_in_rotation(ready.planes, kMaxStripeSize, connection.next_plane), now,
+        profile.loss_deadline);
+  }
   const RouteRequest request = {
       .connection_index = connection_index,
       .ready = ready,
