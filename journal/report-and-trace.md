@@ -33,3 +33,6 @@ Perfetto's protobuf format is smaller, but needs its SDK. The JSON Trace Event F
 and other viewers read it. Asynchronous slices would leave the layout of overlapping packets to the
 viewer, so the trace assigns each packet a free lane in its plane and uses complete slices. Both ends
 of a slice are rounded to nanoseconds, so that a hop never sticks out of its packet.
+
+The tests check the JSON and that slices nest. No trace has been loaded into Perfetto's own trace
+processor, which neither Debian nor conda-forge packages.
