@@ -66,7 +66,8 @@ stripe's ACK, and takes off 1/32 of that otherwise. A lost member never comes, s
 | A queue (chosen) | 0.150 | 389 | 1,616 |
 | Two queues | 0.150 | 375 | 1,617 |
 
-The sender must then learn the skew from the hold times of complete stripes; without that, 580 repeats are spurious.
+The sender must then learn the skew from the hold times of complete stripes; without that, 580 repeats are spurious. A paused
+receiver once made that hold time 7 ms and the deadline longer than the timeout (campaign seed 50090679), so it counts up to the longest ACK delay.
 
 ## The last packets
 

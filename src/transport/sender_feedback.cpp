@@ -101,10 +101,13 @@ void Sender::handle_stripe_ack(NicContext& nic, PathHealth& health, const Packet
       loss_detector_.record_round_trip(
           profile, stripe, std::min(round_trip, convert_to_float(profile.config.timeout / 16)), 0);
     } else {
-      // The member that completes a stripe is acknowledged at once.
+      // The member that completes a stripe is acknowledged at once, unless the receiver is paused.
       const bool is_complete = (stripe.outstanding & ~(arrived | trimmed)) == 0;
-      loss_detector_.record_round_trip(profile, stripe, round_trip,
-                                       is_complete ? convert_to_float(now - arrival_time) : 0);
+      loss_detector_.record_round_trip(
+          profile, stripe, round_trip,
+          is_complete ? convert_to_float(std::min(now - arrival_time,
+                                                  profile.ack_delay + profile.max_extra_ack_delay))
+                      : 0);
     }
   }
   handle_congestion(nic, stripe.connection_index, feedback, now);

@@ -89,6 +89,26 @@ TEST(LossRecoveryTest, AckDelayFollowsTheSkewBetweenPlanes) {
   EXPECT_LE(network.get_endpoint(kReceiver).get_counters().control_packets - earlier_count, 160);
 }
 
+TEST(LossRecoveryTest, AckHeldByAPausedReceiverDoesNotStretchTheDeadline) {
+  TestNetwork network({.path_label = PathLabel::kEntropy});
+  constexpr std::uint32_t kPauseTimeNs = 5'000'000;
+  network.set_filter([](TestPacket& packet) {
+    if (packet.stripe.header.kind == PacketKind::kAck) {
+      packet.stripe.header.ack.hold_time_ns = kPauseTimeNs;
+    }
+    return true;
+  });
+  network.post_write(kSender, TestNetwork::make_request(kReceiver, 0, 32'768));
+  ASSERT_TRUE(network.run_until_idle());
+  bool has_dropped = false;
+  network.set_filter(
+      [&](TestPacket& packet) { return !packet.is_data() || std::exchange(has_dropped, true); });
+  network.post_write(kSender, TestNetwork::make_request(kReceiver, 0, 1));
+  network.run_for(2 * network.get_profile().loss_deadline);
+
+  EXPECT_THAT(network.get_statuses(kSender), ElementsAre(WriteStatus::kOk, WriteStatus::kOk));
+}
+
 // A packet with no sibling otherwise waits for the loss deadline.
 TEST(LossRecoveryTest, RepeatsALastPacketEarlyBesideAKnownFault) {
   TestNetwork network;
