@@ -49,10 +49,11 @@ in this entry are single runs unless they say otherwise. docs/performance.md has
 The profile is now flat: no line has over 2.5% of the time. The fabric has 46% of it, and the transport,
 the placement check and the measurements the rest.
 
-## The result, and the miss
+## The first miss
 
 The target for the main job was 240 s and 40 GiB. Two runs at bc6037a took 337 and 350 s in 42.5 GiB;
 one at f2771ef, with a later transport and on a busier host, 376 s in 41.6 GiB.
+[engine-speed-second-pass.md](engine-speed-second-pass.md) continues from there.
 
 - The slices above looked like 240 to 280 s, probably because they end before most of the faults. The whole run sends 0.30
   control packets for each data packet against 0.18 in the slice, and each has a header of its own.
