@@ -77,7 +77,7 @@ up half its rate for all 511 others. A 16,384-NIC copy did not show this (1.015)
 
 Together, on a half-length copy with 32,768 NICs on 512 leaves: 1.030 to 1.024, timeouts from 8,710 to 483, and the recovery
 from the dead leaf from 964 us to 0. They were not measured apart there; the announcement alone saves at least 40% of the lost packets of
-`load_sharing_test.cpp`.
+`load_sharing_test.cpp`. With the longer ACK delay as well, the main job went from 1.033 to 1.016.
 
 | Tried | Result |
 | --- | --- |

@@ -84,5 +84,9 @@ The sender's version is in commit c41514d. Slower updates for 255 senders, whose
 
 ## Still weak
 
+On 480 seeds that were not used for tuning, an independent judge counts 103 misses before all these changes and 85 after. The
+product's own count fell from 131 to 84, but 28 of that is the corrected measure.
+
+
 A NIC with one of two ports dead on a 2:1 leaf needs twice its share of the other plane, and the floor of its neighbours leaves
 it less: up to 1.48 of ideal.
