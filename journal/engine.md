@@ -31,3 +31,7 @@ faulty scenario gave the same digest, and the tests have required that of every 
   data had released a stripe and revealed an overdue one. `Endpoint::poll_stripe` now repeats until none is due.
 - **Reordering the fields of a packet** for a faster lane index broke the cluster's decoder, which
   initialized them by position.
+- **Three random scenarios in 5,000** (seeds 529, 1779 and 2260) give the oracle's digest but 1 to 8 fewer lost
+  packets. Each sends packets in the run's last window that a fault destroys. The spine ports run at a window's
+  start, so the engine would count them one window later, and with one more window the counts are equal. The
+  test assumes that every switch stage runs ahead of the NICs, and its 150 seeds do not meet the case. Not fixed.
