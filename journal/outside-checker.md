@@ -54,6 +54,9 @@ its finished connections to the rest. On seeds 1 to 240 the two agreed 238 times
 oversubscribed leaves, only the second judge saw a miss. Testing "a window's worth is unsent" at a window's end
 instead of its start was proposed and refused: it would exempt a second window.
 
+The second judge also separates a better transport from a corrected metric. On 480 unseen seeds summary.json's
+misses fell from 131 (commit 27fc1b0) to 84, but the second judge's only from 103 to 85.
+
 ## Wrong guesses
 
 - The first host faults, 5 a second for each host, caused no error in 72 streams: the simulated clock
