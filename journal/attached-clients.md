@@ -54,7 +54,7 @@ below that thread spent about 4.3 ns on a byte, and 1.9 ns after the first: a ce
 600 MB/s, which is where one worker now runs. A small write is bound by about 15 thread wake-ups.
 
 Wall seconds of `bench/serve/measure`, medians of three alternating runs. The third and fourth
-columns are from a second session, which repeated the second column's commit.
+columns are from a second set of runs, which repeated the second column's commit.
 
 | Client, workers | First version | Changes 1-3 | The same again | Change 4 |
 | --- | --- | --- | --- | --- |
@@ -69,7 +69,7 @@ columns are from a second session, which repeated the second column's commit.
 2. The worst gap was not bytes but the clock: the time went to every client each 5 ms. Clients now
    ask for it. Alone, on a loaded machine, this took the 256-process all-reduce from 35 s to 8 s.
 3. A report's body was copied into an envelope and out again. Not timed alone.
-4. A single worker sent each round to its network thread and back. The second session's commits also
+4. A single worker sent each round to its network thread and back. The second set's commits also
    differ by unrelated changes to the engine and the transport.
 
 Not done: uploads and simulation take turns, because the clock stands still during an upload, and the
