@@ -84,6 +84,8 @@ from the dead leaf from 964 us to 0. They were not measured apart there; the ann
 | Deferring repeats on every connection | An incast into 32 KiB buffers: 1.055 against 1.039 |
 | Announcing a falling sender count at the end of an incast | 1 to 6 us of 361 or 5,485. Removed |
 | A fair share that counts only the receiver's live ports | 57 misses of P3 against 58 in 229 fabrics. Removed |
+| Adding the extra ACK delay to the largest window | No effect on the 16-plane dip that it was meant for, and `moe.toml` reached 1.106 (with the next row). Removed |
+| No increase above 50% trims | A connection locked out of a one-packet queue still timed out. Removed |
 | Charging a repeat to the connection's next turn | Not built: the response comes a round late, and would idle the leaf for 7 us each time |
 | Slowing all connections to the pace of the slowest receiver | Not built: it ends without an incast, but costs every other receiver an eighth |
 

@@ -56,6 +56,10 @@ seven packets the target was below the delay of an unloaded port, and a permutat
 | ... with one packet time taken off each sample | 1.089 |
 | ... with unmarked samples capped at a quarter of the target | 1.086, but more misses of P3 (10 against 4 in 40 fabrics) |
 
+A delay average that rises more slowly than it falls should ignore a few hot destinations. Over 20 steps of `moe.toml` it did not
+help: a mean of 1.047 with equal gains, 1.048 at 0.4 of the gain and 1.058 at 0.15. On seeds 11 to 15 the pacer is slightly worse than
+the window was, 1.054 against 1.047.
+
 ## Unequal planes
 
 A NIC splits its load equally over the planes. That overloads a plane with a slow link, with a dead spine under entropy labels,
