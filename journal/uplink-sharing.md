@@ -58,7 +58,7 @@ seven packets the target was below the delay of an unloaded port, and a permutat
 
 A delay average that rises more slowly than it falls should ignore a few hot destinations. Over 20 steps of `moe.toml` it did not
 help: a mean of 1.047 with equal gains, 1.048 at 0.4 of the gain and 1.058 at 0.15. On seeds 11 to 15 the pacer is slightly worse than
-the window was, 1.054 against 1.047.
+the window was: 1.051 (1.054 without the plane balancer) against 1.047.
 
 ## Unequal planes
 
