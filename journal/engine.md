@@ -31,7 +31,13 @@ faulty scenario gave the same digest, and the tests have required that of every 
   data had released a stripe and revealed an overdue one. `Endpoint::poll_stripe` now repeats until none is due.
 - **Reordering the fields of a packet** for a faster lane index broke the cluster's decoder, which
   initialized them by position.
-- **Three random scenarios in 5,000** (seeds 529, 1779 and 2260) give the oracle's digest but 1 to 8 fewer lost
-  packets. Each sends packets in the run's last window that a fault destroys. The spine ports run at a window's
-  start, so the engine would count them one window later, and with one more window the counts are equal. The
-  test assumes that every switch stage runs ahead of the NICs, and its 150 seeds do not meet the case. Not fixed.
+- **Three random scenarios in 5,000** (seeds 529, 1779 and 2260) gave the oracle's digest but 1 to 8 fewer lost
+  packets. Nothing defined which events the counters cover when a run ends with packets in flight: the test
+  assumed that every switch stage runs ahead of the NICs, but the spines and downlinks stop 2d and d before them,
+  and it compared no counter at all unless the fabric was empty. Draining the fabric after the last step would
+  need a new kind of round, and running the next window's first stages early would commit ports that an attached
+  client can still reach. So docs/fabric-model.md now defines the end for each tier, the oracle applies that
+  definition to a log of its own events, and the test compares every counter of every scenario.
+- **The stricter test exposed a fault of the engine**, in a scenario written for it: a port that was busy beyond the
+  next horizon was skipped although packets arrived, so its drops and peak queue were counted late, or never in the
+  last step. `SwitchPorts::run_until` now wakes for such an arrival.

@@ -32,6 +32,13 @@ void SwitchPorts::run_until(Picoseconds horizon, TimeRange range, Buffer<Packet>
   dispatch_run({lanes, horizon, outputs, &links, &workspace}, packet_count);
   if (held_.get_packets().empty()) {
     next_event_time_ = kNever;
+  } else if (next_event_time_ - horizon >= horizon - range.begin) {
+    // The next run would be skipped, but an arrival at a busy port can change the counters.
+    for (const Packet& packet : held_.get_packets()) {
+      if (const Picoseconds time = get_key_time(packet.key, horizon); time >= horizon) {
+        next_event_time_ = std::min(next_event_time_, time);
+      }
+    }
   }
   if (hop_ == Hop::kSpineToLeaf) {
     const std::uint32_t* const targets = links.stripes.get_targets();

@@ -46,13 +46,10 @@ void expect_oracle_results(const Scenario& scenario) {
   const RunSummary expected = run_oracle(scenario);
   const RunSummary actual = run_staged(scenario);
   EXPECT_EQ(actual.totals.digest, expected.totals.digest);
-  EXPECT_EQ(actual.packets.delivered, expected.packets.delivered);
-  // The switch stages run ahead of the NICs, so they count more if the last step ends early.
-  if (expected.is_fabric_empty()) {
-    EXPECT_EQ(actual.packets, expected.packets);
-    for (const auto& [group, ports] : expected.totals.ports) {
-      EXPECT_EQ(std::memcmp(&ports, &actual.totals.ports.get_value(group), sizeof(ports)), 0);
-    }
+  EXPECT_EQ(actual.packets, expected.packets);
+  EXPECT_EQ(actual.sum_ports(), expected.sum_ports());
+  for (const auto& [group, ports] : expected.totals.ports) {
+    EXPECT_EQ(actual.totals.ports.get_value(group), ports);
   }
 }
 
@@ -75,6 +72,30 @@ Scenario make_congested_scenario(const std::vector<std::string>& overrides = {})
 
 TEST(DeterminismTest, MatchesOracleOnRandomScenarios) {
   check_random_scenarios(0, 150, expect_oracle_results);
+}
+
+TEST(DeterminismTest, MatchesOracleWhereFaultsDestroyPacketsInTheLastWindow) {
+  for (const std::uint64_t seed : {529, 1779, 2260}) {
+    SCOPED_TRACE(seed);
+    expect_oracle_results(fuzz::generate_scenario(seed));
+  }
+}
+
+// The run ends while the degraded link sends its first packet, and some of the delays make other
+// packets reach its port in the last window.
+TEST(DeterminismTest, CountsArrivalsAtAPortThatIsBusyBeyondTheEndOfTheRun) {
+  for (int delay_us = 1; delay_us <= 100; ++delay_us) {
+    expect_oracle_results(parse_scenario(
+        R"(
+        fabric = { hosts = 8, nics_per_host = 1, nics_per_leaf = 4, spines = 2, planes = 2 }
+        job = { step_period = "1us" }
+        traffic = [{ pattern = "incast", size = "32KiB", senders = 7 }]
+        fault = [
+          { target = "nic-link", kind = "degrade", rate = "1Mbps", nic = 0, plane = 0 },
+          { target = "spine", kind = "delay", plane = 0, count = 2 },
+        ])",
+        {"fault.1.extra_delay=" + std::to_string(delay_us) + "us"}));
+  }
 }
 
 TEST(DeterminismTest, MatchesOracleUnderCongestion) {

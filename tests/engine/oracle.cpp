@@ -87,6 +87,14 @@ bool is_later(const Event& left, const Event& right) {
   return left.time != right.time ? left.time > right.time : get_rank(left) > get_rank(right);
 }
 
+// What one event at a switch port adds to the counters.
+struct CounterUpdate {
+  Picoseconds time;
+  Link link;
+  fabric::PacketCounts packets{};
+  metrics::PortTotals ports{};
+};
+
 struct OracleLeaf {
   OracleLeaf(const Model& model, std::uint32_t leaf)
       : recorder(model.scenario, model.topology, model.environment.plan, leaf),
@@ -132,6 +140,7 @@ class Oracle {
       controller.handle_status(exchange_messages());
     }
     summary_.is_stuck = command.kind == RoundKind::kStuck;
+    finish_counters();
     return summary_;
   }
 
@@ -143,6 +152,7 @@ class Oracle {
     } else if (command.kind == RoundKind::kCancelBlocked) {
       leaf.nics.cancel_blocked_writes();
     } else if (command.kind == RoundKind::kEndStep) {
+      end_time_ = command.time - command.time % get_window_duration(*config_);
       leaf.nics.finish_step();
       summary_.add_chunk(leaf.recorder.end_step(command.time));
     }
@@ -177,18 +187,61 @@ class Oracle {
     schedule_all_timers();
     const Picoseconds end_time = start_time + get_window_duration(*config_);
     while (!events_.empty() && events_.top().time < end_time) {
-      const Event event = events_.top();
-      events_.pop();
-      now_ = event.time;
-      if (event.kind == EventKind::kPortArrival) {
-        enqueue_packet(event.link, event.packet);
-      } else if (event.kind == EventKind::kDequeue) {
-        dequeue_packet(event.link);
+      const Event event = pop_event();
+      if (event.kind <= EventKind::kDequeue) {
+        handle_port_event(event);
       } else if (!is_stale(event)) {
         handle_nic_event(event);
       }
     }
     now_ = end_time;
+  }
+
+  // The counters of a switch port cover its events before this time: docs/fabric-model.md.
+  [[nodiscard]] Picoseconds get_counter_horizon(Hop hop) const {
+    const Picoseconds delay = config_->link_delay;
+    return hop == Hop::kLeafToSpine   ? end_time_ + delay + config_->switch_latency
+           : hop == Hop::kSpineToLeaf ? end_time_ - 2 * delay
+                                      : end_time_ - delay;
+  }
+
+  void finish_counters() {
+    while (!events_.empty() && events_.top().time < get_counter_horizon(Hop::kLeafToSpine)) {
+      const Event event = pop_event();
+      if (event.link.hop == Hop::kLeafToSpine) {
+        handle_port_event(event);
+      }
+    }
+    for (const auto& [time, link, packets, ports] : counter_updates_) {
+      if (link.hop == Hop::kNicToLeaf || time < get_counter_horizon(link.hop)) {
+        summary_.packets.merge(packets);
+        if (ports != metrics::PortTotals{}) {
+          summary_.totals
+              .ports[{link.leaf, static_cast<std::uint16_t>(link.plane),
+                      static_cast<std::uint16_t>(static_cast<int>(link.hop) - 1)}]
+              .merge(ports);
+        }
+      }
+    }
+  }
+
+  CounterUpdate& add_counter_update(const Link& link) {
+    return counter_updates_.emplace_back(CounterUpdate{now_, link});
+  }
+
+  Event pop_event() {
+    Event event = events_.top();
+    events_.pop();
+    now_ = event.time;
+    return event;
+  }
+
+  void handle_port_event(const Event& event) {
+    if (event.kind == EventKind::kPortArrival) {
+      enqueue_packet(event.link, event.packet);
+    } else {
+      dequeue_packet(event.link);
+    }
   }
 
   nic::SimulatedNic& get_nic(NicId id) {
@@ -307,13 +360,13 @@ class Oracle {
     const fabric::FaultList faults = faults_->find_link_faults(link);
     if (faults_->find_switch_outage(faults, link, packet.enqueue_time, start_time) !=
         fabric::kNoFault) {
-      ++summary_.packets.lost;
+      ++add_counter_update(link).packets.lost;
       return Picoseconds{0};
     }
     const fabric::Transmission transmission =
         faults_->compute_transmission(faults, link, start_time, packet.wire_size);
     if (transmission.loss_fault != fabric::kNoFault) {
-      ++summary_.packets.lost;
+      ++add_counter_update(link).packets.lost;
       return transmission.duration;
     }
     if (transmission.flipped_bit != fabric::kNoFlippedBit) {
@@ -323,7 +376,7 @@ class Oracle {
         start_time + transmission.duration + config_->link_delay + transmission.extra_delay;
     schedule_arrival(link, packet, time);
     if (transmission.duplicate_delay != kNever) {
-      ++summary_.packets.duplicated;
+      ++add_counter_update(link).packets.duplicated;
       schedule_arrival(link, packet, time + transmission.duplicate_delay);
     }
     return transmission.duration;
@@ -352,9 +405,8 @@ class Oracle {
 
   void enqueue_packet(const Link& link, WholePacket packet) {
     Port& port = get_port(link);
-    metrics::PortTotals& totals =
-        summary_.totals.ports[{link.leaf, static_cast<std::uint16_t>(link.plane),
-                               static_cast<std::uint16_t>(static_cast<int>(link.hop) - 1)}];
+    CounterUpdate& update = add_counter_update(link);
+    metrics::PortTotals& totals = update.ports;
     packet.enqueue_time = now_;
     std::uint64_t* drop_count = nullptr;
     if (!transport::is_data_class(packet.stripe.header)) {
@@ -374,9 +426,9 @@ class Oracle {
     }
     if (drop_count != nullptr) {
       ++*drop_count;
-      ++summary_.packets.dropped;
+      ++update.packets.dropped;
     }
-    totals.peak_queue_size = std::max(totals.peak_queue_size, port.data.size);
+    totals.peak_queue_size = port.data.size;
     if (!std::exchange(port.is_busy, true)) {
       events_.push({now_, EventKind::kDequeue, link});
     }
@@ -429,6 +481,8 @@ class Oracle {
   std::map<std::tuple<Hop, std::uint32_t, std::uint32_t, std::uint32_t>, Port> ports_;
   std::priority_queue<Event, std::vector<Event>, decltype(&is_later)> events_;
   Picoseconds now_{0};
+  Picoseconds end_time_{0};  // Of the last step's last window.
+  std::vector<CounterUpdate> counter_updates_;
   RunSummary summary_;
 };
 
