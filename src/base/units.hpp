@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <bit>
 #include <chrono>
 #include <cstdint>
@@ -17,6 +18,14 @@ using NicId = std::uint32_t;
 // Bit p is set if plane p is in the set.
 using PlaneMask = std::uint32_t;
 inline constexpr std::uint32_t kMaxPlaneCount = 32;
+
+// std::max for operands whose order the processor cannot predict. GCC compiles std::max to a branch
+// wherever that lets it skip a store or an addition.
+[[gnu::always_inline]] inline Picoseconds select_max_time(Picoseconds first, Picoseconds second) {
+  std::int64_t count = std::max(first.count(), second.count());
+  asm("" : "+r"(count));
+  return Picoseconds{count};
+}
 
 // Calls `visit` with each of `planes`, in ascending order. Unrolled for the usual 8 planes.
 template <typename Visitor>

@@ -30,6 +30,9 @@ constexpr MemberMask make_member_mask(std::uint32_t count) {
 
 // The planes of `members` in a stripe that spans `stripe_planes`.
 constexpr PlaneMask get_member_planes(PlaneMask stripe_planes, std::uint32_t members) {
+  if ((stripe_planes & (stripe_planes + 1)) == 0) {
+    return members & stripe_planes;
+  }
   if (members == make_member_mask(count_bits(stripe_planes))) {
     return stripe_planes;
   }

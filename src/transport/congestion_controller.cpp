@@ -46,7 +46,8 @@ void CongestionController::handle_feedback(NicContext& nic, WindowHandle& window
     return;
   }
   const std::uint32_t dropped_count = feedback.count_fabric_drops();
-  const float mark_sample = feedback.is_marked || dropped_count != 0 ? 1 : kMinShare;
+  const float mark_sample = std::array{
+      kMinShare, 1.0F}[dropped_count + std::uint32_t{feedback.is_marked} != 0];  // No branch.
   mark_share_ +=
       std::min(static_cast<float>(feedback.arrived_count + dropped_count) / profile.max_window,
                1.0F) *

@@ -14,27 +14,27 @@ void PlaneBalancer::update_skip_shares(const Profile& profile) {
   std::uint32_t marked_count = 0;
   std::uint32_t dropped_count = 0;
   for (std::uint32_t index = 0; index < profile.plane_count; ++index) {
-    marked_count += planes_[index].marked_count;
-    dropped_count += planes_[index].dropped_count;
+    marked_count += marked_counts_[index];
+    dropped_count += dropped_counts_[index];
   }
   throttled_planes_ = 0;
   for (std::uint32_t index = 0; index < profile.plane_count; ++index) {
-    Plane& plane = planes_[index];
     // The plane's share of `total_count`, less that of the other planes.
     const auto compute_excess = [&](std::uint32_t count, std::uint32_t total_count) {
-      const std::uint32_t other_packet_count = packet_count_ - plane.packet_count;
-      return plane.packet_count == 0 || other_packet_count == 0
+      const std::uint32_t other_packet_count = packet_count_ - packet_counts_[index];
+      return packet_counts_[index] == 0 || other_packet_count == 0
                  ? 0.0F
-                 : static_cast<float>(count) / plane.packet_count -
+                 : static_cast<float>(count) / packet_counts_[index] -
                        static_cast<float>(total_count - count) /
                            static_cast<float>(other_packet_count);
     };
-    float share = static_cast<float>(plane.skip_share) / kShareScale;
-    share += kMarkGain * (compute_excess(plane.marked_count, marked_count) - mark_tolerance) +
-             kDropGain * (1 - share) * compute_excess(plane.dropped_count, dropped_count);
+    float share = static_cast<float>(skip_shares_[index]) / kShareScale;
+    share += kMarkGain * (compute_excess(marked_counts_[index], marked_count) - mark_tolerance) +
+             kDropGain * (1 - share) * compute_excess(dropped_counts_[index], dropped_count);
     share = std::clamp(share, -kMargin, kMaxSkipShare);
-    plane = {.skip_share = static_cast<std::int16_t>(share * kShareScale)};
-    throttled_planes_ |= plane.skip_share > 0 ? PlaneMask{1} << index : 0;
+    skip_shares_[index] = static_cast<std::int16_t>(share * kShareScale);
+    packet_counts_[index] = marked_counts_[index] = dropped_counts_[index] = 0;
+    throttled_planes_ |= skip_shares_[index] > 0 ? PlaneMask{1} << index : 0;
   }
   packet_count_ = 0;
 }
@@ -45,7 +45,7 @@ PlaneMask PlaneBalancer::draw_skipped_planes(PlaneMask planes) {
   const auto threshold = static_cast<std::int32_t>(phase_ >> 18);
   PlaneMask skipped_planes = 0;
   for (PlaneMask rest = planes & throttled_planes_; rest != 0; rest &= rest - 1) {
-    skipped_planes |= planes_[find_lowest_bit(rest)].skip_share > threshold ? rest & -rest : 0;
+    skipped_planes |= skip_shares_[find_lowest_bit(rest)] > threshold ? rest & -rest : 0;
   }
   return skipped_planes == planes ? 0 : skipped_planes;
 }

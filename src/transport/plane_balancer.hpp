@@ -19,9 +19,11 @@ class PlaneBalancer {
   };
 
   void record_report(const Profile& profile, Report report) {
-    for_each_plane(report.arrived | report.dropped, [](Plane& plane) { ++plane.packet_count; });
-    for_each_plane(report.marked | report.dropped, [](Plane& plane) { ++plane.marked_count; });
-    for_each_plane(report.dropped, [](Plane& plane) { ++plane.dropped_count; });
+    increment_counts(packet_counts_, report.arrived | report.dropped);
+    increment_counts(marked_counts_, report.marked | report.dropped);
+    if (report.dropped != 0) {
+      increment_counts(dropped_counts_, report.dropped);
+    }
     packet_count_ += count_bits(report.arrived | report.dropped);
     if (packet_count_ >= profile.balance_packet_count) {
       update_skip_shares(profile);
@@ -34,17 +36,21 @@ class PlaneBalancer {
   }
 
  private:
-  struct Plane {
-    std::uint16_t packet_count = 0;  // Since the last update.
-    std::uint16_t marked_count = 0;
-    std::uint16_t dropped_count = 0;
-    std::int16_t skip_share = 0;  // In 1/kShareScale. Below 0 it is a margin against chance.
-  };
+  using PlaneCounts = std::array<std::uint16_t, kMaxPlaneCount>;
   static constexpr std::int32_t kShareScale = 1 << 14;
 
-  template <typename Visitor>
-  void for_each_plane(PlaneMask planes, Visitor visit) {
-    visit_planes(planes, [&](std::uint32_t plane) { visit(planes_[plane]); });
+  // The inner loop compiles to a few vector instructions.
+  static void increment_counts(PlaneCounts& counts, PlaneMask planes) {
+    static constexpr std::array<std::uint16_t, 8> kBits = {1, 2, 4, 8, 16, 32, 64, 128};
+    std::uint16_t* count = counts.data();
+    do {
+#pragma GCC unroll 1
+      for (const std::uint16_t bit : kBits) {
+        *count = static_cast<std::uint16_t>(*count + ((planes & bit) != 0 ? 1 : 0));
+        ++count;
+      }
+      planes >>= kBits.size();
+    } while (planes != 0);
   }
   void update_skip_shares(const Profile& profile);
   PlaneMask draw_skipped_planes(PlaneMask planes);
@@ -52,7 +58,11 @@ class PlaneBalancer {
   std::uint32_t packet_count_ = 0;
   PlaneMask throttled_planes_ = 0;
   std::uint32_t phase_ = 0;
-  std::array<Plane, kMaxPlaneCount> planes_{};
+  PlaneCounts packet_counts_{};  // These three are since the last update.
+  PlaneCounts marked_counts_{};
+  PlaneCounts dropped_counts_{};
+  // In 1/kShareScale. Below 0 a share is a margin against chance.
+  std::array<std::int16_t, kMaxPlaneCount> skip_shares_{};
 };
 
 }  // namespace spray::transport

@@ -19,12 +19,19 @@ class PortPacer {
   // The ports of `planes` whose backlog at `now` is below `max_backlog`.
   [[nodiscard]] ReadyPorts find_ready_ports(PlaneMask planes, Picoseconds now,
                                             Picoseconds max_backlog) const {
+    Picoseconds latest_time = now;
+    visit_planes(planes, [&](std::uint32_t plane) {
+      latest_time = select_max_time(latest_time, idle_times_[plane]);
+    });
+    if (latest_time < now + max_backlog) {
+      return {planes, latest_time};
+    }
     ReadyPorts ready = {0, now};
     visit_planes(planes, [&](std::uint32_t plane) {
       const bool is_ready = idle_times_[plane] < now + max_backlog;
       ready.planes |= PlaneMask{is_ready} << plane;
       ready.latest_start_time =
-          std::max(ready.latest_start_time, is_ready ? idle_times_[plane] : now);
+          select_max_time(ready.latest_start_time, idle_times_[plane] * is_ready);
     });
     return ready;
   }
@@ -39,7 +46,7 @@ class PortPacer {
 
   void occupy_ports(PlaneMask planes, Picoseconds now, Picoseconds duration) {
     visit_planes(planes, [&](std::uint32_t plane) {
-      idle_times_[plane] = std::max(idle_times_[plane], now) + duration;
+      idle_times_[plane] = select_max_time(idle_times_[plane], now) + duration;
     });
   }
 

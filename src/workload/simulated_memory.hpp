@@ -133,7 +133,7 @@ class SimulatedMemory {
                             Picoseconds now) {
     half.missing_size -= size;
     half.coverage_hash += hash_offset(offset + size) - hash_offset(offset);
-    half.max_gap = std::max(half.max_gap, now - half.last_placement_time);
+    half.max_gap = select_max_time(half.max_gap, now - half.last_placement_time);
     half.last_placement_time = now;
   }
 
