@@ -63,6 +63,8 @@ std::vector<Option> ClusterOptions::declare_options(std::vector<Option> options)
        declare_token_file_option(token_file),
        {"--routing", &routing, "MODE",
         "Paths between workers: auto (default), direct, grid or cube"},
+       {"--use-all-workers", &uses_all_workers, "",
+        "Give slow workers a leaf too, instead of keeping them as spares"},
        {"--checkpoint-interval", &checkpoint_interval, "TIME",
         "Wall time between checkpoints; 0s: none (default: 16s, more if they are slow)"},
        {"--worker-timeout", &worker_timeout, "TIME",
@@ -73,7 +75,7 @@ std::vector<Option> ClusterOptions::declare_options(std::vector<Option> options)
 }
 
 bool ClusterOptions::uses_workers() const {
-  return local_worker_count != 0 || expected_worker_count != 0 || resumes ||
+  return local_worker_count != 0 || expected_worker_count != 0 || resumes || uses_all_workers ||
          !(listen_address + routing + checkpoint_interval + worker_timeout + join_timeout).empty();
 }
 
@@ -100,7 +102,7 @@ cluster::CoordinatorOptions ClusterOptions::make_coordinator_options(
   options.expected_worker_count = std::max(expected_worker_count, options.local_worker_count);
   options.local_thread_count = thread_count.value_or(
       std::max(1U, get_usable_core_count() / std::max(1U, options.local_worker_count)));
-  options.routing_mode = parse_routing_mode(routing);
+  options.plan_policy = {parse_routing_mode(routing), uses_all_workers};
   if (!checkpoint_interval.empty()) {
     options.checkpoint_interval =
         parse_wall_duration("--checkpoint-interval", checkpoint_interval, {});

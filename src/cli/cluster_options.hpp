@@ -35,6 +35,7 @@ struct ClusterOptions {
   bool resumes = false;
   std::filesystem::path token_file;
   std::string routing;
+  bool uses_all_workers = false;
   std::string checkpoint_interval;
   std::string worker_timeout;
   std::string join_timeout;

@@ -125,6 +125,32 @@ std::optional<Assignment> assign_leaves(std::span<const LeafDemand> leaves,
   return is_acceptable ? preferred_assignment : free_assignment;
 }
 
+void assign_leaves_to_idle_workers(std::span<const LeafDemand> leaves,
+                                   std::span<const WorkerCapacity> workers,
+                                   std::span<std::uint32_t> leaf_workers) {
+  std::vector<std::uint32_t> leaf_counts(workers.size());
+  for (const std::uint32_t worker : leaf_workers) {
+    ++leaf_counts[worker];
+  }
+  for (std::uint32_t worker = 0; worker < workers.size(); ++worker) {
+    if (leaf_counts[worker] != 0) {
+      continue;
+    }
+    std::optional<std::uint32_t> best_leaf;
+    for (std::uint32_t leaf = 0; leaf < leaves.size(); ++leaf) {
+      if (leaf_counts[leaf_workers[leaf]] > 1 &&
+          leaves[leaf].memory_size <= workers[worker].memory_size &&
+          (!best_leaf || leaves[leaf].load < leaves[*best_leaf].load)) {
+        best_leaf = leaf;
+      }
+    }
+    if (best_leaf) {
+      --leaf_counts[std::exchange(leaf_workers[*best_leaf], worker)];
+      leaf_counts[worker] = 1;
+    }
+  }
+}
+
 std::vector<double> estimate_worker_times(std::span<const LeafDemand> leaves,
                                           std::span<const WorkerCapacity> workers,
                                           std::span<const std::uint32_t> leaf_workers) {

@@ -25,10 +25,17 @@ struct Assignment {
   double makespan = 0.0;  // The expected time of the busiest worker.
 };
 
-// Balances the load, and keeps leaves with their preferred workers where that costs little.
-// Returns nothing if the leaves do not fit in the workers' memory.
+// Balances the load, and keeps leaves with their preferred workers where that costs little. A slow
+// worker gets no leaf if a fast one finishes a further leaf sooner. Returns nothing if the leaves
+// do not fit in the workers' memory.
 std::optional<Assignment> assign_leaves(std::span<const LeafDemand> leaves,
                                         std::span<const WorkerCapacity> workers);
+
+// Gives each worker without a leaf the lightest leaf that fits its memory, among the leaves of
+// workers that own several.
+void assign_leaves_to_idle_workers(std::span<const LeafDemand> leaves,
+                                   std::span<const WorkerCapacity> workers,
+                                   std::span<std::uint32_t> leaf_workers);
 
 // The expected time of each worker, if `leaf_workers` owned the leaves.
 std::vector<double> estimate_worker_times(std::span<const LeafDemand> leaves,

@@ -36,7 +36,7 @@ class Coordinator {
                                       accept_channel(channel, message);
                                     });
       directory_.emplace(model.scenario, options.output_directory, options.open_mode);
-      driver_.emplace(*directory_, membership_, estimate_run_demand(model), options.routing_mode,
+      driver_.emplace(*directory_, membership_, estimate_run_demand(model), options.plan_policy,
                       options.checkpoint_interval);
       compressed_scenario_ = compress_value(directory_->get_initial_scenario());
     } catch (...) {

@@ -8,7 +8,7 @@
 #include <string>
 
 #include "cluster/client_service.hpp"
-#include "cluster/routing.hpp"
+#include "cluster/planner.hpp"
 #include "cluster/run_directory.hpp"
 #include "cluster/worker.hpp"
 #include "engine/simulation.hpp"
@@ -25,7 +25,7 @@ struct CoordinatorOptions {
   std::uint32_t expected_worker_count = 1;  // The local ones included.
   std::uint32_t local_worker_count = 0;
   std::uint32_t local_thread_count = 1;
-  RoutingMode routing_mode = RoutingMode::kAuto;
+  PlanPolicy plan_policy;
   std::optional<Milliseconds> checkpoint_interval;  // 0: no checkpoints. Unset: adaptive.
   Milliseconds worker_timeout = kDefaultWorkerTimeout;
   Milliseconds join_timeout = kDefaultJoinTimeout;

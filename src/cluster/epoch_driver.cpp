@@ -28,10 +28,10 @@ constexpr int kLinkVerdictInKeepalives = 2;
 }  // namespace
 
 EpochDriver::EpochDriver(RunDirectory& directory, Membership& membership, RunDemand demand,
-                         RoutingMode routing_mode, std::optional<Milliseconds> checkpoint_interval)
+                         PlanPolicy policy, std::optional<Milliseconds> checkpoint_interval)
     : directory_(directory),
       membership_(membership),
-      planner_(membership, std::move(demand), directory.get_record().run_id, routing_mode),
+      planner_(membership, std::move(demand), directory.get_record().run_id, policy),
       checkpoints_(checkpoint_interval, directory.get_record().checkpoint.sequence),
       injections_(directory) {}
 

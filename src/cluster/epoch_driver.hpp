@@ -17,8 +17,8 @@ namespace spray::cluster {
 // owners report, and ends an epoch that cannot continue. It is never on a round's path.
 class EpochDriver {
  public:
-  EpochDriver(RunDirectory& directory, Membership& membership, RunDemand demand,
-              RoutingMode routing_mode, std::optional<Milliseconds> checkpoint_interval);
+  EpochDriver(RunDirectory& directory, Membership& membership, RunDemand demand, PlanPolicy policy,
+              std::optional<Milliseconds> checkpoint_interval);
 
   [[nodiscard]] bool is_running() const { return is_running_; }
   // The current or last plan; it has no members before the first epoch.

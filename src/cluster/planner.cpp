@@ -13,8 +13,8 @@ constexpr std::uint32_t kNoIndex = UINT32_MAX;
 constexpr std::size_t kMaxListedHolderCount = 4;
 
 // The speed benchmark is short and the network's cost does not follow it, so it may move a worker's
-// share only this far from the median's. Below a ratio of 2, every worker gets a leaf before any
-// gets two.
+// share only this far from the median's. Below a ratio of 2, the benchmark alone leaves no worker
+// without a leaf while another has two; steal time and the coordinator's load can.
 constexpr double kMinRelativeSpeed = 0.7;
 constexpr double kMaxRelativeSpeed = 1.35;
 
@@ -127,9 +127,13 @@ std::optional<Plan> Planner::propose_plan_for(const Workers& workers, const Chec
   for (std::size_t leaf = 0; leaf < holders.size(); ++leaf) {
     std::ranges::copy(holders[leaf], std::back_inserter(leaves[leaf].preferred_workers));
   }
-  const std::optional<Assignment> assignment = assign_leaves(leaves, compute_capacities(workers));
+  const std::vector<WorkerCapacity> capacities = compute_capacities(workers);
+  std::optional<Assignment> assignment = assign_leaves(leaves, capacities);
   if (!assignment) {
     return std::nullopt;
+  }
+  if (policy_.uses_all_workers) {
+    assign_leaves_to_idle_workers(leaves, capacities, assignment->leaf_workers);
   }
 
   const auto [order, owner_count] =
@@ -137,7 +141,7 @@ std::optional<Plan> Planner::propose_plan_for(const Workers& workers, const Chec
   Plan plan;
   plan.epoch = generate_id();
   plan.run_id = run_id_;
-  plan.routing = plan_routing(owner_count, routing_mode_);
+  plan.routing = plan_routing(owner_count, policy_.routing_mode);
   std::vector<std::uint32_t> ranks(workers.size());
   for (const std::uint32_t index : order) {
     ranks[index] = static_cast<std::uint32_t>(plan.members.size());

@@ -20,15 +20,19 @@ struct RunDemand {
 
 RunDemand estimate_run_demand(const engine::Model& model);
 
+struct PlanPolicy {
+  RoutingMode routing_mode = RoutingMode::kAuto;
+  // Gives every worker a leaf while leaves remain. It gains no speed and is off by default, because
+  // each round then waits for the slowest machine. Turn it on to put every machine under load, as
+  // in an acceptance test. See journal/cluster-routing.md.
+  bool uses_all_workers = false;
+};
+
 // Chooses the roles of an epoch, as close to the previous epoch's as the load allows.
 class Planner {
  public:
-  Planner(const Membership& membership, RunDemand demand, std::uint64_t run_id,
-          RoutingMode routing_mode)
-      : membership_(membership),
-        demand_(std::move(demand)),
-        run_id_(run_id),
-        routing_mode_(routing_mode) {}
+  Planner(const Membership& membership, RunDemand demand, std::uint64_t run_id, PlanPolicy policy)
+      : membership_(membership), demand_(std::move(demand)), run_id_(run_id), policy_(policy) {}
 
   // Starts from `checkpoint` if the members hold all its images, else from time 0. Uses quarantined
   // workers only if the others lack the memory. Returns nothing if all of them together do. Leaves
@@ -62,7 +66,7 @@ class Planner {
   const Membership& membership_;
   RunDemand demand_;
   std::uint64_t run_id_;
-  RoutingMode routing_mode_;
+  PlanPolicy policy_;
 };
 
 }  // namespace spray::cluster

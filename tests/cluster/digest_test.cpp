@@ -21,7 +21,7 @@ CoordinatorResult run_on_workers(const engine::Model& model,
   // No other test binds this loopback address, so the port stays free.
   options.listen_address = Network(make_credentials("")).listen_at({"127.0.1.77", 0}, {});
   options.expected_worker_count = worker_count;
-  options.routing_mode = routing_mode;
+  options.plan_policy.routing_mode = routing_mode;
   options.checkpoint_interval = Milliseconds{1};
   std::vector<std::future<void>> workers;
   for (std::uint32_t index = 0; index < worker_count; ++index) {

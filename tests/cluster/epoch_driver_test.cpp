@@ -69,8 +69,7 @@ class IncompleteCheckpointTest : public ::testing::Test {
   test::TemporaryDirectory output;
   RunDirectory directory{parse_scenario("fabric.hosts = 8"), output.get_path(), OpenMode::kCreate};
   Membership membership{1s};
-  EpochDriver driver{
-      directory, membership, {{{1.0, 1, {}}, {1.0, 1, {}}}, 0, 0}, RoutingMode::kAuto, 1ms};
+  EpochDriver driver{directory, membership, {{{1.0, 1, {}}, {1.0, 1, {}}}, 0, 0}, {}, 1ms};
   std::array<std::shared_ptr<DiskChannel>, 2> disks{std::make_shared<DiskChannel>(),
                                                     std::make_shared<DiskChannel>()};
   std::uint64_t sequence = 0;

@@ -55,10 +55,8 @@ class PlannerTest : public ::testing::Test {
   Clock::time_point now = Clock::now();
   Membership membership{1s};
   Checkpoint checkpoint;
-  Planner planner{membership,
-                  {std::vector<LeafDemand>(kLeafCount, {1.0, 1, {}}), 0, 0},
-                  kRunId,
-                  RoutingMode::kAuto};
+  Planner planner{
+      membership, {std::vector<LeafDemand>(kLeafCount, {1.0, 1, {}}), 0, 0}, kRunId, {}};
 };
 
 TEST_F(PlannerTest, TheFastestWorkersOwnTheLeaves) {
@@ -138,6 +136,29 @@ TEST_F(PlannerTest, AFastWorkerTakesASecondLeafRatherThanAContendedOneItsFirst) 
   EXPECT_THAT(list_leaf_owner_ids(make_plan()), ::testing::UnorderedElementsAre(1, 3, 3, 4));
 }
 
+TEST_F(PlannerTest, AThousandUnevenMachinesAllOwnLeavesOnlyOnRequest) {
+  constexpr std::uint32_t kWorkerCount = 1000;
+  const RunDemand demand{std::vector<LeafDemand>(1024, {1.0, 1, {}}), 0, 0};
+  add_worker(0, 0.0);  // On the coordinator's machine.
+  for (std::uint64_t id = 1; id < kWorkerCount; ++id) {
+    add_worker(id, 100.0 + static_cast<double>(id % 100));
+  }
+  for (std::uint64_t id = 100; id <= 800; id += 100) {
+    membership.get_worker(id).description.steal_share = 0.05;
+  }
+  const auto plan_epoch = [&](bool uses_all_workers, const Plan& previous_plan) {
+    return Planner(membership, demand, kRunId, {.uses_all_workers = uses_all_workers})
+        .propose_plan({}, previous_plan, now)
+        .value();
+  };
+
+  EXPECT_EQ(plan_epoch(false, {}).routing.owner_count, kWorkerCount - 9);
+  const Plan plan = plan_epoch(true, {});
+  EXPECT_EQ(plan.routing.owner_count, kWorkerCount);
+  membership.remove_worker(5, CloseReason::kDisconnected);
+  EXPECT_EQ(plan_epoch(true, plan).routing.owner_count, kWorkerCount - 1);
+}
+
 TEST_F(PlannerTest, QuarantinesTheCommonEndOfFailedLinksUnlessItsMemoryIsNeeded) {
   for (const std::uint64_t id : {1, 2, 3}) {
     add_worker(id);
@@ -163,6 +184,14 @@ TEST(AssignmentTest, BalancesLoadBySpeedAndThreads) {
   const Assignment assignment = assign_leaves(leaves, workers).value();
   EXPECT_THAT(estimate_worker_times(leaves, workers, assignment.leaf_workers),
               ::testing::Each(2.0));
+}
+
+TEST(AssignmentTest, AnIdleWorkerGetsTheLightestSurplusLeafThatFitsItsMemory) {
+  const std::vector<LeafDemand> leaves{{1.0, 1, {}}, {4.0, 1, {}}, {3.0, 1, {}}, {2.0, 2, {}}};
+  const std::vector<WorkerCapacity> workers{{1.0, 1, 9}, {1.0, 1, 9}, {1.0, 1, 0}, {1.0, 1, 1}};
+  std::vector<std::uint32_t> leaf_workers{0, 1, 1, 1};
+  assign_leaves_to_idle_workers(leaves, workers, leaf_workers);
+  EXPECT_THAT(leaf_workers, ElementsAre(0, 1, 3, 1));
 }
 
 TEST(CheckpointScheduleTest, OnlyTheFirstCheckpointComesEarly) {
