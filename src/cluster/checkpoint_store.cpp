@@ -103,7 +103,8 @@ Bytes CheckpointStore::read_image(const ImageId& id) const {
     if (compute_checksum(image) == id.checksum) {
       return image;
     }
-    log_event(fmt::format("{} fails its checksum", get_image_path(id).string()));
+    log_event(fmt::format("removing {}: it fails its checksum", get_image_path(id).string()));
+    fs::remove(get_image_path(id));
   } catch (const std::system_error& error) {
     if (error.code() != std::errc::no_such_file_or_directory) {
       log_event(fmt::format("cannot read a checkpoint image: {}", error.what()));

@@ -40,7 +40,8 @@ class CheckpointStore {
   // Returns whether the image is on disk.
   [[nodiscard]] bool write_image(const ImageId& id, ByteSpan image) const;
 
-  // Returns no bytes if the image is missing or fails its checksum.
+  // Returns no bytes if the image is missing or fails its checksum. Removes a file that fails it,
+  // so that list_images does not offer it again.
   [[nodiscard]] Bytes read_image(const ImageId& id) const;
 
   [[nodiscard]] std::vector<ImageId> list_images() const;

@@ -280,7 +280,12 @@ void EpochDriver::handle_body(std::uint32_t rank, const LinkFailed& report) {
 void EpochDriver::handle_body(std::uint32_t rank, const RestoreFailed& report) {
   log_event(fmt::format("{} found no intact image of leaf {}", get_member(rank).format_name(),
                         report.leaf));
-  directory_.commit_checkpoint({});
+  // The checkpoint stays recorded, because a holder that is lost or unreachable may return.
+  SPRAY_CHECK(report.leaf < plan_.image_holders.size());
+  for (const std::uint32_t holder : plan_.image_holders[report.leaf]) {
+    membership_.forget_image(get_member(holder).description.storage_id,
+                             plan_.get_image_id(report.leaf));
+  }
   end_epoch();
 }
 

@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <utility>
+
 #include "cluster/log.hpp"
 #include "cluster/request.hpp"
 
@@ -12,6 +15,10 @@ constexpr std::size_t kCopyCount = 2;
 
 // A peer whose disk hangs still sends keepalives, so a request has a deadline too.
 constexpr int kRequestDeadlineInTimeouts = 10;
+
+// A holder that cannot be reached is asked again for this long. If the cause is a partition or a
+// lost owner, the coordinator ends the epoch sooner, and the checkpoint stays usable.
+constexpr int kFetchRetryInTimeouts = 2;
 
 void ignore_messages(const ChannelPointer& channel) {
   channel->set_handlers({[](const Bytes&) {}, {}});
@@ -49,22 +56,34 @@ void ImageService::remove_images(std::uint64_t run_id, std::uint64_t first_seque
 }
 
 template <typename Reply>
-void ImageService::ask_peer(const Plan& plan, std::uint32_t rank, std::uint32_t peer, Bytes request,
-                            const std::stop_token& stop_token, Reply& reply) {
-  if (stop_token.stop_requested()) {
-    return;
-  }
+std::optional<Reply> ImageService::ask_peer(const Plan& plan, std::uint32_t rank,
+                                            std::uint32_t peer, Bytes request,
+                                            const std::stop_token& stop_token) {
   const Liveness liveness = plan.get_link_liveness(rank, peer);
   const auto deadline = Clock::now() + kRequestDeadlineInTimeouts * liveness.timeout;
   try {
-    Reply received_reply{};
+    Reply reply{};
     deserialize_values(send_request(network_, plan.members[peer].address, liveness,
                                     std::move(request), deadline, stop_token),
-                       received_reply);
-    reply = std::move(received_reply);
+                       reply);
+    return reply;
   } catch (const RunError& error) {
-    log_event(fmt::format("cannot transfer a checkpoint image: {}", error.what()));
+    const std::lock_guard lock(mutex_);
+    if (!stop_token.stop_requested() &&
+        std::exchange(failure_epochs_[plan.members[peer].id], plan.epoch) != plan.epoch) {
+      log_event(fmt::format("cannot transfer a checkpoint image: {}", error.what()));
+    }
+    return std::nullopt;
   }
+}
+
+std::vector<std::uint32_t> ImageService::order_peers(const Plan& plan,
+                                                     std::vector<std::uint32_t> peers) {
+  const std::lock_guard lock(mutex_);
+  std::ranges::stable_partition(peers, [&](std::uint32_t peer) {
+    return failure_epochs_[plan.members[peer].id] != plan.epoch;
+  });
+  return peers;
 }
 
 std::vector<std::uint32_t> ImageService::replicate_image(const Plan& plan, std::uint32_t rank,
@@ -74,12 +93,10 @@ std::vector<std::uint32_t> ImageService::replicate_image(const Plan& plan, std::
   if (store_.write_image(request.id, request.image)) {
     holders.push_back(rank);
   }
-  for (const std::uint32_t target : plan.list_replica_targets(rank)) {
-    std::uint8_t is_stored = 0;
-    if (holders.size() < kCopyCount) {
-      ask_peer(plan, rank, target, encode_message<PeerRequest>(request), stop_token, is_stored);
-    }
-    if (is_stored != 0) {
+  for (const std::uint32_t target : order_peers(plan, plan.list_replica_targets(rank))) {
+    if (holders.size() < kCopyCount && !stop_token.stop_requested() &&
+        ask_peer<std::uint8_t>(plan, rank, target, encode_message<PeerRequest>(request),
+                               stop_token) == 1) {
       holders.push_back(target);
     }
   }
@@ -88,16 +105,37 @@ std::vector<std::uint32_t> ImageService::replicate_image(const Plan& plan, std::
 
 Bytes ImageService::fetch_image(const Plan& plan, std::uint32_t rank, std::uint32_t leaf,
                                 const std::stop_token& stop_token) {
-  const ImageId id = plan.get_image_id(leaf);
-  Bytes image = store_.read_image(id);
-  for (const std::uint32_t holder : plan.image_holders[leaf]) {
-    if (image.empty() && holder != rank) {
-      ++fetch_count_;
-      ask_peer(plan, rank, holder, encode_message<PeerRequest>(FetchImage{id}), stop_token, image);
-      --fetch_count_;
-    }
+  Bytes image = store_.read_image(plan.get_image_id(leaf));
+  if (image.empty()) {
+    ++fetch_count_;
+    image = fetch_remote_image(plan, rank, leaf, stop_token);
+    --fetch_count_;
   }
   return image;
+}
+
+Bytes ImageService::fetch_remote_image(const Plan& plan, std::uint32_t rank, std::uint32_t leaf,
+                                       const std::stop_token& stop_token) {
+  const Bytes request = encode_message<PeerRequest>(FetchImage{plan.get_image_id(leaf)});
+  std::vector<std::uint32_t> holders = order_peers(plan, plan.image_holders[leaf]);
+  std::erase(holders, rank);
+  const auto start_time = Clock::now();
+  do {
+    std::vector<std::uint32_t> holders_to_retry;
+    for (const std::uint32_t holder : holders) {
+      std::optional<Bytes> image = ask_peer<Bytes>(plan, rank, holder, request, stop_token);
+      if (image && !image->empty()) {
+        return std::move(*image);
+      }
+      const Milliseconds timeout = plan.get_link_liveness(rank, holder).timeout;
+      if (!image && Clock::now() < start_time + kFetchRetryInTimeouts * timeout) {
+        holders_to_retry.push_back(holder);
+      }
+    }
+    holders = std::move(holders_to_retry);
+  } while (!holders.empty() &&
+           sleep_unless_stopped(stop_token, plan.members[rank].liveness.keepalive_interval));
+  return {};
 }
 
 }  // namespace spray::cluster

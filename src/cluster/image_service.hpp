@@ -1,5 +1,9 @@
 #pragma once
 
+#include <atomic>
+#include <map>
+#include <mutex>
+#include <optional>
 #include <stop_token>
 #include <thread>
 
@@ -37,14 +41,23 @@ class ImageService {
   [[nodiscard]] bool is_fetching() const { return fetch_count_ != 0; }
 
  private:
-  // Leaves `reply` unchanged if the request fails.
+  // Returns nothing if the request fails.
   template <typename Reply>
-  void ask_peer(const Plan& plan, std::uint32_t rank, std::uint32_t peer, Bytes request,
-                const std::stop_token& stop_token, Reply& reply);
+  std::optional<Reply> ask_peer(const Plan& plan, std::uint32_t rank, std::uint32_t peer,
+                                Bytes request, const std::stop_token& stop_token);
+
+  // Moves the peers that have failed a request in this epoch to the end. The loss of a spare does
+  // not end an epoch, so every image would otherwise wait for its timeout.
+  std::vector<std::uint32_t> order_peers(const Plan& plan, std::vector<std::uint32_t> peers);
+
+  Bytes fetch_remote_image(const Plan& plan, std::uint32_t rank, std::uint32_t leaf,
+                           const std::stop_token& stop_token);
 
   Network& network_;
   CheckpointStore store_;
   std::atomic<int> fetch_count_ = 0;
+  std::mutex mutex_;
+  std::map<std::uint64_t, std::uint64_t> failure_epochs_;  // By worker id; guarded by mutex_.
   TaskQueue disk_tasks_;
   std::jthread disk_thread_;
 };

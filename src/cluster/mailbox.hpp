@@ -58,4 +58,10 @@ class Mailbox {
 
 using TaskQueue = Mailbox<std::function<void()>>;
 
+// Returns false, at once, when `stop_token` is triggered.
+inline bool sleep_unless_stopped(const std::stop_token& stop_token, Clock::duration duration) {
+  Mailbox<bool>().wait_for_value(stop_token, Clock::now() + duration);
+  return !stop_token.stop_requested();
+}
+
 }  // namespace spray::cluster

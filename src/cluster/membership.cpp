@@ -100,6 +100,10 @@ void Membership::record_image(std::uint64_t storage_id, const ImageId& image) {
   image_storages_[image].insert(storage_id);
 }
 
+void Membership::forget_image(std::uint64_t storage_id, const ImageId& image) {
+  image_storages_[image].erase(storage_id);
+}
+
 void Membership::forget_images_before(std::uint64_t sequence) {
   std::erase_if(image_storages_,
                 [&](const auto& entry) { return entry.first.sequence < sequence; });

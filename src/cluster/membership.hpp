@@ -57,6 +57,7 @@ class Membership {
                                                   Clock::time_point now);
 
   void record_image(std::uint64_t storage_id, const ImageId& image);
+  void forget_image(std::uint64_t storage_id, const ImageId& image);
   void forget_images_before(std::uint64_t sequence);
   // The storage ids of the disks that hold `image`, whether or not a worker can reach them now.
   [[nodiscard]] const std::set<std::uint64_t>& get_image_storages(const ImageId& image) const;

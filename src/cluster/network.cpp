@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "cluster/log.hpp"
+#include "cluster/machine.hpp"
 #include "cluster/tcp_channel.hpp"
 
 namespace spray::cluster {
@@ -169,10 +170,8 @@ void Network::schedule_task(Milliseconds delay, std::function<void()> task) {
 
 double Network::get_cpu_seconds() const {
   clockid_t clock = 0;
-  timespec time{};
   pthread_getcpuclockid(state_->thread.native_handle(), &clock);
-  clock_gettime(clock, &time);
-  return static_cast<double>(time.tv_sec) + 1e-9 * static_cast<double>(time.tv_nsec);
+  return read_clock_seconds(clock);
 }
 
 void Network::stop_thread() {

@@ -5,6 +5,7 @@
 
 #include <utility>
 
+#include "cluster/machine.hpp"
 #include "cluster/mailbox.hpp"
 
 namespace spray::cluster {
@@ -14,12 +15,6 @@ constexpr int kMaxBlockedTimeInTimeouts = 2;
 // Plus one for each leaf of a thread, since a round can include the set-up or a checkpoint.
 constexpr int kMaxRoundTimeInTimeouts = 10;
 constexpr double kMinCpuSeconds = 0.001;  // More than the error of subtracting several clocks.
-
-double read_clock_seconds(clockid_t clock) {
-  timespec time{};
-  clock_gettime(clock, &time);
-  return static_cast<double>(time.tv_sec) + 1e-9 * static_cast<double>(time.tv_nsec);
-}
 
 }  // namespace
 
@@ -56,12 +51,7 @@ Watchdog::Watchdog(const HangDetector& detector, std::function<ThreadActivity()>
   thread_ = std::jthread(
       [detector = detector, main_clock, sample_activity = std::move(sample_activity),
        handle_hang = std::move(handle_hang)](const std::stop_token& stop_token) mutable {
-        Mailbox<bool> empty_mailbox;  // For a sleep that `stop_token` ends.
-        while (true) {
-          empty_mailbox.wait_for_value(stop_token, Clock::now() + detector.get_sample_interval());
-          if (stop_token.stop_requested()) {
-            return;
-          }
+        while (sleep_unless_stopped(stop_token, detector.get_sample_interval())) {
           // The process's clock is read first, so that the difference is never too large.
           const double process_seconds = read_clock_seconds(CLOCK_PROCESS_CPUTIME_ID);
           ThreadActivity activity = sample_activity();

@@ -80,11 +80,9 @@ void WorkerEpoch::simulate_leaves(const Scenario& scenario, const std::stop_toke
 void WorkerEpoch::probe_machine(const std::stop_token& stop_token) const {
   constexpr Milliseconds kProbeDuration{100};
   constexpr Milliseconds kProbeInterval{400};
-  Mailbox<bool> timer;
-  while (!stop_token.stop_requested()) {
+  do {
     services_.steal_meter.run_probe(kProbeDuration);
-    timer.wait_for_value(stop_token, Clock::now() + kProbeInterval);
-  }
+  } while (sleep_unless_stopped(stop_token, kProbeInterval));
 }
 
 void WorkerEpoch::start_watchdog() {

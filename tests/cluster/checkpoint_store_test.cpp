@@ -24,13 +24,14 @@ TEST(CheckpointStoreTest, RestoresWhatWasSaved) {
   EXPECT_TRUE(restored_state == state);
 }
 
-TEST(CheckpointStoreTest, DoesNotReturnADamagedImage) {
+TEST(CheckpointStoreTest, RemovesADamagedImageInsteadOfReturningIt) {
   const test::TemporaryDirectory directory;
   const CheckpointStore store(directory.get_path());
   const Bytes image = make_bytes(100, 1);
   const ImageId id{1, 2, compute_checksum(image)};
   ASSERT_TRUE(store.write_image(id, ByteSpan(image).first(99)));
   EXPECT_THAT(store.read_image(id), IsEmpty());
+  EXPECT_THAT(store.list_images(), IsEmpty());
 }
 
 TEST(CheckpointStoreTest, RemovesOnlyTheRunsOwnOlderImages) {

@@ -87,6 +87,19 @@ TEST_F(IncompleteCheckpointTest, IsUsedWhenItsHolderReturnsAfterEarlierCheckpoin
   EXPECT_EQ(directory.get_record().checkpoint.time, 100us);
 }
 
+TEST_F(IncompleteCheckpointTest, OutlastsARestoreThatCannotReachItsHolder) {
+  join_worker(2);
+  ASSERT_EQ(driver.get_plan().checkpoint.time, 100us);
+
+  driver.handle_report(1, driver.get_plan().epoch, RestoreFailed{1});
+  ASSERT_TRUE(driver.start_epoch(Clock::now()));
+  EXPECT_EQ(driver.get_plan().checkpoint.time, 0us);
+  membership.remove_worker(2, CloseReason::kTimeout);
+  join_worker(2);
+
+  EXPECT_EQ(driver.get_plan().checkpoint.time, 100us);
+}
+
 TEST_F(IncompleteCheckpointTest, IsRemovedOnceOvertaken) {
   take_checkpoint(10us);
   take_checkpoint(110us);
