@@ -19,10 +19,10 @@ constexpr cluster::Milliseconds kMinWorkerTimeout{100};
 
 cluster::RoutingMode parse_routing_mode(const std::string& text) {
   constexpr std::array<std::string_view, 4> kNames{"auto", "direct", "grid", "cube"};
-  const auto* const name = std::ranges::find(kNames, text.empty() ? "auto" : text);
+  const auto* const name =
+      std::ranges::find(kNames, text.empty() ? "auto" : convert_to_lowercase(text));
   if (name == kNames.end()) {
-    throw InputError(
-        fmt::format("--routing {}: expected auto, direct, grid or cube", quote_text(text)));
+    throw_option_error("--routing", text, "expected auto, direct, grid or cube");
   }
   return static_cast<cluster::RoutingMode>(name - kNames.begin());
 }
@@ -31,12 +31,9 @@ cluster::RoutingMode parse_routing_mode(const std::string& text) {
 
 cluster::Milliseconds parse_wall_duration(std::string_view option, const std::string& text,
                                           cluster::Milliseconds default_value) {
-  try {
-    return text.empty() ? default_value
-                        : std::chrono::ceil<cluster::Milliseconds>(parse_duration(text));
-  } catch (const InputError& error) {
-    throw InputError(fmt::format("{} {}: {}", option, quote_text(text), error.what()));
-  }
+  return text.empty() ? default_value
+                      : std::chrono::ceil<cluster::Milliseconds>(
+                            parse_option_value(option, text, parse_duration));
 }
 
 Option declare_token_file_option(std::filesystem::path& token_file) {
@@ -111,8 +108,8 @@ cluster::CoordinatorOptions ClusterOptions::make_coordinator_options(
   options.worker_timeout =
       parse_wall_duration("--worker-timeout", worker_timeout, options.worker_timeout);
   if (options.worker_timeout < kMinWorkerTimeout) {
-    throw InputError(fmt::format("--worker-timeout {}: expected at least {}ms",
-                                 quote_text(worker_timeout), kMinWorkerTimeout.count()));
+    throw_option_error("--worker-timeout", worker_timeout,
+                       fmt::format("expected at least {}ms", kMinWorkerTimeout.count()));
   }
   return options;
 }

@@ -35,8 +35,8 @@ struct OptionAssigner {
     const auto max = std::min<std::uint64_t>(option.max, std::numeric_limits<Integer>::max());
     const std::optional<std::uint64_t> value = parse_decimal(text);
     if (!value || *value < option.min || *value > max) {
-      throw InputError(fmt::format("{} {}: expected an integer from {} to {}", option.name,
-                                   quote_text(text), option.min, max));
+      throw_option_error(option.name, text,
+                         fmt::format("expected an integer from {} to {}", option.min, max));
     }
     *target = static_cast<Integer>(*value);
   }
@@ -53,6 +53,10 @@ void register_command(const CommandDescription& description, std::unique_ptr<Com
 }
 
 const std::vector<RegisteredCommand>& get_commands() { return get_registry(); }
+
+void throw_option_error(std::string_view option, std::string_view text, std::string_view problem) {
+  throw InputError(fmt::format("{} {}: {}", option, quote_text(text), problem));
+}
 
 void assign_option(const Option& option, const std::string& text) {
   if (text.empty()) {

@@ -9,6 +9,8 @@
 #include <variant>
 #include <vector>
 
+#include "base/error.hpp"
+
 // A subcommand is one file, <name>_command.cpp, with a Command and its registration:
 //
 //   const CommandRegistration<InitCommand> kInitRegistration{{.name = "init", ...}};
@@ -68,5 +70,18 @@ struct CommandRegistration {
 
 // Stores `text` in the target of `option`, which is not a flag. Throws InputError.
 void assign_option(const Option& option, const std::string& text);
+
+[[noreturn]] void throw_option_error(std::string_view option, std::string_view text,
+                                     std::string_view problem);
+
+// Returns `parse(text)`. An InputError from it gets the names of `option` and `text`.
+template <typename Parser>
+auto parse_option_value(std::string_view option, std::string_view text, Parser parse) {
+  try {
+    return parse(text);
+  } catch (const InputError& error) {
+    throw_option_error(option, text, error.what());
+  }
+}
 
 }  // namespace spray::cli

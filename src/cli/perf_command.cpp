@@ -16,15 +16,6 @@ using namespace std::chrono_literals;
 
 constexpr auto kConnectRetryTime = 10s;
 
-template <typename Parser>
-auto parse_option(std::string_view option, const std::string& text, Parser parse) {
-  try {
-    return parse(text);
-  } catch (const InputError& error) {
-    throw InputError(fmt::format("{} {}: {}", option, text, error.what()));
-  }
-}
-
 class PerfCommand : public Command {
  public:
   std::vector<Option> declare_options() override {
@@ -92,17 +83,16 @@ class PerfCommand : public Command {
       throw InputError("--verify applies to the bandwidth test only");
     }
     const auto duration = std::chrono::ceil<std::chrono::nanoseconds>(
-        parse_option("--duration", duration_, parse_duration));
+        parse_option_value("--duration", duration_, parse_duration));
     return {make_sizes(), {duration, iteration_count_}, depth_, verifies_bytes_, compares_tcp_};
   }
 
   [[nodiscard]] std::vector<std::uint64_t> make_sizes() const {
     std::vector<std::uint64_t> sizes;
     for (const std::string& text : sizes_) {
-      sizes.push_back(parse_option("--size", text, parse_size));
+      sizes.push_back(parse_option_value("--size", text, parse_size));
       if (sizes.back() == 0 || sizes.back() > perf::kMaxWriteSize) {
-        throw InputError(
-            fmt::format("--size {}: expected 1 B to {}", text, format_size(perf::kMaxWriteSize)));
+        throw_option_error("--size", text, "expected 1 B to " + format_size(perf::kMaxWriteSize));
       }
     }
     for (std::uint64_t size = 64; sizes_.empty() && size <= 64 << 20; size *= 4) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/error.hpp"
+#include "cli/command.hpp"
 #include "scenario/quantity.hpp"
 #include "scenario/text.hpp"
 
@@ -44,8 +45,7 @@ std::vector<std::uint64_t> parse_seeds(std::string_view seed_list) {
   for (const std::string_view text : split_tokens(seed_list, ",")) {
     const std::optional<IntegerRange> range = parse_integer_range(text);
     if (!range) {
-      throw InputError(fmt::format(R"(--seeds {}: expected seeds and ranges such as "1-5,9")",
-                                   quote_text(seed_list)));
+      throw_option_error("--seeds", seed_list, R"(expected seeds and ranges such as "1-5,9")");
     }
     check_run_count(range->last - range->first);
     for (std::uint64_t offset = 0; offset <= range->last - range->first; ++offset) {

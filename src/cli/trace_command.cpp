@@ -11,11 +11,7 @@ namespace spray::cli {
 namespace {
 
 Picoseconds parse_time_option(std::string_view name, const std::string& text) {
-  try {
-    return text == "forever" ? kNever : parse_duration(text);
-  } catch (const InputError& error) {
-    throw InputError(fmt::format("{} {}: {}", name, text, error.what()));
-  }
+  return text == "forever" ? kNever : parse_option_value(name, text, parse_duration);
 }
 
 void check_connection(const engine::Model& model, NicId source, NicId destination) {

@@ -1,3 +1,4 @@
+#include <algorithm>
 #include <cstdlib>
 
 #include "cli/cluster_options.hpp"
@@ -30,6 +31,15 @@ class WorkerCommand : public Command {
 
   ExitStatus execute() override {
     options_.coordinator_address = cluster::parse_address(coordinator_address_, "--join");
+    if (options_.coordinator_address.port == 0) {
+      throw_option_error("--join", coordinator_address_, "expected a port other than 0");
+    }
+    // An IPv6 address has two colons or more.
+    if (std::ranges::count(options_.advertised_host, ':') == 1 ||
+        options_.advertised_host.find_first_of("[]") != std::string::npos) {
+      throw_option_error("--advertise", options_.advertised_host,
+                         "expected a host without a port or brackets; --listen sets the port");
+    }
     if (!listen_address_.empty()) {
       options_.listen_address = cluster::parse_address(listen_address_, "--listen");
     }

@@ -265,13 +265,17 @@ class Coordinator {
     if (decision == StartDecision::kStartIfPossible) {
       return;
     }
-    const std::string problem =
+    std::string problem =
         connected_count == 0
             ? "no worker is connected"
             : fmt::format("the {} connected workers lack the memory for {} MiB of leaves",
                           connected_count, driver_->get_planner().sum_leaf_memory_sizes() >> 20);
     if (!has_started() && is_complete && connected_count != 0) {
       throw InputError(problem + "; add workers, and pass --resume");
+    }
+    if (!has_started() && !is_complete) {
+      problem = fmt::format("--join-timeout of {:g} s has passed, and {}",
+                            Seconds(options_.join_timeout).count(), problem);
     }
     throw RunError(client_service_ ? problem : problem + "; continue the run with --resume");
   }

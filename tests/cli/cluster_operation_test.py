@@ -88,6 +88,19 @@ class ClusterOptionsTest(ClusterTestCase):
             self.assertIn(expected_text, process.log)
             self.assertFalse((self.directory / "out").exists())
 
+    def test_a_worker_refuses_addresses_that_cannot_work(self) -> None:
+        for options, expected_text in (
+            (["--join=127.0.0.1:0"], "a port other than 0"),
+            ([f"--join={self.address}", "--advertise=127.0.0.1:7001"], "without a port"),
+            ([f"--join={self.address}", "--advertise=[::1]"], "without a port or brackets"),
+        ):
+            self.assertIn(expected_text, self.run_spray("worker", *options, expected_status=2))
+
+    def test_a_coordinator_gives_up_after_its_join_timeout(self) -> None:
+        coordinator = self.start_coordinator(2, "--join-timeout=50ms")
+        self.assertEqual(coordinator.wait_for_exit(), 3)
+        self.assertIn("--join-timeout of 0.05 s has passed, and no worker", coordinator.log)
+
     def test_a_worker_gives_up_after_its_join_timeout(self) -> None:
         worker = self.start_worker(0, "--join-timeout=50ms")
         self.assertEqual(worker.wait_for_exit(), 3)

@@ -33,9 +33,9 @@ class PerfTest(CliTestCase):
     def test_names_invalid_argument(self) -> None:
         for argument, expected_text in [
             ("throughput", "expected bandwidth or latency"),
-            ("--size=0", "--size 0"),
-            ("--size=2GiB", "--size 2GiB"),
-            ("--duration=long", "--duration long"),
+            ("--size=0", '--size "0"'),
+            ("--size=2GiB", '--size "2GiB"'),
+            ("--duration=long", '--duration "long"'),
             ("--connect=localhost", "HOST:PORT"),
             ("--addresses=absent0", "'absent0'"),
         ]:

@@ -91,7 +91,7 @@ class TraceTest(CliTestCase):
             ((*CONNECTION, "--output=kept.json"), "--overwrite"),
             ((*CONNECTION, "--output=lossy.toml", "--overwrite"), "lossy.toml exists"),
             ((*CONNECTION, "--output=missing/trace.json"), "missing/trace.json"),
-            ((*CONNECTION, "--output=new.json", "--until=5"), "--until 5"),
+            ((*CONNECTION, "--output=new.json", "--until=5"), '--until "5"'),
             (("trace", "lossy.toml", "--src=0", "--dst=3", "--output=new.json"), "NIC 15"),
             (("trace", "lossy.toml", "--src=99", "--dst=3", "--output=new.json"), "--src 99"),
         ]:
