@@ -116,7 +116,7 @@ typedef struct spray_counters {
   uint64_t rejected_packets;    /* Stale connection, unknown key or range out of bounds. */
   uint64_t stray_datagrams;     /* UDP: not addressed to this endpoint, or from an unknown peer. */
   uint64_t malformed_datagrams; /* UDP: wrong size, version or checksum. */
-  uint64_t send_errors;         /* UDP: packets that the kernel refused to send. */
+  uint64_t send_errors;         /* UDP: datagrams that the kernel refused to send. */
 } spray_counters;
 
 /* Opens an endpoint. `options` may be NULL. */

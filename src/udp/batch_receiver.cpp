@@ -2,7 +2,6 @@
 
 #include <netinet/ip.h>
 #include <netinet/udp.h>
-#include <sys/epoll.h>
 
 #include <algorithm>
 #include <cstring>
@@ -11,13 +10,9 @@ namespace spray::udp {
 
 BatchReceiver::BatchReceiver(const PlaneSockets& sockets)
     : sockets_(sockets),
-      epoll_(epoll_create1(EPOLL_CLOEXEC), "epoll_create1"),
       buffers_(std::make_unique_for_overwrite<std::array<MessageBuffer, kMessageCount>>()) {
   for (std::uint32_t plane = 0; plane < sockets.get_address().plane_count; ++plane) {
-    epoll_event event{.events = EPOLLIN, .data = {.u32 = plane}};
-    check_system_call(
-        epoll_ctl(epoll_.get_value(), EPOLL_CTL_ADD, sockets.get_socket(plane, 0), &event),
-        "epoll_ctl");
+    poll_descriptors_.push_back({sockets.get_socket(plane, 0), POLLIN, 0});
   }
   for (std::size_t index = 0; index < kMessageCount; ++index) {
     MessageBuffer& buffer = (*buffers_)[index];
@@ -31,11 +26,12 @@ BatchReceiver::BatchReceiver(const PlaneSockets& sockets)
 }
 
 PlaneMask BatchReceiver::poll_planes() const {
-  std::array<epoll_event, backend::kMaxUdpPlaneCount> events{};
-  const int event_count = epoll_wait(epoll_.get_value(), events.data(), events.size(), 0);
+  std::array<pollfd, backend::kMaxUdpPlaneCount> descriptors{};
+  std::ranges::copy(poll_descriptors_, descriptors.begin());
+  poll(descriptors.data(), poll_descriptors_.size(), 0);
   PlaneMask planes = 0;
-  for (int index = 0; index < event_count; ++index) {
-    planes |= PlaneMask{1} << events[index].data.u32;
+  for (std::uint32_t plane = 0; plane < poll_descriptors_.size(); ++plane) {
+    planes |= descriptors[plane].revents != 0 ? PlaneMask{1} << plane : 0;
   }
   return planes;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <poll.h>
 #include <sys/socket.h>
 
 #include <array>
@@ -22,8 +23,9 @@ class BatchReceiver {
   // `sockets` must outlive the receiver.
   explicit BatchReceiver(const PlaneSockets& sockets);
 
-  // Is readable when any plane is.
-  [[nodiscard]] int get_poll_descriptor() const { return epoll_.get_value(); }
+  // One for each plane, to wait for POLLIN. Constant. An epoll instance would cost the kernel a
+  // wake-up callback for every datagram, also while nobody waits.
+  [[nodiscard]] std::span<const pollfd> get_poll_descriptors() const { return poll_descriptors_; }
 
   // Returns the planes that have a datagram, without blocking.
   [[nodiscard]] PlaneMask poll_planes() const;
@@ -45,7 +47,7 @@ class BatchReceiver {
   void split_message(mmsghdr& message);
 
   const PlaneSockets& sockets_;
-  FileDescriptor epoll_;
+  std::vector<pollfd> poll_descriptors_;
   std::unique_ptr<std::array<MessageBuffer, kMessageCount>> buffers_;
   std::array<mmsghdr, kMessageCount> messages_{};
   std::vector<ReceivedDatagram> datagrams_;

@@ -13,7 +13,8 @@
 namespace spray::udp {
 
 // Collects stripes and sends them with one sendmmsg for each socket, in which the consecutive
-// packets to one peer form one message for segmentation offload.
+// datagrams to one peer form one message for segmentation offload. Consecutive control packets to
+// one peer share a datagram.
 class BatchSender {
  public:
   // `sockets` must outlive the sender.
@@ -32,16 +33,23 @@ class BatchSender {
   [[nodiscard]] std::uint64_t get_error_count() const { return error_count_; }
 
  private:
-  struct Packet {
+  // The limit of segments in one message, on every kernel that has UDP_SEGMENT.
+  static constexpr std::size_t kMaxSegmentCount = 64;
+
+  using HeaderBytes = std::array<std::byte, kHeaderSize>;
+
+  struct Datagram {
     const Peer* peer;
     std::uint32_t port_index;
-    std::span<const std::byte> payload;
+    std::span<const std::byte> payload;  // After a control packet: further control packets.
     Envelope envelope;
-    std::array<std::byte, kHeaderSize> header;  // Follows `envelope`, in one iovec.
+    HeaderBytes header;  // Follows `envelope`, in one iovec.
   };
 
   struct Plane {
-    std::vector<Packet> packets;
+    std::vector<Datagram> datagrams;
+    std::vector<HeaderBytes> appended_headers;  // Never reallocated: payloads point into it.
+    bool ends_with_control = false;             // The last of `datagrams` has control packets.
     std::size_t size = 0;
     bool has_segmentation_offload = true;
   };
@@ -50,10 +58,13 @@ class BatchSender {
     std::array<std::byte, CMSG_SPACE(sizeof(std::uint16_t))> bytes;
   };
 
-  // Sends `packets`, which share a socket. Returns false if that socket's buffer was full.
-  bool send_packets(std::uint32_t plane, std::span<Packet> packets);
-  // Adds one message with a prefix of `packets`, and returns the length of that prefix.
-  std::size_t add_packet_message(std::uint32_t plane, std::span<Packet> packets);
+  // Returns the space for the header of a packet, in the plane's last datagram or in a new one.
+  HeaderBytes& add_packet(Plane& plane, const transport::PacketHeader& header, const Peer& peer,
+                          std::span<const std::byte> payload);
+  // Sends `datagrams`, which share a socket. Returns false if that socket's buffer was full.
+  bool send_datagrams(std::uint32_t plane, std::span<Datagram> datagrams);
+  // Adds one message with a prefix of `datagrams`, and returns the length of that prefix.
+  std::size_t add_segmented_message(std::uint32_t plane, std::span<Datagram> datagrams);
   msghdr& add_message(const SocketAddress& destination, std::size_t vector_count);
 
   const PlaneSockets& sockets_;

@@ -6,8 +6,8 @@
 namespace spray::udp {
 namespace {
 
-// Covers the address, the Envelope and the Introduction.
-constexpr std::uint8_t kFormatVersion = 1;
+// Covers the address and the layout of datagrams.
+constexpr std::uint8_t kFormatVersion = 2;
 
 struct EncodedAddress {
   backend::AddressKind kind = backend::AddressKind::kUdp;

@@ -20,7 +20,7 @@ static_assert(std::endian::native == std::endian::little, "the formats are littl
 // A random number that names one endpoint, from open to close. Never 0.
 using Identity = std::uint64_t;
 
-// Starts every datagram. A packet of the transport follows it.
+// Starts every datagram. One data packet of the transport follows it, or control packets.
 struct Envelope {
   Identity destination;
   Identity source;  // 0 in an Introduction.

@@ -4,11 +4,11 @@
 
 #include <bit>
 #include <cstring>
+#include <utility>
 
 #include "backend/conversion.hpp"
 #include "backend/random.hpp"
 #include "base/error.hpp"
-#include "transport/wire_format.hpp"
 
 namespace spray::udp {
 namespace {
@@ -132,7 +132,7 @@ void Driver::handle_datagram(const ReceivedDatagram& datagram, std::uint32_t pla
   const bool is_for_endpoint = envelope.destination == sockets_.get_address().identity;
   const std::optional<NicId> source = peers_.find_peer(envelope.source);
   if (is_for_endpoint && source) {
-    handle_packet(*source, datagram, plane);
+    handle_packets(*source, datagram, plane);
   } else if (is_for_endpoint && envelope.source == 0) {
     handle_introduction(datagram.bytes);
   } else {
@@ -157,22 +157,37 @@ void Driver::handle_introduction(std::span<const std::byte> bytes) {
   }
 }
 
-void Driver::handle_packet(NicId source, const ReceivedDatagram& datagram, std::uint32_t plane) {
-  const auto payload = datagram.bytes.subspan(kDatagramHeaderSize);
+void Driver::handle_packets(NicId source, const ReceivedDatagram& datagram, std::uint32_t plane) {
   const EndpointAddress& local_address = sockets_.get_address();
-  std::optional<transport::DecodedPacket> packet = transport::decode_packet(
-      datagram.bytes.subspan<sizeof(Envelope), kHeaderSize>(), payload, local_address.mtu);
-  if (!packet || packet->header.plane_mask >> local_address.plane_count != 0 ||
-      packet->member.plane != plane) {
-    ++malformed_count_;
-    return;
+  for (auto bytes = datagram.bytes.subspan(sizeof(Envelope)); !bytes.empty();) {
+    std::optional<transport::DecodedPacket> packet;
+    if (bytes.size() >= kHeaderSize) {
+      packet = transport::decode_packet(bytes.first<kHeaderSize>(), bytes.subspan(kHeaderSize),
+                                        local_address.mtu);
+    }
+    if (!packet || packet->header.plane_mask >> local_address.plane_count != 0 ||
+        packet->member.plane != plane) {
+      ++malformed_count_;
+      return;
+    }
+    packet->header.source = source;
+    packet->header.destination = kLocalNicId;
+    bytes = bytes.subspan(kHeaderSize);
+    if (transport::is_data_class(packet->header)) {
+      packet->member.marks |= datagram.has_congestion_mark ? PacketMarks::kEcn : 0;
+      handle_packet(*packet, std::exchange(bytes, {}));
+    } else {
+      packet->member.marks = 0;  // The bytes after a control packet are not its payload.
+      handle_packet(*packet, {});
+    }
   }
-  auto& [header, member] = *packet;
-  header.source = source;
-  header.destination = kLocalNicId;
-  member.marks |= datagram.has_congestion_mark ? PacketMarks::kEcn : 0;
+}
+
+void Driver::handle_packet(const transport::DecodedPacket& packet,
+                           std::span<const std::byte> payload) {
+  const auto& [header, member] = packet;
   malformed_count_ += (member.marks & PacketMarks::kCorruptPayload) != 0 ? 1 : 0;
-  peers_.get_peer(source).needs_introduction = false;
+  peers_.get_peer(header.source).needs_introduction = false;
   if (header.kind == transport::PacketKind::kData) {
     last_data_time_ = wall_time_;
     if ((is_closing_ || completions_.size() >= kMaxCompletionCount) &&

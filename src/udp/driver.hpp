@@ -5,6 +5,7 @@
 
 #include "backend/options.hpp"
 #include "transport/endpoint.hpp"
+#include "transport/wire_format.hpp"
 #include "udp/batch_receiver.hpp"
 #include "udp/batch_sender.hpp"
 #include "udp/peer_table.hpp"
@@ -33,11 +34,13 @@ class Driver {
   // received or sent anything.
   bool make_progress();
 
-  // make_progress is due at this time, or earlier if get_poll_descriptor() is readable.
+  // make_progress is due at this time, or earlier if one of get_poll_descriptors() is readable.
   [[nodiscard]] WallTime get_next_deadline() const {
     return clock_.convert_to_wall_time(endpoint_.get_next_deadline());
   }
-  [[nodiscard]] int get_poll_descriptor() const { return receiver_.get_poll_descriptor(); }
+  [[nodiscard]] std::span<const pollfd> get_poll_descriptors() const {
+    return receiver_.get_poll_descriptors();
+  }
 
   [[nodiscard]] bool has_completion() const { return !completions_.empty(); }
   [[nodiscard]] std::size_t take_completions(std::span<spray_completion> completions);
@@ -53,7 +56,8 @@ class Driver {
   void advance_clock();
   void handle_datagram(const ReceivedDatagram& datagram, std::uint32_t plane);
   void handle_introduction(std::span<const std::byte> bytes);
-  void handle_packet(NicId source, const ReceivedDatagram& datagram, std::uint32_t plane);
+  void handle_packets(NicId source, const ReceivedDatagram& datagram, std::uint32_t plane);
+  void handle_packet(const transport::DecodedPacket& packet, std::span<const std::byte> payload);
   bool send_batch();
   void collect_completions();
 

@@ -3,10 +3,12 @@
 #include <poll.h>
 #include <sys/eventfd.h>
 
+#include <algorithm>
 #include <atomic>
 #include <condition_variable>
 #include <exception>
 #include <mutex>
+#include <optional>
 #include <thread>
 
 #include "backend/library_thread.hpp"
@@ -29,6 +31,21 @@ constexpr auto kStandbyPeriod = 500us;
 // exceeds a sender's loss deadline. Otherwise the loss of the last one would fail a placed write.
 constexpr auto kLingerQuietTime = 60ms;
 constexpr auto kMaxLingerTime = 500ms;
+
+// Keeps the progress thread in standby during its life, and for kPollingGap more. It starts before
+// the wait for the driver's lock, or the two threads would take turns, with a wake-up each time.
+class PollingScope {
+ public:
+  explicit PollingScope(std::atomic<WallTime>& polling_end) : polling_end_(polling_end) {
+    polling_end_.store(WallTime::max(), std::memory_order_relaxed);
+  }
+  PollingScope(const PollingScope&) = delete;
+  PollingScope& operator=(const PollingScope&) = delete;
+  ~PollingScope() { polling_end_.store(Clock::now() + kPollingGap, std::memory_order_relaxed); }
+
+ private:
+  std::atomic<WallTime>& polling_end_;
+};
 
 // Makes a Driver thread-safe and keeps it running. While the application polls, its own thread runs
 // the driver, with no hand-over. At all other times the progress thread does.
@@ -68,32 +85,27 @@ class UdpBackend final : public backend::Backend {
   }
 
   void post_writes(std::span<const spray_write> writes) override {
+    // The time to send a batch, a millisecond without offload, is no gap in the polling.
+    std::optional<PollingScope> polling;
+    if (Clock::now() < polling_end_.load(std::memory_order_relaxed)) {
+      polling.emplace(polling_end_);
+    }
     const auto lock = lock_driver();
     check_failure();
-    // The time to send a batch is no gap in the application's polling.
-    const WallTime start_time = Clock::now();
-    const bool is_polling = start_time < polling_end_.load(std::memory_order_relaxed);
     spin_policy_.record_activity();
-    if (is_polling) {
-      polling_end_.store(start_time + kStandbyPeriod, std::memory_order_relaxed);
-    }
     driver_.post_writes(writes);
-    if (is_polling) {
-      polling_end_.store(Clock::now() + kPollingGap, std::memory_order_relaxed);
-    }
     notify_sleepers();
   }
 
   std::size_t poll_completions(std::span<spray_completion> completions,
                                WallTime deadline) override {
     while (true) {
+      std::optional<PollingScope> polling(polling_end_);
       auto lock = lock_driver();
       check_failure();
-      polling_end_.store(WallTime::max(), std::memory_order_relaxed);
       const bool is_active = driver_.has_completion() || driver_.make_progress();
       const std::size_t count = driver_.take_completions(completions);
       const WallTime now = Clock::now();
-      polling_end_.store(now + kPollingGap, std::memory_order_relaxed);
       notify_sleepers();
       if (is_active) {
         spin_policy_.record_activity();
@@ -107,6 +119,7 @@ class UdpBackend final : public backend::Backend {
       if (spin_policy_.record_idle_poll(now)) {
         yield_processor(lock, now);
       } else {
+        polling.reset();
         polling_end_.store(WallTime::min(), std::memory_order_relaxed);
         wake_thread();
         completion_event_.wait_until(lock, deadline,
@@ -160,11 +173,13 @@ class UdpBackend final : public backend::Backend {
 
   // Returns at `deadline`, after wake_thread or, if `watches_sockets`, when a datagram is there.
   void sleep_until(WallTime deadline, bool watches_sockets) const {
-    std::array<pollfd, 2> descriptors = {
-        {{wake_event_.get_value(), POLLIN, 0}, {driver_.get_poll_descriptor(), POLLIN, 0}}};
+    std::array<pollfd, 1 + backend::kMaxUdpPlaneCount> descriptors{
+        {{wake_event_.get_value(), POLLIN, 0}}};
+    const std::span sockets = driver_.get_poll_descriptors();
+    std::ranges::copy(sockets, descriptors.begin() + 1);
     const std::chrono::nanoseconds delay = std::max(deadline - Clock::now(), 0ns);
     const timespec timeout{.tv_sec = delay / 1s, .tv_nsec = (delay % 1s).count()};
-    ppoll(descriptors.data(), watches_sockets ? 2 : 1,
+    ppoll(descriptors.data(), watches_sockets ? 1 + sockets.size() : 1,
           deadline == WallTime::max() ? nullptr : &timeout, nullptr);
     if (descriptors[0].revents != 0) {
       eventfd_t wake_count = 0;
