@@ -82,7 +82,7 @@ class SlowCampaignTest(ClusterTestCase):
         )
         options = [f"--routing={routing}", "--checkpoint-interval=200ms"]
         options += [f"--worker-timeout={WORKER_TIMEOUT_SECONDS:.2f}s"]
-        options += self.generator.choice(([], ["--use-all-workers"]))
+        options += ["--use-all-workers"] if self.generator.random() < 0.5 else []
         cluster = MachineCluster(self.network, self.directory, WORKER_COUNT, options)
         self.addCleanup(cluster.kill_processes)
         for machine in (COORDINATOR, *cluster.workers):
