@@ -4,9 +4,9 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
-#include <cstring>
 #include <ranges>
 #include <span>
+#include <type_traits>
 
 #if defined(__SSE2__)
 #include <emmintrin.h>
@@ -55,16 +55,29 @@ template <std::ranges::contiguous_range Range>
                  std::ranges::size(elements) * sizeof(std::ranges::range_value_t<Range>));
 }
 
-// Overwrites the cache line at `destination`, which is not read soon, without loading it first.
-// Call finish_streaming before another thread reads it.
-[[gnu::always_inline]] inline void stream_line(void* destination, const void* source) {
+// Loads the address translations of `elements`. A TLB miss stalls even a prefetch, for 150 ns in a
+// virtual machine, but the misses of a burst overlap.
+template <std::ranges::contiguous_range Range>
+inline void prefetch_pages(const Range& elements) {
+  constexpr std::size_t kPageSize = 4096;
+  const std::span<const std::byte> bytes = std::as_bytes(std::span(elements));
+  for (std::size_t offset = 0; offset < bytes.size(); offset += kPageSize) {
+    prefetch_line(&bytes[offset]);
+  }
+}
+
+// Overwrites `destination`, which is aligned to 16 bytes and not read soon, without loading it
+// first. Call finish_streaming before another thread reads it.
+template <typename Object>
+[[gnu::always_inline]] inline void stream_object(Object& destination, const Object& source) {
 #if defined(__SSE2__)
-  for (std::size_t index = 0; index < kCacheLineSize / sizeof(__m128i); ++index) {
-    _mm_stream_si128(static_cast<__m128i*>(destination) + index,
-                     _mm_loadu_si128(static_cast<const __m128i*>(source) + index));
+  static_assert(std::is_trivially_copyable_v<Object> && sizeof(Object) % sizeof(__m128i) == 0);
+  for (std::size_t index = 0; index < sizeof(Object) / sizeof(__m128i); ++index) {
+    _mm_stream_si128(reinterpret_cast<__m128i*>(&destination) + index,
+                     _mm_loadu_si128(reinterpret_cast<const __m128i*>(&source) + index));
   }
 #else
-  std::memcpy(destination, source, kCacheLineSize);
+  destination = source;
 #endif
 }
 
@@ -102,6 +115,7 @@ class PrefetchQueue {
   void add_elements(const Range& elements) {
     if (range_count_ < ranges_.size() && !std::ranges::empty(elements)) {
       const auto begin = reinterpret_cast<std::uintptr_t>(std::ranges::data(elements));
+      prefetch_pages(elements);
       ranges_[range_count_++] = {
           begin, begin + std::ranges::size(elements) * sizeof(std::ranges::range_value_t<Range>)};
     }

@@ -14,6 +14,7 @@ using metrics::PortTier;
 // How far ahead a batch is loaded.
 constexpr std::size_t kStripeLookahead = 12;
 constexpr std::size_t kPacketLookahead = 80;
+constexpr std::size_t kBatchGroupSize = 16;
 
 constexpr std::size_t kMaxIdleMessageCount = 1024;
 
@@ -25,6 +26,18 @@ bool is_earlier_loss(const fabric::LossNotice& left, const fabric::LossNotice& r
   using Words = std::array<std::uint64_t, sizeof(fabric::LossNotice) / sizeof(std::uint64_t)>;
   return std::pair(left.loss_time, std::bit_cast<Words>(left)) <
          std::pair(right.loss_time, std::bit_cast<Words>(right));
+}
+
+// Each batch is in other pages, whose TLB misses overlap only in a burst. Covers the first group of
+// `batches`, and the descriptors of the second.
+void prefetch_batch_pages(std::span<const Batch* const> batches) {
+  for (const Batch* batch : batches.first(std::min(batches.size(), 2 * kBatchGroupSize + 2))) {
+    prefetch_object(*batch);
+  }
+  for (const Batch* batch : batches.first(std::min(batches.size(), kBatchGroupSize + 2))) {
+    prefetch_line(batch->stripes.data());
+    prefetch_line(batch->packets.data());
+  }
 }
 
 metrics::LinkId make_link_id(const fabric::Link& link) {
@@ -53,12 +66,13 @@ Leaf::Leaf(const Model& model, std::uint32_t leaf)
 }
 
 void Leaf::receive_batches(std::span<const Batch* const> batches, Workspace& workspace) {
+  links_.stripes.prefetch_table_pages();
   const auto prefetch_head = [](auto elements, std::size_t count) {
     prefetch_elements(elements.first(std::min(elements.size(), count)));
   };
   for (std::size_t index = 0; index < batches.size(); ++index) {
-    if (index + 4 < batches.size()) {
-      prefetch_object(*batches[index + 4]);
+    if (index % kBatchGroupSize == 0) {
+      prefetch_batch_pages(batches.subspan(index));
     }
     if (index + 2 < batches.size()) {
       prefetch_head(batches[index + 2]->stripes, kStripeLookahead);

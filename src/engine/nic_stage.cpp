@@ -70,6 +70,8 @@ void NicStage::run_block(std::size_t block_index, Picoseconds begin, Picoseconds
   }
   // A trickle of packets touches less state than the prefetcher would load.
   const bool is_prefetched = arrivals.size() >= kMinPrefetchedArrivalCount;
+  prefetch_pages(arrivals);
+  prefetch_pages(block.held.get_packets());
   const std::span<const fabric::Lane> lanes = workspace.ports.sorter.sort_packets(
       block.held, arrivals, lanes_, {begin, end - begin + links_->network->full_packet_duration},
       links_->stripes);

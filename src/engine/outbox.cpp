@@ -10,9 +10,27 @@ namespace spray::engine {
 
 using fabric::Packet;
 
+namespace {
+
 constexpr std::ptrdiff_t kPrefetchDistance = 16;
+constexpr std::size_t kGatherDistance = 32;
 // With fewer packets than this share of the table's entries, a scan of the table costs too much.
 constexpr std::size_t kEntriesPerSparsePacket = 4;
+
+template <typename Object>
+[[gnu::always_inline]] inline void store_object(Object& destination, const Object& source,
+                                                bool is_streamed) {
+  if (is_streamed) {
+    stream_object(destination, source);
+  } else {
+    destination = source;
+  }
+}
+
+// GCC would assemble a modified Packet on the stack.
+using PacketVector [[gnu::vector_size(sizeof(Packet)), gnu::may_alias]] = std::uint32_t;
+
+}  // namespace
 
 void BatchBuilder::add_packets(fabric::Buffer<Packet>& packets,
                                const fabric::StripeTable& stripes) {
@@ -81,7 +99,9 @@ std::span<const Batch> BatchBuilder::build_batches(fabric::LeafLinks& links,
   outbox.messages.resize(messages.size());
   lay_out_batches(links.leaf, outbox);
 
+  copy_stripes(links.stripes, outbox);
   copy_packets(links.stripes, outbox);
+  finish_streaming();
   for (const fabric::LossEvent& loss : links.losses) {
     outbox.loss_notices[destinations_[get_destination_leaf(loss)].loss_notice++] = loss.notice;
   }
@@ -137,10 +157,12 @@ void BatchBuilder::lay_out_batches(std::uint32_t source_leaf, Outbox& outbox) {
   }
 }
 
-void BatchBuilder::copy_packets(fabric::StripeTable& stripes, Outbox& outbox) {
+void BatchBuilder::copy_stripes(const fabric::StripeTable& stripes, Outbox& outbox) {
   StripeUse* const uses = stripe_uses_.data();
   const std::uint32_t* const targets = stripes.get_targets();
   const bool is_streamed = stripes.exceeds_cache();
+  stripes.prefetch_table_pages();
+  prefetch_pages(outbox.stripes);
   for (const std::uint32_t& stripe : used_stripes_) {
     prefetch_line(&stripes.get_stripe(
         *std::min(&stripe + kPrefetchDistance, &std::as_const(used_stripes_).end()[-1])));
@@ -149,23 +171,33 @@ void BatchBuilder::copy_packets(fabric::StripeTable& stripes, Outbox& outbox) {
     uses[stripe] = {.packet = destination.packet,
                     .batch_index = destination.stripe - destination.first_stripe};
     destination.packet += packet_count;
-    transport::Stripe& copy = outbox.stripes[destination.stripe++];
-    if (is_streamed) {
-      stream_line(&copy, &stripes.get_stripe(stripe));
-    } else {
-      copy = stripes.get_stripe(stripe);
-    }
+    store_object(outbox.stripes[destination.stripe++], stripes.get_stripe(stripe), is_streamed);
   }
-  finish_streaming();
+}
 
+// Scatters pointers and gathers the packets, so that the outbox, which is not in the cache, is
+// written in order.
+void BatchBuilder::copy_packets(fabric::StripeTable& stripes, Outbox& outbox) {
+  StripeUse* const uses = stripe_uses_.data();
+  const std::uint32_t* const targets = stripes.get_targets();
+  sources_.resize(outbox.packets.size() + kGatherDistance);
+  const Packet** source = sources_.begin();
+  prefetch_pages(sources_);
+  for (const fabric::Buffer<Packet>* packets : inputs_) {
+    prefetch_pages(*packets);
+    fabric::visit_packets(
+        *packets, [=](const Packet& packet) { source[uses[packet.stripe].packet++] = &packet; });
+  }
+  prefetch_pages(outbox.packets);
+  const bool is_streamed = stripes.exceeds_cache();
+  for (Packet& copy : outbox.packets) {
+    prefetch_line(source[kGatherDistance]);
+    const Packet& packet = **source++;
+    auto words = std::bit_cast<PacketVector>(packet);
+    words[offsetof(Packet, stripe) / sizeof(packet.stripe)] = uses[packet.stripe].batch_index;
+    store_object(reinterpret_cast<PacketVector&>(copy), words, is_streamed);
+  }
   for (fabric::Buffer<Packet>* packets : inputs_) {
-    fabric::visit_packets(*packets, [uses, output = outbox.packets.begin()](const Packet& packet) {
-      StripeUse& use = uses[packet.stripe];
-      const std::uint32_t batch_index = use.batch_index;
-      Packet& copy = output[use.packet++];
-      copy = packet;
-      copy.stripe = batch_index;
-    });
     packets->clear();
   }
   for (const Packet& packet : attached_packets_) {

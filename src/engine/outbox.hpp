@@ -57,6 +57,7 @@ class BatchBuilder {
   void list_used_stripes(std::size_t table_size);
   void count_stripes(const fabric::StripeTable& stripes);
   void lay_out_batches(std::uint32_t source_leaf, Outbox& outbox);
+  void copy_stripes(const fabric::StripeTable& stripes, Outbox& outbox);
   void copy_packets(fabric::StripeTable& stripes, Outbox& outbox);
 
   std::vector<fabric::Buffer<fabric::Packet>*> inputs_;
@@ -66,6 +67,7 @@ class BatchBuilder {
   std::vector<StripeUse> stripe_uses_;  // By index in the leaf's StripeTable; zero between calls.
   fabric::Buffer<std::uint32_t> used_stripes_;
   fabric::Buffer<fabric::Packet> attached_packets_;
+  fabric::Buffer<const fabric::Packet*> sources_;  // Of each packet of the outbox.
   std::vector<Batch> batches_;
 };
 

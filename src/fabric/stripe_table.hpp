@@ -30,7 +30,7 @@ class StripeTable {
       return add_stripe(stripe, target);
     }
     const std::uint32_t index = allocate_entry(target);
-    stream_line(&entries_[index], &stripe);
+    stream_object(entries_[index].stripe, stripe);
     return index;
   }
 
@@ -40,6 +40,13 @@ class StripeTable {
   [[nodiscard]] const std::uint32_t* get_targets() const { return targets_.data(); }
   // Whether so many headers are live that new ones will have left the cache before they are read.
   [[nodiscard]] bool exceeds_cache() const { return live_count_ >= 4096; }
+  void prefetch_table_pages() const {
+    if (exceeds_cache()) {
+      prefetch_pages(entries_);
+      prefetch_pages(targets_);
+      prefetch_pages(free_indices_);
+    }
+  }
   [[nodiscard]] bool has_attachments() const { return !attachments_.empty(); }
   [[nodiscard]] std::size_t get_capacity() const { return entries_.size(); }
 
