@@ -53,9 +53,11 @@ void NicPrefetcher::list_stripes(const NicTask& task, StripeLists& lists) {
     }
   });
   prefetch_level(3, PrefetchLevel::kRecords);
-  visit_task(3, [&](const NicTask&, const nic::SimulatedNic& nic, const StripeLists& lists) {
+  visit_task(3, [&](const NicTask& task, const nic::SimulatedNic& nic, const StripeLists& lists) {
     for (const std::uint32_t stripe : lists.data) {
-      nic.prefetch_state(context.stripes->get_stripe(stripe).header);
+      const transport::PacketHeader& header = context.stripes->get_stripe(stripe).header;
+      nic.prefetch_state(header);
+      context.recorder->prefetch_placement(task.nic_index, header);
     }
   });
   visit_task(4, [&](const NicTask& task, const nic::SimulatedNic& nic, StripeLists& lists) {

@@ -55,6 +55,12 @@ class LeafRecorder {
     prefetch_line(&progress_[nic_index]);
     recovery_.prefetch_receiver(nic_index);
   }
+  // The same for the placements of the stripe with `header`, once that has been loaded.
+  void prefetch_placement(std::uint32_t nic_index, const transport::PacketHeader& header) const {
+    if (progress_[nic_index].missing_count != 0) {
+      losses_.prefetch_filter(header);
+    }
+  }
   // Takes the receiver's completion of its write `incoming_index`.
   void record_delivery(std::uint32_t nic_index, std::uint32_t incoming_index) {
     recovery_.record_delivery(nic_index, incoming_index);

@@ -19,7 +19,7 @@ bool LossTracker::add_loss(const transport::PacketHeader& header, std::uint32_t 
   entry->second = std::min(entry->second, loss);
   if (is_new) {
     filter_counts_.resize(kFilterSize);
-    SPRAY_CHECK(++get_filter_count(entry->first) != 0);
+    SPRAY_CHECK(++filter_counts_[get_filter_index(entry->first)] != 0);
   }
   return is_new;
 }
@@ -27,7 +27,7 @@ bool LossTracker::add_loss(const transport::PacketHeader& header, std::uint32_t 
 bool LossTracker::repair_loss(const transport::PacketHeader& header, std::uint32_t member_index,
                               Picoseconds time, Histogram& repair_times) {
   const PacketKey packet = make_key(header, member_index);
-  std::uint16_t& filter_count = get_filter_count(packet);
+  std::uint16_t& filter_count = filter_counts_[get_filter_index(packet)];
   if (filter_count == 0) {
     return false;
   }
@@ -66,9 +66,9 @@ WriteLosses LossTracker::get_write_losses(const WriteRecord& record) const {
 }
 
 // The members of a stripe share a cache line.
-std::uint16_t& LossTracker::get_filter_count(const PacketKey& packet) {
+std::size_t LossTracker::get_filter_index(const PacketKey& packet) {
   const std::uint64_t offset = mix_bits(std::uint64_t{packet.destination} << 32 | packet.source);
-  return filter_counts_[(offset + packet.sequence) % kFilterSize];
+  return (offset + packet.sequence) % kFilterSize;
 }
 
 }  // namespace spray::metrics

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/prefetch.hpp"
 #include "metrics/result_chunk.hpp"
 #include "transport/packet.hpp"
 
@@ -19,6 +20,11 @@ class LossTracker {
   // Requires an earlier add_loss.
   bool repair_loss(const transport::PacketHeader& header, std::uint32_t member_index,
                    Picoseconds time, Histogram& repair_times);
+
+  // Starts loading what repair_loss reads first. Requires an earlier add_loss.
+  void prefetch_filter(const transport::PacketHeader& header) const {
+    prefetch_line(&filter_counts_[get_filter_index(make_key(header, 0))]);
+  }
 
   // Scans the losses of the whole step.
   [[nodiscard]] WriteLosses get_write_losses(const WriteRecord& record) const;
@@ -49,7 +55,7 @@ class LossTracker {
     return {header.destination, header.source, header.incarnation, header.sequence + member_index};
   }
 
-  std::uint16_t& get_filter_count(const PacketKey& packet);
+  static std::size_t get_filter_index(const PacketKey& packet);
 
   // A counting filter over missing_packets_, which spares most placements a lookup there. Empty
   // until the first loss.
