@@ -40,15 +40,6 @@ void prefetch_batch_pages(std::span<const Batch* const> batches) {
   }
 }
 
-// Queues what the run after that of `plane` reads.
-void queue_next_plane(const std::vector<fabric::SwitchPorts>& tier, std::size_t plane,
-                      const fabric::PlaneBuffers& arrivals, Workspace& workspace) {
-  if (plane + 1 < tier.size()) {
-    tier[plane + 1].queue_state(workspace.ports.prefetch_queue);
-    workspace.ports.prefetch_queue.add_elements(arrivals[plane + 1]);
-  }
-}
-
 metrics::LinkId make_link_id(const fabric::Link& link) {
   return fabric::is_nic_hop(link.hop) ? metrics::make_nic_link(link.plane, link.peer)
                                       : metrics::make_fabric_link(link.plane, link.leaf, link.peer);
@@ -157,86 +148,79 @@ void Leaf::start_step(std::uint32_t step, Picoseconds start_time) {
 
 // Each stage runs as far as its input is complete: one hop delay beyond the stage before it. Two
 // NICs of one leaf are only half a window apart, so the downlinks and the NICs run twice.
-void Leaf::run_window_phase(std::uint32_t phase, Picoseconds start_time,
-                            const fabric::WindowFaults& faults, Workspace& workspace) {
-  const Picoseconds middle_time = start_time + window_duration_ / 2;
-  switch (phase) {
-    case 0:
-      select_faults(faults, workspace);
-      release_deferred_packets(workspace);
-      links_.stripes.begin_sweep_if_due();
-      run_spines_and_downlinks(start_time, workspace);
-      break;
-    case 1:
-      deliver_loss_notices(start_time);
-      nic_stage_.run_interval(start_time, middle_time, workspace);
-      break;
-    case 2:
-      rerun_downlinks(start_time, workspace);
-      nic_stage_.run_interval(middle_time, start_time + window_duration_, workspace);
-      nic_stage_.mark_stripes();
-      break;
-    default:
-      run_uplinks(start_time, workspace);
-      links_.mark_deferred_packets();
-      record_fault_events();
-  }
-}
-
-void Leaf::run_ports(fabric::SwitchPorts& ports, Picoseconds horizon, Picoseconds period,
-                     fabric::Buffer<Packet>& arrivals, std::span<fabric::Buffer<Packet>> outputs,
-                     Workspace& workspace) {
+void Leaf::run_window(Picoseconds start_time, const fabric::WindowFaults& faults,
+                      Workspace& workspace) {
+  select_faults(faults, workspace);
+  release_deferred_packets(workspace);
+  fabric::StripeTable& stripes = links_.stripes;
+  stripes.begin_sweep_if_due();
+  const auto get_horizon = [&](PortTier tier) {
+    return start_time + horizon_offsets_[static_cast<std::size_t>(tier)];
+  };
+  std::vector<fabric::SwitchPorts>& spines = get_ports(PortTier::kSpine);
+  std::vector<fabric::SwitchPorts>& downlinks = get_ports(PortTier::kLeafDownlink);
+  std::vector<fabric::SwitchPorts>& uplinks = get_ports(PortTier::kLeafUplink);
+  const std::size_t plane_count = spines.size();
+  const Picoseconds half_window = window_duration_ / 2;
   // New arrivals come after the stage's last horizon, by up to a window and a serialization delay.
   const Picoseconds arrival_duration = window_duration_ + model_->network.full_packet_duration +
                                        model_->scenario.fabric.switch_latency;
-  ports.run_until(horizon, {horizon - period, arrival_duration}, arrivals, outputs, links_,
-                  workspace.ports);
-  workspace.ports.prefetch_queue.clear();
-}
+  PrefetchQueue& prefetch_queue = workspace.ports.prefetch_queue;
+  const auto run_ports = [&](std::vector<fabric::SwitchPorts>& tier, std::size_t plane,
+                             Picoseconds horizon, Picoseconds period,
+                             fabric::Buffer<Packet>& arrivals,
+                             std::span<fabric::Buffer<Packet>> outputs) {
+    tier[plane].run_until(horizon, {horizon - period, arrival_duration}, arrivals, outputs, links_,
+                          workspace.ports);
+    prefetch_queue.clear();
+  };
+  const auto queue_next_plane = [&](std::vector<fabric::SwitchPorts>& tier, std::size_t plane,
+                                    const fabric::PlaneBuffers& arrivals) {
+    if (plane + 1 < plane_count) {
+      tier[plane + 1].queue_state(prefetch_queue);
+      prefetch_queue.add_elements(arrivals[plane + 1]);
+    }
+  };
 
-void Leaf::run_spines_and_downlinks(Picoseconds start_time, Workspace& workspace) {
-  std::vector<fabric::SwitchPorts>& spines = get_ports(PortTier::kSpine);
-  std::vector<fabric::SwitchPorts>& downlinks = get_ports(PortTier::kLeafDownlink);
-  const Picoseconds half_window = window_duration_ / 2;
-  for (std::size_t plane = 0; plane < spines.size(); ++plane) {
+  for (std::size_t plane = 0; plane < plane_count; ++plane) {
     fabric::Buffer<Packet>& packets = workspace.remote_packets[plane];
-    downlinks[plane].queue_state(workspace.ports.prefetch_queue);
-    run_ports(spines[plane], get_horizon(PortTier::kSpine, start_time), window_duration_, packets,
-              {&packets, 1}, workspace);
-    spines[plane].mark_stripes(links_.stripes);
-    queue_next_plane(spines, plane, workspace.remote_packets, workspace);
-    run_ports(downlinks[plane], get_horizon(PortTier::kLeafDownlink, start_time) - half_window,
-              half_window, packets, workspace.nic_arrivals, workspace);
+    downlinks[plane].queue_state(prefetch_queue);
+    run_ports(spines, plane, get_horizon(PortTier::kSpine), window_duration_, packets,
+              {&packets, 1});
+    spines[plane].mark_stripes(stripes);
+    queue_next_plane(spines, plane, workspace.remote_packets);
+    run_ports(downlinks, plane, get_horizon(PortTier::kLeafDownlink) - half_window, half_window,
+              packets, workspace.nic_arrivals);
   }
-}
+  deliver_loss_notices(start_time);
+  nic_stage_.run_interval(start_time, start_time + half_window, workspace);
 
-void Leaf::rerun_downlinks(Picoseconds start_time, Workspace& workspace) {
-  std::vector<fabric::SwitchPorts>& downlinks = get_ports(PortTier::kLeafDownlink);
-  for (std::size_t plane = 0; plane < downlinks.size(); ++plane) {
-    queue_next_plane(downlinks, plane, workspace.local_packets, workspace);
-    run_ports(downlinks[plane], get_horizon(PortTier::kLeafDownlink, start_time),
-              window_duration_ / 2, workspace.local_packets[plane], workspace.nic_arrivals,
-              workspace);
-    downlinks[plane].mark_stripes(links_.stripes);
+  for (std::size_t plane = 0; plane < plane_count; ++plane) {
+    queue_next_plane(downlinks, plane, workspace.local_packets);
+    run_ports(downlinks, plane, get_horizon(PortTier::kLeafDownlink), half_window,
+              workspace.local_packets[plane], workspace.nic_arrivals);
+    downlinks[plane].mark_stripes(stripes);
   }
-}
+  nic_stage_.run_interval(start_time + half_window, start_time + window_duration_, workspace);
+  nic_stage_.mark_stripes();
 
-void Leaf::run_uplinks(Picoseconds start_time, Workspace& workspace) {
-  fabric::StripeTable& stripes = links_.stripes;
-  std::vector<fabric::SwitchPorts>& uplinks = get_ports(PortTier::kLeafUplink);
-  workspace.batch_builder.queue_state(workspace.ports.prefetch_queue);
-  for (std::size_t plane = 0; plane < uplinks.size(); ++plane) {
+  for (std::size_t plane = 0; plane < plane_count; ++plane) {
     stripes.mark_packets(workspace.local_packets[plane]);
-    get_ports(PortTier::kLeafDownlink)[plane].hold_packets(workspace.local_packets[plane]);
+    downlinks[plane].hold_packets(workspace.local_packets[plane]);
     workspace.local_packets[plane].clear();
     fabric::Buffer<Packet>& packets = workspace.remote_packets[plane];
-    queue_next_plane(uplinks, plane, workspace.remote_packets, workspace);
-    run_ports(uplinks[plane], get_horizon(PortTier::kLeafUplink, start_time), window_duration_,
-              packets, {&packets, 1}, workspace);
+    if (plane == 0) {
+      workspace.batch_builder.queue_state(prefetch_queue);
+    }
+    queue_next_plane(uplinks, plane, workspace.remote_packets);
+    run_ports(uplinks, plane, get_horizon(PortTier::kLeafUplink), window_duration_, packets,
+              {&packets, 1});
     uplinks[plane].mark_stripes(stripes);
     workspace.batch_builder.add_packets(packets, stripes);
   }
   workspace.batch_builder.add_packets(workspace.delayed_packets, stripes);
+  links_.mark_deferred_packets();
+  record_fault_events();
 }
 
 void Leaf::select_faults(const fabric::WindowFaults& faults, Workspace& workspace) {

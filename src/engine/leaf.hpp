@@ -23,8 +23,6 @@ namespace spray::engine {
 // command names, and emit_batches, all with the same workspace.
 class Leaf {
  public:
-  static constexpr std::uint32_t kPhaseCount = 4;
-
   // `model` must outlive the leaf.
   Leaf(const Model& model, std::uint32_t leaf);
   Leaf(const Leaf&) = delete;
@@ -32,13 +30,12 @@ class Leaf {
 
   // `batches` must stay valid until finish_receiving returns.
   void receive_batches(std::span<const Batch* const> batches, Workspace& workspace);
-  // `runs_window` says whether run_window_phase follows.
+  // `runs_window` says whether run_window follows.
   void finish_receiving(bool runs_window, Workspace& workspace);
 
   void start_step(std::uint32_t step, Picoseconds start_time);
-  // Call with each `phase` below kPhaseCount in turn. `faults` are those of all leaves.
-  void run_window_phase(std::uint32_t phase, Picoseconds start_time,
-                        const fabric::WindowFaults& faults, Workspace& workspace);
+  // `faults` are those of all leaves.
+  void run_window(Picoseconds start_time, const fabric::WindowFaults& faults, Workspace& workspace);
   void cancel_blocked_writes() { nics_.cancel_blocked_writes(); }
   [[nodiscard]] metrics::ResultChunk end_step(Picoseconds next_start_time);
 
@@ -73,18 +70,8 @@ class Leaf {
   [[nodiscard]] std::vector<fabric::SwitchPorts>& get_ports(metrics::PortTier tier) {
     return ports_[static_cast<std::size_t>(tier)];
   }
-  [[nodiscard]] Picoseconds get_horizon(metrics::PortTier tier, Picoseconds start_time) const {
-    return start_time + horizon_offsets_[static_cast<std::size_t>(tier)];
-  }
   void receive_stripes(const Batch& batch, Workspace& workspace);
   void receive_packets(const Batch& batch, Workspace& workspace);
-  // `period` is the time since the horizon of the last run.
-  void run_ports(fabric::SwitchPorts& ports, Picoseconds horizon, Picoseconds period,
-                 fabric::Buffer<fabric::Packet>& arrivals,
-                 std::span<fabric::Buffer<fabric::Packet>> outputs, Workspace& workspace);
-  void run_spines_and_downlinks(Picoseconds start_time, Workspace& workspace);
-  void rerun_downlinks(Picoseconds start_time, Workspace& workspace);
-  void run_uplinks(Picoseconds start_time, Workspace& workspace);
   void select_faults(const fabric::WindowFaults& faults, Workspace& workspace);
   void release_deferred_packets(Workspace& workspace);
   void deliver_loss_notices(Picoseconds end);

@@ -4,11 +4,8 @@
 
 #include <algorithm>
 #include <array>
-#include <atomic>
 #include <chrono>
-#include <deque>
 #include <limits>
-#include <list>
 #include <mutex>
 #include <utility>
 
@@ -24,8 +21,6 @@ constexpr std::uint32_t kLeafStateVersion = 3;
 
 // A round that is expected to take less than this is not worth waking other threads for.
 constexpr std::chrono::microseconds kMinParallelDuration{20};
-// A shorter window of a leaf is not worth suspending between its phases.
-constexpr std::chrono::microseconds kMinSuspendableDuration{200};
 
 // The batches that one thread has emitted for the partition's leaves in one round.
 struct Mailbox {
@@ -40,30 +35,14 @@ struct Mailbox {
   }
 };
 
-// A workspace stays with a leaf until its round ends, which may be on another thread.
-struct WorkspaceLease {
-  explicit WorkspaceLease(const fabric::Network& network) : workspace(network) {}
-
-  Workspace workspace;
-  std::atomic<bool> is_in_use{false};
-};
-
 struct alignas(64) ThreadState {
-  explicit ThreadState(std::size_t slot_count) {
+  ThreadState(const fabric::Network& network, std::size_t slot_count) : workspace(network) {
     for (Mailbox& mailbox : mailboxes) {
       mailbox.batches.resize(slot_count);
     }
   }
 
-  WorkspaceLease& acquire_workspace(const fabric::Network& network) {
-    const auto lease =
-        std::ranges::find_if(leases, [](const WorkspaceLease& other) { return !other.is_in_use; });
-    WorkspaceLease& result = lease != leases.end() ? *lease : leases.emplace_back(network);
-    result.is_in_use = true;
-    return result;
-  }
-
-  std::list<WorkspaceLease> leases;
+  Workspace workspace;
   std::array<Mailbox, 2> mailboxes;  // By the parity of the round that reads them.
   std::vector<Batch> remote_batches;
   bool has_emitted = false;  // Any batch, in this round.
@@ -74,9 +53,6 @@ struct alignas(64) Slot {
   std::unique_ptr<Leaf> leaf;
   RoundStatus status;
   std::chrono::nanoseconds duration{0};  // Of the leaf's last round.
-  bool is_suspendable = false;           // These three describe the current round.
-  std::uint32_t next_phase = 0;
-  WorkspaceLease* lease = nullptr;
 };
 
 }  // namespace
@@ -97,17 +73,13 @@ struct Partition::Implementation {
   // Queues the leaves that have work in the round; returns whether to run them in parallel.
   bool queue_leaves(const RoundCommand& command);
   void receive_batches(std::uint32_t slot, bool runs_window, Workspace& workspace);
-  // Runs the round of the leaf in `slot`, or one phase of it. Returns whether the round has ended.
-  bool run_leaf(std::uint32_t slot, ThreadState& thread, const RoundCommand& command,
+  void run_leaf(std::uint32_t slot, ThreadState& thread, const RoundCommand& command,
                 const OutboundHandler& handle_outbound);
-  void run_command(std::uint32_t slot, const RoundCommand& command);
-  void emit_batches(std::uint32_t slot, ThreadState& thread,
-                    const OutboundHandler& handle_outbound);
 
   const Model* model;
   std::vector<std::uint32_t> slot_indices;  // By leaf.
   std::vector<Slot> slots;                  // In ascending leaf order.
-  std::deque<ThreadState> threads;
+  std::vector<ThreadState> threads;
   std::vector<std::uint8_t> has_inbound;  // By slot.
   std::vector<std::uint32_t> queued_slots;
   std::vector<metrics::ResultChunk> results;  // By slot.
@@ -130,8 +102,9 @@ Partition::Implementation::Implementation(const Model& shared_model,
       fault_count(model->scenario.faults.size()),
       pool(static_cast<std::uint32_t>(
           std::max<std::size_t>(1, std::min<std::size_t>(thread_count, leaves.size())))) {
+  threads.reserve(pool.get_thread_count());
   for (std::uint32_t thread = 0; thread < pool.get_thread_count(); ++thread) {
-    threads.emplace_back(slots.size());
+    threads.emplace_back(model->network, slots.size());
   }
   std::vector<std::uint32_t> sorted_leaves(leaves.begin(), leaves.end());
   std::ranges::sort(sorted_leaves);
@@ -144,7 +117,6 @@ Partition::Implementation::Implementation(const Model& shared_model,
       [&](std::uint32_t slot, std::uint32_t /*thread*/) {
         slots[slot].leaf = std::make_unique<Leaf>(*model, sorted_leaves[slot]);
         slots[slot].status = slots[slot].leaf->get_status();
-        return true;
       },
       /*is_parallel=*/true);
 }
@@ -182,16 +154,12 @@ bool Partition::Implementation::queue_leaves(const RoundCommand& command) {
     }
   }
   // A leaf that takes far longer than the others must start first.
-  const auto is_ordinary = [&](std::uint32_t slot) {
+  const auto long_slots = std::ranges::partition(queued_slots, [&](std::uint32_t slot) {
     return slots[slot].duration * queued_slots.size() < expected_duration * 5 / 4;
-  };
-  const auto long_slots = std::ranges::partition(queued_slots, is_ordinary);
+  });
   std::ranges::sort(long_slots, {}, [&](std::uint32_t slot) { return slots[slot].duration; });
   std::ranges::reverse(queued_slots);
   for (const std::uint32_t slot : queued_slots) {
-    slots[slot].is_suspendable =
-        slots[slot].duration * queued_slots.size() < 2 * expected_duration &&
-        slots[slot].duration >= kMinSuspendableDuration;
     pool.add_task(slot, get_home_thread(slot));
   }
   return !skips_idle_leaves || expected_duration >= kMinParallelDuration;
@@ -215,39 +183,18 @@ void Partition::Implementation::receive_batches(std::uint32_t slot, bool runs_wi
   }
 }
 
-bool Partition::Implementation::run_leaf(std::uint32_t slot, ThreadState& thread,
+void Partition::Implementation::run_leaf(std::uint32_t slot, ThreadState& thread,
                                          const RoundCommand& command,
                                          const OutboundHandler& handle_outbound) {
   const auto start_time = std::chrono::steady_clock::now();
-  const bool runs_window = command.kind == RoundKind::kRunWindow;
-  Slot& state = slots[slot];
-  if (state.next_phase == 0) {
-    state.duration = {};
-    state.lease = &thread.acquire_workspace(model->network);
-    receive_batches(slot, runs_window, state.lease->workspace);
-  }
-  do {
-    run_command(slot, command);
-    state.next_phase = runs_window ? (state.next_phase + 1) % Leaf::kPhaseCount : 0;
-  } while (state.next_phase != 0 && !state.is_suspendable);
-  if (state.next_phase == 0) {
-    emit_batches(slot, thread, handle_outbound);
-    state.lease->is_in_use = false;
-    state.status = state.leaf->get_status();
-  }
-  state.duration += std::chrono::steady_clock::now() - start_time;
-  return state.next_phase == 0;
-}
-
-void Partition::Implementation::run_command(std::uint32_t slot, const RoundCommand& command) {
   Leaf& leaf = *slots[slot].leaf;
+  receive_batches(slot, command.kind == RoundKind::kRunWindow, thread.workspace);
   switch (command.kind) {
     case RoundKind::kStartStep:
       leaf.start_step(command.step, command.time);
       break;
     case RoundKind::kRunWindow:
-      leaf.run_window_phase(slots[slot].next_phase, command.time, window_faults,
-                            slots[slot].lease->workspace);
+      leaf.run_window(command.time, window_faults, thread.workspace);
       break;
     case RoundKind::kCancelBlocked:
       leaf.cancel_blocked_writes();
@@ -258,12 +205,8 @@ void Partition::Implementation::run_command(std::uint32_t slot, const RoundComma
       SPRAY_CHECK(command.kind == RoundKind::kEndStep);
       results[slot] = leaf.end_step(command.time);
   }
-}
 
-void Partition::Implementation::emit_batches(std::uint32_t slot, ThreadState& thread,
-                                             const OutboundHandler& handle_outbound) {
-  const std::span<const Batch> batches =
-      slots[slot].leaf->emit_batches(slots[slot].lease->workspace);
+  const std::span<const Batch> batches = leaf.emit_batches(thread.workspace);
   thread.remote_batches.clear();
   for (const Batch& batch : batches) {
     if (const std::uint32_t destination = slot_indices[batch.destination_leaf];
@@ -277,6 +220,8 @@ void Partition::Implementation::emit_batches(std::uint32_t slot, ThreadState& th
     handle_outbound(thread.remote_batches);
   }
   thread.has_emitted |= !batches.empty();
+  slots[slot].status = leaf.get_status();
+  slots[slot].duration = std::chrono::steady_clock::now() - start_time;
 }
 
 Partition::Partition(const Model& model, std::span<const std::uint32_t> leaves,
@@ -290,10 +235,7 @@ Partition::~Partition() {
     self.pool.add_task(slot, self.get_home_thread(slot));
   }
   self.pool.run_tasks(
-      [&](std::uint32_t slot, std::uint32_t /*thread*/) {
-        self.slots[slot].leaf.reset();
-        return true;
-      },
+      [&](std::uint32_t slot, std::uint32_t /*thread*/) { self.slots[slot].leaf.reset(); },
       /*is_parallel=*/true);
 }
 
@@ -315,7 +257,7 @@ RoundStatus Partition::run_round(const RoundCommand& command,
   const bool is_parallel = self.queue_leaves(command);
   self.pool.run_tasks(
       [&](std::uint32_t slot, std::uint32_t thread) {
-        return self.run_leaf(slot, self.threads[thread], command, handle_outbound);
+        self.run_leaf(slot, self.threads[thread], command, handle_outbound);
       },
       is_parallel);
   self.parity ^= 1;
@@ -359,9 +301,7 @@ void Partition::save_leaf(std::uint32_t leaf, ArchiveWriter& archive) {
   const std::uint32_t slot = self.get_slot_index(leaf);
   {
     const std::lock_guard lock(self.save_mutex);
-    WorkspaceLease& lease = self.threads.front().acquire_workspace(self.model->network);
-    self.receive_batches(slot, /*runs_window=*/false, lease.workspace);
-    lease.is_in_use = false;
+    self.receive_batches(slot, /*runs_window=*/false, self.threads.front().workspace);
   }
   std::uint32_t version = kLeafStateVersion;
   archive(version, leaf, *self.slots[slot].leaf);

@@ -73,49 +73,26 @@ void ThreadPool::run_worker(std::uint32_t thread) {
   }
 }
 
-std::uint32_t ThreadPool::TaskQueue::claim_unstarted_task() {
-  const std::int64_t count = remaining_count > 0 ? remaining_count-- : 0;
-  return count > 0 ? tasks.end()[-count] : kNoTask;
-}
-
-std::uint32_t ThreadPool::TaskQueue::claim_suspended_task() {
-  return suspended_task != kNoTask ? suspended_task.exchange(kNoTask) : kNoTask;
-}
-
-std::uint32_t ThreadPool::claim_task(std::uint32_t thread) {
-  std::uint32_t task = queues_[thread].claim_unstarted_task();
-  task = task != kNoTask ? task : queues_[thread].claim_suspended_task();
-  for (const auto claim : {&TaskQueue::claim_unstarted_task, &TaskQueue::claim_suspended_task}) {
-    for (std::uint32_t offset = 1; offset < thread_count_ && task == kNoTask; ++offset) {
-      task = (queues_[(thread + offset) % thread_count_].*claim)();
-    }
-  }
-  return task;
-}
-
-bool ThreadPool::run_phase(std::uint32_t task, std::uint32_t thread) {
-  try {
-    return has_error_ || (*function_)(task, thread);
-  } catch (...) {
-    if (!has_error_.exchange(true)) {
-      error_ = std::current_exception();
-    }
-    return true;
-  }
-}
-
 void ThreadPool::drain_queues(std::uint32_t thread) {
-  TaskQueue& queue = queues_[thread];
   std::uint32_t task_count = 0;
-  for (std::uint32_t task = claim_task(thread); task != kNoTask;) {
-    if (run_phase(task, thread)) {
+  for (std::uint32_t offset = 0; offset < thread_count_; ++offset) {
+    TaskQueue& queue = queues_[(thread + offset) % thread_count_];
+    while (queue.remaining_count > 0) {
+      const std::int64_t remaining_count = queue.remaining_count--;
+      if (remaining_count <= 0) {
+        break;
+      }
+      try {
+        if (!has_error_) {
+          (*function_)(queue.tasks.end()[-remaining_count], thread);
+        }
+      } catch (...) {
+        if (!has_error_.exchange(true)) {
+          error_ = std::current_exception();
+        }
+      }
       ++task_count;
-      task = kNoTask;
-    } else if (thread_count_ > 1 &&
-               (queue.remaining_count == 1 || queue.suspended_task != kNoTask)) {
-      task = queue.suspended_task.exchange(task);
     }
-    task = task != kNoTask ? task : claim_task(thread);
   }
   if (task_count != 0 && unfinished_task_count_.fetch_sub(task_count) == task_count) {
     ++finished_batch_count_;

@@ -13,13 +13,9 @@ namespace spray::engine {
 
 // Runs many short batches of tasks on the calling thread and `thread_count` - 1 others. A batch
 // ends when its tasks have, so a thread that the operating system has not scheduled delays nothing.
-//
-// A task may consist of several phases. A thread alternates between the phases of its last two
-// tasks, so that a faster thread finds one to take until the batch is nearly over.
 class ThreadPool {
  public:
-  // Runs the next phase of `task`, and returns whether that was the last.
-  using TaskFunction = std::function<bool(std::uint32_t task, std::uint32_t thread)>;
+  using TaskFunction = std::function<void(std::uint32_t task, std::uint32_t thread)>;
 
   explicit ThreadPool(std::uint32_t thread_count);
   ThreadPool(const ThreadPool&) = delete;
@@ -37,25 +33,14 @@ class ThreadPool {
   void run_tasks(const TaskFunction& function, bool is_parallel);
 
  private:
-  static constexpr std::uint32_t kNoTask = UINT32_MAX;
-
   struct alignas(64) TaskQueue {
-    // Both return kNoTask if there is none.
-    std::uint32_t claim_unstarted_task();
-    std::uint32_t claim_suspended_task();
-
     // The unclaimed tasks are the last `remaining_count`; zero or less between batches.
     std::atomic<std::int64_t> remaining_count{0};
-    std::atomic<std::uint32_t> suspended_task{kNoTask};
     std::vector<std::uint32_t> tasks;
   };
 
   void run_worker(std::uint32_t thread);
   void drain_queues(std::uint32_t thread);
-  // Returns kNoTask if every task that is left is running.
-  std::uint32_t claim_task(std::uint32_t thread);
-  // Returns whether `task` has ended, also by an exception.
-  bool run_phase(std::uint32_t task, std::uint32_t thread);
   // Returns once `value` differs from `old_value`.
   void wait_for_change(const std::atomic<std::uint32_t>& value, std::uint32_t old_value) const;
 
