@@ -75,7 +75,9 @@ host was busier, in 37.9 GiB at most. So 240 s was met on the first and missed o
 between them only in the transport's loss handling, but the two versions were not run on one machine. 16 threads
 gave 12.1 and 9.7 times the rate of one. The incast is 13% slower than at the `baseline` tag.
 
-## What is left
+## What was left
+
+[engine-speed-third-pass.md](engine-speed-third-pass.md) continues from here.
 
 On the Zen 3, a scenario that fits in the cache cost 290 ns a packet on each of 32 threads when the main job
 cost 370. So cores set most of the time and memory the rest, and the goal of 120 s needs both halved. The peak memory is still set by
