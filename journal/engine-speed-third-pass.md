@@ -17,8 +17,8 @@ A log of every 25 windows of one whole run, on 15 threads of the Zen 5, 430 s in
 | Waiting at the barrier | 1.5 to 3% of the above | A window's longest leaf takes 5% of the window |
 
 So neither page reclaim nor the barrier makes a host slow; 96% of the memory was on huge pages. The cores do: a loop of
-additions ran at 10.4 G instructions a second on every vCPU, whether the other 15 were idle or not, which is half
-of what the core can do. Each vCPU shares its core with another tenant. The run of over 420 s was not reproduced.
+additions ran at 10.4 G instructions a second on every vCPU, whether the other 15 were idle or not, about half
+of what such a core should reach, so each vCPU probably shares its core with another tenant. The run of over 420 s was not reproduced.
 
 ## The two machines want different things
 
@@ -43,8 +43,9 @@ On the Zen 5, with the binaries taking turns window by window on 16 cores, over 
 | The pages of 16 inbound batches are touched in one burst | 1.7% |
 | The pages of every large buffer are touched in one burst before a pass | 1.3%; 4.6% with the two above |
 | The filter of missing packets is prefetched | 7% with entropy labels, 2.7% on step.toml |
+| A lossy link runs on the fast ports, and the losses are drawn for their departures | 13% on a ring that loses 10% of its packets, on one thread: 9%, then 5% from inlining the draw |
 
-On the Zen 3, with 8,192 hosts and a quarter of the write sizes, all five together gave 28.7 s (28.2-28.8) against
+On the Zen 3, with 8,192 hosts and a quarter of the write sizes, the first five together gave 28.7 s (28.2-28.8) against
 28.9 s (27.9-34.2). The shares of the changed functions in its profile fell by about 3.5 points.
 
 | Dropped | Result |
@@ -75,7 +76,6 @@ On the Zen 3, with 8,192 hosts and a quarter of the write sizes, all five togeth
   or 9% if the NICs' arrivals were no longer sorted.
 - **A port in each word of a vector.** A port holds 10 to 15 packets between runs and takes 7 to 13 new ones, and the
   longest of 8 lanes has 24 to 32, so half of the vector work would be padding. The estimate fell from 13% to 8%.
-- **The fast ports on lossy links**, with the losses drawn afterwards: about 10% of the case with heavy loss.
 - **The step's last windows.** Prefetching for completions would save about 1.3%. Their 8 GiB follow from the
   transport's short stripes.
 - **10 million writes in 4.7 GiB.** Each is a connection of its own, at about 380 bytes, plus its row.

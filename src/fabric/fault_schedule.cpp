@@ -212,6 +212,12 @@ Picoseconds FaultSchedule::get_next_signal_change(FaultSpan faults, Picoseconds 
   return change == kNever ? kNever : change + delay;
 }
 
+bool FaultSchedule::preserves_timing(FaultSpan faults) const {
+  return std::ranges::none_of(faults, [&](std::uint32_t index) {
+    return is_outage(faults_[index]) || faults_[index].kind == FaultKind::kDegrade;
+  });
+}
+
 Transmission FaultSchedule::compute_transmission(FaultSpan faults, const Link& link,
                                                  Picoseconds start, std::uint32_t wire_size) const {
   Transmission result{.duration =

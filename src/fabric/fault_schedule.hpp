@@ -80,6 +80,9 @@ class FaultSchedule {
                                                  Picoseconds enqueue_time,
                                                  Picoseconds dequeue_time) const;
 
+  // Whether a port with `faults` starts every transmission when a healthy one would.
+  [[nodiscard]] bool preserves_timing(FaultSpan faults) const;
+
  private:
   [[nodiscard]] FaultList find_target_faults(const Link& link) const;
 

@@ -52,6 +52,23 @@ Picoseconds GeneralPort::run_port(const Context& context, PortArrivals arrivals,
   return first_time;
 }
 
+[[gnu::flatten]] void GeneralPort::apply_faults(const Context& context,
+                                                std::span<const Packet> departures) {
+  context_ = context;
+  const Network& network = *context.links->network;
+  for (const Packet& packet : departures) {
+    const Picoseconds start_time =
+        get_time(packet) - network.get_hop_delay(context.link.hop) -
+        ((packet.flags & PacketFlags::kFullSize) != 0 ? network.full_packet_duration
+                                                      : network.header_duration);
+    LeafLinks::Result result = context.links->transmit_packet(packet, context.link, context.faults,
+                                                              start_time, start_time);
+    for (const LeafLinks::Arrival& arrival : result.get_arrivals()) {
+      route_packet(arrival);
+    }
+  }
+}
+
 void GeneralPort::hold_remaining_packets(HeldLanes& held) {
   for (const Packet& packet : remaining_) {
     remaining_lanes_[PortLanes::get_lane(packet) % 2].push_back(packet);

@@ -68,6 +68,10 @@ class GeneralPort {
   [[gnu::noinline]] Picoseconds run_port(const Context& context, PortArrivals arrivals,
                                          HeldLanes& held);
 
+  // Passes `departures`, which a UniformPort has computed for a healthy link, through
+  // `context.faults`. Requires FaultSchedule::preserves_timing.
+  [[gnu::noinline]] void apply_faults(const Context& context, std::span<const Packet> departures);
+
  private:
   [[nodiscard]] bool is_empty() const {
     return data_.empty() && trimmed_.empty() && control_.empty();

@@ -64,8 +64,19 @@ template <typename FastPort>
       run.lanes = run_fast_ports(fast_port, run, std::min(end_port, *faulty_port), output);
     }
     if (!run.lanes.empty() && run.lanes.front().index / 2 < end_port) {
-      faulty_port += run.lanes.front().index / 2 == *faulty_port ? 1 : 0;
-      run_general_port(run, output);
+      const std::uint32_t port_index = run.lanes.front().index / 2;
+      const GeneralPort::Context context = make_context(run, port_index, output);
+      Buffer<Packet>& departures = run.workspace->departures;
+      fast_port.set_peak_queue_size(counters_.peak_queue_size);
+      if (port_index == *faulty_port &&
+          run.links->network->faults.preserves_timing(context.faults) &&
+          run_fast_ports(fast_port, run, port_index + 1, departures).size() != run.lanes.size()) {
+        run.workspace->general_port.apply_faults(context, departures);
+        departures.clear();
+      } else {
+        run_general_port(run, context);
+      }
+      faulty_port += port_index == *faulty_port ? 1 : 0;
       run.lanes = run.lanes.subspan(2);
     }
   }
@@ -76,7 +87,8 @@ template <typename FastPort>
     const FastPort& fast_port, const Run& run, std::uint32_t end_port, Buffer<Packet>& output) {
   const Lane* lane = run.lanes.data();
   const Lane* const end = std::to_address(std::ranges::partition_point(
-      run.lanes, [&](const Lane& other) { return other.index < 2 * end_port; }));
+      run.lanes.first(std::min<std::size_t>(run.lanes.size(), 2 * end_port - lane->index)),
+      [&](const Lane& other) { return other.index < 2 * end_port; }));
   // The lanes are consecutive in memory.
   Packet* departure =
       output.reserve_tail(static_cast<std::size_t>(end[-1].packets - lane->packets) +
@@ -119,26 +131,31 @@ void SwitchPorts::list_faulty_ports(std::span<const Lane> lanes, const LeafLinks
   workspace.faulty_ports.push_back(kMaxPortCount);
 }
 
-[[gnu::noinline]] void SwitchPorts::run_general_port(const Run& run, Buffer<Packet>& output) {
-  const std::uint32_t port_index = run.lanes[0].index / 2;
+[[gnu::noinline]] GeneralPort::Context SwitchPorts::make_context(const Run& run,
+                                                                 std::uint32_t port_index,
+                                                                 Buffer<Packet>& output) {
   const Link link = run.links->get_link(hop_, plane_, port_index);
   PortWorkspace& workspace = *run.workspace;
   run.links->select_link_faults(workspace.plane_faults, link, workspace.link_faults);
-  Port& port = ports_[port_index];
+  return {.links = run.links,
+          .link = link,
+          .faults = workspace.link_faults,
+          .ecn_multiplier = ecn_multiplier_,
+          .horizon = run.horizon,
+          .port_index = port_index,
+          .port = &ports_[port_index],
+          .counters = &counters_,
+          .output = &output};
+}
+
+[[gnu::noinline]] void SwitchPorts::run_general_port(const Run& run,
+                                                     const GeneralPort::Context& context) {
   const Picoseconds first_held_time =
-      workspace.general_port.run_port({.links = run.links,
-                                       .link = link,
-                                       .faults = workspace.link_faults,
-                                       .ecn_multiplier = ecn_multiplier_,
-                                       .horizon = run.horizon,
-                                       .port_index = port_index,
-                                       .port = &port,
-                                       .counters = &counters_,
-                                       .output = &output},
-                                      {.full_size = {run.lanes[1].packets, run.lanes[1].count},
-                                       .other = {run.lanes[0].packets, run.lanes[0].count}},
-                                      held_);
-  next_event_time_ = std::min(next_event_time_, std::max(first_held_time, port.idle_time));
+      run.workspace->general_port.run_port(context,
+                                           {.full_size = {run.lanes[1].packets, run.lanes[1].count},
+                                            .other = {run.lanes[0].packets, run.lanes[0].count}},
+                                           held_);
+  next_event_time_ = std::min(next_event_time_, std::max(first_held_time, context.port->idle_time));
 }
 
 void SwitchPorts::dispatch_run(const Run& run, [[maybe_unused]] std::size_t packet_count) {

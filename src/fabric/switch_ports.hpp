@@ -21,6 +21,7 @@ struct PortWorkspace {
   PacketSorter sorter;
   PrefetchQueue prefetch_queue;  // Advances with each port that runs.
   GeneralPort general_port;
+  Buffer<Packet> departures;  // Of one port, before its faults are applied.
   FaultList plane_faults;
   FaultList link_faults;
   Buffer<std::uint32_t> faulty_ports;  // Ascending; the last is beyond every port.
@@ -87,8 +88,11 @@ class SwitchPorts {
   template <typename FastPort>
   std::span<const Lane> run_fast_ports(const FastPort& fast_port, const Run& run,
                                        std::uint32_t end_port, Buffer<Packet>& output);
+  // The result is valid until the next call.
+  GeneralPort::Context make_context(const Run& run, std::uint32_t port_index,
+                                    Buffer<Packet>& output);
   // Runs the first port of `run.lanes`.
-  void run_general_port(const Run& run, Buffer<Packet>& output);
+  void run_general_port(const Run& run, const GeneralPort::Context& context);
   void list_faulty_ports(std::span<const Lane> lanes, const LeafLinks& links,
                          PortWorkspace& workspace) const;
 
