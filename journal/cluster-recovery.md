@@ -48,6 +48,26 @@ The interval went from 12 to 16 s when a trace showed that the copying costs as 
 of slowed rounds beside a pause of 0.6 s.
 Compressing in the background would gain nothing on one core, where every owner does it at once.
 
+## The campaign
+
+After the exchange was rewritten, four failures had a test under `cube`. The others ran on 2 to 7 workers, most of them
+with direct routing. And workers on one machine count as equally fast, so no local test had moved a leaf by measured speed.
+The campaign gives each worker a network namespace and a host name, which also allows real partitions in either direction,
+and runs every failure under every routing. It found no wrong result and no hang. It and a reading of the code found three
+ways to lose time:
+
+| Fault | Change |
+| --- | --- |
+| A restore that could not connect to a holder reported a missing image, and the coordinator erased the checkpoint. Refused connections during one recovery sent the run to time 0 with every copy intact. | The fetch asks again for two link timeouts, which outlasts the coordinator's verdict on a partition. A failed restore forgets only the holders that it asked, so a holder that returns is still of use. A corrupt file is removed, or its worker would offer it at every join. |
+| The loss of a spare does not end the epoch, so each image that was meant for a silent spare waited 9 s at every checkpoint, and the interval grew to six times that. | A peer that has failed a request is asked last for the rest of the epoch. |
+| While new connections were refused, a checkpoint with one copy replaced one with two, and then that copy's owner was killed. | None. Refusing such a checkpoint would leave a cluster with one usable disk without any, and keeping both adds a third live checkpoint for a case that needs two faults. |
+
+The end of a quarantine could also make the run jump ahead, as a join does. It was left out: if the partition lasts, each
+attempt would discard the progress that the run has made since time 0.
+
+Reporting an unreachable holder as a failed link was the first idea. The quarantine would then usually pick the holder, and a
+cluster that needs that worker's memory would repeat the restore until it gave up.
+
 ## Bugs that the tests found
 
 - On real machines, a power loss on the coordinator left scenario.toml empty, because only the CSV

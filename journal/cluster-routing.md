@@ -98,6 +98,23 @@ gets wrong is sent as an XOR, so a change to the transport or the workload can c
 
 `gnu::flatten` built in a minute without link-time optimization; with it, the link had not finished after ten.
 
+### Why 991 of 1,000 machines owned leaves
+
+On a fabric of 1,024 leaves the first attempt gave every machine a leaf, and the second only 991. That run's log is
+lost, so the cause comes from the code and a planner test, not from those machines.
+
+A worker gets no leaf if it is less than half as fast as one that could take a second. The benchmark's ratio is clamped
+to 1.35 / 0.7 = 1.93 to prevent that, but e993e07 divides the clamped speed by two more factors: 1 + 4 x the steal share,
+and 1 + 0.002 for each worker on the coordinator's machine. With 1,000 workers the second is 3, so that machine can never
+own a leaf, and a machine at the lower clamp is out from 1% of steal time. The start policy leaves out a worker only if it
+joins 30 s after the last other one.
+
+Both factors are right for speed, so the default stays. `--use-all-workers` moves the lightest surplus leaf to each idle
+worker afterwards. Clamping the final speed instead was rejected: it would not cover leaves of unequal load, or workers
+with more threads.
+
+With 1,000 local processes, each under its own host name, the default left one worker without a leaf, and the option none.
+
 ## What is left
 
 Of the 112 s on 512 machines, about 86 were rounds, 8 checkpoints, 4 moves and 10 the output. The output still

@@ -35,4 +35,5 @@ viewer, so the trace assigns each packet a free lane in its plane and uses compl
 of a slice are rounded to nanoseconds, so that a hop never sticks out of its packet.
 
 The tests check the JSON and that slices nest. No trace has been loaded into Perfetto's own trace
-processor, which neither Debian nor conda-forge packages.
+processor, which neither Debian 12 nor conda-forge packages. Its makers' launcher downloads a prebuilt
+processor, which the build machines cannot.

@@ -81,6 +81,21 @@ Most of the gap is not loss detection. TCP has 4 MiB outstanding and `spray perf
 `--depth 4096` the old rule gave 46, 75 and 78 against 22, 28 and 32 in the same series, and 65, 87 and 87
 without loss, where the bridge limits it because each write has its own ACK.
 
+Control packets now [share datagrams](udp-data-path.md#without-segmentation-offload). On the same bridge, three
+alternating runs; TCP had 106 to 178:
+
+| 1 KiB writes | Before | After |
+| --- | --- | --- |
+| 512 outstanding, no loss | 49, 101, 101 | 137, 139, 143 |
+| 4,096 outstanding, no loss | 94, 95, 97 | 124, 139, 149 |
+| 512 outstanding, 2% loss | 30, 39, 41 | 38, 38, 40 |
+| 4,096 outstanding, 2% loss | 79, 89, 98 | 109, 110, 115 |
+
+With 512 outstanding, every window has about ten losses, and ordered completions hold it for their repair. Even a
+loss that was known at once would take a second round trip, which bounds the rate at 113 MiB/s. One more rule was
+tried and dropped: query a stripe as soon as a later one has arrived, instead of after the peak round trip. It gave 43, 49
+and 51 against 41, 46 and 47, which is within the noise: the verdict on the reply still waits for that peak.
+
 ## Still weak
 
 Each overdue stripe has its own queries. With 128 senders starved on 8 busy cores, that is about 0.8

@@ -47,15 +47,41 @@ periods, changed nothing in a 128-to-1 incast (55, 61, 62 against 48, 74, 45 MiB
 after one slow yield gives 46 us, and 81, 91, 104 against 38, 60, 73. It costs about 4 us of median
 latency on a loaded machine.
 
+## Without segmentation offload
+
+The lead over libfabric's rxd was only 1.5 times. The first profile had concluded that one thread could not gain the
+missing third, because 75% of the sender was in `sendmmsg`. That was wrong: a part of that time, and the time in which
+neither of its threads ran, were the driver's own doing. 1 MiB writes on veth pairs, MiB/s; each row adds to the one above.
+Nine alternating runs on a busy machine, in which rxd had 183 (176 to 238):
+
+| Step | Evidence | Median (range) |
+| --- | --- | --- |
+| Before | | 320 (243-376) |
+| Control packets to one peer share a datagram | 12% of the sender was `recvmmsg` for ACKs, one in each datagram; now 2% | 337 (290-402) |
+| `poll` in place of epoll | 6% was under `sock_def_readable`: epoll's callback runs for every datagram, also while nobody waits | 375 (333-428) |
+| The progress thread stays in standby during a post, and while the application waits for the lock | A batch takes 1.3 ms without offload and the standby lasted 0.5 ms, so the threads took turns, with two wake-ups for each write | 444 (370-586) |
+
+Marking only the wait for the lock as polling changed nothing (333 against 343); counters on both threads then showed
+that the hand-over began in the post. All three steps together, medians of five alternating runs:
+
+| Case | Before | After |
+| --- | --- | --- |
+| 1 KiB, no offload | 172 | 331 |
+| 1 MiB, no offload, 2% loss | 211 | 361 |
+| 1 MiB, offload | 1,235 | 1,699 |
+| 1 KiB, offload | 804 | 932 |
+| 64 B, offload | 72 | 66; the ranges overlap |
+| 64 B latency on loopback, us | 14.7 | 14.8 |
+
+Small data packets could share a datagram too. One lost datagram would then be several losses in a row on one plane, which
+retires it.
+
 ## Not built
 
 - Sending the ACK after the application's reply would take a datagram off the latency path. An
   application that does not reply would delay its sender's completion, and one that exits would fail it.
-- A sending thread for each plane could pass the single-core limit. Without offload that limit is
-  about 250,000 packets a second, and it is why the lead over rxd at 1 MiB is only 1.5 times there.
-  A profile there puts 75% of the sender in `sendmmsg`, two thirds of it in the veth pair's receive
-  path, which the kernel runs on the sending core; 12% is `recvmmsg` for the ACKs, and 12% user space.
-  So one thread cannot gain the missing third even with no user-space work at all.
+- A sending thread for each plane could pass the single-core limit. Without offload, 86% of the sender is
+  now in `sendmmsg`, and 51% in the veth pair's receive path, which the kernel runs on the sending core.
 - Receiving straight into the region is ruled out: the checksum must pass first.
 
 ## Measuring mistakes
