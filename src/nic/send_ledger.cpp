@@ -42,7 +42,7 @@ SendLedger::SendLedger(LeafState& leaf, NicId nic)
 }
 
 std::uint64_t SendLedger::estimate_memory_size(const workload::TrafficLoad& outgoing_load) {
-  return outgoing_load.write_count * (sizeof(Write) + sizeof(WriteState) + sizeof(LeafMessage)) +
+  return outgoing_load.write_count * (sizeof(Write) + sizeof(WriteState)) +
          outgoing_load.connection_count * sizeof(Connection);
 }
 
