@@ -28,7 +28,7 @@ float compute_fair_size(const Profile& profile, const CongestionFeedback& feedba
 // Connections with stale feedback cannot regulate, and respond to an overload alone. A heavier one
 // among them does the same, or it would yield for all of them.
 bool AdaptiveWindow::is_binding(const Profile& profile, const CongestionFeedback& feedback) {
-  return feedback.trim_share >= kOverloadTrimShare ||
+  return feedback.trim_share >= kOverloadTrimShare || feedback.has_excess_share ||
          (feedback.trim_share >= 2 * profile.target_trim_share &&
           !profile.has_stale_feedback(feedback.sender_count));
 }
@@ -87,6 +87,12 @@ void AdaptiveWindow::handle_feedback(NicContext& nic, const CongestionFeedback& 
     last_send_time_ = now;
     fair_size_ = fair_size;
   }
+  // The overload is foreseen, so the fair share is known to fill the link.
+  if (!std::exchange(has_excess_share_, feedback.has_excess_share) && has_excess_share_) {
+    size_ = std::min(size_, fair_size);
+    fair_size_ = fair_size;
+    hold_end_time_ = std::max(hold_end_time_, now);
+  }
   follow_fair_size(fair_size, now);
 
   const bool is_overloaded = feedback.trim_share >= kOverloadTrimShare;
@@ -107,7 +113,7 @@ void AdaptiveWindow::handle_feedback(NicContext& nic, const CongestionFeedback& 
   const bool is_redundant = profile.has_stale_feedback(feedback.sender_count) &&
                             2 * feedback.peer_count >= feedback.sender_count &&
                             feedback.peer_count > 1;
-  if (feedback.trim_share < profile.target_trim_share &&
+  if (feedback.trim_share < profile.target_trim_share && !has_excess_share_ &&
       (is_redundant || size_ >= std::min(kMaxShareMultiple * fair_size, profile.max_window))) {
     size_ = profile.max_window;
     fair_size_ = 0;
@@ -116,12 +122,12 @@ void AdaptiveWindow::handle_feedback(NicContext& nic, const CongestionFeedback& 
   }
 }
 
-// In equilibrium the multiple of the fair share is inversely proportional to the trim share, and so
-// the same for every connection through a bottleneck.
+// In equilibrium the multiple of the fair share is proportional to the urgency over the trim share,
+// which is the same for every connection through a bottleneck.
 void AdaptiveWindow::adjust_size(const Profile& profile, const CongestionFeedback& feedback) {
   const float fair_trim_share = kFairTrimLevel * profile.target_trim_share;
   float trim_share = std::min(feedback.trim_share, kMaxTrimLevel * profile.target_trim_share);
-  float increase = kLossGain * fair_trim_share * fair_size_;
+  float increase = kLossGain * fair_trim_share * fair_size_ * feedback.urgency;
   // After an overload the fair share is known to fill the link, and only short queues raise it.
   if (has_seen_overload() && size_ >= fair_size_) {
     trim_share = std::max(trim_share - fair_trim_share, 0.0F);

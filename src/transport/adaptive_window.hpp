@@ -10,8 +10,8 @@ namespace spray::transport {
 //
 // Long queues are no reason to slow down: at full load every queue wanders between empty and full,
 // and a sender never makes up time that it gave away. The window therefore stays open until the
-// receiver reports sustained trimming. From then on it is a multiple of the fair share, which
-// follows the receiver's sender count, and only that multiple is adjusted.
+// receiver reports sustained trimming, or the sender foresees it. From then on it is a multiple of
+// the fair share, which follows the receiver's sender count, and only that multiple is adjusted.
 class AdaptiveWindow {
  public:
   AdaptiveWindow() = default;
@@ -53,8 +53,9 @@ class AdaptiveWindow {
   Picoseconds last_overload_time_{-1};
   Picoseconds hold_end_time_{0};  // Reports on earlier packets still reflect the last overload.
   float size_ = 0;
-  float fair_size_ = 0;   // 0 while the window is open.
-  float round_trip_ = 0;  // Over which the window is paced.
+  float fair_size_ = 0;            // 0 while the window is open.
+  float round_trip_ = 0;           // Over which the window is paced.
+  bool has_excess_share_ = false;  // At the latest feedback.
 };
 
 }  // namespace spray::transport

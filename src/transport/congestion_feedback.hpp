@@ -33,12 +33,14 @@ struct CongestionFeedback {
   Picoseconds send_time;
   float base_round_trip = 0;          // 0 on a host network.
   float relative_weight = 1;          // Of the connection, over the mean of the NIC's connections.
+  float urgency = 1;                  // Factor of the additive increase.
   float queueing_delay = 0;           // Mean over the arrived packets.
   std::uint32_t in_flight_count = 0;  // Of the connection, the reported packets included.
 
   std::uint32_t peer_count = 0;  // Connections of the NIC that have data to send.
   std::uint32_t arrived_count = 0;
   std::uint32_t dropped_count = 0;  // Trimmed, or lost to a full queue.
+  bool has_excess_share = false;    // The scheduler now gives it more than the receiver can take.
   bool is_same_leaf = false;
   bool is_marked = false;
   bool is_dropped_at_last_hop = false;

@@ -103,7 +103,9 @@ bool Endpoint::run_due_events(Picoseconds now, Stripe& stripe) {
     has_stripe =
         stripe.header.destination != nic_.id || stripe.header.kind != PacketKind::kLossReport;
     if (has_stripe) {
-      nic_.ports.occupy_ports(stripe.header.plane_mask, now, profile.header_time);
+      nic_.ports.occupy_with_control(stripe.header.plane_mask,
+                                     count_bits(health_.get_usable_planes(nic_)), now,
+                                     profile.header_time);
       nic_.counters.control_packets += count_bits(stripe.header.plane_mask);
     } else {
       health_.handle_link_packet(nic_, stripe.header, now);

@@ -6,13 +6,15 @@ namespace {
 // Every NIC of a leaf steps through the spines once a slot, each from its own port's offset, so
 // they load the uplinks evenly. A NIC with several peers draws the leaf's offset anew in each
 // cycle: a fixed one would resonate with the period of its peer order. A paced NIC keeps no slots,
-// and steps once a stripe.
+// and steps once a stripe. The time that ACKs took does not count: a NIC would skip a spine for it,
+// and the skips of all NICs would drive each queue like random arrivals.
 std::uint32_t get_scheduled_spine(const NicContext& nic, const RouteRequest& request) {
   const Profile& profile = *nic.profile;
-  const auto slot =
-      profile.paces_uplinks
-          ? request.paced_stripe_count
-          : static_cast<std::uint64_t>(request.ready.latest_start_time / profile.slot_time);
+  const auto slot = profile.paces_uplinks
+                        ? request.paced_stripe_count
+                        : static_cast<std::uint64_t>(
+                              (request.ready.latest_start_time - nic.ports.get_control_time()) /
+                              profile.slot_time);
   const std::uint64_t cycle = slot / profile.label_count;
   const std::uint32_t offset = reduce_to_range(
       hash_values(profile.seed + nic.location.leaf, request.has_other_peers ? cycle : 0),

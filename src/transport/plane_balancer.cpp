@@ -29,7 +29,12 @@ void PlaneBalancer::update_skip_shares(const Profile& profile) {
                            static_cast<float>(other_packet_count);
     };
     float share = static_cast<float>(skip_shares_[index]) / kShareScale;
-    share += kMarkGain * (compute_excess(marked_counts_[index], marked_count) - mark_tolerance) +
+    // The slower a plane, the longer the same queue delays a write's last packets, so fewer marks
+    // are tolerated. A plane that has had none for some time returns at the full speed.
+    std::uint8_t& history = mark_histories_[index];
+    history = static_cast<std::uint8_t>(history << 1 | (marked_counts_[index] != 0 ? 1 : 0));
+    const float tolerance = mark_tolerance * (history != 0 ? 1 - std::max(share, 0.0F) : 1);
+    share += kMarkGain * (compute_excess(marked_counts_[index], marked_count) - tolerance) +
              kDropGain * (1 - share) * compute_excess(dropped_counts_[index], dropped_count);
     share = std::clamp(share, -kMargin, kMaxSkipShare);
     skip_shares_[index] = static_cast<std::int16_t>(share * kShareScale);

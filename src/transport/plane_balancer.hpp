@@ -63,6 +63,8 @@ class PlaneBalancer {
   PlaneCounts dropped_counts_{};
   // In 1/kShareScale. Below 0 a share is a margin against chance.
   std::array<std::int16_t, kMaxPlaneCount> skip_shares_{};
+  // Bit n is set if the plane had a mark n updates ago.
+  std::array<std::uint8_t, kMaxPlaneCount> mark_histories_{};
 };
 
 }  // namespace spray::transport

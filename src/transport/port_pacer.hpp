@@ -50,6 +50,16 @@ class PortPacer {
     });
   }
 
+  // Control packets went out on `planes`, of `plane_count` that are in use.
+  void occupy_with_control(PlaneMask planes, std::uint32_t plane_count, Picoseconds now,
+                           Picoseconds duration) {
+    occupy_ports(planes, now, duration);
+    control_time_ += duration * count_bits(planes) / plane_count;
+  }
+  // What control packets took of each port since the last reset.
+  [[nodiscard]] Picoseconds get_control_time() const { return control_time_; }
+  void reset_control_time() { control_time_ = Picoseconds{0}; }
+
   void extend_backlog(std::uint32_t plane, Picoseconds idle_time) {
     idle_times_[plane] = std::max(idle_times_[plane], idle_time);
   }
@@ -74,6 +84,7 @@ class PortPacer {
 
  private:
   std::uint32_t next_plane_ = 0;
+  Picoseconds control_time_{0};
   std::array<Picoseconds, kMaxPlaneCount> idle_times_{};
 };
 

@@ -21,7 +21,8 @@ void sort_by_peer(std::span<PostedWrite> batch);
 // a Latin square: stripe r between the members of ranks i and j takes spine a * i + j + r * stride.
 // Every sender and every receiver then steps through the spines in turn, which bounds the queues of
 // both tiers. No message is needed, since each member derives the same ranks from its own batch.
-void assign_latin_square(const NicContext& nic, std::span<const PostedWrite> batch,
-                         WritePool& writes);
+// Returns whether there is a square.
+[[nodiscard]] bool assign_latin_square(const NicContext& nic, std::span<const PostedWrite> batch,
+                                       WritePool& writes);
 
 }  // namespace spray::transport

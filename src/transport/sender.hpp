@@ -49,10 +49,10 @@ class Sender {
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(next_send_time_, port_ready_time_, virtual_time_, mean_weight_, weight_sample_count_,
-            congestion_, connections_, writes_, scheduler_, repair_queue_, paced_connections_,
-            posted_writes_, loss_detector_, silence_timers_, next_stalled_query_time_,
-            fault_evidence_end_time_, path_selector_, connection_indices_, first_incarnation_,
-            unused_incarnation_);
+            peak_peer_count_, has_latin_square_, congestion_, connections_, writes_, scheduler_,
+            repair_queue_, paced_connections_, posted_writes_, loss_detector_, silence_timers_,
+            next_stalled_query_time_, fault_evidence_end_time_, path_selector_, connection_indices_,
+            first_incarnation_, unused_incarnation_);
   }
 
  private:
@@ -81,7 +81,8 @@ class Sender {
     return static_cast<std::uint32_t>(scheduler_.get_size() + paced_connections_.get_size());
   }
   void schedule_connection(std::uint32_t connection_index);
-  void admit_posted_writes(const NicContext& nic);
+
+  void admit_posted_writes(NicContext& nic);
   bool poll_repairs(NicContext& nic, const PathHealth& health, SendOpportunity& opportunity,
                     Stripe& stripe);
   bool poll_scheduler(NicContext& nic, const PathHealth& health, SendOpportunity& opportunity,
@@ -89,16 +90,17 @@ class Sender {
   Turn take_turn(NicContext& nic, const PathHealth& health, std::uint32_t connection_index,
                  SendOpportunity& opportunity, Stripe& stripe);
   Route select_route(NicContext& nic, const PathHealth& health, std::uint32_t connection_index,
-                     const SentStripe* repair, PortPacer::ReadyPorts ready, Picoseconds now);
+                     const SentStripe* repair, bool uses_turn, PortPacer::ReadyPorts ready,
+                     Picoseconds now);
 
-  void take_new_packets(NicContext& nic, SentStripe& sent, bool is_turn_finished);
+  void take_new_packets(NicContext& nic, SentStripe& sent);
   SentStripe* find_repair(SendConnection& connection);
   void emit_stripe(NicContext& nic, const SentStripe& sent, Stripe& stripe);
 
   // sender_feedback.cpp
   void handle_stripe_ack(NicContext& nic, PathHealth& health, const PacketHeader& header,
                          Picoseconds now);
-  void handle_congestion(NicContext& nic, std::uint32_t connection_index,
+  void handle_congestion(NicContext& nic, const PathHealth& health, std::uint32_t connection_index,
                          CongestionFeedback feedback, Picoseconds now);
   void resolve_members(SentStripe& stripe, MemberMask members);
   void mark_lost(NicContext& nic, std::uint32_t stripe_id, MemberMask members, Picoseconds now);
@@ -126,6 +128,9 @@ class Sender {
   std::uint64_t virtual_time_ = 0;
   float mean_weight_ = 0;
   std::uint32_t weight_sample_count_ = 0;
+  // Since the NIC last had nothing to send.
+  std::uint32_t peak_peer_count_ = 0;
+  bool has_latin_square_ = false;
 
   CongestionController congestion_;
 

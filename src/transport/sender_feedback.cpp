@@ -60,9 +60,8 @@ void Sender::handle_ack(NicContext& nic, PathHealth& health, const PacketHeader&
   repair_cumulative_sequence(index, now);
   // Repeats that are sent at once circulate through a slightly overloaded leaf, a round trip each,
   // until its trims look like an incast. They wait for the connection's next turn instead.
-  if (ack.trimmed != 0 && connection.is_scheduled &&
-      nic.profile->has_stale_feedback(count_sending_connections()) &&
-      decode_share(ack.trim_share) >= nic.profile->target_trim_share) {
+  if (2 * decode_share(ack.trim_share) >= nic.profile->target_trim_share && ack.corrupt == 0 &&
+      connection.is_scheduled && nic.profile->has_stale_feedback(count_sending_connections())) {
     wake_transmission();
   } else {
     schedule_connection(index);
@@ -110,7 +109,7 @@ void Sender::handle_stripe_ack(NicContext& nic, PathHealth& health, const Packet
                       : 0);
     }
   }
-  handle_congestion(nic, stripe.connection_index, feedback, now);
+  handle_congestion(nic, health, stripe.connection_index, feedback, now);
   health.record_deliveries(nic, connection.paths,
                            get_member_planes(stripe.planes, arrived | trimmed));
   // A query overtakes the retransmission, so what its reply shows placed came by the original
@@ -153,19 +152,47 @@ void Sender::handle_stripe_ack(NicContext& nic, PathHealth& health, const Packet
     release_if_resolved(ack.stripe_id);
   } else if (profile.has_trimming && stripe.has_congestion) {
     stripe.has_sibling = false;  // A trimmed sibling skipped the queue that the others wait in.
-  } else if (ack.placed != 0 || !profile.has_control_priority) {
+  } else if (count_bits(ack.placed) >= count_bits(stripe.outstanding) ||
+             !profile.has_control_priority) {
+    // A minority would prove nothing: one plane with shorter queues is the likelier cause.
     loss_detector_.await_remaining_members(profile, ack.stripe_id, arrival_time);
   }
 }
 
-void Sender::handle_congestion(NicContext& nic, std::uint32_t connection_index,
-                               CongestionFeedback feedback, Picoseconds now) {
+void Sender::handle_congestion(NicContext& nic, const PathHealth& health,
+                               std::uint32_t connection_index, CongestionFeedback feedback,
+                               Picoseconds now) {
+  const Profile& profile = *nic.profile;
   SendConnection& connection = connections_[connection_index];
   feedback.relative_weight = static_cast<float>(connection.weight) / mean_weight_;
 
+  // A connection that has fallen behind the others at its bottleneck has more of its bytes left.
+  if (connection.window.index != kNoIndex && peak_peer_count_ > 1) {
+    constexpr float kInitialUrgency = 3;
+    const std::uint32_t unsent_count =
+        connection.writes.count_sendable_packets(writes_, profile.sequence_range);
+    feedback.urgency =
+        kInitialUrgency *
+        std::min(static_cast<float>(unsent_count) / static_cast<float>(connection.weight), 1.0F);
+  }
   feedback.in_flight_count = connection.in_flight_count;
   feedback.is_same_leaf = connection.paths.leaf == nic.location.leaf;
   feedback.peer_count = count_sending_connections();
+  // A receiver that is behind gets all that the NIC's finished connections have left free, from
+  // every sender at once. That is harmless only if it has all its ports and the fabric trims.
+  const bool has_fewer_peers = 5 * std::max(feedback.peer_count, 1U) <=
+                               4 * std::min(feedback.sender_count, peak_peer_count_);
+  if (has_fewer_peers && connection.writes.has_unsent_packets()) {
+    const std::uint32_t plane_count =
+        count_bits(PathHealth::get_usable_planes(connection.paths, health.get_usable_planes(nic)));
+    feedback.has_excess_share =
+        !profile.has_trimming ||
+        (plane_count < profile.port_count && !profile.has_stale_feedback(feedback.sender_count));
+    if (feedback.has_excess_share) {
+      feedback.relative_weight *=
+          static_cast<float>(plane_count) / static_cast<float>(profile.port_count);
+    }
+  }
   congestion_.handle_feedback(nic, connection.window, feedback, now);
 }
 

@@ -165,7 +165,7 @@ void Sender::declare_loss(NicContext& nic, PathHealth& health, std::uint32_t str
              (is_whole_stripe && !profile.has_trimming)) {
     stripe.has_congestion = true;
     handle_congestion(
-        nic, index,
+        nic, health, index,
         {.send_time = stripe.send_time, .dropped_count = count_bits(stripe.outstanding)}, now);
   } else if (!is_stalled) {
     // A stall says nothing about one route, and reports and route probes could prolong it.
@@ -197,7 +197,7 @@ void Sender::confirm_host_loss(NicContext& nic, PathHealth& health, std::uint32_
   const Picoseconds silent_time = now - connections_[index].last_answer_time;
   if (stripe.has_sibling && (stripe.query_count != 0 || silent_time < profile.ack_delay)) {
     handle_congestion(
-        nic, index,
+        nic, health, index,
         {.send_time = stripe.send_time, .dropped_count = count_bits(stripe.outstanding)}, now);
     blame_paths(nic, health, stripe, stripe.outstanding, now);
     mark_lost(nic, stripe_id, stripe.outstanding, now);

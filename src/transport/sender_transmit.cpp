@@ -68,10 +68,15 @@ void Sender::schedule_connection(std::uint32_t connection_index) {
   wake_transmission();
 }
 
-void Sender::admit_posted_writes(const NicContext& nic) {
+void Sender::admit_posted_writes(NicContext& nic) {
+  if (count_sending_connections() == 0) {
+    nic.ports.reset_control_time();
+    peak_peer_count_ = 0;
+    has_latin_square_ = false;
+  }
   sort_by_peer(posted_writes_);
-  if (nic.profile->retires_links) {
-    assign_latin_square(nic, posted_writes_, writes_);
+  if (nic.profile->retires_links && assign_latin_square(nic, posted_writes_, writes_)) {
+    has_latin_square_ = true;
   }
   // Connections that start together get evenly spaced phases.
   for (std::size_t position = 0; position < posted_writes_.size(); ++position) {
@@ -85,6 +90,7 @@ void Sender::admit_posted_writes(const NicContext& nic) {
       scheduler_.push(connection.schedule_key, index);
     }
   }
+  peak_peer_count_ = std::max(peak_peer_count_, count_sending_connections());
   posted_writes_.clear();
   // A large batch is rare, and its memory is better used by the stripes that now go in flight.
   constexpr std::size_t kMaxIdleCapacity = 16;
@@ -195,7 +201,11 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
   if (ready.planes == 0) {
     return Turn::kNoPort;
   }
-  const Route route = select_route(nic, health, connection_index, repair, ready, opportunity.now);
+  // A repeat that has waited for the connection's turn takes the place of new packets.
+  const bool uses_turn = repair == nullptr ||
+                         (!connection.is_in_repair_queue && connection.writes.has_unsent_packets());
+  const Route route =
+      select_route(nic, health, connection_index, repair, uses_turn, ready, opportunity.now);
   if (route.planes == 0) {
     opportunity.ready.planes &= ~route.idle_planes;
     if (is_uplink_paced) {
@@ -220,16 +230,21 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
   sent.label = static_cast<std::uint16_t>(route.label);
   const std::uint32_t packet_count = count_bits(sent.planes);
   const std::uint32_t slot_count = packet_count + count_bits(route.idle_planes);
-  bool is_turn_finished = false;
+
   if (repair != nullptr) {
     sent.write_index = repair->write_index;
     sent.sequence = repair->sequence + first_member;
     repair->lost &= static_cast<MemberMask>(~(make_member_mask(packet_count) << first_member));
     nic.counters.retransmitted_packets += packet_count;
-  } else {
-    is_turn_finished =
-        connection.use_slots(slot_count, std::min(profile.stripe_size, count_bits(peer_planes)));
-    take_new_packets(nic, sent, is_turn_finished);
+  }
+  const bool is_turn_finished =
+      uses_turn &&
+      connection.use_slots(slot_count, std::min(profile.stripe_size, count_bits(peer_planes)));
+  if (is_turn_finished) {
+    writes_[connection.writes.get_current_index()].spines.advance(profile.label_count);
+  }
+  if (repair == nullptr) {
+    take_new_packets(nic, sent);
   }
   sent.outstanding = make_member_mask(packet_count);
 
@@ -241,7 +256,7 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
     uplink_pacer.record_transmission(profile, slot_count, count_bits(peer_planes), opportunity.now);
   }
   emit_stripe(nic, sent, stripe);
-  if (repair != nullptr && find_repair(connection) != nullptr) {
+  if (repair != nullptr && (!uses_turn || is_turn_finished) && find_repair(connection) != nullptr) {
     schedule_connection(connection_index);
   }
   if (connection.paths.retired_planes != 0) {
@@ -252,7 +267,7 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
 
 // `repair` is null for new data. Occupies the ports that the route leaves idle.
 Route Sender::select_route(NicContext& nic, const PathHealth& health,
-                           std::uint32_t connection_index, const SentStripe* repair,
+                           std::uint32_t connection_index, const SentStripe* repair, bool uses_turn,
                            PortPacer::ReadyPorts ready, Picoseconds now) {
   const Profile& profile = *nic.profile;
   SendConnection& connection = connections_[connection_index];
@@ -271,23 +286,27 @@ Route Sender::select_route(NicContext& nic, const PathHealth& health,
   const RouteRequest request = {
       .connection_index = connection_index,
       .ready = ready,
-      .planned_spine = repair != nullptr
-                           ? kNoIndex
-                           : writes_[connection.writes.get_current_index()].spines.get_spine(),
+      .planned_spine =
+          !uses_turn ? kNoIndex : writes_[connection.writes.get_current_index()].spines.get_spine(),
       .has_other_peers = count_sending_connections() > 1,
       .paced_stripe_count = congestion_.get_uplink_pacer().get_stripe_count(),
       .is_congested = congestion_.is_congested(),
       .now = now};
   const Route route = path_selector_.select_route(nic, health, connection.paths, request);
   nic.ports.occupy_ports(route.idle_planes, now, profile.packet_time);
-  if (route.planes == 0 && repair == nullptr) {
+  // Beside a Latin square the time slots of a write are irregular, and would be a random choice.
+  if (has_latin_square_ && uses_turn && request.planned_spine == kNoIndex) {
+    writes_[connection.writes.get_current_index()].spines = {
+        .next = static_cast<std::uint16_t>(route.label), .stride = 1};
+  }
+  if (route.planes == 0 && uses_turn) {
     writes_[connection.writes.get_current_index()].spines.advance(profile.label_count);
   }
   return route;
 }
 
 // Gives `sent` the connection's next packets, one for each of its planes.
-void Sender::take_new_packets(NicContext& nic, SentStripe& sent, bool is_turn_finished) {
+void Sender::take_new_packets(NicContext& nic, SentStripe& sent) {
   SendConnection& connection = connections_[sent.connection_index];
   sent.write_index = connection.writes.get_current_index();
   sent.sequence = connection.writes.get_next_sequence();
@@ -295,9 +314,7 @@ void Sender::take_new_packets(NicContext& nic, SentStripe& sent, bool is_turn_fi
     connection.last_answer_time = sent.send_time;
     connection.last_progress_time = sent.send_time;
   }
-  if (is_turn_finished) {
-    writes_[sent.write_index].spines.advance(nic.profile->label_count);
-  }
+
   connection.writes.record_transmission(writes_, count_bits(sent.planes));
   nic.counters.data_packets += count_bits(sent.planes);
 }

@@ -79,10 +79,14 @@ float UplinkPacer::compute_rate_change(const Profile& profile, float rate, float
   constexpr float kDelayGain = 0.3F;
   // Where a queue drains in a small part of a round trip, the first term alone is slow to ramp up.
   constexpr float kIdleGain = 0.1F;
-  // A NIC that has lost a port needs more of each other plane, and those are the busier ones.
+  constexpr float kMaxBufferShare = 0.7F;
+  // A NIC that has lost a port needs more of each other plane, and those are the busier ones. But
+  // if a whole leaf has lost it, all its NICs raise their target, which must still fit the buffer.
   const float port_ratio = static_cast<float>(profile.port_count) / plane_count_;
+  const float base_delay = convert_to_float(profile.uplink_target_delay);
   const float target_delay =
-      convert_to_float(profile.uplink_target_delay) * std::min(port_ratio * port_ratio, 2.0F);
+      std::max(base_delay, std::min(base_delay * port_ratio * port_ratio,
+                                    kMaxBufferShare * convert_to_float(profile.drain_time)));
   // With the square root, a few NICs still keep queues that are long enough to fill the links.
   const float scaled_delay = std::sqrt(rate) * queueing_delay_;
   return kDelayGain * (target_delay - scaled_delay) / round_trip +

@@ -27,6 +27,12 @@ std::pair<Picoseconds, Picoseconds> measure_completions(std::string_view text,
   return {first.completion_time, last.completion_time};
 }
 
+double measure_repeat_share(std::string_view text) {
+  const transport::Counters counters = fuzz::record_run(parse_scenario(text)).totals.counters;
+  return static_cast<double>(counters.retransmitted_packets) /
+         static_cast<double>(counters.data_packets);
+}
+
 TEST(LoadSharingTest, NicsShareOversubscribedUplinksEqually) {
   const auto [first_time, last_time] =
       measure_completions(kRing, {"fabric.nics_per_leaf=8", "fabric.spines=2"});
@@ -56,6 +62,44 @@ TEST(LoadSharingTest, PeerWithOnePlaneLeftIsNotThrottled) {
     fault = [{ target = "leaf", kind = "down", at = "112us", silent = true }])";
   // 508 us of data for two planes, of which 396 us go through one.
   EXPECT_LE(measure_completions(text, {}).second, (112us + 2 * 396us) * 1.1);
+}
+
+// With one plane every packet has an ACK, which takes a slot in 65.
+TEST(LoadSharingTest, AckTimeDoesNotDisturbTheSpineSchedule) {
+  EXPECT_EQ(measure_repeat_share(R"(
+    fabric = { hosts = 4, planes = 1, nics_per_leaf = 8, port_buffer = "32KiB" }
+    traffic = [{ pattern = "permutation", size = "32MiB", jitter = "5us" }])"),
+            0);
+}
+
+// Random spines for the ring and for each rail lose 0.2% in these buffers of 11 packets.
+TEST(LoadSharingTest, RingBesideAllToAllKeepsQueuesBounded) {
+  EXPECT_LT(measure_repeat_share(R"(
+    fabric = { hosts = 64, planes = 1, nics_per_leaf = 64, port_buffer = "48KiB" }
+    traffic = [
+      { pattern = "all-to-all", size = "512KiB", group_size = 16, placement = "random", jitter = "5us" },
+      { pattern = "ring", size = "4MiB", placement = "random", jitter = "5us" }])"),
+            0.0005);
+}
+
+// The other connections finish first, and seven senders could then overrun each receiver.
+TEST(LoadSharingTest, ReceiversThatAreBehindGetNoIncast) {
+  const std::string_view text = R"(
+    fabric = { hosts = 8, planes = 4, nics_per_leaf = 8, link_rate = "50Gbps", port_buffer = "256KiB", trimming = false }
+    traffic = [{ pattern = "all-to-all", size = "2MB" }]
+    fault = [{ target = "leaf", kind = "down", at = "80us" }])";
+  // 569 us of data for four planes, of which 489 us go through three.
+  EXPECT_LE(measure_completions(text, {}).second, (80us + 489us * 4 / 3) * 1.05);
+}
+
+// Every NIC loses a port, so none can get more of the remaining uplinks by a longer queue.
+TEST(LoadSharingTest, DeadPlaneDoesNotFillOversubscribedUplinks) {
+  const std::string_view text = R"(
+    fabric = { hosts = 4, planes = 2, nics_per_leaf = 8, spines = 4, link_rate = "400Gbps", link_delay = "1500ns", trimming = false }
+    traffic = [{ pattern = "permutation", size = "16MiB" }]
+    fault = [{ target = "plane", kind = "down", at = "50us" }])";
+  // 341 us of data for two planes, of which 291 us go through one.
+  EXPECT_LE(measure_completions(text, {}).second, (50us + 2 * 291us) * 1.1);
 }
 
 // Without an announcement each of the 248 senders would lose a packet to each NIC of the leaf.

@@ -59,6 +59,21 @@ TEST(LossRecoveryTest, ReorderingWithinTheQueueBoundIsNotLoss) {
   EXPECT_EQ(network.get_endpoint(kSender).get_counters().retransmitted_packets, 0);
 }
 
+// As when a repaired plane has empty queues beside full ones.
+TEST(LossRecoveryTest, OneEarlyMemberDoesNotMakeItsSiblingsLost) {
+  TestNetwork network;
+  network.set_filter([&](TestPacket& packet) {
+    if (packet.is_data() && packet.member.plane != 5) {
+      packet.delay += 3 * network.get_profile().drain_time / 2;
+    }
+    return true;
+  });
+  network.post_write(kSender, TestNetwork::make_request(kReceiver, 0, 32'768));
+  ASSERT_TRUE(network.run_until_idle());
+
+  EXPECT_EQ(network.get_endpoint(kSender).get_counters().retransmitted_packets, 0);
+}
+
 TEST(LossRecoveryTest, LostAckCausesAQueryAndNoRetransmission) {
   TestNetwork network;
   bool has_dropped = false;

@@ -10,33 +10,32 @@ namespace {
 constexpr std::uint32_t kSpineCount = 8;
 constexpr std::uint32_t kPacketCount = 256;
 
-class PostBatchTest : public testing::Test {
- protected:
-  // The first spine of the write to each of `peers`, whose packet counts are `packet_counts`.
-  std::vector<std::uint32_t> plan_spines(NicId nic, const std::vector<NicId>& peers,
-                                         const std::vector<std::uint32_t>& packet_counts) {
-    WritePool writes;
-    std::vector<PostedWrite> batch;
-    for (std::size_t index = 0; index < peers.size(); ++index) {
-      batch.push_back(
-          {peers[index] - nic, WriteQueue().push(writes, {}, packet_counts[index]), kNoIndex});
-    }
-    sort_by_peer(batch);
-    assign_latin_square(NicContext(profile_, nic), batch, writes);
-    std::vector<std::uint32_t> spines;
-    for (std::uint32_t index = 0; index < peers.size(); ++index) {
-      spines.push_back(writes[index].spines.get_spine());
-    }
-    return spines;
+// The first spine of the write to each of `peers`, whose packet counts are `packet_counts`.
+std::vector<std::uint32_t> plan_spines(NicId nic, const std::vector<NicId>& peers,
+                                       const std::vector<std::uint32_t>& packet_counts,
+                                       std::uint32_t nics_per_host = 1) {
+  WritePool writes;
+  std::vector<PostedWrite> batch;
+  for (std::size_t index = 0; index < peers.size(); ++index) {
+    batch.push_back(
+        {peers[index] - nic, WriteQueue().push(writes, {}, packet_counts[index]), kNoIndex});
   }
+  sort_by_peer(batch);
+  const Topology topology({.host_count = 100,
+                           .nics_per_host = nics_per_host,
+                           .nics_per_leaf = 8,
+                           .spine_count = kSpineCount});
+  const Profile profile(TransportConfig{}, topology, 1);
+  const bool has_square = assign_latin_square(NicContext(profile, nic), batch, writes);
+  EXPECT_EQ(has_square, writes[0].spines.get_spine() != kNoIndex);
+  std::vector<std::uint32_t> spines;
+  for (std::uint32_t index = 0; index < peers.size(); ++index) {
+    spines.push_back(writes[index].spines.get_spine());
+  }
+  return spines;
+}
 
- private:
-  Topology topology_{
-      {.host_count = 100, .nics_per_host = 1, .nics_per_leaf = 8, .spine_count = kSpineCount}};
-  Profile profile_{TransportConfig{}, topology_, 1};
-};
-
-TEST_F(PostBatchTest, NoSenderOrReceiverOfAGroupRepeatsASpineInARound) {
+TEST(PostBatchTest, NoSenderOrReceiverOfAGroupRepeatsASpineInARound) {
   const std::vector<NicId> group = {71, 3, 40, 99, 12, 13, 58, 27};
   std::vector<std::set<std::uint32_t>> received_spines(100);
   for (const NicId sender : group) {
@@ -52,14 +51,26 @@ TEST_F(PostBatchTest, NoSenderOrReceiverOfAGroupRepeatsASpineInARound) {
   }
 }
 
-TEST_F(PostBatchTest, AWriteOfAnotherSizeIsLeftOutOfTheSquare) {
+TEST(PostBatchTest, AWriteOfAnotherSizeIsLeftOutOfTheSquare) {
   std::vector<std::uint32_t> expected = plan_spines(5, {1, 9, 30}, std::vector(3, kPacketCount));
   expected.push_back(kNoIndex);
   EXPECT_EQ(plan_spines(5, {1, 9, 30, 7}, {kPacketCount, kPacketCount, kPacketCount, 9999}),
             expected);
 }
 
-TEST_F(PostBatchTest, ShortWritesGetNoSquare) {
+TEST(PostBatchTest, NicsOfAHostTakeEvenlySpacedSpines) {
+  constexpr std::uint32_t kNicsPerHost = 4;
+  const auto plan_first_spine = [](std::uint32_t index) {
+    return plan_spines(20 + index, {4 + index, 36 + index, 120 + index},
+                       std::vector(3, kPacketCount), kNicsPerHost)[0];
+  };
+  for (std::uint32_t index = 1; index < kNicsPerHost; ++index) {
+    EXPECT_EQ(plan_first_spine(index),
+              (plan_first_spine(0) + index * kSpineCount / kNicsPerHost) % kSpineCount);
+  }
+}
+
+TEST(PostBatchTest, ShortWritesGetNoSquare) {
   EXPECT_EQ(plan_spines(5, {1, 9, 30}, {8, 8, 8}), std::vector(3, kNoIndex));
 }
 
