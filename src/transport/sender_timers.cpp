@@ -247,6 +247,16 @@ void Sender::probe_silent_peer(NicContext& nic, std::uint32_t connection_index, 
   if (connection.is_silent && now - connection.last_answer_time >= nic.profile->config.timeout) {
     fail_connection(nic, connection_index, WriteStatus::kTimeout);
   }
+  // Data that always follows a probe's reply can always miss the up time of a flapping link. So if
+  // the peer has answered for most of the stall, the data is sometimes the probe.
+  constexpr std::uint32_t kProbesPerAttempt = 4;
+  if (connection.is_silent && connection.paths.has_verified_route &&
+      now - connection.last_answer_time <
+          connection.last_answer_time - connection.last_progress_time &&
+      nic.draw_below(kProbesPerAttempt) == 0) {
+    connection.is_silent = false;
+    schedule_connection(connection_index);
+  }
   connection.has_silence_timer = connection.is_silent;
   if (connection.is_silent) {
     const Route route = PathSelector::select_probe_route(nic, connection.paths);

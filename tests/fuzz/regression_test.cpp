@@ -114,6 +114,17 @@ TEST(RegressionTest, ConnectionLockedOutOfOnePacketQueueDoesNotTimeOut) {
     fault = [{ target = "spine", kind = "degrade", rate = "7692307692bps", at = "88123276ps" }])");
 }
 
+// The plane is up for long enough for one round trip, but not for a probe and then the data.
+TEST(RegressionTest, DataGetsThroughTheShortUpTimeOfAFlap) {
+  expect_no_violation(R"(
+    seed = 5288196
+    fabric = { hosts = 9, nics_per_host = 4, planes = 1, nics_per_leaf = 7, spines = 8, link_delay = "5us", signal_delay = "1us", port_buffer = "34KiB", trimming = false }
+    transport = { mtu = 1024, timeout = "146112us" }
+    job = { steps = 2, step_period = "200696320ns" }
+    traffic = [{ pattern = "all-to-all", size = 1 }]
+    fault = [{ target = "plane", kind = "flap", period = "140921989ps", down_time = "88076243ps" }])");
+}
+
 TEST(RegressionTest, ProbesDoNotFillDegradedLink) {
   expect_no_violation(R"(
     seed = 2298010
