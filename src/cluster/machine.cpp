@@ -27,12 +27,6 @@ std::uint64_t get_machine_id() {
   return compute_checksum(serialize_values(host_name, boot_id));
 }
 
-double read_clock_seconds(clockid_t clock) {
-  timespec time{};
-  clock_gettime(clock, &time);
-  return static_cast<double>(time.tv_sec) + 1e-9 * static_cast<double>(time.tv_nsec);
-}
-
 double measure_thread_speed(std::chrono::milliseconds duration) {
   using std::chrono::steady_clock;
   // Hashing, sorting and scattered updates, which are what a leaf's window consists of.

@@ -2,7 +2,6 @@
 
 #include <chrono>
 #include <cstdint>
-#include <ctime>
 #include <mutex>
 
 // Facts about this machine and process.
@@ -10,8 +9,6 @@ namespace spray::cluster {
 
 // Equal for the processes that would fail together with this machine's kernel.
 std::uint64_t get_machine_id();
-
-double read_clock_seconds(clockid_t clock);
 
 // Runs a benchmark on one thread for `duration`, with sleeps as between rounds, and returns its
 // mean rate. Only ratios between machines have a meaning.

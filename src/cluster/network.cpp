@@ -11,7 +11,6 @@
 #include <thread>
 
 #include "cluster/log.hpp"
-#include "cluster/machine.hpp"
 #include "cluster/tcp_channel.hpp"
 
 namespace spray::cluster {

@@ -5,7 +5,6 @@
 
 #include <utility>
 
-#include "cluster/machine.hpp"
 #include "cluster/mailbox.hpp"
 
 namespace spray::cluster {
