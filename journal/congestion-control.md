@@ -86,13 +86,59 @@ from the dead leaf from 964 us to 0. They were not measured apart there; the ann
 | A fair share that counts only the receiver's live ports | 57 misses of P3 against 58 in 229 fabrics. Removed |
 | Adding the extra ACK delay to the largest window | No effect on the 16-plane dip that it was meant for, and `moe.toml` reached 1.106 (with the next row). Removed |
 | No increase above 50% trims | A connection locked out of a one-packet queue still timed out. Removed |
-| Charging a repeat to the connection's next turn | Not built: the response comes a round late, and would idle the leaf for 7 us each time |
+
 | Slowing all connections to the pace of the slowest receiver | Not built: it ends without an incast, but costs every other receiver an eighth |
+
+## Charging repeats to their connection
+
+A repeat is load on top of the connection's share, so a backlog at a full leaf never drains. "Uneven" is an all-to-all of 128 KiB to 1 MiB among 256 hosts,
+and "small buffers" one of 512 KiB into 48 KiB; two seeds each.
+
+| Option | Uneven | Small buffers | Other results |
+| --- | ---: | ---: | --- |
+| No charge | 1.055, 1.061 | 1.020, 1.018 | |
+| Skip a whole turn with a probability, for each repeat sent | | | A circulating packet is charged 19 times a round: the main job's failed leaf fell from 87% to 83% |
+| ... for each trim reported, always | 1.046, 1.045 | 1.063, 1.087 | A skip shifts the sender against the others, which causes more trims |
+| ... from the target trim share | 1.043, 1.039 | 1.020, 1.023 | |
+| The deferred repeat uses slots of its turn | 1.049, 1.054 | 1.020, 1.018 | A stripe's second ACK sent most repeats early |
+| ... and no ACK ends the wait, always | 1.039, 1.051 | 1.169, 1.188 | |
+| ... from half the target (chosen) | 1.030, 1.054 | 1.019, 1.018 | Repeats in "uneven" fell from 2.6% to 1.5% |
+
+Charging connections with fresh feedback too cut the dips on oversubscribed leaves from 1,588 to 597, but hardly the count of fabrics with one (28 to 25), and slowed short all-to-alls. Not kept.
+
+## The end of an all-to-all
+
+Receivers behind a failed leaf are still busy when all others finish, and every sender then turns to them at line rate. Without trimming that took up to 1.55 of
+ideal; the same scenario now takes 1.02. The sender foresees it, from its own count of peers against the receiver's count of senders, and binds the window at the fair share
+of the planes that are left. Misses of P3 among 150 source-routed all-to-alls at 1:1 fell from 20 to 4.
+
+| Variant | Result |
+| --- | --- |
+| For every receiver | `step.toml` 1.028 against 1.021: a connection that alone is late waits for a count that it learns a round later |
+| The share of live planes in every fair share | `moe.toml` up to 1.096: the plane balancer's advertisements flicker |
+| Only with more than a window of backlog | 33 misses against 29 in 222 fabrics |
+| The fair share of the uplinks, on oversubscribed leaves | One miss fewer in 63, and 1.055 against 1.047 of ideal |
+| Scaling a window that was already bound | Halved twice: 60% goodput for 80 us. It is now cut to the share, never by it |
+| Cutting again while an overload lasts | No fewer misses |
+
+## Stragglers at a hot leaf
+
+In `moe.toml` a NIC that needed 97% of its line rate got 87% of it, like its neighbours, and one of its writes ended 60 us after all others. The additive increase is now
+proportional to the share of its bytes that a connection has left. One step of each of 12 seeds:
+
+| Factor of the increase | Mean | Worst |
+| --- | ---: | ---: |
+| 1 | 1.048 | 1.071 |
+| 2 | 1.047 | 1.064 |
+| 2, 3 (chosen), 4 times the share left | 1.043, 1.043, 1.042 | 1.051, 1.063, 1.057 |
+| 1.5 times its square root; 4 times its square | 1.047; 1.048 | 1.063; 1.071 |
+
+The worst case is chaotic: unrelated changes moved it between 1.066 and 1.083, and one of the table's seeds reached 1.126 without this factor. A NIC with one peer keeps
+a factor of 1, since incasts were slower with it (1.053 against 1.050).
 
 ## Known weaknesses
 
 - Times and windows follow from the fabric, but the dimensionless gains were chosen by measuring `moe.toml` and
   `incast.toml`: the cap on the decrease, and the delay response of 0.3.
-- When a step ends, the receivers behind a failed leaf get an incast of all that they could not take. Without trimming and with
-  deep buffers, its losses wait for the deadline: up to 1.4 of ideal on a 64-NIC all-to-all.
+- When a step ends, the receivers behind an oversubscribed leaf with a dead link still share it unevenly for 20 to 40 us.
 - A hot leaf's links run at about 5% trims.

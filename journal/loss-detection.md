@@ -90,3 +90,18 @@ raises the peak by 5% at most, which outruns its decay only if a whole plane is 
 the mean went from 1.087 to 1.083.
 
 A plane whose delay exceeds the loss deadline is still treated as dead: 1.25 of ideal with one of four planes 40 us late.
+
+## A repaired plane
+
+When a leaf returned after 1 ms, its receivers in a 512-member all-to-all fell to 80% and in some runs never recovered: up to 1.12 of ideal. The first guess
+was a backlog of circulating repeats, and three ways to charge repeats to their connection were built for it
+([congestion-control.md](congestion-control.md)). One hid the symptom. Counting stripes by size and plane in 10 us bins then showed thousands of repeats
+of packets that had not been lost. The repaired plane had empty queues beside full ones, so its member arrived 10 to 20 us early, and its seven siblings were declared lost.
+
+One fault takes one member. Siblings are now evidence only if at least half of the stripe has arrived. On an 8,192-NIC copy, spurious repeats fell from
+10,508 to 2,679, and the leaf's goodput after the repair rose from 84% to 96%. The mean of 800 random fabrics stayed at 1.067.
+
+## Data as a probe
+
+The fuzzer's seed 5288196 has one plane that is up for 53 us in every 141, and a round trip of 40 us. Data followed each probe's reply, at least 40 us into
+the up time, and needed 20 us more. So 516 of 576 writes timed out on a path that works a third of the time. One probe in four is now the data itself, and all succeed.

@@ -61,4 +61,36 @@ hence its minimum of eight stripes a spine. Unequal sizes get no square.
 - **Turns count slots, not packets.** Counting packets gave seven-member stripes a double turn every eighth
   round, at all senders at once.
 - **Sending a write's short remainder at once**, instead of a round later, did not help: `step.toml` 1,636 and
-  1,637 us against 1,633 and 1,634, and no less memory. 
+  1,637 us against 1,633 and 1,634, and no less memory.
+
+## The main job still trimmed 0.45%
+
+Its P3 verdict was "broken", and the explanation had been chance: 511 senders make a receiver's 20 us window noisy. Logging every
+window under 85% gave 1,383 dips, and a copy with 64 NICs a leaf had almost none after its first rounds. So it was not the senders' count.
+The trims pointed at the cause: 24 million at the uplinks and 60 million at the spine ports, where the square should have allowed few.
+
+- **The ring took the clock's spine.** It gets one slot in nine, at irregular times, so its spines were as good as random. A ninth of the load as a
+  random walk loses 0.11 / (2 × 31) = 0.18% in each tier, which is about what was measured. A write beside a square now steps through the spines itself.
+- **Bounded is not small.** A port serves 256 periodic streams of random phase, whose sum strays by 8 packets (one standard deviation) in a buffer of
+  31. The eight NICs of a host start together and have the same peers, so evenly spaced offsets make them one stream: 32 streams, and 2.8 packets.
+
+Share of packets trimmed before the last hop, and repeats, on a copy with 8,192 NICs, 32 spines and a leaf outage:
+
+| Rule | Uplinks | Spine ports | Repeats |
+| --- | ---: | ---: | ---: |
+| Spaced offsets alone | 0.02% | 0.08% | 0.13% |
+| The ring's own sequence alone | 0.00% | 0.06% | 0.09% |
+| Both | 0.00% | 0.04% | 0.07% |
+
+With 256 spines and 16,384 NICs, both together took the repeats from 0.15% to 0.05% and the slowdown from 1.020 to 1.012. In the main job the repeats fell
+from 87 million to 4.8 million, and no healthy receiver had a dip. The simulation also became faster and smaller, since a repeat splits a stripe.
+
+Coordinating the hosts of a leaf too would need the offset to depend on both ends' leaf ports. One offset for each group cannot do that.
+
+The slack that the trims had given was hiding another fault: see "A repaired plane" in [loss-detection.md](loss-detection.md).
+
+## ACKs and the clock
+
+A NIC that spends 1.5% of its time on ACKs, as with one plane, skipped one spine in 65. The NICs skip at different times, so each queue was a
+random walk again: a permutation into 32 KiB buffers trimmed 0.18% and took 1.025 of ideal. The clock now leaves out the NIC's ACK time: no trims, 1.016. NICs drift
+apart by their difference in ACK load, which bounds a queue as periodic streams do.

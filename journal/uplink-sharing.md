@@ -85,12 +85,31 @@ The sender's version is in commit c41514d. Slower updates for 255 senders, whose
 - **Comparing the planes in an incast** took it from 1.01 to as much as 1.64 of ideal: single paced packets meet queues that differ by chance.
   With many senders only stripes with most of their members count now, and none do during an overload.
 - **Single packets with REPS** are no remedy for entropy labels: 1.28 against 1.11 and 1.21 against 1.08 on two dead spines, better on others.
+- **A slow port's queue is long in time.** At a quarter of the rate, a half-full buffer is 21 us, and a write's last packets waited in it: 770 to 804 us
+  over 12 seeds, mean 790. With a tolerance that shrinks with the plane's share the mean was 778, but a repaired plane would take three times as long to return. Dividing the marks
+  instead (782), or using the full tolerance after one unmarked round trip (786), oscillated. Using it after eight gives 769 to 777.
+
+## A target above the buffer
+
+A NIC with a dead port doubled its target delay, to win more of the other planes. But with a dead leaf or plane every NIC does, and 14/16 of a buffer, or 16 packets
+of 15, keeps it overflowing. The target now stops at 0.7 of the buffer. On 196 source-routed 2:1 fabrics:
+
+| Variant | Misses of P3 | Slowdown |
+| --- | ---: | ---: |
+| At most 0.7 of the buffer (chosen) | 28 | 1.049 |
+| At most 0.55 | 27 | 1.052 |
+| A floor of 0.95 | 33 | 1.048 |
+| ... with the square root of the port ratio; and a floor of 0.9 | 37; 43 | 1.055; 1.059 |
+| A target of 5/16 and at least 6 packets | 24 | 1.053 |
+| Pacing with 30% jitter, against phase effects | 37 | 1.050 |
+| Without trimming, a loss amid marks retires a route only after failed probes | 27 | 1.049 |
+
+On another 193 fabrics, with entropy labels too, no raise at all gave 33 misses against 42 and a slowdown of 1.080 against 1.069.
 
 ## Still weak
 
-On 480 seeds that were not used for tuning, an independent judge counts 103 misses before all these changes and 85 after. The
-product's own count fell from 131 to 84, but 28 of that is the corrected measure.
-
+[docs/promises.md](../docs/promises.md) has the count of misses. Some fabrics miss with no fault at all (21 of 479, when 62 missed with one): a window holds as few as
+15 packets, and the queues of hashed or oversubscribed links move them by more than two.
 
 A NIC with one of two ports dead on a 2:1 leaf needs twice its share of the other plane, and the floor of its neighbours leaves
-it less: up to 1.48 of ideal.
+it less: up to 1.5 of ideal.
