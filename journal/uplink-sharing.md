@@ -104,6 +104,9 @@ of 15, keeps it overflowing. The target now stops at 0.7 of the buffer. On 196 s
 | Pacing with 30% jitter, against phase effects | 37 | 1.050 |
 | Without trimming, a loss amid marks retires a route only after failed probes | 27 | 1.049 |
 
+The last row does help where one plane is left, since a single packet has no sibling to show a full queue. Limited to such packets, it took 440 source-routed
+fabrics without trimming from 45 misses to 36, and is kept.
+
 On another 193 fabrics, with entropy labels too, no raise at all gave 33 misses against 42 and a slowdown of 1.080 against 1.069.
 
 ## Still weak

@@ -24,7 +24,7 @@ void probe_planes(NicContext& nic, NicId target, PlaneMask planes, Picoseconds n
 }  // namespace
 
 void PathHealth::record_loss(NicContext& nic, PeerPaths& paths, std::uint32_t plane,
-                             std::uint32_t label, Picoseconds now) {
+                             std::uint32_t label, Picoseconds now, bool needs_probe) {
   const Profile& profile = *nic.profile;
   const PlaneMask plane_bit = PlaneMask{1} << plane;
   const PlaneMask explained_planes = ~nic.up_planes | retired_planes_ | paths.retired_planes |
@@ -53,7 +53,7 @@ void PathHealth::record_loss(NicContext& nic, PeerPaths& paths, std::uint32_t pl
     }
     record_plane_event(nic, paths.peer, plane, true, now);
   } else if (profile.retires_links && paths.leaf != nic.location.leaf) {
-    routes_.retire_route(nic, paths.leaf, paths.peer, plane, label, now);
+    routes_.retire_route(nic, paths.leaf, paths.peer, plane, label, now, needs_probe);
     next_timer_time_ = now;
   }
 }
@@ -114,7 +114,7 @@ void PathHealth::handle_link_packet(NicContext& nic, const PacketHeader& header,
       }
     }
   }
-  routes_.retire_route(nic, nic.location.leaf, nic.id, link.plane, link.spine, now);
+  routes_.retire_route(nic, nic.location.leaf, nic.id, link.plane, link.spine, now, false);
   next_timer_time_ = now;
 }
 

@@ -105,9 +105,10 @@ class PathHealth {
     remote_peer_ = paths.leaf != nic.location.leaf ? paths.peer : remote_peer_;
   }
 
-  // A packet was lost, and congestion does not explain it.
+  // A packet was lost, and congestion does not explain it. With `needs_probe`, its route stays in
+  // use unless it loses probes too.
   void record_loss(NicContext& nic, PeerPaths& paths, std::uint32_t plane, std::uint32_t label,
-                   Picoseconds now);
+                   Picoseconds now, bool needs_probe);
 
   // The losses on `planes` are certain: tells the arbiters of the routes that they retired.
   void report_losses(NicContext& nic, const PeerPaths& paths, PlaneMask planes, std::uint32_t spine,

@@ -37,7 +37,8 @@ void RouteTable::restore_routes(NicContext& nic, Picoseconds now, Predicate is_r
 }
 
 void RouteTable::retire_route(NicContext& nic, std::uint32_t leaf, NicId probe_target,
-                              std::uint32_t plane, std::uint32_t spine, Picoseconds now) {
+                              std::uint32_t plane, std::uint32_t spine, Picoseconds now,
+                              bool needs_probe) {
   if (std::ranges::any_of(routes_, [&](const RetiredRoute& route) {
         return route.leaf == leaf && route.plane == plane && route.spine == spine;
       })) {
@@ -57,7 +58,7 @@ void RouteTable::retire_route(NicContext& nic, std::uint32_t leaf, NicId probe_t
                      .plane = static_cast<std::uint8_t>(plane),
                      .state = RetiredRoute::State::kProbing,
                      .probe_count = 0,
-                     .is_avoided = now >= diffuse_loss_end_time_});
+                     .is_avoided = !needs_probe && now >= diffuse_loss_end_time_});
   record_event(nic, routes_.back(), true, now);
   update_summaries(nic);
 }

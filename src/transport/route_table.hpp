@@ -19,7 +19,7 @@ struct RetiredRoute {
   std::uint8_t plane;
   State state;
   std::uint8_t probe_count;
-  bool is_avoided;  // Amid diffuse loss, a route stays in use until it loses its first probes too.
+  bool is_avoided;  // After a doubtful loss, a route is used until it loses its first probes too.
 };
 
 // The source routes that one NIC avoids. Bounded, and shared by all of its connections.
@@ -41,7 +41,7 @@ class RouteTable {
   }
 
   void retire_route(NicContext& nic, std::uint32_t leaf, NicId probe_target, std::uint32_t plane,
-                    std::uint32_t spine, Picoseconds now);
+                    std::uint32_t spine, Picoseconds now, bool needs_probe);
 
   // Forgets the routes in `plane` to `leaf`, or to every leaf if that is the NIC's own.
   void forget_plane(NicContext& nic, std::uint32_t leaf, std::uint32_t plane, Picoseconds now);

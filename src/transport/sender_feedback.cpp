@@ -227,10 +227,13 @@ void Sender::mark_lost(NicContext& nic, std::uint32_t stripe_id, MemberMask memb
 
 void Sender::blame_paths(NicContext& nic, PathHealth& health, const SentStripe& stripe,
                          MemberMask members, Picoseconds now) {
+  // Without trimming, a single packet has no sibling that could show a full queue.
+  const bool needs_probe =
+      !nic.profile->has_trimming && count_bits(stripe.planes) == 1 && congestion_.is_congested();
   for (PlaneMask planes = get_member_planes(stripe.planes, members); planes != 0;
        planes &= planes - 1) {
     health.record_loss(nic, connections_[stripe.connection_index].paths, find_lowest_bit(planes),
-                       stripe.label, now);
+                       stripe.label, now, needs_probe);
     path_selector_.record_loss(*nic.profile, stripe.connection_index, now);
     fault_evidence_end_time_ = now + nic.profile->hold_down_time;
   }

@@ -102,6 +102,18 @@ TEST(LoadSharingTest, DeadPlaneDoesNotFillOversubscribedUplinks) {
   EXPECT_LE(measure_completions(text, {}).second, (50us + 2 * 291us) * 1.1);
 }
 
+// The last port of a receiver overflows by the size of its own ACKs, and drops single packets.
+TEST(LoadSharingTest, OverflowOfTheLastPlaneRetiresNoSpine) {
+  const fuzz::RunRecord record = fuzz::record_run(parse_scenario(R"(
+    seed = 20438
+    fabric = { hosts = 8, planes = 2, nics_per_leaf = 8, link_rate = "200Gbps", link_delay = "1500ns", port_buffer = "64KiB", trimming = false }
+    traffic = [{ pattern = "ring", size = "25MB" }]
+    fault = [{ target = "nic-link", kind = "down", at = "80us", silent = true }])"));
+  const Picoseconds recovery_time = record.totals.faults.get_value(0).recovery.duration;
+  EXPECT_GE(recovery_time, 0us);
+  EXPECT_LE(recovery_time, 200us);
+}
+
 // Without an announcement each of the 248 senders would lose a packet to each NIC of the leaf.
 TEST(LoadSharingTest, SendersLearnOfADeadPortBeforeTheirTurn) {
   const fuzz::RunRecord record = fuzz::record_run(parse_scenario(R"(
