@@ -136,6 +136,14 @@ proportional to the share of its bytes that a connection has left. One step of e
 The worst case is chaotic: unrelated changes moved it between 1.066 and 1.083, and one of the table's seeds reached 1.126 without this factor. A NIC with one peer keeps
 a factor of 1, since incasts were slower with it (1.053 against 1.050).
 
+## Wrong guess: the sweeps cover mixed traffic
+
+Both changes above were tuned with one write on each connection. A review with 1,750 random mixes of up to 128 writes a connection found 98 more than 5% slower and 57 faster. The share left was that of the
+current write over the whole backlog, so with many writes a window hardly grew (2.10 to 4.68 of ideal). And a NIC whose ring had finished cut its light incast connection to a tiny share (1.42 to 2.18).
+
+The factor now applies only to a backlog of one write, and the fair share is kept only by a connection of about the mean weight among three or more. On 599 new mixes the geometric mean is then 0.999 of that before
+either change, with 11 more than 5% slower and 16 faster. Requiring the receiver's sender count to be near the NIC's peer count instead made other mixes 2.3 times slower.
+
 ## Known weaknesses
 
 - Times and windows follow from the fabric, but the dimensionless gains were chosen by measuring `moe.toml` and

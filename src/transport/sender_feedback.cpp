@@ -5,6 +5,18 @@ namespace {
 
 float decode_share(std::uint8_t share) { return static_cast<float>(share) * (1.0F / 255); }
 
+// A connection that has fallen behind the others at its bottleneck has more of its bytes left. That
+// share is known only if `write` is all of the backlog that gave the connection its weight.
+float compute_urgency(const SendConnection& connection, const QueuedWrite& write) {
+  constexpr float kInitialUrgency = 3;
+  const std::uint32_t unsent_count =
+      write.get_end_sequence() - connection.writes.get_next_sequence();
+  return write.packet_count < connection.weight
+             ? 1
+             : kInitialUrgency * static_cast<float>(unsent_count) /
+                   static_cast<float>(write.packet_count);
+}
+
 }  // namespace
 
 void Sender::handle_ack(NicContext& nic, PathHealth& health, const PacketHeader& header,
@@ -165,15 +177,9 @@ void Sender::handle_congestion(NicContext& nic, const PathHealth& health,
   const Profile& profile = *nic.profile;
   SendConnection& connection = connections_[connection_index];
   feedback.relative_weight = static_cast<float>(connection.weight) / mean_weight_;
-
-  // A connection that has fallen behind the others at its bottleneck has more of its bytes left.
-  if (connection.window.index != kNoIndex && peak_peer_count_ > 1) {
-    constexpr float kInitialUrgency = 3;
-    const std::uint32_t unsent_count =
-        connection.writes.count_sendable_packets(writes_, profile.sequence_range);
-    feedback.urgency =
-        kInitialUrgency *
-        std::min(static_cast<float>(unsent_count) / static_cast<float>(connection.weight), 1.0F);
+  if (connection.window.index != kNoIndex && peak_peer_count_ > 1 &&
+      connection.writes.has_unsent_packets()) {
+    feedback.urgency = compute_urgency(connection, writes_[connection.writes.get_current_index()]);
   }
   feedback.in_flight_count = connection.in_flight_count;
   feedback.is_same_leaf = connection.paths.leaf == nic.location.leaf;
@@ -182,7 +188,10 @@ void Sender::handle_congestion(NicContext& nic, const PathHealth& health,
   // every sender at once. That is harmless only if it has all its ports and the fabric trims.
   const bool has_fewer_peers = 5 * std::max(feedback.peer_count, 1U) <=
                                4 * std::min(feedback.sender_count, peak_peer_count_);
-  if (has_fewer_peers && connection.writes.has_unsent_packets()) {
+  // A light connection that outlasts heavy ones, or one of two, was no member of an all-to-all.
+  constexpr float kMinRelativeWeight = 0.8F;
+  if (has_fewer_peers && peak_peer_count_ > 2 && feedback.relative_weight > kMinRelativeWeight &&
+      connection.writes.has_unsent_packets()) {
     const std::uint32_t plane_count =
         count_bits(PathHealth::get_usable_planes(connection.paths, health.get_usable_planes(nic)));
     feedback.has_excess_share =

@@ -9,6 +9,16 @@ std::uint64_t compute_turn_interval(const SendConnection& connection) {
   return kVirtualTimeScale / std::max(connection.weight, kMaxStripeSize);
 }
 
+// Gives `sent` the first lost packets of `repair`, one for each of its planes.
+void take_lost_packets(NicContext& nic, SentStripe& repair, SentStripe& sent) {
+  const std::uint32_t first_member = find_lowest_bit(repair.lost);
+  const std::uint32_t packet_count = count_bits(sent.planes);
+  sent.write_index = repair.write_index;
+  sent.sequence = repair.sequence + first_member;
+  repair.lost &= static_cast<MemberMask>(~(make_member_mask(packet_count) << first_member));
+  nic.counters.retransmitted_packets += packet_count;
+}
+
 }  // namespace
 
 bool Sender::poll_data(NicContext& nic, const PathHealth& health, Picoseconds now, Stripe& stripe) {
@@ -174,15 +184,15 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
   const Profile& profile = *nic.profile;
   SendConnection& connection = connections_[connection_index];
   SentStripe* repair = connection.first_repair == kNoIndex ? nullptr : find_repair(connection);
-  const std::uint32_t first_member = repair != nullptr ? find_lowest_bit(repair->lost) : 0;
+
   const SendLimit limit = congestion_.get_limit(profile, connection.window,
                                                 connection.in_flight_count, opportunity.now);
   UplinkPacer& uplink_pacer = congestion_.get_uplink_pacer();
   const bool is_uplink_paced = profile.paces_uplinks && connection.paths.leaf != nic.location.leaf;
   const std::uint32_t max_count = std::min(
-      repair != nullptr
-          ? static_cast<std::uint32_t>(std::countr_one(std::uint32_t{repair->lost} >> first_member))
-          : connection.writes.count_sendable_packets(writes_, profile.sequence_range),
+      repair != nullptr ? static_cast<std::uint32_t>(std::countr_one(std::uint32_t{repair->lost} >>
+                                                                     find_lowest_bit(repair->lost)))
+                        : connection.writes.count_sendable_packets(writes_, profile.sequence_range),
       limit.packet_count);
   if (max_count == 0 || connection.is_silent) {
     return Turn::kBlocked;
@@ -230,13 +240,6 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
   sent.label = static_cast<std::uint16_t>(route.label);
   const std::uint32_t packet_count = count_bits(sent.planes);
   const std::uint32_t slot_count = packet_count + count_bits(route.idle_planes);
-
-  if (repair != nullptr) {
-    sent.write_index = repair->write_index;
-    sent.sequence = repair->sequence + first_member;
-    repair->lost &= static_cast<MemberMask>(~(make_member_mask(packet_count) << first_member));
-    nic.counters.retransmitted_packets += packet_count;
-  }
   const bool is_turn_finished =
       uses_turn &&
       connection.use_slots(slot_count, std::min(profile.stripe_size, count_bits(peer_planes)));
@@ -245,6 +248,8 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
   }
   if (repair == nullptr) {
     take_new_packets(nic, sent);
+  } else {
+    take_lost_packets(nic, *repair, sent);
   }
   sent.outstanding = make_member_mask(packet_count);
 
