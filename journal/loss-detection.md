@@ -105,3 +105,6 @@ One fault takes one member. Siblings are now evidence only if at least half of t
 
 The fuzzer's seed 5288196 has one plane that is up for 53 us in every 141, and a round trip of 40 us. Data followed each probe's reply, at least 40 us into
 the up time, and needed 20 us more. So 516 of 576 writes timed out on a path that works a third of the time. One probe in four is now the data itself, and all succeed.
+
+That has a cost. In seed 6153173 the link is up for less than a data packet's round trip. Its writes used to time out; now data arrives by luck, a query sometimes reports it, and the
+run crawls past the fuzzer's time limit. Sending at the link signal would not help, since the query that reports progress would then always fall in the down time. It is not fixed.
