@@ -33,8 +33,12 @@ def read_rows(path: Path) -> list[dict[str, str]]:
 class FailoverJudge:
     """Times are in microseconds, and capacities in links."""
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, control_directory: Path | None = None) -> None:
+        """`control_directory` has a run of the same scenario without the fault. If given, that run
+        is judged: the same receivers from the same time on, against the healthy capacity."""
         scenario = tomllib.loads((directory / "scenario.toml").read_text())
+        self._has_fault = control_directory is None
+        directory = control_directory or directory
         self._fabric = scenario["fabric"]
         [self._fault] = scenario["fault"]
         self._fault_time = round(parse_quantity(self._fault["at"]))
@@ -75,9 +79,9 @@ class FailoverJudge:
 
     def _compute_required_size(self, receiver: int, start_time: int) -> float:
         end_times = self._incoming_end_times[receiver]
+        has_failed = self._has_fault and start_time >= self._fault_time
         capacities = {
-            sender: self._compute_capacity(sender, receiver, start_time >= self._fault_time)
-            for sender in end_times
+            sender: self._compute_capacity(sender, receiver, has_failed) for sender in end_times
         }
         offered_capacity = sum(
             capacities[sender] / sum(time > start_time for time in self._outgoing_end_times[sender])

@@ -1,4 +1,7 @@
-"""Counts the verdicts on P3 for one failure in random 64-NIC fabrics. A measurement, not a test."""
+"""Counts the verdicts on P3 for one failure in random 64-NIC fabrics. A measurement, not a test.
+
+The control runs each scenario without its failure, and applies the same judge.
+"""
 
 import argparse
 import functools
@@ -18,8 +21,13 @@ BUSY_TIME_US = 500
 PROMISED_RECOVERY_US = 200
 
 
-def draw_scenario(seed: int) -> tuple[str, str]:
-    """Returns the scenario's class and its text."""
+class Scenario(NamedTuple):
+    class_name: str
+    healthy_text: str
+    fault_text: str
+
+
+def draw_scenario(seed: int) -> Scenario:
     generator = random.Random(seed)
     choose = generator.choice
     leaf_size, plane_count = choose((8, 16, 32)), choose((2, 4, 8))
@@ -27,7 +35,7 @@ def draw_scenario(seed: int) -> tuple[str, str]:
     path_label = choose(("source-route", "entropy"))
     pattern = choose(("permutation", "ring", "all-to-all"))
     peer_count = 7 if pattern == "all-to-all" else 1
-    text = f"""
+    healthy_text = f"""
         seed = {seed}
         [fabric]
         hosts = 8
@@ -43,16 +51,19 @@ def draw_scenario(seed: int) -> tuple[str, str]:
         [[traffic]]
         pattern = "{pattern}"
         size = {plane_count * rate_gbps * 125 * BUSY_TIME_US // peer_count}
+        [output]
+        bin = "1us"
+        watch_nics = "all"
+    """
+    fault_text = f"""
         [[fault]]
         target = "{choose(("fabric-link", "nic-link", "leaf", "spine", "plane"))}"
         kind = "down"
         at = "{generator.randint(60, 120)}us"
         silent = {choose(("true", "false"))}
-        [output]
-        bin = "1us"
-        watch_nics = "all"
     """
-    return f"{path_label}, {oversubscription}:1, peers: {peer_count}", text
+    class_name = f"{path_label}, {oversubscription}:1, peers: {peer_count}"
+    return Scenario(class_name, healthy_text, fault_text)
 
 
 class Outcome(NamedTuple):
@@ -60,29 +71,47 @@ class Outcome(NamedTuple):
     class_name: str
     verdict: str  # Of summary.json.
     recovery_us: int | None  # By FailoverJudge.
+    control_recovery_us: int | None  # The same without the failure.
     failed_write_count: int
     slowdown: float
 
 
+def run_scenario(program: str, text: str, directory: Path) -> None:
+    directory.mkdir()
+    (directory / "job.toml").write_text(text)
+    command = ["run", f"{directory}/job.toml", f"--output={directory}", "--threads=1"]
+    subprocess.run([program, *command], capture_output=True)
+
+
 def run_seed(program: str, seed: int) -> Outcome:
-    class_name, text = draw_scenario(seed)
-    with tempfile.TemporaryDirectory() as directory:
-        Path(directory, "job.toml").write_text(text)
-        command = ["run", f"{directory}/job.toml", f"--output={directory}", "--threads=1"]
-        subprocess.run([program, *command], capture_output=True)
-        summary = json.loads(Path(directory, "summary.json").read_text())
-        recovery_us = FailoverJudge(Path(directory)).measure_recovery()
-    verdict = next(entry["verdict"] for entry in summary["promises"] if entry["name"] == "P3")
-    slowdown = summary["steps"][0]["slowdown"] or float("inf")
-    return Outcome(seed, class_name, verdict, recovery_us, summary["writes"]["failed"], slowdown)
+    scenario = draw_scenario(seed)
+    with tempfile.TemporaryDirectory() as parent:
+        directory, control_directory = Path(parent, "fault"), Path(parent, "control")
+        run_scenario(program, scenario.healthy_text + scenario.fault_text, directory)
+        run_scenario(program, scenario.healthy_text, control_directory)
+        summary = json.loads((directory / "summary.json").read_text())
+        return Outcome(
+            seed,
+            scenario.class_name,
+            next(entry["verdict"] for entry in summary["promises"] if entry["name"] == "P3"),
+            FailoverJudge(directory).measure_recovery(),
+            FailoverJudge(directory, control_directory).measure_recovery(),
+            summary["writes"]["failed"],
+            summary["steps"][0]["slowdown"] or float("inf"),
+        )
+
+
+def format_misses(recovery_times_us: list[int | None]) -> str:
+    times = [time for time in recovery_times_us if time is not None]
+    return f"{sum(time > PROMISED_RECOVERY_US for time in times)} of {len(times)}"
 
 
 def print_misses(title: str, outcomes: list[Outcome]) -> None:
     verdicts = [outcome.verdict for outcome in outcomes if outcome.verdict != "not_tested"]
-    times = [outcome.recovery_us for outcome in outcomes if outcome.recovery_us is not None]
     print(
         f"{title}: missed in {verdicts.count('broken')} of {len(verdicts)} by summary.json,",
-        f"in {sum(time > PROMISED_RECOVERY_US for time in times)} of {len(times)} by the CSV files",
+        f"in {format_misses([outcome.recovery_us for outcome in outcomes])} by the CSV files,",
+        f"in {format_misses([outcome.control_recovery_us for outcome in outcomes])} controls",
     )
 
 
