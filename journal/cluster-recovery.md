@@ -65,8 +65,31 @@ ways to lose time:
 The end of a quarantine could also make the run jump ahead, as a join does. It was left out: if the partition lasts, each
 attempt would discard the progress that the run has made since time 0.
 
-Reporting an unreachable holder as a failed link was the first idea. The quarantine would then usually pick the holder, and a
-cluster that needs that worker's memory would repeat the restore until it gave up.
+## An unreachable holder is a failed link
+
+The first change in the table assumed that a partition also breaks the links between owners, so that the coordinator ends
+the epoch before the fetch times out. That was wrong: a fetch opens a new connection, and the links are already open. On a
+loaded machine, the cube campaign began to drop SYN packets between workers just after a change of roles, when the links were
+open and one owner was still restoring. No link failed. After 5 s the owner sent `RestoreFailed`, which did not distinguish
+a timeout from a missing image. The coordinator forgot both intact copies and restarted from time 0. Only a join records a
+copy again, and the holders had never left.
+
+`RestoreFailed` now lists the holders that never replied. The coordinator forgets the others' copies, and treats each listed
+holder as a failed link.
+
+| Option | Verdict |
+| --- | --- |
+| Retry the fetch for longer | Rejected: a permanent cut would stop the run. |
+| Start the same plan again | Rejected: a permanent cut would use up the 30 attempts and fail the run. |
+| Report failed links | Chosen. With two unreachable holders, the vertex cover picks the owner, and its leaves move. It had been rejected earlier, because a run that needs the quarantined worker's memory would repeat the restore. A failure with an end that is already quarantined therefore forgets the copy. |
+
+`tests/cli/cluster_restore_test.py` drops only one owner's SYN packets. Before the change the run restarted from time 0;
+now it quarantines that owner and continues from the checkpoint. With a single holder, the tie usually quarantines the holder,
+and the run still restarts from time 0.
+
+The same campaign log showed 13 of 14 workers quarantined over three epochs. That is a separate effect, and intended: the
+filter stays until a checkpoint begins, so no new epoch could open a link, and only a single owner could run. It lacks the
+other workers' images, so such a partition still ends at time 0.
 
 ## Bugs that the tests found
 

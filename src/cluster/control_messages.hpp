@@ -233,6 +233,12 @@ struct LinkFailed {
 
 struct RestoreFailed {
   std::uint32_t leaf = 0;
+  std::vector<std::uint32_t> unreachable_holders;  // Ranks. The other holders lack the image.
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(leaf, unreachable_holders);
+  }
 };
 
 struct RunStuck {

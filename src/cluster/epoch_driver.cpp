@@ -277,16 +277,32 @@ void EpochDriver::handle_body(std::uint32_t rank, const LinkFailed& report) {
   failed_links_.emplace(reporter.description.id, peer.description.id);
 }
 
+// The checkpoint stays recorded, because a holder that is lost or unreachable may return.
 void EpochDriver::handle_body(std::uint32_t rank, const RestoreFailed& report) {
-  log_event(fmt::format("{} found no intact image of leaf {}", get_member(rank).format_name(),
-                        report.leaf));
-  // The checkpoint stays recorded, because a holder that is lost or unreachable may return.
   SPRAY_CHECK(report.leaf < plan_.image_holders.size());
-  for (const std::uint32_t holder : plan_.image_holders[report.leaf]) {
-    membership_.forget_image(get_member(holder).description.storage_id,
-                             plan_.get_image_id(report.leaf));
+  const WorkerRecord& reporter = get_member(rank);
+  const std::vector<std::uint32_t>& unreachable_holders = report.unreachable_holders;
+  log_event(
+      unreachable_holders.empty()
+          ? fmt::format("{} found no intact image of leaf {}", reporter.format_name(), report.leaf)
+          : fmt::format("{} cannot reach {} holders of the image of leaf {}",
+                        reporter.format_name(), unreachable_holders.size(), report.leaf));
+  for (const std::uint32_t holder_rank : plan_.image_holders[report.leaf]) {
+    const WorkerRecord& holder = get_member(holder_rank);
+    const bool lacks_image = std::ranges::count(unreachable_holders, holder_rank) == 0;
+    // A quarantined worker is a member only if the run needs its memory. Another quarantine would
+    // then lead to the same plan, and to the same failure.
+    const bool is_link_required =
+        std::max(reporter.quarantine_end, holder.quarantine_end) > Clock::now();
+    if (lacks_image || is_link_required) {
+      membership_.forget_image(holder.description.storage_id, plan_.get_image_id(report.leaf));
+    } else if (ranks_.contains(holder.description.id)) {  // A lost holder needs no quarantine.
+      handle_body(rank, LinkFailed{holder_rank, "no reply to a request for a checkpoint image"});
+    }
   }
-  end_epoch();
+  if (failed_links_.empty()) {  // Otherwise handle_tick ends the epoch.
+    end_epoch();
+  }
 }
 
 void EpochDriver::handle_body(std::uint32_t /*rank*/, const RunStuck& report) {

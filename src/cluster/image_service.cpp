@@ -16,8 +16,7 @@ constexpr std::size_t kCopyCount = 2;
 // A peer whose disk hangs still sends keepalives, so a request has a deadline too.
 constexpr int kRequestDeadlineInTimeouts = 10;
 
-// A holder that cannot be reached is asked again for this long. If the cause is a partition or a
-// lost owner, the coordinator ends the epoch sooner, and the checkpoint stays usable.
+// A holder that does not reply is asked again for this long before it is reported as unreachable.
 constexpr int kFetchRetryInTimeouts = 2;
 
 void ignore_messages(const ChannelPointer& channel) {
@@ -103,39 +102,43 @@ std::vector<std::uint32_t> ImageService::replicate_image(const Plan& plan, std::
   return holders;
 }
 
-Bytes ImageService::fetch_image(const Plan& plan, std::uint32_t rank, std::uint32_t leaf,
-                                const std::stop_token& stop_token) {
-  Bytes image = store_.read_image(plan.get_image_id(leaf));
-  if (image.empty()) {
+FetchResult ImageService::fetch_image(const Plan& plan, std::uint32_t rank, std::uint32_t leaf,
+                                      const std::stop_token& stop_token) {
+  FetchResult result{store_.read_image(plan.get_image_id(leaf)), {}};
+  if (result.image.empty()) {
     ++fetch_count_;
-    image = fetch_remote_image(plan, rank, leaf, stop_token);
+    result = fetch_remote_image(plan, rank, leaf, stop_token);
     --fetch_count_;
   }
-  return image;
+  return result;
 }
 
-Bytes ImageService::fetch_remote_image(const Plan& plan, std::uint32_t rank, std::uint32_t leaf,
-                                       const std::stop_token& stop_token) {
+FetchResult ImageService::fetch_remote_image(const Plan& plan, std::uint32_t rank,
+                                             std::uint32_t leaf,
+                                             const std::stop_token& stop_token) {
   const Bytes request = encode_message<PeerRequest>(FetchImage{plan.get_image_id(leaf)});
   std::vector<std::uint32_t> holders = order_peers(plan, plan.image_holders[leaf]);
   std::erase(holders, rank);
+  std::vector<std::uint32_t> unreachable_holders = holders;
   const auto start_time = Clock::now();
   do {
     std::vector<std::uint32_t> holders_to_retry;
     for (const std::uint32_t holder : holders) {
       std::optional<Bytes> image = ask_peer<Bytes>(plan, rank, holder, request, stop_token);
       if (image && !image->empty()) {
-        return std::move(*image);
+        return {std::move(*image), {}};
       }
       const Milliseconds timeout = plan.get_link_liveness(rank, holder).timeout;
-      if (!image && Clock::now() < start_time + kFetchRetryInTimeouts * timeout) {
+      if (image) {
+        std::erase(unreachable_holders, holder);
+      } else if (Clock::now() < start_time + kFetchRetryInTimeouts * timeout) {
         holders_to_retry.push_back(holder);
       }
     }
     holders = std::move(holders_to_retry);
   } while (!holders.empty() &&
            sleep_unless_stopped(stop_token, plan.members[rank].liveness.keepalive_interval));
-  return {};
+  return {{}, std::move(unreachable_holders)};
 }
 
 }  // namespace spray::cluster

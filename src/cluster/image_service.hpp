@@ -15,6 +15,12 @@
 
 namespace spray::cluster {
 
+struct FetchResult {
+  Bytes image;  // Empty if no holder returned an intact copy.
+  // If `image` is empty: the ranks of the holders that never replied, whose copies may be intact.
+  std::vector<std::uint32_t> unreachable_holders;
+};
+
 // Moves checkpoint images between this worker's disk and its peers'. Thread-safe.
 class ImageService {
  public:
@@ -33,9 +39,9 @@ class ImageService {
                                              const StoreImage& request,
                                              const std::stop_token& stop_token);
 
-  // Returns the first intact copy of the image of `leaf` in the plan's checkpoint, or no bytes.
-  Bytes fetch_image(const Plan& plan, std::uint32_t rank, std::uint32_t leaf,
-                    const std::stop_token& stop_token);
+  // Returns the first intact copy of the image of `leaf` in the plan's checkpoint.
+  FetchResult fetch_image(const Plan& plan, std::uint32_t rank, std::uint32_t leaf,
+                          const std::stop_token& stop_token);
 
   // Whether fetch_image waits for a peer.
   [[nodiscard]] bool is_fetching() const { return fetch_count_ != 0; }
@@ -50,8 +56,8 @@ class ImageService {
   // not end an epoch, so every image would otherwise wait for its timeout.
   std::vector<std::uint32_t> order_peers(const Plan& plan, std::vector<std::uint32_t> peers);
 
-  Bytes fetch_remote_image(const Plan& plan, std::uint32_t rank, std::uint32_t leaf,
-                           const std::stop_token& stop_token);
+  FetchResult fetch_remote_image(const Plan& plan, std::uint32_t rank, std::uint32_t leaf,
+                                 const std::stop_token& stop_token);
 
   Network& network_;
   CheckpointStore store_;

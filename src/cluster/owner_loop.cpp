@@ -121,12 +121,13 @@ bool OwnerLoop::restore_checkpoint() {
       return;
     }
     const std::uint32_t leaf = leaves_[index];
-    const Bytes image = images_.fetch_image(plan_, context_.rank, leaf, stop_token_);
+    const auto [image, unreachable_holders] =
+        images_.fetch_image(plan_, context_.rank, leaf, stop_token_);
     if (!image.empty()) {
       decode_image(plan_.get_image_id(leaf), image,
                    [&](ArchiveReader& archive) { partition_.restore_leaf(leaf, archive); });
     } else if (!has_failed.exchange(true) && !stop_token_.stop_requested()) {
-      context_.send_report(RestoreFailed{leaf});
+      context_.send_report(RestoreFailed{leaf, unreachable_holders});
     }
   });
   return !has_failed;

@@ -62,11 +62,14 @@ class MachineCluster:
                 process.wait_for_exit()
                 self.start_process(machine, *(["--resume"] if machine == COORDINATOR else []))
 
-    def list_owners(self) -> list[int]:
+    def read_status(self) -> str:
         command = [*self.network.get_launcher(COORDINATOR), PROGRAM, "status", "out"]
         status = SprayProcess(["sh", "-c", '"$@" >&2', "sh", *command], self.directory, SECRET)
         status.wait_for_exit()
-        addresses = re.findall(r" owner .* ([\d.]+):\d+, pid", status.log)
+        return status.log
+
+    def list_owners(self) -> list[int]:
+        addresses = re.findall(r" owner .* ([\d.]+):\d+, pid", self.read_status())
         return [machine for machine in self.workers if get_address(machine) in addresses]
 
     def wait_until(self, condition: Callable[[], object]) -> None:

@@ -87,11 +87,11 @@ TEST_F(IncompleteCheckpointTest, IsUsedWhenItsHolderReturnsAfterEarlierCheckpoin
   EXPECT_EQ(directory.get_record().checkpoint.time, 100us);
 }
 
-TEST_F(IncompleteCheckpointTest, OutlastsARestoreThatCannotReachItsHolder) {
+TEST_F(IncompleteCheckpointTest, OutlastsAFailedRestore) {
   join_worker(2);
   ASSERT_EQ(driver.get_plan().checkpoint.time, 100us);
 
-  driver.handle_report(1, driver.get_plan().epoch, RestoreFailed{1});
+  driver.handle_report(1, driver.get_plan().epoch, RestoreFailed{1, {}});
   ASSERT_TRUE(driver.start_epoch(Clock::now()));
   EXPECT_EQ(driver.get_plan().checkpoint.time, 0us);
   membership.remove_worker(2, CloseReason::kTimeout);
@@ -120,6 +120,87 @@ TEST_F(IncompleteCheckpointTest, IsNotUsedAfterAFaultThatItLacks) {
   join_worker(2);
 
   EXPECT_EQ(directory.get_record().checkpoint.time, 10us);
+}
+
+// One leaf with a checkpoint at 100 us. Rank 0 owns it, and only ranks 1 and 2 hold its image.
+class FailedRestoreTest : public ::testing::Test {
+ protected:
+  // Ranks 1 and 2 can own the leaf if `holder_memory_size` is at least 1.
+  void take_checkpoint(std::uint64_t holder_memory_size) {
+    for (std::uint64_t id = 0; id < 3; ++id) {
+      JoinRequest request;
+      request.worker.id = request.worker.machine_id = request.worker.storage_id = id;
+      request.worker.memory_size = id == 0 ? 2 : holder_memory_size;
+      membership.add_worker(request, std::make_shared<NullChannel>());
+    }
+    ASSERT_TRUE(driver.start_epoch(Clock::now()));
+    ASSERT_EQ(driver.get_plan().members[0].id, 0);
+    send_report(WorkerProgress{.time = 100us, .round_count = 1});
+    driver.handle_tick(Clock::now() + 1h);
+    CheckpointSaved report;
+    report.checkpoint.sequence = 1;
+    report.checkpoint.time = report.checkpoint.fault_horizon = 100us;
+    report.images.push_back({0, 0, {1, 2}});
+    send_report(report);
+    ASSERT_TRUE(driver.start_epoch(Clock::now()));
+    ASSERT_EQ(driver.get_plan().checkpoint.time, 100us);
+    ASSERT_EQ(driver.get_plan().members[0].id, 0);
+  }
+
+  void send_report(ReportBody body) {
+    driver.handle_report(0, driver.get_plan().epoch, std::move(body));
+  }
+
+  // Also starts the next epoch.
+  void fail_restore(std::vector<std::uint32_t> unreachable_holders) {
+    send_report(RestoreFailed{0, std::move(unreachable_holders)});
+    if (driver.is_running()) {
+      driver.handle_tick(Clock::now() + 1h);
+    }
+    ASSERT_FALSE(driver.is_running());
+    ASSERT_TRUE(driver.start_epoch(Clock::now()));
+  }
+
+  [[nodiscard]] std::set<std::uint64_t> get_image_storages() const {
+    return membership.get_image_storages({directory.get_record().run_id, 1, 0});
+  }
+
+  test::TemporaryDirectory output;
+  RunDirectory directory{parse_scenario("fabric.hosts = 8"), output.get_path(), OpenMode::kCreate};
+  Membership membership{1s};
+  EpochDriver driver{directory, membership, {{{1.0, 1, {}}}, 0, 0}, {}, 1ms};
+};
+
+TEST_F(FailedRestoreTest, MovesTheLeafIfItsOwnerCannotReachAnyHolder) {
+  take_checkpoint(2);
+  fail_restore({1, 2});
+  EXPECT_EQ(driver.get_plan().checkpoint.time, 100us);
+  EXPECT_NE(driver.get_plan().members[0].id, 0);
+  EXPECT_EQ(get_image_storages(), (std::set<std::uint64_t>{1, 2}));
+}
+
+TEST_F(FailedRestoreTest, ForgetsOnlyTheHolderThatLacksTheImage) {
+  take_checkpoint(2);
+  fail_restore({2});
+  EXPECT_EQ(get_image_storages(), std::set<std::uint64_t>{2});
+}
+
+TEST_F(FailedRestoreTest, QuarantinesNoWorkerIfTheHoldersAreLost) {
+  take_checkpoint(2);
+  for (const std::uint64_t id : {1, 2}) {
+    membership.remove_worker(id, CloseReason::kTimeout);
+    driver.handle_worker_loss(id);
+  }
+  fail_restore({1, 2});
+  EXPECT_EQ(membership.get_worker(0).quarantine_count, 0);
+}
+
+TEST_F(FailedRestoreTest, RestartsFromTimeZeroIfTheOnlyPossibleOwnerFailsTwice) {
+  take_checkpoint(0);
+  fail_restore({1, 2});
+  EXPECT_EQ(driver.get_plan().checkpoint.time, 100us);
+  fail_restore({1, 2});
+  EXPECT_EQ(driver.get_plan().checkpoint.time, 0us);
 }
 
 }  // namespace

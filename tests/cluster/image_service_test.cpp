@@ -53,7 +53,7 @@ class ImageServiceTest : public ::testing::Test {
   std::vector<std::uint32_t> replicate_image() {
     return peers[0].service.replicate_image(plan, 0, {plan.get_image_id(0), image}, {});
   }
-  Bytes fetch_image() { return peers[0].service.fetch_image(plan, 0, 0, {}); }
+  FetchResult fetch_image() { return peers[0].service.fetch_image(plan, 0, 0, {}); }
 
   static constexpr Milliseconds kLongTimeout = std::chrono::minutes{10};
   Bytes image = make_bytes(1000, 1);
@@ -72,16 +72,19 @@ TEST_F(ImageServiceTest, AsksAFailedPeerLastUntilTheNextEpoch) {
 TEST_F(ImageServiceTest, AsksAnUnreachableHolderAgainButNotOneWithoutTheImage) {
   ASSERT_TRUE(peers[2].service.get_store().write_image(plan.get_image_id(0), image));
   peers[2].refusal_count = 3;
-  EXPECT_EQ(fetch_image(), image);
+  EXPECT_EQ(fetch_image().image, image);
   EXPECT_EQ(peers[1].request_count, 1);
 }
 
-TEST_F(ImageServiceTest, GivesUpOnAHolderThatStaysUnreachable) {
+TEST_F(ImageServiceTest, ReportsAHolderThatStaysUnreachable) {
   for (PlanMember& member : plan.members) {
     member.liveness.timeout = Milliseconds{20};
   }
   peers[2].refusal_count = INT_MAX;
-  EXPECT_THAT(fetch_image(), IsEmpty());
+  plan.members[1].liveness.timeout = kLongTimeout;  // Its reply must not time out under load.
+  const FetchResult result = fetch_image();
+  EXPECT_THAT(result.image, IsEmpty());
+  EXPECT_THAT(result.unreachable_holders, ElementsAre(2));
 }
 
 }  // namespace
