@@ -79,3 +79,11 @@ On the Zen 3, with 8,192 hosts and a quarter of the write sizes, the first five 
 - **The step's last windows.** Prefetching for completions would save about 1.3%. Their 8 GiB follow from the
   transport's short stripes.
 - **10 million writes in 4.7 GiB.** Each is a connection of its own, at about 380 bytes, plus its row.
+
+## The result
+
+Three alternating runs of the main job on a Zen 3 took 200 s (182-203) in 31.8 GiB, against 233 s (230-261) in
+37.9 GiB before this pass. Most of that is probably not the engine's: the transport changed at the same time, and
+repeats 4.8 million packets where it repeated 87 million ([congestion-control.md](congestion-control.md)). The two
+effects were not measured apart on the whole job. 16 threads gave 9.9, 9.9 and 13.2 times the rate of one, so that
+target is still met only on some runs, and the goal of 120 s is below this code's floor.
