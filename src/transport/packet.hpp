@@ -32,8 +32,7 @@ struct HeaderFlags {
   static constexpr std::uint8_t kGenerationMask = 0x0f;
   static constexpr std::uint8_t kHasImmediate = 0x10;      // Data.
   static constexpr std::uint8_t kTrimmedAtLastHop = 0x20;  // ACK.
-  static constexpr std::uint8_t kHasNewBytes = 0x40;    // ACK: an arrived member was no duplicate.
-  static constexpr std::uint8_t kHasLaterWrite = 0x80;  // Data: another write is queued behind.
+  static constexpr std::uint8_t kHasNewBytes = 0x40;  // ACK: an arrived member was no duplicate.
 };
 
 // A link between a spine and a leaf that the context implies: the plane in the upper 5 bits and

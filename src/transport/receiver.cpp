@@ -115,10 +115,8 @@ PendingAck* Receiver::open_ack(NicContext& nic, const PathHealth& health,
   }
   const DataFields& data = header.data;
   std::uint32_t slot_hint = kNoIndex;
-  // A sender of many short writes must count between them too.
-  const std::uint32_t end_sequence = header.sequence - data.packet_index +
-                                     nic.profile->count_packets(data.write_size) +
-                                     ((header.flags & HeaderFlags::kHasLaterWrite) != 0 ? 1 : 0);
+  const std::uint32_t end_sequence =
+      header.sequence - data.packet_index + nic.profile->count_packets(data.write_size);
   const Connection* connection =
       open_connection(nic, header, data.unacknowledged_count, end_sequence, slot_hint);
   if (connection == nullptr) {

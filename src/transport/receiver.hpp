@@ -79,7 +79,7 @@ class Receiver {
   struct alignas(32) Connection {
     SequenceSet placed;
     std::uint32_t incarnation = 0;
-    std::uint32_t end_sequence = 0;          // Follows the last packet that is known to be posted.
+    std::uint32_t end_sequence = 0;          // Follows the last packet of the latest write seen.
     std::uint32_t last_delivery = kNoIndex;  // Tail of a circular list, in sequence order.
     bool is_active = false;                  // Counted in `sender_count_`.
   };

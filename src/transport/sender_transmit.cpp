@@ -355,8 +355,7 @@ void Sender::emit_stripe(NicContext& nic, const SentStripe& sent, Stripe& stripe
                    .label = sent.label,
                    .kind = PacketKind::kData,
                    .flags = static_cast<std::uint8_t>(
-                       generation | (write.has_immediate ? HeaderFlags::kHasImmediate : 0U) |
-                       (write.next != kNoIndex ? HeaderFlags::kHasLaterWrite : 0U)),
+                       generation | (write.has_immediate ? HeaderFlags::kHasImmediate : 0U)),
                    .incarnation = connection.incarnation,
                    .sequence = sent.sequence,
                    .data = {.remote_offset = write.remote_offset,
