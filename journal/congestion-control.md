@@ -144,6 +144,14 @@ current write over the whole backlog, so with many writes a window hardly grew (
 The factor now applies only to a backlog of one write, and the fair share is kept only by a connection of about the mean weight among three or more. On 599 new mixes the geometric mean is then 0.999 of that before
 either change, with 11 more than 5% slower and 16 faster. Requiring the receiver's sender count to be near the NIC's peer count instead made other mixes 2.3 times slower.
 
+## Many short writes in an incast
+
+A receiver counts a sender only while one of its writes is incomplete, so with short writes the count flickers: 14 senders of 256 writes of 32 KiB take 1.85 of ideal. The first guess was that
+windows count packets and not bytes, but full packets are slow too. A header flag for "another write is queued" (commit 81821b7, reverted) gives 1.004.
+
+It is not kept, because of the 599 mixes above 32 became more than 5% slower instead of 11. The NIC's mean weight is also biased by the order of its posts, and correcting that as well gave 52 slower and 55 faster.
+The flag needs a fair share that is right for unequal backlogs first.
+
 ## Known weaknesses
 
 - Times and windows follow from the fabric, but the dimensionless gains were chosen by measuring `moe.toml` and

@@ -114,6 +114,19 @@ TEST(LoadSharingTest, OverflowOfTheLastPlaneRetiresNoSpine) {
   EXPECT_LE(recovery_time, 200us);
 }
 
+// The incast's connections are light, and outlast the permutation's.
+TEST(LoadSharingTest, LightConnectionSpeedsUpOnceHeavyOnesFinish) {
+  const std::string_view text = R"(
+    seed = 981
+    fabric = { hosts = 16, nics_per_host = 1, planes = 4, nics_per_leaf = 4, port_buffer = "64KiB", trimming = false }
+    traffic = [
+      { pattern = "permutation", size = "128KiB", writes = 32 },
+      { pattern = "incast", size = 1198372, senders = 14, receiver = 1 }]
+    fault = [{ target = "plane", kind = "down", at = "86us" }])";
+  // NIC 1 receives 426 us of data for four planes, of which 340 us go through three.
+  EXPECT_LE(measure_completions(text, {}).second, (86us + 340us * 4 / 3) * 1.15);
+}
+
 // Without an announcement each of the 248 senders would lose a packet to each NIC of the leaf.
 TEST(LoadSharingTest, SendersLearnOfADeadPortBeforeTheirTurn) {
   const fuzz::RunRecord record = fuzz::record_run(parse_scenario(R"(
