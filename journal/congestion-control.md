@@ -144,6 +144,9 @@ current write over the whole backlog, so with many writes a window hardly grew (
 The factor now applies only to a backlog of one write, and the fair share is kept only by a connection of about the mean weight among three or more. On 599 new mixes the geometric mean is then 0.999 of that before
 either change, with 11 more than 5% slower and 16 faster. Requiring the receiver's sender count to be near the NIC's peer count instead made other mixes 2.3 times slower.
 
+The thresholds are measured, not derived: a fifth of the peers finished, more than two peers, and a relative weight above 0.8. The last two were the best of six variants on 400 mixes. They are special cases for
+one cause, which remains: the fair share is wrong when a NIC's backlogs are unequal.
+
 ## Many short writes in an incast
 
 A receiver counts a sender only while one of its writes is incomplete, so with short writes the count flickers: 14 senders of 256 writes of 32 KiB take 1.85 of ideal. The first guess was that
