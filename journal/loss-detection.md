@@ -107,4 +107,31 @@ The fuzzer's seed 5288196 has one plane that is up for 53 us in every 141, and a
 the up time, and needed 20 us more. So 516 of 576 writes timed out on a path that works a third of the time. One probe in four is now the data itself, and all succeed.
 
 That has a cost. In seed 6153173 the link is up for less than a data packet's round trip. Its writes used to time out; now data arrives by luck, a query sometimes reports it, and the
-run crawls past the fuzzer's time limit. Sending at the link signal would not help, since the query that reports progress would then always fall in the down time. It is not fixed.
+run crawls past the fuzzer's time limit. Sending at the link signal would not help, since the query that reports progress would then always fall in the down time.
+
+## Up times below a round trip
+
+Seed 6153173 had two causes. Data that was placed went unreported, since its ACK always met the down time. And the backoff is geometric:
+if one probe in 25 is answered, a stall grows by (9/8)^25 = 19 before the first answer, and its mean is bounded only by the cap on the interval.
+The connection advanced about once a timeout.
+
+The sweep took 862 of the fuzzer's scenarios, and flapped every plane or one NIC for ever: up for 1/8 to 3 round trips, and for 1/8 to 5/8 of the
+period. By a rough model of the phases, about 390 of them let no data or no probe through. "Crawls" have a write that took over a tenth of the fuzzer's limit for a step.
+The time is the geometric mean of the slowest write, over the runs that have no error in any row.
+
+| Change | Runs with an error | Crawls | Time |
+| --- | ---: | ---: | ---: |
+| None | 427 | 37 | 1 |
+| The probe reply carries the cumulative sequence | 393 | 26 | 0.79 |
+| ... and the end of a stall grants 255 probes without backoff | 384 | 12 | 0.64 |
+| ... of which a quarter are data (chosen) | 379 | 7 | 0.62 |
+| The same with 128 probes | 382 | 9 | 0.62 |
+| The same with half of them data | 383 | 9 | 0.56 |
+| In place of the grant, each stall that ends halves the growth of the backoff, four times at most | 383 | 8 | 0.63 |
+
+The last has no natural expiry: a peer that died long after a flap would be sent a window of data every few round trips. A query with
+each probe was not built: it doubles the control packets, and without trimming the receiver counts its missing stripe as congestion. None of the rows changed
+4,000 scenarios with a link at 1/8 to 1/16 of its rate, for which the backoff exists (0.998). The minimized seed now ends in 270 ms with every write
+placed; it had not ended in 5.7 s.
+
+Mistake: the grant first applied on host networks too, where a data probe after a pause delayed a 5 s timeout by over 100 ms.

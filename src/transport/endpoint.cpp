@@ -46,9 +46,7 @@ void Endpoint::handle_control_packet(const PacketHeader& header, Member member, 
       receiver_.handle_query(nic_, health_, header, member, now);
       break;
     case PacketKind::kProbe:
-      nic_.queue_control_packet(PacketKind::kProbeReply, header.source,
-                                PlaneMask{1} << member.plane, header.label)
-          .probe = header.probe;
+      receiver_.handle_probe(nic_, header, member);
       break;
     case PacketKind::kProbeReply:
       sender_.handle_probe_reply(nic_, health_, header, member.plane, now);

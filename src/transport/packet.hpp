@@ -33,6 +33,8 @@ struct HeaderFlags {
   static constexpr std::uint8_t kHasImmediate = 0x10;      // Data.
   static constexpr std::uint8_t kTrimmedAtLastHop = 0x20;  // ACK.
   static constexpr std::uint8_t kHasNewBytes = 0x40;  // ACK: an arrived member was no duplicate.
+  // Probe reply: `incarnation` and `sequence` are the receiver's, as in an ACK.
+  static constexpr std::uint8_t kHasCumulativeSequence = 0x80;
 };
 
 // A link between a spine and a leaf that the context implies: the plane in the upper 5 bits and

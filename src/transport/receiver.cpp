@@ -66,6 +66,17 @@ void Receiver::handle_query(NicContext& nic, const PathHealth& health, const Pac
   send_ack(nic, health, reply, query.member_count, now);
 }
 
+void Receiver::handle_probe(NicContext& nic, const PacketHeader& header, Member member) const {
+  PacketHeader& reply = nic.queue_control_packet(PacketKind::kProbeReply, header.source,
+                                                 PlaneMask{1} << member.plane, header.label);
+  reply.probe = header.probe;
+  if (const Connection* connection = connections_.find(header.source)) {
+    reply.flags = HeaderFlags::kHasCumulativeSequence;
+    reply.incarnation = connection->incarnation;
+    reply.sequence = connection->placed.cumulative;
+  }
+}
+
 void Receiver::send_expired_acks(NicContext& nic, const PathHealth& health, Picoseconds now) {
   while (get_next_deadline(*nic.profile) <= now) {
     close_ack(nic, health, acks_.get_oldest(), now);

@@ -40,6 +40,7 @@ class Receiver {
                                              Picoseconds now, std::uint64_t& address);
   void handle_query(NicContext& nic, const PathHealth& health, const PacketHeader& header,
                     Member member, Picoseconds now);
+  void handle_probe(NicContext& nic, const PacketHeader& header, Member member) const;
 
   // Acknowledges the stripes whose remaining members have not arrived within the ACK delay.
   void send_expired_acks(NicContext& nic, const PathHealth& health, Picoseconds now);

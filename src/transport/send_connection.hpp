@@ -27,8 +27,9 @@ struct alignas(64) SendConnection {
   std::uint8_t next_plane = 0;
   bool is_scheduled = false;  // In the scheduler, or waiting to enter it.
   bool is_in_repair_queue = false;
-  bool is_silent = false;  // The peer has stopped answering: only probes are sent.
-  bool has_silence_timer = false;
+  bool is_silent : 1 = false;  // The peer has stopped answering: only probes are sent.
+  bool has_silence_timer : 1 = false;
+  std::uint8_t fast_probe_count = 0;  // Probes that may still be sent without backoff.
 
   // Returns true if `slot_count` more packet slots finish a turn of `turn_size`: one slot of each
   // plane that reaches the peer. Counting whole turns keeps the order of the peers, and the Latin

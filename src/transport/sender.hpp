@@ -110,6 +110,7 @@ class Sender {
   void repair_cumulative_sequence(std::uint32_t connection_index, Picoseconds now);
 
   // sender_timers.cpp
+  static void record_progress(const Profile& profile, SendConnection& connection, Picoseconds now);
   [[nodiscard]] bool is_repeat_worthwhile(const NicContext& nic, const PathHealth& health,
                                           const SentStripe& stripe, Picoseconds now) const;
   void send_query(NicContext& nic, const PathHealth& health, std::uint32_t stripe_id,

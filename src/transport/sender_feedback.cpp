@@ -46,7 +46,7 @@ void Sender::handle_ack(NicContext& nic, PathHealth& health, const PacketHeader&
   const bool was_stalled = now - connection.last_progress_time > nic.profile->loss_deadline;
   if (has_advanced || ack.trimmed != 0 || (header.flags & HeaderFlags::kHasNewBytes) != 0 ||
       (is_stripe_known && (ack.arrived | (ack.placed & stripe->outstanding)) != 0)) {
-    connection.last_progress_time = now;
+    record_progress(*nic.profile, connection, now);
     connection.paths.has_verified_route = false;
   }
   if (is_stripe_known) {

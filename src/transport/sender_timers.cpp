@@ -20,7 +20,23 @@ constexpr std::int64_t kStallTimePerBackoff = 8;
 // Probes in one timeout at least, for a path that loses most of them.
 constexpr std::int64_t kMinProbeCount = 128;
 
+// Probes without backoff that the end of a stall grants.
+constexpr std::uint8_t kFastProbeCount = 255;
+
 }  // namespace
+
+// A stall that ends is evidence of a flapping path, which passes one probe in tens. Backoff would
+// grow exponentially in that count. The evidence expires with each probe and each timely ACK.
+// On a host network the cause is rather a paused peer.
+void Sender::record_progress(const Profile& profile, SendConnection& connection, Picoseconds now) {
+  if (now - connection.last_progress_time > kStallDeadlineCount * profile.loss_deadline &&
+      profile.topology != nullptr) {
+    connection.fast_probe_count = kFastProbeCount;
+  } else if (connection.fast_probe_count != 0) {
+    --connection.fast_probe_count;
+  }
+  connection.last_progress_time = now;
+}
 
 void Sender::handle_probe_reply(NicContext& nic, PathHealth& health, const PacketHeader& header,
                                 std::uint32_t plane, Picoseconds now) {
@@ -39,7 +55,8 @@ void Sender::handle_probe_reply(NicContext& nic, PathHealth& health, const Packe
   if (index != nullptr) {
     SendConnection& connection = connections_[*index];
     connection.last_answer_time = now;
-    if (std::exchange(connection.is_silent, false)) {
+    if (connection.is_silent) {
+      connection.is_silent = false;
       connection.paths.has_verified_route = true;
       connection.paths.verified_plane = static_cast<std::uint8_t>(plane);
       connection.paths.verified_label = header.label;
@@ -48,6 +65,16 @@ void Sender::handle_probe_reply(NicContext& nic, PathHealth& health, const Packe
         loss_detector_.record_slow_route(*nic.profile,
                                          now - Picoseconds{header.probe.send_time_ps});
       }
+    }
+    // A link can be up for long enough for data one way, or for a probe both ways, but not for data
+    // and its ACK.
+    if ((header.flags & HeaderFlags::kHasCumulativeSequence) != 0 &&
+        header.incarnation == connection.incarnation &&
+        now - connection.last_progress_time > nic.profile->loss_deadline &&
+        connection.writes.record_acknowledgement(header.sequence)) {
+      record_progress(*nic.profile, connection, now);
+      complete_writes(nic, *index);
+      repair_cumulative_sequence(*index, now);
     }
     schedule_connection(*index);
   }
@@ -220,9 +247,11 @@ Picoseconds Sender::find_next_probe_time(NicContext& nic, const SendConnection& 
 
   const Picoseconds remaining_time =
       std::max(connection.last_answer_time + profile.config.timeout - now, Picoseconds{0});
+  const Picoseconds backoff = connection.fast_probe_count != 0
+                                  ? Picoseconds{0}
+                                  : (now - connection.last_progress_time) / kStallTimePerBackoff;
   const Picoseconds interval =
-      std::max(std::min({(now - connection.last_progress_time) / kStallTimePerBackoff,
-                         profile.config.timeout / kMinProbeCount, remaining_time / 2}),
+      std::max(std::min({backoff, profile.config.timeout / kMinProbeCount, remaining_time / 2}),
                profile.probe_interval / 4);
   constexpr std::uint32_t kStepCount = 256;
   return now + std::min(interval / 2 + interval / kStepCount * nic.draw_below(kStepCount),
@@ -248,11 +277,21 @@ void Sender::probe_silent_peer(NicContext& nic, std::uint32_t connection_index, 
     fail_connection(nic, connection_index, WriteStatus::kTimeout);
   }
   // Data that always follows a probe's reply can always miss the up time of a flapping link. So if
-  // the peer has answered for most of the stall, the data is sometimes the probe.
+  // the path flaps, or the peer has answered for most of the stall, the data is sometimes the
+  // probe.
   constexpr std::uint32_t kProbesPerAttempt = 4;
-  if (connection.is_silent && connection.paths.has_verified_route &&
-      now - connection.last_answer_time <
-          connection.last_answer_time - connection.last_progress_time &&
+  const bool is_flapping = connection.fast_probe_count != 0;
+  const bool is_answering = connection.paths.has_verified_route &&
+                            now - connection.last_answer_time <
+                                connection.last_answer_time - connection.last_progress_time;
+  if (is_flapping) {
+    --connection.fast_probe_count;
+  }
+  // The timeout is next checked at the data's loss deadline.
+  const bool is_timeout_near =
+      now - connection.last_answer_time + loss_detector_.get_loss_deadline(*nic.profile) >
+      nic.profile->config.timeout;
+  if (connection.is_silent && (is_flapping || is_answering) && !is_timeout_near &&
       nic.draw_below(kProbesPerAttempt) == 0) {
     connection.is_silent = false;
     schedule_connection(connection_index);

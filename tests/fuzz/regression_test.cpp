@@ -125,6 +125,22 @@ TEST(RegressionTest, DataGetsThroughTheShortUpTimeOfAFlap) {
     fault = [{ target = "plane", kind = "flap", period = "140921989ps", down_time = "88076243ps" }])");
 }
 
+// The leaf is up for 6.7 us: long enough for a probe and its reply, but not for data and its ACK.
+TEST(RegressionTest, WritesSucceedThroughUpTimeBelowDataRoundTrip) {
+  const Verdict verdict = check_scenario(parse_scenario(R"(
+    seed = 6153173
+    fabric = { hosts = 2, nics_per_host = 1, planes = 1, nics_per_leaf = 8, link_rate = "56Gbps", switch_latency = "400ns", port_buffer = 9064, signal_delay = "0us" }
+    transport = { mtu = 9000, timeout = "58392018ns" }
+    job = { step_period = "2131541948ns" }
+    traffic = [{ pattern = "incast", size = [1271844, "2052kB"], writes = 6, senders = 1, receiver = 1 }]
+    fault = [
+      { target = "nic", kind = "down", nic = 1, at = "1570946415ps", duration = "6189473735ps", direction = "up", silent = true },
+      { target = "leaf", kind = "flap", period = "53648992ps", down_time = "46942868ps" },
+    ])"));
+  EXPECT_EQ(verdict.violation, std::nullopt);
+  EXPECT_EQ(verdict.coverage.error_count, 0);
+}
+
 TEST(RegressionTest, ProbesDoNotFillDegradedLink) {
   expect_no_violation(R"(
     seed = 2298010

@@ -139,6 +139,81 @@ TEST(LossRecoveryTest, RepeatsALastPacketEarlyBesideAKnownFault) {
   EXPECT_THAT(network.get_statuses(kSender), ElementsAre(WriteStatus::kOk, WriteStatus::kOk));
 }
 
+TEST(LossRecoveryTest, ProbeReplyAcknowledgesDataOfTheSameIncarnationOnly) {
+  for (const std::uint32_t incarnation_offset : {0U, 1U}) {
+    TestNetwork network;
+    network.set_filter([&](TestPacket& packet) {
+      PacketHeader& header = packet.stripe.header;
+      header.incarnation += header.kind == PacketKind::kProbeReply ? incarnation_offset : 0;
+      return header.kind != PacketKind::kAck;
+    });
+    network.post_write(kSender, TestNetwork::make_request(kReceiver, 0, 32'768));
+    network.run_for(2 * network.get_profile().loss_deadline);
+
+    EXPECT_EQ(std::ranges::count(network.get_statuses(kSender), WriteStatus::kOk),
+              incarnation_offset == 0 ? 1 : 0);
+  }
+}
+
+TEST(LossRecoveryTest, ProbeBackoffIsSuspendedForALimitedTimeAfterAStall) {
+  TestNetwork network;
+  bool is_up = false;
+  std::uint32_t probe_count = 0;
+  network.set_filter([&](TestPacket& packet) {
+    if (packet.stripe.header.kind == PacketKind::kProbe && packet.member.index == 0) {
+      ++probe_count;
+    }
+    return is_up;
+  });
+  const auto count_probes = [&](Picoseconds outage_duration) {
+    is_up = false;
+    network.post_write(kSender, TestNetwork::make_request(kReceiver, 0, 1));
+    network.run_for(outage_duration);
+    is_up = true;
+    EXPECT_TRUE(network.run_until_idle(10ms));
+    return std::exchange(probe_count, 0);
+  };
+  const std::uint32_t first_outage_count = count_probes(50ms);
+  const std::uint32_t second_outage_count = count_probes(50ms);
+
+  EXPECT_GT(second_outage_count, first_outage_count + 100);
+  EXPECT_LT(second_outage_count, first_outage_count + 255);
+}
+
+// A short round trip lowers the age at which a stripe is overdue. The timer follows only when the
+// search for data releases the acknowledged stripe from the repair list.
+TEST(LossRecoveryTest, PollRunsATimerThatTheSearchForDataMakesDue) {
+  TestNetwork network;
+  std::vector<TestPacket> acks;
+  network.set_filter([&](TestPacket& packet) {
+    if (!packet.is_data()) {
+      acks.push_back(packet);
+    }
+    return packet.is_data();
+  });
+  network.post_write(kSender, TestNetwork::make_request(kReceiver, 0, 1));
+  network.post_write(kSender, TestNetwork::make_request(kReceiver, 1, 1));
+  network.run_for(network.get_profile().round_trip);
+  ASSERT_EQ(acks.size(), 2);
+
+  Endpoint& sender = network.get_endpoint(kSender);
+  const Picoseconds now = sender.get_next_deadline() - 1ns;
+  PacketHeader ack = acks[0].stripe.header;
+  PacketHeader nack = ack;
+  nack.sequence = ack.ack.stripe_sequence;
+  nack.ack.placed = nack.ack.arrived = 0;
+  nack.ack.trimmed = 1;
+  ack.ack.hold_time_ns = static_cast<std::uint32_t>((now - 1us) / 1ns);
+  EXPECT_FALSE(sender.handle_packet(nack, acks[0].member, now).has_value());
+  EXPECT_FALSE(sender.handle_packet(ack, acks[0].member, now).has_value());
+
+  Stripe stripe{};
+  ASSERT_TRUE(sender.poll_stripe(now, stripe));
+  EXPECT_EQ(stripe.header.kind, PacketKind::kQuery);
+  EXPECT_FALSE(sender.poll_stripe(now, stripe));
+  EXPECT_GT(sender.get_next_deadline(), now);
+}
+
 TEST(LossRecoveryTest, EveryPolicySurvivesHeavyLoss) {
   for (const PathSelection selection : {PathSelection::kAdaptive, PathSelection::kReps,
                                         PathSelection::kOblivious, PathSelection::kSinglePath}) {
