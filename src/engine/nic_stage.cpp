@@ -228,6 +228,7 @@ Picoseconds NicStage::run_timers(std::uint32_t index, Picoseconds wake_time, Pic
     transport::Stripe stripe;
     while (nic.poll_stripe(now, stripe)) {
       ports_.send_stripe({.stripe = &stripe,
+                          .member_labels = nic.find_member_labels(stripe),
                           .nic_index = index,
                           .now = now,
                           .has_real_payload = nic::has_real_payload(stripe)},

@@ -39,9 +39,9 @@ class Network {
   }
 
   // What a leaf hashes to route an entropy label.
-  [[nodiscard]] std::uint64_t hash_flow(const transport::PacketHeader& header) const {
-    return hash_values(seed_ + header.label,
-                       std::uint64_t{header.source} << 32 | header.destination);
+  [[nodiscard]] std::uint64_t hash_flow(const transport::PacketHeader& header,
+                                        std::uint32_t label) const {
+    return hash_values(seed_ + label, std::uint64_t{header.source} << 32 | header.destination);
   }
 
   // The uplink that `leaf` picks in `plane` at `time`. A flow keeps its uplink unless that one is

@@ -18,9 +18,18 @@ using PlaneBuffers = std::array<Buffer<Packet>, kMaxPlaneCount>;
 // What a NIC tells its ports about one stripe, beyond the header.
 struct SendRequest {
   const transport::Stripe* stripe;
-  std::uint32_t nic_index;  // NicLocation::index of the sender.
+  const transport::MemberLabels* member_labels;  // Null if all members have the header's label.
+  std::uint32_t nic_index;                       // NicLocation::index of the sender.
   Picoseconds now;
   bool has_real_payload;
+
+  // Of the member on `plane`.
+  [[nodiscard]] std::uint32_t get_label(std::uint32_t plane) const {
+    const PlaneMask lower_planes = stripe->header.plane_mask & ((PlaneMask{1} << plane) - 1);
+    return member_labels == nullptr
+               ? stripe->header.label
+               : (*member_labels)[static_cast<std::size_t>(std::popcount(lower_planes))];
+  }
 };
 
 // The ports of the NICs of one leaf index. Each is an unbounded FIFO, so a packet's departure is
@@ -159,7 +168,6 @@ class NicPortGroup {
   const Picoseconds max_end_time = links.window_faults.end - hop_delay;
   const OrderKey key_offset = make_order_key(hop_delay, stripe.prototype.key);
   const bool is_hashed = network.has_entropy_labels && !stripe.is_local;
-  const std::uint64_t flow_hash = is_hashed ? network.hash_flow(header) : 0;
   Picoseconds* const idle_times = get_idle_times(request.nic_index);
   Packet prototype = stripe.prototype;
   prototype.flags = is_control ? PacketFlags::kControl : PacketFlags::kFullSize;
@@ -181,8 +189,9 @@ class NicPortGroup {
     for (PlaneMask planes = healthy_planes; planes != 0; planes &= planes - 1) {
       const auto plane = static_cast<std::uint32_t>(std::countr_zero(planes));
       send_member(plane, [&](Picoseconds end_time) {
-        return static_cast<std::uint16_t>(network.select_uplink(
-            flow_hash, links.leaf, plane, links.window_faults.active, end_time + hop_delay));
+        return static_cast<std::uint16_t>(
+            network.select_uplink(network.hash_flow(header, request.get_label(plane)), links.leaf,
+                                  plane, links.window_faults.active, end_time + hop_delay));
       });
     }
   } else {

@@ -68,6 +68,9 @@ class ClientEndpoint {
 
   [[nodiscard]] std::span<const std::byte> read_payload(std::uint64_t source_address,
                                                         std::uint32_t size) const;
+  [[nodiscard]] const transport::MemberLabels& get_member_labels() const {
+    return endpoint_.get_member_labels();
+  }
   [[nodiscard]] Picoseconds get_next_deadline() const { return endpoint_.get_next_deadline(); }
 
   // A client cannot roll back, so the restored endpoint has crashed. Only its incarnation counter

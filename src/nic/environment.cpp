@@ -36,6 +36,10 @@ std::uint64_t estimate_memory_size(const Environment& environment, std::span<con
   if (environment.profile.recycles_labels) {
     size += outgoing.connection_count * sizeof(transport::LabelCache);
   }
+  if (environment.profile.balances_labels) {
+    size += outgoing.connection_count *
+            transport::LabelBalancer::get_connection_size(environment.profile);
+  }
   if (environment.scenario->job.payload == PayloadMode::kBytes) {
     size += incoming.write_count * sizeof(workload::PagedBuffer);
     // A fault makes stripes of odd sizes, after which every second connection has an open page.

@@ -158,6 +158,17 @@ class BasicSimulatedNic {
     return has_stripe;
   }
 
+  // The labels of the members of `stripe`, which the latest poll_stripe returned. Null if all have
+  // the label of its header.
+  [[nodiscard]] const transport::MemberLabels* find_member_labels(
+      const transport::Stripe& stripe) const {
+    if (!environment_->profile.balances_labels || !transport::is_data_class(stripe.header)) {
+      return nullptr;
+    }
+    return is_client_packet(stripe.header) ? &client_->get_member_labels()
+                                           : &endpoint_.get_member_labels();
+  }
+
   // The payload of one member of a stripe that this NIC sends. Unless it is immutable, copy it
   // before the next call.
   [[nodiscard]] std::span<const std::byte> read_payload(const transport::Stripe& stripe,

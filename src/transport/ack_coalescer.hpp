@@ -4,6 +4,7 @@
 
 #include "base/flat_array.hpp"
 #include "transport/bits.hpp"
+#include "transport/profile.hpp"
 
 namespace spray::transport {
 
@@ -15,8 +16,10 @@ struct alignas(64) PendingAck {
   std::uint16_t stripe_id;
   std::uint16_t label;
   Picoseconds open_time;
-  Picoseconds arrival_offset_sum;  // Over `arrived`, from `open_time`.
-  std::uint64_t address;           // Of member 0's payload, unless `plain_members` is empty.
+  // Of `arrived`, from `open_time`: ArrivalOffsets with Profile::balances_labels, otherwise their
+  // sum in picoseconds.
+  std::uint64_t arrival_offsets;
+  std::uint64_t address;  // Of member 0's payload, unless `plain_members` is empty.
   PlaneMask stripe_planes;
   PlaneMask return_planes;        // Planes that delivered a member.
   std::uint32_t connection_slot;  // A hint for FlatMap::find.
@@ -28,6 +31,26 @@ struct alignas(64) PendingAck {
   MemberMask trimmed;
   MemberMask corrupt;
   std::uint8_t status;
+
+  // At most one call for each `member_index`.
+  void add_arrival_offset(const Profile& profile, std::uint32_t member_index, Picoseconds now) {
+    auto offset = static_cast<std::uint64_t>((now - open_time).count());
+    if (profile.balances_labels) [[unlikely]] {
+      offset = std::min<std::uint64_t>(offset >> profile.arrival_offset_shift, 0xff)
+               << (8 * member_index);
+    }
+    arrival_offsets += offset;
+  }
+
+  // Requires `arrived` != 0.
+  [[nodiscard]] Picoseconds compute_mean_arrival_offset(const Profile& profile) const {
+    const std::uint64_t sum =
+        profile.balances_labels
+            ? std::uint64_t{sum_offsets(std::bit_cast<ArrivalOffsets>(arrival_offsets))}
+                  << profile.arrival_offset_shift
+            : arrival_offsets;
+    return Picoseconds{static_cast<std::int64_t>(sum)} / count_bits(arrived);
+  }
 };
 
 // Collects the members of each stripe, so that one ACK serves them all. Oldest first.

@@ -43,6 +43,10 @@ constexpr PlaneMask get_member_planes(PlaneMask stripe_planes, std::uint32_t mem
   return planes;
 }
 
+constexpr std::uint32_t sum_offsets(const ArrivalOffsets& offsets) {
+  return std::accumulate(offsets.begin(), offsets.end(), 0U);
+}
+
 // The first plane of `planes` at or after `start`, cyclically. Requires `planes` != 0.
 constexpr std::uint32_t find_next_plane(PlaneMask planes, std::uint32_t start) {
   return (find_lowest_bit(std::rotr(planes, static_cast<int>(start % kMaxPlaneCount))) + start) %

@@ -50,6 +50,12 @@ struct NicContext {
     return reduce_to_range(mix_bits(++random_state), bound);
   }
 
+  std::uint16_t draw_label() {
+    return static_cast<std::uint16_t>(draw_below(profile->label_count));
+  }
+  // Uniform in [0, 1).
+  float draw_fraction() { return static_cast<float>(draw_below(1U << 24)) * 0x1p-24F; }
+
   [[nodiscard]] std::size_t get_memory_size() const {
     return control_packets.get_memory_size() + completions.get_memory_size() +
            path_events.get_memory_size();

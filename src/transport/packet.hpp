@@ -14,6 +14,14 @@ inline constexpr std::uint32_t kMaxStripeSize = 8;
 // Bit m is set if member m of a stripe is in the set.
 using MemberMask = std::uint8_t;
 
+// The entropy label of each member of a data stripe. Like the ECN mark it belongs to the packet's
+// network header, so it is not part of the PacketHeader that the members share.
+using MemberLabels = std::array<std::uint16_t, kMaxStripeSize>;
+
+// The arrival time of each member of a stripe after that of the first, in units of
+// 2^Profile::arrival_offset_shift picoseconds.
+using ArrivalOffsets = std::array<std::uint8_t, kMaxStripeSize>;
+
 using MemoryKey = std::uint32_t;
 
 enum class PacketKind : std::uint8_t {
@@ -79,6 +87,7 @@ struct AckFields {
   std::uint8_t status;      // WriteStatus; any but kOk rejects the stripe's write.
   std::uint8_t trim_share;  // Of the recent packets from all senders, in 1/255.
   std::uint8_t mark_share;
+  // With Profile::balances_labels no link is retired, and `retired_links` holds ArrivalOffsets.
   PathAdvertisement advertisement;
 };
 

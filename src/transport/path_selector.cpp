@@ -45,10 +45,8 @@ Route PathSelector::select_route(NicContext& nic, const PathHealth& health, cons
   }
   if (profile.recycles_labels) {
     LabelCache& cache = caches_[request.connection_index];
-    const bool is_frozen =
-        profile.config.path_selection == PathSelection::kReps && cache.has_recent_loss(request.now);
-    if (const auto entry = cache.take_entry(ready_planes, is_frozen)) {
-      return {profile.stripe_size == 1 ? entry->planes : ready_planes, entry->label};
+    if (const auto entry = cache.take_entry(ready_planes, cache.has_recent_loss(request.now))) {
+      return {entry->planes, entry->label};
     }
   }
   return {ready_planes, nic.draw_below(profile.label_count)};

@@ -51,14 +51,9 @@ class PathSelector {
   // verdicts.
   [[nodiscard]] static Route select_probe_route(NicContext& nic, const PeerPaths& paths);
 
-  // A stripe sent on `route` arrived whole. After a loss, the adaptive policy prefers even a
-  // congested route that works to an unknown one.
-  void record_delivery(const Profile& profile, std::uint32_t connection_index, Route route,
-                       bool is_marked, Picoseconds now) {
-    LabelCache& cache = caches_[connection_index];
-    if (!is_marked || (profile.retires_planes && cache.has_recent_loss(now))) {
-      cache.insert(route.planes, route.label);
-    }
+  // A stripe sent on `route` arrived whole and unmarked.
+  void record_delivery(std::uint32_t connection_index, Route route) {
+    caches_[connection_index].insert(route.planes, route.label);
   }
 
   void record_loss(const Profile& profile, std::uint32_t connection_index, Picoseconds now) {

@@ -46,6 +46,8 @@ Profile::Profile(const TransportConfig& transport_config, const Topology& fabric
   // Members leave their ports up to a packet time apart, and the last one may be short.
   ack_delay = std::max(std::min(round_trip, drain_time) / 5, 4 * packet_time);
   max_extra_ack_delay = drain_time;
+  arrival_offset_shift = static_cast<std::uint32_t>(
+      std::bit_width(static_cast<std::uint64_t>((ack_delay + max_extra_ack_delay).count()) >> 8));
   reorder_margin = 2 * ack_delay;
   // Only a source route makes the members of a stripe meet the same traffic.
   initial_skew = is_source_routed ? Picoseconds{0} : drain_time;
@@ -70,6 +72,8 @@ Profile::Profile(const TransportConfig& transport_config, const Topology& fabric
     uplink_target_delay = std::max(uplink_target_delay, 8 * packet_time);
     min_share_multiple *= divide(packet_time, slot_time);
   }
+  // With fewer labels a link's initial load is too uneven, and with more the feedback is too old.
+  label_cycle_time = std::max(64 * slot_time, round_trip / 2);
 }
 
 Profile::Profile(const TransportConfig& transport_config, const HostNetwork& network,
@@ -108,8 +112,8 @@ void Profile::derive_common_constants() {
   stripe_size = is_striped ? std::min(port_count, kMaxStripeSize) : 1;
   retires_planes = is_adaptive;
   retires_links = is_adaptive && is_source_routed;
-  recycles_labels =
-      config.path_selection == PathSelection::kReps || (is_adaptive && !is_source_routed);
+  recycles_labels = config.path_selection == PathSelection::kReps;
+  balances_labels = is_adaptive && !is_source_routed && topology != nullptr;
 
   const auto count_sent_packets = [&](Picoseconds duration) {
     return static_cast<float>(port_count) * divide(duration, packet_time);

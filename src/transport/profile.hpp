@@ -58,6 +58,7 @@ struct Profile {
   bool retires_planes = false;
   bool retires_links = false;
   bool recycles_labels = false;
+  bool balances_labels = false;  // Each member of a data stripe has its own entropy label.
   bool balances_planes = false;
   bool paces_uplinks = false;  // The leaves are oversubscribed.
 
@@ -72,9 +73,10 @@ struct Profile {
   Picoseconds ack_delay{};            // Wait for the rest of a stripe, if the planes are in step.
   Picoseconds max_extra_ack_delay{};  // Added to it while their queues differ.
   Picoseconds reorder_margin{};       // Added to the longest delays seen, before a member is lost.
-  Picoseconds initial_skew{};        // Assumed difference between the delays of a stripe's members.
-  Picoseconds loss_deadline{};       // No packet that is still queued can be acknowledged later.
-  Picoseconds timeout_threshold{};   // Later loss detections count in Counters::timeouts.
+  Picoseconds initial_skew{};       // Assumed difference between the delays of a stripe's members.
+  Picoseconds loss_deadline{};      // No packet that is still queued can be acknowledged later.
+  Picoseconds timeout_threshold{};  // Later loss detections count in Counters::timeouts.
+  std::uint32_t arrival_offset_shift = 0;  // The longest ACK delay fits in ArrivalOffsets.
   std::uint32_t sequence_range = 0;  // Unacknowledged packets of a connection; a power of two.
 
   // Congestion control.
@@ -92,6 +94,9 @@ struct Profile {
   std::uint32_t balance_packet_count = 0;  // Reported between two comparisons of the planes.
   std::uint32_t max_weight =
       0;  // Backlog, in packets, beyond which a connection's share is constant.
+
+  // A connection uses each of its entropy labels about once in this time.
+  Picoseconds label_cycle_time{};
 
   // Path health.
   Picoseconds probe_interval{};

@@ -241,7 +241,7 @@ void Receiver::send_ack(NicContext& nic, const PathHealth& health, const Pending
   update_sender_count(connection);
   Picoseconds hold_time = now - ack.open_time;
   if (ack.arrived != 0) {
-    hold_time -= ack.arrival_offset_sum / count_bits(ack.arrived);
+    hold_time -= ack.compute_mean_arrival_offset(*nic.profile);
   }
 
   // The ACK retraces a route that has just delivered a packet.
@@ -271,6 +271,10 @@ void Receiver::send_ack(NicContext& nic, const PathHealth& health, const Pending
                                                : std::min(trim_share_, round_trim_share_)),
                 .mark_share = encode_share(mark_share_),
                 .advertisement = health.get_advertisement(nic)};
+  if (nic.profile->balances_labels) {
+    header.ack.advertisement.retired_links =
+        std::bit_cast<std::array<LinkCode, 4>>(ack.arrival_offsets);
+  }
   header.ack.advertisement.retired_planes |=
       plane_balancer_.take_skipped_planes(health.get_usable_planes(nic));
 }

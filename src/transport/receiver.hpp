@@ -162,7 +162,7 @@ class Receiver {
     return PlainResult::kRefused;
   }
   address = ack->address + std::uint64_t{member.index} * nic.profile->config.mtu;
-  ack->arrival_offset_sum += now - ack->open_time;
+  ack->add_arrival_offset(*nic.profile, member.index, now);
   ack->return_planes |= PlaneMask{1} << member.plane;
   ack->arrived |= member_bit;
   ack->marked |= static_cast<MemberMask>((member.marks & PacketMarks::kEcn) << member.index);
@@ -200,7 +200,7 @@ class Receiver {
   } else {
     if ((ack->arrived & member_bit) == 0) {
       ack->arrived |= member_bit;
-      ack->arrival_offset_sum += now - ack->open_time;
+      ack->add_arrival_offset(*nic.profile, member.index, now);
     }
     ack->marked |= (member.marks & PacketMarks::kEcn) != 0 ? member_bit : MemberMask{0};
     is_new = place_packet(nic, *connection, *ack, header, member.index, placement);

@@ -57,6 +57,9 @@ std::uint32_t Sender::open_connection(NicContext& nic, NicId peer) {
   connection.next_plane = static_cast<std::uint8_t>(nic.draw_below(profile.plane_count));
   connection.window = congestion_.add_connection(profile);
   path_selector_.add_connection(profile);
+  if (profile.balances_labels) {
+    label_balancer_.add_connection(nic);
+  }
   unused_incarnation_ = std::max(unused_incarnation_, first_incarnation_ + 1);
   ++nic.counters.opened_connections;
   return connection_indices_.insert(peer, static_cast<std::uint32_t>(connections_.size() - 1));
@@ -125,7 +128,8 @@ std::size_t Sender::get_memory_size() const {
          repair_queue_.get_memory_size() + paced_connections_.get_memory_size() +
          posted_writes_.get_memory_size() + loss_detector_.get_memory_size() +
          silence_timers_.get_memory_size() + path_selector_.get_memory_size() +
-         congestion_.get_memory_size() + connection_indices_.get_memory_size();
+         label_balancer_.get_memory_size() + congestion_.get_memory_size() +
+         connection_indices_.get_memory_size();
 }
 
 }  // namespace spray::transport

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/flat_map.hpp"
+#include "transport/label_balancer.hpp"
 #include "transport/loss_detector.hpp"
 #include "transport/path_selector.hpp"
 #include "transport/post_batch.hpp"
@@ -25,6 +26,9 @@ class Sender {
 
   [[nodiscard]] bool poll_data(NicContext& nic, const PathHealth& health, Picoseconds now,
                                Stripe& stripe);
+  [[nodiscard]] const MemberLabels& get_member_labels() const {
+    return label_balancer_.get_member_labels();
+  }
   // Something that may have blocked transmission has changed.
   void wake_transmission() { next_send_time_ = std::min(next_send_time_, port_ready_time_); }
   // The set of usable ports has changed.
@@ -51,8 +55,8 @@ class Sender {
     archive(next_send_time_, port_ready_time_, virtual_time_, mean_weight_, weight_sample_count_,
             peak_peer_count_, has_latin_square_, congestion_, connections_, writes_, scheduler_,
             repair_queue_, paced_connections_, posted_writes_, loss_detector_, silence_timers_,
-            next_stalled_query_time_, fault_evidence_end_time_, path_selector_, connection_indices_,
-            first_incarnation_, unused_incarnation_);
+            next_stalled_query_time_, fault_evidence_end_time_, path_selector_, label_balancer_,
+            connection_indices_, first_incarnation_, unused_incarnation_);
   }
 
  private:
@@ -100,6 +104,7 @@ class Sender {
   // sender_feedback.cpp
   void handle_stripe_ack(NicContext& nic, PathHealth& health, const PacketHeader& header,
                          Picoseconds now);
+  void update_labels(NicContext& nic, const AckFields& ack, const CongestionFeedback& feedback);
   void handle_congestion(NicContext& nic, const PathHealth& health, std::uint32_t connection_index,
                          CongestionFeedback feedback, Picoseconds now);
   void resolve_members(SentStripe& stripe, MemberMask members);
@@ -147,6 +152,7 @@ class Sender {
 
   Picoseconds fault_evidence_end_time_{0};  // A path has lately lost a packet.
   PathSelector path_selector_;
+  LabelBalancer label_balancer_;
   FlatMap<std::uint32_t> connection_indices_;
   std::uint32_t first_incarnation_;
   std::uint32_t unused_incarnation_;  // Above every incarnation so far.

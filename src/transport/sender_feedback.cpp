@@ -17,6 +17,19 @@ float compute_urgency(const SendConnection& connection, const QueuedWrite& write
                    static_cast<float>(write.packet_count);
 }
 
+LabelBalancer::Report make_label_report(const Profile& profile, const AckFields& ack,
+                                        const CongestionFeedback& feedback, MemberMask arrived,
+                                        MemberMask trimmed) {
+  const auto offsets = std::bit_cast<ArrivalOffsets>(ack.advertisement.retired_links);
+  const std::uint64_t mean_offset =
+      (std::uint64_t{sum_offsets(offsets)} << profile.arrival_offset_shift) /
+      std::max(count_bits(ack.arrived), 1U);
+  return {.arrived = arrived,
+          .trimmed = feedback.is_dropped_at_last_hop ? MemberMask{0} : trimmed,
+          .first_delay = feedback.queueing_delay - static_cast<float>(mean_offset),
+          .offsets = offsets};
+}
+
 }  // namespace
 
 void Sender::handle_ack(NicContext& nic, PathHealth& health, const PacketHeader& header,
@@ -42,6 +55,9 @@ void Sender::handle_ack(NicContext& nic, PathHealth& health, const PacketHeader&
   connection.last_answer_time = now;
   connection.is_silent = false;
   connection.paths.advertisement = ack.advertisement;
+  if (nic.profile->balances_labels) {
+    connection.paths.advertisement.retired_links = kEmptyAdvertisement.retired_links;
+  }
   const bool has_advanced = connection.writes.record_acknowledgement(header.sequence);
   const bool was_stalled = now - connection.last_progress_time > nic.profile->loss_deadline;
   if (has_advanced || ack.trimmed != 0 || (header.flags & HeaderFlags::kHasNewBytes) != 0 ||
@@ -134,11 +150,8 @@ void Sender::handle_stripe_ack(NicContext& nic, PathHealth& health, const Packet
     health.withdraw_losses(nic, connection.paths, get_member_planes(stripe.planes, exonerated),
                            stripe.label, now);
   }
-  // Members with one entropy label take unrelated paths, so the last of them decides.
-  if (profile.recycles_labels && arrived != 0 && (stripe.outstanding & ~ack.placed) == 0 &&
-      !stripe.has_lost_member) {
-    path_selector_.record_delivery(profile, stripe.connection_index, {stripe.planes, stripe.label},
-                                   feedback.is_marked, now);
+  if (profile.balances_labels || profile.recycles_labels) {
+    update_labels(nic, ack, feedback);
   }
   // Without trimming, a sibling that waited in a nearly full queue shows that it may have
   // overflowed.
@@ -168,6 +181,23 @@ void Sender::handle_stripe_ack(NicContext& nic, PathHealth& health, const Packet
              !profile.has_control_priority) {
     // A minority would prove nothing: one plane with shorter queues is the likelier cause.
     loss_detector_.await_remaining_members(profile, ack.stripe_id, arrival_time);
+  }
+}
+
+void Sender::update_labels(NicContext& nic, const AckFields& ack,
+                           const CongestionFeedback& feedback) {
+  const Profile& profile = *nic.profile;
+  const SentStripe& stripe = loss_detector_.get_stripe(ack.stripe_id);
+  const auto arrived = static_cast<MemberMask>(ack.arrived & stripe.get_unresolved_members());
+  const auto missing = static_cast<MemberMask>(stripe.outstanding & ~arrived);
+  if (profile.balances_labels) {
+    label_balancer_.record_report(
+        nic, ack.stripe_id, stripe,
+        make_label_report(profile, ack, feedback, arrived, ack.trimmed & missing));
+    label_balancer_.replace_labels(nic, ack.stripe_id, stripe, ack.corrupt & missing);
+  } else if (arrived != 0 && (stripe.outstanding & ~ack.placed) == 0 && !stripe.has_lost_member &&
+             !feedback.is_marked) {
+    path_selector_.record_delivery(stripe.connection_index, {stripe.planes, stripe.label});
   }
 }
 

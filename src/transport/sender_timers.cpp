@@ -97,6 +97,7 @@ void Sender::run_timers(NicContext& nic, PathHealth& health, Picoseconds now) {
     } else if (expiry->action == LossDetector::Action::kQuery) {
       send_query(nic, health, expiry->stripe_id, now);
       if (is_repeat_worthwhile(nic, health, stripe, now)) {
+        label_balancer_.replace_labels(nic, expiry->stripe_id, stripe, stripe.outstanding);
         mark_lost(nic, expiry->stripe_id, stripe.outstanding, now);
       }
     } else {
@@ -211,6 +212,7 @@ void Sender::declare_loss(NicContext& nic, PathHealth& health, std::uint32_t str
   if (is_stalled && (!stripe.has_congestion || stall_time > profile.config.timeout / 4)) {
     begin_silence(nic, index, now);
   }
+  label_balancer_.replace_labels(nic, stripe_id, stripe, stripe.outstanding);
   mark_lost(nic, stripe_id, stripe.outstanding, now);
 }
 

@@ -297,7 +297,13 @@ Route Sender::select_route(NicContext& nic, const PathHealth& health,
       .paced_stripe_count = congestion_.get_uplink_pacer().get_stripe_count(),
       .is_congested = congestion_.is_congested(),
       .now = now};
-  const Route route = path_selector_.select_route(nic, health, connection.paths, request);
+  Route route = path_selector_.select_route(nic, health, connection.paths, request);
+  if (profile.balances_labels && !connection.paths.has_verified_route) {
+    route.idle_planes = label_balancer_.take_idle_planes(
+        nic, connection_index, route.planes,
+        PathSelector::get_peer_planes(nic, connection.paths, health.get_usable_planes(nic)), now);
+    route.planes &= ~route.idle_planes;
+  }
   nic.ports.occupy_ports(route.idle_planes, now, profile.packet_time);
   // Beside a Latin square the time slots of a write are irregular, and would be a random choice.
   if (has_latin_square_ && uses_turn && request.planned_spine == kNoIndex) {
@@ -345,6 +351,13 @@ void Sender::emit_stripe(NicContext& nic, const SentStripe& sent, Stripe& stripe
   const SendConnection& connection = connections_[sent.connection_index];
   const QueuedWrite& write = writes_[sent.write_index];
   const std::uint32_t stripe_id = loss_detector_.add_stripe(sent);
+  if (profile.balances_labels) {
+    if (connection.paths.has_verified_route || connection.paths.leaf == nic.location.leaf) {
+      label_balancer_.assign_stripe_label(stripe_id, sent);
+    } else {
+      label_balancer_.assign_labels(nic, stripe_id, sent);
+    }
+  }
   const std::uint32_t packet_index = sent.sequence - write.first_sequence;
   const std::uint32_t generation =
       loss_detector_.get_stripe(stripe_id).generation & HeaderFlags::kGenerationMask;

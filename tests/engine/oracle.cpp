@@ -23,6 +23,7 @@ using transport::PacketMarks;
 struct WholePacket {
   transport::Stripe stripe;
   transport::Member member;
+  std::uint32_t label;
   std::uint32_t wire_size;
   std::uint64_t salt;
   std::uint32_t flipped_bit = fabric::kNoFlippedBit;
@@ -329,11 +330,13 @@ class Oracle {
 
   void send_stripe(nic::SimulatedNic& nic, const transport::Stripe& stripe) {
     const NicId source = stripe.header.source;
+    const transport::MemberLabels* labels = nic.find_member_labels(stripe);
     std::uint8_t index = 0;
     for (const std::uint32_t plane : list_planes(stripe.header.plane_mask)) {
       WholePacket packet{
           .stripe = stripe,
           .member = {.index = index, .plane = static_cast<std::uint8_t>(plane), .marks = 0},
+          .label = labels != nullptr ? (*labels)[index] : stripe.header.label,
           .wire_size =
               kHeaderSize + transport::get_payload_size(stripe.header, index, model_.network.mtu),
           .salt = model_.network.draw_salt(source, now_),
@@ -396,9 +399,9 @@ class Oracle {
     } else if (next.leaf != link.leaf) {
       next = {Hop::kLeafToSpine, link.plane, link.leaf,
               model_.network.has_entropy_labels
-                  ? model_.network.select_uplink(model_.network.hash_flow(header), link.leaf,
-                                                 link.plane, all_faults_, time)
-                  : header.label};
+                  ? model_.network.select_uplink(model_.network.hash_flow(header, packet.label),
+                                                 link.leaf, link.plane, all_faults_, time)
+                  : packet.label};
     }
     events_.push({time, EventKind::kPortArrival, next, packet});
   }

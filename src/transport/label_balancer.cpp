@@ -1,0 +1,204 @@
+#include "transport/label_balancer.hpp"
+
+#include "transport/congestion_feedback.hpp"
+
+namespace spray::transport {
+namespace {
+
+// Calls `visit(member_index, plane)` for each of `members`.
+template <typename Visitor>
+void visit_members(PlaneMask stripe_planes, MemberMask members, Visitor visit) {
+  for (std::uint32_t index = 0; stripe_planes != 0; stripe_planes &= stripe_planes - 1, ++index) {
+    if ((members >> index & 1) != 0) {
+      visit(index, find_lowest_bit(stripe_planes));
+    }
+  }
+}
+
+}  // namespace
+
+void LabelBalancer::add_connection(NicContext& nic) {
+  connections_.emplace_back();
+  for (std::uint32_t plane = 0; plane < nic.profile->plane_count; ++plane) {
+    single_labels_.push_back(nic.draw_label());
+  }
+}
+
+MemberLabels& LabelBalancer::open_member_labels(std::uint32_t stripe_id) {
+  if (stripe_id >= sent_labels_.size()) {
+    sent_labels_.resize(stripe_id + 1);
+  }
+  latest_stripe_id_ = stripe_id;
+  return sent_labels_[stripe_id];
+}
+
+// Takes over a table that has been unused for a loss deadline, so the tables' memory depends on the
+// NIC's packet rate and not on its connection count.
+std::uint32_t LabelBalancer::allocate_table(const Profile& profile, std::uint32_t connection_index,
+                                            Picoseconds now) {
+  const auto oldest = std::ranges::min_element(tables_, {}, &Table::cycle_end_time);
+  auto index = static_cast<std::uint32_t>(oldest - tables_.begin());
+  if (oldest != tables_.end() && oldest->cycle_end_time + profile.loss_deadline < now) {
+    connections_[oldest->connection_index].table_index = kNoIndex;
+  } else {
+    index = static_cast<std::uint32_t>(tables_.size());
+    tables_.emplace_back();
+  }
+  tables_[index] = {.sets = {},
+                    .cycle_end_time = now + profile.label_cycle_time,
+                    .connection_index = connection_index};
+  tables_[index].sets.resize(profile.plane_count);
+  return index;
+}
+
+void LabelBalancer::assign_labels(NicContext& nic, std::uint32_t stripe_id,
+                                  const SentStripe& stripe) {
+  // Stripe intervals, in cycles, below which a connection gets a table and continues to use it.
+  constexpr float kMaxAllocationInterval = 0.9F;
+  constexpr float kMaxTableInterval = 1.5F;
+  const Profile& profile = *nic.profile;
+  const Picoseconds now = stripe.send_time;
+  Connection& connection = connections_[stripe.connection_index];
+  const float cycle_time = convert_to_float(profile.label_cycle_time);
+  if (connection.last_send_time != kNever) {
+    // One short interval, as before a retransmission, does not allocate a table.
+    connection.stripe_interval =
+        std::max({convert_to_float(now - connection.last_send_time),
+                  std::min(connection.stripe_interval / 2, cycle_time), 1.0F});
+    if (connection.table_index == kNoIndex &&
+        connection.stripe_interval < kMaxAllocationInterval * cycle_time) {
+      connection.table_index = allocate_table(profile, stripe.connection_index, now);
+    }
+  }
+  connection.last_send_time = now;
+
+  MemberLabels& labels = open_member_labels(stripe_id);
+  if (connection.table_index == kNoIndex ||
+      connection.stripe_interval > kMaxTableInterval * cycle_time) {
+    visit_members(stripe.planes, stripe.outstanding, [&](std::uint32_t index, std::uint32_t plane) {
+      labels[index] = (connection.skipped_labels >> plane & 1) != 0
+                          ? nic.draw_label()
+                          : get_single_label(profile, stripe.connection_index, plane);
+    });
+    connection.skipped_labels &= ~stripe.planes;
+    return;
+  }
+  Table& table = tables_[connection.table_index];
+  if (now >= table.cycle_end_time) {
+    const float elapsed_time =
+        cycle_time + std::min(convert_to_float(now - table.cycle_end_time), cycle_time);
+    table.cycle_end_time = now + profile.label_cycle_time;
+    for (LabelSet& set : table.sets) {
+      set.start_cycle(elapsed_time);
+    }
+  }
+  visit_members(stripe.planes, stripe.outstanding, [&](std::uint32_t index, std::uint32_t plane) {
+    labels[index] = table.sets[plane].take_label(nic);
+  });
+}
+
+PlaneMask LabelBalancer::take_idle_planes(NicContext& nic, std::uint32_t connection_index,
+                                          PlaneMask ready_planes, PlaneMask peer_planes,
+                                          Picoseconds now) {
+  const Connection& connection = connections_[connection_index];
+  if (connection.table_index == kNoIndex || count_bits(peer_planes) == 1 ||
+      now - connection.last_send_time > nic.profile->label_cycle_time) {
+    return 0;
+  }
+  FlatArray<LabelSet>& sets = tables_[connection.table_index].sets;
+  float delay_sum = 0;
+  visit_planes(peer_planes,
+               [&](std::uint32_t plane) { delay_sum += sets[plane].get_mean_delay(); });
+  const auto other_count = static_cast<float>(count_bits(peer_planes) - 1);
+  PlaneMask idle_planes = 0;
+  visit_planes(ready_planes, [&](std::uint32_t plane) {
+    const float reference_delay = (delay_sum - sets[plane].get_mean_delay()) / other_count;
+    idle_planes |= PlaneMask{sets[plane].take_idle_slot(nic, reference_delay)} << plane;
+  });
+  return idle_planes;
+}
+
+void LabelBalancer::record_report(NicContext& nic, std::uint32_t stripe_id,
+                                  const SentStripe& stripe, const Report& report) {
+  if (stripe_id >= sent_labels_.size()) {
+    return;
+  }
+  const Profile& profile = *nic.profile;
+  const std::uint32_t table_index = connections_[stripe.connection_index].table_index;
+  const float drain_time = convert_to_float(profile.drain_time);
+  const auto offset_unit = static_cast<float>(std::uint64_t{1} << profile.arrival_offset_shift);
+  const auto record_member = [&](std::uint32_t index, std::uint32_t plane) {
+    const std::uint16_t label = sent_labels_[stripe_id][index];
+    const bool is_trimmed = (report.trimmed >> index & 1) != 0;
+    const float delay = std::max(
+        report.first_delay + offset_unit * static_cast<float>(report.offsets[index]), 1.0F);
+    std::uint16_t& single_label = get_single_label(profile, stripe.connection_index, plane);
+    if (label == single_label && is_trimmed) {
+      single_label = nic.draw_label();
+    } else if (label == single_label) {
+      record_single_delay(nic, stripe.connection_index, plane, delay);
+    } else if (table_index != kNoIndex) {
+      LabelSet& set = tables_[table_index].sets[plane];
+      const float trim_delay = std::max(drain_time, set.get_mean_delay() + drain_time / 2);
+      set.record_delay(nic, label, is_trimmed ? std::min(trim_delay, 3 * drain_time) : delay,
+                       is_trimmed);
+    }
+  };
+  visit_members(stripe.planes, report.arrived | report.trimmed, record_member);
+}
+
+// If the share `error` of a link's labels is skipped once, its excess queue is gone. That is the
+// proportional term of the controller, and a replacement is its integral term.
+void LabelBalancer::record_single_delay(NicContext& nic, std::uint32_t connection_index,
+                                        std::uint32_t plane, float delay) {
+  constexpr float kProportionalGain = 1.5F;
+  constexpr float kIntegralGain = 0.5F;
+  constexpr float kMeanGain = 1.0F / 256;
+  const Profile& profile = *nic.profile;
+  Connection& connection = connections_[connection_index];
+  mean_delay_ += kMeanGain * (delay - mean_delay_);
+  const float excess_delay = delay - mean_delay_ - convert_to_float(profile.packet_time);
+  if (excess_delay <= 0 || connection.stripe_interval == 0) {
+    return;
+  }
+  const float error = excess_delay / std::max(connection.stripe_interval,
+                                              convert_to_float(profile.label_cycle_time));
+  const float fraction = nic.draw_fraction();
+  if (fraction < kIntegralGain * error) {
+    get_single_label(profile, connection_index, plane) = nic.draw_label();
+  } else if (fraction < (kIntegralGain + kProportionalGain) * error) {
+    connection.skipped_labels |= PlaneMask{1} << plane;
+  }
+}
+
+void LabelBalancer::replace_labels(NicContext& nic, std::uint32_t stripe_id,
+                                   const SentStripe& stripe, MemberMask members) {
+  if (stripe_id >= sent_labels_.size()) {
+    return;
+  }
+  const std::uint32_t table_index = connections_[stripe.connection_index].table_index;
+  visit_members(stripe.planes, members, [&](std::uint32_t index, std::uint32_t plane) {
+    const std::uint16_t label = sent_labels_[stripe_id][index];
+    if (std::uint16_t& single_label =
+            get_single_label(*nic.profile, stripe.connection_index, plane);
+        label == single_label) {
+      single_label = nic.draw_label();
+    } else if (table_index != kNoIndex) {
+      tables_[table_index].sets[plane].replace_label(nic, label);
+    }
+  });
+}
+
+std::size_t LabelBalancer::get_memory_size() const {
+  std::size_t size = connections_.get_memory_size() + single_labels_.get_memory_size() +
+                     tables_.get_memory_size() + sent_labels_.get_memory_size();
+  for (const Table& table : tables_) {
+    size += table.sets.get_memory_size();
+    for (const LabelSet& set : table.sets) {
+      size += set.get_memory_size();
+    }
+  }
+  return size;
+}
+
+}  // namespace spray::transport

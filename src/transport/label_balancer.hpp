@@ -1,0 +1,94 @@
+#pragma once
+
+#include "transport/label_set.hpp"
+#include "transport/loss_detector.hpp"
+
+namespace spray::transport {
+
+// Chooses the entropy label of each member of a data stripe, from the members' delays and losses.
+// Every connection has one label in each plane. One that sends several stripes in
+// Profile::label_cycle_time borrows a table with a LabelSet for each plane instead.
+class LabelBalancer {
+ public:
+  // What one ACK reports about the members of a stripe.
+  struct Report {
+    MemberMask arrived;
+    MemberMask trimmed;  // Before the last hop.
+    float first_delay;   // Queueing delay, in picoseconds, of a member with an offset of 0.
+    ArrivalOffsets offsets;
+  };
+
+  // Of a connection without a table.
+  [[nodiscard]] static std::size_t get_connection_size(const Profile& profile) {
+    return sizeof(Connection) + profile.plane_count * sizeof(std::uint16_t);
+  }
+  void add_connection(NicContext& nic);
+
+  // Sets the member labels of `stripe`, which is about to be sent.
+  void assign_labels(NicContext& nic, std::uint32_t stripe_id, const SentStripe& stripe);
+  // The same, with `stripe.label` for every member.
+  void assign_stripe_label(std::uint32_t stripe_id, const SentStripe& stripe) {
+    open_member_labels(stripe_id).fill(stripe.label);
+  }
+  // Of the latest assignment.
+  [[nodiscard]] const MemberLabels& get_member_labels() const {
+    return sent_labels_[latest_stripe_id_];
+  }
+
+  // The subset of `ready_planes` that skips this slot, because other planes of `peer_planes` have
+  // shorter queues.
+  [[nodiscard]] PlaneMask take_idle_planes(NicContext& nic, std::uint32_t connection_index,
+                                           PlaneMask ready_planes, PlaneMask peer_planes,
+                                           Picoseconds now);
+
+  void record_report(NicContext& nic, std::uint32_t stripe_id, const SentStripe& stripe,
+                     const Report& report);
+  // `members` were lost or corrupted. Does nothing if `stripe_id` never had labels assigned.
+  void replace_labels(NicContext& nic, std::uint32_t stripe_id, const SentStripe& stripe,
+                      MemberMask members);
+
+  [[nodiscard]] std::size_t get_memory_size() const;
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(connections_, single_labels_, tables_, sent_labels_, latest_stripe_id_, mean_delay_);
+  }
+
+ private:
+  struct Connection {
+    Picoseconds last_send_time = kNever;
+    float stripe_interval = 0;  // A decaying maximum, in picoseconds; 0 until the second stripe.
+    std::uint32_t table_index = kNoIndex;
+    PlaneMask skipped_labels = 0;  // Planes whose next packet has a random label.
+  };
+
+  struct Table {
+    FlatArray<LabelSet> sets;  // By plane.
+    Picoseconds cycle_end_time{0};
+    std::uint32_t connection_index = kNoIndex;
+
+    template <typename Archive>
+    void visit_state(Archive& archive) {
+      archive(sets, cycle_end_time, connection_index);
+    }
+  };
+
+  std::uint32_t allocate_table(const Profile& profile, std::uint32_t connection_index,
+                               Picoseconds now);
+  void record_single_delay(NicContext& nic, std::uint32_t connection_index, std::uint32_t plane,
+                           float delay);
+  MemberLabels& open_member_labels(std::uint32_t stripe_id);
+  std::uint16_t& get_single_label(const Profile& profile, std::uint32_t connection_index,
+                                  std::uint32_t plane) {
+    return single_labels_[std::size_t{connection_index} * profile.plane_count + plane];
+  }
+
+  FlatArray<Connection> connections_;
+  FlatArray<std::uint16_t> single_labels_;  // By connection, then plane.
+  FlatArray<Table> tables_;
+  FlatArray<MemberLabels> sent_labels_;  // By stripe id.
+  std::uint32_t latest_stripe_id_ = 0;
+  float mean_delay_ = 0;  // Of all single labels, in picoseconds.
+};
+
+}  // namespace spray::transport

@@ -1,0 +1,112 @@
+#include "transport/label_set.hpp"
+
+#include "transport/congestion_feedback.hpp"
+
+namespace spray::transport {
+namespace {
+
+constexpr std::size_t kMinLabelCount = 4;
+constexpr std::size_t kMaxLabelCount = 256;
+
+}  // namespace
+
+std::uint16_t LabelSet::take_label(NicContext& nic) {
+  const std::size_t target_count =
+      std::clamp<std::size_t>(++cycle_packet_count_, kMinLabelCount, kMaxLabelCount);
+  if (entries_.size() < target_count) {
+    // Scaling keeps the due times evenly spaced, and the new label is the last of the round.
+    const float scale = 1 - 1 / static_cast<float>(entries_.size() + 1);
+    for (Entry& entry : entries_) {
+      entry.due_time = virtual_time_ + scale * (entry.due_time - virtual_time_);
+    }
+    entries_.push_back({.due_time = virtual_time_ + 1, .interval = 1, .label = nic.draw_label()});
+    return entries_.back().label;
+  }
+  Entry& entry = *std::ranges::min_element(entries_, {}, &Entry::due_time);
+  virtual_time_ = entry.due_time;
+  entry.due_time += entry.interval;
+  return entry.label;
+}
+
+void LabelSet::start_cycle(float elapsed_time) {
+  packet_interval_ = elapsed_time / static_cast<float>(std::max(cycle_packet_count_, 1U));
+  // A larger set would respond more slowly. One cycle with few packets removes only a quarter.
+  if (entries_.size() > std::max(2 * std::size_t{cycle_packet_count_}, kMinLabelCount)) {
+    entries_.resize(entries_.size() - entries_.size() / 4);
+  }
+  cycle_packet_count_ = 0;
+  // Normalizes the mean weight to 1 and the virtual time to 0.
+  float weight_sum = 0;
+  for (const Entry& entry : entries_) {
+    weight_sum += 1 / entry.interval;
+  }
+  for (Entry& entry : entries_) {
+    const float mean_weight = weight_sum / static_cast<float>(entries_.size());
+    entry.due_time = (entry.due_time - virtual_time_) * mean_weight;
+    entry.interval *= mean_weight;
+  }
+  virtual_time_ = 0;
+}
+
+// A proportional-integral controller of the label's rate. With a proportional gain of 1, all labels
+// of a link together remove its excess queue in one `response_time`.
+void LabelSet::record_delay(NicContext& nic, std::uint16_t label, float delay, bool is_trimmed) {
+  constexpr float kProportionalGain = 1.2F;
+  constexpr float kIntegralGain = 0.2F;
+  constexpr float kMinInterval = 0.4F;
+  constexpr float kMaxInterval = 3;
+  const Profile& profile = *nic.profile;
+  const auto entry = std::ranges::find(entries_, label, &Entry::label);
+  if (entry == entries_.end()) {
+    return;
+  }
+  const auto label_count = static_cast<float>(entries_.size());
+  const float round_time =
+      std::max(convert_to_float(profile.label_cycle_time), packet_interval_ * label_count);
+  const float response_time =
+      std::max(convert_to_float(profile.round_trip) + mean_delay_, round_time);
+  // The inverse of the label's sample count in `response_time`.
+  const float sample_weight = round_time / response_time;
+  const float error = std::clamp((delay - mean_delay_) / response_time, -0.5F, 1.0F);
+  // The average covers a third of `response_time`, and at least ten samples.
+  mean_delay_ += std::min(3 * sample_weight / label_count, 0.1F) * (delay - mean_delay_);
+
+  entry->due_time += kProportionalGain * error * entry->interval;
+  entry->interval =
+      std::max(entry->interval * (1 + kIntegralGain * sample_weight * error), kMinInterval);
+  // The delay of a full queue does not show the overload, but the share of trimmed packets does.
+  if (entry->interval > kMaxInterval || (is_trimmed && nic.draw_fraction() < sample_weight)) {
+    replace_label(nic, label);
+  }
+}
+
+void LabelSet::replace_label(NicContext& nic, std::uint16_t label) {
+  const auto entry = std::ranges::find(entries_, label, &Entry::label);
+  if (entry != entries_.end()) {
+    entry->label = nic.draw_label();
+    entry->interval = 1;
+  }
+}
+
+bool LabelSet::take_idle_slot(NicContext& nic, float reference_delay) {
+  constexpr float kMaxIdleShare = 0.9F;
+  const Profile& profile = *nic.profile;
+  const float tolerance = convert_to_float(profile.drain_time) / 10;
+  const float excess_delay = mean_delay_ - reference_delay - tolerance;
+  // As with a window: the same packets in flight, over a round trip that is `excess_delay` longer.
+  idle_credit_ += std::clamp(excess_delay / (convert_to_float(profile.round_trip) + mean_delay_),
+                             0.0F, kMaxIdleShare);
+  if (idle_credit_ < 1) {
+    return false;
+  }
+  --idle_credit_;
+  // Only a new label can find a repaired link. A leaf that lacks one link idles one port in each
+  // slot, so it tries that link once in kSlotsPerAttempt.
+  constexpr std::uint32_t kSlotsPerAttempt = 64;
+  if (nic.draw_below(kSlotsPerAttempt) < profile.topology->get_config().spine_count) {
+    replace_label(nic, std::ranges::max(entries_, {}, &Entry::interval).label);
+  }
+  return true;
+}
+
+}  // namespace spray::transport

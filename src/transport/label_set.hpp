@@ -1,0 +1,49 @@
+#pragma once
+
+#include "transport/nic_context.hpp"
+
+namespace spray::transport {
+
+// The entropy labels of one connection in one plane, served in weighted round robin. A label always
+// hashes to the same path, so the load on each link is periodic, and weights that follow the
+// labels' queueing delays make it equal. Times are in picoseconds.
+class LabelSet {
+ public:
+  // The set grows to one label for each packet in Profile::label_cycle_time.
+  std::uint16_t take_label(NicContext& nic);
+  // Call once in Profile::label_cycle_time, with the time since the previous call.
+  void start_cycle(float elapsed_time);
+
+  void record_delay(NicContext& nic, std::uint16_t label, float delay, bool is_trimmed);
+  // Does nothing if `label` is no longer in the set.
+  void replace_label(NicContext& nic, std::uint16_t label);
+
+  // Whether the plane skips this slot, because its delay exceeds `reference_delay`.
+  bool take_idle_slot(NicContext& nic, float reference_delay);
+
+  [[nodiscard]] float get_mean_delay() const { return mean_delay_; }
+  [[nodiscard]] std::size_t get_memory_size() const { return entries_.get_memory_size(); }
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(entries_, virtual_time_, packet_interval_, mean_delay_, idle_credit_,
+            cycle_packet_count_);
+  }
+
+ private:
+  // Virtual time is in rounds: a label of weight 1 has an `interval` of 1.
+  struct Entry {
+    float due_time;
+    float interval;
+    std::uint16_t label;
+  };
+
+  FlatArray<Entry> entries_;
+  float virtual_time_ = 0;
+  float packet_interval_ = 0;  // Mean over the last cycle.
+  float mean_delay_ = 0;
+  float idle_credit_ = 0;
+  std::uint32_t cycle_packet_count_ = 0;
+};
+
+}  // namespace spray::transport

@@ -1,0 +1,60 @@
+#include <gtest/gtest.h>
+
+#include "fuzz/record_checker.hpp"
+#include "scenario/parser.hpp"
+
+// Fully loaded fabrics whose switches hash the labels.
+namespace spray::promises {
+namespace {
+
+using namespace std::chrono_literals;
+
+fuzz::RunRecord record_entropy_run(std::string_view text) {
+  fuzz::RunRecord record = fuzz::record_run(parse_scenario(text, {"transport.path_label=entropy"}));
+  EXPECT_TRUE(std::ranges::all_of(record.writes, &fuzz::WriteRow::is_ok));
+  return record;
+}
+
+Picoseconds find_last_completion(const fuzz::RunRecord& record) {
+  return std::ranges::max(record.writes, {}, &fuzz::WriteRow::completion_time).completion_time;
+}
+
+double compute_retransmission_share(const fuzz::RunRecord& record) {
+  return static_cast<double>(record.totals.counters.retransmitted_packets) /
+         static_cast<double>(record.totals.counters.data_packets);
+}
+
+// Random labels lose about 2% in these buffers of 15 packets.
+TEST(EntropyLabelTest, PermutationKeepsQueuesBounded) {
+  const fuzz::RunRecord record = record_entropy_run(R"(
+    fabric = { hosts = 32, nics_per_leaf = 8, port_buffer = "64KiB" }
+    traffic = [{ pattern = "permutation", size = "32MiB" }])");
+  EXPECT_LT(compute_retransmission_share(record), 0.005);
+}
+
+// With 255 peers a connection has one label in each plane. Random labels lose about 2%.
+TEST(EntropyLabelTest, LargeAllToAllKeepsQueuesBounded) {
+  const fuzz::RunRecord record = record_entropy_run(R"(
+    fabric = { hosts = 256, nics_per_host = 1, planes = 2, nics_per_leaf = 4 }
+    traffic = [{ pattern = "all-to-all", size = "128KiB" }])");
+  EXPECT_LT(compute_retransmission_share(record), 0.005);
+}
+
+TEST(EntropyLabelTest, SilentlyRepairedSpineIsUsedAgain) {
+  const fuzz::RunRecord record = record_entropy_run(R"(
+    fabric = { hosts = 4, planes = 2, nics_per_leaf = 8 }
+    traffic = [{ pattern = "ring", size = "128MiB" }]
+    fault = [{ target = "spine", kind = "down", at = "50us", duration = "200us", silent = true }])");
+  // 5,453 us of data for 16 uplinks; 15 would take 1.067 times as long.
+  EXPECT_LE(find_last_completion(record), 5453us * 1.025);
+}
+
+TEST(EntropyLabelTest, ConnectionStateStaysBelow384Bytes) {
+  const fuzz::RunRecord record = record_entropy_run(R"(
+    fabric = { hosts = 512, nics_per_host = 1 }
+    traffic = [{ pattern = "all-to-all", size = "64KiB", jitter = "20us" }])");
+  EXPECT_LE(record.totals.transport_memory_size, 384 * record.totals.counters.opened_connections);
+}
+
+}  // namespace
+}  // namespace spray::promises
