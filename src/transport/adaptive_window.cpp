@@ -14,13 +14,22 @@ constexpr float kMaxShareMultiple = 4;
 constexpr float kFairTrimLevel = 0.5F;
 constexpr float kMaxTrimLevel = 4;
 
+// The factor of the additive increase. A NIC with one peer has no backlog to compare with.
+float compute_urgency(const CongestionFeedback& feedback) {
+  constexpr float kInitialUrgency = 3;  // Between equally loaded NICs.
+  return feedback.posted_share >= 1 ? 1
+                                    : std::min(kInitialUrgency * feedback.posted_share *
+                                                   feedback.remaining_share / feedback.fair_share,
+                                               kMaxTrimLevel / kFairTrimLevel);
+}
+
 Picoseconds scale_duration(Picoseconds duration, float factor) {
   return convert_to_duration(convert_to_float(duration) * factor);
 }
 
 float compute_fair_size(const Profile& profile, const CongestionFeedback& feedback) {
   return profile.packet_rate * (feedback.base_round_trip + convert_to_float(profile.target_delay)) *
-         feedback.relative_weight / static_cast<float>(feedback.sender_count);
+         feedback.fair_share;
 }
 
 }  // namespace
@@ -37,7 +46,8 @@ std::uint32_t AdaptiveWindow::get_burst_limit(const Profile& profile, std::uint3
                                               Picoseconds now) const {
   if (fair_size_ == 0 || size_ >= 2 * kMaxStripeSize) {
     // Pacing enforces the window. The in-flight count is a backstop, with room for lost packets.
-    return static_cast<float>(in_flight_count) < std::min(2 * size_, profile.max_window)
+    return static_cast<float>(in_flight_count) <
+                   std::min(2 * size_ / packet_fill_, profile.max_window)
                ? profile.stripe_size
                : 0;
   }
@@ -49,8 +59,9 @@ std::uint32_t AdaptiveWindow::get_burst_limit(const Profile& profile, std::uint3
 }
 
 void AdaptiveWindow::record_transmission(const Profile& profile, std::uint32_t packet_count,
-                                         Picoseconds now) {
-  const auto count = static_cast<float>(packet_count);
+                                         float wire_size, Picoseconds now) {
+  const float count = wire_size / static_cast<float>(profile.config.mtu + kHeaderSize);
+  packet_fill_ += (count - packet_fill_ * static_cast<float>(packet_count)) / kMaxStripeSize;
   last_send_time_ = now;
   if (fair_size_ == 0) {
     return;
@@ -78,11 +89,7 @@ void AdaptiveWindow::handle_feedback(NicContext& nic, const CongestionFeedback& 
   }
   const float fair_size = compute_fair_size(profile, feedback);
   if (is_open) {
-    // A connection that shares its NIC with many uses a small part of its window.
-    const std::uint32_t reported_count = feedback.arrived_count + feedback.dropped_count;
-    const float used_size =
-        static_cast<float>(feedback.in_flight_count) - static_cast<float>(reported_count);
-    size_ = std::min(size_, std::max(fair_size, used_size));
+    size_ = fair_size * std::min(feedback.posted_share / feedback.fair_share, 1.0F);
     round_trip_ = feedback.base_round_trip + convert_to_float(profile.target_delay);
     last_send_time_ = now;
     fair_size_ = fair_size;
@@ -98,9 +105,12 @@ void AdaptiveWindow::handle_feedback(NicContext& nic, const CongestionFeedback& 
   const bool is_overloaded = feedback.trim_share >= kOverloadTrimShare;
   last_overload_time_ = is_overloaded ? now : last_overload_time_;
 
-  if (is_overloaded && (size_ > 1.25F * fair_size || !has_seen_overload())) {
+  if (is_overloaded && (size_ > kExcessShareMultiple * fair_size || !has_seen_overload())) {
     cut_to_fair_size(nic, feedback, fair_size, now);
   } else if (feedback.send_time >= hold_end_time_) {
+    if (feedback.count_fabric_drops() != 0 && !is_overloaded) {
+      hold_end_time_ = Picoseconds{0};  // The bottleneck is not the receiver's ports.
+    }
     adjust_size(profile, feedback);
   }
   // A flow whose packet was trimmed by chance would otherwise fall behind the others.
@@ -122,21 +132,24 @@ void AdaptiveWindow::handle_feedback(NicContext& nic, const CongestionFeedback& 
   }
 }
 
-// In equilibrium the multiple of the fair share is proportional to the urgency over the trim share,
-// which is the same for every connection through a bottleneck.
+// In equilibrium the size is proportional to the increase over the trim share, which is the same
+// for every connection through a bottleneck. The increase follows the backlog, so that they finish
+// together even if their receivers differ.
 void AdaptiveWindow::adjust_size(const Profile& profile, const CongestionFeedback& feedback) {
   const float fair_trim_share = kFairTrimLevel * profile.target_trim_share;
   float trim_share = std::min(feedback.trim_share, kMaxTrimLevel * profile.target_trim_share);
-  float increase = kLossGain * fair_trim_share * fair_size_ * feedback.urgency;
+  float increase = kLossGain * fair_trim_share * fair_size_ * compute_urgency(feedback);
   // After an overload the fair share is known to fill the link, and only short queues raise it.
   if (has_seen_overload() && size_ >= fair_size_) {
     trim_share = std::max(trim_share - fair_trim_share, 0.0F);
     increase = 0;
+  } else if (has_seen_overload()) {
+    increase = std::min(increase, fair_size_ - size_ + kLossGain * trim_share * size_);
   }
   const float change =
       size_ * compute_window_correction(trim_share, feedback.mark_share) + increase;
   const auto packet_count = static_cast<float>(feedback.arrived_count + feedback.dropped_count);
-  size_ += std::min(packet_count / size_, 1.0F) * change;
+  size_ += std::min(packet_count * packet_fill_ / size_, 1.0F) * change;
 }
 
 void AdaptiveWindow::update_round_trip(const Profile& profile, const CongestionFeedback& feedback) {
@@ -168,7 +181,7 @@ void AdaptiveWindow::follow_fair_size(float fair_size, Picoseconds now) {
 void AdaptiveWindow::cut_to_fair_size(NicContext& nic, const CongestionFeedback& feedback,
                                       float fair_size, Picoseconds now) {
   const Profile& profile = *nic.profile;
-  size_ = fair_size;
+  size_ = std::min(size_, fair_size);
   round_trip_ = feedback.base_round_trip + convert_to_float(profile.target_delay);
   hold_end_time_ = now + profile.overload_hold_time;
   // All senders cut at once; a random phase keeps them from sending at once too.

@@ -24,7 +24,8 @@ class AdaptiveWindow {
   [[nodiscard]] std::uint32_t get_burst_limit(const Profile& profile, std::uint32_t in_flight_count,
                                               Picoseconds now) const;
 
-  void record_transmission(const Profile& profile, std::uint32_t packet_count, Picoseconds now);
+  void record_transmission(const Profile& profile, std::uint32_t packet_count, float wire_size,
+                           Picoseconds now);
   void handle_feedback(NicContext& nic, const CongestionFeedback& feedback, Picoseconds now);
 
   [[nodiscard]] float get_size() const { return size_; }
@@ -51,8 +52,9 @@ class AdaptiveWindow {
   Picoseconds next_send_time_{0};
   Picoseconds last_send_time_{0};
   Picoseconds last_overload_time_{-1};
-  Picoseconds hold_end_time_{0};  // Reports on earlier packets still reflect the last overload.
-  float size_ = 0;
+  Picoseconds hold_end_time_{0};   // Reports on earlier packets still reflect the last overload.
+  float size_ = 0;                 // In full packets.
+  float packet_fill_ = 1;          // Moving average of the packets' size, in full packets.
   float fair_size_ = 0;            // 0 while the window is open.
   float round_trip_ = 0;           // Over which the window is paced.
   bool has_excess_share_ = false;  // At the latest feedback.

@@ -34,9 +34,9 @@ class CongestionController {
   }
 
   void record_transmission(const Profile& profile, WindowHandle window, std::uint32_t packet_count,
-                           Picoseconds now) {
+                           float wire_size, Picoseconds now) {
     if (window.index != kNoIndex && !adaptive_windows_.empty()) {
-      adaptive_windows_[window.index].record_transmission(profile, packet_count, now);
+      adaptive_windows_[window.index].record_transmission(profile, packet_count, wire_size, now);
     }
   }
 

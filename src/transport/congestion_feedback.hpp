@@ -17,6 +17,8 @@ inline Picoseconds convert_to_duration(float picoseconds) {
 inline constexpr float kMinShare = 1e-6F;
 // Trim share from which a receiver is overloaded, and its senders jump to their fair shares.
 inline constexpr float kOverloadTrimShare = 0.25F;
+// Multiple of the fair share from which a connection takes too much.
+inline constexpr float kExcessShareMultiple = 1.25F;
 // Part of the lost share that a window gives up in one round trip.
 inline constexpr float kLossGain = 0.5F;
 // Mark share from which the queues are long enough not to run empty.
@@ -32,8 +34,8 @@ inline float compute_window_correction(float drop_share, float mark_share) {
 struct CongestionFeedback {
   Picoseconds send_time;
   float base_round_trip = 0;          // 0 on a host network.
-  float relative_weight = 1;          // Of the connection, over the mean of the NIC's connections.
-  float urgency = 1;                  // Factor of the additive increase.
+  float posted_share = 1;             // Of the NIC's rate, when it last posted.
+  float remaining_share = 1;          // The connection's backlog over its weight.
   float queueing_delay = 0;           // Mean over the arrived packets.
   std::uint32_t in_flight_count = 0;  // Of the connection, the reported packets included.
 
@@ -46,6 +48,7 @@ struct CongestionFeedback {
   bool is_dropped_at_last_hop = false;
   // The receiver's report; `sender_count` is 0 if there is none.
   std::uint32_t sender_count = 0;
+  float fair_share = 1;  // Of its rate.
   float trim_share = 0;
   float mark_share = 0;
 

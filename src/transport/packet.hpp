@@ -5,6 +5,7 @@
 #include <cstdint>
 
 #include "base/units.hpp"
+#include "transport/compact_number.hpp"
 
 namespace spray::transport {
 
@@ -40,7 +41,8 @@ struct HeaderFlags {
   static constexpr std::uint8_t kGenerationMask = 0x0f;
   static constexpr std::uint8_t kHasImmediate = 0x10;      // Data.
   static constexpr std::uint8_t kTrimmedAtLastHop = 0x20;  // ACK.
-  static constexpr std::uint8_t kHasNewBytes = 0x40;  // ACK: an arrived member was no duplicate.
+  static constexpr std::uint8_t kHasNewBytes = 0x40;    // ACK: an arrived member was no duplicate.
+  static constexpr std::uint8_t kHasLaterWrite = 0x80;  // Data: another write is queued behind.
   // Probe reply: `incarnation` and `sequence` are the receiver's, as in an ACK.
   static constexpr std::uint8_t kHasCumulativeSequence = 0x80;
 };
@@ -64,9 +66,12 @@ struct PathAdvertisement {
 inline constexpr PathAdvertisement kEmptyAdvertisement = {0, {kNoLink, kNoLink, kNoLink, kNoLink}};
 
 struct DataFields {
+  static constexpr std::uint64_t kWriteSizeMask = (std::uint64_t{1} << 48) - 1;
+
   std::uint64_t remote_offset;  // Of the write's first byte, in the region of `key`.
-  std::uint64_t write_size;
-  std::uint32_t packet_index;  // Of member 0, in the write.
+  std::uint64_t write_size : 48;
+  std::uint64_t weight_bits : 16;  // Of a CompactNumber: SendConnection::weight.
+  std::uint32_t packet_index;      // Of member 0, in the write.
   MemoryKey key;
   std::uint32_t immediate;
   std::uint16_t unacknowledged_count;  // `sequence` minus the sender's cumulative sequence.
@@ -77,11 +82,12 @@ struct DataFields {
 struct AckFields {
   std::uint32_t stripe_sequence;
   std::uint16_t stripe_id;
-  std::uint16_t sender_count;  // Connections with an incomplete write at the receiver.
-  std::uint32_t hold_time_ns;  // From the mean arrival time of the `arrived` members to this ACK.
-  MemberMask placed;           // Now or earlier.
-  MemberMask arrived;          // Arrived whole since the stripe's previous ACK.
-  MemberMask marked;           // Of `arrived`: with an ECN mark.
+  std::uint16_t sender_count;   // Connections with an incomplete write at the receiver.
+  CompactNumber share_divisor;  // The receiver's rate over this connection's fair share.
+  CompactNumber hold_time_ns;   // From the mean arrival time of the `arrived` members to this ACK.
+  MemberMask placed;            // Now or earlier.
+  MemberMask arrived;           // Arrived whole since the stripe's previous ACK.
+  MemberMask marked;            // Of `arrived`: with an ECN mark.
   MemberMask trimmed;
   MemberMask corrupt;
   std::uint8_t status;      // WriteStatus; any but kOk rejects the stripe's write.
@@ -97,6 +103,7 @@ struct QueryFields {
   std::uint16_t unacknowledged_count;
   std::uint16_t stripe_id;
   std::uint32_t member_count;
+  CompactNumber weight;
 };
 
 struct ProbeFields {

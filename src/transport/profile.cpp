@@ -139,7 +139,8 @@ void Profile::derive_common_constants() {
   overload_hold_time = round_trip + convert_to_duration(4 * report_packet_count / packet_rate);
   slot_time = packet_time;
 
-  max_weight = static_cast<std::uint32_t>(std::clamp(128 * bandwidth_delay_product, 1.0F, 0x1p24F));
+  max_weight = std::clamp(128 * bandwidth_delay_product, 1.0F, 0x1p24F) *
+               static_cast<float>(config.mtu + kHeaderSize);
 
   probe_interval = 4 * round_trip;
   hold_down_time = 256 * round_trip;

@@ -1,5 +1,7 @@
 #include "transport/receiver.hpp"
 
+#include <utility>
+
 #include "transport/congestion_feedback.hpp"
 
 namespace spray::transport {
@@ -50,8 +52,8 @@ void Receiver::handle_query(NicContext& nic, const PathHealth& health, const Pac
                             Member member, Picoseconds now) {
   const QueryFields& query = header.query;
   std::uint32_t slot_hint = kNoIndex;
-  const Connection* connection =
-      open_connection(nic, header, query.unacknowledged_count, query.end_sequence, slot_hint);
+  const Connection* connection = open_connection(nic, header, query.unacknowledged_count,
+                                                 query.end_sequence, query.weight, now, slot_hint);
   if (connection == nullptr) {
     ++nic.counters.rejected_packets;
     return;
@@ -85,8 +87,11 @@ void Receiver::send_expired_acks(NicContext& nic, const PathHealth& health, Pico
 
 Receiver::Connection* Receiver::open_connection(NicContext& nic, const PacketHeader& header,
                                                 std::uint32_t unacknowledged_count,
-                                                std::uint32_t end_sequence,
-                                                std::uint32_t& slot_hint) {
+                                                std::uint32_t end_sequence, CompactNumber weight,
+                                                Picoseconds now, std::uint32_t& slot_hint) {
+  if (now >= next_expiry_time_) [[unlikely]] {
+    expire_senders(*nic.profile, now);
+  }
   const std::uint32_t acknowledged_sequence = header.sequence - unacknowledged_count;
   Connection* connection = connections_.find(header.source, slot_hint);
   if (connection == nullptr) {
@@ -115,7 +120,10 @@ Receiver::Connection* Receiver::open_connection(NicContext& nic, const PacketHea
   if (compute_distance(connection->end_sequence, end_sequence) > 0) {
     connection->end_sequence = end_sequence;
   }
-  update_sender_count(*connection);
+  senders_.remove(connection->sender);
+  if (connection->has_incomplete_write()) {
+    senders_.add(connection->sender, weight);
+  }
   return connection;
 }
 
@@ -126,10 +134,13 @@ PendingAck* Receiver::open_ack(NicContext& nic, const PathHealth& health,
   }
   const DataFields& data = header.data;
   std::uint32_t slot_hint = kNoIndex;
-  const std::uint32_t end_sequence =
-      header.sequence - data.packet_index + nic.profile->count_packets(data.write_size);
+  // A sender of many short writes must count between them too.
+  const std::uint32_t end_sequence = header.sequence - data.packet_index +
+                                     nic.profile->count_packets(data.write_size) +
+                                     ((header.flags & HeaderFlags::kHasLaterWrite) != 0 ? 1 : 0);
   const Connection* connection =
-      open_connection(nic, header, data.unacknowledged_count, end_sequence, slot_hint);
+      open_connection(nic, header, data.unacknowledged_count, end_sequence,
+                      {static_cast<std::uint16_t>(data.weight_bits)}, now, slot_hint);
   if (connection == nullptr) {
     return nullptr;
   }
@@ -208,12 +219,21 @@ void Receiver::deliver_writes(NicContext& nic, NicId source, Connection& connect
   }
 }
 
-void Receiver::update_sender_count(Connection& connection) {
-  const bool is_active =
-      compute_distance(connection.placed.cumulative, connection.end_sequence) > 0;
-  sender_count_ +=
-      static_cast<std::uint32_t>(is_active) - static_cast<std::uint32_t>(connection.is_active);
-  connection.is_active = is_active;
+// A sender that crashed or gave up never completes its write, and must not keep its share.
+void Receiver::expire_senders(const Profile& profile, Picoseconds now) {
+  const Picoseconds period = std::max(profile.config.timeout, profile.hold_down_time);
+  const bool was_idle = now - next_expiry_time_ >= period;
+  next_expiry_time_ = now + period;
+  if (senders_.get_count() == 0) {
+    return;
+  }
+  std::uint32_t slot = 0;
+  while (const std::optional<NicId> source = connections_.find_next_key(slot)) {
+    ActiveSenders::Entry& sender = connections_.find(*source)->sender;
+    if (!std::exchange(sender.is_recent, false) || was_idle) {
+      senders_.remove(sender);
+    }
+  }
 }
 
 void Receiver::record_congestion(const Profile& profile, std::uint32_t packet_count,
@@ -224,8 +244,8 @@ void Receiver::record_congestion(const Profile& profile, std::uint32_t packet_co
   mark_share_ += gain * (static_cast<float>(marked_count + trimmed_count) - count * mark_share_);
 
   trim_share_ = std::max(trim_share_, kMinShare);
-  const float round_gain =
-      std::min(gain, 1 / (static_cast<float>(std::max(sender_count_, 1U) * profile.stripe_size)));
+  const float round_gain = std::min(
+      gain, 1 / (static_cast<float>(std::max(senders_.get_count(), 1U) * profile.stripe_size)));
   round_trim_share_ += round_gain * (static_cast<float>(trimmed_count) - count * round_trim_share_);
   round_trim_share_ = std::max(round_trim_share_, kMinShare);
   mark_share_ = std::max(mark_share_, kMinShare);
@@ -238,7 +258,10 @@ void Receiver::send_ack(NicContext& nic, const PathHealth& health, const Pending
   if (connection.incarnation != ack.incarnation) {
     return;
   }
-  update_sender_count(connection);
+  const float share_divisor = senders_.compute_share_divisor(connection.sender);
+  if (!connection.has_incomplete_write()) {
+    senders_.remove(connection.sender);
+  }
   Picoseconds hold_time = now - ack.open_time;
   if (ack.arrived != 0) {
     hold_time -= ack.compute_mean_arrival_offset(*nic.profile);
@@ -255,22 +278,24 @@ void Receiver::send_ack(NicContext& nic, const PathHealth& health, const Pending
   header.flags = ack.flags;
   header.incarnation = ack.incarnation;
   header.sequence = connection.placed.cumulative;
-  header.ack = {.stripe_sequence = ack.sequence,
-                .stripe_id = ack.stripe_id,
-                .sender_count = static_cast<std::uint16_t>(std::clamp(sender_count_, 1U, 0xffffU)),
-                .hold_time_ns = static_cast<std::uint32_t>(
-                    std::min<std::int64_t>(hold_time.count() / 1000, 0xffff'ffff)),
-                .placed = tracker_.find_members(connection.placed, ack.sequence, member_count),
-                .arrived = ack.arrived,
-                .marked = ack.marked,
-                .trimmed = ack.trimmed,
-                .corrupt = ack.corrupt,
-                .status = ack.status,
-                .trim_share = encode_share(trim_share_ >= kOverloadTrimShare
-                                               ? trim_share_
-                                               : std::min(trim_share_, round_trim_share_)),
-                .mark_share = encode_share(mark_share_),
-                .advertisement = health.get_advertisement(nic)};
+  header.ack = {
+      .stripe_sequence = ack.sequence,
+      .stripe_id = ack.stripe_id,
+      .sender_count = static_cast<std::uint16_t>(std::clamp(senders_.get_count(), 1U, 0xffffU)),
+      .share_divisor = CompactNumber::encode(share_divisor),
+      .hold_time_ns = CompactNumber::encode(static_cast<float>(
+          std::chrono::duration_cast<std::chrono::nanoseconds>(hold_time).count())),
+      .placed = tracker_.find_members(connection.placed, ack.sequence, member_count),
+      .arrived = ack.arrived,
+      .marked = ack.marked,
+      .trimmed = ack.trimmed,
+      .corrupt = ack.corrupt,
+      .status = ack.status,
+      .trim_share = encode_share(trim_share_ >= kOverloadTrimShare
+                                     ? trim_share_
+                                     : std::min(trim_share_, round_trim_share_)),
+      .mark_share = encode_share(mark_share_),
+      .advertisement = health.get_advertisement(nic)};
   if (nic.profile->balances_labels) {
     header.ack.advertisement.retired_links =
         std::bit_cast<std::array<LinkCode, 4>>(ack.arrival_offsets);
@@ -295,7 +320,7 @@ void Receiver::queue_announcement(NicContext& nic, const PathHealth& health, Pic
     announcement_slot_ = 0;
   }
   while (const std::optional<NicId> source = connections_.find_next_key(announcement_slot_)) {
-    if (const Connection& connection = *connections_.find(*source); connection.is_active) {
+    if (const Connection& connection = *connections_.find(*source); connection.sender.is_active) {
       PendingAck ack{};
       ack.source = *source;
       ack.connection_slot = kNoIndex;

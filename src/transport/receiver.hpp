@@ -4,6 +4,7 @@
 
 #include "base/flat_map.hpp"
 #include "transport/ack_coalescer.hpp"
+#include "transport/active_senders.hpp"
 #include "transport/nic_context.hpp"
 #include "transport/path_health.hpp"
 #include "transport/plane_balancer.hpp"
@@ -64,9 +65,9 @@ class Receiver {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(connections_, regions_, acks_, extra_ack_delay_, tracker_, deliveries_, sender_count_,
-            trim_share_, mark_share_, round_trim_share_, next_ack_plane_, announced_planes_,
-            announcement_slot_, next_announcement_time_, plane_balancer_);
+    archive(connections_, regions_, acks_, extra_ack_delay_, tracker_, deliveries_, senders_,
+            next_expiry_time_, trim_share_, mark_share_, round_trim_share_, next_ack_plane_,
+            announced_planes_, announcement_slot_, next_announcement_time_, plane_balancer_);
     recent_region_.reset();
   }
 
@@ -80,9 +81,13 @@ class Receiver {
   struct alignas(32) Connection {
     SequenceSet placed;
     std::uint32_t incarnation = 0;
-    std::uint32_t end_sequence = 0;          // Follows the last packet of the latest write seen.
+    std::uint32_t end_sequence = 0;          // Follows the last packet that is known to be posted.
     std::uint32_t last_delivery = kNoIndex;  // Tail of a circular list, in sequence order.
-    bool is_active = false;                  // Counted in `sender_count_`.
+    ActiveSenders::Entry sender{};
+
+    [[nodiscard]] bool has_incomplete_write() const {
+      return compute_distance(placed.cumulative, end_sequence) > 0;
+    }
   };
 
   // A completion that waits for the packets before `end_sequence`.
@@ -96,7 +101,7 @@ class Receiver {
   // Returns null for a packet of an earlier incarnation or beyond the sequence range.
   Connection* open_connection(NicContext& nic, const PacketHeader& header,
                               std::uint32_t unacknowledged_count, std::uint32_t end_sequence,
-                              std::uint32_t& slot_hint);
+                              CompactNumber weight, Picoseconds now, std::uint32_t& slot_hint);
   [[nodiscard]] const Region* find_region(MemoryKey key) {
     return (recent_region_.has_value() && recent_key_ == key) || load_region(key) ? &*recent_region_
                                                                                   : nullptr;
@@ -112,10 +117,10 @@ class Receiver {
   void deliver_writes(NicContext& nic, NicId source, Connection& connection);
   // Whether a sender's share is less than a stripe in a round trip.
   [[nodiscard]] bool has_many_senders(const Profile& profile) const {
-    return static_cast<float>(sender_count_ * profile.stripe_size) >=
+    return static_cast<float>(senders_.get_count() * profile.stripe_size) >=
            profile.bandwidth_delay_product;
   }
-  void update_sender_count(Connection& connection);
+  void expire_senders(const Profile& profile, Picoseconds now);
   void adapt_ack_delay(const Profile& profile, bool is_split);
   void record_congestion(const Profile& profile, std::uint32_t packet_count,
                          std::uint32_t trimmed_count, std::uint32_t marked_count);
@@ -129,7 +134,8 @@ class Receiver {
   MemoryKey recent_key_ = 0;
   AckCoalescer acks_;
   Picoseconds extra_ack_delay_{0};  // Follows the skew between the planes.
-  std::uint32_t sender_count_ = 0;
+  ActiveSenders senders_;
+  Picoseconds next_expiry_time_{0};
   std::uint32_t next_ack_plane_ = 0;
   float trim_share_ = 0;  // Moving averages over the packets of all senders.
   float mark_share_ = 0;

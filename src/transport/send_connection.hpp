@@ -12,21 +12,22 @@ struct alignas(64) SendConnection {
   std::uint32_t incarnation = 0;
   PeerPaths paths;
 
-  // Each stripe advances `schedule_key` in inverse proportion to `weight`, the backlog at the
-  // latest post, so that writes posted together finish together and every receiver's load is even.
   std::uint64_t schedule_key = 0;
-  std::uint32_t weight = 0;
+  float backlog = 0;  // Wire bytes that were never sent.
   WindowHandle window;
 
   Picoseconds last_answer_time{0};
   Picoseconds last_progress_time{0};
   std::uint32_t first_repair = kNoIndex;  // Stripes with lost members.
   std::uint32_t last_repair = kNoIndex;
+  // The backlog at the latest post. The connection's shares of both NICs are proportional to it, so
+  // that writes posted together finish together and every receiver's load is even.
+  CompactNumber weight{};
   std::uint16_t in_flight_count = 0;
   std::int8_t turn_slot_count = 0;  // Used of the current turn; negative if the last ended early.
   std::uint8_t next_plane = 0;
-  bool is_scheduled = false;  // In the scheduler, or waiting to enter it.
-  bool is_in_repair_queue = false;
+  bool is_scheduled : 1 = false;  // In the scheduler, or waiting to enter it.
+  bool is_in_repair_queue : 1 = false;
   bool is_silent : 1 = false;  // The peer has stopped answering: only probes are sent.
   bool has_silence_timer : 1 = false;
   std::uint8_t fast_probe_count = 0;  // Probes that may still be sent without backoff.

@@ -1,5 +1,7 @@
 #include "transport/sender.hpp"
 
+#include <utility>
+
 namespace spray::transport {
 namespace {
 
@@ -33,9 +35,7 @@ std::uint32_t Sender::post_write(NicContext& nic, const WriteRequest& request, P
     connection.last_progress_time = now;
   }
   const std::uint32_t packet_count = profile.count_packets(request.size);
-  const std::uint32_t earlier_weight =
-      connection.writes.has_unsent_packets() ? connection.weight : 0;
-  set_weight(connection, std::min(earlier_weight + packet_count, profile.max_weight));
+  add_backlog(profile, connection, request.size + std::uint64_t{packet_count} * kHeaderSize);
   posted_writes_.push_back({.peer_offset = request.destination - nic.id,
                             .write_index = connection.writes.push(writes_, request, packet_count),
                             .started_connection = connection.is_scheduled ? kNoIndex : index});
@@ -65,13 +65,20 @@ std::uint32_t Sender::open_connection(NicContext& nic, NicId peer) {
   return connection_indices_.insert(peer, static_cast<std::uint32_t>(connections_.size() - 1));
 }
 
-void Sender::set_weight(SendConnection& connection, std::uint32_t weight) {
-  connection.weight = weight;
-  // The mean covers about one post for each connection.
-  weight_sample_count_ =
-      std::min(weight_sample_count_ + 1, static_cast<std::uint32_t>(connections_.size()));
-  mean_weight_ +=
-      (static_cast<float>(weight) - mean_weight_) / static_cast<float>(weight_sample_count_);
+void Sender::add_backlog(const Profile& profile, SendConnection& connection,
+                         std::uint64_t wire_size) {
+  const float backlog = connection.backlog + static_cast<float>(wire_size);
+  clear_backlog(connection);
+  connection.backlog = backlog;
+  connection.weight = CompactNumber::encode(std::min(backlog, profile.max_weight));
+  weight_sum_ += connection.weight.decode_integer();
+  posted_weight_sum_ = static_cast<float>(weight_sum_);
+}
+
+void Sender::clear_backlog(SendConnection& connection) {
+  if (std::exchange(connection.backlog, 0.0F) != 0) {
+    weight_sum_ -= connection.weight.decode_integer();
+  }
 }
 
 void Sender::complete_writes(NicContext& nic, std::uint32_t connection_index) {
@@ -109,7 +116,7 @@ void Sender::fail_connection(NicContext& nic, std::uint32_t connection_index, Wr
     status = status == WriteStatus::kTimeout ? status : WriteStatus::kFlushed;
   }
   connection.writes = WriteQueue(nic.profile->config.initial_sequence);
-
+  clear_backlog(connection);
   connection.first_repair = kNoIndex;
   connection.is_silent = false;
   connection.paths.has_verified_route = false;

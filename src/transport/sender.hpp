@@ -52,9 +52,9 @@ class Sender {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(next_send_time_, port_ready_time_, virtual_time_, mean_weight_, weight_sample_count_,
-            peak_peer_count_, has_latin_square_, congestion_, connections_, writes_, scheduler_,
-            repair_queue_, paced_connections_, posted_writes_, loss_detector_, silence_timers_,
+    archive(next_send_time_, port_ready_time_, virtual_time_, weight_sum_, posted_weight_sum_,
+            has_latin_square_, congestion_, connections_, writes_, scheduler_, repair_queue_,
+            paced_connections_, posted_writes_, loss_detector_, silence_timers_,
             next_stalled_query_time_, fault_evidence_end_time_, path_selector_, label_balancer_,
             connection_indices_, first_incarnation_, unused_incarnation_);
   }
@@ -76,7 +76,8 @@ class Sender {
 
   // sender.cpp
   std::uint32_t open_connection(NicContext& nic, NicId peer);
-  void set_weight(SendConnection& connection, std::uint32_t weight);
+  void add_backlog(const Profile& profile, SendConnection& connection, std::uint64_t wire_size);
+  void clear_backlog(SendConnection& connection);
   void complete_writes(NicContext& nic, std::uint32_t connection_index);
   void fail_connection(NicContext& nic, std::uint32_t connection_index, WriteStatus status);
 
@@ -98,6 +99,8 @@ class Sender {
                      Picoseconds now);
 
   void take_new_packets(NicContext& nic, SentStripe& sent);
+  void record_transmission(const Profile& profile, SendConnection& connection,
+                           const PacketHeader& header, bool is_new, Picoseconds now);
   SentStripe* find_repair(SendConnection& connection);
   void emit_stripe(NicContext& nic, const SentStripe& sent, Stripe& stripe);
 
@@ -132,10 +135,8 @@ class Sender {
   Picoseconds next_send_time_ = kNever;
   Picoseconds port_ready_time_{0};  // No usable port takes data earlier.
   std::uint64_t virtual_time_ = 0;
-  float mean_weight_ = 0;
-  std::uint32_t weight_sample_count_ = 0;
-  // Since the NIC last had nothing to send.
-  std::uint32_t peak_peer_count_ = 0;
+  std::uint64_t weight_sum_ = 0;  // Of the connections with a backlog.
+  float posted_weight_sum_ = 1;   // The same at the latest post.
   bool has_latin_square_ = false;
 
   CongestionController congestion_;

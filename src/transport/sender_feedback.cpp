@@ -5,18 +5,6 @@ namespace {
 
 float decode_share(std::uint8_t share) { return static_cast<float>(share) * (1.0F / 255); }
 
-// A connection that has fallen behind the others at its bottleneck has more of its bytes left. That
-// share is known only if `write` is all of the backlog that gave the connection its weight.
-float compute_urgency(const SendConnection& connection, const QueuedWrite& write) {
-  constexpr float kInitialUrgency = 3;
-  const std::uint32_t unsent_count =
-      write.get_end_sequence() - connection.writes.get_next_sequence();
-  return write.packet_count < connection.weight
-             ? 1
-             : kInitialUrgency * static_cast<float>(unsent_count) /
-                   static_cast<float>(write.packet_count);
-}
-
 LabelBalancer::Report make_label_report(const Profile& profile, const AckFields& ack,
                                         const CongestionFeedback& feedback, MemberMask arrived,
                                         MemberMask trimmed) {
@@ -107,7 +95,8 @@ void Sender::handle_stripe_ack(NicContext& nic, PathHealth& health, const Packet
   const auto arrived = static_cast<MemberMask>(ack.arrived & stripe.get_unresolved_members());
   const auto trimmed = static_cast<MemberMask>(ack.trimmed & stripe.outstanding & ~arrived);
   const auto corrupt = static_cast<MemberMask>(ack.corrupt & stripe.outstanding & ~arrived);
-  const Picoseconds arrival_time = now - std::chrono::nanoseconds{ack.hold_time_ns};
+  const Picoseconds arrival_time = now - std::chrono::nanoseconds{static_cast<std::uint32_t>(
+                                             std::min(ack.hold_time_ns.decode(), 0x1p31F))};
 
   CongestionFeedback feedback = {
       .send_time = stripe.send_time,
@@ -118,6 +107,7 @@ void Sender::handle_stripe_ack(NicContext& nic, PathHealth& health, const Packet
       .is_marked = (ack.marked & arrived) != 0,
       .is_dropped_at_last_hop = (header.flags & HeaderFlags::kTrimmedAtLastHop) != 0,
       .sender_count = ack.sender_count,
+      .fair_share = 1 / ack.share_divisor.decode(),
       .trim_share = decode_share(ack.trim_share),
       .mark_share = decode_share(ack.mark_share)};
   if (arrived != 0) {
@@ -206,31 +196,22 @@ void Sender::handle_congestion(NicContext& nic, const PathHealth& health,
                                Picoseconds now) {
   const Profile& profile = *nic.profile;
   SendConnection& connection = connections_[connection_index];
-  feedback.relative_weight = static_cast<float>(connection.weight) / mean_weight_;
-  if (connection.window.index != kNoIndex && peak_peer_count_ > 1 &&
-      connection.writes.has_unsent_packets()) {
-    feedback.urgency = compute_urgency(connection, writes_[connection.writes.get_current_index()]);
-  }
+  const float weight = connection.weight.decode();
+  feedback.posted_share = weight / posted_weight_sum_;
+  feedback.remaining_share = std::min(connection.backlog / weight, 1.0F);
   feedback.in_flight_count = connection.in_flight_count;
   feedback.is_same_leaf = connection.paths.leaf == nic.location.leaf;
   feedback.peer_count = count_sending_connections();
-  // A receiver that is behind gets all that the NIC's finished connections have left free, from
-  // every sender at once. That is harmless only if it has all its ports and the fabric trims.
-  const bool has_fewer_peers = 5 * std::max(feedback.peer_count, 1U) <=
-                               4 * std::min(feedback.sender_count, peak_peer_count_);
-  // A light connection that outlasts heavy ones, or one of two, was no member of an all-to-all.
-  constexpr float kMinRelativeWeight = 0.8F;
-  if (has_fewer_peers && peak_peer_count_ > 2 && feedback.relative_weight > kMinRelativeWeight &&
-      connection.writes.has_unsent_packets()) {
+  // A receiver with more backlog than its senders is overrun, above all when their other
+  // connections finish. If its reports are stale, trimming costs less than following them.
+  feedback.has_excess_share =
+      weight >= kExcessShareMultiple * feedback.fair_share * static_cast<float>(weight_sum_) &&
+      connection.writes.has_unsent_packets() &&
+      !(profile.has_trimming && profile.has_stale_feedback(feedback.sender_count));
+  if (feedback.has_excess_share) {
     const std::uint32_t plane_count =
         count_bits(PathHealth::get_usable_planes(connection.paths, health.get_usable_planes(nic)));
-    feedback.has_excess_share =
-        !profile.has_trimming ||
-        (plane_count < profile.port_count && !profile.has_stale_feedback(feedback.sender_count));
-    if (feedback.has_excess_share) {
-      feedback.relative_weight *=
-          static_cast<float>(plane_count) / static_cast<float>(profile.port_count);
-    }
+    feedback.fair_share *= static_cast<float>(plane_count) / static_cast<float>(profile.port_count);
   }
   congestion_.handle_feedback(nic, connection.window, feedback, now);
 }

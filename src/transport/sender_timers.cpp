@@ -165,7 +165,8 @@ void Sender::send_query(NicContext& nic, const PathHealth& health, std::uint32_t
       .end_sequence = writes_[stripe.write_index].get_end_sequence(),
       .unacknowledged_count = static_cast<std::uint16_t>(std::max(unacknowledged_count, 0)),
       .stripe_id = static_cast<std::uint16_t>(stripe_id),
-      .member_count = count_bits(stripe.planes)};
+      .member_count = count_bits(stripe.planes),
+      .weight = connection.weight};
 }
 
 void Sender::declare_loss(NicContext& nic, PathHealth& health, std::uint32_t stripe_id,

@@ -3,10 +3,19 @@
 namespace spray::transport {
 namespace {
 
-// Virtual time between two stripes of `connection`.
-std::uint64_t compute_turn_interval(const SendConnection& connection) {
-  constexpr std::uint32_t kVirtualTimeScale = 1 << 30;
-  return kVirtualTimeScale / std::max(connection.weight, kMaxStripeSize);
+// The weight of `connection` in packets, if all its writes have `write_size` bytes.
+float compute_packet_weight(const Profile& profile, const SendConnection& connection,
+                            std::uint64_t write_size) {
+  const auto packet_count = static_cast<float>(profile.count_packets(write_size));
+  return connection.weight.decode() * packet_count /
+         (static_cast<float>(write_size) + packet_count * kHeaderSize);
+}
+
+// Virtual time between two turns of a connection.
+std::uint64_t compute_turn_interval(float packet_weight) {
+  constexpr float kVirtualTimeScale = 0x1p30F;
+  return static_cast<std::uint32_t>(kVirtualTimeScale /
+                                    std::max(packet_weight, float{kMaxStripeSize}));
 }
 
 // Gives `sent` the first lost packets of `repair`, one for each of its planes.
@@ -81,7 +90,6 @@ void Sender::schedule_connection(std::uint32_t connection_index) {
 void Sender::admit_posted_writes(NicContext& nic) {
   if (count_sending_connections() == 0) {
     nic.ports.reset_control_time();
-    peak_peer_count_ = 0;
     has_latin_square_ = false;
   }
   sort_by_peer(posted_writes_);
@@ -93,14 +101,15 @@ void Sender::admit_posted_writes(NicContext& nic) {
     const std::uint32_t index = posted_writes_[position].started_connection;
     if (index != kNoIndex) {
       SendConnection& connection = connections_[index];
-      const bool is_one_stripe = connection.weight <= nic.profile->stripe_size;
+      const float packet_weight = compute_packet_weight(
+          *nic.profile, connection, writes_[posted_writes_[position].write_index].size);
+      const bool is_one_stripe = packet_weight <= static_cast<float>(nic.profile->stripe_size);
       const std::uint64_t phase =
-          compute_turn_interval(connection) * position / posted_writes_.size();
+          compute_turn_interval(packet_weight) * position / posted_writes_.size();
       connection.schedule_key = virtual_time_ + (is_one_stripe ? 0 : phase);
       scheduler_.push(connection.schedule_key, index);
     }
   }
-  peak_peer_count_ = std::max(peak_peer_count_, count_sending_connections());
   posted_writes_.clear();
   // A large batch is rare, and its memory is better used by the stripes that now go in flight.
   constexpr std::size_t kMaxIdleCapacity = 16;
@@ -149,7 +158,8 @@ bool Sender::poll_scheduler(NicContext& nic, const PathHealth& health, SendOppor
     }
     if (turn == Turn::kFinished) {
       virtual_time_ = std::max(virtual_time_, connection.schedule_key);
-      connection.schedule_key += compute_turn_interval(connection);
+      connection.schedule_key += compute_turn_interval(
+          compute_packet_weight(profile, connection, stripe.header.data.write_size));
       scheduler_.pop_first();
       connection.is_scheduled = connection.writes.has_unsent_packets();
       if (connection.is_scheduled) {
@@ -252,15 +262,11 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
     take_lost_packets(nic, *repair, sent);
   }
   sent.outstanding = make_member_mask(packet_count);
-
-  connection.in_flight_count =
-      static_cast<std::uint16_t>(connection.in_flight_count + packet_count);
-
-  congestion_.record_transmission(profile, connection.window, packet_count, opportunity.now);
   if (is_uplink_paced) {
     uplink_pacer.record_transmission(profile, slot_count, count_bits(peer_planes), opportunity.now);
   }
   emit_stripe(nic, sent, stripe);
+  record_transmission(profile, connection, stripe.header, repair == nullptr, opportunity.now);
   if (repair != nullptr && (!uses_turn || is_turn_finished) && find_repair(connection) != nullptr) {
     schedule_connection(connection_index);
   }
@@ -330,6 +336,22 @@ void Sender::take_new_packets(NicContext& nic, SentStripe& sent) {
   nic.counters.data_packets += count_bits(sent.planes);
 }
 
+void Sender::record_transmission(const Profile& profile, SendConnection& connection,
+                                 const PacketHeader& header, bool is_new, Picoseconds now) {
+  const std::uint32_t packet_count = count_bits(header.plane_mask);
+  const std::uint32_t mtu = profile.config.mtu;
+  const auto wire_size = static_cast<float>(packet_count * (mtu + kHeaderSize) - mtu +
+                                            get_payload_size(header, packet_count - 1, mtu));
+  connection.in_flight_count =
+      static_cast<std::uint16_t>(connection.in_flight_count + packet_count);
+  congestion_.record_transmission(profile, connection.window, packet_count, wire_size, now);
+  if (!connection.writes.has_unsent_packets()) {
+    clear_backlog(connection);
+  } else if (is_new) {
+    connection.backlog = std::max(connection.backlog - wire_size, 1.0F);  // Despite rounding.
+  }
+}
+
 SentStripe* Sender::find_repair(SendConnection& connection) {
   while (connection.first_repair != kNoIndex) {
     const std::uint32_t stripe_id = connection.first_repair;
@@ -368,11 +390,13 @@ void Sender::emit_stripe(NicContext& nic, const SentStripe& sent, Stripe& stripe
                    .label = sent.label,
                    .kind = PacketKind::kData,
                    .flags = static_cast<std::uint8_t>(
-                       generation | (write.has_immediate ? HeaderFlags::kHasImmediate : 0U)),
+                       generation | (write.has_immediate ? HeaderFlags::kHasImmediate : 0U) |
+                       (write.next != kNoIndex ? HeaderFlags::kHasLaterWrite : 0U)),
                    .incarnation = connection.incarnation,
                    .sequence = sent.sequence,
                    .data = {.remote_offset = write.remote_offset,
-                            .write_size = write.size,
+                            .write_size = write.size & DataFields::kWriteSizeMask,
+                            .weight_bits = connection.weight.bits,
                             .packet_index = packet_index,
                             .key = write.key,
                             .immediate = write.immediate,

@@ -7,7 +7,7 @@ namespace spray::udp {
 namespace {
 
 // Covers the address and the layout of datagrams.
-constexpr std::uint8_t kFormatVersion = 2;
+constexpr std::uint8_t kFormatVersion = 3;
 
 struct EncodedAddress {
   backend::AddressKind kind = backend::AddressKind::kUdp;

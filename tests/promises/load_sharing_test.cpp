@@ -127,6 +127,26 @@ TEST(LoadSharingTest, LightConnectionSpeedsUpOnceHeavyOnesFinish) {
   EXPECT_LE(measure_completions(text, {}).second, (86us + 340us * 4 / 3) * 1.15);
 }
 
+// The incast is a small part of each sender's backlog, and half of its receiver's.
+TEST(LoadSharingTest, IncastBesideARingFillsItsReceiver) {
+  const std::string_view text = R"(
+    fabric = { hosts = 9 }
+    traffic = [
+      { pattern = "ring", size = "512KiB", writes = 32 },
+      { pattern = "incast", size = "256KiB", senders = 64 }])";
+  EXPECT_LE(measure_completions(text, {}).second, 2 * kLineTime * 1.15);
+}
+
+TEST(LoadSharingTest, IncastOfShortWritesFillsItsReceiver) {
+  const std::string_view text = R"(
+    fabric = { hosts = 8 }
+    traffic = [{ pattern = "incast", size = "32KiB", writes = 128, senders = 16 }])";
+  EXPECT_LE(measure_completions(text, {}).second, 4 * kLineTime * 1.05);
+  // Eight of these have the wire size of one full packet.
+  EXPECT_LE(measure_completions(text, {"traffic.0.size=456", "traffic.0.writes=8192"}).second,
+            4 * kLineTime * 1.05);
+}
+
 // Without an announcement each of the 248 senders would lose a packet to each NIC of the leaf.
 TEST(LoadSharingTest, SendersLearnOfADeadPortBeforeTheirTurn) {
   const fuzz::RunRecord record = fuzz::record_run(parse_scenario(R"(

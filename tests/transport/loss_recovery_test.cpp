@@ -109,7 +109,7 @@ TEST(LossRecoveryTest, AckHeldByAPausedReceiverDoesNotStretchTheDeadline) {
   constexpr std::uint32_t kPauseTimeNs = 5'000'000;
   network.set_filter([](TestPacket& packet) {
     if (packet.stripe.header.kind == PacketKind::kAck) {
-      packet.stripe.header.ack.hold_time_ns = kPauseTimeNs;
+      packet.stripe.header.ack.hold_time_ns = CompactNumber::encode(kPauseTimeNs);
     }
     return true;
   });
@@ -203,7 +203,8 @@ TEST(LossRecoveryTest, PollRunsATimerThatTheSearchForDataMakesDue) {
   nack.sequence = ack.ack.stripe_sequence;
   nack.ack.placed = nack.ack.arrived = 0;
   nack.ack.trimmed = 1;
-  ack.ack.hold_time_ns = static_cast<std::uint32_t>((now - 1us) / 1ns);
+  ack.ack.hold_time_ns =
+      CompactNumber::encode(static_cast<float>(static_cast<std::uint32_t>((now - 1us) / 1ns)));
   EXPECT_FALSE(sender.handle_packet(nack, acks[0].member, now).has_value());
   EXPECT_FALSE(sender.handle_packet(ack, acks[0].member, now).has_value());
 
