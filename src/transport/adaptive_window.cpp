@@ -96,7 +96,7 @@ void AdaptiveWindow::handle_feedback(NicContext& nic, const CongestionFeedback& 
   }
   // The overload is foreseen, so the fair share is known to fill the link.
   if (!std::exchange(has_excess_share_, feedback.has_excess_share) && has_excess_share_) {
-    size_ = std::min(size_, fair_size);
+    size_ = is_open ? fair_size : std::min(size_, fair_size);
     fair_size_ = fair_size;
     hold_end_time_ = std::max(hold_end_time_, now);
   }

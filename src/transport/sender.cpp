@@ -70,7 +70,13 @@ void Sender::add_backlog(const Profile& profile, SendConnection& connection,
   const float backlog = connection.backlog + static_cast<float>(wire_size);
   clear_backlog(connection);
   connection.backlog = backlog;
-  connection.weight = CompactNumber::encode(std::min(backlog, profile.max_weight));
+  // Unacknowledged packets may need to be sent again, so a short write must not take their share.
+  const std::uint32_t unacknowledged_count =
+      connection.writes.get_next_sequence() - connection.writes.get_acknowledged_sequence();
+  const float unacknowledged_size = std::min(
+      static_cast<float>(unacknowledged_count * profile.config.mtu), connection.weight.decode());
+  connection.weight =
+      CompactNumber::encode(std::min(std::max(backlog, unacknowledged_size), profile.max_weight));
   weight_sum_ += connection.weight.decode_integer();
   posted_weight_sum_ = static_cast<float>(weight_sum_);
 }
