@@ -15,6 +15,16 @@ void visit_members(PlaneMask stripe_planes, MemberMask members, Visitor visit) {
   }
 }
 
+// A plane keeps some packets, which measure its delay.
+constexpr float kMaxIdleShare = 0.95F;
+
+// The share of its rate that a window would lose if the queueing delay rose from `target_delay` to
+// `delay`, both in picoseconds.
+float compute_rate_loss(const Profile& profile, float delay, float target_delay) {
+  return std::clamp((delay - target_delay) / (convert_to_float(profile.round_trip) + delay), 0.0F,
+                    kMaxIdleShare);
+}
+
 }  // namespace
 
 void LabelBalancer::add_connection(NicContext& nic) {
@@ -99,21 +109,55 @@ void LabelBalancer::assign_labels(NicContext& nic, std::uint32_t stripe_id,
 
 PlaneMask LabelBalancer::take_idle_planes(NicContext& nic, std::uint32_t connection_index,
                                           PlaneMask ready_planes, PlaneMask peer_planes,
-                                          Picoseconds now) {
+                                          Picoseconds remaining_time, Picoseconds now) {
+  const Profile& profile = *nic.profile;
   const Connection& connection = connections_[connection_index];
   if (connection.table_index == kNoIndex || count_bits(peer_planes) == 1 ||
-      now - connection.last_send_time > nic.profile->label_cycle_time) {
+      now - connection.last_send_time > profile.label_cycle_time) {
     return 0;
   }
   FlatArray<LabelSet>& sets = tables_[connection.table_index].sets;
   float delay_sum = 0;
-  visit_planes(peer_planes,
-               [&](std::uint32_t plane) { delay_sum += sets[plane].get_mean_delay(); });
-  const auto other_count = static_cast<float>(count_bits(peer_planes) - 1);
+  float max_delay = 0;
+  visit_planes(peer_planes, [&](std::uint32_t plane) {
+    delay_sum += sets[plane].get_mean_delay();
+    max_delay = std::max(max_delay, sets[plane].get_mean_delay());
+  });
+  const auto compute_other_delay = [&](float delay) {
+    return (delay_sum - delay) / static_cast<float>(count_bits(peer_planes) - 1);
+  };
+  // Below this delay, some links of a plane run idle.
+  const float min_delay = convert_to_float(
+      std::clamp(10 * profile.packet_time, profile.drain_time / 4, profile.drain_time / 2));
+  const float tolerance = convert_to_float(profile.drain_time / 16);
+  const auto compute_excess_share = [&](float delay) {
+    return compute_rate_loss(profile, delay,
+                             std::max(compute_other_delay(delay) + tolerance, min_delay));
+  };
+  // At full load a queue never drains by itself, and the other planes' standing queues would give
+  // each sender of an overloaded plane a different reference.
+  const float max_drain_share = compute_excess_share(max_delay) / 10;
+  // Only a new label can find a repaired link. A leaf that lacks one link idles one port in each
+  // slot, so it tries that link once in kSlotsPerAttempt, unless a loss would delay the completion.
+  constexpr std::uint32_t kSlotsPerAttempt = 64;
+  const bool tries_new_labels = remaining_time > 2 * profile.loss_deadline;
   PlaneMask idle_planes = 0;
   visit_planes(ready_planes, [&](std::uint32_t plane) {
-    const float reference_delay = (delay_sum - sets[plane].get_mean_delay()) / other_count;
-    idle_planes |= PlaneMask{sets[plane].take_idle_slot(nic, reference_delay)} << plane;
+    const float delay = sets[plane].get_mean_delay();
+    const bool delays_completion =
+        delay - compute_other_delay(delay) > convert_to_float(remaining_time);
+    const float idle_share =
+        delays_completion
+            ? kMaxIdleShare
+            : std::max(compute_excess_share(delay),
+                       std::min(compute_rate_loss(profile, delay, min_delay), max_drain_share));
+    if (sets[plane].take_idle_slot(profile, idle_share)) {
+      idle_planes |= PlaneMask{1} << plane;
+      if (tries_new_labels &&
+          nic.draw_below(kSlotsPerAttempt) < profile.topology->get_config().spine_count) {
+        sets[plane].replace_slowest_label(nic);
+      }
+    }
   });
   return idle_planes;
 }

@@ -36,10 +36,10 @@ class LabelBalancer {
   }
 
   // The subset of `ready_planes` that skips this slot, because other planes of `peer_planes` have
-  // shorter queues.
+  // shorter queues. The connection needs `remaining_time` to send its backlog.
   [[nodiscard]] PlaneMask take_idle_planes(NicContext& nic, std::uint32_t connection_index,
                                            PlaneMask ready_planes, PlaneMask peer_planes,
-                                           Picoseconds now);
+                                           Picoseconds remaining_time, Picoseconds now);
 
   void record_report(NicContext& nic, std::uint32_t stripe_id, const SentStripe& stripe,
                      const Report& report);

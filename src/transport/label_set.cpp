@@ -53,7 +53,7 @@ void LabelSet::start_cycle(float elapsed_time) {
 void LabelSet::record_delay(NicContext& nic, std::uint16_t label, float delay, bool is_trimmed) {
   constexpr float kProportionalGain = 1.2F;
   constexpr float kIntegralGain = 0.2F;
-  constexpr float kMinInterval = 0.4F;
+  constexpr float kMinInterval = 0.25F;
   constexpr float kMaxInterval = 3;
   const Profile& profile = *nic.profile;
   const auto entry = std::ranges::find(entries_, label, &Entry::label);
@@ -88,25 +88,28 @@ void LabelSet::replace_label(NicContext& nic, std::uint16_t label) {
   }
 }
 
-bool LabelSet::take_idle_slot(NicContext& nic, float reference_delay) {
-  constexpr float kMaxIdleShare = 0.9F;
-  const Profile& profile = *nic.profile;
-  const float tolerance = convert_to_float(profile.drain_time) / 10;
-  const float excess_delay = mean_delay_ - reference_delay - tolerance;
-  // As with a window: the same packets in flight, over a round trip that is `excess_delay` longer.
-  idle_credit_ += std::clamp(excess_delay / (convert_to_float(profile.round_trip) + mean_delay_),
-                             0.0F, kMaxIdleShare);
-  if (idle_credit_ < 1) {
-    return false;
-  }
-  --idle_credit_;
-  // Only a new label can find a repaired link. A leaf that lacks one link idles one port in each
-  // slot, so it tries that link once in kSlotsPerAttempt.
-  constexpr std::uint32_t kSlotsPerAttempt = 64;
-  if (nic.draw_below(kSlotsPerAttempt) < profile.topology->get_config().spine_count) {
+bool LabelSet::take_idle_slot(const Profile& profile, float idle_share) {
+  constexpr float kAveragedRoundTripCount = 8;
+  constexpr float kMaxSlowGain = 8;
+  const float round_trip = convert_to_float(profile.round_trip);
+  const float slots_per_round_trip = (round_trip + mean_delay_) *
+                                     static_cast<float>(entries_.size()) /
+                                     convert_to_float(profile.label_cycle_time);
+  mean_idle_share_ += (std::max(idle_share, kMinShare) - mean_idle_share_) /
+                      (kAveragedRoundTripCount * std::max(slots_per_round_trip, 10.0F));
+  // A queue that drains in a small part of a round trip overflows at a small `idle_share`. A higher
+  // gain is stable only on the average over several round trips.
+  const float slow_gain = std::min(round_trip / convert_to_float(profile.drain_time), kMaxSlowGain);
+  idle_credit_ += 1 - (1 - idle_share) / (1 + slow_gain * mean_idle_share_);
+  const bool is_idle = idle_credit_ >= 1;
+  idle_credit_ -= is_idle ? 1 : 0;
+  return is_idle;
+}
+
+void LabelSet::replace_slowest_label(NicContext& nic) {
+  if (!entries_.empty()) {
     replace_label(nic, std::ranges::max(entries_, {}, &Entry::interval).label);
   }
-  return true;
 }
 
 }  // namespace spray::transport

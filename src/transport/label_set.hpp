@@ -17,16 +17,17 @@ class LabelSet {
   void record_delay(NicContext& nic, std::uint16_t label, float delay, bool is_trimmed);
   // Does nothing if `label` is no longer in the set.
   void replace_label(NicContext& nic, std::uint16_t label);
+  void replace_slowest_label(NicContext& nic);
 
-  // Whether the plane skips this slot, because its delay exceeds `reference_delay`.
-  bool take_idle_slot(NicContext& nic, float reference_delay);
+  // Whether the plane skips this slot, as it does in at least `idle_share` of the calls.
+  bool take_idle_slot(const Profile& profile, float idle_share);
 
   [[nodiscard]] float get_mean_delay() const { return mean_delay_; }
   [[nodiscard]] std::size_t get_memory_size() const { return entries_.get_memory_size(); }
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(entries_, virtual_time_, packet_interval_, mean_delay_, idle_credit_,
+    archive(entries_, virtual_time_, packet_interval_, mean_delay_, mean_idle_share_, idle_credit_,
             cycle_packet_count_);
   }
 
@@ -42,6 +43,7 @@ class LabelSet {
   float virtual_time_ = 0;
   float packet_interval_ = 0;  // Mean over the last cycle.
   float mean_delay_ = 0;
+  float mean_idle_share_ = 0;
   float idle_credit_ = 0;
   std::uint32_t cycle_packet_count_ = 0;
 };

@@ -40,6 +40,27 @@ TEST(EntropyLabelTest, LargeAllToAllKeepsQueuesBounded) {
   EXPECT_LT(compute_retransmission_share(record), 0.005);
 }
 
+// The ring crosses leaves, which keep 15 of their 16 uplinks.
+TEST(EntropyLabelTest, DeadSpineCostsOnlyItsOwnCapacity) {
+  const fuzz::RunRecord record = record_entropy_run(R"(
+    fabric = { hosts = 8, planes = 2, nics_per_leaf = 8, trimming = false }
+    traffic = [{ pattern = "ring", size = "32MiB" }]
+    fault = [{ target = "spine", kind = "down", at = "100us", silent = true }])");
+  // 1,363 us of data for 16 uplinks.
+  EXPECT_LE(find_last_completion(record), (100us + 1263us * 16 / 15) * 1.04);
+  EXPECT_LT(compute_retransmission_share(record), 0.01);
+}
+
+// The queue of the slow port holds 42 us, which the write's last packets must avoid.
+TEST(EntropyLabelTest, SlowPortDoesNotDelayTheCompletion) {
+  const fuzz::RunRecord record = record_entropy_run(R"(
+    fabric = { hosts = 8, nics_per_leaf = 8 }
+    traffic = [{ pattern = "ring", size = "64MiB" }]
+    fault = [{ target = "nic-link", kind = "degrade", rate = "25Gbps", silent = true }])");
+  // 682 us of data for eight ports.
+  EXPECT_LE(find_last_completion(record), 682us * 8 / 7.25 * 1.05);
+}
+
 TEST(EntropyLabelTest, SilentlyRepairedSpineIsUsedAgain) {
   const fuzz::RunRecord record = record_entropy_run(R"(
     fabric = { hosts = 4, planes = 2, nics_per_leaf = 8 }
