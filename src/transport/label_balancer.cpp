@@ -61,7 +61,7 @@ std::uint32_t LabelBalancer::allocate_table(const Profile& profile, std::uint32_
   return index;
 }
 
-void LabelBalancer::assign_labels(NicContext& nic, std::uint32_t stripe_id,
+void LabelBalancer::assign_labels(NicContext& nic, NicId peer, std::uint32_t stripe_id,
                                   const SentStripe& stripe) {
   // Stripe intervals, in cycles, below which a connection gets a table and continues to use it.
   constexpr float kMaxAllocationInterval = 0.9F;
@@ -101,6 +101,12 @@ void LabelBalancer::assign_labels(NicContext& nic, std::uint32_t stripe_id,
     for (LabelSet& set : table.sets) {
       set.start_cycle(elapsed_time);
     }
+    if (now >= table.next_probe_time) {
+      table.next_probe_time = now + profile.probe_interval;
+      for (std::uint32_t plane = 0; plane < profile.plane_count; ++plane) {
+        table.sets[plane].probe_retired_labels(nic, peer, plane, now);
+      }
+    }
   }
   visit_members(stripe.planes, stripe.outstanding, [&](std::uint32_t index, std::uint32_t plane) {
     labels[index] = table.sets[plane].take_label(nic);
@@ -109,11 +115,11 @@ void LabelBalancer::assign_labels(NicContext& nic, std::uint32_t stripe_id,
 
 PlaneMask LabelBalancer::take_idle_planes(NicContext& nic, std::uint32_t connection_index,
                                           PlaneMask ready_planes, PlaneMask peer_planes,
-                                          Picoseconds remaining_time, Picoseconds now) {
+                                          float backlog, Picoseconds now) {
   const Profile& profile = *nic.profile;
   const Connection& connection = connections_[connection_index];
-  if (connection.table_index == kNoIndex || count_bits(peer_planes) == 1 ||
-      now - connection.last_send_time > profile.label_cycle_time) {
+  if (connection.table_index == kNoIndex || !connection.idles_planes ||
+      count_bits(peer_planes) == 1 || now - connection.last_send_time > profile.label_cycle_time) {
     return 0;
   }
   FlatArray<LabelSet>& sets = tables_[connection.table_index].sets;
@@ -137,15 +143,17 @@ PlaneMask LabelBalancer::take_idle_planes(NicContext& nic, std::uint32_t connect
   // At full load a queue never drains by itself, and the other planes' standing queues would give
   // each sender of an overloaded plane a different reference.
   const float max_drain_share = compute_excess_share(max_delay) / 10;
-  // Only a new label can find a repaired link. A leaf that lacks one link idles one port in each
-  // slot, so it tries that link once in kSlotsPerAttempt, unless a loss would delay the completion.
-  constexpr std::uint32_t kSlotsPerAttempt = 64;
-  const bool tries_new_labels = remaining_time > 2 * profile.loss_deadline;
+  const float remaining_time =
+      std::max(connection.stripe_interval, convert_to_float(profile.packet_time)) *
+      (1 + backlog / static_cast<float>(profile.config.mtu * profile.stripe_size));
+  // A repaired link may have no label left. A leaf that lacks one link idles one port in each slot,
+  // so it tries that link once in kSlotsPerAttempt, unless a loss would delay the completion.
+  constexpr std::uint32_t kSlotsPerAttempt = 256;
+  const bool tries_new_labels = remaining_time > convert_to_float(2 * profile.loss_deadline);
   PlaneMask idle_planes = 0;
   visit_planes(ready_planes, [&](std::uint32_t plane) {
     const float delay = sets[plane].get_mean_delay();
-    const bool delays_completion =
-        delay - compute_other_delay(delay) > convert_to_float(remaining_time);
+    const bool delays_completion = delay - compute_other_delay(delay) > remaining_time;
     const float idle_share =
         delays_completion
             ? kMaxIdleShare
@@ -169,6 +177,8 @@ void LabelBalancer::record_report(NicContext& nic, std::uint32_t stripe_id,
   }
   const Profile& profile = *nic.profile;
   const std::uint32_t table_index = connections_[stripe.connection_index].table_index;
+  connections_[stripe.connection_index].idles_planes =
+      profile.idles_planes_by_delay(report.sender_count);
   const float drain_time = convert_to_float(profile.drain_time);
   const auto offset_unit = static_cast<float>(std::uint64_t{1} << profile.arrival_offset_shift);
   const auto record_member = [&](std::uint32_t index, std::uint32_t plane) {
@@ -228,9 +238,16 @@ void LabelBalancer::replace_labels(NicContext& nic, std::uint32_t stripe_id,
         label == single_label) {
       single_label = nic.draw_label();
     } else if (table_index != kNoIndex) {
-      tables_[table_index].sets[plane].replace_label(nic, label);
+      tables_[table_index].sets[plane].retire_label(nic, label);
     }
   });
+}
+
+void LabelBalancer::handle_probe_reply(std::uint32_t connection_index, std::uint32_t plane,
+                                       std::uint16_t label) {
+  if (!tables_.empty() && connections_[connection_index].table_index != kNoIndex) {
+    tables_[connections_[connection_index].table_index].sets[plane].handle_probe_reply(label);
+  }
 }
 
 std::size_t LabelBalancer::get_memory_size() const {

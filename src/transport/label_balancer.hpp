@@ -16,6 +16,7 @@ class LabelBalancer {
     MemberMask trimmed;  // Before the last hop.
     float first_delay;   // Queueing delay, in picoseconds, of a member with an offset of 0.
     ArrivalOffsets offsets;
+    std::uint32_t sender_count;
   };
 
   // Of a connection without a table.
@@ -24,8 +25,9 @@ class LabelBalancer {
   }
   void add_connection(NicContext& nic);
 
-  // Sets the member labels of `stripe`, which is about to be sent.
-  void assign_labels(NicContext& nic, std::uint32_t stripe_id, const SentStripe& stripe);
+  // Sets the member labels of `stripe`, which is about to be sent to `peer`.
+  void assign_labels(NicContext& nic, NicId peer, std::uint32_t stripe_id,
+                     const SentStripe& stripe);
   // The same, with `stripe.label` for every member.
   void assign_stripe_label(std::uint32_t stripe_id, const SentStripe& stripe) {
     open_member_labels(stripe_id).fill(stripe.label);
@@ -36,16 +38,17 @@ class LabelBalancer {
   }
 
   // The subset of `ready_planes` that skips this slot, because other planes of `peer_planes` have
-  // shorter queues. The connection needs `remaining_time` to send its backlog.
+  // shorter queues. `backlog` is the connection's unsent bytes.
   [[nodiscard]] PlaneMask take_idle_planes(NicContext& nic, std::uint32_t connection_index,
                                            PlaneMask ready_planes, PlaneMask peer_planes,
-                                           Picoseconds remaining_time, Picoseconds now);
+                                           float backlog, Picoseconds now);
 
   void record_report(NicContext& nic, std::uint32_t stripe_id, const SentStripe& stripe,
                      const Report& report);
   // `members` were lost or corrupted. Does nothing if `stripe_id` never had labels assigned.
   void replace_labels(NicContext& nic, std::uint32_t stripe_id, const SentStripe& stripe,
                       MemberMask members);
+  void handle_probe_reply(std::uint32_t connection_index, std::uint32_t plane, std::uint16_t label);
 
   [[nodiscard]] std::size_t get_memory_size() const;
 
@@ -60,16 +63,18 @@ class LabelBalancer {
     float stripe_interval = 0;  // A decaying maximum, in picoseconds; 0 until the second stripe.
     std::uint32_t table_index = kNoIndex;
     PlaneMask skipped_labels = 0;  // Planes whose next packet has a random label.
+    bool idles_planes = false;
   };
 
   struct Table {
     FlatArray<LabelSet> sets;  // By plane.
     Picoseconds cycle_end_time{0};
+    Picoseconds next_probe_time{0};
     std::uint32_t connection_index = kNoIndex;
 
     template <typename Archive>
     void visit_state(Archive& archive) {
-      archive(sets, cycle_end_time, connection_index);
+      archive(sets, cycle_end_time, next_probe_time, connection_index);
     }
   };
 

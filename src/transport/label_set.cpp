@@ -80,12 +80,45 @@ void LabelSet::record_delay(NicContext& nic, std::uint16_t label, float delay, b
   }
 }
 
-void LabelSet::replace_label(NicContext& nic, std::uint16_t label) {
+bool LabelSet::replace_label(NicContext& nic, std::uint16_t label) {
   const auto entry = std::ranges::find(entries_, label, &Entry::label);
   if (entry != entries_.end()) {
     entry->label = nic.draw_label();
     entry->interval = 1;
   }
+  return entry != entries_.end();
+}
+
+void LabelSet::retire_label(NicContext& nic, std::uint16_t label) {
+  // The limit keeps the probes below a quarter of the data packets.
+  if (replace_label(nic, label) && retired_labels_.size() < entries_.size() / 4) {
+    retired_labels_.push_back({.label = label, .probe_count = 0});
+  }
+}
+
+void LabelSet::probe_retired_labels(NicContext& nic, NicId peer, std::uint32_t plane,
+                                    Picoseconds now) {
+  retired_labels_.resize(std::min(retired_labels_.size(), entries_.size() / 4));
+  for (RetiredLabel& retired : retired_labels_) {
+    retired.probe_count = retired.probe_count == 0 ? 1 : 2;
+    if ((nic.up_planes >> plane & 1) != 0) {
+      nic.queue_probe(peer, PlaneMask{1} << plane, retired.label, now);
+    }
+  }
+}
+
+void LabelSet::handle_probe_reply(std::uint16_t label) {
+  const auto retired = std::ranges::find(retired_labels_, label, &RetiredLabel::label);
+  if (retired == retired_labels_.end()) {
+    return;
+  }
+  // A path that answers its first probe was lossy or congested, and its label does not return.
+  if (retired->probe_count > 1) {
+    Entry& entry = *std::ranges::max_element(entries_, {}, &Entry::interval);
+    entry.label = label;
+    entry.interval = 1;
+  }
+  retired_labels_.erase(retired);
 }
 
 bool LabelSet::take_idle_slot(const Profile& profile, float idle_share) {

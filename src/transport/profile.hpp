@@ -44,6 +44,13 @@ struct Profile {
     return connection_count > max_fresh_connection_count;
   }
 
+  // Whether the `sender_count` senders of a receiver compare the planes' delays themselves. With
+  // more, each has too few samples, and the receiver compares the planes' marks.
+  [[nodiscard]] bool idles_planes_by_delay(std::uint32_t sender_count) const {
+    constexpr std::uint32_t kMaxSenderCount = 48;
+    return balances_labels && sender_count <= kMaxSenderCount;
+  }
+
   TransportConfig config;
   const Topology* topology = nullptr;  // Null on a host network.
   std::uint64_t seed;

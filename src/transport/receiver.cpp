@@ -346,11 +346,8 @@ void Receiver::close_ack(NicContext& nic, const PathHealth& health, PendingAck& 
     const bool is_comparable = trim_share_ < kOverloadTrimShare &&
                                (2 * count_bits(ack.stripe_planes) > nic.profile->stripe_size ||
                                 !has_many_senders(*nic.profile));
-    // Up to this many senders on other leaves have label tables, and idle a plane by its delay. The
-    // standing queue that they need for that is no overload.
-    constexpr std::uint32_t kMaxTableSenderCount = 48;
-    const bool compares_marks = !nic.profile->balances_labels ||
-                                senders_.get_count() > kMaxTableSenderCount ||
+    // The standing queue by which senders on other leaves idle a plane is no overload.
+    const bool compares_marks = !nic.profile->idles_planes_by_delay(senders_.get_count()) ||
                                 nic.profile->get_location(ack.source).leaf == nic.location.leaf;
     const MemberMask marked = is_comparable && compares_marks ? ack.marked : MemberMask{0};
     const MemberMask trimmed = is_comparable ? ack.trimmed : MemberMask{0};

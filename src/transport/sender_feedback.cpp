@@ -15,7 +15,8 @@ LabelBalancer::Report make_label_report(const Profile& profile, const AckFields&
   return {.arrived = arrived,
           .trimmed = feedback.is_dropped_at_last_hop ? MemberMask{0} : trimmed,
           .first_delay = feedback.queueing_delay - static_cast<float>(mean_offset),
-          .offsets = offsets};
+          .offsets = offsets,
+          .sender_count = feedback.sender_count};
 }
 
 }  // namespace

@@ -55,6 +55,7 @@ void Sender::handle_probe_reply(NicContext& nic, PathHealth& health, const Packe
   if (index != nullptr) {
     SendConnection& connection = connections_[*index];
     connection.last_answer_time = now;
+    label_balancer_.handle_probe_reply(*index, plane, header.label);
     if (connection.is_silent) {
       connection.is_silent = false;
       connection.paths.has_verified_route = true;

@@ -305,16 +305,10 @@ Route Sender::select_route(NicContext& nic, const PathHealth& health,
       .now = now};
   Route route = path_selector_.select_route(nic, health, connection.paths, request);
   if (profile.balances_labels && !connection.paths.has_verified_route) {
-    const auto stripe_count =
-        static_cast<std::int64_t>(std::min(connection.backlog, profile.max_weight)) /
-            (std::int64_t{profile.config.mtu} * profile.port_count) +
-        1;
-    const Picoseconds remaining_time =
-        stripe_count * std::max(count_sending_connections(), 1U) * profile.packet_time;
     route.idle_planes = label_balancer_.take_idle_planes(
         nic, connection_index, route.planes,
         PathSelector::get_peer_planes(nic, connection.paths, health.get_usable_planes(nic)),
-        remaining_time, now);
+        connection.backlog, now);
     route.planes &= ~route.idle_planes;
   }
   nic.ports.occupy_ports(route.idle_planes, now, profile.packet_time);
@@ -384,7 +378,7 @@ void Sender::emit_stripe(NicContext& nic, const SentStripe& sent, Stripe& stripe
     if (connection.paths.has_verified_route || connection.paths.leaf == nic.location.leaf) {
       label_balancer_.assign_stripe_label(stripe_id, sent);
     } else {
-      label_balancer_.assign_labels(nic, stripe_id, sent);
+      label_balancer_.assign_labels(nic, connection.paths.peer, stripe_id, sent);
     }
   }
   const std::uint32_t packet_index = sent.sequence - write.first_sequence;

@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 #include "fuzz/record_checker.hpp"
 #include "scenario/parser.hpp"
 
@@ -68,6 +70,29 @@ TEST(EntropyLabelTest, SilentlyRepairedSpineIsUsedAgain) {
     fault = [{ target = "spine", kind = "down", at = "50us", duration = "200us", silent = true }])");
   // 5,453 us of data for 16 uplinks; 15 would take 1.067 times as long.
   EXPECT_LE(find_last_completion(record), 5453us * 1.025);
+}
+
+// Random replacements alone need several hundred microseconds to load the repaired spine again.
+TEST(EntropyLabelTest, ProbesRestoreTheLabelsOfARepairedSpine) {
+  const fuzz::RunRecord record = record_entropy_run(R"(
+    fabric = { hosts = 4, planes = 2, nics_per_leaf = 8 }
+    traffic = [{ pattern = "ring", size = "48MiB" }]
+    fault = [{ target = "spine", kind = "down", at = "50us", duration = "200us", silent = true }])");
+  // Bins have 10 us: compares the spine's load 100 us after the repair with that 1,500 us after it.
+  const std::vector<std::uint64_t> packet_counts = record.totals.faults.get_value(0).reuse_packets;
+  ASSERT_GE(packet_counts.size(), 160);
+  const auto count_packets = [&](std::ptrdiff_t first_bin) {
+    return std::reduce(packet_counts.begin() + first_bin, packet_counts.begin() + first_bin + 10);
+  };
+  EXPECT_GE(count_packets(10), count_packets(150) * 3 / 4);
+}
+
+// The senders are paced, and have only retransmissions left after the first round trip.
+TEST(EntropyLabelTest, IncastUsesEveryPlane) {
+  const fuzz::RunRecord record = record_entropy_run(R"(
+    fabric = { hosts = 128, trimming = false }
+    traffic = [{ pattern = "incast", size = "1MiB", senders = 512, receiver = 0 }])");
+  EXPECT_LE(find_last_completion(record), 5453us * 1.04);
 }
 
 TEST(EntropyLabelTest, ConnectionStateStaysBelow384Bytes) {
