@@ -8,6 +8,8 @@ namespace {
 // A peak forgets its excess over the samples within about this many of them.
 constexpr float kPeakDecay = 1.0F / 256;
 
+constexpr std::uint8_t kMaxQueryCount = 2;
+
 void update_peak(float& peak, float sample) {
   peak = std::max(sample, peak + kPeakDecay * (sample - peak));
 }
@@ -115,11 +117,16 @@ std::optional<LossDetector::Expiry> LossDetector::poll_expiry(const Profile& pro
   const Picoseconds reply_time =
       now +
       (profile.topology == nullptr ? get_overdue_age() : profile.round_trip + overdue_margin_);
-  const bool has_time_for_another =
-      stripe.query_count == 0 && reply_time + profile.round_trip <= deadline;
-  set_timer(stripe_id, has_time_for_another
-                           ? reply_time
-                           : std::max(deadline, stripe.query_count == 0 ? reply_time : now));
+  const bool is_first_query = stripe.query_count == 0;
+  Picoseconds due_time = is_first_query ? reply_time : std::min(reply_time, deadline);
+  if (profile.topology == nullptr &&
+      (!is_first_query || reply_time + profile.round_trip > deadline)) {
+    due_time = std::max(due_time, deadline);
+  }
+  set_timer(stripe_id, due_time);
+  if (stripe.query_count == kMaxQueryCount) {
+    return Expiry{stripe_id, Action::kReassess};
+  }
   ++stripe.query_count;
   return Expiry{stripe_id, Action::kQuery};
 }

@@ -39,7 +39,8 @@ struct alignas(64) SentStripe {
 // its siblings, which met the same queues, or from the bound on the queueing delay.
 class LossDetector {
  public:
-  enum class Action : std::uint8_t { kQuery, kDeclareLoss, kConfirmLoss };
+  // An overdue stripe is queried twice, and then reassessed once a round trip until its deadline.
+  enum class Action : std::uint8_t { kQuery, kReassess, kDeclareLoss, kConfirmLoss };
   struct Expiry {
     std::uint32_t stripe_id;
     Action action;
@@ -83,6 +84,10 @@ class LossDetector {
   std::optional<Expiry> poll_expiry(const Profile& profile, Picoseconds now);
   [[nodiscard]] Picoseconds get_next_deadline() const { return next_deadline_; }
   [[nodiscard]] Picoseconds get_loss_deadline(const Profile& profile) const;
+  // The age at which a packet is lost if a queue on its route is known to have overflowed.
+  [[nodiscard]] Picoseconds get_overflow_deadline(const Profile& profile) const {
+    return std::max(get_overdue_age(), profile.round_trip + profile.drain_time + overdue_margin_);
+  }
 
   void prefetch_state(PrefetchLevel level, std::uint32_t turn_count) const;
 

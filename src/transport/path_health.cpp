@@ -120,7 +120,7 @@ void PathHealth::handle_link_packet(NicContext& nic, const PacketHeader& header,
 
 void PathHealth::probe_peer_planes(NicContext& nic, PeerPaths& paths, Picoseconds now) {
   if (paths.next_probe_time <= now) {
-    paths.next_probe_time = now + nic.profile->probe_interval / 2;
+    paths.next_probe_time = now + nic.profile->plane_probe_interval;
     probe_planes(nic, paths.peer, paths.retired_planes, now);
   }
 }
@@ -128,6 +128,10 @@ void PathHealth::probe_peer_planes(NicContext& nic, PeerPaths& paths, Picosecond
 void PathHealth::handle_probe_reply(NicContext& nic, PeerPaths* paths, const PacketHeader& header,
                                     std::uint32_t plane, Picoseconds now) {
   const PlaneMask plane_bit = PlaneMask{1} << plane;
+  if (((retired_planes_ | (paths != nullptr ? paths->retired_planes : 0)) & plane_bit) != 0) {
+    restored_planes_ = plane_bit;
+    restoration_time_ = now;
+  }
   if ((retired_planes_ & plane_bit) != 0) {
     retired_planes_ &= ~plane_bit;
     loss_runs_.record_deliveries(plane_bit);
@@ -153,7 +157,7 @@ void PathHealth::run_timers(NicContext& nic, NicId sender, Picoseconds now) {
   next_timer_time_ = routes_.run_timers(nic, remote_peer_, now);
   if (retired_planes_ != 0) {
     if (next_plane_probe_time_ <= now) {
-      next_plane_probe_time_ = now + nic.profile->probe_interval / 2;
+      next_plane_probe_time_ = now + nic.profile->plane_probe_interval;
       // A peer on the same leaf would not show that the leaf's uplinks work.
       probe_planes(nic, remote_peer_ != nic.id ? remote_peer_ : recent_peer_, retired_planes_, now);
     }

@@ -105,6 +105,11 @@ class PathHealth {
     remote_peer_ = paths.leaf != nic.location.leaf ? paths.peer : remote_peer_;
   }
 
+  // The planes that a probe has restored since `time`; only the latest is known.
+  [[nodiscard]] PlaneMask get_planes_restored_since(Picoseconds time) const {
+    return time < restoration_time_ ? restored_planes_ : 0;
+  }
+
   // A packet was lost, and congestion does not explain it. With `needs_probe`, its route stays in
   // use unless it loses probes too.
   void record_loss(NicContext& nic, PeerPaths& paths, std::uint32_t plane, std::uint32_t label,
@@ -140,7 +145,8 @@ class PathHealth {
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(next_timer_time_, retired_planes_, loss_runs_, recent_peer_, remote_peer_, routes_,
-            last_loss_leaf_, next_plane_probe_time_, next_report_time_, arbiter_);
+            last_loss_leaf_, restored_planes_, restoration_time_, next_plane_probe_time_,
+            next_report_time_, arbiter_);
   }
 
  private:
@@ -154,6 +160,8 @@ class PathHealth {
   NicId remote_peer_;
   RouteTable routes_;
   std::uint32_t last_loss_leaf_ = kNoIndex;
+  PlaneMask restored_planes_ = 0;
+  Picoseconds restoration_time_{0};
   Picoseconds next_plane_probe_time_{0};
   Picoseconds next_report_time_{0};
   LinkArbiter arbiter_;

@@ -3,6 +3,22 @@
 #include <algorithm>
 
 namespace spray::transport {
+namespace {
+
+// A plane whose members mostly miss their stripe's ACK has a standing queue, so its `relative_rate`
+// of arrivals is its capacity. Marks and drops would take tens of round trips to find that, and
+// would then overshoot while the queue drains.
+float limit_to_capacity(float skip_share, float previous_skip_share, float relative_rate) {
+  constexpr float kOverloadFactor = 4.0F / 3;  // A smaller excess may be chance.
+  constexpr float kTargetLoad = 0.9F;
+  constexpr float kMinLoad = 0.7F;
+  if (1 - std::max(previous_skip_share, 0.0F) > kOverloadFactor * relative_rate) {
+    skip_share = std::max(skip_share, 1 - kTargetLoad * relative_rate);
+  }
+  return std::min(skip_share, 1 - kMinLoad * relative_rate);
+}
+
+}  // namespace
 
 void PlaneBalancer::update_skip_shares(const Profile& profile) {
   constexpr float kMarkGain = 0.05F;
@@ -13,9 +29,11 @@ void PlaneBalancer::update_skip_shares(const Profile& profile) {
   constexpr float kMaxSkipShare = 0.95F;
   std::uint32_t marked_count = 0;
   std::uint32_t dropped_count = 0;
+  int max_arrived_count = 0;
   for (std::uint32_t index = 0; index < profile.plane_count; ++index) {
     marked_count += marked_counts_[index];
     dropped_count += dropped_counts_[index];
+    max_arrived_count = std::max(max_arrived_count, packet_counts_[index] - dropped_counts_[index]);
   }
   throttled_planes_ = 0;
   for (std::uint32_t index = 0; index < profile.plane_count; ++index) {
@@ -36,9 +54,16 @@ void PlaneBalancer::update_skip_shares(const Profile& profile) {
     const float tolerance = mark_tolerance * (history != 0 ? 1 - std::max(share, 0.0F) : 1);
     share += kMarkGain * (compute_excess(marked_counts_[index], marked_count) - tolerance) +
              kDropGain * (1 - share) * compute_excess(dropped_counts_[index], dropped_count);
+    if (const int arrived_count = packet_counts_[index] - dropped_counts_[index];
+        2 * late_counts_[index] > arrived_count) {
+      share = limit_to_capacity(
+          share, static_cast<float>(skip_shares_[index]) / kShareScale,
+          static_cast<float>(arrived_count) / static_cast<float>(max_arrived_count));
+    }
     share = std::clamp(share, -kMargin, kMaxSkipShare);
     skip_shares_[index] = static_cast<std::int16_t>(share * kShareScale);
-    packet_counts_[index] = marked_counts_[index] = dropped_counts_[index] = 0;
+    packet_counts_[index] = marked_counts_[index] = dropped_counts_[index] = late_counts_[index] =
+        0;
     throttled_planes_ |= skip_shares_[index] > 0 ? PlaneMask{1} << index : 0;
   }
   packet_count_ = 0;

@@ -16,6 +16,7 @@ class PlaneBalancer {
     PlaneMask arrived;
     PlaneMask marked;  // Of `arrived`.
     PlaneMask dropped;
+    PlaneMask late = 0;  // Of `arrived`: after an earlier ACK of the stripe.
   };
 
   void record_report(const Profile& profile, Report report) {
@@ -23,6 +24,9 @@ class PlaneBalancer {
     increment_counts(marked_counts_, report.marked | report.dropped);
     if (report.dropped != 0) {
       increment_counts(dropped_counts_, report.dropped);
+    }
+    if (report.late != 0) {
+      increment_counts(late_counts_, report.late);
     }
     packet_count_ += count_bits(report.arrived | report.dropped);
     if (packet_count_ >= profile.balance_packet_count) {
@@ -58,9 +62,10 @@ class PlaneBalancer {
   std::uint32_t packet_count_ = 0;
   PlaneMask throttled_planes_ = 0;
   std::uint32_t phase_ = 0;
-  PlaneCounts packet_counts_{};  // These three are since the last update.
+  PlaneCounts packet_counts_{};  // These four are since the last update.
   PlaneCounts marked_counts_{};
   PlaneCounts dropped_counts_{};
+  PlaneCounts late_counts_{};
   // In 1/kShareScale. Below 0 a share is a margin against chance.
   std::array<std::int16_t, kMaxPlaneCount> skip_shares_{};
   // Bit n is set if the plane had a mark n updates ago.

@@ -102,6 +102,7 @@ Profile::Profile(const TransportConfig& transport_config, const HostNetwork& net
   max_window = 2 * bandwidth_delay_product;
 
   probe_interval = network.max_scheduling_delay;
+  plane_probe_interval = probe_interval / 2;
   recycles_labels = false;
 }
 
@@ -143,6 +144,7 @@ void Profile::derive_common_constants() {
                static_cast<float>(config.mtu + kHeaderSize);
 
   probe_interval = 4 * round_trip;
+  plane_probe_interval = round_trip;
   hold_down_time = 256 * round_trip;
   const std::uint32_t route_count = port_count * label_count;
   // The fewer routes there are, the more a wrong verdict on one of them costs.

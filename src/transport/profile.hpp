@@ -106,7 +106,8 @@ struct Profile {
 
   // Path health.
   Picoseconds probe_interval{};
-  Picoseconds hold_down_time{};  // Evidence of a fault counts for this long.
+  Picoseconds plane_probe_interval{};  // Shorter, since a retired plane costs more than a route.
+  Picoseconds hold_down_time{};        // Evidence of a fault counts for this long.
   Picoseconds lossy_route_hold_time{};
   std::uint32_t max_lossy_route_count = 0;
   std::uint32_t max_retired_route_count = 0;

@@ -119,6 +119,9 @@ class Sender {
 
   // sender_timers.cpp
   static void record_progress(const Profile& profile, SendConnection& connection, Picoseconds now);
+  [[nodiscard]] bool has_overflow_evidence(const SentStripe& stripe) const;
+  [[nodiscard]] bool is_lost_to_overflow(const Profile& profile, const SentStripe& stripe,
+                                         Picoseconds now) const;
   [[nodiscard]] bool is_repeat_worthwhile(const NicContext& nic, const PathHealth& health,
                                           const SentStripe& stripe, Picoseconds now) const;
   void send_query(NicContext& nic, const PathHealth& health, std::uint32_t stripe_id,

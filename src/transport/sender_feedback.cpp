@@ -251,7 +251,9 @@ void Sender::blame_paths(NicContext& nic, PathHealth& health, const SentStripe& 
   // Without trimming, a single packet has no sibling that could show a full queue.
   const bool needs_probe =
       !nic.profile->has_trimming && count_bits(stripe.planes) == 1 && congestion_.is_congested();
-  for (PlaneMask planes = get_member_planes(stripe.planes, members); planes != 0;
+  // A packet that was lost to an outage that has ended must not retire the plane again.
+  const PlaneMask restored_planes = health.get_planes_restored_since(stripe.send_time);
+  for (PlaneMask planes = get_member_planes(stripe.planes, members) & ~restored_planes; planes != 0;
        planes &= planes - 1) {
     health.record_loss(nic, connections_[stripe.connection_index].paths, find_lowest_bit(planes),
                        stripe.label, now, needs_probe);

@@ -95,20 +95,39 @@ void Sender::run_timers(NicContext& nic, PathHealth& health, Picoseconds now) {
     if (stripe.outstanding == 0) {
       release_if_resolved(expiry->stripe_id);
       repair_cumulative_sequence(index, now);
-    } else if (expiry->action == LossDetector::Action::kQuery) {
-      send_query(nic, health, expiry->stripe_id, now);
+    } else if (expiry->action == LossDetector::Action::kDeclareLoss ||
+               is_lost_to_overflow(*nic.profile, stripe, now)) {
+      declare_loss(nic, health, expiry->stripe_id, now);
+    } else {
+      if (expiry->action == LossDetector::Action::kQuery) {
+        send_query(nic, health, expiry->stripe_id, now);
+      }
       if (is_repeat_worthwhile(nic, health, stripe, now)) {
         label_balancer_.replace_labels(nic, expiry->stripe_id, stripe, stripe.outstanding);
         mark_lost(nic, expiry->stripe_id, stripe.outstanding, now);
       }
-    } else {
-      declare_loss(nic, health, expiry->stripe_id, now);
     }
     schedule_connection(index);
   }
   while (!silence_timers_.is_empty() && silence_timers_.get_top().key <= now) {
     probe_silent_peer(nic, silence_timers_.pop().index, now);
   }
+}
+
+bool Sender::has_overflow_evidence(const SentStripe& stripe) const {
+  return stripe.has_congestion ||
+         congestion_.has_overload_since(connections_[stripe.connection_index].window,
+                                        stripe.send_time);
+}
+
+// The loss deadline allows for three full queues. The one that overflowed drains in a third of
+// that, and its link would then idle. With trimming, the repeats of trimmed packets keep it busy.
+bool Sender::is_lost_to_overflow(const Profile& profile, const SentStripe& stripe,
+                                 Picoseconds now) const {
+  return !profile.has_trimming && stripe.query_count > 1 &&
+         now - stripe.send_time >= loss_detector_.get_overflow_deadline(profile) &&
+         connections_[stripe.connection_index].last_answer_time > stripe.send_time &&
+         has_overflow_evidence(stripe);
 }
 
 // Whether to repeat an overdue stripe before its loss is certain. At the end of a NIC's writes the
@@ -123,9 +142,7 @@ bool Sender::is_repeat_worthwhile(const NicContext& nic, const PathHealth& healt
     return false;
   }
   return now < fault_evidence_end_time_ || health.get_retired_route_count() != 0 ||
-
-         (stripe.query_count > 1 && !stripe.has_congestion &&
-          !congestion_.has_overload_since(connection.window, stripe.send_time));
+         (stripe.query_count > 1 && !has_overflow_evidence(stripe));
 }
 
 void Sender::send_query(NicContext& nic, const PathHealth& health, std::uint32_t stripe_id,
@@ -190,9 +207,7 @@ void Sender::declare_loss(NicContext& nic, PathHealth& health, std::uint32_t str
                                stripe.outstanding == make_member_mask(count_bits(stripe.planes));
   if (connection.last_answer_time <= stripe.send_time) {
     begin_silence(nic, index, now);
-  } else if (stripe.has_congestion ||
-             congestion_.has_overload_since(connection.window, stripe.send_time) ||
-             (is_whole_stripe && !profile.has_trimming)) {
+  } else if (has_overflow_evidence(stripe) || (is_whole_stripe && !profile.has_trimming)) {
     stripe.has_congestion = true;
     handle_congestion(
         nic, health, index,

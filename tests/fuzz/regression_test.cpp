@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "fuzz/record_checker.hpp"
+#include "fuzz/scenario_generator.hpp"
 #include "scenario/parser.hpp"
 
 // Minimized scenarios that once broke a promise, and that the first 1,000 seeds do not reach.
@@ -139,6 +140,11 @@ TEST(RegressionTest, WritesSucceedThroughUpTimeBelowDataRoundTrip) {
     ])"));
   EXPECT_EQ(verdict.violation, std::nullopt);
   EXPECT_EQ(verdict.coverage.error_count, 0);
+}
+
+// A 4-byte write is posted while 130 packets of its connection await retransmission.
+TEST(RegressionTest, ShortPostDoesNotStarveEarlierRetransmissions) {
+  EXPECT_EQ(check_scenario(generate_scenario(21008037)).violation, std::nullopt);
 }
 
 TEST(RegressionTest, ProbesDoNotFillDegradedLink) {

@@ -52,6 +52,24 @@ TEST(LoadSharingTest, SlowPortCostsOnlyItsOwnCapacity) {
             4 * kLineTime * 8 / 7.25 * 1.05);
 }
 
+TEST(LoadSharingTest, SlowLeafIsThrottledWithoutTrimming) {
+  const std::string_view text = R"(
+    fabric = { hosts = 8, planes = 4, trimming = false }
+    traffic = [{ pattern = "all-to-all", size = "4MB" }]
+    fault = [{ target = "leaf", kind = "degrade", rate = "25Gbps", silent = true }])";
+  EXPECT_LT(measure_repeat_share(text), 0.03);
+}
+
+// The first packets overflow the receiver's queues, which drain in 42 us; the loss deadline is 141
+// us.
+TEST(LoadSharingTest, IncastWithoutTrimmingDoesNotIdleUntilTheLossDeadline) {
+  const std::string_view text = R"(
+    fabric = { hosts = 8, link_rate = "50Gbps", port_buffer = "256KiB", trimming = false }
+    traffic = [{ pattern = "incast", size = "200kB", senders = 50 }])";
+  // 203 us of data.
+  EXPECT_LE(measure_completions(text, {}).second, 203us * 1.25);
+}
+
 // The surviving plane is the more congested one, but the failed leaf's NICs have no other.
 TEST(LoadSharingTest, PeerWithOnePlaneLeftIsNotThrottled) {
   const std::string_view text = R"(

@@ -87,6 +87,36 @@ TEST(PathHealthTest, RestoresASlowPlaneWhenItIsTheOnlyOneLeft) {
   EXPECT_EQ(network.get_statuses(kSender), std::vector(3, WriteStatus::kOk));
 }
 
+// Single packets are declared lost at the deadline, long after a probe has restored their plane.
+TEST(PathHealthTest, LossesOfAnEndedOutageRetireNothing) {
+  TestNetwork network;
+  network.set_filter([](TestPacket& packet) { return packet.member.plane != 3; });
+  for (std::uint64_t index = 0; index < 32; ++index) {
+    network.post_write(kSender, TestNetwork::make_request(kReceiver, index * 4096, 4096));
+  }
+  network.post_write(kSender, TestNetwork::make_request(kReceiver, kMebibyte, 3 * kMebibyte));
+  network.run_for(20us);
+  network.set_filter([](TestPacket&) { return true; });
+  network.post_write(kSender, TestNetwork::make_request(kReceiver, kMebibyte, 3 * kMebibyte));
+  ASSERT_TRUE(network.run_until_idle());
+
+  std::uint32_t plane_event_count = 0;
+  while (const auto event = network.get_endpoint(kSender).poll_path_event()) {
+    EXPECT_LT(event->time, network.get_profile().loss_deadline);
+    plane_event_count += event->scope == PathEvent::Scope::kNicLink ? 1 : 0;
+  }
+  EXPECT_EQ(plane_event_count, 2);
+}
+
+TEST(PathHealthTest, RepairedPlaneReturnsWithinTwoRoundTrips) {
+  const auto is_on_plane = [](const TestPacket& packet) { return packet.member.plane == 3; };
+  for (Picoseconds outage_duration = 50us; outage_duration <= 80us; outage_duration += 10us) {
+    TestNetwork network({}, 3);
+    count_path_packets(network, is_on_plane, true, outage_duration);
+    EXPECT_GT(count_path_packets(network, is_on_plane, false, 20us), 0);
+  }
+}
+
 TEST(LinkArbiterTest, NeedsTwoRoutesThatShareOnlyTheLink) {
   const TestNetwork network;
   LinkArbiter arbiter;

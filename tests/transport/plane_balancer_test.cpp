@@ -16,6 +16,16 @@ class PlaneBalancerTest : public testing::Test {
     }
   }
 
+  // Reports one round trip, in which kSlowPlane delivers a quarter as much as each other plane.
+  void report_quarter_rate(PlaneMask marked, PlaneMask late) {
+    for (std::uint32_t index = 0; index < profile_.balance_packet_count / 7; ++index) {
+      balancer_.record_report(profile_, {kAllPlanes & ~kSlowPlane, 0, 0});
+      if (index % 4 == 0) {
+        balancer_.record_report(profile_, {kSlowPlane, marked, 0, late});
+      }
+    }
+  }
+
   // Of the next 100 stripes, those that leave out one of `planes`.
   std::uint32_t count_skips(PlaneMask planes, PlaneMask usable_planes = kAllPlanes) {
     std::uint32_t skip_count = 0;
@@ -41,6 +51,17 @@ TEST_F(PlaneBalancerTest, ThrottlesOnlyTheCongestedPlaneAndNeverCompletely) {
   report_round_trips(100, kSlowPlane, 0);
   EXPECT_NEAR(count_skips(kSlowPlane), 95, 2);
   EXPECT_EQ(count_skips(kAllPlanes & ~kSlowPlane), 0);
+}
+
+TEST_F(PlaneBalancerTest, ThrottlesALatePlaneToItsArrivalRateWithoutOvershoot) {
+  report_quarter_rate(0, 0);
+  EXPECT_EQ(count_skips(kSlowPlane), 0);
+  report_quarter_rate(0, kSlowPlane);
+  EXPECT_NEAR(count_skips(kSlowPlane), 78, 3);
+  for (int index = 0; index < 20; ++index) {
+    report_quarter_rate(kSlowPlane, kSlowPlane);
+  }
+  EXPECT_LE(count_skips(kSlowPlane), 85);
 }
 
 TEST_F(PlaneBalancerTest, NeverSkipsTheLastPlane) {
