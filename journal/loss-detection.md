@@ -89,7 +89,9 @@ as long, and the queue grew to 84 us, which the last packets then paid: 1.63 of 
 raises the peak by 5% at most, which outruns its decay only if a whole plane is late: 1.32. Over random fabrics with a degraded link or switch
 the mean went from 1.087 to 1.083.
 
-A plane whose delay exceeds the loss deadline is still treated as dead: 1.25 of ideal with one of four planes 40 us late.
+A plane whose delay exceeds the loss deadline is still treated as dead: 1.25 of ideal with one of four planes 40 us late, and 2.0 with one of two.
+Using it was not built. It needs a deadline for each plane, a window that leaves its packets out, a longer sequence range, and a rule that leaves it before a write's end.
+Without that rule, a plane that is 80 us late each way would take a 500 us write to 1.32, against 1.35 with the plane dead.
 
 ## A repaired plane
 
@@ -135,3 +137,28 @@ each probe was not built: it doubles the control packets, and without trimming t
 placed; it had not ended in 5.7 s.
 
 Mistake: the grant first applied on host networks too, where a data probe after a pause delayed a 5 s timeout by over 100 ms.
+
+## Drops of an incast
+
+Without trimming, incasts of 200 to 400 us behind deep buffers took 1.2 to 1.4 of the ideal time. The first round trip's packets are dropped, no query goes to an overloaded
+receiver, and its queue is empty two drain times before the loss deadline. The figures are geometric means of the slowdown on random fabrics, three quarters of them with one fault.
+
+| A stripe is lost early, after a round trip and one drain time | 84 incasts | 318 runs of all patterns |
+| --- | ---: | ---: |
+| Never | 1.149 | 1.093 |
+| If the receiver is overloaded or a sibling met a full queue (chosen) | 1.097 | 1.079 |
+| ... or several members are missing | 1.101 | 1.080 |
+| Always | 1.102 | 1.081 |
+
+On 126 incasts, half a drain time gave 1.109, one 1.108, and one and a half 1.113. Declaring the loss at the first query gained 0.002, with a tenth more spurious repeats. With trimming the rule
+gained nothing (1.075 to 1.074), and is off. On 190 new incasts the final code, with the changes in [path-health.md](path-health.md), went from 1.165 to 1.131; its worst
+run, behind a leaf with 40 us of extra delay, went from 1.37 to 1.80.
+
+An overdue stripe used to have two queries and then its deadline. It is now reassessed once a round trip, since the overload report, or the end of the NIC's other traffic, may come later. Rings and permutations
+with a lossy link or switch went from 1.073 to 1.064.
+
+These gained too little to keep:
+
+- Early repeats for two or four deadlines without progress, in place of one: 1.095 either way.
+- Repeating on another plane than the one that lost the packet: 1.076 to 1.073 with a lossy link, but 1.095 to 1.097 on incasts, and nothing over all faults.
+- A sequence range of four deadlines with trimming too: no change.

@@ -41,3 +41,49 @@ and is held down too.
 - **Three consecutive losses mean a dead plane.** With two spines there is never a third, and with entropy labels
   and one of four spines dead they happen by chance: the worst 20 us window had 84% of the surviving capacity, and
   has 91% with a run of seven.
+
+## A slow plane
+
+A leaf at an eighth of its rate caused up to 9,800 retirements of healthy routes. Its members came late, three in a row retired the plane, a probe in the control class restored it, and the queue
+was filled again. The receiver's comparison of the planes moves by 0.025 a round trip on marks alone, and without trimming it sees no drops.
+Geometric means of the slowdown, with a NIC link, leaf or plane at 1/2 to 1/8 of its rate, on random 64-NIC fabrics:
+
+| Rule at the receiver | Runs | Before | After | Cost |
+| --- | ---: | ---: | ---: | --- |
+| A member that is missing at the ACK counts as dropped | 102 | 1.096 | 1.067 | Lossy, late and flapping planes: 1.077 to 1.087. A link at half its rate overshoots: 1.05 to 1.21 |
+| ... only in a plane with recent marks | 102 | 1.096 | 1.076 | The same overshoot |
+| A plane with an excess of marks is cut to its arrival rate | 192 | 1.100 | 1.078 | Short stripes load the planes unevenly: a healthy run went from 1.08 to 1.30 |
+| A plane with mostly late members is cut to its arrival rate (chosen) | 192 | 1.100 | 1.073 | Planes with extra delay: 1.185 to 1.188 |
+| ... only with an excess of marks too | 192 | 1.100 | 1.078 | |
+
+The last two rows include the next section's changes, which alone gave 1.111: the false retirements had been throttling the plane. Lateness does not count in an overload or among many
+paced senders; a 120-to-1 incast took 2.24 with it and 1.27 without. On 150 new runs, with degraded fabric links and spines too, the mean went from 1.069 to 1.056, and no run was over 4% slower.
+
+## Flapping planes
+
+Packets that an outage had lost were declared up to a deadline later, and retired the restored plane again. And a repair was noticed up to three round trips late. 81 runs with a flapping NIC link, leaf or plane:
+
+| Change | Slowdown |
+| --- | ---: |
+| None | 1.112 |
+| Packets that were sent before the restoration blame nothing | 1.108 |
+| A probe every half round trip, in place of two | 1.089 |
+| Both | 1.083 |
+| Both, with a probe every round trip and the rule for slow planes (chosen, for half the probes) | 1.088 |
+
+## The rules for fabrics without trimming
+
+Each was removed in turn, on 162 fabrics of the failover survey with source routes and two or four planes. Misses are those of P3, by summary.json.
+
+| Variant | Misses | Retirements a run | Worst ratio of the slowest write |
+| --- | ---: | ---: | ---: |
+| All rules | 21 | 127 | |
+| A wholly lost stripe is not congestion | 18 | 278 | 1.01 |
+| A sibling from a nearly full queue is not congestion | 21 | 253 | 1.07 |
+| A single lost packet retires its route without probes | 29 | 245 | 1.37 |
+| The full hold-down time | 27 | 127 | 1.07 |
+| Every loss beside queues needs probes | 17 | 97 | 1.09 |
+
+All stay. The first two halve the false retirements, and are the only drop signal of `nscc`. The last variant would keep a gray link in use on any loaded fabric.
+Never retiring the last usable plane removed one miss, and was not kept. Of 20 misses, 13 were on oversubscribed fabrics, and 6 were all-to-alls that lost a leaf. The guess that
+false retirements cause them was wrong: in four missed runs that were traced, one route in all was retired after 190 us.
