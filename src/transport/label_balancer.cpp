@@ -237,6 +237,8 @@ void LabelBalancer::replace_labels(NicContext& nic, std::uint32_t stripe_id,
             get_single_label(*nic.profile, stripe.connection_index, plane);
         label == single_label) {
       single_label = nic.draw_label();
+    } else if (table_index != kNoIndex && stripe.has_congestion) {
+      tables_[table_index].sets[plane].replace_label(nic, label);
     } else if (table_index != kNoIndex) {
       tables_[table_index].sets[plane].retire_label(nic, label);
     }

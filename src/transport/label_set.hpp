@@ -15,6 +15,8 @@ class LabelSet {
   void start_cycle(float elapsed_time);
 
   void record_delay(NicContext& nic, std::uint16_t label, float delay, bool is_trimmed);
+  // Returns whether `label` was in the set.
+  bool replace_label(NicContext& nic, std::uint16_t label);
   void replace_slowest_label(NicContext& nic);
 
   // Replaces `label`, which lost a packet, unless it is no longer in the set. It may hash to a dead
@@ -50,9 +52,6 @@ class LabelSet {
     std::uint16_t label;
     std::uint16_t probe_count;  // Saturates at 2.
   };
-
-  // Returns whether `label` was in the set.
-  bool replace_label(NicContext& nic, std::uint16_t label);
 
   FlatArray<Entry> entries_;
   FlatArray<RetiredLabel> retired_labels_;
