@@ -1,5 +1,7 @@
 #include "transport/label_balancer.hpp"
 
+#include <utility>
+
 #include "transport/congestion_feedback.hpp"
 
 namespace spray::transport {
@@ -103,6 +105,7 @@ void LabelBalancer::assign_labels(NicContext& nic, NicId peer, std::uint32_t str
     }
     if (now >= table.next_probe_time) {
       table.next_probe_time = now + profile.probe_interval;
+      table.recent_planes = std::exchange(table.sampled_planes, 0);
       for (std::uint32_t plane = 0; plane < profile.plane_count; ++plane) {
         table.sets[plane].probe_retired_labels(nic, peer, plane, now);
       }
@@ -119,7 +122,12 @@ PlaneMask LabelBalancer::take_idle_planes(NicContext& nic, std::uint32_t connect
   const Profile& profile = *nic.profile;
   const Connection& connection = connections_[connection_index];
   if (connection.table_index == kNoIndex || !connection.idles_planes ||
-      count_bits(peer_planes) == 1 || now - connection.last_send_time > profile.label_cycle_time) {
+      now - connection.last_send_time > profile.label_cycle_time) {
+    return 0;
+  }
+  // A dead plane has no samples, and must not be the reference for the others.
+  peer_planes &= tables_[connection.table_index].recent_planes;
+  if (count_bits(peer_planes) < 2) {
     return 0;
   }
   FlatArray<LabelSet>& sets = tables_[connection.table_index].sets;
@@ -151,7 +159,7 @@ PlaneMask LabelBalancer::take_idle_planes(NicContext& nic, std::uint32_t connect
   constexpr std::uint32_t kSlotsPerAttempt = 256;
   const bool tries_new_labels = remaining_time > convert_to_float(2 * profile.loss_deadline);
   PlaneMask idle_planes = 0;
-  visit_planes(ready_planes, [&](std::uint32_t plane) {
+  visit_planes(ready_planes & peer_planes, [&](std::uint32_t plane) {
     const float delay = sets[plane].get_mean_delay();
     const bool delays_completion = delay - compute_other_delay(delay) > remaining_time;
     const float idle_share =
@@ -192,7 +200,10 @@ void LabelBalancer::record_report(NicContext& nic, std::uint32_t stripe_id,
     } else if (label == single_label) {
       record_single_delay(nic, stripe.connection_index, plane, delay);
     } else if (table_index != kNoIndex) {
-      LabelSet& set = tables_[table_index].sets[plane];
+      Table& table = tables_[table_index];
+      table.sampled_planes |= PlaneMask{1} << plane;
+      table.recent_planes |= PlaneMask{1} << plane;
+      LabelSet& set = table.sets[plane];
       const float trim_delay = std::max(drain_time, set.get_mean_delay() + drain_time / 2);
       set.record_delay(nic, label, is_trimmed ? std::min(trim_delay, 3 * drain_time) : delay,
                        is_trimmed);

@@ -70,11 +70,15 @@ class LabelBalancer {
     FlatArray<LabelSet> sets;  // By plane.
     Picoseconds cycle_end_time{0};
     Picoseconds next_probe_time{0};
+    // Planes with a delay sample in this probe interval, and in this or the previous one.
+    PlaneMask sampled_planes = 0;
+    PlaneMask recent_planes = 0;
     std::uint32_t connection_index = kNoIndex;
 
     template <typename Archive>
     void visit_state(Archive& archive) {
-      archive(sets, cycle_end_time, next_probe_time, connection_index);
+      archive(sets, cycle_end_time, next_probe_time, sampled_planes, recent_planes,
+              connection_index);
     }
   };
 

@@ -95,6 +95,16 @@ TEST(EntropyLabelTest, IncastUsesEveryPlane) {
   EXPECT_LE(find_last_completion(record), 5453us * 1.04);
 }
 
+// The dead plane has no delay samples, and the live plane has a standing queue.
+TEST(EntropyLabelTest, LivePlaneDoesNotIdleForASilentlyDeadPlane) {
+  const fuzz::RunRecord record = record_entropy_run(R"(
+    fabric = { hosts = 8, planes = 2, nics_per_leaf = 8, port_buffer = "512KiB", trimming = false }
+    traffic = [{ pattern = "incast", size = "2MiB", senders = 8, receiver = 0 }]
+    fault = [{ target = "plane", kind = "down", silent = true }])");
+  // 1,363 us of data for one port.
+  EXPECT_LE(find_last_completion(record), 1363us * 1.03);
+}
+
 TEST(EntropyLabelTest, ConnectionStateStaysBelow384Bytes) {
   const fuzz::RunRecord record = record_entropy_run(R"(
     fabric = { hosts = 512, nics_per_host = 1 }
