@@ -90,8 +90,10 @@ raises the peak by 5% at most, which outruns its decay only if a whole plane is 
 the mean went from 1.087 to 1.083.
 
 A plane whose delay exceeds the loss deadline is still treated as dead: 1.25 of ideal with one of four planes 40 us late, and 2.0 with one of two.
-Using it was not built. It needs a deadline for each plane, a window that leaves its packets out, a longer sequence range, and a rule that leaves it before a write's end.
-Without that rule, a plane that is 80 us late each way would take a 500 us write to 1.32, against 1.35 with the plane dead.
+Using it well needs a deadline for each plane, a window that leaves its packets out, a longer sequence range, and a rule that leaves it before a write's end.
+Without that rule, a plane that is 80 us late each way would take a 500 us write to 1.32, against 1.35 with the plane dead. A short version restored the plane on a slow
+probe reply, and raised the deadline, if the window and the backlog promised a gain. Over 195 runs with a delay fault it took the mean from 1.132 to 1.128, and that of whole planes
+stayed at 1.31, so it was not kept.
 
 ## A repaired plane
 

@@ -85,5 +85,5 @@ Each was removed in turn, on 162 fabrics of the failover survey with source rout
 | Every loss beside queues needs probes | 17 | 97 | 1.09 |
 
 All stay. The first two halve the false retirements, and are the only drop signal of `nscc`. The last variant would keep a gray link in use on any loaded fabric.
-Never retiring the last usable plane removed one miss, and was not kept. Of 20 misses, 13 were on oversubscribed fabrics, and 6 were all-to-alls that lost a leaf. The guess that
-false retirements cause them was wrong: in four missed runs that were traced, one route in all was retired after 190 us.
+Never retiring the last usable plane removed one miss, and none of 7 on 128 new two-plane fabrics, and was not kept. Of 20 misses, 13 were on oversubscribed fabrics, and 6 were all-to-alls that lost a leaf. The guess that
+false retirements cause them was wrong: in three missed runs that were traced, one route in all was retired after 190 us.
