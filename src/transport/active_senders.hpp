@@ -4,44 +4,50 @@
 
 namespace spray::transport {
 
-// Divides a receiver's rate among its senders in proportion to their weights, so that backlogs that
-// start together finish together.
+// Divides a receiver's rate among its senders in proportion to their backlogs, the wire bytes that
+// it has yet to place, so that they finish together.
 class ActiveSenders {
  public:
   // What the receiver keeps for each connection.
   struct Entry {
-    CompactNumber weight;
+    CompactNumber backlog;
     bool is_active;
     bool is_recent;  // Added since the receiver last cleared this flag.
   };
 
   // Requires that `entry` is not active.
-  void add(Entry& entry, CompactNumber weight) {
-    entry = {.weight = weight, .is_active = true, .is_recent = true};
+  void add(Entry& entry, float backlog) {
+    entry = {.backlog = CompactNumber::encode(backlog), .is_active = true, .is_recent = true};
     ++count_;
-    weight_sum_ += weight.decode_integer();
+    backlog_sum_ += entry.backlog.decode_integer();
   }
 
   void remove(Entry& entry) {
     if (entry.is_active) {
       entry.is_active = false;
       --count_;
-      weight_sum_ -= entry.weight.decode_integer();
+      backlog_sum_ -= entry.backlog.decode_integer();
     }
   }
 
   [[nodiscard]] std::uint32_t get_count() const { return count_; }
 
-  // The receiver's rate over the fair share of `entry`.
-  [[nodiscard]] float compute_share_divisor(const Entry& entry) const {
+  // The receiver's rate over the fair share of a sender with `backlog`. `equal_size` bytes are
+  // spread over all backlogs, which evens out the shares near the end: a sender that is late
+  // because its own NIC is slow could not use a large one.
+  [[nodiscard]] float compute_share_divisor(float backlog, float equal_size) const {
     // Bounds the wait of a short write among long ones.
     constexpr float kMaxDivisorPerSender = 16;
-    return std::min(static_cast<float>(weight_sum_) / entry.weight.decode(),
-                    kMaxDivisorPerSender * static_cast<float>(count_));
+    // Bounds what `equal_size` takes from the longest backlogs.
+    constexpr float kMaxDelayFactor = 1.25F;
+    const auto sum = static_cast<float>(backlog_sum_);
+    const auto count = static_cast<float>(count_);
+    return std::min({(sum + equal_size) * count / (backlog * count + equal_size),
+                     kMaxDelayFactor * sum / backlog, kMaxDivisorPerSender * count});
   }
 
  private:
-  std::uint64_t weight_sum_ = 0;
+  std::uint64_t backlog_sum_ = 0;
   std::uint32_t count_ = 0;
 };
 

@@ -89,14 +89,18 @@ void AdaptiveWindow::handle_feedback(NicContext& nic, const CongestionFeedback& 
   }
   const float fair_size = compute_fair_size(profile, feedback);
   if (is_open) {
-    size_ = fair_size * std::min(feedback.posted_share / feedback.fair_share, 1.0F);
+    // A receiver with little backlog gives large shares, which a busy leaf could not carry.
+    size_ = profile.has_stale_feedback(feedback.sender_count)
+                ? fair_size
+                : fair_size * std::min(feedback.posted_share / feedback.fair_share, 1.0F);
     round_trip_ = feedback.base_round_trip + convert_to_float(profile.target_delay);
     last_send_time_ = now;
     fair_size_ = fair_size;
   }
   // The overload is foreseen, so the fair share is known to fill the link.
   if (!std::exchange(has_excess_share_, feedback.has_excess_share) && has_excess_share_) {
-    size_ = is_open ? fair_size : std::min(size_, fair_size);
+    size_ =
+        is_open ? fair_size : std::min(size_ * std::max(fair_size / fair_size_, 1.0F), fair_size);
     fair_size_ = fair_size;
     hold_end_time_ = std::max(hold_end_time_, now);
   }

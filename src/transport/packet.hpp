@@ -41,8 +41,7 @@ struct HeaderFlags {
   static constexpr std::uint8_t kGenerationMask = 0x0f;
   static constexpr std::uint8_t kHasImmediate = 0x10;      // Data.
   static constexpr std::uint8_t kTrimmedAtLastHop = 0x20;  // ACK.
-  static constexpr std::uint8_t kHasNewBytes = 0x40;    // ACK: an arrived member was no duplicate.
-  static constexpr std::uint8_t kHasLaterWrite = 0x80;  // Data: another write is queued behind.
+  static constexpr std::uint8_t kHasNewBytes = 0x40;  // ACK: an arrived member was no duplicate.
   // Probe reply: `incarnation` and `sequence` are the receiver's, as in an ACK.
   static constexpr std::uint8_t kHasCumulativeSequence = 0x80;
 };
@@ -70,8 +69,8 @@ struct DataFields {
 
   std::uint64_t remote_offset;  // Of the write's first byte, in the region of `key`.
   std::uint64_t write_size : 48;
-  std::uint64_t weight_bits : 16;  // Of a CompactNumber: SendConnection::weight.
-  std::uint32_t packet_index;      // Of member 0, in the write.
+  std::uint64_t later_size_bits : 16;  // Of a CompactNumber, as in QueryFields.
+  std::uint32_t packet_index;          // Of member 0, in the write.
   MemoryKey key;
   std::uint32_t immediate;
   std::uint16_t unacknowledged_count;  // `sequence` minus the sender's cumulative sequence.
@@ -103,7 +102,7 @@ struct QueryFields {
   std::uint16_t unacknowledged_count;
   std::uint16_t stripe_id;
   std::uint32_t member_count;
-  CompactNumber weight;
+  CompactNumber later_size;  // Wire bytes of the writes behind that one; 1 if there is none.
 };
 
 struct ProbeFields {
@@ -173,6 +172,10 @@ inline std::uint32_t get_payload_size(const PacketHeader& header, std::uint32_t 
   }
   return static_cast<std::uint32_t>(std::min<std::uint64_t>(
       mtu, header.data.write_size - get_write_offset(header, member_index, mtu)));
+}
+
+inline float compute_mean_wire_size(std::uint64_t write_size, std::uint32_t packet_count) {
+  return static_cast<float>(write_size) / static_cast<float>(packet_count) + kHeaderSize;
 }
 
 // A stripe to send. The payload of member m starts at `source_address` + m * mtu.

@@ -140,6 +140,7 @@ void Profile::derive_common_constants() {
   overload_hold_time = round_trip + convert_to_duration(4 * report_packet_count / packet_rate);
   slot_time = packet_time;
 
+  equal_share_size = 4 * max_window * static_cast<float>(config.mtu);
   max_weight = std::clamp(128 * bandwidth_delay_product, 1.0F, 0x1p24F) *
                static_cast<float>(config.mtu + kHeaderSize);
 

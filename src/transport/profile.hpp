@@ -99,7 +99,8 @@ struct Profile {
   Picoseconds uplink_target_delay{};  // Queueing delay when all NICs of a leaf share its uplinks.
   std::uint32_t max_fresh_connection_count = 0;
   std::uint32_t balance_packet_count = 0;  // Reported between two comparisons of the planes.
-  float max_weight = 0;  // Backlog, in bytes, beyond which a connection's share is constant.
+  float equal_share_size = 0;  // The last bytes at a receiver, which its senders share equally.
+  float max_weight = 0;        // Backlog, in bytes, beyond which a connection's share is constant.
 
   // A connection uses each of its entropy labels about once in this time.
   Picoseconds label_cycle_time{};

@@ -52,8 +52,11 @@ void Receiver::handle_query(NicContext& nic, const PathHealth& health, const Pac
                             Member member, Picoseconds now) {
   const QueryFields& query = header.query;
   std::uint32_t slot_hint = kNoIndex;
-  const Connection* connection = open_connection(nic, header, query.unacknowledged_count,
-                                                 query.end_sequence, query.weight, now, slot_hint);
+  const Connection* connection =
+      open_connection(nic, header, query.unacknowledged_count,
+                      {query.end_sequence,
+                       static_cast<float>(nic.profile->config.mtu + kHeaderSize), query.later_size},
+                      now, slot_hint);
   if (connection == nullptr) {
     ++nic.counters.rejected_packets;
     return;
@@ -87,8 +90,8 @@ void Receiver::send_expired_acks(NicContext& nic, const PathHealth& health, Pico
 
 Receiver::Connection* Receiver::open_connection(NicContext& nic, const PacketHeader& header,
                                                 std::uint32_t unacknowledged_count,
-                                                std::uint32_t end_sequence, CompactNumber weight,
-                                                Picoseconds now, std::uint32_t& slot_hint) {
+                                                const Backlog& backlog, Picoseconds now,
+                                                std::uint32_t& slot_hint) {
   if (now >= next_expiry_time_) [[unlikely]] {
     expire_senders(*nic.profile, now);
   }
@@ -117,12 +120,21 @@ Receiver::Connection* Receiver::open_connection(NicContext& nic, const PacketHea
     tracker_.insert_prefix(connection->placed, acknowledged_sequence);
     deliver_writes(nic, header.source, *connection);
   }
+  // A sender of many short writes must count between them too.
+  const std::uint32_t end_sequence = backlog.end_sequence + (backlog.later_size.bits != 0 ? 1 : 0);
   if (compute_distance(connection->end_sequence, end_sequence) > 0) {
     connection->end_sequence = end_sequence;
   }
   senders_.remove(connection->sender);
   if (connection->has_incomplete_write()) {
-    senders_.add(connection->sender, weight);
+    const std::int32_t missing_count = std::max(
+        compute_distance(connection->placed.cumulative + connection->placed.count_later_members(),
+                         backlog.end_sequence),
+        1);
+    senders_.add(connection->sender,
+                 std::min(static_cast<float>(missing_count) * backlog.packet_size +
+                              backlog.later_size.decode(),
+                          nic.profile->max_weight));
   }
   return connection;
 }
@@ -134,13 +146,12 @@ PendingAck* Receiver::open_ack(NicContext& nic, const PathHealth& health,
   }
   const DataFields& data = header.data;
   std::uint32_t slot_hint = kNoIndex;
-  // A sender of many short writes must count between them too.
-  const std::uint32_t end_sequence = header.sequence - data.packet_index +
-                                     nic.profile->count_packets(data.write_size) +
-                                     ((header.flags & HeaderFlags::kHasLaterWrite) != 0 ? 1 : 0);
+  const std::uint32_t packet_count = nic.profile->count_packets(data.write_size);
+  const Backlog backlog = {header.sequence - data.packet_index + packet_count,
+                           compute_mean_wire_size(data.write_size, packet_count),
+                           {static_cast<std::uint16_t>(data.later_size_bits)}};
   const Connection* connection =
-      open_connection(nic, header, data.unacknowledged_count, end_sequence,
-                      {static_cast<std::uint16_t>(data.weight_bits)}, now, slot_hint);
+      open_connection(nic, header, data.unacknowledged_count, backlog, now, slot_hint);
   if (connection == nullptr) {
     return nullptr;
   }
@@ -236,6 +247,20 @@ void Receiver::expire_senders(const Profile& profile, Picoseconds now) {
   }
 }
 
+// Takes `arrived_count` packets off the backlog, and returns the connection's share divisor.
+float Receiver::update_share(const Profile& profile, Connection& connection,
+                             std::uint32_t arrived_count) {
+  const float backlog = connection.sender.backlog.decode();
+  const float arrived_size =
+      std::min(static_cast<float>(arrived_count * (profile.config.mtu + kHeaderSize)), backlog);
+  senders_.remove(connection.sender);
+  if (connection.has_incomplete_write()) {
+    senders_.add(connection.sender, backlog - arrived_size);
+  }
+  // The other senders are, on average, halfway to their next stripe.
+  return senders_.compute_share_divisor(backlog - arrived_size / 2, profile.equal_share_size);
+}
+
 void Receiver::record_congestion(const Profile& profile, std::uint32_t packet_count,
                                  std::uint32_t trimmed_count, std::uint32_t marked_count) {
   const float gain = profile.report_gain;
@@ -258,10 +283,7 @@ void Receiver::send_ack(NicContext& nic, const PathHealth& health, const Pending
   if (connection.incarnation != ack.incarnation) {
     return;
   }
-  const float share_divisor = senders_.compute_share_divisor(connection.sender);
-  if (!connection.has_incomplete_write()) {
-    senders_.remove(connection.sender);
-  }
+  const float share_divisor = update_share(*nic.profile, connection, count_bits(ack.arrived));
   Picoseconds hold_time = now - ack.open_time;
   if (ack.arrived != 0) {
     hold_time -= ack.compute_mean_arrival_offset(*nic.profile);

@@ -90,6 +90,13 @@ class Receiver {
     }
   };
 
+  // What a data packet or a query says about its connection's writes.
+  struct Backlog {
+    std::uint32_t end_sequence;  // Of its own write.
+    float packet_size;           // The mean of that write, on the wire.
+    CompactNumber later_size;
+  };
+
   // A completion that waits for the packets before `end_sequence`.
   struct Delivery {
     std::uint64_t size;
@@ -100,8 +107,8 @@ class Receiver {
 
   // Returns null for a packet of an earlier incarnation or beyond the sequence range.
   Connection* open_connection(NicContext& nic, const PacketHeader& header,
-                              std::uint32_t unacknowledged_count, std::uint32_t end_sequence,
-                              CompactNumber weight, Picoseconds now, std::uint32_t& slot_hint);
+                              std::uint32_t unacknowledged_count, const Backlog& backlog,
+                              Picoseconds now, std::uint32_t& slot_hint);
   [[nodiscard]] const Region* find_region(MemoryKey key) {
     return (recent_region_.has_value() && recent_key_ == key) || load_region(key) ? &*recent_region_
                                                                                   : nullptr;
@@ -121,6 +128,7 @@ class Receiver {
            profile.bandwidth_delay_product;
   }
   void expire_senders(const Profile& profile, Picoseconds now);
+  float update_share(const Profile& profile, Connection& connection, std::uint32_t arrived_count);
   void adapt_ack_delay(const Profile& profile, bool is_split);
   void record_congestion(const Profile& profile, std::uint32_t packet_count,
                          std::uint32_t trimmed_count, std::uint32_t marked_count);

@@ -20,7 +20,7 @@ struct alignas(64) SendConnection {
   Picoseconds last_progress_time{0};
   std::uint32_t first_repair = kNoIndex;  // Stripes with lost members.
   std::uint32_t last_repair = kNoIndex;
-  // The backlog at the latest post. The connection's shares of both NICs are proportional to it, so
+  // The backlog at the latest post. The connection's share of the NIC is proportional to it, so
   // that writes posted together finish together and every receiver's load is even.
   CompactNumber weight{};
   std::uint16_t in_flight_count = 0;
@@ -31,6 +31,18 @@ struct alignas(64) SendConnection {
   bool is_silent : 1 = false;  // The peer has stopped answering: only probes are sent.
   bool has_silence_timer : 1 = false;
   std::uint8_t fast_probe_count = 0;  // Probes that may still be sent without backoff.
+
+  // Wire bytes of the writes that were posted after `write`.
+  [[nodiscard]] CompactNumber estimate_later_size(const QueuedWrite& write) const {
+    if (write.next == kNoIndex) {
+      return {};
+    }
+    const auto sent_count =
+        static_cast<float>(compute_distance(write.get_end_sequence(), writes.get_next_sequence()));
+    return CompactNumber::encode(
+        std::max(backlog + sent_count * compute_mean_wire_size(write.size, write.packet_count),
+                 float{kHeaderSize}));
+  }
 
   // Returns true if `slot_count` more packet slots finish a turn of `turn_size`: one slot of each
   // plane that reaches the peer. Counting whole turns keeps the order of the peers, and the Latin

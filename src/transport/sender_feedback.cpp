@@ -205,8 +205,11 @@ void Sender::handle_congestion(NicContext& nic, const PathHealth& health,
   feedback.peer_count = count_sending_connections();
   // A receiver with more backlog than its senders is overrun, above all when their other
   // connections finish. If its reports are stale, trimming costs less than following them.
+  const bool has_finished_peers =
+      kExcessShareMultiple * static_cast<float>(weight_sum_) <= posted_weight_sum_;
+  const float max_multiple = has_finished_peers ? kExcessShareMultiple : 2;
   feedback.has_excess_share =
-      weight >= kExcessShareMultiple * feedback.fair_share * static_cast<float>(weight_sum_) &&
+      weight >= max_multiple * feedback.fair_share * static_cast<float>(weight_sum_) &&
       connection.writes.has_unsent_packets() &&
       !(profile.has_trimming && profile.has_stale_feedback(feedback.sender_count));
   if (feedback.has_excess_share) {

@@ -184,7 +184,7 @@ void Sender::send_query(NicContext& nic, const PathHealth& health, std::uint32_t
       .unacknowledged_count = static_cast<std::uint16_t>(std::max(unacknowledged_count, 0)),
       .stripe_id = static_cast<std::uint16_t>(stripe_id),
       .member_count = count_bits(stripe.planes),
-      .weight = connection.weight};
+      .later_size = connection.estimate_later_size(writes_[stripe.write_index])};
 }
 
 void Sender::declare_loss(NicContext& nic, PathHealth& health, std::uint32_t stripe_id,

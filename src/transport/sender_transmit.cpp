@@ -6,9 +6,8 @@ namespace {
 // The weight of `connection` in packets, if all its writes have `write_size` bytes.
 float compute_packet_weight(const Profile& profile, const SendConnection& connection,
                             std::uint64_t write_size) {
-  const auto packet_count = static_cast<float>(profile.count_packets(write_size));
-  return connection.weight.decode() * packet_count /
-         (static_cast<float>(write_size) + packet_count * kHeaderSize);
+  return connection.weight.decode() /
+         compute_mean_wire_size(write_size, profile.count_packets(write_size));
 }
 
 // Virtual time between two turns of a connection.
@@ -391,13 +390,12 @@ void Sender::emit_stripe(NicContext& nic, const SentStripe& sent, Stripe& stripe
                    .label = sent.label,
                    .kind = PacketKind::kData,
                    .flags = static_cast<std::uint8_t>(
-                       generation | (write.has_immediate ? HeaderFlags::kHasImmediate : 0U) |
-                       (write.next != kNoIndex ? HeaderFlags::kHasLaterWrite : 0U)),
+                       generation | (write.has_immediate ? HeaderFlags::kHasImmediate : 0U)),
                    .incarnation = connection.incarnation,
                    .sequence = sent.sequence,
                    .data = {.remote_offset = write.remote_offset,
                             .write_size = write.size & DataFields::kWriteSizeMask,
-                            .weight_bits = connection.weight.bits,
+                            .later_size_bits = connection.estimate_later_size(write).bits,
                             .packet_index = packet_index,
                             .key = write.key,
                             .immediate = write.immediate,

@@ -11,6 +11,11 @@ struct SequenceSet {
   std::uint32_t bitmap_index = kNoIndex;  // The borrowed bitmap, if any.
   // Bit i stands for `cumulative` + i. With a borrowed bitmap: the number of bits set in that.
   std::uint64_t bits = 0;
+
+  // Those beyond `cumulative`.
+  [[nodiscard]] std::uint32_t count_later_members() const {
+    return static_cast<std::uint32_t>(bitmap_index == kNoIndex ? std::popcount(bits) : bits);
+  }
 };
 
 // Operates on a NIC's SequenceSets. A set borrows a bitmap of the whole sequence range only while

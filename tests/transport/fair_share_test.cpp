@@ -18,6 +18,19 @@ TEST(CompactNumberTest, RoundsDownByLessThanAThousandth) {
   EXPECT_EQ(CompactNumber::encode(1e30F).decode(), 0x1p63F);
 }
 
+TEST(ActiveSendersTest, SharesFollowTheBacklogsWithinBounds) {
+  ActiveSenders senders;
+  std::array<ActiveSenders::Entry, 2> entries{};
+  senders.add(entries[0], 100);
+  senders.add(entries[1], 900);
+  EXPECT_FLOAT_EQ(senders.compute_share_divisor(100, 0), 10);
+  EXPECT_FLOAT_EQ(senders.compute_share_divisor(1, 0), 32);
+  EXPECT_NEAR(senders.compute_share_divisor(100, 1e6), 2, 0.01);
+  EXPECT_FLOAT_EQ(senders.compute_share_divisor(900, 1e6), 1.25F * 10 / 9);
+  senders.remove(entries[1]);
+  EXPECT_FLOAT_EQ(senders.compute_share_divisor(100, 0), 1);
+}
+
 // Records the share divisors that kSender is told.
 class FairShareTest : public testing::Test {
  protected:
@@ -47,17 +60,12 @@ class FairShareTest : public testing::Test {
   NicId disconnected_nic_ = kNoIndex;
 };
 
-TEST_F(FairShareTest, ShareIsProportionalToTheBacklog) {
+TEST_F(FairShareTest, ShorterBacklogGetsTheSmallerShare) {
   post_write(kSender, kMebibyte);
   post_write(kOtherSender, 3 * kMebibyte);
-  EXPECT_EQ(collect_divisors(100us).at(8), 4);
-}
-
-TEST_F(FairShareTest, ShortWriteGetsASixteenthOfTheEqualShare) {
-  post_write(kOtherSender, 4 * kMebibyte);
-  collect_divisors(10us);
-  post_write(kSender, 1);
-  EXPECT_EQ(collect_divisors(100us).at(0), 32);
+  const float divisor = collect_divisors(100us).at(1);
+  EXPECT_GT(divisor, 2.2);
+  EXPECT_LT(divisor, 4);
 }
 
 TEST_F(FairShareTest, SenderCountsBetweenItsWrites) {
@@ -65,7 +73,7 @@ TEST_F(FairShareTest, SenderCountsBetweenItsWrites) {
   for (std::uint64_t offset = 0; offset < kMebibyte; offset += 4096) {
     post_write(kOtherSender, 4096, offset);
   }
-  EXPECT_EQ(collect_divisors(100us).at(8), 2);
+  EXPECT_NEAR(collect_divisors(100us).at(1), 2, 0.1);
 }
 
 TEST_F(FairShareTest, DeadSenderLosesItsShare) {
@@ -73,9 +81,9 @@ TEST_F(FairShareTest, DeadSenderLosesItsShare) {
   collect_divisors(10us);
   disconnect_nic(kOtherSender);
   post_write(kSender, kMebibyte);
-  EXPECT_EQ(collect_divisors(11ms).at(8), 5);
+  EXPECT_GT(collect_divisors(11ms).at(1), 2);
   post_write(kSender, kMebibyte);
-  EXPECT_EQ(collect_divisors(100us).at(8), 1);
+  EXPECT_NEAR(collect_divisors(100us).at(1), 1, 0.1);
 }
 
 }  // namespace
