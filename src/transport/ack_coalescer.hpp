@@ -16,8 +16,8 @@ struct alignas(64) PendingAck {
   std::uint16_t stripe_id;
   std::uint16_t label;
   Picoseconds open_time;
-  // Of `arrived`, from `open_time`: ArrivalOffsets with Profile::balances_labels, otherwise their
-  // sum in picoseconds.
+  // Of `arrived`, from `open_time`: ArrivalOffsets with Profile::reports_arrival_offsets, otherwise
+  // their sum in picoseconds.
   std::uint64_t arrival_offsets;
   std::uint64_t address;  // Of member 0's payload, unless `plain_members` is empty.
   PlaneMask stripe_planes;
@@ -35,7 +35,7 @@ struct alignas(64) PendingAck {
   // At most one call for each `member_index`.
   void add_arrival_offset(const Profile& profile, std::uint32_t member_index, Picoseconds now) {
     auto offset = static_cast<std::uint64_t>((now - open_time).count());
-    if (profile.balances_labels) [[unlikely]] {
+    if (profile.reports_arrival_offsets) [[unlikely]] {
       offset = std::min<std::uint64_t>(offset >> profile.arrival_offset_shift, 0xff)
                << (8 * member_index);
     }
@@ -45,7 +45,7 @@ struct alignas(64) PendingAck {
   // Requires `arrived` != 0.
   [[nodiscard]] Picoseconds compute_mean_arrival_offset(const Profile& profile) const {
     const std::uint64_t sum =
-        profile.balances_labels
+        profile.reports_arrival_offsets
             ? std::uint64_t{sum_offsets(std::bit_cast<ArrivalOffsets>(arrival_offsets))}
                   << profile.arrival_offset_shift
             : arrival_offsets;

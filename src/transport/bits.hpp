@@ -43,6 +43,16 @@ constexpr PlaneMask get_member_planes(PlaneMask stripe_planes, std::uint32_t mem
   return planes;
 }
 
+// Calls `visit(member_index, plane)` for each of `members`.
+template <typename Visitor>
+void visit_members(PlaneMask stripe_planes, MemberMask members, Visitor visit) {
+  for (std::uint32_t index = 0; stripe_planes != 0; stripe_planes &= stripe_planes - 1, ++index) {
+    if ((members >> index & 1) != 0) {
+      visit(index, find_lowest_bit(stripe_planes));
+    }
+  }
+}
+
 constexpr std::uint32_t sum_offsets(const ArrivalOffsets& offsets) {
   return std::accumulate(offsets.begin(), offsets.end(), 0U);
 }

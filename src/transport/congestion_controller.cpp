@@ -53,7 +53,7 @@ void CongestionController::handle_feedback(NicContext& nic, WindowHandle& window
                1.0F) *
       (mark_sample - mark_share_);
   if (profile.paces_uplinks && !feedback.is_same_leaf) {
-    uplink_pacer_.handle_feedback(profile, feedback);
+    uplink_pacer_.handle_feedback(profile, feedback, now);
   }
   if (window.index == kNoIndex && AdaptiveWindow::is_binding(profile, feedback)) {
     window = append_window(adaptive_windows_, AdaptiveWindow(profile));

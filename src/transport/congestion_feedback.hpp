@@ -49,6 +49,8 @@ struct CongestionFeedback {
   // The receiver's report; `sender_count` is 0 if there is none.
   std::uint32_t sender_count = 0;
   float fair_share = 1;  // Of its rate.
+  // For the uplink pacer: `fair_share` if it is fresh and all senders have the same, else 1.
+  float equal_share = 1;
   float trim_share = 0;
   float mark_share = 0;
 

@@ -7,16 +7,6 @@
 namespace spray::transport {
 namespace {
 
-// Calls `visit(member_index, plane)` for each of `members`.
-template <typename Visitor>
-void visit_members(PlaneMask stripe_planes, MemberMask members, Visitor visit) {
-  for (std::uint32_t index = 0; stripe_planes != 0; stripe_planes &= stripe_planes - 1, ++index) {
-    if ((members >> index & 1) != 0) {
-      visit(index, find_lowest_bit(stripe_planes));
-    }
-  }
-}
-
 // A plane keeps some packets, which measure its delay.
 constexpr float kMaxIdleShare = 0.95F;
 

@@ -42,6 +42,7 @@ struct HeaderFlags {
   static constexpr std::uint8_t kHasImmediate = 0x10;      // Data.
   static constexpr std::uint8_t kTrimmedAtLastHop = 0x20;  // ACK.
   static constexpr std::uint8_t kHasNewBytes = 0x40;  // ACK: an arrived member was no duplicate.
+  static constexpr std::uint8_t kHasCompactOffsets = 0x80;  // ACK: see compact_offsets.hpp.
   // Probe reply: `incarnation` and `sequence` are the receiver's, as in an ACK.
   static constexpr std::uint8_t kHasCumulativeSequence = 0x80;
 };

@@ -90,8 +90,9 @@ Route PathSelector::select_source_route(NicContext& nic, const PathHealth& healt
       std::max<std::size_t>(health.get_retired_route_count(), 1) * kRoutesPerIdleSlot <=
       std::size_t{count_bits(nic.location.plane_mask)} * profile.label_count;
   if (retired_planes != ready_planes) {
-    return {ready_planes & ~retired_planes, scheduled_spine,
-            is_loss_small || request.is_congested ? retired_planes : 0};
+    const PlaneMask idle_planes = is_loss_small || request.is_congested ? retired_planes : 0;
+    return {ready_planes & ~retired_planes, scheduled_spine, idle_planes,
+            profile.paces_uplinks ? retired_planes ^ idle_planes : 0};
   }
   // Random draws first, since a linear search would overload the spine after a retired one.
   constexpr std::uint32_t kDrawCount = 4;

@@ -22,8 +22,7 @@ float limit_to_capacity(float skip_share, float previous_skip_share, float relat
 
 void PlaneBalancer::update_skip_shares(const Profile& profile) {
   constexpr float kMarkGain = 0.05F;
-  // Behind an oversubscribed leaf the other ports can take over what a plane gives up.
-  const float mark_tolerance = profile.paces_uplinks ? 0.2F : 0.5F;
+  constexpr float kMarkTolerance = 0.5F;
   constexpr float kDropGain = 0.5F;
   constexpr float kMargin = 0.05F;
   constexpr float kMaxSkipShare = 0.95F;
@@ -51,7 +50,7 @@ void PlaneBalancer::update_skip_shares(const Profile& profile) {
     // are tolerated. A plane that has had none for some time returns at the full speed.
     std::uint8_t& history = mark_histories_[index];
     history = static_cast<std::uint8_t>(history << 1 | (marked_counts_[index] != 0 ? 1 : 0));
-    const float tolerance = mark_tolerance * (history != 0 ? 1 - std::max(share, 0.0F) : 1);
+    const float tolerance = kMarkTolerance * (history != 0 ? 1 - std::max(share, 0.0F) : 1);
     share += kMarkGain * (compute_excess(marked_counts_[index], marked_count) - tolerance) +
              kDropGain * (1 - share) * compute_excess(dropped_counts_[index], dropped_count);
     if (const int arrived_count = packet_counts_[index] - dropped_counts_[index];

@@ -66,12 +66,16 @@ Profile::Profile(const TransportConfig& transport_config, const Topology& fabric
       config.congestion_control == CongestionControl::kAdaptive) {
     slot_time = packet_time * fabric.nics_per_leaf / fabric.spine_count;
     paces_uplinks = true;
+    balances_uplinks = retires_planes;
     // Hashed labels load the links unevenly, and need longer queues to keep all of them busy.
-    uplink_target_delay = drain_time * (is_source_routed ? 7 : 14) / 16;
-    // A few packets queue even below full load, so a tiny buffer is regulated by its losses.
-    uplink_target_delay = std::max(uplink_target_delay, 8 * packet_time);
+    uplink_unloaded_delay = is_source_routed ? packet_time * 5 / 2 : packet_time * 10;
+    // A queue that is long against the round trip only adds jitter. A tiny buffer is regulated by
+    // its losses.
+    uplink_target_delay = std::max({std::min(drain_time * 7 / 16, round_trip * 9 / 20),
+                                    5 * packet_time, uplink_unloaded_delay});
     min_share_multiple *= divide(packet_time, slot_time);
   }
+  reports_arrival_offsets = balances_labels || balances_uplinks;
   // With fewer labels a link's initial load is too uneven, and with more the feedback is too old.
   label_cycle_time = std::max(64 * slot_time, round_trip / 2);
 }

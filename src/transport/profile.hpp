@@ -68,6 +68,8 @@ struct Profile {
   bool balances_labels = false;  // Each member of a data stripe has its own entropy label.
   bool balances_planes = false;
   bool paces_uplinks = false;  // The leaves are oversubscribed.
+  bool balances_uplinks = false;
+  bool reports_arrival_offsets = false;  // For either `balances_labels` or `balances_uplinks`.
 
   Picoseconds packet_time{};       // Serialization of a full data packet.
   Picoseconds header_time{};       // Serialization of a control packet.
@@ -96,7 +98,8 @@ struct Profile {
   float report_gain = 0;         // Weight of one packet in the receiver's moving averages.
   Picoseconds overload_hold_time{};  // The receiver's averages forget an overload within this time.
   Picoseconds slot_time{};  // In which a leaf's uplinks carry one packet of each of its ports.
-  Picoseconds uplink_target_delay{};  // Queueing delay when all NICs of a leaf share its uplinks.
+  Picoseconds uplink_target_delay{};    // Queueing delay when all NICs of a leaf share its uplinks.
+  Picoseconds uplink_unloaded_delay{};  // Queueing delay that a path has even below full load.
   std::uint32_t max_fresh_connection_count = 0;
   std::uint32_t balance_packet_count = 0;  // Reported between two comparisons of the planes.
   float equal_share_size = 0;  // The last bytes at a receiver, which its senders share equally.

@@ -35,7 +35,7 @@ std::uint32_t Sender::post_write(NicContext& nic, const WriteRequest& request, P
     connection.last_progress_time = now;
   }
   const std::uint32_t packet_count = profile.count_packets(request.size);
-  add_backlog(profile, connection, request.size + std::uint64_t{packet_count} * kHeaderSize);
+  add_backlog(nic, connection, request.size + std::uint64_t{packet_count} * kHeaderSize);
   posted_writes_.push_back({.peer_offset = request.destination - nic.id,
                             .write_index = connection.writes.push(writes_, request, packet_count),
                             .started_connection = connection.is_scheduled ? kNoIndex : index});
@@ -65,10 +65,11 @@ std::uint32_t Sender::open_connection(NicContext& nic, NicId peer) {
   return connection_indices_.insert(peer, static_cast<std::uint32_t>(connections_.size() - 1));
 }
 
-void Sender::add_backlog(const Profile& profile, SendConnection& connection,
+void Sender::add_backlog(const NicContext& nic, SendConnection& connection,
                          std::uint64_t wire_size) {
+  const Profile& profile = *nic.profile;
   const float backlog = connection.backlog + static_cast<float>(wire_size);
-  clear_backlog(connection);
+  clear_backlog(nic, connection);
   connection.backlog = backlog;
   // Unacknowledged packets may need to be sent again, so a short write must not take their share.
   const std::uint32_t unacknowledged_count =
@@ -79,11 +80,17 @@ void Sender::add_backlog(const Profile& profile, SendConnection& connection,
       CompactNumber::encode(std::min(std::max(backlog, unacknowledged_size), profile.max_weight));
   weight_sum_ += connection.weight.decode_integer();
   posted_weight_sum_ = static_cast<float>(weight_sum_);
+  if (is_uplink_paced(nic, connection)) {
+    congestion_.get_uplink_pacer().add_weight(connection.weight.decode_integer());
+  }
 }
 
-void Sender::clear_backlog(SendConnection& connection) {
+void Sender::clear_backlog(const NicContext& nic, SendConnection& connection) {
   if (std::exchange(connection.backlog, 0.0F) != 0) {
     weight_sum_ -= connection.weight.decode_integer();
+    if (is_uplink_paced(nic, connection)) {
+      congestion_.get_uplink_pacer().remove_weight(connection.weight.decode_integer());
+    }
   }
 }
 
@@ -122,7 +129,7 @@ void Sender::fail_connection(NicContext& nic, std::uint32_t connection_index, Wr
     status = status == WriteStatus::kTimeout ? status : WriteStatus::kFlushed;
   }
   connection.writes = WriteQueue(nic.profile->config.initial_sequence);
-  clear_backlog(connection);
+  clear_backlog(nic, connection);
   connection.first_repair = kNoIndex;
   connection.is_silent = false;
   connection.paths.has_verified_route = false;
@@ -141,8 +148,8 @@ std::size_t Sender::get_memory_size() const {
          repair_queue_.get_memory_size() + paced_connections_.get_memory_size() +
          posted_writes_.get_memory_size() + loss_detector_.get_memory_size() +
          silence_timers_.get_memory_size() + path_selector_.get_memory_size() +
-         label_balancer_.get_memory_size() + congestion_.get_memory_size() +
-         connection_indices_.get_memory_size();
+         label_balancer_.get_memory_size() + uplink_balancer_.get_memory_size() +
+         congestion_.get_memory_size() + connection_indices_.get_memory_size();
 }
 
 }  // namespace spray::transport

@@ -8,12 +8,13 @@
 #include "transport/prefetch_level.hpp"
 #include "transport/scheduler.hpp"
 #include "transport/send_connection.hpp"
+#include "transport/uplink_balancer.hpp"
 
 namespace spray::transport {
 
 // The sending half of an endpoint. sender.cpp has the life cycle of writes and connections,
-// sender_transmit.cpp the choice of what to send, sender_feedback.cpp ACKs, and sender_timers.cpp
-// what happens when they do not come.
+// sender_transmit.cpp the choice of what to send, sender_feedback.cpp ACKs, sender_timers.cpp
+// what happens when they do not come, and sender_uplinks.cpp what an oversubscribed leaf adds.
 class Sender {
  public:
   Sender(const Profile& profile, std::uint32_t first_incarnation)
@@ -56,7 +57,7 @@ class Sender {
             has_latin_square_, congestion_, connections_, writes_, scheduler_, repair_queue_,
             paced_connections_, posted_writes_, loss_detector_, silence_timers_,
             next_stalled_query_time_, fault_evidence_end_time_, path_selector_, label_balancer_,
-            connection_indices_, first_incarnation_, unused_incarnation_);
+            uplink_balancer_, connection_indices_, first_incarnation_, unused_incarnation_);
   }
 
  private:
@@ -76,8 +77,8 @@ class Sender {
 
   // sender.cpp
   std::uint32_t open_connection(NicContext& nic, NicId peer);
-  void add_backlog(const Profile& profile, SendConnection& connection, std::uint64_t wire_size);
-  void clear_backlog(SendConnection& connection);
+  void add_backlog(const NicContext& nic, SendConnection& connection, std::uint64_t wire_size);
+  void clear_backlog(const NicContext& nic, SendConnection& connection);
   void complete_writes(NicContext& nic, std::uint32_t connection_index);
   void fail_connection(NicContext& nic, std::uint32_t connection_index, WriteStatus status);
 
@@ -99,7 +100,7 @@ class Sender {
                      Picoseconds now);
 
   void take_new_packets(NicContext& nic, SentStripe& sent);
-  void record_transmission(const Profile& profile, SendConnection& connection,
+  void record_transmission(const NicContext& nic, SendConnection& connection,
                            const PacketHeader& header, bool is_new, Picoseconds now);
   SentStripe* find_repair(SendConnection& connection);
   void emit_stripe(NicContext& nic, const SentStripe& sent, Stripe& stripe);
@@ -116,6 +117,20 @@ class Sender {
                    MemberMask members, Picoseconds now);
   void release_if_resolved(std::uint32_t stripe_id);
   void repair_cumulative_sequence(std::uint32_t connection_index, Picoseconds now);
+
+  // sender_uplinks.cpp
+  [[nodiscard]] static bool is_uplink_paced(const NicContext& nic,
+                                            const SendConnection& connection) {
+    return nic.profile->paces_uplinks && connection.paths.leaf != nic.location.leaf;
+  }
+  Route select_paced_route(NicContext& nic, const PathHealth& health,
+                           std::uint32_t connection_index, const SentStripe* repair, bool uses_turn,
+                           PortPacer::ReadyPorts ready, Picoseconds now);
+  void record_paced_slots(const NicContext& nic, const SendConnection& connection,
+                          const Route& route, PlaneMask sent_planes, bool is_repair,
+                          const SendOpportunity& opportunity);
+  void balance_uplinks(NicContext& nic, const PathHealth& health, const PacketHeader& header,
+                       const CongestionFeedback& feedback);
 
   // sender_timers.cpp
   static void record_progress(const Profile& profile, SendConnection& connection, Picoseconds now);
@@ -157,6 +172,7 @@ class Sender {
   Picoseconds fault_evidence_end_time_{0};  // A path has lately lost a packet.
   PathSelector path_selector_;
   LabelBalancer label_balancer_;
+  UplinkBalancer uplink_balancer_;
   FlatMap<std::uint32_t> connection_indices_;
   std::uint32_t first_incarnation_;
   std::uint32_t unused_incarnation_;  // Above every incarnation so far.

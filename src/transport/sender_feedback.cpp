@@ -1,3 +1,4 @@
+#include "transport/compact_offsets.hpp"
 #include "transport/sender.hpp"
 
 namespace spray::transport {
@@ -43,7 +44,7 @@ void Sender::handle_ack(NicContext& nic, PathHealth& health, const PacketHeader&
   SendConnection& connection = connections_[index];
   connection.last_answer_time = now;
   connection.is_silent = false;
-  connection.paths.advertisement = ack.advertisement;
+  connection.paths.advertisement = extract_advertisement(header);
   if (nic.profile->balances_labels) {
     connection.paths.advertisement.retired_links = kEmptyAdvertisement.retired_links;
   }
@@ -129,6 +130,9 @@ void Sender::handle_stripe_ack(NicContext& nic, PathHealth& health, const Packet
     }
   }
   handle_congestion(nic, health, stripe.connection_index, feedback, now);
+  if (profile.balances_uplinks) {
+    balance_uplinks(nic, health, header, feedback);
+  }
   health.record_deliveries(nic, connection.paths,
                            get_member_planes(stripe.planes, arrived | trimmed));
   // A query overtakes the retransmission, so what its reply shows placed came by the original
@@ -203,6 +207,12 @@ void Sender::handle_congestion(NicContext& nic, const PathHealth& health,
   feedback.in_flight_count = connection.in_flight_count;
   feedback.is_same_leaf = connection.paths.leaf == nic.location.leaf;
   feedback.peer_count = count_sending_connections();
+  constexpr float kShareTolerance = 0.1F;
+  if (profile.paces_uplinks && !profile.has_stale_feedback(feedback.sender_count) &&
+      std::abs(feedback.fair_share * static_cast<float>(feedback.sender_count) - 1) <
+          kShareTolerance) {
+    feedback.equal_share = feedback.fair_share;
+  }
   // A receiver with more backlog than its senders is overrun, above all when their other
   // connections finish. If its reports are stale, trimming costs less than following them.
   const bool has_finished_peers =

@@ -158,6 +158,7 @@ bool Sender::poll_scheduler(NicContext& nic, const PathHealth& health, SendOppor
     if (turn == Turn::kFinished) {
       virtual_time_ = std::max(virtual_time_, connection.schedule_key);
       connection.schedule_key += compute_turn_interval(
+          (profile.balances_uplinks ? uplink_balancer_.get_turn_factor(index) : 1) *
           compute_packet_weight(profile, connection, stripe.header.data.write_size));
       scheduler_.pop_first();
       connection.is_scheduled = connection.writes.has_unsent_packets();
@@ -196,8 +197,8 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
 
   const SendLimit limit = congestion_.get_limit(profile, connection.window,
                                                 connection.in_flight_count, opportunity.now);
-  UplinkPacer& uplink_pacer = congestion_.get_uplink_pacer();
-  const bool is_uplink_paced = profile.paces_uplinks && connection.paths.leaf != nic.location.leaf;
+  const UplinkPacer& uplink_pacer = congestion_.get_uplink_pacer();
+  const bool is_paced = is_uplink_paced(nic, connection);
   const std::uint32_t max_count = std::min(
       repair != nullptr ? static_cast<std::uint32_t>(std::countr_one(std::uint32_t{repair->lost} >>
                                                                      find_lowest_bit(repair->lost)))
@@ -210,7 +211,7 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
     return Turn::kPaced;
   }
   if (!loss_detector_.can_add_stripe(repair != nullptr) ||
-      (is_uplink_paced && uplink_pacer.get_next_send_time() > opportunity.now)) {
+      (is_paced && uplink_pacer.get_next_send_time() > opportunity.now)) {
     return Turn::kWaiting;
   }
   PortPacer::ReadyPorts ready = opportunity.ready;
@@ -223,13 +224,14 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
   // A repeat that has waited for the connection's turn takes the place of new packets.
   const bool uses_turn = repair == nullptr ||
                          (!connection.is_in_repair_queue && connection.writes.has_unsent_packets());
-  const Route route =
-      select_route(nic, health, connection_index, repair, uses_turn, ready, opportunity.now);
+  const Route route = is_paced ? select_paced_route(nic, health, connection_index, repair,
+                                                    uses_turn, ready, opportunity.now)
+                               : select_route(nic, health, connection_index, repair, uses_turn,
+                                              ready, opportunity.now);
   if (route.planes == 0) {
     opportunity.ready.planes &= ~route.idle_planes;
-    if (is_uplink_paced) {
-      uplink_pacer.record_transmission(profile, count_bits(route.idle_planes),
-                                       count_bits(peer_planes), opportunity.now);
+    if (is_paced) {
+      record_paced_slots(nic, connection, route, 0, repair != nullptr, opportunity);
     }
     return Turn::kNoPort;
   }
@@ -248,7 +250,8 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
                     : PortPacer::take_in_rotation(route.planes, max_count, connection.next_plane);
   sent.label = static_cast<std::uint16_t>(route.label);
   const std::uint32_t packet_count = count_bits(sent.planes);
-  const std::uint32_t slot_count = packet_count + count_bits(route.idle_planes);
+  const std::uint32_t slot_count =
+      packet_count + count_bits(route.idle_planes | route.skipped_planes);
   const bool is_turn_finished =
       uses_turn &&
       connection.use_slots(slot_count, std::min(profile.stripe_size, count_bits(peer_planes)));
@@ -261,11 +264,11 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
     take_lost_packets(nic, *repair, sent);
   }
   sent.outstanding = make_member_mask(packet_count);
-  if (is_uplink_paced) {
-    uplink_pacer.record_transmission(profile, slot_count, count_bits(peer_planes), opportunity.now);
+  if (is_paced) {
+    record_paced_slots(nic, connection, route, sent.planes, repair != nullptr, opportunity);
   }
   emit_stripe(nic, sent, stripe);
-  record_transmission(profile, connection, stripe.header, repair == nullptr, opportunity.now);
+  record_transmission(nic, connection, stripe.header, repair == nullptr, opportunity.now);
   if (repair != nullptr && (!uses_turn || is_turn_finished) && find_repair(connection) != nullptr) {
     schedule_connection(connection_index);
   }
@@ -293,15 +296,21 @@ Route Sender::select_route(NicContext& nic, const PathHealth& health,
         PortPacer::take_in_rotation(ready.planes, kMaxStripeSize, connection.next_plane), now,
         profile.loss_deadline);
   }
-  const RouteRequest request = {
+  RouteRequest request = {
       .connection_index = connection_index,
       .ready = ready,
       .planned_spine =
           !uses_turn ? kNoIndex : writes_[connection.writes.get_current_index()].spines.get_spine(),
       .has_other_peers = count_sending_connections() > 1,
-      .paced_stripe_count = congestion_.get_uplink_pacer().get_stripe_count(),
+      .paced_stripe_count = 0,
       .is_congested = congestion_.is_congested(),
       .now = now};
+  if (profile.paces_uplinks) {
+    request.paced_stripe_count = uplink_balancer_.get_stripe_count();
+    // The pacer's queues can be too short for marks.
+    request.is_congested = congestion_.get_uplink_pacer().compute_stripe_interval(profile) >
+                           convert_to_float(profile.packet_time);
+  }
   Route route = path_selector_.select_route(nic, health, connection.paths, request);
   if (profile.balances_labels && !connection.paths.has_verified_route) {
     route.idle_planes = label_balancer_.take_idle_planes(
@@ -336,8 +345,9 @@ void Sender::take_new_packets(NicContext& nic, SentStripe& sent) {
   nic.counters.data_packets += count_bits(sent.planes);
 }
 
-void Sender::record_transmission(const Profile& profile, SendConnection& connection,
+void Sender::record_transmission(const NicContext& nic, SendConnection& connection,
                                  const PacketHeader& header, bool is_new, Picoseconds now) {
+  const Profile& profile = *nic.profile;
   const std::uint32_t packet_count = count_bits(header.plane_mask);
   const std::uint32_t mtu = profile.config.mtu;
   const auto wire_size = static_cast<float>(packet_count * (mtu + kHeaderSize) - mtu +
@@ -346,7 +356,7 @@ void Sender::record_transmission(const Profile& profile, SendConnection& connect
       static_cast<std::uint16_t>(connection.in_flight_count + packet_count);
   congestion_.record_transmission(profile, connection.window, packet_count, wire_size, now);
   if (!connection.writes.has_unsent_packets()) {
-    clear_backlog(connection);
+    clear_backlog(nic, connection);
   } else if (is_new) {
     connection.backlog = std::max(connection.backlog - wire_size, 1.0F);  // Despite rounding.
   }

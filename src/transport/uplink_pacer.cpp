@@ -5,92 +5,172 @@
 namespace spray::transport {
 namespace {
 
-// The equal share, less room for ACKs. Queues elsewhere must not hold a NIC below it.
-constexpr float kMinRate = 0.98F;
-
 // Just above the line rate, so that a short queue does not lower that.
 float compute_max_rate(const Profile& profile) {
   return 1.1F * convert_to_float(profile.slot_time) / convert_to_float(profile.packet_time);
 }
 
-// Falls from 1 with no queue to 0 at half of `target_delay`.
-float compute_idle_share(float delay, float target_delay) {
-  return std::max(1 - 2 * delay / target_delay, 0.0F);
+// Falls from 1 with no queue to 0 at `max_delay`.
+float compute_idle_share(float delay, float max_delay) {
+  return std::max(1 - delay / max_delay, 0.0F);
 }
 
 }  // namespace
 
-// As with a window, a longer round trip lowers the rate at once, which damps the queue.
-float UplinkPacer::compute_rate(const Profile& profile) const {
-  constexpr float kDelayResponse = 0.7F;
-  const float round_trip = convert_to_float(profile.round_trip + profile.uplink_target_delay);
-  const float excess_delay = queueing_delay_ - convert_to_float(profile.uplink_target_delay);
-  return std::max(base_rate_ * round_trip / (round_trip + kDelayResponse * excess_delay), kMinRate);
+float UplinkPacer::compute_target_delay(const Profile& profile, float total_rate) {
+  constexpr float kMaxBufferShare = 0.9F;
+  const float base_delay = convert_to_float(profile.uplink_target_delay);
+  if (total_rate >= 1) {
+    const float unloaded_delay = convert_to_float(profile.uplink_unloaded_delay);
+    return unloaded_delay + (base_delay - unloaded_delay) / std::sqrt(total_rate);
+  }
+  // A NIC that has lost a port lengthens the queues of the other planes until its neighbors move
+  // their load. The target must fit the buffer, since a whole leaf may have lost that plane.
+  const float squared_rate = total_rate * total_rate;
+  return std::max(base_delay, std::min(base_delay / (squared_rate * squared_rate),
+                                       kMaxBufferShare * convert_to_float(profile.drain_time)));
 }
 
-void UplinkPacer::record_transmission(const Profile& profile, std::uint32_t slot_count,
-                                      std::uint32_t plane_count, Picoseconds now) {
+void UplinkPacer::restart(const Profile& profile) {
   // A lone write then loses little, and the queues take much of the excess if all NICs start.
-  constexpr float kInitialRate = 2;
+  constexpr float kInitialRate = 2.2F;
+  phase_ = Phase::kStarting;
+  queueing_delay_ = 0;
+  fair_share_ = active_share_ = 1;
+  rate_ = base_rate_ = std::min(kInitialRate, compute_max_rate(profile));
+}
+
+void UplinkPacer::record_transmission(const Profile& profile, const Transmission& transmission,
+                                      Picoseconds now) {
   // Makes up for the turns of peers on the NIC's own leaf.
   constexpr std::int64_t kMaxBurstStripeCount = 4;
   if (next_send_time_ < now - profile.loss_deadline) {
-    base_rate_ = std::min(kInitialRate, compute_max_rate(profile));
-    queueing_delay_ = 0;
-    is_starting_ = true;
+    restart(profile);
   }
-  plane_count_ = static_cast<float>(plane_count);
-  slot_count_ += kSlotsPerStripe / plane_count * slot_count;
-  const float slot_time = convert_to_float(profile.slot_time) / compute_rate(profile);
+  const auto peer_count = static_cast<float>(transmission.peer_count);
+  plane_count_ = static_cast<float>(transmission.plane_count);
+  plane_share_ +=
+      (plane_count_ / static_cast<float>(profile.port_count) - plane_share_) / (2 * peer_count);
+  has_backlog_ = transmission.has_backlog;
+  if (round_turn_count_ == 0) {
+    round_turn_count_ = transmission.peer_count;
+    const float weight_share =
+        static_cast<float>(weight_sum_) / static_cast<float>(posted_weight_sum_);
+    active_share_ = std::max(weight_share, std::min(fair_share_ * peer_count, 1.0F));
+  }
+  --round_turn_count_;
+  const float stripe_share = static_cast<float>(transmission.slot_count) / plane_count_;
   next_send_time_ = std::max(next_send_time_, now - kMaxBurstStripeCount * profile.slot_time) +
-                    convert_to_duration(slot_time * static_cast<float>(slot_count) / plane_count_);
+                    convert_to_duration(stripe_share * compute_stripe_interval(profile));
 }
 
-void UplinkPacer::handle_feedback(const Profile& profile, const CongestionFeedback& feedback) {
-  const float rate = compute_rate(profile);
+void UplinkPacer::handle_feedback(const Profile& profile, const CongestionFeedback& feedback,
+                                  Picoseconds now) {
+  // Any lag of the average makes the queues oscillate, so it covers a small part of a round trip.
+  constexpr float kAveragesPerRoundTrip = 16;
+  constexpr float kDropGain = 0.7F;
   const float round_trip = convert_to_float(profile.round_trip) + queueing_delay_;
   // The parts of a round trip's packets that the report covers.
-  const auto compute_share = [&](std::uint32_t packet_count) {
-    return std::min(static_cast<float>(packet_count) * convert_to_float(profile.slot_time) /
-                        (rate * plane_count_ * round_trip),
-                    1.0F);
-  };
-  const float arrived_share = compute_share(feedback.arrived_count);
-  const float dropped_share = compute_share(feedback.count_fabric_drops());
-  // The average covers a third of a round trip, and at least two reports.
-  queueing_delay_ += std::min(3 * arrived_share, 0.5F) *
+  const float packet_share = compute_stripe_interval(profile) / (plane_count_ * round_trip);
+  const float arrived_share =
+      std::min(static_cast<float>(feedback.arrived_count) * packet_share, 1.0F);
+  const float dropped_share =
+      std::min(static_cast<float>(feedback.count_fabric_drops()) * packet_share, 1.0F);
+  queueing_delay_ += std::min(kAveragesPerRoundTrip * arrived_share, 0.5F) *
                      (std::max(feedback.queueing_delay, 1.0F) - queueing_delay_);
-
-  if (is_starting_) {
-    // The rate about doubles in a round trip, until a queue shows that the last step was too much.
-    constexpr float kStartGain = 0.7F;
-    const float idle_share =
-        compute_idle_share(queueing_delay_, convert_to_float(profile.uplink_target_delay));
-    is_starting_ = dropped_share == 0 && idle_share > 0;
-    base_rate_ *= is_starting_ ? 1 + kStartGain * arrived_share * idle_share : 0.5F;
-  } else {
-    base_rate_ += arrived_share * compute_rate_change(profile, rate, round_trip) -
-                  kLossGain * dropped_share * rate;
+  if (feedback.sender_count != 0) {
+    fair_share_ += (feedback.equal_share - fair_share_) / 4;
   }
-  base_rate_ = std::clamp(base_rate_, kMinRate, compute_max_rate(profile));
+
+  if (phase_ == Phase::kStarting) {
+    update_start(profile, arrived_share, dropped_share > 0, now);
+  } else if (phase_ == Phase::kMeasuring) {
+    measure_delivery_rate(profile, feedback.arrived_count, now);
+  } else {
+    base_rate_ += arrived_share * compute_rate_change(profile, round_trip) -
+                  kDropGain * dropped_share * rate_;
+    if (now > measurement_start_time_ + profile.loss_deadline) {
+      phase_ = Phase::kSteady;
+    }
+  }
+  update_rate(profile);
 }
 
-float UplinkPacer::compute_rate_change(const Profile& profile, float rate, float round_trip) const {
-  constexpr float kDelayGain = 0.3F;
+// The rate about doubles in a round trip, until a queue shows that the last step was too much.
+void UplinkPacer::update_start(const Profile& profile, float arrived_share, bool has_drops,
+                               Picoseconds now) {
+  constexpr float kStartGain = 0.7F;
+  constexpr float kMaxTargetShare = 0.75F;
+  const float idle_share = compute_idle_share(
+      queueing_delay_, std::max(kMaxTargetShare * convert_to_float(profile.uplink_target_delay),
+                                convert_to_float(profile.uplink_unloaded_delay)));
+  if (idle_share > 0 && !has_drops) {
+    base_rate_ *= 1 + kStartGain * arrived_share * idle_share;
+    return;
+  }
+  base_rate_ /= 2;
+  phase_ = Phase::kMeasuring;
+  measurement_start_time_ = now;
+  measured_packet_count_ = 0;
+}
+
+void UplinkPacer::measure_delivery_rate(const Profile& profile, std::uint32_t arrived_count,
+                                        Picoseconds now) {
+  constexpr float kMinStripeCount = 12;
+  constexpr float kRateMargin = 0.9F;
+  measured_packet_count_ += arrived_count;
+  const float stripe_count = static_cast<float>(measured_packet_count_) / plane_count_;
+  const Picoseconds duration = now - measurement_start_time_;
+  if (stripe_count >= kMinStripeCount && 2 * duration > profile.round_trip) {
+    const float delivery_rate =
+        stripe_count * convert_to_float(profile.slot_time) / convert_to_float(duration);
+    base_rate_ = std::min(kRateMargin * delivery_rate, 2 * base_rate_);
+    phase_ = Phase::kDraining;
+  }
+}
+
+float UplinkPacer::compute_rate_change(const Profile& profile, float round_trip) const {
+  constexpr float kDelayGain = 0.14F;
   // Where a queue drains in a small part of a round trip, the first term alone is slow to ramp up.
-  constexpr float kIdleGain = 0.1F;
-  constexpr float kMaxBufferShare = 0.7F;
-  // A NIC that has lost a port needs more of each other plane, and those are the busier ones. But
-  // if a whole leaf has lost it, all its NICs raise their target, which must still fit the buffer.
-  const float port_ratio = static_cast<float>(profile.port_count) / plane_count_;
-  const float base_delay = convert_to_float(profile.uplink_target_delay);
-  const float target_delay =
-      std::max(base_delay, std::min(base_delay * port_ratio * port_ratio,
-                                    kMaxBufferShare * convert_to_float(profile.drain_time)));
-  // With the square root, a few NICs still keep queues that are long enough to fill the links.
-  const float scaled_delay = std::sqrt(rate) * queueing_delay_;
-  return kDelayGain * (target_delay - scaled_delay) / round_trip +
-         kIdleGain * compute_idle_share(scaled_delay, target_delay) * rate;
+  constexpr float kIdleGain = 0.12F;
+  constexpr float kIdleTargetShare = 0.7F;
+  const float target_delay = compute_target_delay(profile, rate_ * plane_share_);
+  const float idle_delay =
+      kIdleTargetShare * std::min(target_delay, convert_to_float(profile.uplink_target_delay));
+  return kDelayGain * std::sqrt(rate_) / plane_share_ * (target_delay - queueing_delay_) /
+             round_trip +
+         kIdleGain * compute_idle_share(queueing_delay_, idle_delay) * rate_;
+}
+
+// Queues elsewhere must not hold a NIC below its equal share, less the room for ACKs. Only a long
+// queue lowers that floor: by much if the start has caused it, and otherwise slightly.
+float UplinkPacer::compute_min_rate(const Profile& profile) const {
+  constexpr float kMaxUtilization = 0.988F;
+  constexpr float kLongQueueMultiple = 1.7F;  // Of the target delay.
+  constexpr float kDrainGain = 0.3F;
+  constexpr float kMaxStartDrainShare = 0.25F;
+  constexpr float kMaxSteadyDrainShare = 0.04F;
+  const float excess_delay =
+      queueing_delay_ - kLongQueueMultiple * convert_to_float(profile.uplink_target_delay);
+  const float round_trip = convert_to_float(profile.round_trip) + queueing_delay_;
+  const float ack_share = convert_to_float(profile.header_time) /
+                          (convert_to_float(profile.packet_time) * plane_count_);
+  const float drain_share =
+      std::clamp(kDrainGain * excess_delay / round_trip, 0.0F,
+                 phase_ == Phase::kSteady ? kMaxSteadyDrainShare : kMaxStartDrainShare);
+  return (kMaxUtilization - drain_share) / (1 + ack_share);
+}
+
+// As with a window, a longer round trip lowers the rate at once, which damps the queue.
+void UplinkPacer::update_rate(const Profile& profile) {
+  constexpr float kDelayResponse = 0.9F;
+  const float round_trip = convert_to_float(profile.round_trip + profile.uplink_target_delay);
+  const float excess_delay = queueing_delay_ - convert_to_float(profile.uplink_target_delay);
+  const float factor =
+      phase_ == Phase::kStarting ? 1 : round_trip / (round_trip + kDelayResponse * excess_delay);
+  const float min_rate = compute_min_rate(profile);
+  base_rate_ = std::clamp(base_rate_, min_rate, compute_max_rate(profile) / std::min(factor, 1.0F));
+  rate_ = std::max(base_rate_ * factor, min_rate);
 }
 
 }  // namespace spray::transport

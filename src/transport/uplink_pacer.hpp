@@ -7,35 +7,72 @@ namespace spray::transport {
 
 // Paces all that a NIC sends to other leaves, if its own is oversubscribed. As in FAST TCP, the
 // equilibrium rate is a function of the queueing delay, so NICs that meet the same queues get the
-// same rate.
+// same rate, summed over their planes.
 // Rates are multiples of the NIC's equal share of the uplinks, in each plane that it can use.
+// Delays are in picoseconds.
 class UplinkPacer {
  public:
-  [[nodiscard]] Picoseconds get_next_send_time() const { return next_send_time_; }
-  // The count of whole stripes so far.
-  [[nodiscard]] std::uint64_t get_stripe_count() const { return slot_count_ / kSlotsPerStripe; }
+  struct Transmission {
+    std::uint32_t slot_count;   // Packets sent, plus the slots of retired routes.
+    std::uint32_t plane_count;  // That reach the peer.
+    std::uint32_t peer_count;   // Connections that have data to send; at least 1.
+    bool has_backlog;           // New data, of a connection that has more turns to come.
+  };
 
-  // The NIC has used, or left idle, `slot_count` packet slots of `plane_count` planes.
-  void record_transmission(const Profile& profile, std::uint32_t slot_count,
-                           std::uint32_t plane_count, Picoseconds now);
+  // The queueing delay in equilibrium. `total_rate` is 1 at the equal share of all planes.
+  [[nodiscard]] static float compute_target_delay(const Profile& profile, float total_rate);
+
+  [[nodiscard]] Picoseconds get_next_send_time() const { return next_send_time_; }
+  [[nodiscard]] float get_rate() const { return rate_; }
+  [[nodiscard]] float get_queueing_delay() const { return queueing_delay_; }
+  [[nodiscard]] float compute_stripe_interval(const Profile& profile) const {
+    return convert_to_float(profile.slot_time) / (rate_ * (has_backlog_ ? active_share_ : 1));
+  }
+
+  // A connection to another leaf has got a backlog, or has sent all of it.
+  void add_weight(std::uint64_t weight) { posted_weight_sum_ = weight_sum_ += weight; }
+  void remove_weight(std::uint64_t weight) { weight_sum_ -= weight; }
+
+  void record_transmission(const Profile& profile, const Transmission& transmission,
+                           Picoseconds now);
   // Takes feedback from another leaf.
-  void handle_feedback(const Profile& profile, const CongestionFeedback& feedback);
+  void handle_feedback(const Profile& profile, const CongestionFeedback& feedback, Picoseconds now);
 
  private:
-  static constexpr std::uint64_t kSlotsPerStripe = 720'720;  // Divisible by 1 to 16.
+  enum class Phase : std::uint8_t {
+    kStarting,   // No queue was seen since the NIC was last idle.
+    kMeasuring,  // The ACKs now show the rate that the first queue let through.
+    kDraining,   // That queue may still be long.
+    kSteady,
+  };
 
-  [[nodiscard]] float compute_rate(const Profile& profile) const;
+  void restart(const Profile& profile);
+  [[nodiscard]] float compute_min_rate(const Profile& profile) const;
+  void update_rate(const Profile& profile);
+  void update_start(const Profile& profile, float arrived_share, bool has_drops, Picoseconds now);
+  void measure_delivery_rate(const Profile& profile, std::uint32_t arrived_count, Picoseconds now);
   // In one round trip.
-  [[nodiscard]] float compute_rate_change(const Profile& profile, float rate,
-                                          float round_trip) const;
+  [[nodiscard]] float compute_rate_change(const Profile& profile, float round_trip) const;
 
   Picoseconds next_send_time_ = -kNever;
-  std::uint64_t slot_count_ = 0;
+  Picoseconds measurement_start_time_{0};
+  std::uint64_t weight_sum_ = 0;
+  std::uint64_t posted_weight_sum_ = 1;  // At the latest post.
+  std::uint32_t measured_packet_count_ = 0;
+  std::uint32_t round_turn_count_ = 0;  // Until `active_share_` is next updated.
 
-  float base_rate_ = 1;       // At the target delay.
-  float queueing_delay_ = 0;  // Moving average.
-  float plane_count_ = 1;     // Of the latest stripe.
-  bool is_starting_ = true;   // No queue was seen since the NIC was last idle.
+  float rate_ = 1;
+  float base_rate_ = 1;    // At Profile::uplink_target_delay.
+  float plane_count_ = 1;  // Of the latest stripe.
+  // Moving averages.
+  float queueing_delay_ = 0;
+  float plane_share_ = 1;  // Of the NIC's ports.
+  float fair_share_ = 1;   // CongestionFeedback::equal_share.
+  // The part of an all-to-all's connections that is unfinished. They do not inherit the rate of the
+  // others, since they may all end on one leaf.
+  float active_share_ = 1;
+  bool has_backlog_ = false;
+  Phase phase_ = Phase::kStarting;
 };
 
 }  // namespace spray::transport

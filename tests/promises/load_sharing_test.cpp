@@ -120,6 +120,32 @@ TEST(LoadSharingTest, DeadPlaneDoesNotFillOversubscribedUplinks) {
   EXPECT_LE(measure_completions(text, {}).second, (50us + 2 * 291us) * 1.1);
 }
 
+constexpr std::string_view kOversubscribedPlanes = R"(
+  fabric = { hosts = 8, planes = 2, nics_per_leaf = 8, spines = 4 }
+)";
+
+// The NIC needs twice its share of the other plane, so its neighbors must move to the first.
+TEST(LoadSharingTest, NicWithDeadPortKeepsItsShareOfOversubscribedUplinks) {
+  const std::string text = std::string(kOversubscribedPlanes) + R"(
+    traffic = [{ pattern = "ring", size = "32MiB" }]
+    fault = [{ target = "nic-link", kind = "down", at = "100us" }])";
+  // Equal shares of each plane would take 1.5 times the uplinks' time.
+  EXPECT_LE(measure_completions(text, {}).second, 16 * kLineTime * 1.2);
+  EXPECT_LE(
+      measure_completions(text, {"traffic.0.pattern=all-to-all", "traffic.0.size=4MiB"}).second,
+      14 * kLineTime * 1.2);
+}
+
+// One host of each leaf sends through the uplinks, at its line rate. A repeated slot of the retired
+// spine would double the load of that spine in the other plane.
+TEST(LoadSharingTest, RetiredSpineDoesNotOverloadItsIndexInOtherPlanes) {
+  const std::string_view text = R"(
+    fabric = { hosts = 8, planes = 2, nics_per_leaf = 16, spines = 8, port_buffer = "64KiB" }
+    traffic = [{ pattern = "ring", size = "16MiB" }]
+    fault = [{ target = "spine", kind = "down", at = "50us" }])";
+  EXPECT_LE(measure_completions(text, {}).second, 4 * kLineTime * 16 / 15 * 1.07);
+}
+
 // The last port of a receiver overflows by the size of its own ACKs, and drops single packets.
 TEST(LoadSharingTest, OverflowOfTheLastPlaneRetiresNoSpine) {
   const fuzz::RunRecord record = fuzz::record_run(parse_scenario(R"(

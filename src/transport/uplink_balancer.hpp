@@ -1,0 +1,92 @@
+#pragma once
+
+#include "transport/nic_context.hpp"
+#include "transport/uplink_pacer.hpp"
+
+namespace spray::transport {
+
+// Distributes the rate of an UplinkPacer. The ports of a paced NIC have spare capacity, so a slot
+// that it skips on a route with a long queue is made up on the others. At full load nothing else
+// evens out the queues of the spines, or frees a plane for a neighbor that has lost a port.
+// Delays are in picoseconds.
+class UplinkBalancer {
+ public:
+  // What one ACK says about a stripe.
+  struct Report {
+    std::uint32_t connection_index;
+    std::uint32_t leaf;
+    std::uint32_t label;
+    std::uint32_t peer_count;  // Connections that have data to send; at least 1.
+    PlaneMask usable_planes;   // Of the NIC.
+    PlaneMask peer_planes;     // The subset that reaches the peer.
+    PlaneMask stripe_planes;
+    MemberMask arrived;
+    MemberMask trimmed;
+    float first_delay;  // Queueing delay of a member with an offset of 0.
+    ArrivalOffsets offsets;
+  };
+
+  void record_report(NicContext& nic, const UplinkPacer& pacer, const Report& report);
+
+  // The subset of `planes` that a stripe with `label` to `leaf` leaves out.
+  [[nodiscard]] PlaneMask take_skipped_planes(const Profile& profile, std::uint32_t leaf,
+                                              std::uint32_t label, PlaneMask planes,
+                                              PlaneMask peer_planes);
+
+  // The factor of a connection's turn frequency. It differs from 1 only if the peer lacks a plane.
+  [[nodiscard]] float get_turn_factor(std::uint32_t connection_index) const {
+    return connection_index < turn_factors_.size() ? turn_factors_[connection_index] : 1;
+  }
+
+  // The position in the rotation over the spines. It advances once each plane has had its slot.
+  [[nodiscard]] std::uint64_t get_stripe_count() const { return stripe_count_; }
+  // Returns the planes of `ready_planes` that have a slot at the position. Advances if none has.
+  [[nodiscard]] PlaneMask find_free_slots(PlaneMask ready_planes) {
+    if ((ready_planes & ~used_planes_) == 0) {
+      ++stripe_count_;
+      used_planes_ = 0;
+    }
+    return ready_planes & ~used_planes_;
+  }
+  void use_slots(PlaneMask planes) { used_planes_ |= planes; }
+
+  [[nodiscard]] std::size_t get_memory_size() const {
+    return turn_factors_.get_memory_size() + skip_credits_.get_memory_size() +
+           planes_.get_memory_size();
+  }
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(stripe_count_, used_planes_, turn_factors_, skip_credits_, planes_);
+  }
+
+ private:
+  // Destination leaves that are equal modulo this share their PlaneStates.
+  static constexpr std::uint32_t kLeafGroupCount = 8;
+
+  struct PlaneState {
+    float excess_delay = 0;  // Moving average, over the pacer's delay.
+    float integral = 0;      // Of `skip_share`; below 0 it is a margin against noise.
+    float skip_share = 0;
+  };
+
+  [[nodiscard]] std::span<PlaneState> get_plane_states(const Profile& profile, std::uint32_t leaf) {
+    return std::span(planes_).subspan(std::size_t{leaf % kLeafGroupCount} * profile.plane_count,
+                                      profile.plane_count);
+  }
+  // Entropy labels name no spine, and share one credit in each plane.
+  [[nodiscard]] float& get_skip_credit(const Profile& profile, std::uint32_t label,
+                                       std::uint32_t plane) {
+    return skip_credits_[(profile.retires_links ? label * profile.plane_count : 0) + plane];
+  }
+  void allocate_tables(NicContext& nic);
+  void update_turn_factor(const Profile& profile, const UplinkPacer& pacer, const Report& report);
+
+  std::uint64_t stripe_count_ = 0;
+  PlaneMask used_planes_ = 0;
+  FlatArray<float> turn_factors_;  // By connection; as long as the highest index that needed one.
+  FlatArray<float> skip_credits_;  // By spine and plane. A credit of 1 skips one slot.
+  FlatArray<PlaneState> planes_;   // By leaf group and plane.
+};
+
+}  // namespace spray::transport
