@@ -243,7 +243,9 @@ class StripeFormat {
     transfer_field(stream, actual.ack.stripe_id, ack.stripe_id, 6);
     ack.hold_time_ns = transport::CompactNumber::encode(static_cast<float>(stream.transfer_number(
         static_cast<std::uint32_t>(actual.ack.hold_time_ns.decode_integer()), 10)));
-    transfer_rare_change(stream, actual.ack.share_divisor.bits, ack.share_divisor.bits, 6);
+    const int divisor_change = actual.ack.share_divisor.bits - ack.share_divisor.bits;
+    ack.share_divisor.bits +=
+        static_cast<std::uint16_t>(transfer_signed(stream, divisor_change, 5));
     transfer_rare_change(stream, actual.ack.sender_count, ack.sender_count, 4);
     ack.marked =
         static_cast<transport::MemberMask>(stream.transfer_rare_number(actual.ack.marked, 8));

@@ -92,7 +92,7 @@ void AdaptiveWindow::handle_feedback(NicContext& nic, const CongestionFeedback& 
     // A receiver with little backlog gives large shares, which a busy leaf could not carry.
     size_ = profile.has_stale_feedback(feedback.sender_count)
                 ? fair_size
-                : fair_size * std::min(feedback.posted_share / feedback.fair_share, 1.0F);
+                : fair_size * std::min(feedback.current_share / feedback.fair_share, 1.0F);
     round_trip_ = feedback.base_round_trip + convert_to_float(profile.target_delay);
     last_send_time_ = now;
     fair_size_ = fair_size;

@@ -35,6 +35,7 @@ struct CongestionFeedback {
   Picoseconds send_time;
   float base_round_trip = 0;          // 0 on a host network.
   float posted_share = 1;             // Of the NIC's rate, when it last posted.
+  float current_share = 1;            // The same now.
   float remaining_share = 1;          // The connection's backlog over its weight.
   float queueing_delay = 0;           // Mean over the arrived packets.
   std::uint32_t in_flight_count = 0;  // Of the connection, the reported packets included.

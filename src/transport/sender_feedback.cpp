@@ -203,6 +203,7 @@ void Sender::handle_congestion(NicContext& nic, const PathHealth& health,
   SendConnection& connection = connections_[connection_index];
   const float weight = connection.weight.decode();
   feedback.posted_share = weight / posted_weight_sum_;
+  feedback.current_share = weight / std::max(static_cast<float>(weight_sum_), weight);
   feedback.remaining_share = std::min(connection.backlog / weight, 1.0F);
   feedback.in_flight_count = connection.in_flight_count;
   feedback.is_same_leaf = connection.paths.leaf == nic.location.leaf;
@@ -216,10 +217,10 @@ void Sender::handle_congestion(NicContext& nic, const PathHealth& health,
   // A receiver with more backlog than its senders is overrun, above all when their other
   // connections finish. If its reports are stale, trimming costs less than following them.
   const bool has_finished_peers =
-      kExcessShareMultiple * static_cast<float>(weight_sum_) <= posted_weight_sum_;
+      feedback.current_share >= kExcessShareMultiple * feedback.posted_share;
   const float max_multiple = has_finished_peers ? kExcessShareMultiple : 2;
   feedback.has_excess_share =
-      weight >= max_multiple * feedback.fair_share * static_cast<float>(weight_sum_) &&
+      feedback.current_share >= max_multiple * feedback.fair_share &&
       connection.writes.has_unsent_packets() &&
       !(profile.has_trimming && profile.has_stale_feedback(feedback.sender_count));
   if (feedback.has_excess_share) {
