@@ -90,9 +90,10 @@ void AdaptiveWindow::handle_feedback(NicContext& nic, const CongestionFeedback& 
   const float fair_size = compute_fair_size(profile, feedback);
   if (is_open) {
     // A receiver with little backlog gives large shares, which a busy leaf could not carry.
-    size_ = profile.has_stale_feedback(feedback.sender_count)
-                ? fair_size
-                : fair_size * std::min(feedback.current_share / feedback.fair_share, 1.0F);
+    // But a window below half a stripe gets too little feedback to grow.
+    size_ = std::min(std::max(fair_size * feedback.current_share / feedback.fair_share,
+                              1 * kMaxStripeSize / 2.0F),
+                     fair_size);
     round_trip_ = feedback.base_round_trip + convert_to_float(profile.target_delay);
     last_send_time_ = now;
     fair_size_ = fair_size;

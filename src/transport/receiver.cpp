@@ -128,14 +128,14 @@ Receiver::Connection* Receiver::open_connection(NicContext& nic, const PacketHea
   }
   senders_.remove(connection->sender);
   if (connection->has_incomplete_write()) {
-    const std::int32_t missing_count = std::max(
+    // Negative if packets of later writes have arrived.
+    const std::int32_t missing_count =
         compute_distance(connection->placed.cumulative + connection->placed.count_later_members(),
-                         backlog.end_sequence),
-        1);
+                         backlog.end_sequence);
+    const float size =
+        static_cast<float>(missing_count) * backlog.packet_size + backlog.later_size.decode();
     senders_.add(connection->sender,
-                 std::min(static_cast<float>(missing_count) * backlog.packet_size +
-                              backlog.later_size.decode(),
-                          nic.profile->max_weight));
+                 std::clamp(size, backlog.packet_size, nic.profile->max_weight));
   }
   return connection;
 }

@@ -57,6 +57,16 @@ class Scheduler {
     }
   }
 
+  // Replaces each key by `get_key` of its connection.
+  template <typename Function>
+  void update_keys(Function get_key) {
+    Scheduler updated;
+    for (; !is_empty(); pop_first()) {
+      updated.push(get_key(get_first()), get_first());
+    }
+    *this = std::move(updated);
+  }
+
   [[nodiscard]] std::size_t get_memory_size() const {
     return ordered_.get_memory_size() + unordered_.get_memory_size();
   }

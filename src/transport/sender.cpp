@@ -76,12 +76,22 @@ void Sender::add_backlog(const NicContext& nic, SendConnection& connection,
       connection.writes.get_next_sequence() - connection.writes.get_acknowledged_sequence();
   const float unacknowledged_size = std::min(
       static_cast<float>(unacknowledged_count * profile.config.mtu), connection.weight.decode());
+  const float earlier_weight = connection.weight.decode();
   connection.weight =
       CompactNumber::encode(std::min(std::max(backlog, unacknowledged_size), profile.max_weight));
   weight_sum_ += connection.weight.decode_integer();
   posted_weight_sum_ = static_cast<float>(weight_sum_);
   if (is_uplink_paced(nic, connection)) {
     congestion_.get_uplink_pacer().add_weight(connection.weight.decode_integer());
+  }
+  // The next turn of a light connection is far off, and its receiver would idle until then.
+  if (connection.is_scheduled && connection.schedule_key > virtual_time_ &&
+      connection.weight.decode() >= 2 * earlier_weight) {
+    connection.schedule_key =
+        virtual_time_ +
+        static_cast<std::uint64_t>(static_cast<float>(connection.schedule_key - virtual_time_) *
+                                   earlier_weight / connection.weight.decode());
+    has_stale_keys_ = true;
   }
 }
 

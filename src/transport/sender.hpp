@@ -54,8 +54,8 @@ class Sender {
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(next_send_time_, port_ready_time_, virtual_time_, weight_sum_, posted_weight_sum_,
-            has_latin_square_, congestion_, connections_, writes_, scheduler_, repair_queue_,
-            paced_connections_, posted_writes_, loss_detector_, silence_timers_,
+            has_latin_square_, has_stale_keys_, congestion_, connections_, writes_, scheduler_,
+            repair_queue_, paced_connections_, posted_writes_, loss_detector_, silence_timers_,
             next_stalled_query_time_, fault_evidence_end_time_, path_selector_, label_balancer_,
             uplink_balancer_, connection_indices_, first_incarnation_, unused_incarnation_);
   }
@@ -156,6 +156,7 @@ class Sender {
   std::uint64_t weight_sum_ = 0;  // Of the connections with a backlog.
   float posted_weight_sum_ = 1;   // The same at the latest post.
   bool has_latin_square_ = false;
+  bool has_stale_keys_ = false;  // In the scheduler, until the posted writes are admitted.
 
   CongestionController congestion_;
 

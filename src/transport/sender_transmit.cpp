@@ -91,6 +91,10 @@ void Sender::admit_posted_writes(NicContext& nic) {
     nic.ports.reset_control_time();
     has_latin_square_ = false;
   }
+  if (has_stale_keys_) {
+    has_stale_keys_ = false;
+    scheduler_.update_keys([&](std::uint32_t index) { return connections_[index].schedule_key; });
+  }
   sort_by_peer(posted_writes_);
   if (nic.profile->retires_links && assign_latin_square(nic, posted_writes_, writes_)) {
     has_latin_square_ = true;

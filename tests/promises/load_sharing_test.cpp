@@ -191,6 +191,17 @@ TEST(LoadSharingTest, IncastOfShortWritesFillsItsReceiver) {
             4 * kLineTime * 1.05);
 }
 
+// The ring joins connections of the all-to-all, whose next turn is up to a round of 85 us away.
+TEST(LoadSharingTest, LongWriteDoesNotWaitForTheTurnOfAShortOne) {
+  const fuzz::RunRecord record = fuzz::record_run(parse_scenario(R"(
+    fabric = { hosts = 128, nics_per_host = 1 }
+    traffic = [
+      { pattern = "all-to-all", size = "64KiB" },
+      { pattern = "ring", size = "8MiB", placement = "random", start = "1us" }])"));
+  const auto row = std::ranges::max(record.writes, {}, &fuzz::WriteRow::first_placement_time);
+  EXPECT_LT(row.size, 1 << 20);
+}
+
 // Without an announcement each of the 248 senders would lose a packet to each NIC of the leaf.
 TEST(LoadSharingTest, SendersLearnOfADeadPortBeforeTheirTurn) {
   const fuzz::RunRecord record = fuzz::record_run(parse_scenario(R"(
