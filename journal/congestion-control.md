@@ -19,7 +19,7 @@ Windows followed the queueing delay towards 5/8 of a buffer, gated by ECN, as Sw
 At full load a long queue is not a sign of overload: queues wander, and a sender that slows down never
 recovers the time. The final design ignores delay until the receiver reports sustained trimming.
 
-The NIC window below was later replaced: [uplink-sharing.md](uplink-sharing.md).
+The NIC window below was later replaced ([uplink-sharing.md](uplink-sharing.md)), and so was the fair share ([fair-share.md](fair-share.md)).
 
 ## What each part gains
 

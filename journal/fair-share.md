@@ -1,0 +1,74 @@
+# The fair share
+
+## Problem
+
+A connection's fair share was the receiver's rate over its sender count, times the connection's weight over the mean of its NIC. An incast of short
+writes was known to take up to 3.8 of ideal. `bench/transport/survey_traffic.py`, written to measure that, found far worse: an incast beside a ring took 12.8, and on later seeds 40.
+The incast is a hundredth of each sender's backlog, so each took a fiftieth of its share. No sender can know better; only the receiver sees all the backlogs.
+
+## Decision: the receiver divides its rate by backlog
+
+Packets carry the backlog, and ACKs the share. The header had no room, so the write size gave up 16 of its 64 bits, and the hold time became a 16-bit floating-point
+number. Pacing counts bytes instead of packets.
+
+Geometric mean and worst slowdown on seeds 1 to 500 of the survey, and mean and worst of one step of `moe.toml` on 12 seeds. Each row includes those above it.
+
+| Design | Survey | `moe.toml` |
+| --- | --- | --- |
+| Sender count and relative weight | 1.138, 12.84 | 1.046, 1.057 |
+| Share by the backlog at the latest post; pacing in bytes | 1.045, 1.81 | 1.256 on two seeds |
+| Additive increase from the connection's share of its own NIC | 1.045, 1.81 | 1.065, 1.116 |
+| First window from that share too | | 1.061, 1.112 |
+| A trim before the last hop lifts the cap at the fair share | | 1.043, 1.058 |
+| First window ignores the packets in flight | 1.045, 1.81 | 1.040, 1.058 |
+| An overload is foreseen from the two shares, with any number of planes; queries carry the backlog | 1.042, 1.32 | 1.040, 1.065 |
+| Share by the bytes that are left (below) | 1.036, 1.31 | 1.040, 1.059 |
+
+The last row also has the first version of the entropy label balancer, which explains about 0.002. The rule for a foreseen overload lost its thresholds on the peer count and the relative weight.
+
+## Wrong guesses about `moe.toml`
+
+Its bottleneck is a leaf, and shares that sum to 1 at each receiver give a cold receiver as much as a hot one. None of these closed the gap from 1.065:
+
+| Tried | Mean |
+| --- | ---: |
+| Increase from the share of the NIC's current backlog, not the posted one | 1.132 |
+| The increase's limit at 4, or 64, times the fair share's | 1.111, 1.067 |
+| Not following the fair share while far below it | 1.075 |
+| A lower floor | No change |
+| An increase that grows with the square of the receiver's load | 1.068 to 1.079 |
+
+A trace of the last write showed the cause. After one overload a window could not exceed the fair share, and with two full queues on the path that window is a tenth too small for the hottest receiver.
+
+## The backlog at the post, or what is left
+
+The main job's last writes go to the NICs behind its failed leaf, which end with an incast. A copy with 16,384 NICs and a quarter of the sizes had the same excess over ideal, 66 us, and runs in 20 s.
+Those receivers were busy until 12 us after the ideal time. The rest was a tail of senders that had 13 packets left when the others had 5.
+
+| Design | The copy's excess, us | 64 KiB incast, us | Misses of P3 in 282 all-to-alls |
+| --- | ---: | ---: | ---: |
+| Backlog at the post | 85 | 361 | 32 |
+| Bytes left | 191 | 375 | 44 |
+| ... plus 3 packets each | 76 | | |
+| ... plus 8, and a first window at the fair share | 65 | 360 | |
+| ... and a foreseen overload does not reset a window that was about to grow (a bug) | 54 | 360 | |
+| ... and the addition takes nothing from any share | 47 | 382 | |
+| ... at most about a fifth | 46 | 359 | 44 |
+| Four windows over all senders, instead of 8 packets each (chosen) | 49 | 361 | 27 |
+
+With bytes left alone, a sender with one packet waited for longer than the incast lasted, and got no ACK that could correct it. With few senders the fault was another: the one that is late because its own NIC is slow
+claimed most of the rate, and the others were held below theirs.
+
+Foreseeing an overload at 1.25 times the share bound the ring of a healthy step, and more than tripled its repeats. That threshold now applies once a fifth of the weight has finished, and 2 before. One threshold of 1.5 gave 32 misses against 29;
+none before gave a worst slowdown of 1.44 against 1.31.
+
+## A turn that was a round away
+
+The copy's last four receivers were then one host's. Its ring peer was also in its all-to-all group, so the ring write joined a light connection whose next turn was 150 us away. A post that doubles a weight now moves the turn
+forward. Together with a first window of at least four packets, that took the copy from 55 to 37 us. The latter also took one survey seed from 1.76 to 1.02: a window of a twentieth of a packet gets no feedback to grow on.
+
+## Still weak
+
+- The factors (four windows, a fifth, a sixteenth, 1.25 and 2, an increase of 3) are measured or chosen, not derived. The sixteenth was not varied.
+- A short write into a congested receiver gets less than an equal share. That is the price of the slowest write.
+- Without trimming, an incast of writes below one packet takes up to 1.6 of ideal. Its ports deliver nothing for 70 us, probably because of queries: the run has ten control packets for each data packet.
