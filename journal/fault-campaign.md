@@ -57,6 +57,15 @@ of its share while the total was full.
 Mistake: the first liveness limit was on simulated time alone. Minimizing one livelock at line rate took seven
 minutes. A limit on packets stops it in under a second.
 
+Later campaigns, of seeds from 20,000,001, and sweeps that add a permanent flap or a slow plane to each scenario, found these:
+
+| Seed | Cause | Fix |
+| --- | --- | --- |
+| 20243406 | An up time below a round trip, as in 6153173 | [loss-detection.md](loss-detection.md#up-times-below-a-round-trip) |
+| 21008037 | With no fault, a 4-byte post set the connection's weight while 130 packets awaited repair: 53 times the ideal | The weight covers unacknowledged packets |
+| 25243604 | A delay held `nscc` at one packet, and a flap lost four in five. It had timed out until probe replies reported progress, and then took 4.1 s | Three packets more than the window on a flapping path: 0.95 s |
+| 2 of 20,000 with a slow plane | In the one traced, a repair waited 0.93 of the timeout at its own NIC, and that counted as the peer's silence | The silence starts when the repair is sent |
+
 ## Does it detect bugs?
 
 Eleven one-line defects were put into the transport, one at a time.

@@ -30,7 +30,8 @@ struct alignas(64) SendConnection {
   bool is_in_repair_queue : 1 = false;
   bool is_silent : 1 = false;  // The peer has stopped answering: only probes are sent.
   bool has_silence_timer : 1 = false;
-  std::uint8_t fast_probe_count = 0;  // Probes that may still be sent without backoff.
+  bool is_probing_with_data : 1 = false;  // The silence was suspended without an answer.
+  std::uint8_t fast_probe_count = 0;      // Probes that may still be sent without backoff.
 
   // Wire bytes of the writes that were posted after `write`.
   [[nodiscard]] CompactNumber estimate_later_size(const QueuedWrite& write) const {
@@ -42,6 +43,15 @@ struct alignas(64) SendConnection {
     return CompactNumber::encode(
         std::max(backlog + sent_count * compute_mean_wire_size(write.size, write.packet_count),
                  float{kHeaderSize}));
+  }
+
+  // The packets in flight that count against the window. A flapping path loses most of them, and a
+  // window of one packet would wait a loss deadline for each.
+  [[nodiscard]] std::uint32_t count_window_packets() const {
+    constexpr std::uint32_t kFlapAllowance = 3;
+    return fast_probe_count == 0
+               ? in_flight_count
+               : std::max<std::uint32_t>(in_flight_count, kFlapAllowance) - kFlapAllowance;
   }
 
   // Returns true if `slot_count` more packet slots finish a turn of `turn_size`: one slot of each

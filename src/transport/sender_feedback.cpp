@@ -44,6 +44,7 @@ void Sender::handle_ack(NicContext& nic, PathHealth& health, const PacketHeader&
   SendConnection& connection = connections_[index];
   connection.last_answer_time = now;
   connection.is_silent = false;
+  connection.is_probing_with_data = false;
   connection.paths.advertisement = extract_advertisement(header);
   if (nic.profile->balances_labels) {
     connection.paths.advertisement.retired_links = kEmptyAdvertisement.retired_links;

@@ -55,6 +55,7 @@ void Sender::handle_probe_reply(NicContext& nic, PathHealth& health, const Packe
   if (index != nullptr) {
     SendConnection& connection = connections_[*index];
     connection.last_answer_time = now;
+    connection.is_probing_with_data = false;
     label_balancer_.handle_probe_reply(*index, plane, header.label);
     if (connection.is_silent) {
       connection.is_silent = false;
@@ -313,6 +314,7 @@ void Sender::probe_silent_peer(NicContext& nic, std::uint32_t connection_index, 
   if (connection.is_silent && (is_flapping || is_answering) && !is_timeout_near &&
       nic.draw_below(kProbesPerAttempt) == 0) {
     connection.is_silent = false;
+    connection.is_probing_with_data = true;
     schedule_connection(connection_index);
   }
   connection.has_silence_timer = connection.is_silent;

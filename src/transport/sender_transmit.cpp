@@ -18,7 +18,13 @@ std::uint64_t compute_turn_interval(float packet_weight) {
 }
 
 // Gives `sent` the first lost packets of `repair`, one for each of its planes.
-void take_lost_packets(NicContext& nic, SentStripe& repair, SentStripe& sent) {
+void take_lost_packets(NicContext& nic, SendConnection& connection, SentStripe& repair,
+                       SentStripe& sent) {
+  // The peer had nothing to answer while the repair waited for its turn.
+  if (connection.in_flight_count == 0 && !connection.is_probing_with_data &&
+      connection.last_answer_time > repair.send_time) {
+    connection.last_answer_time = sent.send_time;
+  }
   const std::uint32_t first_member = find_lowest_bit(repair.lost);
   const std::uint32_t packet_count = count_bits(sent.planes);
   sent.write_index = repair.write_index;
@@ -200,7 +206,7 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
   SentStripe* repair = connection.first_repair == kNoIndex ? nullptr : find_repair(connection);
 
   const SendLimit limit = congestion_.get_limit(profile, connection.window,
-                                                connection.in_flight_count, opportunity.now);
+                                                connection.count_window_packets(), opportunity.now);
   const UplinkPacer& uplink_pacer = congestion_.get_uplink_pacer();
   const bool is_paced = is_uplink_paced(nic, connection);
   const std::uint32_t max_count = std::min(
@@ -265,7 +271,7 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
   if (repair == nullptr) {
     take_new_packets(nic, sent);
   } else {
-    take_lost_packets(nic, *repair, sent);
+    take_lost_packets(nic, connection, *repair, sent);
   }
   sent.outstanding = make_member_mask(packet_count);
   if (is_paced) {

@@ -142,6 +142,20 @@ TEST(RegressionTest, WritesSucceedThroughUpTimeBelowDataRoundTrip) {
   EXPECT_EQ(verdict.coverage.error_count, 0);
 }
 
+// The delay holds the window at one packet, and the flap loses four packets in five.
+TEST(RegressionTest, OnePacketWindowAdvancesThroughSlowFlappingLink) {
+  expect_no_violation(R"(
+    seed = 25243604
+    fabric = { hosts = 2, nics_per_host = 1, planes = 3, nic_ports = "one-plane", nics_per_leaf = 8, link_rate = "25Gbps", switch_latency = "70ns", port_buffer = "130KiB" }
+    transport = { congestion_control = "nscc", timeout = "14154us" }
+    job = { step_period = "1817920800ps" }
+    traffic = [{ pattern = "ring", size = 5464063 }]
+    fault = [
+      { target = "nic-link", kind = "flap", nic = 1, plane = 0, period = "11923299ps", down_time = "8942474ps" },
+      { target = "plane", kind = "delay", plane = 0, extra_delay = "101854185ps", at = "2699612388ps" },
+    ])");
+}
+
 // A 4-byte write is posted while 130 packets of its connection await retransmission.
 TEST(RegressionTest, ShortPostDoesNotStarveEarlierRetransmissions) {
   EXPECT_EQ(check_scenario(generate_scenario(21008037)).violation, std::nullopt);

@@ -180,6 +180,24 @@ TEST(LossRecoveryTest, ProbeBackoffIsSuspendedForALimitedTimeAfterAStall) {
   EXPECT_LT(second_outage_count, first_outage_count + 255);
 }
 
+TEST(LossRecoveryTest, WaitOfARepairForItsPortDoesNotCountTowardsTheTimeout) {
+  TestNetwork network({.timeout = 10ms});
+  network.set_filter([&](TestPacket& packet) {
+    if (packet.is_data() && network.get_time() == 0us) {
+      packet.member.marks = PacketMarks::kTrimmed;
+    }
+    return network.get_time() < 1ms || network.get_time() > 11ms;
+  });
+  network.post_write(kSender, TestNetwork::make_request(kReceiver, 0, 1));
+  network.run_for(1us);
+  for (std::uint32_t plane = 0; plane < network.get_profile().plane_count; ++plane) {
+    network.get_endpoint(kSender).handle_port_backlog(plane, 9ms);
+  }
+  ASSERT_TRUE(network.run_until_idle(20ms));
+
+  EXPECT_THAT(network.get_statuses(kSender), ElementsAre(WriteStatus::kOk));
+}
+
 // A short round trip lowers the age at which a stripe is overdue. The timer follows only when the
 // search for data releases the acknowledged stripe from the repair list.
 TEST(LossRecoveryTest, PollRunsATimerThatTheSearchForDataMakesDue) {
