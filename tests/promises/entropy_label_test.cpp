@@ -26,7 +26,7 @@ double compute_retransmission_share(const fuzz::RunRecord& record) {
          static_cast<double>(record.totals.counters.data_packets);
 }
 
-// Random labels lose about 2% in these buffers of 15 packets.
+// Labels that whole stripes share lose about 4% in these buffers of 15 packets.
 TEST(EntropyLabelTest, PermutationKeepsQueuesBounded) {
   const fuzz::RunRecord record = record_entropy_run(R"(
     fabric = { hosts = 32, nics_per_leaf = 8, port_buffer = "64KiB" }
@@ -34,7 +34,7 @@ TEST(EntropyLabelTest, PermutationKeepsQueuesBounded) {
   EXPECT_LT(compute_retransmission_share(record), 0.005);
 }
 
-// With 255 peers a connection has one label in each plane. Random labels lose about 2%.
+// With 255 peers a connection has one label in each plane. Shared labels lose about 2%.
 TEST(EntropyLabelTest, LargeAllToAllKeepsQueuesBounded) {
   const fuzz::RunRecord record = record_entropy_run(R"(
     fabric = { hosts = 256, nics_per_host = 1, planes = 2, nics_per_leaf = 4 }

@@ -1,0 +1,86 @@
+# Entropy labels
+
+## Problem
+
+With `path_label = "entropy"`, 39 of 232 fabrics of the failover survey missed P3, and 24 did without a failure. The rule was REPS on whole
+stripes: reuse a label if no member was marked. On 30 healthy one-peer fabrics it took 1.055 of ideal, random labels 1.057 and source
+routes 1.009. So it did nothing: the members hash independently, and a label is good on eight planes only by chance. Every queue was a random walk.
+
+Figures below are slowdowns, with retransmissions in parentheses. "Permutation" is `permutation.toml` (1,024 NICs); "groups of n" are randomly placed
+all-to-alls. Most cells have one to three seeds, and one late retransmission moves the permutation by 0.06.
+
+## Decision
+
+Each member has its own label, from a fixed set, and the ACK reports each member's arrival time. A label keeps its path, so each link's load is periodic
+and a controller can make it equal. The header does not grow: labels are in the network header, and the times use the ACK's retired links, which entropy labels never had.
+
+Each part alone, on the 30 fabrics, with 32 labels in each plane unless stated:
+
+| Response to a label's excess delay | Slowdown |
+| --- | ---: |
+| Replace it with a small probability | 1.078 |
+| Postpone its next use (proportional term, gain 0.7) | 1.080 |
+| Postpone and replace | 1.040 |
+| Postpone and lower its weight (integral term) | 1.028 |
+| ... with a proportional gain of 1.2 | 1.024 |
+| ... and 64 labels (chosen); 128 labels | 1.019; 1.025 |
+| 64 labels with gains of 1.8 and 0.4, instead of 1.2 and 0.2 | 1.035 |
+
+**Wrong guess: rare replacement converges by itself.** It is worse than random labels. Replacement integrates the delay, the queue integrates
+the load, and two integrators oscillate. A fixed set also repeats its initial imbalance, which a random choice does not.
+
+Replacing a trimmed label took 32 KiB buffers from 1.122 (1.6%) to 1.094 (0.7%): a full queue's delay hides its overload. With 20 us links,
+64 labels gave 1.101 and a cycle of half a round trip 1.058.
+
+Tried for the tail of short writes and dropped (permutation of 16 MiB and 4 MiB: 1.064 and 1.40):
+
+| Option | 16 MiB | 4 MiB | Elsewhere |
+| --- | ---: | ---: | --- |
+| The last round trip prefers labels with short delays | 1.105 | 1.37 | |
+| More gain for a large excess | 1.071 | 1.37 | 400G: 1.058 against 1.034 |
+| More integral gain for a label's first samples | 1.059 | 1.40 | Survey: 1.034 with and without |
+
+## Many peers
+
+With 511 peers there is neither state nor feedback for a set. One label in each plane still makes the load periodic.
+
+| Labels in each plane | Groups of 128 | Groups of 512 |
+| --- | ---: | ---: |
+| REPS on stripes | 1.021 (0.27%) | 1.033 (1.67%) |
+| Four, weighted | 1.022 (0.19%) | 1.033 (1.66%) |
+| One, with no response to trims or delay | 1.069 (2.08%) | 1.057 (2.33%) |
+| One, replaced when trimmed | 1.020 (0.16%) | 1.024 (1.04%) |
+| ... and with a probability of excess delay / drain time | 1.053 (2.77%) | 1.087 (6.77%) |
+| ... and with a probability of excess delay / stripe interval | 1.013 (0.02%) | 1.017 (0.52%) |
+
+The last row oscillated in groups of 64 (0.95%, against REPS's 0.37%). Skipping a label once is the missing proportional term: 0.13%, and 1.019 in groups of 512.
+The set's size must follow the connection's rate and not the NIC's peer count: with one label for the ring of `step.toml`, that took 1.085 instead of 1.044.
+
+## A plane that has lost a spine
+
+No choice of labels helps there. The sender idles the plane in proportion to its excess delay: 70 fabrics at 1:1 went from 3 misses and 1.036 to
+1 and 1.030 (REPS on stripes: 9 and 1.050).
+
+- **The reference is the mean of the other planes.** Their minimum is biased by noise: groups of 48 took 1.046 against 1.028. An absolute target of half
+  a buffer shares well, but idles healthy fabrics: permutation 1.084 against 1.064.
+- **Shares drifted apart over a millisecond,** down to 82%; the survey's 500 us hid it. The first guess was the senders' different standing queues. The larger
+  cause was the receiver's `PlaneBalancer`, which integrated the marks of the queue that the sender needs. On 36 fabrics with 8 spines and twice the data:
+
+  | Variant | Misses | Slowdown |
+  | --- | ---: | ---: |
+  | Both controllers | 9 | 1.052 |
+  | The receiver ignores those marks | 5 | 1.047 |
+  | ... and the other planes drain their standing queues | 5 | 1.042 |
+  | ... and the reference has a floor | 3 | 1.042 |
+  | ... and a higher gain on the slow average | 4 | 1.039 |
+
+- **Without the marks, a slow port's queue stays full** and delays the last packets: 1.064 against 1.027. Avoiding that plane at the end of the backlog gives 1.017.
+- **That rule first assumed the line rate.** Paced incast senders then always seemed to be finishing: up to 1.16. Beside a silently dead plane, which has no
+  samples and so no delay, one incast took 14 times its ideal. The remaining time now uses the measured interval, more than 48 senders do not idle,
+  and only planes with recent samples count. The last alone took an 8-to-1 incast with a dead plane from 1.036 to 1.007.
+
+## A repaired link
+
+After a silent outage no label hashes to the link. Random replacements needed 340 to 400 us to load it again, and lost a packet for each attempt while it was dead. Probing
+the labels that it had lost takes 30 us, so the replacements were cut to a quarter. Probing after congestion losses too took an incast without trimming from 1.006 to 1.018.
+Starting a replacement at half weight made the repair slower (5,624 against 5,565 us), probably because it was then the next to be replaced.
