@@ -30,7 +30,9 @@ Each part alone, on the 30 fabrics, with 32 labels in each plane unless stated:
 the load, and two integrators oscillate. A fixed set also repeats its initial imbalance, which a random choice does not.
 
 Replacing a trimmed label took 32 KiB buffers from 1.122 (1.6%) to 1.094 (0.7%): a full queue's delay hides its overload. With 20 us links,
-64 labels gave 1.101 and a cycle of half a round trip 1.058.
+64 labels gave 1.101 and a cycle of half a round trip 1.058. The cycle counts a link's packet times, not a NIC's share of the uplinks, which is
+longer on an oversubscribed leaf: 60 slow 2:1 fabrics took 1.060 against 1.067, and a ring through a 4:1 leaf 1.052 against 1.098.
+That ring's balanced queues still reached the uplink pacer's 10 packets on some seeds (715 to 734 us); with 14, where the buffer allows, it takes 708 to 714.
 
 Tried for the tail of short writes and dropped (permutation of 16 MiB and 4 MiB: 1.064 and 1.40):
 

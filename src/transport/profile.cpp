@@ -68,7 +68,9 @@ Profile::Profile(const TransportConfig& transport_config, const Topology& fabric
     paces_uplinks = true;
     balances_uplinks = retires_planes;
     // Hashed labels load the links unevenly, and need longer queues to keep all of them busy.
-    uplink_unloaded_delay = is_source_routed ? packet_time * 5 / 2 : packet_time * 10;
+    uplink_unloaded_delay =
+        is_source_routed ? packet_time * 5 / 2
+                         : std::clamp(drain_time * 7 / 16, 10 * packet_time, 14 * packet_time);
     // A queue that is long against the round trip only adds jitter. A tiny buffer is regulated by
     // its losses.
     uplink_target_delay = std::max({std::min(drain_time * 7 / 16, round_trip * 9 / 20),
@@ -77,7 +79,7 @@ Profile::Profile(const TransportConfig& transport_config, const Topology& fabric
   }
   reports_arrival_offsets = balances_labels || balances_uplinks;
   // With fewer labels a link's initial load is too uneven, and with more the feedback is too old.
-  label_cycle_time = std::max(64 * slot_time, round_trip / 2);
+  label_cycle_time = std::max(64 * packet_time, round_trip / 2);
 }
 
 Profile::Profile(const TransportConfig& transport_config, const HostNetwork& network,

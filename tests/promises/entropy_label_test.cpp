@@ -105,6 +105,14 @@ TEST(EntropyLabelTest, LivePlaneDoesNotIdleForASilentlyDeadPlane) {
   EXPECT_LE(find_last_completion(record), 1363us * 1.03);
 }
 
+// Eight NICs of a 4:1 leaf fill its uplinks at their line rate, so the label cycle must not grow.
+TEST(EntropyLabelTest, FewNicsBalanceOversubscribedUplinks) {
+  const fuzz::RunRecord record = record_entropy_run(R"(
+    fabric = { hosts = 16, spines = 8 }
+    traffic = [{ pattern = "ring", size = "64MiB" }])");
+  EXPECT_LE(find_last_completion(record), 682us * 1.075);
+}
+
 TEST(EntropyLabelTest, ConnectionStateStaysBelow384Bytes) {
   const fuzz::RunRecord record = record_entropy_run(R"(
     fabric = { hosts = 512, nics_per_host = 1 }
