@@ -86,3 +86,29 @@ No choice of labels helps there. The sender idles the plane in proportion to its
 After a silent outage no label hashes to the link. Random replacements needed 340 to 400 us to load it again, and lost a packet for each attempt while it was dead. Probing
 the labels that it had lost takes 30 us, so the replacements were cut to a quarter. Probing after congestion losses too took an incast without trimming from 1.006 to 1.018.
 Starting a replacement at half weight made the repair slower (5,624 against 5,565 us), probably because it was then the next to be replaced.
+
+## Result
+
+On seeds that were not used for tuning, against commit b87fc39. The later binary also has the new uplink pacer and fair share. Survey: the first 300 entropy fabrics from seed 500001.
+
+| Fabric | Peers | Runs | Misses before | After | Slowdown before | After |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| 1:1 | 1 | 131 | 9 | 0 | 1.041 | 1.023 |
+| 1:1 | 7 | 77 | 15 | 10 | 1.046 | 1.036 |
+| 2:1 | 1 | 61 | 16 | 3 | 1.079 | 1.051 |
+| 2:1 | 7 | 31 | 15 | 12 | 1.063 | 1.036 |
+
+| Scenario, seeds 21 to 23 | Before | After |
+| --- | ---: | ---: |
+| `permutation.toml` | 1.139 (0.44%) | 1.063 (0.03%) |
+| ... with 4 MiB | 1.329 | 1.415 |
+| ... with 1 MiB | 1.467 | 1.455 |
+| `step.toml` | 1.057 (1.83%) | 1.034 (0.60%) |
+| The five `failover-*.toml` | 1.030 to 1.049 | 1.010 to 1.014 |
+
+## Still weak
+
+- **The labels alone do not help P3 at 2:1.** With the earlier pacer, 80 such fabrics had 17 misses against 15, though the slowdown fell from 1.088 to 1.070.
+- **All-to-alls.** Six of the ten misses at 1:1 follow a dead leaf, which source routes miss too. At 2:1, eight of twelve have 50G links, where a window holds few packets.
+- **Writes of two cycles or less** end before the weights converge, and the second cycle repeats the first one's imbalance.
+- **A lossy link is never retired.** `gray-ring.toml` loses 0.61 of the packets that random labels lose (before: 0.99).
