@@ -109,10 +109,69 @@ fabrics without trimming from 45 misses to 36, and is kept.
 
 On another 193 fabrics, with entropy labels too, no raise at all gave 33 misses against 42 and a slowdown of 1.080 against 1.069.
 
+## Second design: a total rate, and skips by delay
+
+The sections above describe the first pacer. Traces of every ACK at the worst receivers' senders showed five causes:
+
+1. The rate loop oscillated. Its delay average lagged by a third of a round trip.
+2. At full load a spine's queue has no restoring force, so differences from the start or from a fault stayed.
+3. A stripe without its retired plane counted as half a slot. With two planes, that spine then had twice the load in the other plane: a
+   delay of 66 packets beside 3 on the other spines.
+4. At the end of an all-to-all, every sender gave its whole rate to the one leaf that was behind.
+5. Nothing moved the neighbours of a NIC with a dead port to the plane that it had left.
+
+[docs/protocol.md](../docs/protocol.md#oversubscribed-uplinks) has the resulting rules. The tuning set had 200 survey fabrics (mostly slow
+ones, an eighth at 4:1), 60 healthy runs of 1 to 16 MiB, many of them lightly loaded, 40 of mixed traffic and 3 small versions of `moe.toml`. Each row
+removes one part; a difference of three misses is noise:
+
+| Variant | Misses of P3 | Slowdown: dead NIC link | Other faults | Healthy |
+| --- | ---: | ---: | ---: | ---: |
+| First pacer | 29 | 1.151 | 1.034 | 1.090 |
+| Second design | 24 | 1.090 | 1.027 | 1.078 |
+| ... with the first pacer's average and gains | 37 | 1.086 | 1.032 | 1.084 |
+| ... halving after the start, with no measurement | 28 | 1.091 | 1.031 | 1.086 |
+| ... without spine skips | 27 | 1.087 | 1.029 | 1.079 |
+| ... without plane skips | 26 | 1.134 | 1.027 | 1.078 |
+| ... without extra turns for a peer that lacks a plane | 23 | 1.123 | 1.027 | 1.078 |
+| ... with the last connections inheriting the rate | 27 | 1.088 | 1.028 | 1.078 |
+
+On seeds that were not used for tuning, with the survey's judge: misses, and the mean and worst slowdown. Commit b4fbb3b has the first
+pacer with the new entropy labels. The 4:1 fabrics are the survey's with half the spines and half the bytes.
+
+| Fabrics | b87fc39 | b4fbb3b | Second design (62e91be) |
+| --- | --- | --- | --- |
+| 300 source-routed 2:1, from seed 500001 | 52; 1.044, 1.50 | 53; 1.045, 1.50 | 29; 1.032, 1.40 |
+| 150 with entropy labels, 2:1, from 500001 | 52; 1.075, 1.48 | 44; 1.057, 1.47 | 36; 1.047, 1.24 |
+| 150 source-routed 4:1 (128 or 129 judged), from 510001 | 39; 1.062, 1.48 | 38; 1.061, 1.49 | 31; 1.045, 1.39 |
+
+Another 60 healthy runs went from 1.085 to 1.075. `moe.toml` on seeds 201 to 212 is unchanged: a mean of 1.040 and at worst 1.066,
+against 1.043 and 1.063. It took 12% and 23% longer to simulate, in two comparisons on a busy machine.
+
+### What failed
+
+- **One total rate, charged by the packet**, had 32 misses against 22 on 200 survey fabrics. When a plane died, every NIC
+  doubled its load on the other at once. The rate stays relative to the usable planes, and only the target delay follows the total.
+- **The index of the last member** as the only signal per plane: spine skips then raised the misses from 16 to 23, and with four planes
+  a dead port still cost 1.16. It cannot show that one plane is empty. Plane skips that ignored the spine left one link at 55 packets beside a mean of 16, so
+  both kinds now share one credit for each link.
+- **Random spines instead of the Latin square**: 46 misses against 29.
+- **A floor that a long queue lowers by 0.15** at any time let NICs with a raised target hold others at 0.83.
+- **Holding back the last connections of any all-to-all** took writes of 128 KiB from 1.18 to 2.64 while it applied to retransmissions, and
+  `moe.toml` from 1.036 to 1.042 while it applied to unequal writes.
+- **Wrong guess: the raised target causes the misses after a dead leaf**, where it only lengthens the queues. Without it there were 26 misses against 21, and a dead
+  port cost 1.169 against 1.088. Omitting it when both ends lack the plane changed nothing.
+- **Fewer turns for a peer behind a dead leaf** (down to 0.93, 0.85 and 0.75 of the share): 28, 25 and 28 misses against 25 in 50 such all-to-alls.
+- **A higher target for NICs above their share**, to fill lightly loaded links: 1.078 either way.
+- **A target of 10 or 11 packets instead of 6 or 7** added 3 and 10 misses in two Plackett-Burman designs over the constants (32 and 24 runs of the tuning set). Their other large
+  effects were the average's lag and the integral gain, 8 misses each.
+
 ## Still weak
 
-[docs/promises.md](../docs/promises.md) has the count of misses. Some fabrics miss with no fault at all (21 of 479, when 62 missed with one): a window holds as few as
-15 packets, and the queues of hashed or oversubscribed links move them by more than two.
-
-A NIC with one of two ports dead on a 2:1 leaf needs twice its share of the other plane, and the floor of its neighbours leaves
-it less: up to 1.5 of ideal.
+- P3 does not hold on oversubscribed leaves. Of the 29 source-routed misses, 22 are all-to-alls and 15 follow a dead leaf. Half of the
+  all-to-alls with a dead leaf miss.
+- At 50G a window holds two rounds of an all-to-all, so a jitter of a few packet times moves several senders' stripes out of it. Locking the
+  rounds to the clock might help, and was not tried.
+- Where a buffer drains in a small part of a round trip, the delay signal is weak, and a NIC with a dead port takes up to 1.4 of ideal.
+- The shorter target costs some lightly loaded runs. The worst of 303 new ones, a ring of 1 MiB at 4:1, went from 1.07 to 1.20. With entropy labels,
+  mixed traffic went from 1.071 to 1.085 on the tuning set.
+- NICs with unequal backlogs get equal shares. The floor that P3 needs keeps a light NIC from yielding.
