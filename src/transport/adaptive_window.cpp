@@ -91,9 +91,9 @@ void AdaptiveWindow::handle_feedback(NicContext& nic, const CongestionFeedback& 
   if (is_open) {
     // A receiver with little backlog gives large shares, which a busy leaf could not carry.
     // But a window below half a stripe gets too little feedback to grow.
-    size_ = std::min(std::max(fair_size * feedback.current_share / feedback.fair_share,
-                              1 * kMaxStripeSize / 2.0F),
-                     fair_size);
+    size_ = std::min(
+        std::max(fair_size * feedback.current_share / feedback.fair_share, kMaxStripeSize / 2.0F),
+        fair_size);
     round_trip_ = feedback.base_round_trip + convert_to_float(profile.target_delay);
     last_send_time_ = now;
     fair_size_ = fair_size;
