@@ -23,9 +23,13 @@ seed = {seed}
 hosts = 11
 nics_per_host = 2
 nics_per_leaf = 4
+spines = {spine_count}
 planes = 3
+port_buffer = "{port_buffer}"
+trimming = {trimming}
 
 [transport]
+path_label = "{path_label}"
 timeout = "300us"
 
 [job]
@@ -37,6 +41,13 @@ payload = "{payload}"
 pattern = "all-to-all"
 size = ["1KiB", "64KiB"]
 skew = 1.0
+
+# Connections with a backlog of several writes, which allocate windows and label tables.
+[[traffic]]
+pattern = "incast"
+senders = 4
+writes = 3
+size = ["32KiB", "512KiB"]
 
 [[fault_process]]
 target = "fabric-link"
@@ -51,6 +62,19 @@ kind = "crash"
 per_hour = 100000
 repair_time = ["50us", "500us"]
 """
+
+
+def draw_scenario(bed: TestBed) -> str:
+    """Each choice enables transport state that a checkpoint must include."""
+    choose = bed.random.choice
+    return SCENARIO.format(
+        seed=bed.random.randrange(1 << 30),
+        payload=choose(("synthetic", "bytes")),
+        spine_count=choose((2, 4)),
+        port_buffer=choose(("32KiB", "128KiB")),
+        trimming=choose(("true", "false")),
+        path_label=choose(("source-route", "entropy")),
+    )
 
 
 def compare_results(directory: Path, expected_directory: Path) -> None:
@@ -124,11 +148,8 @@ class BatchFaults:
 
 def check_batch_run(bed: TestBed, fired_counts: Counter[str]) -> Counter[str]:
     """Fires the faults that `fired_counts` lacks, as far as the run lasts. Returns their counts."""
-    scenario = SCENARIO.format(
-        seed=bed.random.randrange(1 << 30), payload=bed.random.choice(("synthetic", "bytes"))
-    )
     cluster = Cluster(
-        *(bed, scenario, WORKER_COUNT, "run", "--checkpoint-interval=50ms"),
+        *(bed, draw_scenario(bed), WORKER_COUNT, "run", "--checkpoint-interval=50ms"),
         f"--worker-timeout={WORKER_TIMEOUT_SECONDS}s",
         f"--routing={bed.random.choice(('direct', 'grid', 'cube'))}",
     )
