@@ -24,6 +24,7 @@ void PlaneBalancer::update_skip_shares(const Profile& profile) {
   constexpr float kMarkGain = 0.05F;
   constexpr float kMarkTolerance = 0.5F;
   constexpr float kDropGain = 0.5F;
+  constexpr float kMaxChanceExcess = 0.4F;
   constexpr float kMargin = 0.05F;
   constexpr float kMaxSkipShare = 0.95F;
   std::uint32_t marked_count = 0;
@@ -51,8 +52,10 @@ void PlaneBalancer::update_skip_shares(const Profile& profile) {
     std::uint8_t& history = mark_histories_[index];
     history = static_cast<std::uint8_t>(history << 1 | (marked_counts_[index] != 0 ? 1 : 0));
     const float tolerance = kMarkTolerance * (history != 0 ? 1 - std::max(share, 0.0F) : 1);
+    const float drop_excess = compute_excess(dropped_counts_[index], dropped_count);
+    const bool is_significant = !has_noisy_drops_ || drop_excess > kMaxChanceExcess;
     share += kMarkGain * (compute_excess(marked_counts_[index], marked_count) - tolerance) +
-             kDropGain * (1 - share) * compute_excess(dropped_counts_[index], dropped_count);
+             (is_significant ? kDropGain * (1 - share) * drop_excess : 0);
     if (const int arrived_count = packet_counts_[index] - dropped_counts_[index];
         2 * late_counts_[index] > arrived_count) {
       share = limit_to_capacity(
@@ -66,6 +69,7 @@ void PlaneBalancer::update_skip_shares(const Profile& profile) {
     throttled_planes_ |= skip_shares_[index] > 0 ? PlaneMask{1} << index : 0;
   }
   packet_count_ = 0;
+  has_noisy_drops_ = false;
 }
 
 PlaneMask PlaneBalancer::draw_skipped_planes(PlaneMask planes) {

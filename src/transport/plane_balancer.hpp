@@ -16,14 +16,16 @@ class PlaneBalancer {
     PlaneMask arrived;
     PlaneMask marked;  // Of `arrived`.
     PlaneMask dropped;
-    PlaneMask late = 0;  // Of `arrived`: after an earlier ACK of the stripe.
+    PlaneMask late = 0;     // Of `arrived`: after an earlier ACK of the stripe.
+    bool is_noisy = false;  // Its drops may differ between the planes by chance.
   };
 
   void record_report(const Profile& profile, Report report) {
     increment_counts(packet_counts_, report.arrived | report.dropped);
-    increment_counts(marked_counts_, report.marked | report.dropped);
+    increment_counts(marked_counts_, report.marked | (report.is_noisy ? 0 : report.dropped));
     if (report.dropped != 0) {
       increment_counts(dropped_counts_, report.dropped);
+      has_noisy_drops_ = has_noisy_drops_ || report.is_noisy;
     }
     if (report.late != 0) {
       increment_counts(late_counts_, report.late);
@@ -62,6 +64,7 @@ class PlaneBalancer {
   std::uint32_t packet_count_ = 0;
   PlaneMask throttled_planes_ = 0;
   std::uint32_t phase_ = 0;
+  bool has_noisy_drops_ = false;
   PlaneCounts packet_counts_{};  // These four are since the last update.
   PlaneCounts marked_counts_{};
   PlaneCounts dropped_counts_{};

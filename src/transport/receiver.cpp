@@ -375,15 +375,15 @@ void Receiver::close_ack(NicContext& nic, const PathHealth& health, PendingAck& 
     const bool compares_marks = !nic.profile->idles_planes_by_delay(senders_.get_count()) ||
                                 nic.profile->get_location(ack.source).leaf == nic.location.leaf;
     const MemberMask marked = is_comparable && compares_marks ? ack.marked : MemberMask{0};
-    const MemberMask trimmed = is_comparable ? ack.trimmed : MemberMask{0};
     const PlaneMask arrived_planes = get_member_planes(ack.stripe_planes, ack.arrived);
     const bool is_split = (ack.awaited | ack.arrived | ack.trimmed | ack.corrupt) !=
                           make_member_mask(count_bits(ack.stripe_planes));
     plane_balancer_.record_report(*nic.profile,
                                   {.arrived = arrived_planes,
                                    .marked = get_member_planes(ack.stripe_planes, marked),
-                                   .dropped = get_member_planes(ack.stripe_planes, trimmed),
-                                   .late = is_split && is_comparable ? arrived_planes : 0});
+                                   .dropped = get_member_planes(ack.stripe_planes, ack.trimmed),
+                                   .late = is_split && is_comparable ? arrived_planes : 0,
+                                   .is_noisy = !is_comparable});
   }
   send_ack(nic, health, ack, count_bits(ack.stripe_planes), now);
   acks_.close(ack);

@@ -202,6 +202,14 @@ TEST(LoadSharingTest, LongWriteDoesNotWaitForTheTurnOfAShortOne) {
   EXPECT_LT(row.size, 1 << 20);
 }
 
+TEST(LoadSharingTest, IncastAvoidsASlowPlane) {
+  const std::string_view text = R"(
+    fabric = { hosts = 9, planes = 2 }
+    traffic = [{ pattern = "incast", size = "1MiB", senders = 64 }]
+    fault = [{ target = "plane", kind = "degrade", rate = "20Gbps" }])";
+  EXPECT_LE(measure_completions(text, {}).second, 4 * kLineTime * 8 / 1.2 * 1.1);
+}
+
 // Without an announcement each of the 248 senders would lose a packet to each NIC of the leaf.
 TEST(LoadSharingTest, SendersLearnOfADeadPortBeforeTheirTurn) {
   const fuzz::RunRecord record = fuzz::record_run(parse_scenario(R"(
