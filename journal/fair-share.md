@@ -67,6 +67,20 @@ none before gave a worst slowdown of 1.44 against 1.31.
 The copy's last four receivers were then one host's. Its ring peer was also in its all-to-all group, so the ring write joined a light connection whose next turn was 150 us away. A post that doubles a weight now moves the turn
 forward. Together with a first window of at least four packets, that took the copy from 55 to 37 us. The latter also took one survey seed from 1.76 to 1.02: a window of a twentieth of a packet gets no feedback to grow on.
 
+## A slow plane in an incast
+
+The receiver ignored the trims of single paced packets when it compared its planes, since they differ by chance. With a plane at a fifth of its rate, the windows then shrank until that plane kept up, and
+the others idled: 2.7 of ideal. Such trims now count if the plane's excess is too large for chance. On 200 incasts with a slow port or plane, and 300 healthy ones:
+
+| Least excess that counts | Slow: geometric mean, worst | Healthy | 64 KiB incast, us |
+| --- | --- | ---: | ---: |
+| None counts | 1.121, 4.35 | 1.048 | 360 |
+| 0.4 (chosen) | 1.067, 1.46 | 1.050 | 360 |
+| 0.25 | 1.065, 1.46 | 1.050 | 365 |
+| 0.15 | 1.065, 1.46 | 1.049 | 366 |
+
+On 200 new seeds it gives 1.064 and 1.43, against 1.182 and 5.59 before any change on this page.
+
 ## Still weak
 
 - The factors (four windows, a fifth, a sixteenth, 1.25 and 2, an increase of 3) are measured or chosen, not derived. The sixteenth was not varied.
