@@ -12,13 +12,13 @@ void insert_compact_offsets(PacketHeader& header, const ArrivalOffsets& offsets)
 // All 0 if `header` has no offsets.
 [[nodiscard]] ArrivalOffsets extract_compact_offsets(const PacketHeader& header);
 
-// The advertisement of the ACK `header`, without the offsets.
-[[nodiscard]] inline PathAdvertisement extract_advertisement(const PacketHeader& header) {
-  PathAdvertisement advertisement = header.ack.advertisement;
+// The links that the ACK `header` advertises, without the offsets.
+[[nodiscard]] inline std::array<LinkCode, 4> extract_retired_links(const PacketHeader& header) {
+  std::array<LinkCode, 4> links = header.ack.advertisement.retired_links;
   if ((header.flags & HeaderFlags::kHasCompactOffsets) != 0) [[unlikely]] {
-    advertisement.retired_links[2] = advertisement.retired_links[3] = kNoLink;
+    links[2] = links[3] = kNoLink;
   }
-  return advertisement;
+  return links;
 }
 
 }  // namespace spray::transport

@@ -178,12 +178,10 @@ void LabelBalancer::record_report(NicContext& nic, std::uint32_t stripe_id,
   connections_[stripe.connection_index].idles_planes =
       profile.idles_planes_by_delay(report.sender_count);
   const float drain_time = convert_to_float(profile.drain_time);
-  const auto offset_unit = static_cast<float>(std::uint64_t{1} << profile.arrival_offset_shift);
   const auto record_member = [&](std::uint32_t index, std::uint32_t plane) {
     const std::uint16_t label = sent_labels_[stripe_id][index];
     const bool is_trimmed = (report.trimmed >> index & 1) != 0;
-    const float delay = std::max(
-        report.first_delay + offset_unit * static_cast<float>(report.offsets[index]), 1.0F);
+    const float delay = std::max(report.delays.get_delay(index), 1.0F);
     std::uint16_t& single_label = get_single_label(profile, stripe.connection_index, plane);
     if (label == single_label && is_trimmed) {
       single_label = nic.draw_label();

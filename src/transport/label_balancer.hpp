@@ -1,5 +1,6 @@
 #pragma once
 
+#include "transport/arrival_offsets.hpp"
 #include "transport/label_set.hpp"
 #include "transport/loss_detector.hpp"
 
@@ -14,8 +15,7 @@ class LabelBalancer {
   struct Report {
     MemberMask arrived;
     MemberMask trimmed;  // Before the last hop.
-    float first_delay;   // Queueing delay, in picoseconds, of a member with an offset of 0.
-    ArrivalOffsets offsets;
+    MemberDelays delays;
     std::uint32_t sender_count;
   };
 

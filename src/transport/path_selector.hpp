@@ -16,9 +16,9 @@ struct RouteRequest {
 };
 
 struct Route {
-  PlaneMask planes;
+  PlaneMask planes;  // If empty, `idle_planes` or `skipped_planes` is not.
   std::uint32_t label;
-  PlaneMask idle_planes = 0;     // Ports that skip this slot. Not empty if `planes` is.
+  PlaneMask idle_planes = 0;     // Ports that skip this slot.
   PlaneMask skipped_planes = 0;  // Ports that skip this label, and are free for the next stripe.
   bool uses_rotation = false;    // The label is that of RouteRequest::paced_stripe_count.
 };

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "transport/compact_offsets.hpp"
+#include "transport/arrival_offsets.hpp"
 #include "transport/congestion_feedback.hpp"
 
 namespace spray::transport {
@@ -319,12 +319,7 @@ void Receiver::send_ack(NicContext& nic, const PathHealth& health, const Pending
                                      : std::min(trim_share_, round_trim_share_)),
       .mark_share = encode_share(mark_share_),
       .advertisement = health.get_advertisement(nic)};
-  if (nic.profile->balances_labels) {
-    header.ack.advertisement.retired_links =
-        std::bit_cast<std::array<LinkCode, 4>>(ack.arrival_offsets);
-  } else if (nic.profile->balances_uplinks) {
-    insert_compact_offsets(header, std::bit_cast<ArrivalOffsets>(ack.arrival_offsets));
-  }
+  insert_arrival_offsets(*nic.profile, header, std::bit_cast<ArrivalOffsets>(ack.arrival_offsets));
   header.ack.advertisement.retired_planes |=
       plane_balancer_.take_skipped_planes(health.get_usable_planes(nic));
 }

@@ -108,7 +108,8 @@ class Sender {
   // sender_feedback.cpp
   void handle_stripe_ack(NicContext& nic, PathHealth& health, const PacketHeader& header,
                          Picoseconds now);
-  void update_labels(NicContext& nic, const AckFields& ack, const CongestionFeedback& feedback);
+  void update_labels(NicContext& nic, const PacketHeader& header, MemberOutcomes outcomes,
+                     const CongestionFeedback& feedback);
   void handle_congestion(NicContext& nic, const PathHealth& health, std::uint32_t connection_index,
                          CongestionFeedback feedback, Picoseconds now);
   void resolve_members(SentStripe& stripe, MemberMask members);
@@ -130,7 +131,7 @@ class Sender {
                           const Route& route, PlaneMask sent_planes, bool is_repair,
                           const SendOpportunity& opportunity);
   void balance_uplinks(NicContext& nic, const PathHealth& health, const PacketHeader& header,
-                       const CongestionFeedback& feedback);
+                       MemberOutcomes outcomes, const CongestionFeedback& feedback);
 
   // sender_timers.cpp
   static void record_progress(const Profile& profile, SendConnection& connection, Picoseconds now);

@@ -1,24 +1,10 @@
-#include "transport/compact_offsets.hpp"
+#include "transport/arrival_offsets.hpp"
 #include "transport/sender.hpp"
 
 namespace spray::transport {
 namespace {
 
 float decode_share(std::uint8_t share) { return static_cast<float>(share) * (1.0F / 255); }
-
-LabelBalancer::Report make_label_report(const Profile& profile, const AckFields& ack,
-                                        const CongestionFeedback& feedback, MemberMask arrived,
-                                        MemberMask trimmed) {
-  const auto offsets = std::bit_cast<ArrivalOffsets>(ack.advertisement.retired_links);
-  const std::uint64_t mean_offset =
-      (std::uint64_t{sum_offsets(offsets)} << profile.arrival_offset_shift) /
-      std::max(count_bits(ack.arrived), 1U);
-  return {.arrived = arrived,
-          .trimmed = feedback.is_dropped_at_last_hop ? MemberMask{0} : trimmed,
-          .first_delay = feedback.queueing_delay - static_cast<float>(mean_offset),
-          .offsets = offsets,
-          .sender_count = feedback.sender_count};
-}
 
 }  // namespace
 
@@ -45,10 +31,7 @@ void Sender::handle_ack(NicContext& nic, PathHealth& health, const PacketHeader&
   connection.last_answer_time = now;
   connection.is_silent = false;
   connection.is_probing_with_data = false;
-  connection.paths.advertisement = extract_advertisement(header);
-  if (nic.profile->balances_labels) {
-    connection.paths.advertisement.retired_links = kEmptyAdvertisement.retired_links;
-  }
+  connection.paths.advertisement = extract_advertisement(*nic.profile, header);
   const bool has_advanced = connection.writes.record_acknowledgement(header.sequence);
   const bool was_stalled = now - connection.last_progress_time > nic.profile->loss_deadline;
   if (has_advanced || ack.trimmed != 0 || (header.flags & HeaderFlags::kHasNewBytes) != 0 ||
@@ -132,7 +115,7 @@ void Sender::handle_stripe_ack(NicContext& nic, PathHealth& health, const Packet
   }
   handle_congestion(nic, health, stripe.connection_index, feedback, now);
   if (profile.balances_uplinks) {
-    balance_uplinks(nic, health, header, feedback);
+    balance_uplinks(nic, health, header, {arrived, trimmed, corrupt}, feedback);
   }
   health.record_deliveries(nic, connection.paths,
                            get_member_planes(stripe.planes, arrived | trimmed));
@@ -147,7 +130,7 @@ void Sender::handle_stripe_ack(NicContext& nic, PathHealth& health, const Packet
                            stripe.label, now);
   }
   if (profile.balances_labels || profile.recycles_labels) {
-    update_labels(nic, ack, feedback);
+    update_labels(nic, header, {arrived, trimmed, corrupt}, feedback);
   }
   // Without trimming, a sibling that waited in a nearly full queue shows that it may have
   // overflowed.
@@ -180,19 +163,21 @@ void Sender::handle_stripe_ack(NicContext& nic, PathHealth& health, const Packet
   }
 }
 
-void Sender::update_labels(NicContext& nic, const AckFields& ack,
+void Sender::update_labels(NicContext& nic, const PacketHeader& header, MemberOutcomes outcomes,
                            const CongestionFeedback& feedback) {
   const Profile& profile = *nic.profile;
+  const AckFields& ack = header.ack;
   const SentStripe& stripe = loss_detector_.get_stripe(ack.stripe_id);
-  const auto arrived = static_cast<MemberMask>(ack.arrived & stripe.get_unresolved_members());
-  const auto missing = static_cast<MemberMask>(stripe.outstanding & ~arrived);
   if (profile.balances_labels) {
     label_balancer_.record_report(
         nic, ack.stripe_id, stripe,
-        make_label_report(profile, ack, feedback, arrived, ack.trimmed & missing));
-    label_balancer_.replace_labels(nic, ack.stripe_id, stripe, ack.corrupt & missing);
-  } else if (arrived != 0 && (stripe.outstanding & ~ack.placed) == 0 && !stripe.has_lost_member &&
-             !feedback.is_marked) {
+        {.arrived = outcomes.arrived,
+         .trimmed = feedback.is_dropped_at_last_hop ? MemberMask{0} : outcomes.trimmed,
+         .delays = extract_member_delays(profile, header, feedback.queueing_delay),
+         .sender_count = feedback.sender_count});
+    label_balancer_.replace_labels(nic, ack.stripe_id, stripe, outcomes.corrupt);
+  } else if (outcomes.arrived != 0 && (stripe.outstanding & ~ack.placed) == 0 &&
+             !stripe.has_lost_member && !feedback.is_marked) {
     path_selector_.record_delivery(stripe.connection_index, {stripe.planes, stripe.label});
   }
 }

@@ -1,4 +1,4 @@
-#include "transport/compact_offsets.hpp"
+#include "transport/arrival_offsets.hpp"
 #include "transport/sender.hpp"
 
 namespace spray::transport {
@@ -61,22 +61,12 @@ void Sender::record_paced_slots(const NicContext& nic, const SendConnection& con
 }
 
 void Sender::balance_uplinks(NicContext& nic, const PathHealth& health, const PacketHeader& header,
-                             const CongestionFeedback& feedback) {
-  const Profile& profile = *nic.profile;
-  const AckFields& ack = header.ack;
-  const SentStripe& stripe = loss_detector_.get_stripe(ack.stripe_id);
+                             MemberOutcomes outcomes, const CongestionFeedback& feedback) {
+  const SentStripe& stripe = loss_detector_.get_stripe(header.ack.stripe_id);
   const PeerPaths& paths = connections_[stripe.connection_index].paths;
-  const auto arrived = static_cast<MemberMask>(ack.arrived & stripe.get_unresolved_members());
-  const auto trimmed = static_cast<MemberMask>(ack.trimmed & stripe.outstanding & ~arrived);
-  if (paths.leaf == nic.location.leaf || (arrived | trimmed) == 0) {
+  if (paths.leaf == nic.location.leaf || (outcomes.arrived | outcomes.trimmed) == 0) {
     return;
   }
-  const ArrivalOffsets offsets =
-      profile.balances_labels ? std::bit_cast<ArrivalOffsets>(ack.advertisement.retired_links)
-                              : extract_compact_offsets(header);
-  const std::uint64_t mean_offset =
-      (std::uint64_t{sum_offsets(offsets)} << profile.arrival_offset_shift) /
-      std::max(count_bits(ack.arrived), 1U);
   const PlaneMask usable_planes = health.get_usable_planes(nic);
   uplink_balancer_.record_report(
       nic, congestion_.get_uplink_pacer(),
@@ -87,10 +77,9 @@ void Sender::balance_uplinks(NicContext& nic, const PathHealth& health, const Pa
        .usable_planes = usable_planes,
        .peer_planes = PathHealth::get_usable_planes(paths, usable_planes),
        .stripe_planes = stripe.planes,
-       .arrived = arrived,
-       .trimmed = trimmed,
-       .first_delay = feedback.queueing_delay - static_cast<float>(mean_offset),
-       .offsets = offsets});
+       .arrived = outcomes.arrived,
+       .trimmed = outcomes.trimmed,
+       .delays = extract_member_delays(*nic.profile, header, feedback.queueing_delay)});
 }
 
 }  // namespace spray::transport

@@ -55,14 +55,12 @@ void UplinkBalancer::record_report(NicContext& nic, const UplinkPacer& pacer,
   const float spine_threshold =
       std::max(leaf_excess + kSpineTolerance * packet_time, target_delay - mean_delay);
 
-  const auto offset_unit = static_cast<float>(std::uint64_t{1} << profile.arrival_offset_shift);
   visit_members(
       report.stripe_planes, report.arrived | report.trimmed,
       [&](std::uint32_t index, std::uint32_t plane) {
-        const float delay =
-            (report.trimmed >> index & 1) != 0
-                ? std::max(convert_to_float(profile.drain_time), mean_delay)
-                : report.first_delay + offset_unit * static_cast<float>(report.offsets[index]);
+        const float delay = (report.trimmed >> index & 1) != 0
+                                ? std::max(convert_to_float(profile.drain_time), mean_delay)
+                                : report.delays.get_delay(index);
         const float excess_delay = delay - mean_delay;
         PlaneState& state = states[plane];
         state.excess_delay +=
@@ -100,7 +98,7 @@ void UplinkBalancer::update_turn_factor(const Profile& profile, const UplinkPace
   const float max_factor = static_cast<float>(count_bits(report.usable_planes)) /
                            static_cast<float>(count_bits(report.peer_planes));
   const float delay = report.trimmed != 0 ? 2 * convert_to_float(profile.drain_time)
-                                          : std::max(report.first_delay, 0.0F);
+                                          : std::max(report.delays.first_delay, 0.0F);
   const float round_trip = convert_to_float(profile.round_trip) + delay;
   const float rate = pacer.get_rate() * factor;
   const float turn_interval =

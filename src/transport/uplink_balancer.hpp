@@ -1,5 +1,6 @@
 #pragma once
 
+#include "transport/arrival_offsets.hpp"
 #include "transport/nic_context.hpp"
 #include "transport/uplink_pacer.hpp"
 
@@ -22,8 +23,7 @@ class UplinkBalancer {
     PlaneMask stripe_planes;
     MemberMask arrived;
     MemberMask trimmed;
-    float first_delay;  // Queueing delay of a member with an offset of 0.
-    ArrivalOffsets offsets;
+    MemberDelays delays;
   };
 
   void record_report(NicContext& nic, const UplinkPacer& pacer, const Report& report);

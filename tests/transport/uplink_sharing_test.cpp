@@ -81,8 +81,10 @@ TEST_F(UplinkSharingTest, SkipsOnlyTheSpineWithTheLongQueue) {
          .stripe_planes = kAllPlanes,
          .arrived = 0b11,
          .trimmed = 0,
-         .first_delay = spine == kCongestedSpine ? convert_to_float(profile_.drain_time) : 0,
-         .offsets = {}});
+         .delays = {
+             .first_delay = spine == kCongestedSpine ? convert_to_float(profile_.drain_time) : 0,
+             .offset_unit = 1,
+             .offsets = {}}});
   }
   EXPECT_GT(skip_counts[kCongestedSpine], 20);
   EXPECT_EQ(skip_counts[0] + skip_counts[1] + skip_counts[3], 0);
@@ -109,7 +111,7 @@ TEST_F(UplinkSharingTest, CompactOffsetsDisplaceNoRetiredLink) {
     const ArrivalOffsets expected_offsets =
         third_link == kNoLink ? ArrivalOffsets{0, 1, 1, 4, 25, 36, 225, 225} : ArrivalOffsets{};
     EXPECT_EQ(extract_compact_offsets(header), expected_offsets);
-    EXPECT_EQ(extract_advertisement(header).retired_links, expected_links);
+    EXPECT_EQ(extract_retired_links(header), expected_links);
   }
 }
 
