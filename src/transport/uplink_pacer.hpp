@@ -48,6 +48,8 @@ class UplinkPacer {
 
   void restart(const Profile& profile);
   [[nodiscard]] float compute_min_rate(const Profile& profile) const;
+  [[nodiscard]] float compute_backlog_factor(const Profile& profile) const;
+  void update_weight_ratio(const CongestionFeedback& feedback, float arrived_share);
   void update_rate(const Profile& profile);
   void update_start(const Profile& profile, float arrived_share, bool has_drops, Picoseconds now);
   void measure_delivery_rate(const Profile& profile, std::uint32_t arrived_count, Picoseconds now);
@@ -68,6 +70,9 @@ class UplinkPacer {
   float queueing_delay_ = 0;
   float plane_share_ = 1;  // Of the NIC's ports.
   float fair_share_ = 1;   // CongestionFeedback::equal_share.
+  // The mean weight of a receiver's senders, over this NIC's weight. Averaging the inverse ratio
+  // would count the connections that have the most ACKs too often.
+  float inverse_weight_ratio_ = 1;
   // The part of an all-to-all's connections that is unfinished. They do not inherit the rate of the
   // others, since they may all end on one leaf.
   float active_share_ = 1;

@@ -27,7 +27,9 @@ class UplinkSharingTest : public testing::Test {
     CongestionFeedback feedback = {.send_time = now_};
     feedback.queueing_delay = convert_to_float(queueing_delay);
     feedback.arrived_count = 2;
+    feedback.dropped_count = dropped_count_;
     feedback.sender_count = 4;
+    feedback.fair_share = fair_share_;
     feedback.equal_share = equal_share;
     now_ += interval;
     pacer_.handle_feedback(profile_, feedback, now_);
@@ -37,6 +39,8 @@ class UplinkSharingTest : public testing::Test {
   Profile profile_{TransportConfig{}, topology_, 1};
   UplinkPacer pacer_;
   Picoseconds now_{0};
+  float fair_share_ = 0.25F;
+  std::uint32_t dropped_count_ = 0;
 };
 
 TEST_F(UplinkSharingTest, StartEndsNearTheDeliveryRate) {
@@ -59,6 +63,20 @@ TEST_F(UplinkSharingTest, LastConnectionOfAllToAllKeepsItsStripeInterval) {
   const float slot_count = pacer_.compute_stripe_interval(profile_) * pacer_.get_rate() /
                            convert_to_float(profile_.slot_time);
   EXPECT_NEAR(slot_count, 4, 0.1);
+}
+
+TEST_F(UplinkSharingTest, LargerBacklogRaisesTheRateOnlyWhileTheBuffersHaveRoom) {
+  fair_share_ = 0.4F;
+  const auto measure_rate = [&](Picoseconds queueing_delay) {
+    for (int index = 0; index < 200; ++index) {
+      exchange_stripe(profile_.slot_time, queueing_delay);
+    }
+    return pacer_.get_rate();
+  };
+  EXPECT_GT(measure_rate(profile_.drain_time / 2), 1.5);
+  EXPECT_LT(measure_rate(profile_.drain_time * 3 / 4), 1);
+  dropped_count_ = 1;
+  EXPECT_LT(measure_rate(profile_.drain_time / 2), 1);
 }
 
 TEST_F(UplinkSharingTest, SkipsOnlyTheSpineWithTheLongQueue) {
