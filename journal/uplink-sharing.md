@@ -165,6 +165,45 @@ against 1.043 and 1.063. It took 12% and 23% longer to simulate, in two comparis
 - **A target of 10 or 11 packets instead of 6 or 7** added 3 and 10 misses in two Plackett-Burman designs over the constants (32 and 24 runs of the tuning set). Their other large
   effects were the average's lag and the integral gain, 8 misses each.
 
+## Unequal backlogs
+
+An independent sweep found short all-to-alls on 2:1 leaves 10% to 20% slower than at b87fc39. Three of its six examples came from the
+second design. They have writes of uneven sizes at 50G, an MTU of 512 or 1,024, and buffers of five round trips. The first pacer's target of
+7/16 of such a buffer let the NICs with the most bytes send at the line rate for much of the run. The shorter target holds them at the equal
+share, so they finish alone.
+
+The ACKs already give the ratio w of a NIC's weight to the mean of a receiver's senders. Slowdown of the three, mean of 8 seeds:
+
+| Variant | Entropy, 2 planes | Entropy, 8 planes | Source routes |
+| --- | ---: | ---: | ---: |
+| b87fc39 | 1.136 | 1.085 | 1.184 |
+| Second design | 1.305 | 1.284 | 1.284 |
+| Wrong guess: the drain after the start undershoots (0.04 instead of 0.25) | 1.305 | 1.286 | 1.287 |
+| Wrong guess: the last NICs accelerate too slowly (idle gain 0.4) | 1.293 | 1.275 | 1.273 |
+| The first pacer's target | 1.228 | 1.192 | 1.189 |
+| A target that rises with w | 1.277 | 1.260 | 1.253 |
+| A lower floor where w < 1 | 1.305 | 1.284 | 1.284 |
+| The floor times w, at any delay | 1.163 | 1.147 | 1.153 |
+| The floor times w, below 7/16 of the buffer | 1.223 | 1.203 | 1.200 |
+| The floor times (w / 1.05)², below 0.7 of the buffer (chosen) | 1.125 | 1.109 | 1.111 |
+
+That alone costs `moe.toml` trims and time, so a drop resets w to 1:
+
+| Variant | 87 uneven all-to-alls | 72 of mixed traffic | `moe.toml`, seeds 101 to 110 |
+| --- | ---: | ---: | ---: |
+| Second design | 1.169 | 1.067 | 1.040 |
+| The higher floor | 1.128 | 1.060 | 1.047 |
+| ... only for one loss deadline after the start | 1.159 | 1.067 | 1.041 |
+| ... reset by drops (chosen) | 1.137 | 1.060 | 1.042 |
+
+On 485 oversubscribed scenarios that were not used for tuning, 22 became over 5% faster, and the worst 3% slower. Their uneven all-to-alls went from
+1.152 to 1.124 and their mixed traffic from 1.063 to 1.057. 150 source-routed 2:1 fabrics of the survey, from seed 600001, have 19 misses of P3 either
+way. `moe.toml` on seeds 301 to 320 went from 1.043 to 1.045, and its worst step from 1.078 to 1.090.
+
+The other three examples have entropy labels, 16 or 32 planes and no trimming, and regressed before the second design. Two went from 1.21 and 1.24 to 1.42
+and 1.38 between 92cfcc1 and b179abb; disabling the idle planes or the label probes now does not restore them. The skewed one went from 1.21 to 1.42
+between 0224bf6 and 92cfcc1. The higher floor leaves them at 1.40, 1.41 and 1.48.
+
 ## Still weak
 
 - P3 does not hold on oversubscribed leaves. Of the 29 source-routed misses, 22 are all-to-alls and 15 follow a dead leaf. Half of the
@@ -174,4 +213,4 @@ against 1.043 and 1.063. It took 12% and 23% longer to simulate, in two comparis
 - Where a buffer drains in a small part of a round trip, the delay signal is weak, and a NIC with a dead port takes up to 1.4 of ideal.
 - The shorter target costs some lightly loaded runs. The worst of 303 new ones, a ring of 1 MiB at 4:1, went from 1.07 to 1.20. With entropy labels,
   mixed traffic went from 1.071 to 1.085 on the tuning set.
-- NICs with unequal backlogs get equal shares. The floor that P3 needs keeps a light NIC from yielding.
+- NICs with unequal backlogs get equal shares once the buffers fill. The floor that P3 needs keeps a light NIC from yielding.
