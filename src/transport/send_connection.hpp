@@ -30,8 +30,15 @@ struct alignas(64) SendConnection {
   bool is_in_repair_queue : 1 = false;
   bool is_silent : 1 = false;  // The peer has stopped answering: only probes are sent.
   bool has_silence_timer : 1 = false;
-  bool is_probing_with_data : 1 = false;  // The silence was suspended without an answer.
-  std::uint8_t fast_probe_count = 0;      // Probes that may still be sent without backoff.
+  bool is_probing_with_data : 1 = false;        // The silence was suspended without an answer.
+  std::uint8_t unanswered_query_count : 3 = 0;  // About short stripes, since the last answer.
+  std::uint8_t fast_probe_count = 0;            // Probes that may still be sent without backoff.
+
+  void record_answer(Picoseconds now) {
+    last_answer_time = now;
+    is_probing_with_data = false;
+    unanswered_query_count = 0;
+  }
 
   // Wire bytes of the writes that were posted after `write`.
   [[nodiscard]] CompactNumber estimate_later_size(const QueuedWrite& write) const {

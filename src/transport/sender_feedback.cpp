@@ -28,9 +28,8 @@ void Sender::handle_ack(NicContext& nic, PathHealth& health, const PacketHeader&
   }
   const std::uint32_t index = *found_index;
   SendConnection& connection = connections_[index];
-  connection.last_answer_time = now;
+  connection.record_answer(now);
   connection.is_silent = false;
-  connection.is_probing_with_data = false;
   connection.paths.advertisement = extract_advertisement(*nic.profile, header);
   const bool has_advanced = connection.writes.record_acknowledgement(header.sequence);
   const bool was_stalled = now - connection.last_progress_time > nic.profile->loss_deadline;

@@ -23,6 +23,15 @@ constexpr std::int64_t kMinProbeCount = 128;
 // Probes without backoff that the end of a stall grants.
 constexpr std::uint8_t kFastProbeCount = 255;
 
+// Queries about short stripes that a connection sends between two answers of its peer.
+constexpr std::uint8_t kMaxUnansweredQueryCount = 4;
+
+// Uniform between a half and one and a half of `mean_interval`.
+Picoseconds draw_interval(NicContext& nic, Picoseconds mean_interval) {
+  constexpr std::uint32_t kStepCount = 256;
+  return mean_interval / 2 + mean_interval / kStepCount * nic.draw_below(kStepCount);
+}
+
 }  // namespace
 
 // A stall that ends is evidence of a flapping path, which passes one probe in tens. Backoff would
@@ -54,8 +63,7 @@ void Sender::handle_probe_reply(NicContext& nic, PathHealth& health, const Packe
   }
   if (index != nullptr) {
     SendConnection& connection = connections_[*index];
-    connection.last_answer_time = now;
-    connection.is_probing_with_data = false;
+    connection.record_answer(now);
     label_balancer_.handle_probe_reply(*index, plane, header.label);
     if (connection.is_silent) {
       connection.is_silent = false;
@@ -154,6 +162,12 @@ void Sender::send_query(NicContext& nic, const PathHealth& health, std::uint32_t
   if (connection.is_silent || congestion_.has_overload_since(connection.window, stripe.send_time)) {
     return;
   }
+  // A window of short writes has hundreds of stripes, whose queries would displace the data.
+  const bool is_short_stripe =
+      nic.profile->has_control_priority && count_bits(stripe.planes) < nic.profile->stripe_size;
+  if (is_short_stripe && connection.unanswered_query_count == kMaxUnansweredQueryCount) {
+    return;
+  }
   // Queries have priority, and on a slow link they could be what keeps the data from arriving.
   if (const Picoseconds stall_time = now - connection.last_progress_time;
       nic.profile->has_control_priority && stall_time > nic.profile->loss_deadline) {
@@ -162,6 +176,9 @@ void Sender::send_query(NicContext& nic, const PathHealth& health, std::uint32_t
     }
     next_stalled_query_time_ =
         now + std::max(nic.profile->round_trip, stall_time / kStallTimePerBackoff);
+  }
+  if (is_short_stripe) {
+    ++connection.unanswered_query_count;
   }
   const bool has_answered = connection.last_answer_time > stripe.send_time;
   const PlaneMask peer_planes =
@@ -273,9 +290,16 @@ Picoseconds Sender::find_next_probe_time(NicContext& nic, const SendConnection& 
   const Picoseconds interval =
       std::max(std::min({backoff, profile.config.timeout / kMinProbeCount, remaining_time / 2}),
                profile.probe_interval / 4);
-  constexpr std::uint32_t kStepCount = 256;
-  return now + std::min(interval / 2 + interval / kStepCount * nic.draw_below(kStepCount),
-                        remaining_time);
+  const Picoseconds probe_time = now + std::min(draw_interval(nic, interval), remaining_time);
+  if (!profile.has_control_priority ||
+      connection.last_answer_time - connection.last_progress_time <= profile.config.timeout) {
+    return probe_time;
+  }
+  // The peer answers but receives no data. Probes have priority, and kMinProbeCount from each of
+  // many senders can saturate its link, so each answer suspends them for a backoff interval.
+  return std::max(probe_time,
+                  connection.last_answer_time +
+                      draw_interval(nic, profile.config.timeout / kStallTimePerBackoff));
 }
 
 void Sender::begin_silence(NicContext& nic, std::uint32_t connection_index, Picoseconds now) {

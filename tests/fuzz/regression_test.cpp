@@ -156,6 +156,25 @@ TEST(RegressionTest, OnePacketWindowAdvancesThroughSlowFlappingLink) {
     ])");
 }
 
+// At 128 probes a timeout, the senders' probes alone are four times the receiver's link rate.
+TEST(RegressionTest, ProbesDoNotStarveIncastOnSlowPlane) {
+  expect_no_violation(R"(
+    seed = 54080000
+    fabric = { hosts = 10, nics_per_host = 3, planes = 1, nics_per_leaf = 5, spines = 5, link_rate = "25Gbps", link_delay = "130ns", switch_latency = "70ns", port_buffer = 640, control_buffer = 640, trimming = false }
+    transport = { mtu = 256, timeout = "248400ns" }
+    traffic = [{ pattern = "incast", size = 1023, writes = 2, senders = 24, receiver = 29 }]
+    fault = [{ target = "plane", kind = "degrade", plane = 0, rate = "1666666666bps" }])");
+}
+
+TEST(RegressionTest, IncastOfShortWritesSendsFewQueries) {
+  const auto record = record_run(parse_scenario(R"(
+    seed = 1205
+    fabric = { hosts = 16, nics_per_leaf = 32, spines = 32, port_buffer = "256KiB", trimming = false }
+    traffic = [{ pattern = "incast", size = [162, 1627], writes = 256, senders = 120, receiver = 18, jitter = "30us" }])"));
+
+  EXPECT_LT(record.totals.counters.control_packets, 2 * record.totals.counters.data_packets);
+}
+
 // A 4-byte write is posted while 130 packets of its connection await retransmission.
 TEST(RegressionTest, ShortPostDoesNotStarveEarlierRetransmissions) {
   EXPECT_EQ(check_scenario(generate_scenario(21008037)).violation, std::nullopt);
