@@ -164,3 +164,63 @@ These gained too little to keep:
 - Early repeats for two or four deadlines without progress, in place of one: 1.095 either way.
 - Repeating on another plane than the one that lost the packet: 1.076 to 1.073 with a lossy link, but 1.095 to 1.097 on incasts, and nothing over all faults.
 - A sequence range of four deadlines with trimming too: no change.
+
+## Probes that starve an incast
+
+A 24-to-1 incast on one plane at 1/15 of its rate, without trimming, failed 52 of 228 writes. The trace showed probes answered and every data packet dropped.
+The probe interval was capped at 1/128 of the timeout, for lossy paths, and at that interval the probes alone were four times the receiver's link rate.
+A peer that has just answered does not need the cap, so an answer now suspends the probes. The last column is the flap sweep above.
+
+| Suspension | After a stall of | Slowest write, six seeds, us | Time on flapping links |
+| --- | --- | ---: | ---: |
+| None | | Timeout | 1 |
+| An eighth of the stall, up to 1/16 of the timeout | Any length | 755 to 872 | |
+| ... up to 1/8 | Any length | 750 to 880 | 1.045 |
+| ... up to 1/8 | Half a timeout | 778 to 892 | 1.011 |
+| 1/8 of the timeout (chosen) | A timeout | 868 to 1,008 | 1.000 |
+
+## A data probe that is never sent
+
+One of 10,000 new scenarios with slow planes timed out after 740 us without a probe. The first guess was a loss deadline above the timeout; capping the peak
+round trip at a quarter of the timeout left the failure at the same nanosecond, and was not kept. The cause: a probe had been replaced by data, which stops the probe
+timer, and that data waited for its turn at a busy NIC. The timer now fires again after a loss deadline, and probing resumes if nothing is in flight.
+All 10,000 pass, and the flap sweep's time is 0.997 with every change.
+
+## Queries of short writes
+
+In `survey_traffic.py` seed 1205, 120 senders each lose up to 256 one-packet stripes, and each stripe cost four query packets. They filled the receiver's
+ports, which delivered nothing for 70 us. The bound counts a connection's queries since its peer's last answer. Slowdowns:
+
+| Bound | Seed 1205 | Seed 860 | 200 random fabrics, most with a fault | Worst ratio among those |
+| --- | ---: | ---: | ---: | ---: |
+| None | 1.64 to 1.74 | 1.43 to 1.51 | 1.0585 | |
+| 3, all stripes | 1.04 to 1.07 | 1.03 to 1.07 | 1.0577 | 1.11 |
+| 3, short stripes | | | 1.0585 | 1.03 |
+| 7, short stripes | 1.03 to 1.12 | 1.03 to 1.06 | 1.0585 | 1.04 |
+| 4, short stripes (chosen) | 1.04 | 1.04 | | |
+
+In the middle rows an answer lowered the count by one; resetting it gave the same times. Seed 1205 now sends 35,698 control packets, not 314,430.
+On 400 new seeds of the traffic survey the mean stayed at 1.036; one run was over 5% faster, and two were 5 to 6% slower.
+
+## A control buffer of one header (not fixed)
+
+A busy port then passes one control packet for each data packet. With `nscc` on one plane at 1/16 of its rate, 69% of the control packets were dropped and
+19 to 40 of 672 writes timed out, over six seeds. The first guess was that the probes cause this collapse, but fewer probes fail more writes.
+
+| Option | Failed writes |
+| --- | ---: |
+| At most 64, 16 or 4 probes in a timeout | 23 to 31, 47 to 80, 170 to 202 |
+| No data probes after an eighth of the timeout | 42 to 68 |
+| Probes continue beside a data probe in flight | 103 to 139 |
+| A quarter, a half or all of any silent connection's probes are data | 8 to 18, 3 to 8, 0 to 2 |
+
+Data needs only its ACK to survive. But that does not generalize: on 5,000 scenarios with slow links, this buffer and a timeout of 100 loaded round trips, data
+probes took the violations from 15 to 16, and they were not kept. Where the data buffer holds one or two packets, the data is dropped too. With a control buffer of
+four headers the same scenarios have no violation.
+
+## The packet limit when all planes flap (not a transport defect)
+
+A 96-NIC all-to-all exceeded the fuzzer's limit of 2,685,000 packets, as it does at b87fc39. Its eight planes are up for 5.8 us at a time against a round trip of 8.4 us, so 2,900
+of 2,976 writes time out. The run ends by itself, with 3,482 data packets and 3.5 million control packets: about 150 probes on each of eight planes for each connection.
+The reachability check needs that many, since the only working plane may carry 20% of round trips for half the timeout. The limit's allowance for probes would have to grow
+with the connections and planes. It is unchanged.

@@ -316,7 +316,11 @@ void Sender::begin_silence(NicContext& nic, std::uint32_t connection_index, Pico
 
 void Sender::probe_silent_peer(NicContext& nic, std::uint32_t connection_index, Picoseconds now) {
   SendConnection& connection = connections_[connection_index];
-  connection.is_silent = connection.is_silent && !connection.writes.is_empty();
+  // Data that was to replace a probe can wait for its turn at a busy NIC until the timeout.
+  const bool is_data_probe_unsent =
+      connection.is_probing_with_data && connection.in_flight_count == 0;
+  connection.is_silent =
+      (connection.is_silent || is_data_probe_unsent) && !connection.writes.is_empty();
   if (connection.is_silent && now - connection.last_answer_time >= nic.profile->config.timeout) {
     fail_connection(nic, connection_index, WriteStatus::kTimeout);
   }
@@ -332,14 +336,16 @@ void Sender::probe_silent_peer(NicContext& nic, std::uint32_t connection_index, 
     --connection.fast_probe_count;
   }
   // The timeout is next checked at the data's loss deadline.
+  const Picoseconds loss_deadline = loss_detector_.get_loss_deadline(*nic.profile);
   const bool is_timeout_near =
-      now - connection.last_answer_time + loss_detector_.get_loss_deadline(*nic.profile) >
-      nic.profile->config.timeout;
+      now - connection.last_answer_time + loss_deadline > nic.profile->config.timeout;
   if (connection.is_silent && (is_flapping || is_answering) && !is_timeout_near &&
       nic.draw_below(kProbesPerAttempt) == 0) {
     connection.is_silent = false;
     connection.is_probing_with_data = true;
     schedule_connection(connection_index);
+    silence_timers_.push(now + loss_deadline, connection_index);
+    return;
   }
   connection.has_silence_timer = connection.is_silent;
   if (connection.is_silent) {
