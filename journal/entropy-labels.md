@@ -112,3 +112,4 @@ On seeds that were not used for tuning, against commit b87fc39. The later binary
 - **All-to-alls.** Six of the ten misses at 1:1 follow a dead leaf, which source routes miss too. At 2:1, eight of twelve have 50G links, where a window holds few packets.
 - **Writes of two cycles or less** end before the weights converge, and the second cycle repeats the first one's imbalance.
 - **A lossy link is never retired.** `gray-ring.toml` loses 0.61 of the packets that random labels lose (before: 0.99).
+- **Random labels for short backlogs are no remedy.** On 300 healthy runs of 25 to 80 us, REPS on stripes took 1.183, the sets 1.178, and random labels below two or four cycles 1.180 and 1.181.
