@@ -103,6 +103,7 @@ class FlatMap {
     values_.prefetch_value(std::min(find_value_index(key), values_.get_slot_count()));
   }
 
+  [[nodiscard]] std::size_t get_size() const { return values_.get_live_count(); }
   [[nodiscard]] std::size_t get_memory_size() const {
     return slots_.size() * sizeof(Slot) + values_.get_memory_size();
   }

@@ -32,18 +32,20 @@ class ActiveSenders {
 
   [[nodiscard]] std::uint32_t get_count() const { return count_; }
 
-  // The receiver's rate over the fair share of a sender with `backlog`. `equal_size` bytes are
-  // spread over all backlogs, which evens out the shares near the end: a sender that is late
-  // because its own NIC is slow could not use a large one.
-  [[nodiscard]] float compute_share_divisor(float backlog, float equal_size) const {
-    // Bounds the wait of a short write among long ones.
-    constexpr float kMaxDivisorPerSender = 16;
-    // Bounds what `equal_size` takes from the longest backlogs.
+  // The receiver's rate over the fair share of a sender with `backlog`. At least `min_equal_size`
+  // bytes are spread over all backlogs, which evens out the shares near the end: a sender that is
+  // late because its own NIC is slow could not use a large one.
+  [[nodiscard]] float compute_share_divisor(float backlog, float min_equal_size) const {
+    // A short write among long ones keeps this part of an equal share, which P4 requires to exceed
+    // 1/3.
+    constexpr float kEqualPart = 0.375F;
+    // Bounds what the equal part takes from the longest backlogs.
     constexpr float kMaxDelayFactor = 1.25F;
     const auto sum = static_cast<float>(backlog_sum_);
     const auto count = static_cast<float>(count_);
-    return std::min({(sum + equal_size) * count / (backlog * count + equal_size),
-                     kMaxDelayFactor * sum / backlog, kMaxDivisorPerSender * count});
+    const float equal_size = std::max(min_equal_size, kEqualPart / (1 - kEqualPart) * sum);
+    return std::min((sum + equal_size) * count / (backlog * count + equal_size),
+                    kMaxDelayFactor * sum / backlog);
   }
 
  private:

@@ -57,7 +57,7 @@ void PlaneBalancer::update_skip_shares(const Profile& profile) {
     share += kMarkGain * (compute_excess(marked_counts_[index], marked_count) - tolerance) +
              (is_significant ? kDropGain * (1 - share) * drop_excess : 0);
     if (const int arrived_count = packet_counts_[index] - dropped_counts_[index];
-        2 * late_counts_[index] > arrived_count) {
+        !has_noisy_drops_ && 2 * late_counts_[index] > arrived_count) {
       share = limit_to_capacity(
           share, static_cast<float>(skip_shares_[index]) / kShareScale,
           static_cast<float>(arrived_count) / static_cast<float>(max_arrived_count));

@@ -233,7 +233,12 @@ void Receiver::deliver_writes(NicContext& nic, NicId source, Connection& connect
 
 // A sender that crashed or gave up never completes its write, and must not keep its share.
 void Receiver::expire_senders(const Profile& profile, Picoseconds now) {
-  const Picoseconds period = std::max(profile.config.timeout, profile.hold_down_time);
+  // Rounds of one stripe from each sender. Idle connections count a little, to bound the cost.
+  constexpr std::int64_t kRoundCount = 4;
+  const auto round_size =
+      static_cast<std::int64_t>(senders_.get_count() + connections_.get_size() / 8);
+  const Picoseconds period =
+      2 * profile.loss_deadline + kRoundCount * round_size * profile.slot_time;
   const bool was_idle = now - next_expiry_time_ >= period;
   next_expiry_time_ = now + period;
   if (senders_.get_count() == 0) {

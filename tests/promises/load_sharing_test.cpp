@@ -210,6 +210,27 @@ TEST(LoadSharingTest, IncastAvoidsASlowPlane) {
   EXPECT_LE(measure_completions(text, {}).second, 4 * kLineTime * 8 / 1.2 * 1.1);
 }
 
+// With equal shares the short writes would take two of kLineTime.
+TEST(LoadSharingTest, ShortWritesKeepAThirdOfAnEqualShareBesideLongOnes) {
+  const std::string text = R"(
+    fabric = { hosts = 3, trimming = false }
+    traffic = [
+      { pattern = "incast", size = "64MiB", senders = 8, receiver = 8, hosts = "0-1" },
+      { pattern = "incast", size = "2MiB", senders = 8, receiver = 8, hosts = "1-2" }]
+  )";
+  const auto measure_short_writes = [](const std::string& scenario) {
+    Picoseconds last_time{0};
+    for (const fuzz::WriteRow& row : fuzz::record_run(parse_scenario(scenario)).writes) {
+      last_time = row.size == 2 << 20 ? std::max(last_time, row.completion_time) : last_time;
+    }
+    return last_time;
+  };
+  EXPECT_LE(measure_short_writes(text), 3 * 2 * kLineTime);
+  EXPECT_LE(measure_short_writes(
+                text + R"(fault = [{ target = "host", host = 0, kind = "crash", at = "100us" }])"),
+            2 * kLineTime * 1.2);
+}
+
 // Without an announcement each of the 248 senders would lose a packet to each NIC of the leaf.
 TEST(LoadSharingTest, SendersLearnOfADeadPortBeforeTheirTurn) {
   const fuzz::RunRecord record = fuzz::record_run(parse_scenario(R"(

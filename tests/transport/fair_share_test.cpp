@@ -23,8 +23,8 @@ TEST(ActiveSendersTest, SharesFollowTheBacklogsWithinBounds) {
   std::array<ActiveSenders::Entry, 2> entries{};
   senders.add(entries[0], 100);
   senders.add(entries[1], 900);
-  EXPECT_FLOAT_EQ(senders.compute_share_divisor(100, 0), 10);
-  EXPECT_FLOAT_EQ(senders.compute_share_divisor(1, 0), 32);
+  EXPECT_FLOAT_EQ(1 / senders.compute_share_divisor(100, 0), 0.375F / 2 + 0.625F / 10);
+  EXPECT_LT(senders.compute_share_divisor(1, 0), 3 * 2);
   EXPECT_NEAR(senders.compute_share_divisor(100, 1e6), 2, 0.01);
   EXPECT_FLOAT_EQ(senders.compute_share_divisor(900, 1e6), 1.25F * 10 / 9);
   senders.remove(entries[1]);
@@ -81,7 +81,7 @@ TEST_F(FairShareTest, DeadSenderLosesItsShare) {
   collect_divisors(10us);
   disconnect_nic(kOtherSender);
   post_write(kSender, kMebibyte);
-  EXPECT_GT(collect_divisors(11ms).at(1), 2);
+  EXPECT_GT(collect_divisors(300us).at(1), 2);
   post_write(kSender, kMebibyte);
   EXPECT_NEAR(collect_divisors(100us).at(1), 1, 0.1);
 }
