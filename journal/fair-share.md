@@ -81,8 +81,26 @@ the others idled: 2.7 of ideal. Such trims now count if the plane's excess is to
 
 On 200 new seeds it gives 1.064 and 1.43, against 1.182 and 5.59 before any change on this page.
 
+Counting those trims also let the first burst of an incast look like a slow plane to the rule for late members. One receiver of the copy then used six planes for 150 us: an excess of 52 us. That rule now skips such periods.
+
+## Wrong guess: the step time covers the costs
+
+An independent check timed the short writes of an incast of 8 x 64 MiB and 8 x 2 MiB, and then crashed the long ones' host. Their last placement, in us:
+
+| Design | Healthy | After the crash, without trimming | Survey, without one-peer traffic |
+| --- | ---: | ---: | ---: |
+| Equal shares (commit b87fc39) | 343 | 295 | |
+| A floor of 1/16 of the equal share; senders expire after the timeout | 4,212 | 2,680 | 1.039 |
+| ... after four rounds and two loss deadlines | 4,212 | 470 | 1.039 |
+| A fifth of the rate is shared equally | 1,544 | 387 | 1.039 |
+| 3/8 (chosen) | 912 | 335 | 1.039 |
+| 3/8, with shares that sum to 1 | 907 | 336 | 1.040 |
+
+3/8 keeps every flow within P4's factor of 3. With all changes the copy's excess is 43 us.
+
 ## Still weak
 
-- The factors (four windows, a fifth, a sixteenth, 1.25 and 2, an increase of 3) are measured or chosen, not derived. The sixteenth was not varied.
-- A short write into a congested receiver gets less than an equal share. That is the price of the slowest write.
+- The factors (four windows, a fifth, 1.25 and 2, an increase of 3, an excess of 0.4) are measured, not derived.
+- A short, skewed all-to-all without trimming can be slower than before: 1.17 to 1.37, and 1.21 to 1.48. In the first, the windows close at the fair share from the start,
+  the spine queues fill, and the last packets wait for their losses to be detected.
 - Without trimming, an incast of writes below one packet takes up to 1.6 of ideal. Its ports deliver nothing for 70 us, probably because of queries: the run has ten control packets for each data packet.
