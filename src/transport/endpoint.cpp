@@ -47,6 +47,7 @@ void Endpoint::handle_control_packet(const PacketHeader& header, Member member, 
       break;
     case PacketKind::kProbe:
       receiver_.handle_probe(nic_, header, member);
+      sender_.request_data_pause(*nic_.profile, now);
       break;
     case PacketKind::kProbeReply:
       sender_.handle_probe_reply(nic_, health_, header, member.plane, now);

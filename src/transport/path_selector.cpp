@@ -52,14 +52,14 @@ Route PathSelector::select_route(NicContext& nic, const PathHealth& health, cons
   return {ready_planes, nic.draw_below(profile.label_count)};
 }
 
-Route PathSelector::select_probe_route(NicContext& nic, const PeerPaths& paths) {
+Route PathSelector::select_probe_route(NicContext& nic, const PeerPaths& paths,
+                                       std::uint32_t plane_count, std::uint8_t& next_plane) {
   const Profile& profile = *nic.profile;
   const PlaneMask planes = select_nonempty(nic.up_planes, nic.location.plane_mask);
   if (profile.config.path_selection == PathSelection::kSinglePath) {
     return get_single_route(nic, paths, planes);
   }
-  std::uint32_t first_plane = nic.draw_below(profile.plane_count);
-  return {PortPacer::take_in_rotation(planes, kMaxStripeSize, first_plane),
+  return {PortPacer::take_in_rotation(planes, plane_count, next_plane),
           nic.draw_below(profile.label_count)};
 }
 

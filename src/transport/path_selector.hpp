@@ -49,9 +49,11 @@ class PathSelector {
   [[nodiscard]] Route select_route(NicContext& nic, const PathHealth& health,
                                    const PeerPaths& paths, const RouteRequest& request);
 
-  // The route of the next probe to a silent peer: up to a stripe of planes, whatever their
-  // verdicts.
-  [[nodiscard]] static Route select_probe_route(NicContext& nic, const PeerPaths& paths);
+  // The route of the next probe to a silent peer: up to `plane_count` planes from `next_plane` on,
+  // whatever their verdicts.
+  [[nodiscard]] static Route select_probe_route(NicContext& nic, const PeerPaths& paths,
+                                                std::uint32_t plane_count,
+                                                std::uint8_t& next_plane);
 
   // A stripe sent on `route` arrived whole and unmarked.
   void record_delivery(std::uint32_t connection_index, Route route) {

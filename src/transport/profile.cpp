@@ -37,6 +37,7 @@ Profile::Profile(const TransportConfig& transport_config, const Topology& fabric
   }
   const std::uint32_t packet_size = config.mtu + kHeaderSize;
   const std::uint32_t buffer_size = std::max(fabric.port_buffer_size, packet_size);
+  has_scarce_control_buffer = fabric.control_buffer_size < packet_size;
   drain_time = packet_time * (buffer_size / packet_size) +
                packet_time * (buffer_size % packet_size) / packet_size;
   round_trip = fabric.get_unloaded_round_trip() + 4 * (packet_time + header_time);

@@ -62,6 +62,8 @@ struct Profile {
   std::uint32_t stripe_size = 1;         // Members of a full stripe.
   bool has_trimming = false;
   bool has_control_priority = false;  // A control packet can overtake queued data.
+  // Control packets at line rate overflow a port's buffer while it sends one data packet.
+  bool has_scarce_control_buffer = false;
   bool retires_planes = false;
   bool retires_links = false;
   bool recycles_labels = false;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/flat_map.hpp"
+#include "transport/data_pause.hpp"
 #include "transport/label_balancer.hpp"
 #include "transport/loss_detector.hpp"
 #include "transport/path_selector.hpp"
@@ -39,6 +40,10 @@ class Sender {
   void handle_ack(NicContext& nic, PathHealth& health, const PacketHeader& header, Picoseconds now);
   void handle_probe_reply(NicContext& nic, PathHealth& health, const PacketHeader& header,
                           std::uint32_t plane, Picoseconds now);
+  // Takes evidence that data may be locking control packets out of a port.
+  void request_data_pause(const Profile& profile, Picoseconds now) {
+    data_pause_.request_pause(profile, loss_detector_.get_loss_deadline(profile), now);
+  }
   void run_timers(NicContext& nic, PathHealth& health, Picoseconds now);
   [[nodiscard]] Picoseconds get_next_timer_time() const {
     return std::min(loss_detector_.get_next_deadline(),
@@ -56,8 +61,9 @@ class Sender {
     archive(next_send_time_, port_ready_time_, virtual_time_, weight_sum_, posted_weight_sum_,
             has_latin_square_, has_stale_keys_, congestion_, connections_, writes_, scheduler_,
             repair_queue_, paced_connections_, posted_writes_, loss_detector_, silence_timers_,
-            next_stalled_query_time_, fault_evidence_end_time_, path_selector_, label_balancer_,
-            uplink_balancer_, connection_indices_, first_incarnation_, unused_incarnation_);
+            next_stalled_query_time_, silence_end_time_, data_pause_, fault_evidence_end_time_,
+            path_selector_, label_balancer_, uplink_balancer_, connection_indices_,
+            first_incarnation_, unused_incarnation_);
   }
 
  private:
@@ -145,9 +151,11 @@ class Sender {
   void declare_loss(NicContext& nic, PathHealth& health, std::uint32_t stripe_id, Picoseconds now);
   void confirm_host_loss(NicContext& nic, PathHealth& health, std::uint32_t stripe_id,
                          Picoseconds now);
-  [[nodiscard]] static Picoseconds find_next_probe_time(NicContext& nic,
-                                                        const SendConnection& connection,
-                                                        Picoseconds now);
+  [[nodiscard]] Picoseconds find_next_probe_time(NicContext& nic, const SendConnection& connection,
+                                                 Picoseconds now) const;
+  [[nodiscard]] std::uint32_t count_probe_planes(const Profile& profile,
+                                                 const SendConnection& connection,
+                                                 Picoseconds now) const;
   void begin_silence(NicContext& nic, std::uint32_t connection_index, Picoseconds now);
   void probe_silent_peer(NicContext& nic, std::uint32_t connection_index, Picoseconds now);
 
@@ -170,6 +178,8 @@ class Sender {
   LossDetector loss_detector_;
   IndexHeap<Picoseconds> silence_timers_;
   Picoseconds next_stalled_query_time_{0};
+  Picoseconds silence_end_time_{0};  // The latest probe reply of a silent peer.
+  DataPause data_pause_;
 
   Picoseconds fault_evidence_end_time_{0};  // A path has lately lost a packet.
   PathSelector path_selector_;

@@ -6,9 +6,11 @@ namespace spray::transport {
 namespace {
 
 // A peer that answers, while no data reaches it, fails a connection after this many timeouts.
-// Without trimming, other senders can lock it out of a full queue until they finish.
+// Unless trimmed headers arrive, other senders can lock it out of a full queue until they finish.
 std::int64_t get_progress_timeout_factor(const Profile& profile) {
-  return profile.has_trimming || profile.topology == nullptr ? 2 : 16;
+  return (profile.has_trimming && !profile.has_scarce_control_buffer) || profile.topology == nullptr
+             ? 2
+             : 16;
 }
 
 // Loss deadlines without progress after which a connection backs off.
@@ -25,6 +27,19 @@ constexpr std::uint8_t kFastProbeCount = 255;
 
 // Queries about short stripes that a connection sends between two answers of its peer.
 constexpr std::uint8_t kMaxUnansweredQueryCount = 4;
+
+// Probes that saturate a link displace their own replies. Those of a NIC's `silent_count`
+// connections therefore take a small part of its share of the uplinks, which may be degraded.
+Picoseconds compute_min_probe_interval(const Profile& profile, std::size_t silent_count) {
+  const std::int64_t kHeaderSlotsPerProbe = 32;
+  const std::int64_t kMinRateLimitedProbeCount = 16;
+  const Picoseconds header_slot_time =
+      profile.slot_time / (profile.packet_time / profile.header_time);
+  return std::max(
+      profile.probe_interval / 4,
+      std::min(kHeaderSlotsPerProbe * header_slot_time * static_cast<std::int64_t>(silent_count),
+               profile.config.timeout / kMinRateLimitedProbeCount));
+}
 
 // Uniform between a half and one and a half of `mean_interval`.
 Picoseconds draw_interval(NicContext& nic, Picoseconds mean_interval) {
@@ -67,6 +82,7 @@ void Sender::handle_probe_reply(NicContext& nic, PathHealth& health, const Packe
     label_balancer_.handle_probe_reply(*index, plane, header.label);
     if (connection.is_silent) {
       connection.is_silent = false;
+      silence_end_time_ = now;
       connection.paths.has_verified_route = true;
       connection.paths.verified_plane = static_cast<std::uint8_t>(plane);
       connection.paths.verified_label = header.label;
@@ -221,6 +237,7 @@ void Sender::declare_loss(NicContext& nic, PathHealth& health, std::uint32_t str
     confirm_host_loss(nic, health, stripe_id, now);
     return;
   }
+  request_data_pause(*nic.profile, now);
   const bool is_whole_stripe = count_bits(stripe.outstanding) > 1 &&
                                stripe.outstanding == make_member_mask(count_bits(stripe.planes));
   if (connection.last_answer_time <= stripe.send_time) {
@@ -279,9 +296,8 @@ void Sender::confirm_host_loss(NicContext& nic, PathHealth& health, std::uint32_
 // average. It is random, so that it cannot lock on to a flapping link, and it shrinks again before
 // the timeout, so that a peer that is back by then is heard.
 Picoseconds Sender::find_next_probe_time(NicContext& nic, const SendConnection& connection,
-                                         Picoseconds now) {
+                                         Picoseconds now) const {
   const Profile& profile = *nic.profile;
-
   const Picoseconds remaining_time =
       std::max(connection.last_answer_time + profile.config.timeout - now, Picoseconds{0});
   const Picoseconds backoff = connection.fast_probe_count != 0
@@ -289,7 +305,7 @@ Picoseconds Sender::find_next_probe_time(NicContext& nic, const SendConnection& 
                                   : (now - connection.last_progress_time) / kStallTimePerBackoff;
   const Picoseconds interval =
       std::max(std::min({backoff, profile.config.timeout / kMinProbeCount, remaining_time / 2}),
-               profile.probe_interval / 4);
+               compute_min_probe_interval(profile, silence_timers_.get_size() + 1));
   const Picoseconds probe_time = now + std::min(draw_interval(nic, interval), remaining_time);
   if (!profile.has_control_priority ||
       connection.last_answer_time - connection.last_progress_time <= profile.config.timeout) {
@@ -300,6 +316,19 @@ Picoseconds Sender::find_next_probe_time(NicContext& nic, const SendConnection& 
   return std::max(probe_time,
                   connection.last_answer_time +
                       draw_interval(nic, profile.config.timeout / kStallTimePerBackoff));
+}
+
+// If many peers are silent and none has returned lately, they likely share one fault. Their probes
+// then cover the planes together, and the first reply widens them again.
+std::uint32_t Sender::count_probe_planes(const Profile& profile, const SendConnection& connection,
+                                         Picoseconds now) const {
+  constexpr std::uint32_t kMinPlaneCount = 2;
+  const Picoseconds backoff = (now - connection.last_progress_time) / kStallTimePerBackoff;
+  if (!profile.has_control_priority || now - silence_end_time_ < 2 * backoff) {
+    return kMaxStripeSize;
+  }
+  const auto silent_count = static_cast<std::uint32_t>(silence_timers_.get_size() + 1);
+  return std::clamp(2 * kMaxStripeSize / silent_count, kMinPlaneCount, kMaxStripeSize);
 }
 
 void Sender::begin_silence(NicContext& nic, std::uint32_t connection_index, Picoseconds now) {
@@ -335,10 +364,10 @@ void Sender::probe_silent_peer(NicContext& nic, std::uint32_t connection_index, 
   if (is_flapping) {
     --connection.fast_probe_count;
   }
-  // The timeout is next checked at the data's loss deadline.
+  // No probe is sent until the data's loss deadline, so half of the timeout is left to probes.
   const Picoseconds loss_deadline = loss_detector_.get_loss_deadline(*nic.profile);
   const bool is_timeout_near =
-      now - connection.last_answer_time + loss_deadline > nic.profile->config.timeout;
+      now - connection.last_answer_time + loss_deadline > nic.profile->config.timeout / 2;
   if (connection.is_silent && (is_flapping || is_answering) && !is_timeout_near &&
       nic.draw_below(kProbesPerAttempt) == 0) {
     connection.is_silent = false;
@@ -349,7 +378,10 @@ void Sender::probe_silent_peer(NicContext& nic, std::uint32_t connection_index, 
   }
   connection.has_silence_timer = connection.is_silent;
   if (connection.is_silent) {
-    const Route route = PathSelector::select_probe_route(nic, connection.paths);
+    const Route route = PathSelector::select_probe_route(
+        nic, connection.paths, count_probe_planes(*nic.profile, connection, now),
+        connection.next_plane);
+    request_data_pause(*nic.profile, now);
     nic.queue_probe(connection.paths.peer, route.planes, route.label, now);
     silence_timers_.push(find_next_probe_time(nic, connection, now), connection_index);
   }

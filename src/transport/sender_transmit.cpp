@@ -40,6 +40,10 @@ bool Sender::poll_data(NicContext& nic, const PathHealth& health, Picoseconds no
   if (!posted_writes_.empty()) {
     admit_posted_writes(nic);
   }
+  if (profile.has_scarce_control_buffer && data_pause_.is_active(now)) [[unlikely]] {
+    next_send_time_ = data_pause_.get_end_time();
+    return false;
+  }
   while (!paced_connections_.is_empty() && paced_connections_.get_top().key <= now) {
     const std::uint32_t index = paced_connections_.pop().index;
     connections_[index].is_scheduled = false;

@@ -180,6 +180,43 @@ TEST(RegressionTest, ShortPostDoesNotStarveEarlierRetransmissions) {
   EXPECT_EQ(check_scenario(generate_scenario(21008037)).violation, std::nullopt);
 }
 
+// Each probe or reply follows a data packet and an ACK, and that ACK fills the control buffer.
+TEST(RegressionTest, AcksDoNotLockProbesOutOfControlBuffer) {
+  expect_no_violation(R"(
+    seed = 17878002
+    fabric = { hosts = 3, nics_per_host = 1, planes = 1, nics_per_leaf = 5, link_rate = "56Gbps", switch_latency = "400ns", port_buffer = 8320, control_buffer = 64 }
+    transport = { timeout = "1634286ns" }
+    traffic = [
+      { pattern = "incast", size = [203, "104KiB"], writes = 6, overlap = true, senders = 2, receiver = 2, start = "10400ns", jitter = "10400ns" },
+      { pattern = "ring", size = 1071787, group_size = 2, placement = "random", rounds = 2, start = "10400ns", jitter = "31200ns" },
+      { pattern = "incast", size = 3330049, senders = 1, receiver = 1, jitter = "31200ns" },
+    ]
+    fault = [{ target = "plane", kind = "degrade", plane = 0, rate = "3500Mbps" }])");
+}
+
+// At 128 probes a timeout, a leaf's connections would offer its uplink 30 times its rate.
+TEST(RegressionTest, ProbesDoNotDisplaceTheirRepliesOnSlowUplink) {
+  expect_no_violation(R"(
+    seed = 8126003
+    fabric = { hosts = 34, nics_per_host = 3, planes = 1, nics_per_leaf = 14, spines = 1, link_rate = "25Gbps", link_delay = "500ns", switch_latency = "400ns", port_buffer = 8704, control_buffer = 64 }
+    transport = { mtu = 1024, timeout = "1614848ns" }
+    traffic = [{ pattern = "all-to-all", size = [16, 1023], group_size = 26, placement = "contiguous", skew = 1.5 }]
+    fault = [{ target = "plane", kind = "degrade", plane = 0, rate = "1666666666bps" }])");
+}
+
+// The planes are up for less than a round trip, so about 10,000 one-packet connections time out.
+TEST(RegressionTest, ProbesOfManySilentPeersStayWithinPacketLimit) {
+  Scenario scenario = parse_scenario(R"(
+    fabric = { hosts = 72, nics_per_host = 2, nics_per_leaf = 5, spines = 6, link_rate = "400Gbps", switch_latency = "70ns", port_buffer = "10KiB" }
+    transport = { mtu = 256, timeout = "2718us" }
+    traffic = [{ pattern = "all-to-all", size = 256 }]
+    fault = [{ target = "plane", kind = "flap", plane = 0, period = "23113752ps", down_time = "17335314ps", silent = true }])");
+  for (Fault fault = scenario.faults[0]; ++fault.plane < scenario.fabric.plane_count;) {
+    scenario.faults.push_back(fault);
+  }
+  EXPECT_EQ(check_scenario(scenario).violation, std::nullopt);
+}
+
 TEST(RegressionTest, ProbesDoNotFillDegradedLink) {
   expect_no_violation(R"(
     seed = 2298010
