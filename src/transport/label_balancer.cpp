@@ -38,45 +38,58 @@ MemberLabels& LabelBalancer::open_member_labels(std::uint32_t stripe_id) {
 // NIC's packet rate and not on its connection count.
 std::uint32_t LabelBalancer::allocate_table(const Profile& profile, std::uint32_t connection_index,
                                             Picoseconds now) {
-  const auto oldest = std::ranges::min_element(tables_, {}, &Table::cycle_end_time);
+  const auto oldest = std::ranges::min_element(tables_, {}, &Table::last_use_time);
   auto index = static_cast<std::uint32_t>(oldest - tables_.begin());
-  if (oldest != tables_.end() && oldest->cycle_end_time + profile.loss_deadline < now) {
+  if (oldest != tables_.end() &&
+      oldest->last_use_time + profile.single_label_interval + profile.loss_deadline < now) {
     connections_[oldest->connection_index].table_index = kNoIndex;
   } else {
     index = static_cast<std::uint32_t>(tables_.size());
     tables_.emplace_back();
   }
-  tables_[index] = {.sets = {},
-                    .cycle_end_time = now + profile.label_cycle_time,
-                    .connection_index = connection_index};
-  tables_[index].sets.resize(profile.plane_count);
+  tables_[index] = {
+      .queues = {}, .ack_labels = {}, .last_use_time = now, .connection_index = connection_index};
+  tables_[index].queues.resize(profile.plane_count);
   return index;
+}
+
+std::uint32_t LabelBalancer::get_ack_label(std::uint32_t connection_index,
+                                           std::uint32_t random_label) const {
+  const std::uint32_t table_index = connections_[connection_index].table_index;
+  return table_index == kNoIndex || tables_[table_index].ack_labels.is_empty()
+             ? random_label
+             : tables_[table_index].ack_labels[0];
 }
 
 void LabelBalancer::assign_labels(NicContext& nic, NicId peer, std::uint32_t stripe_id,
                                   const SentStripe& stripe) {
-  // Stripe intervals, in cycles, below which a connection gets a table and continues to use it.
+  // Stripe intervals, in units of Profile::single_label_interval, below which a connection gets a
+  // table and continues to use it.
   constexpr float kMaxAllocationInterval = 0.9F;
   constexpr float kMaxTableInterval = 1.5F;
   const Profile& profile = *nic.profile;
   const Picoseconds now = stripe.send_time;
   Connection& connection = connections_[stripe.connection_index];
-  const float cycle_time = convert_to_float(profile.label_cycle_time);
+  const float single_label_interval = convert_to_float(profile.single_label_interval);
   if (connection.last_send_time != kNever) {
     // One short interval, as before a retransmission, does not allocate a table.
     connection.stripe_interval =
         std::max({convert_to_float(now - connection.last_send_time),
-                  std::min(connection.stripe_interval / 2, cycle_time), 1.0F});
+                  std::min(connection.stripe_interval / 2, single_label_interval), 1.0F});
     if (connection.table_index == kNoIndex &&
-        connection.stripe_interval < kMaxAllocationInterval * cycle_time) {
+        connection.stripe_interval < kMaxAllocationInterval * single_label_interval) {
       connection.table_index = allocate_table(profile, stripe.connection_index, now);
     }
   }
   connection.last_send_time = now;
+  if (connection.table_index != kNoIndex &&
+      !tables_[connection.table_index].ack_labels.is_empty()) {
+    tables_[connection.table_index].ack_labels.pop_front();
+  }
 
   MemberLabels& labels = open_member_labels(stripe_id);
   if (connection.table_index == kNoIndex ||
-      connection.stripe_interval > kMaxTableInterval * cycle_time) {
+      connection.stripe_interval > kMaxTableInterval * single_label_interval) {
     visit_members(stripe.planes, stripe.outstanding, [&](std::uint32_t index, std::uint32_t plane) {
       labels[index] = (connection.skipped_labels >> plane & 1) != 0
                           ? nic.draw_label()
@@ -86,33 +99,25 @@ void LabelBalancer::assign_labels(NicContext& nic, NicId peer, std::uint32_t str
     return;
   }
   Table& table = tables_[connection.table_index];
-  if (now >= table.cycle_end_time) {
-    const float elapsed_time =
-        cycle_time + std::min(convert_to_float(now - table.cycle_end_time), cycle_time);
-    table.cycle_end_time = now + profile.label_cycle_time;
-    for (LabelSet& set : table.sets) {
-      set.start_cycle(elapsed_time);
-    }
-    if (now >= table.next_probe_time) {
-      table.next_probe_time = now + profile.probe_interval;
-      table.recent_planes = std::exchange(table.sampled_planes, 0);
-      for (std::uint32_t plane = 0; plane < profile.plane_count; ++plane) {
-        table.sets[plane].probe_retired_labels(nic, peer, plane, now);
-      }
+  table.last_use_time = now;
+  if (now >= table.next_probe_time) {
+    table.next_probe_time = now + profile.probe_interval;
+    table.recent_planes = std::exchange(table.sampled_planes, 0);
+    for (std::uint32_t plane = 0; plane < profile.plane_count; ++plane) {
+      table.queues[plane].probe_retired_labels(nic, peer, plane, now);
     }
   }
   visit_members(stripe.planes, stripe.outstanding, [&](std::uint32_t index, std::uint32_t plane) {
-    labels[index] = table.sets[plane].take_label(nic);
+    labels[index] = table.queues[plane].take_label(nic, now);
   });
 }
 
-PlaneMask LabelBalancer::take_idle_planes(NicContext& nic, std::uint32_t connection_index,
+PlaneMask LabelBalancer::take_idle_planes(const Profile& profile, std::uint32_t connection_index,
                                           PlaneMask ready_planes, PlaneMask peer_planes,
                                           float backlog, Picoseconds now) {
-  const Profile& profile = *nic.profile;
   const Connection& connection = connections_[connection_index];
   if (connection.table_index == kNoIndex || !connection.idles_planes ||
-      now - connection.last_send_time > profile.label_cycle_time) {
+      now - connection.last_send_time > profile.single_label_interval) {
     return 0;
   }
   // A dead plane has no samples, and must not be the reference for the others.
@@ -120,12 +125,12 @@ PlaneMask LabelBalancer::take_idle_planes(NicContext& nic, std::uint32_t connect
   if (count_bits(peer_planes) < 2) {
     return 0;
   }
-  FlatArray<LabelSet>& sets = tables_[connection.table_index].sets;
+  FlatArray<LabelQueue>& queues = tables_[connection.table_index].queues;
   float delay_sum = 0;
   float max_delay = 0;
   visit_planes(peer_planes, [&](std::uint32_t plane) {
-    delay_sum += sets[plane].get_mean_delay();
-    max_delay = std::max(max_delay, sets[plane].get_mean_delay());
+    delay_sum += queues[plane].get_mean_delay();
+    max_delay = std::max(max_delay, queues[plane].get_mean_delay());
   });
   const auto compute_other_delay = [&](float delay) {
     return (delay_sum - delay) / static_cast<float>(count_bits(peer_planes) - 1);
@@ -144,25 +149,17 @@ PlaneMask LabelBalancer::take_idle_planes(NicContext& nic, std::uint32_t connect
   const float remaining_time =
       std::max(connection.stripe_interval, convert_to_float(profile.packet_time)) *
       (1 + backlog / static_cast<float>(profile.config.mtu * profile.stripe_size));
-  // A repaired link may have no label left. A leaf that lacks one link idles one port in each slot,
-  // so it tries that link once in kSlotsPerAttempt, unless a loss would delay the completion.
-  constexpr std::uint32_t kSlotsPerAttempt = 256;
-  const bool tries_new_labels = remaining_time > convert_to_float(2 * profile.loss_deadline);
   PlaneMask idle_planes = 0;
   visit_planes(ready_planes & peer_planes, [&](std::uint32_t plane) {
-    const float delay = sets[plane].get_mean_delay();
+    const float delay = queues[plane].get_mean_delay();
     const bool delays_completion = delay - compute_other_delay(delay) > remaining_time;
     const float idle_share =
         delays_completion
             ? kMaxIdleShare
             : std::max(compute_excess_share(delay),
                        std::min(compute_rate_loss(profile, delay, min_delay), max_drain_share));
-    if (sets[plane].take_idle_slot(profile, idle_share)) {
+    if (queues[plane].take_idle_slot(profile, idle_share)) {
       idle_planes |= PlaneMask{1} << plane;
-      if (tries_new_labels &&
-          nic.draw_below(kSlotsPerAttempt) < profile.topology->get_config().spine_count) {
-        sets[plane].replace_slowest_label(nic);
-      }
     }
   });
   return idle_planes;
@@ -177,6 +174,14 @@ void LabelBalancer::record_report(NicContext& nic, std::uint32_t stripe_id,
   const std::uint32_t table_index = connections_[stripe.connection_index].table_index;
   connections_[stripe.connection_index].idles_planes =
       profile.idles_planes_by_delay(report.sender_count);
+  // Of a stripe's several ACKs, only one reports member 0.
+  if (table_index != kNoIndex && ((report.arrived | report.trimmed) & 1) != 0 &&
+      static_cast<float>(tables_[table_index].ack_labels.get_size()) < profile.max_window) {
+    tables_[table_index].ack_labels.append() = stripe.label;
+  }
+  const float max_delay =
+      report.delays.first_delay +
+      report.delays.offset_unit * static_cast<float>(std::ranges::max(report.delays.offsets));
   const float drain_time = convert_to_float(profile.drain_time);
   const auto record_member = [&](std::uint32_t index, std::uint32_t plane) {
     const std::uint16_t label = sent_labels_[stripe_id][index];
@@ -191,10 +196,13 @@ void LabelBalancer::record_report(NicContext& nic, std::uint32_t stripe_id,
       Table& table = tables_[table_index];
       table.sampled_planes |= PlaneMask{1} << plane;
       table.recent_planes |= PlaneMask{1} << plane;
-      LabelSet& set = table.sets[plane];
-      const float trim_delay = std::max(drain_time, set.get_mean_delay() + drain_time / 2);
-      set.record_delay(nic, label, is_trimmed ? std::min(trim_delay, 3 * drain_time) : delay,
-                       is_trimmed);
+      LabelQueue& queue = table.queues[plane];
+      const float trim_delay = std::max(drain_time, queue.get_mean_delay() + drain_time / 2);
+      queue.return_label(nic, {.label = label,
+                               .send_time = stripe.send_time,
+                               .delay = is_trimmed ? std::min(trim_delay, 3 * drain_time) : delay,
+                               .hold_time = max_delay - delay,
+                               .is_trimmed = is_trimmed});
     }
   };
   visit_members(stripe.planes, report.arrived | report.trimmed, record_member);
@@ -215,7 +223,7 @@ void LabelBalancer::record_single_delay(NicContext& nic, std::uint32_t connectio
     return;
   }
   const float error = excess_delay / std::max(connection.stripe_interval,
-                                              convert_to_float(profile.label_cycle_time));
+                                              convert_to_float(profile.single_label_interval));
   const float fraction = nic.draw_fraction();
   if (fraction < kIntegralGain * error) {
     get_single_label(profile, connection_index, plane) = nic.draw_label();
@@ -236,10 +244,8 @@ void LabelBalancer::replace_labels(NicContext& nic, std::uint32_t stripe_id,
             get_single_label(*nic.profile, stripe.connection_index, plane);
         label == single_label) {
       single_label = nic.draw_label();
-    } else if (table_index != kNoIndex && stripe.has_congestion) {
-      tables_[table_index].sets[plane].replace_label(nic, label);
-    } else if (table_index != kNoIndex) {
-      tables_[table_index].sets[plane].retire_label(nic, label);
+    } else if (table_index != kNoIndex && !stripe.has_congestion) {
+      tables_[table_index].queues[plane].retire_label(*nic.profile, label);
     }
   });
 }
@@ -247,7 +253,7 @@ void LabelBalancer::replace_labels(NicContext& nic, std::uint32_t stripe_id,
 void LabelBalancer::handle_probe_reply(std::uint32_t connection_index, std::uint32_t plane,
                                        std::uint16_t label) {
   if (!tables_.empty() && connections_[connection_index].table_index != kNoIndex) {
-    tables_[connections_[connection_index].table_index].sets[plane].handle_probe_reply(label);
+    tables_[connections_[connection_index].table_index].queues[plane].handle_probe_reply(label);
   }
 }
 
@@ -255,9 +261,9 @@ std::size_t LabelBalancer::get_memory_size() const {
   std::size_t size = connections_.get_memory_size() + single_labels_.get_memory_size() +
                      tables_.get_memory_size() + sent_labels_.get_memory_size();
   for (const Table& table : tables_) {
-    size += table.sets.get_memory_size();
-    for (const LabelSet& set : table.sets) {
-      size += set.get_memory_size();
+    size += table.queues.get_memory_size();
+    for (const LabelQueue& queue : table.queues) {
+      size += queue.get_memory_size();
     }
   }
   return size;

@@ -1,14 +1,14 @@
 #pragma once
 
 #include "transport/arrival_offsets.hpp"
-#include "transport/label_set.hpp"
+#include "transport/label_queue.hpp"
 #include "transport/loss_detector.hpp"
 
 namespace spray::transport {
 
 // Chooses the entropy label of each member of a data stripe, from the members' delays and losses.
 // Every connection has one label in each plane. One that sends several stripes in
-// Profile::label_cycle_time borrows a table with a LabelSet for each plane instead.
+// Profile::single_label_interval borrows a table with a LabelQueue for each plane instead.
 class LabelBalancer {
  public:
   // What one ACK reports about the members of a stripe.
@@ -25,6 +25,9 @@ class LabelBalancer {
   }
   void add_connection(NicContext& nic);
 
+  // The label of the connection's next stripe, which routes only its ACK.
+  [[nodiscard]] std::uint32_t get_ack_label(std::uint32_t connection_index,
+                                            std::uint32_t random_label) const;
   // Sets the member labels of `stripe`, which is about to be sent to `peer`.
   void assign_labels(NicContext& nic, NicId peer, std::uint32_t stripe_id,
                      const SentStripe& stripe);
@@ -39,7 +42,7 @@ class LabelBalancer {
 
   // The subset of `ready_planes` that skips this slot, because other planes of `peer_planes` have
   // shorter queues. `backlog` is the connection's unsent bytes.
-  [[nodiscard]] PlaneMask take_idle_planes(NicContext& nic, std::uint32_t connection_index,
+  [[nodiscard]] PlaneMask take_idle_planes(const Profile& profile, std::uint32_t connection_index,
                                            PlaneMask ready_planes, PlaneMask peer_planes,
                                            float backlog, Picoseconds now);
 
@@ -67,8 +70,10 @@ class LabelBalancer {
   };
 
   struct Table {
-    FlatArray<LabelSet> sets;  // By plane.
-    Picoseconds cycle_end_time{0};
+    FlatArray<LabelQueue> queues;  // By plane.
+    // Stripe labels whose ACK arrived, each to be reused once. Those of a dead link never return.
+    RingQueue<std::uint16_t> ack_labels;
+    Picoseconds last_use_time{0};
     Picoseconds next_probe_time{0};
     // Planes with a delay sample in this probe interval, and in this or the previous one.
     PlaneMask sampled_planes = 0;
@@ -77,7 +82,7 @@ class LabelBalancer {
 
     template <typename Archive>
     void visit_state(Archive& archive) {
-      archive(sets, cycle_end_time, next_probe_time, sampled_planes, recent_planes,
+      archive(queues, ack_labels, last_use_time, next_probe_time, sampled_planes, recent_planes,
               connection_index);
     }
   };

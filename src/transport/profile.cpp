@@ -71,7 +71,7 @@ Profile::Profile(const TransportConfig& transport_config, const Topology& fabric
     // Hashed labels load the links unevenly, and need longer queues to keep all of them busy.
     uplink_unloaded_delay =
         is_source_routed ? packet_time * 5 / 2
-                         : std::clamp(drain_time * 7 / 16, 10 * packet_time, 14 * packet_time);
+                         : std::clamp(drain_time * 7 / 16, 7 * packet_time, 10 * packet_time);
     // A queue that is long against the round trip only adds jitter. A tiny buffer is regulated by
     // its losses.
     uplink_target_delay = std::max({std::min(drain_time * 7 / 16, round_trip * 9 / 20),
@@ -79,8 +79,7 @@ Profile::Profile(const TransportConfig& transport_config, const Topology& fabric
     min_share_multiple *= divide(packet_time, slot_time);
   }
   reports_arrival_offsets = balances_labels || balances_uplinks;
-  // With fewer labels a link's initial load is too uneven, and with more the feedback is too old.
-  label_cycle_time = std::max(64 * packet_time, round_trip / 2);
+  single_label_interval = std::max(64 * packet_time, round_trip / 2);
 }
 
 Profile::Profile(const TransportConfig& transport_config, const HostNetwork& network,

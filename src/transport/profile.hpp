@@ -107,8 +107,8 @@ struct Profile {
   float equal_share_size = 0;  // The last bytes at a receiver, which its senders share equally.
   float max_weight = 0;        // Backlog, in bytes, beyond which a connection's share is constant.
 
-  // A connection uses each of its entropy labels about once in this time.
-  Picoseconds label_cycle_time{};
+  // A connection with a longer stripe interval has one entropy label in each plane.
+  Picoseconds single_label_interval{};
 
   // Path health.
   Picoseconds probe_interval{};

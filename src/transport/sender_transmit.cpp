@@ -327,8 +327,13 @@ Route Sender::select_route(NicContext& nic, const PathHealth& health,
   }
   Route route = path_selector_.select_route(nic, health, connection.paths, request);
   if (profile.balances_labels && !connection.paths.has_verified_route) {
+    route.label = label_balancer_.get_ack_label(connection_index, route.label);
+  }
+  // Behind oversubscribed uplinks, the UplinkBalancer moves a plane's excess to the others instead.
+  if (profile.balances_labels && !profile.balances_uplinks &&
+      !connection.paths.has_verified_route) {
     route.idle_planes = label_balancer_.take_idle_planes(
-        nic, connection_index, route.planes,
+        profile, connection_index, route.planes,
         PathSelector::get_peer_planes(nic, connection.paths, health.get_usable_planes(nic)),
         connection.backlog, now);
     route.planes &= ~route.idle_planes;

@@ -159,6 +159,21 @@ float UplinkPacer::compute_rate_change(const Profile& profile, float round_trip)
          kIdleGain * compute_idle_share(queueing_delay_, idle_delay) * rate_;
 }
 
+// With entropy labels no route is retired, and only a standing queue shows a dead link. The share
+// is at most that of one link, so that other causes of a queue cost the NIC little.
+float UplinkPacer::estimate_dead_link_share(const Profile& profile) const {
+  constexpr float kDelayGain = 1.5F;
+  if (!profile.balances_labels || plane_count_ < static_cast<float>(profile.port_count)) {
+    return 0;
+  }
+  const float excess_delay = queueing_delay_ - convert_to_float(profile.uplink_target_delay);
+  const float round_trip = convert_to_float(profile.round_trip) + queueing_delay_;
+  const std::uint32_t uplink_count =
+      profile.port_count * profile.topology->get_config().spine_count;
+  return std::clamp(kDelayGain * excess_delay / round_trip, 0.0F,
+                    1 / static_cast<float>(std::max(uplink_count, 2U)));
+}
+
 // Queues elsewhere must not hold a NIC below its equal share, less the room for ACKs. Only a long
 // queue lowers that floor: by much if the start has caused it, and otherwise slightly.
 float UplinkPacer::compute_min_rate(const Profile& profile) const {
@@ -175,7 +190,8 @@ float UplinkPacer::compute_min_rate(const Profile& profile) const {
   const float drain_share =
       std::clamp(kDrainGain * excess_delay / round_trip, 0.0F,
                  phase_ == Phase::kSteady ? kMaxSteadyDrainShare : kMaxStartDrainShare);
-  return (kMaxUtilization - drain_share) / (1 + ack_share);
+  return (kMaxUtilization - drain_share) * (1 - estimate_dead_link_share(profile)) /
+         (1 + ack_share);
 }
 
 // At equal rates, the NIC with the largest backlog finishes alone, and cannot fill the uplinks. Its

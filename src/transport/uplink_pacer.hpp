@@ -47,6 +47,7 @@ class UplinkPacer {
   };
 
   void restart(const Profile& profile);
+  [[nodiscard]] float estimate_dead_link_share(const Profile& profile) const;
   [[nodiscard]] float compute_min_rate(const Profile& profile) const;
   [[nodiscard]] float compute_backlog_factor(const Profile& profile) const;
   void update_weight_ratio(const CongestionFeedback& feedback, float arrived_share);
