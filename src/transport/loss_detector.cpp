@@ -21,6 +21,17 @@ LossDetector::LossDetector(const Profile& profile)
       peak_round_trip_(convert_to_float(profile.round_trip + profile.drain_time / 2)),
       peak_skew_(convert_to_float(profile.initial_skew)) {}
 
+std::uint8_t LossDetector::draw_deadline_jitter(NicContext& nic) {
+  const Profile& profile = *nic.profile;
+  if (profile.has_trimming || profile.topology == nullptr) {
+    return 0;
+  }
+  constexpr std::int64_t kMaxJitter = 16;
+  const std::int64_t max_jitter =
+      std::min(profile.loss_deadline / 16 / profile.packet_time, kMaxJitter);
+  return static_cast<std::uint8_t>(nic.draw_below(static_cast<std::uint32_t>(max_jitter) + 1));
+}
+
 std::uint32_t LossDetector::add_stripe(const SentStripe& stripe) {
   const std::uint32_t stripe_id = stripes_.allocate();
   const auto generation = static_cast<std::uint16_t>(stripes_[stripe_id].generation + 1);
@@ -81,6 +92,13 @@ void LossDetector::await_remaining_members(const Profile& profile, std::uint32_t
   set_timer(stripe_id, profile.topology == nullptr ? due_time : std::min(due_time, deadline));
 }
 
+void LossDetector::defer_blame(const Profile& profile, std::uint32_t stripe_id) {
+  SentStripe& stripe = stripes_[stripe_id];
+  stripe.suspected = stripe.outstanding;
+  stripe.is_blame_deferred = true;
+  set_timer(stripe_id, stripe.send_time + get_loss_deadline(profile));
+}
+
 void LossDetector::await_query_reply(const Profile& profile, std::uint32_t stripe_id,
                                      Picoseconds now) {
   SentStripe& stripe = stripes_[stripe_id];
@@ -107,7 +125,8 @@ std::optional<LossDetector::Expiry> LossDetector::poll_expiry(const Profile& pro
   if (stripe.outstanding == 0) {
     return Expiry{stripe_id, Action::kConfirmLoss};
   }
-  const Picoseconds deadline = stripe.send_time + get_loss_deadline(profile);
+  const Picoseconds jitter = stripe.deadline_jitter * profile.packet_time;
+  const Picoseconds deadline = stripe.send_time + get_loss_deadline(profile) + jitter;
   // A stripe that was never queried is asked about first, even past its deadline: the endpoint
   // itself may have been paused.
   if (has_own_timer && (stripe.has_sibling || now >= deadline)) {
@@ -118,7 +137,7 @@ std::optional<LossDetector::Expiry> LossDetector::poll_expiry(const Profile& pro
       now +
       (profile.topology == nullptr ? get_overdue_age() : profile.round_trip + overdue_margin_);
   const bool is_first_query = stripe.query_count == 0;
-  Picoseconds due_time = is_first_query ? reply_time : std::min(reply_time, deadline);
+  Picoseconds due_time = is_first_query ? reply_time + jitter : std::min(reply_time, deadline);
   if (profile.topology == nullptr &&
       (!is_first_query || reply_time + profile.round_trip > deadline)) {
     due_time = std::max(due_time, deadline);

@@ -4,6 +4,7 @@
 
 #include "base/flat_array.hpp"
 #include "transport/bits.hpp"
+#include "transport/nic_context.hpp"
 #include "transport/prefetch_level.hpp"
 #include "transport/profile.hpp"
 
@@ -24,13 +25,15 @@ struct alignas(64) SentStripe {
   std::uint16_t generation = 0;
   MemberMask outstanding = 0;
   MemberMask lost = 0;       // Waiting for retransmission.
-  MemberMask suspected = 0;  // Lost by the evidence of their siblings; they may still arrive.
+  MemberMask suspected = 0;  // Retransmitted before their deadline; they may still arrive.
   std::uint8_t query_count = 0;
+  std::uint8_t deadline_jitter = 0;  // Packet times by which its loss is declared later.
   bool is_in_repair_list : 1 = false;
   bool has_sibling : 1 = false;     // A member is placed, so the others' delay is predictable.
   bool has_congestion : 1 = false;  // A full queue explains a missing member.
 
   bool has_lost_member : 1 = false;
+  bool is_blame_deferred : 1 = false;  // No path has been blamed for `suspected` yet.
 
   [[nodiscard]] MemberMask get_unresolved_members() const { return outstanding | lost | suspected; }
 };
@@ -47,6 +50,10 @@ class LossDetector {
   };
 
   explicit LossDetector(const Profile& profile);
+
+  // For a retransmission. A slightly overloaded queue drops packets periodically, and at a fixed
+  // interval every retransmission of one packet could meet such a drop.
+  [[nodiscard]] static std::uint8_t draw_deadline_jitter(NicContext& nic);
 
   // Stripe ids have 16 bits. Half of them are left for retransmissions, which split stripes.
   [[nodiscard]] bool can_add_stripe(bool is_retransmission) const {
@@ -77,6 +84,8 @@ class LossDetector {
   void await_suspected_members(const Profile& profile, std::uint32_t stripe_id, Picoseconds now) {
     set_timer(stripe_id, now + 2 * profile.round_trip);
   }
+  // The outstanding members are repeated early. Suspects them until their loss deadline.
+  void defer_blame(const Profile& profile, std::uint32_t stripe_id);
   // Restarts the timer of a stripe about which the peer has just been asked again.
   void await_query_reply(const Profile& profile, std::uint32_t stripe_id, Picoseconds now);
 

@@ -1,5 +1,7 @@
 #include "transport/path_selector.hpp"
 
+#include <utility>
+
 namespace spray::transport {
 namespace {
 
@@ -75,13 +77,27 @@ Route PathSelector::select_source_route(NicContext& nic, const PathHealth& healt
                                         const PeerPaths& paths, const RouteRequest& request) {
   const PlaneMask ready_planes = request.ready.planes;
   const Profile& profile = *nic.profile;
-  const std::uint32_t scheduled_spine =
+  std::uint32_t scheduled_spine =
       request.planned_spine != kNoIndex ? request.planned_spine : get_scheduled_spine(nic, request);
+  // A doubtful loss retires no route, and the timers can resonate with the cycle of the spines.
+  if (scheduled_spine == request.lost_spine) [[unlikely]] {
+    const std::uint32_t spine =
+        (scheduled_spine + 1 + nic.draw_below(profile.label_count - 1)) % profile.label_count;
+    if ((health.find_retired_routes(nic, paths, spine) & ready_planes) == 0) {
+      scheduled_spine = spine;
+    }
+  }
   const PlaneMask retired_planes =
       health.find_retired_routes(nic, paths, scheduled_spine) & ready_planes;
-  if (retired_planes == 0) {
+  // A detour must not take the next write's spine: in a Latin square that is always the same one.
+  const bool is_detour = std::exchange(detour_planes_, 0) == ready_planes;
+  if (retired_planes == 0 && !is_detour) {
     return {ready_planes, scheduled_spine};
   }
+  const auto draw_detour = [&] {
+    return profile.paces_uplinks ? !request.is_congested
+                                 : detour_limiter_.draw_detour(nic, retired_planes);
+  };
   // A port that idles for this slot gives up exactly the capacity that its plane has lost, where
   // another spine would only move the excess to a queue. That is too costly if the fabric is not
   // the bottleneck and the lost share is large; the next stripe then takes the port.
@@ -89,8 +105,9 @@ Route PathSelector::select_source_route(NicContext& nic, const PathHealth& healt
   const bool is_loss_small =
       std::max<std::size_t>(health.get_retired_route_count(), 1) * kRoutesPerIdleSlot <=
       std::size_t{count_bits(nic.location.plane_mask)} * profile.label_count;
-  if (retired_planes != ready_planes) {
-    const PlaneMask idle_planes = is_loss_small || request.is_congested ? retired_planes : 0;
+  if (retired_planes != ready_planes && !is_detour) {
+    const PlaneMask idle_planes = is_loss_small || !draw_detour() ? retired_planes : 0;
+    detour_planes_ = profile.paces_uplinks ? 0 : retired_planes ^ idle_planes;
     return {ready_planes & ~retired_planes, scheduled_spine, idle_planes,
             profile.paces_uplinks ? retired_planes ^ idle_planes : 0};
   }
@@ -103,7 +120,7 @@ Route PathSelector::select_source_route(NicContext& nic, const PathHealth& healt
     const PlaneMask planes = ready_planes & ~health.find_retired_routes(nic, paths, spine);
     if (planes != 0) {
       // Idling is safe only now, when a later slot is known to have a usable spine.
-      return request.is_congested ? Route{0, spine, ready_planes} : Route{planes, spine};
+      return is_detour || draw_detour() ? Route{planes, spine} : Route{0, spine, ready_planes};
     }
   }
   return {ready_planes, spine};

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "transport/detour_limiter.hpp"
 #include "transport/label_cache.hpp"
 #include "transport/path_health.hpp"
 
@@ -9,6 +10,7 @@ struct RouteRequest {
   std::uint32_t connection_index;
   PortPacer::ReadyPorts ready;
   std::uint32_t planned_spine;  // kNoIndex unless the write has spines of its own.
+  std::uint32_t lost_spine;     // kNoIndex unless the packets were lost there, and not trimmed.
   bool has_other_peers;
   std::uint64_t paced_stripe_count;  // Through the uplinks of an oversubscribed leaf.
   bool is_congested;
@@ -55,6 +57,8 @@ class PathSelector {
                                                 std::uint32_t plane_count,
                                                 std::uint8_t& next_plane);
 
+  DetourLimiter& get_detour_limiter() { return detour_limiter_; }
+
   // A stripe sent on `route` arrived whole and unmarked.
   void record_delivery(std::uint32_t connection_index, Route route) {
     caches_[connection_index].insert(route.planes, route.label);
@@ -76,14 +80,16 @@ class PathSelector {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(caches_);
+    archive(detour_limiter_, detour_planes_, caches_);
   }
 
  private:
   static Route get_single_route(const NicContext& nic, const PeerPaths& paths, PlaneMask planes);
-  static Route select_source_route(NicContext& nic, const PathHealth& health,
-                                   const PeerPaths& paths, const RouteRequest& request);
+  Route select_source_route(NicContext& nic, const PathHealth& health, const PeerPaths& paths,
+                            const RouteRequest& request);
 
+  DetourLimiter detour_limiter_;
+  PlaneMask detour_planes_ = 0;   // The ports that the previous stripe left for a detour.
   FlatArray<LabelCache> caches_;  // One for each connection, if the policy recycles labels.
 };
 

@@ -8,11 +8,11 @@ namespace {
 // A plane whose members mostly miss their stripe's ACK has a standing queue, so its `relative_rate`
 // of arrivals is its capacity. Marks and drops would take tens of round trips to find that, and
 // would then overshoot while the queue drains.
-float limit_to_capacity(float skip_share, float previous_skip_share, float relative_rate) {
+float limit_to_capacity(float skip_share, float relative_load, float relative_rate) {
   constexpr float kOverloadFactor = 4.0F / 3;  // A smaller excess may be chance.
   constexpr float kTargetLoad = 0.9F;
   constexpr float kMinLoad = 0.7F;
-  if (1 - std::max(previous_skip_share, 0.0F) > kOverloadFactor * relative_rate) {
+  if (relative_load > kOverloadFactor * relative_rate) {
     skip_share = std::max(skip_share, 1 - kTargetLoad * relative_rate);
   }
   return std::min(skip_share, 1 - kMinLoad * relative_rate);
@@ -36,6 +36,7 @@ void PlaneBalancer::update_skip_shares(const Profile& profile) {
     max_arrived_count = std::max(max_arrived_count, packet_counts_[index] - dropped_counts_[index]);
   }
   throttled_planes_ = 0;
+  const float max_offered_count = std::ranges::max(offered_counts_);
   for (std::uint32_t index = 0; index < profile.plane_count; ++index) {
     // The plane's share of `total_count`, less that of the other planes.
     const auto compute_excess = [&](std::uint32_t count, std::uint32_t total_count) {
@@ -58,9 +59,12 @@ void PlaneBalancer::update_skip_shares(const Profile& profile) {
              (is_significant ? kDropGain * (1 - share) * drop_excess : 0);
     if (const int arrived_count = packet_counts_[index] - dropped_counts_[index];
         !has_noisy_drops_ && 2 * late_counts_[index] > arrived_count) {
+      // Senders also leave a plane out where its spine is retired.
+      const float load =
+          std::min(1 - static_cast<float>(skip_shares_[index]) / kShareScale,
+                   (static_cast<float>(offered_counts_[index]) + 1) / (max_offered_count + 1));
       share = limit_to_capacity(
-          share, static_cast<float>(skip_shares_[index]) / kShareScale,
-          static_cast<float>(arrived_count) / static_cast<float>(max_arrived_count));
+          share, load, static_cast<float>(arrived_count) / static_cast<float>(max_arrived_count));
     }
     share = std::clamp(share, -kMargin, kMaxSkipShare);
     skip_shares_[index] = static_cast<std::int16_t>(share * kShareScale);
@@ -68,6 +72,7 @@ void PlaneBalancer::update_skip_shares(const Profile& profile) {
         0;
     throttled_planes_ |= skip_shares_[index] > 0 ? PlaneMask{1} << index : 0;
   }
+  offered_counts_ = {};
   packet_count_ = 0;
   has_noisy_drops_ = false;
 }

@@ -18,11 +18,13 @@ class PlaneBalancer {
     PlaneMask dropped;
     PlaneMask late = 0;     // Of `arrived`: after an earlier ACK of the stripe.
     bool is_noisy = false;  // Its drops may differ between the planes by chance.
+    PlaneMask offered = 0;  // The stripe's planes, in its first report only.
   };
 
   void record_report(const Profile& profile, Report report) {
     increment_counts(packet_counts_, report.arrived | report.dropped);
     increment_counts(marked_counts_, report.marked | (report.is_noisy ? 0 : report.dropped));
+    increment_counts(offered_counts_, report.offered);
     if (report.dropped != 0) {
       increment_counts(dropped_counts_, report.dropped);
       has_noisy_drops_ = has_noisy_drops_ || report.is_noisy;
@@ -65,7 +67,8 @@ class PlaneBalancer {
   PlaneMask throttled_planes_ = 0;
   std::uint32_t phase_ = 0;
   bool has_noisy_drops_ = false;
-  PlaneCounts packet_counts_{};  // These four are since the last update.
+  PlaneCounts packet_counts_{};  // These five are since the last update.
+  PlaneCounts offered_counts_{};
   PlaneCounts marked_counts_{};
   PlaneCounts dropped_counts_{};
   PlaneCounts late_counts_{};

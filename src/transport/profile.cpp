@@ -158,6 +158,7 @@ void Profile::derive_common_constants() {
   // Without trimming, a full queue often causes one.
   lossy_route_hold_time =
       std::min(hold_down_time, route_count * round_trip / (has_trimming ? 1 : 16));
+  detour_gain = divide(label_count * packet_time, 8 * round_trip);
   max_lossy_route_count = std::clamp(route_count / 64, 2U, 16U);
   max_retired_route_count = std::clamp(route_count, 8U, 256U);
 }

@@ -115,6 +115,7 @@ struct Profile {
   Picoseconds plane_probe_interval{};  // Shorter, since a retired plane costs more than a route.
   Picoseconds hold_down_time{};        // Evidence of a fault counts for this long.
   Picoseconds lossy_route_hold_time{};
+  float detour_gain = 0;  // Rise of the share of detours with each slot of a retired spine.
   std::uint32_t max_lossy_route_count = 0;
   std::uint32_t max_retired_route_count = 0;
 

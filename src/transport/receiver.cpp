@@ -383,7 +383,8 @@ void Receiver::close_ack(NicContext& nic, const PathHealth& health, PendingAck& 
                                    .marked = get_member_planes(ack.stripe_planes, marked),
                                    .dropped = get_member_planes(ack.stripe_planes, ack.trimmed),
                                    .late = is_split && is_comparable ? arrived_planes : 0,
-                                   .is_noisy = !is_comparable});
+                                   .is_noisy = !is_comparable,
+                                   .offered = is_split ? 0 : ack.stripe_planes});
   }
   send_ack(nic, health, ack, count_bits(ack.stripe_planes), now);
   acks_.close(ack);

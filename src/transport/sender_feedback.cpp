@@ -116,6 +116,7 @@ void Sender::handle_stripe_ack(NicContext& nic, PathHealth& health, const Packet
   if (profile.balances_uplinks) {
     balance_uplinks(nic, health, header, {arrived, trimmed, corrupt}, feedback);
   }
+  path_selector_.get_detour_limiter().record_queues(stripe.planes, ack.marked | trimmed);
   health.record_deliveries(nic, connection.paths,
                            get_member_planes(stripe.planes, arrived | trimmed));
   // A query overtakes the retransmission, so what its reply shows placed came by the original
@@ -125,8 +126,10 @@ void Sender::handle_stripe_ack(NicContext& nic, PathHealth& health, const Packet
           stripe.suspected & (is_query_reply ? ack.placed : ack.arrived | ack.trimmed));
       exonerated != 0) {
     stripe.suspected ^= exonerated;
-    health.withdraw_losses(nic, connection.paths, get_member_planes(stripe.planes, exonerated),
-                           stripe.label, now);
+    if (!stripe.is_blame_deferred) {
+      health.withdraw_losses(nic, connection.paths, get_member_planes(stripe.planes, exonerated),
+                             stripe.label, now);
+    }
   }
   if (profile.balances_labels || profile.recycles_labels) {
     update_labels(nic, header, {arrived, trimmed, corrupt}, feedback);
@@ -247,15 +250,20 @@ void Sender::mark_lost(NicContext& nic, std::uint32_t stripe_id, MemberMask memb
 
 void Sender::blame_paths(NicContext& nic, PathHealth& health, const SentStripe& stripe,
                          MemberMask members, Picoseconds now) {
-  // Without trimming, a single packet has no sibling that could show a full queue.
-  const bool needs_probe =
-      !nic.profile->has_trimming && count_bits(stripe.planes) == 1 && congestion_.is_congested();
+  // Without trimming, only a sibling can show a full queue. A single packet has none, and a plane
+  // that has lost a spine has longer queues than the siblings' planes.
+  PlaneMask doubtful_planes = 0;
+  if (!nic.profile->has_trimming && count_bits(stripe.planes) == 1 && congestion_.is_congested()) {
+    doubtful_planes = stripe.planes;
+  } else if (!nic.profile->has_trimming && health.get_retired_route_count() != 0) {
+    doubtful_planes = path_selector_.get_detour_limiter().get_saturated_planes();
+  }
   // A packet that was lost to an outage that has ended must not retire the plane again.
   const PlaneMask restored_planes = health.get_planes_restored_since(stripe.send_time);
   for (PlaneMask planes = get_member_planes(stripe.planes, members) & ~restored_planes; planes != 0;
        planes &= planes - 1) {
     health.record_loss(nic, connections_[stripe.connection_index].paths, find_lowest_bit(planes),
-                       stripe.label, now, needs_probe);
+                       stripe.label, now, (planes & -planes & doubtful_planes) != 0);
     path_selector_.record_loss(*nic.profile, stripe.connection_index, now);
     fault_evidence_end_time_ = now + nic.profile->hold_down_time;
   }

@@ -113,6 +113,10 @@ void Sender::run_timers(NicContext& nic, PathHealth& health, Picoseconds now) {
     const std::uint32_t index = stripe.connection_index;
     resolve_members(stripe, connections_[index].writes.find_acknowledged_members(stripe.sequence));
     if (expiry->action == LossDetector::Action::kConfirmLoss) {
+      if (stripe.is_blame_deferred && !has_overflow_evidence(stripe) &&
+          connections_[index].last_progress_time > stripe.send_time) {
+        blame_paths(nic, health, stripe, stripe.suspected, now);
+      }
       const PlaneMask planes = get_member_planes(stripe.planes, std::exchange(stripe.suspected, 0));
       health.report_losses(nic, connections_[index].paths, planes, stripe.label, now);
     }
@@ -128,6 +132,11 @@ void Sender::run_timers(NicContext& nic, PathHealth& health, Picoseconds now) {
         send_query(nic, health, expiry->stripe_id, now);
       }
       if (is_repeat_worthwhile(nic, health, stripe, now)) {
+        // Under light load every loss ends here. A single packet's ACK takes the same route, so
+        // the loss of either counts against it.
+        if (count_bits(stripe.planes) == 1) {
+          loss_detector_.defer_blame(*nic.profile, expiry->stripe_id);
+        }
         label_balancer_.replace_labels(nic, expiry->stripe_id, stripe, stripe.outstanding);
         mark_lost(nic, expiry->stripe_id, stripe.outstanding, now);
       }

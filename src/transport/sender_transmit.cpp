@@ -31,6 +31,7 @@ void take_lost_packets(NicContext& nic, SendConnection& connection, SentStripe& 
   sent.sequence = repair.sequence + first_member;
   repair.lost &= static_cast<MemberMask>(~(make_member_mask(packet_count) << first_member));
   nic.counters.retransmitted_packets += packet_count;
+  sent.deadline_jitter = LossDetector::draw_deadline_jitter(nic);
 }
 
 }  // namespace
@@ -315,6 +316,9 @@ Route Sender::select_route(NicContext& nic, const PathHealth& health,
       .ready = ready,
       .planned_spine =
           !uses_turn ? kNoIndex : writes_[connection.writes.get_current_index()].spines.get_spine(),
+      .lost_spine = repair == nullptr || (profile.has_trimming && repair->has_congestion)
+                        ? kNoIndex
+                        : repair->label,
       .has_other_peers = count_sending_connections() > 1,
       .paced_stripe_count = 0,
       .is_congested = congestion_.is_congested(),

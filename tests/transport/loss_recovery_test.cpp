@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <set>
 #include <utility>
 
 #include "transport/test_network.hpp"
@@ -276,6 +277,27 @@ TEST(LossRecoveryTest, EveryPolicySurvivesHeavyLoss) {
       EXPECT_TRUE(network.is_range_copied(kSender, kReceiver, 0, kMebibyte));
     }
   }
+}
+
+TEST(LossRecoveryTest, RetransmissionsHaveNoFixedPeriodWithoutTrimming) {
+  const Topology topology({.host_count = 8, .trimming = false});
+  const Profile profile(TransportConfig{}, topology, 1);
+  NicContext nic(profile, kSender);
+  std::set<Picoseconds> loss_times;
+  for (int index = 0; index < 100; ++index) {
+    LossDetector detector(profile);
+    detector.add_stripe(
+        {.outstanding = 1, .deadline_jitter = LossDetector::draw_deadline_jitter(nic)});
+    Picoseconds now{0};
+    for (std::optional<LossDetector::Expiry> expiry;
+         !expiry || expiry->action != LossDetector::Action::kDeclareLoss;) {
+      now = detector.get_next_deadline();
+      expiry = detector.poll_expiry(profile, now);
+    }
+    loss_times.insert(now);
+  }
+  EXPECT_GE(loss_times.size(), 8);
+  EXPECT_LE(*loss_times.rbegin(), profile.loss_deadline * 17 / 16);
 }
 
 }  // namespace

@@ -26,6 +26,17 @@ class PlaneBalancerTest : public testing::Test {
     }
   }
 
+  // Reports one round trip, in which kSlowPlane is late and only every second stripe has it.
+  void report_half_load() {
+    for (std::uint32_t index = 0; index < profile_.balance_packet_count / 7; ++index) {
+      const PlaneMask late = index % 2 == 0 ? kSlowPlane : 0;
+      const PlaneMask arrived = kAllPlanes & ~kSlowPlane;
+      balancer_.record_report(
+          profile_, {.arrived = arrived, .marked = 0, .dropped = 0, .offered = arrived | late});
+      balancer_.record_report(profile_, {late, 0, 0, late});
+    }
+  }
+
   // Of the next 100 stripes, those that leave out one of `planes`.
   std::uint32_t count_skips(PlaneMask planes, PlaneMask usable_planes = kAllPlanes) {
     std::uint32_t skip_count = 0;
@@ -62,6 +73,11 @@ TEST_F(PlaneBalancerTest, ThrottlesALatePlaneToItsArrivalRateWithoutOvershoot) {
     report_quarter_rate(kSlowPlane, kSlowPlane);
   }
   EXPECT_LE(count_skips(kSlowPlane), 85);
+}
+
+TEST_F(PlaneBalancerTest, KeepsALatePlaneThatDeliversAllItIsOffered) {
+  report_half_load();
+  EXPECT_EQ(count_skips(kSlowPlane), 0);
 }
 
 TEST_F(PlaneBalancerTest, NeverSkipsTheLastPlane) {
