@@ -1,6 +1,7 @@
 #pragma once
 
-#include "transport/compact_number.hpp"
+#include "transport/congestion_feedback.hpp"
+#include "transport/packet.hpp"
 
 namespace spray::transport {
 
@@ -12,14 +13,20 @@ class ActiveSenders {
   struct Entry {
     CompactNumber backlog;
     bool is_active;
-    bool is_recent;  // Added since the receiver last cleared this flag.
+    bool is_recent : 1;  // Added since the receiver last cleared this flag.
+    bool is_remote : 1;  // Behind oversubscribed links. Constant.
   };
 
   // Requires that `entry` is not active.
   void add(Entry& entry, float backlog) {
-    entry = {.backlog = CompactNumber::encode(backlog), .is_active = true, .is_recent = true};
+    entry.backlog = CompactNumber::encode(backlog);
+    entry.is_active = true;
+    entry.is_recent = true;
     ++count_;
     backlog_sum_ += entry.backlog.decode_integer();
+    if (entry.is_remote) {
+      remote_backlog_sum_ += entry.backlog.decode_integer();
+    }
   }
 
   void remove(Entry& entry) {
@@ -27,18 +34,21 @@ class ActiveSenders {
       entry.is_active = false;
       --count_;
       backlog_sum_ -= entry.backlog.decode_integer();
+      if (entry.is_remote) {
+        remote_backlog_sum_ -= entry.backlog.decode_integer();
+      }
     }
   }
 
   [[nodiscard]] std::uint32_t get_count() const { return count_; }
+  [[nodiscard]] NicBacklog get_backlog() const {
+    return {static_cast<float>(backlog_sum_), static_cast<float>(remote_backlog_sum_)};
+  }
 
   // The receiver's rate over the fair share of a sender with `backlog`. At least `min_equal_size`
   // bytes are spread over all backlogs, which evens out the shares near the end: a sender that is
   // late because its own NIC is slow could not use a large one.
   [[nodiscard]] float compute_share_divisor(float backlog, float min_equal_size) const {
-    // A short write among long ones keeps this part of an equal share, which P4 requires to exceed
-    // 1/3.
-    constexpr float kEqualPart = 0.375F;
     // Bounds what the equal part takes from the longest backlogs.
     constexpr float kMaxDelayFactor = 1.25F;
     const auto sum = static_cast<float>(backlog_sum_);
@@ -50,6 +60,7 @@ class ActiveSenders {
 
  private:
   std::uint64_t backlog_sum_ = 0;
+  std::uint64_t remote_backlog_sum_ = 0;
   std::uint32_t count_ = 0;
 };
 

@@ -19,6 +19,8 @@ inline constexpr float kMinShare = 1e-6F;
 inline constexpr float kOverloadTrimShare = 0.25F;
 // Multiple of the fair share from which a connection takes too much.
 inline constexpr float kExcessShareMultiple = 1.25F;
+// A short write among long ones keeps this part of an equal share, which P4 requires to exceed 1/3.
+inline constexpr float kEqualPart = 0.375F;
 // Part of the lost share that a window gives up in one round trip.
 inline constexpr float kLossGain = 0.5F;
 // Mark share from which the queues are long enough not to run empty.

@@ -52,6 +52,9 @@ void Endpoint::handle_control_packet(const PacketHeader& header, Member member, 
     case PacketKind::kProbeReply:
       sender_.handle_probe_reply(nic_, health_, header, member.plane, now);
       break;
+    case PacketKind::kBacklogReport:
+      leaf_horizons_.handle_packet(nic_, header, now);
+      break;
     default:
       health_.handle_link_packet(nic_, header, now);
   }
@@ -85,6 +88,9 @@ bool Endpoint::run_due_events(Picoseconds now, Stripe& stripe) {
   }
   if (sender_.get_next_timer_time() <= now) {
     sender_.run_timers(nic_, health_, now);
+  }
+  if (profile.balances_uplinks && leaf_horizons_.is_report_due(now)) {
+    report_backlogs(now);
   }
 
   bool has_stripe = false;
@@ -123,6 +129,14 @@ bool Endpoint::run_due_events(Picoseconds now, Stripe& stripe) {
   return has_stripe;
 }
 
+// A NIC without a backlog is silent, or reports and replies could sustain each other.
+void Endpoint::report_backlogs(Picoseconds now) {
+  const BacklogFields backlogs = {sender_.get_backlog(), receiver_.get_backlog()};
+  if (backlogs.outgoing.remote_size + backlogs.incoming.remote_size > 0) {
+    leaf_horizons_.send_report(nic_, backlogs, health_.get_usable_planes(nic_), now);
+  }
+}
+
 std::optional<Completion> Endpoint::poll_completion() { return poll_queue(nic_.completions); }
 
 std::optional<PathEvent> Endpoint::poll_path_event() { return poll_queue(nic_.path_events); }
@@ -144,7 +158,7 @@ double Endpoint::get_window(NicId peer) const { return sender_.get_window(*nic_.
 
 std::size_t Endpoint::get_memory_size() const {
   return sizeof(*this) + receiver_.get_memory_size() + health_.get_memory_size() +
-         sender_.get_memory_size() + nic_.get_memory_size();
+         sender_.get_memory_size() + nic_.get_memory_size() + leaf_horizons_.get_memory_size();
 }
 
 }  // namespace spray::transport

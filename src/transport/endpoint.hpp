@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/archive.hpp"
+#include "transport/leaf_horizons.hpp"
 #include "transport/packet.hpp"
 #include "transport/profile.hpp"
 #include "transport/receiver.hpp"
@@ -92,7 +93,7 @@ class Endpoint {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(next_deadline_, receiver_, health_, sender_, nic_);
+    archive(next_deadline_, receiver_, health_, sender_, nic_, leaf_horizons_);
   }
 
  private:
@@ -100,6 +101,7 @@ class Endpoint {
                                                Picoseconds now);
   // Returns whether it has filled `stripe`.
   bool run_due_events(Picoseconds now, Stripe& stripe);
+  void report_backlogs(Picoseconds now);
   void update_deadline();
 
   Picoseconds next_deadline_ = kNever;
@@ -107,6 +109,7 @@ class Endpoint {
   PathHealth health_;
   Sender sender_;
   NicContext nic_;
+  LeafHorizons leaf_horizons_;
 };
 
 [[gnu::always_inline]] inline std::optional<Placement> Endpoint::handle_packet(

@@ -8,6 +8,12 @@
 
 namespace spray::transport {
 
+// The ends of the horizons of LeafHorizons. In the past if the leaf's NICs have equal shares.
+struct LeafDeadlines {
+  Picoseconds outgoing{0};
+  Picoseconds incoming{0};
+};
+
 // What the mechanisms of one endpoint share: its identity, its ports and its output queues.
 struct NicContext {
   NicContext(const Profile& shared_profile, NicId nic)
@@ -63,7 +69,8 @@ struct NicContext {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(up_planes, random_state, control_packets, completions, path_events, counters, ports);
+    archive(up_planes, random_state, control_packets, completions, path_events, counters, ports,
+            leaf_deadlines);
   }
 
   const Profile* profile;
@@ -76,6 +83,7 @@ struct NicContext {
   RingQueue<PathEvent> path_events;
   Counters counters;
   PortPacer ports;
+  LeafDeadlines leaf_deadlines;
 };
 
 }  // namespace spray::transport

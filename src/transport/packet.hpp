@@ -27,12 +27,13 @@ using MemoryKey = std::uint32_t;
 
 enum class PacketKind : std::uint8_t {
   kData,
-  kAck,          // The state of one stripe: also the NACK, and the reply to a query.
-  kQuery,        // Asks for an ACK of a stripe that is overdue.
-  kProbe,        // Tests a route. Needs no connection.
-  kProbeReply,   // Returns on the probe's route.
-  kLossReport,   // To the arbiter of a fabric link: a packet was lost on a route through it.
-  kLinkVerdict,  // From the arbiter to the NICs of its leaf: retire the link.
+  kAck,            // The state of one stripe: also the NACK, and the reply to a query.
+  kQuery,          // Asks for an ACK of a stripe that is overdue.
+  kProbe,          // Tests a route. Needs no connection.
+  kProbeReply,     // Returns on the probe's route.
+  kLossReport,     // To the arbiter of a fabric link: a packet was lost on a route through it.
+  kLinkVerdict,    // From the arbiter to the NICs of its leaf: retire the link.
+  kBacklogReport,  // To the arbiter of an oversubscribed leaf, or its reply.
 };
 
 // Bits of PacketHeader::flags.
@@ -45,6 +46,7 @@ struct HeaderFlags {
   static constexpr std::uint8_t kHasCompactOffsets = 0x80;  // ACK: see compact_offsets.hpp.
   // Probe reply: `incarnation` and `sequence` are the receiver's, as in an ACK.
   static constexpr std::uint8_t kHasCumulativeSequence = 0x80;
+  static constexpr std::uint8_t kHasHorizons = 0x80;  // Backlog report: the reply.
 };
 
 // A link between a spine and a leaf that the context implies: the plane in the upper 5 bits and
@@ -118,6 +120,24 @@ struct LinkFields {
   std::uint32_t far_leaf;  // Report: the leaf at the route's other end.
 };
 
+// Wire bytes that a NIC has yet to send, or to receive.
+struct NicBacklog {
+  float total_size;
+  float remote_size;  // Of its peers on other leaves.
+};
+
+struct BacklogFields {
+  NicBacklog outgoing;
+  NicBacklog incoming;
+};
+
+// The times in which a leaf's fabric links can carry the backlogs of all its NICs; 0 if they
+// share the links equally.
+struct HorizonFields {
+  std::int64_t outgoing_ps;
+  std::int64_t incoming_ps;
+};
+
 // The header that the members of a stripe share. Member m travels on the plane of the m-th lowest
 // bit of `plane_mask`. Drivers read the fields up to `kind`; the rest belongs to the protocol.
 struct PacketHeader {
@@ -136,6 +156,8 @@ struct PacketHeader {
     QueryFields query;
     ProbeFields probe;
     LinkFields link;
+    BacklogFields backlogs;
+    HorizonFields horizons;
   };
 };
 static_assert(sizeof(PacketHeader) == 56);

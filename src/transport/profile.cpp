@@ -68,6 +68,9 @@ Profile::Profile(const TransportConfig& transport_config, const Topology& fabric
     slot_time = packet_time * fabric.nics_per_leaf / fabric.spine_count;
     paces_uplinks = true;
     balances_uplinks = retires_planes;
+    // The reports take at most 1/200 of the arbiter's ports.
+    backlog_report_interval =
+        std::max(round_trip, 200 * header_time * fabric.nics_per_leaf / port_count);
     // Hashed labels load the links unevenly, and need longer queues to keep all of them busy.
     uplink_unloaded_delay =
         is_source_routed ? packet_time * 5 / 2
@@ -76,7 +79,8 @@ Profile::Profile(const TransportConfig& transport_config, const Topology& fabric
     // its losses.
     uplink_target_delay = std::max({std::min(drain_time * 7 / 16, round_trip * 9 / 20),
                                     5 * packet_time, uplink_unloaded_delay});
-    min_share_multiple *= divide(packet_time, slot_time);
+    equal_uplink_share = divide(packet_time, slot_time);
+    min_share_multiple *= equal_uplink_share;
   }
   reports_arrival_offsets = balances_labels || balances_uplinks;
   single_label_interval = std::max(64 * packet_time, round_trip / 2);
@@ -135,6 +139,7 @@ void Profile::derive_common_constants() {
 
   bandwidth_delay_product = count_sent_packets(round_trip);
   packet_rate = count_sent_packets(Picoseconds{1});
+  byte_rate = packet_rate * static_cast<float>(config.mtu + kHeaderSize);
   max_window = std::max(count_sent_packets(round_trip + ack_delay + 2 * drain_time), 1.0F);
   max_fresh_connection_count =
       static_cast<std::uint32_t>(2 * count_sent_packets(round_trip + target_delay)) / stripe_size;

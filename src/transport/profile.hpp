@@ -91,6 +91,7 @@ struct Profile {
   std::uint32_t sequence_range = 0;  // Unacknowledged packets of a connection; a power of two.
 
   // Congestion control.
+  float byte_rate = 0;    // Of all ports, in wire bytes a picosecond.
   float packet_rate = 0;  // Of one NIC, in packets a picosecond.
   float bandwidth_delay_product = 0;
   float max_window = 0;
@@ -100,6 +101,8 @@ struct Profile {
   float report_gain = 0;         // Weight of one packet in the receiver's moving averages.
   Picoseconds overload_hold_time{};  // The receiver's averages forget an overload within this time.
   Picoseconds slot_time{};  // In which a leaf's uplinks carry one packet of each of its ports.
+  Picoseconds backlog_report_interval{0};  // Of LeafHorizons.
+  float equal_uplink_share = 1;            // Of a NIC's line rate.
   Picoseconds uplink_target_delay{};    // Queueing delay when all NICs of a leaf share its uplinks.
   Picoseconds uplink_unloaded_delay{};  // Queueing delay that a path has even below full load.
   std::uint32_t max_fresh_connection_count = 0;

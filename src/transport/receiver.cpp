@@ -4,6 +4,7 @@
 
 #include "transport/arrival_offsets.hpp"
 #include "transport/congestion_feedback.hpp"
+#include "transport/leaf_horizons.hpp"
 
 namespace spray::transport {
 namespace {
@@ -101,6 +102,9 @@ Receiver::Connection* Receiver::open_connection(NicContext& nic, const PacketHea
   if (connection == nullptr) {
     connection =
         &connections_.insert(header.source, {.placed = {}, .incarnation = header.incarnation - 1});
+    connection->sender.is_remote =
+        nic.profile->balances_uplinks &&
+        nic.profile->get_location(header.source).leaf != nic.location.leaf;
   }
   const std::int32_t incarnation_distance =
       compute_distance(connection->incarnation, header.incarnation);
@@ -247,15 +251,17 @@ void Receiver::expire_senders(const Profile& profile, Picoseconds now) {
   std::uint32_t slot = 0;
   while (const std::optional<NicId> source = connections_.find_next_key(slot)) {
     ActiveSenders::Entry& sender = connections_.find(*source)->sender;
-    if (!std::exchange(sender.is_recent, false) || was_idle) {
+    if (!sender.is_recent || was_idle) {
       senders_.remove(sender);
     }
+    sender.is_recent = false;
   }
 }
 
 // Takes `arrived_count` packets off the backlog, and returns the connection's share divisor.
-float Receiver::update_share(const Profile& profile, Connection& connection,
-                             std::uint32_t arrived_count) {
+float Receiver::update_share(const NicContext& nic, Connection& connection,
+                             std::uint32_t arrived_count, Picoseconds now) {
+  const Profile& profile = *nic.profile;
   const float backlog = connection.sender.backlog.decode();
   const float arrived_size =
       std::min(static_cast<float>(arrived_count * (profile.config.mtu + kHeaderSize)), backlog);
@@ -264,7 +270,13 @@ float Receiver::update_share(const Profile& profile, Connection& connection,
     senders_.add(connection.sender, backlog - arrived_size);
   }
   // The other senders are, on average, halfway to their next stripe.
-  return senders_.compute_share_divisor(backlog - arrived_size / 2, profile.equal_share_size);
+  const float divisor =
+      senders_.compute_share_divisor(backlog - arrived_size / 2, profile.equal_share_size);
+  if (!connection.sender.is_remote || nic.leaf_deadlines.incoming <= now) {
+    return divisor;
+  }
+  return divisor / LeafHorizons::compute_share(profile, senders_.get_backlog().total_size,
+                                               nic.leaf_deadlines.incoming, now);
 }
 
 void Receiver::record_congestion(const Profile& profile, std::uint32_t packet_count,
@@ -289,7 +301,7 @@ void Receiver::send_ack(NicContext& nic, const PathHealth& health, const Pending
   if (connection.incarnation != ack.incarnation) {
     return;
   }
-  const float share_divisor = update_share(*nic.profile, connection, count_bits(ack.arrived));
+  const float share_divisor = update_share(nic, connection, count_bits(ack.arrived), now);
   Picoseconds hold_time = now - ack.open_time;
   if (ack.arrived != 0) {
     hold_time -= ack.compute_mean_arrival_offset(*nic.profile);

@@ -58,6 +58,7 @@ class Receiver {
     }
   }
 
+  [[nodiscard]] NicBacklog get_backlog() const { return senders_.get_backlog(); }
   void prefetch_state(PrefetchLevel level, std::uint32_t stripe_count) const;
   void prefetch_connection(PrefetchLevel level, NicId source) const;
   [[nodiscard]] bool is_placed(const PacketHeader& header, std::uint32_t member_index) const;
@@ -128,7 +129,8 @@ class Receiver {
            profile.bandwidth_delay_product;
   }
   void expire_senders(const Profile& profile, Picoseconds now);
-  float update_share(const Profile& profile, Connection& connection, std::uint32_t arrived_count);
+  float update_share(const NicContext& nic, Connection& connection, std::uint32_t arrived_count,
+                     Picoseconds now);
   void adapt_ack_delay(const Profile& profile, bool is_split);
   void record_congestion(const Profile& profile, std::uint32_t packet_count,
                          std::uint32_t trimmed_count, std::uint32_t marked_count);

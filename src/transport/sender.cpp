@@ -70,7 +70,7 @@ void Sender::add_backlog(const NicContext& nic, SendConnection& connection,
   const Profile& profile = *nic.profile;
   const float backlog = connection.backlog + static_cast<float>(wire_size);
   clear_backlog(nic, connection);
-  connection.backlog = backlog;
+  set_backlog(nic, connection, backlog);
   // Unacknowledged packets may need to be sent again, so a short write must not take their share.
   const std::uint32_t unacknowledged_count =
       connection.writes.get_next_sequence() - connection.writes.get_acknowledged_sequence();
@@ -96,7 +96,8 @@ void Sender::add_backlog(const NicContext& nic, SendConnection& connection,
 }
 
 void Sender::clear_backlog(const NicContext& nic, SendConnection& connection) {
-  if (std::exchange(connection.backlog, 0.0F) != 0) {
+  if (connection.backlog != 0) {
+    set_backlog(nic, connection, 0);
     weight_sum_ -= connection.weight.decode_integer();
     if (is_uplink_paced(nic, connection)) {
       congestion_.get_uplink_pacer().remove_weight(connection.weight.decode_integer());

@@ -50,6 +50,12 @@ class Sender {
                     silence_timers_.is_empty() ? kNever : silence_timers_.get_top().key);
   }
 
+  // Requires Profile::balances_uplinks.
+  [[nodiscard]] NicBacklog get_backlog() const {
+    return {static_cast<float>(local_backlog_ + remote_backlog_),
+            static_cast<float>(remote_backlog_)};
+  }
+
   void prefetch_state(PrefetchLevel level, std::uint32_t turn_count) const;
   void prefetch_ack_state(PrefetchLevel level, std::uint32_t stripe_id) const;
   [[nodiscard]] std::uint32_t get_unused_incarnation() const { return unused_incarnation_; }
@@ -62,8 +68,8 @@ class Sender {
             has_latin_square_, has_stale_keys_, congestion_, connections_, writes_, scheduler_,
             repair_queue_, paced_connections_, posted_writes_, loss_detector_, silence_timers_,
             next_stalled_query_time_, silence_end_time_, data_pause_, fault_evidence_end_time_,
-            path_selector_, label_balancer_, uplink_balancer_, connection_indices_,
-            first_incarnation_, unused_incarnation_);
+            path_selector_, label_balancer_, uplink_balancer_, connection_indices_, local_backlog_,
+            remote_backlog_, first_incarnation_, unused_incarnation_);
   }
 
  private:
@@ -84,6 +90,13 @@ class Sender {
   // sender.cpp
   std::uint32_t open_connection(NicContext& nic, NicId peer);
   void add_backlog(const NicContext& nic, SendConnection& connection, std::uint64_t wire_size);
+  void set_backlog(const NicContext& nic, SendConnection& connection, float backlog) {
+    if (nic.profile->balances_uplinks) {
+      (is_uplink_paced(nic, connection) ? remote_backlog_ : local_backlog_) +=
+          static_cast<std::int64_t>(backlog) - static_cast<std::int64_t>(connection.backlog);
+    }
+    connection.backlog = backlog;
+  }
   void clear_backlog(const NicContext& nic, SendConnection& connection);
   void complete_writes(NicContext& nic, std::uint32_t connection_index);
   void fail_connection(NicContext& nic, std::uint32_t connection_index, WriteStatus status);
@@ -186,6 +199,9 @@ class Sender {
   LabelBalancer label_balancer_;
   UplinkBalancer uplink_balancer_;
   FlatMap<std::uint32_t> connection_indices_;
+  // Sums of SendConnection::backlog, with Profile::balances_uplinks.
+  std::int64_t local_backlog_ = 0;
+  std::int64_t remote_backlog_ = 0;
   std::uint32_t first_incarnation_;
   std::uint32_t unused_incarnation_;  // Above every incarnation so far.
 };

@@ -207,8 +207,14 @@ void Sender::handle_congestion(NicContext& nic, const PathHealth& health,
   const bool has_finished_peers =
       feedback.current_share >= kExcessShareMultiple * feedback.posted_share;
   const float max_multiple = has_finished_peers ? kExcessShareMultiple : 2;
+  // A receiver without queues shows that its senders with more backlog do not use their shares.
+  const float available_share =
+      feedback.mark_share < kBusyMarkShare / 4
+          ? std::max(feedback.fair_share,
+                     1 / static_cast<float>(std::max(feedback.sender_count, 1U)))
+          : feedback.fair_share;
   feedback.has_excess_share =
-      feedback.current_share >= max_multiple * feedback.fair_share &&
+      feedback.current_share >= max_multiple * available_share &&
       connection.writes.has_unsent_packets() &&
       !(profile.has_trimming && profile.has_stale_feedback(feedback.sender_count));
   if (feedback.has_excess_share) {

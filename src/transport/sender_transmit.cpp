@@ -381,7 +381,8 @@ void Sender::record_transmission(const NicContext& nic, SendConnection& connecti
   if (!connection.writes.has_unsent_packets()) {
     clear_backlog(nic, connection);
   } else if (is_new) {
-    connection.backlog = std::max(connection.backlog - wire_size, 1.0F);  // Despite rounding.
+    set_backlog(nic, connection,
+                std::max(connection.backlog - wire_size, 1.0F));  // Despite rounding.
   }
 }
 

@@ -1,4 +1,5 @@
 #include "transport/arrival_offsets.hpp"
+#include "transport/leaf_horizons.hpp"
 #include "transport/sender.hpp"
 
 namespace spray::transport {
@@ -50,6 +51,12 @@ void Sender::record_paced_slots(const NicContext& nic, const SendConnection& con
   }
   const std::uint32_t backlog =
       is_repair ? 0 : connection.writes.count_sendable_packets(writes_, profile.sequence_range);
+  const Picoseconds deadline = nic.leaf_deadlines.outgoing;
+  congestion_.get_uplink_pacer().set_share_multiple(
+      deadline <= opportunity.now ? 0
+                                  : LeafHorizons::compute_share(profile, get_backlog().remote_size,
+                                                                deadline, opportunity.now) /
+                                        profile.equal_uplink_share);
   congestion_.get_uplink_pacer().record_transmission(
       profile,
       {.slot_count = count_bits(sent_planes | route.idle_planes),

@@ -36,7 +36,7 @@ void UplinkPacer::restart(const Profile& profile) {
   constexpr float kInitialRate = 2.2F;
   phase_ = Phase::kStarting;
   queueing_delay_ = 0;
-  fair_share_ = inverse_weight_ratio_ = active_share_ = 1;
+  fair_share_ = active_share_ = 1;
   rate_ = base_rate_ = std::min(kInitialRate, compute_max_rate(profile));
 }
 
@@ -81,7 +81,6 @@ void UplinkPacer::handle_feedback(const Profile& profile, const CongestionFeedba
   if (feedback.sender_count != 0) {
     fair_share_ += (feedback.equal_share - fair_share_) / 4;
   }
-  update_weight_ratio(feedback, arrived_share);
 
   if (phase_ == Phase::kStarting) {
     update_start(profile, arrived_share, dropped_share > 0, now);
@@ -95,22 +94,6 @@ void UplinkPacer::handle_feedback(const Profile& profile, const CongestionFeedba
     }
   }
   update_rate(profile);
-}
-
-void UplinkPacer::update_weight_ratio(const CongestionFeedback& feedback, float arrived_share) {
-  constexpr float kMaxGain = 0.1F;
-  constexpr float kMinRatio = 0.25F;
-  constexpr float kMaxRatio = 10;
-  if (feedback.sender_count != 0) {
-    const float ratio = std::clamp(feedback.fair_share * static_cast<float>(feedback.sender_count),
-                                   kMinRatio, kMaxRatio);
-    inverse_weight_ratio_ +=
-        std::min(arrived_share, kMaxGain) * (1 / ratio - inverse_weight_ratio_);
-  }
-  // A drop shows a full buffer that the mean delay hides.
-  if (feedback.count_fabric_drops() != 0) {
-    inverse_weight_ratio_ = std::max(inverse_weight_ratio_, 1.0F);
-  }
 }
 
 // The rate about doubles in a round trip, until a queue shows that the last step was too much.
@@ -194,17 +177,6 @@ float UplinkPacer::compute_min_rate(const Profile& profile) const {
          (1 + ack_share);
 }
 
-// At equal rates, the NIC with the largest backlog finishes alone, and cannot fill the uplinks. Its
-// floor is therefore higher by this factor, which is at least 1, while the buffers have room.
-float UplinkPacer::compute_backlog_factor(const Profile& profile) const {
-  constexpr float kRatioTolerance = 1.05F;
-  constexpr float kMaxBufferShare = 0.7F;
-  const float ratio = std::max(1 / (kRatioTolerance * inverse_weight_ratio_), 1.0F);
-  const float free_share =
-      compute_idle_share(queueing_delay_, kMaxBufferShare * convert_to_float(profile.drain_time));
-  return 1 + std::min(2 * free_share, 1.0F) * (ratio * ratio - 1);
-}
-
 // As with a window, a longer round trip lowers the rate at once, which damps the queue.
 void UplinkPacer::update_rate(const Profile& profile) {
   constexpr float kDelayResponse = 0.9F;
@@ -213,10 +185,9 @@ void UplinkPacer::update_rate(const Profile& profile) {
   const float factor =
       phase_ == Phase::kStarting ? 1 : round_trip / (round_trip + kDelayResponse * excess_delay);
   const float min_rate = compute_min_rate(profile);
-  const float max_rate = compute_max_rate(profile);
+  const float max_rate = compute_max_rate(profile) / (share_multiple_ != 0 ? share_multiple_ : 1);
   base_rate_ = std::clamp(base_rate_, min_rate, max_rate / std::min(factor, 1.0F));
-  rate_ =
-      std::max(base_rate_ * factor, std::min(min_rate * compute_backlog_factor(profile), max_rate));
+  rate_ = std::max(base_rate_ * factor, min_rate);
 }
 
 }  // namespace spray::transport

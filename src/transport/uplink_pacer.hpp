@@ -8,7 +8,7 @@ namespace spray::transport {
 // Paces all that a NIC sends to other leaves, if its own is oversubscribed. As in FAST TCP, the
 // equilibrium rate is a function of the queueing delay, so NICs that meet the same queues get the
 // same rate, summed over their planes.
-// Rates are multiples of the NIC's equal share of the uplinks, in each plane that it can use.
+// Rates are multiples of the NIC's share of the uplinks, in each plane that it can use.
 // Delays are in picoseconds.
 class UplinkPacer {
  public:
@@ -26,9 +26,13 @@ class UplinkPacer {
   [[nodiscard]] float get_rate() const { return rate_; }
   [[nodiscard]] float get_queueing_delay() const { return queueing_delay_; }
   [[nodiscard]] float compute_stripe_interval(const Profile& profile) const {
-    return convert_to_float(profile.slot_time) / (rate_ * (has_backlog_ ? active_share_ : 1));
+    const float equal_multiple = has_backlog_ ? active_share_ : 1;
+    return convert_to_float(profile.slot_time) /
+           (rate_ * (share_multiple_ != 0 ? share_multiple_ : equal_multiple));
   }
 
+  // The NIC's share of the uplinks over the equal one, or 0 if its leaf has no horizon.
+  void set_share_multiple(float multiple) { share_multiple_ = multiple; }
   // A connection to another leaf has got a backlog, or has sent all of it.
   void add_weight(std::uint64_t weight) { posted_weight_sum_ = weight_sum_ += weight; }
   void remove_weight(std::uint64_t weight) { weight_sum_ -= weight; }
@@ -49,8 +53,6 @@ class UplinkPacer {
   void restart(const Profile& profile);
   [[nodiscard]] float estimate_dead_link_share(const Profile& profile) const;
   [[nodiscard]] float compute_min_rate(const Profile& profile) const;
-  [[nodiscard]] float compute_backlog_factor(const Profile& profile) const;
-  void update_weight_ratio(const CongestionFeedback& feedback, float arrived_share);
   void update_rate(const Profile& profile);
   void update_start(const Profile& profile, float arrived_share, bool has_drops, Picoseconds now);
   void measure_delivery_rate(const Profile& profile, std::uint32_t arrived_count, Picoseconds now);
@@ -67,13 +69,11 @@ class UplinkPacer {
   float rate_ = 1;
   float base_rate_ = 1;    // At Profile::uplink_target_delay.
   float plane_count_ = 1;  // Of the latest stripe.
+  float share_multiple_ = 0;
   // Moving averages.
   float queueing_delay_ = 0;
   float plane_share_ = 1;  // Of the NIC's ports.
   float fair_share_ = 1;   // CongestionFeedback::equal_share.
-  // The mean weight of a receiver's senders, over this NIC's weight. Averaging the inverse ratio
-  // would count the connections that have the most ACKs too often.
-  float inverse_weight_ratio_ = 1;
   // The part of an all-to-all's connections that is unfinished. They do not inherit the rate of the
   // others, since they may all end on one leaf.
   float active_share_ = 1;

@@ -2,6 +2,7 @@
 
 #include "fuzz/record_checker.hpp"
 #include "scenario/parser.hpp"
+#include "scenario/quantity.hpp"
 
 // Simulated completion times where capacity is unequal. Each bound is computed from the scenario.
 namespace spray::promises {
@@ -43,6 +44,40 @@ TEST(LoadSharingTest, NicsShareOversubscribedUplinksEqually) {
 // One host in four sends through the uplinks, which have a quarter of the leaf's capacity.
 TEST(LoadSharingTest, FewNicsUseAllOfOversubscribedUplinks) {
   EXPECT_LE(measure_completions(kRing, {"fabric.spines=8"}).second, kLineTime * 1.15);
+}
+
+TEST(LoadSharingTest, NicsShareOversubscribedLinksByBacklog) {
+  const std::string_view text = R"(
+    seed = 2
+    fabric = { hosts = 32, planes = 4, spines = 16 }
+    traffic = [{ pattern = "all-to-all", size = ["500kB", "4MB"], group_size = 8, placement = "random" }])";
+  // The ideal times, which the links into one leaf set.
+  EXPECT_LE(measure_completions(text, {}).second, 517us * 1.08);
+  EXPECT_LE(measure_completions(text, {"traffic.0.skew=0.3"}).second, 535us * 1.08);
+}
+
+// The writes between the two leaves have one plane and large backlogs, so they cannot use their
+// fair shares.
+TEST(LoadSharingTest, ReceiverWithoutQueuesDoesNotThrottleShortBacklogs) {
+  const fuzz::RunRecord record = fuzz::record_run(parse_scenario(R"(
+    fabric = { hosts = 8, planes = 2, link_rate = "400Gbps", link_delay = "1500ns" }
+    traffic = [{ pattern = "all-to-all", size = 7142857 }]
+    output = { bin = "10us", watch_nics = [35] }
+    fault = [{ target = "leaf", leaf = 0, kind = "down", at = "110us", silent = true }])"));
+  Picoseconds end_time = kNever;
+  for (const fuzz::WriteRow& write : record.writes) {
+    end_time = write.destination == 35 ? std::min(end_time, write.placement_time) : end_time;
+  }
+  ASSERT_GE(end_time, 500us);
+  // Three senders have two planes and four have one. A plane carries 492 kB in a bin.
+  constexpr double kCapacity = 492e3 * 10 / 7;
+  for (std::string_view rows = record.throughput_rows; !rows.empty();) {
+    const std::vector<std::string_view> fields = fuzz::pop_csv_row(rows);
+    const std::chrono::nanoseconds time{parse_decimal(fields[0]).value()};
+    if (time >= 310us && time + 10us <= end_time) {
+      EXPECT_GE(parse_decimal(fields[2]).value(), 0.85 * kCapacity) << fields[0];
+    }
+  }
 }
 
 TEST(LoadSharingTest, SlowPortCostsOnlyItsOwnCapacity) {

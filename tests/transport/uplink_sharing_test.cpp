@@ -27,9 +27,7 @@ class UplinkSharingTest : public testing::Test {
     CongestionFeedback feedback = {.send_time = now_};
     feedback.queueing_delay = convert_to_float(queueing_delay);
     feedback.arrived_count = 2;
-    feedback.dropped_count = dropped_count_;
     feedback.sender_count = 4;
-    feedback.fair_share = fair_share_;
     feedback.equal_share = equal_share;
     now_ += interval;
     pacer_.handle_feedback(profile_, feedback, now_);
@@ -39,8 +37,6 @@ class UplinkSharingTest : public testing::Test {
   Profile profile_{TransportConfig{}, topology_, 1};
   UplinkPacer pacer_;
   Picoseconds now_{0};
-  float fair_share_ = 0.25F;
-  std::uint32_t dropped_count_ = 0;
 };
 
 TEST_F(UplinkSharingTest, StartEndsNearTheDeliveryRate) {
@@ -65,18 +61,13 @@ TEST_F(UplinkSharingTest, LastConnectionOfAllToAllKeepsItsStripeInterval) {
   EXPECT_NEAR(slot_count, 4, 0.1);
 }
 
-TEST_F(UplinkSharingTest, LargerBacklogRaisesTheRateOnlyWhileTheBuffersHaveRoom) {
-  fair_share_ = 0.4F;
-  const auto measure_rate = [&](Picoseconds queueing_delay) {
-    for (int index = 0; index < 200; ++index) {
-      exchange_stripe(profile_.slot_time, queueing_delay);
-    }
-    return pacer_.get_rate();
-  };
-  EXPECT_GT(measure_rate(profile_.drain_time / 2), 1.5);
-  EXPECT_LT(measure_rate(profile_.drain_time * 3 / 4), 1);
-  dropped_count_ = 1;
-  EXPECT_LT(measure_rate(profile_.drain_time / 2), 1);
+TEST_F(UplinkSharingTest, LongQueueLeavesANicItsShareOfTheUplinks) {
+  pacer_.set_share_multiple(1.5F);
+  for (int index = 0; index < 400; ++index) {
+    exchange_stripe(profile_.slot_time, profile_.drain_time * 3 / 4);
+  }
+  EXPECT_NEAR(convert_to_float(profile_.slot_time) / pacer_.compute_stripe_interval(profile_), 1.45,
+              0.05);
 }
 
 TEST_F(UplinkSharingTest, SkipsOnlyTheSpineWithTheLongQueue) {
