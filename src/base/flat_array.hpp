@@ -99,7 +99,7 @@ class RingQueue {
 
   // The returned element has unspecified contents.
   Value& append() {
-    if (size_ == values_.size()) {
+    if (size_ == values_.size()) [[unlikely]] {
       grow();
     }
     return (*this)[size_++];
@@ -127,7 +127,7 @@ class RingQueue {
   }
 
  private:
-  void grow() {
+  [[gnu::noinline]] void grow() {
     std::vector<Value> values(std::max<std::size_t>(1, 2 * values_.size()));
     for (std::uint32_t position = 0; position < size_; ++position) {
       values[position] = (*this)[position];

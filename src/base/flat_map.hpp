@@ -77,7 +77,7 @@ class FlatMap {
     return true;
   }
 
-  void reserve(std::size_t count) {
+  [[gnu::noinline]] void reserve(std::size_t count) {
     if (count == 0 || compute_slot_count(count) <= slots_.size()) {
       return;
     }

@@ -60,7 +60,7 @@ class AckCoalescer {
   static constexpr std::uint32_t kMaxPendingCount = 64;
 
   // Returns null if the stripe has no pending ACK, or rarely if a later stripe took its hint.
-  [[nodiscard]] PendingAck* find_by_hint(const PacketHeader& header) {
+  [[nodiscard, gnu::always_inline]] PendingAck* find_by_hint(const PacketHeader& header) {
     const std::uint32_t position = get_hinted_position(header);
     return position < pending_.get_size() && is_match(pending_[position], header)
                ? &pending_[position]
@@ -79,10 +79,11 @@ class AckCoalescer {
     return nullptr;
   }
 
-  PendingAck& open(const PendingAck& ack) {
-    hints_[get_hint_index(ack.source, ack.stripe_id)] =
+  // The caller must assign the whole result, for the stripe of `header`.
+  PendingAck& open(const PacketHeader& header) {
+    hints_[get_hint_index(header.source, header.data.stripe_id)] =
         static_cast<std::uint8_t>(closed_count_ + pending_.get_size());
-    return pending_.append() = ack;
+    return pending_.append();
   }
 
   void close(PendingAck& ack) {

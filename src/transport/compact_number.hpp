@@ -14,15 +14,22 @@ struct CompactNumber {
 
   // Rounds `value` down, into the range.
   static constexpr CompactNumber encode(float value) {
-    const auto float_bits = std::bit_cast<std::uint32_t>(std::clamp(value, 1.0F, 0x1p63F));
+    // Integers are clamped without a branch, and floats have the order of their bits.
+    const std::uint32_t float_bits =
+        std::min(std::max(std::bit_cast<std::int32_t>(value), std::int32_t{kBitsOfOne}),
+                 std::bit_cast<std::int32_t>(0x1p63F));
     return {static_cast<std::uint16_t>((float_bits - kBitsOfOne) >> kDroppedBitCount)};
   }
 
   [[nodiscard]] constexpr float decode() const {
     return std::bit_cast<float>((std::uint32_t{bits} << kDroppedBitCount) + kBitsOfOne);
   }
+  // The integer part of decode().
   [[nodiscard]] constexpr std::uint64_t decode_integer() const {
-    return static_cast<std::uint64_t>(decode());
+    constexpr int kFractionBitCount = 10;
+    const std::uint64_t mantissa = (std::uint64_t{bits} | 1U << kFractionBitCount)
+                                   << (63 - kFractionBitCount);
+    return mantissa >> (63 - (bits >> kFractionBitCount));
   }
 
   std::uint16_t bits;

@@ -37,7 +37,8 @@ std::uint32_t Endpoint::post_write(const WriteRequest& request, Picoseconds now)
   return incarnation;
 }
 
-void Endpoint::handle_control_packet(const PacketHeader& header, Member member, Picoseconds now) {
+[[gnu::flatten]] void Endpoint::handle_control_packet(const PacketHeader& header, Member member,
+                                                      Picoseconds now) {
   switch (header.kind) {
     case PacketKind::kAck:
       sender_.handle_ack(nic_, health_, header, now);
@@ -71,17 +72,7 @@ void Endpoint::handle_port_backlog(std::uint32_t plane, Picoseconds idle_time) {
   nic_.ports.extend_backlog(plane, idle_time);
 }
 
-bool Endpoint::poll_stripe(Picoseconds now, Stripe& stripe) {
-  // The search for data can release a stripe, which may show that the next one's timer is due.
-  while (next_deadline_ <= now) {
-    if (run_due_events(now, stripe)) {
-      return true;
-    }
-  }
-  return false;
-}
-
-bool Endpoint::run_due_events(Picoseconds now, Stripe& stripe) {
+[[gnu::flatten]] bool Endpoint::run_due_events(Picoseconds now, Stripe& stripe) {
   const Profile& profile = *nic_.profile;
   if (receiver_.get_next_deadline(profile) <= now) {
     receiver_.send_expired_acks(nic_, health_, now);

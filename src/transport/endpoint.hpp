@@ -97,6 +97,8 @@ class Endpoint {
   }
 
  private:
+  // These two inline all their callees, except those that are gnu::noinline because they are rare
+  // or large.
   [[gnu::noinline]] void handle_control_packet(const PacketHeader& header, Member member,
                                                Picoseconds now);
   // Returns whether it has filled `stripe`.
@@ -145,7 +147,17 @@ class Endpoint {
   return result;
 }
 
-inline void Endpoint::update_deadline() {
+inline bool Endpoint::poll_stripe(Picoseconds now, Stripe& stripe) {
+  // The search for data can release a stripe, which may show that the next one's timer is due.
+  while (next_deadline_ <= now) {
+    if (run_due_events(now, stripe)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+[[gnu::always_inline]] inline void Endpoint::update_deadline() {
   next_deadline_ = !nic_.control_packets.is_empty()
                        ? Picoseconds{0}
                        : std::min({receiver_.get_next_deadline(*nic_.profile),

@@ -29,8 +29,8 @@ class LabelBalancer {
   [[nodiscard]] std::uint32_t get_ack_label(std::uint32_t connection_index,
                                             std::uint32_t random_label) const;
   // Sets the member labels of `stripe`, which is about to be sent to `peer`.
-  void assign_labels(NicContext& nic, NicId peer, std::uint32_t stripe_id,
-                     const SentStripe& stripe);
+  [[gnu::noinline]] void assign_labels(NicContext& nic, NicId peer, std::uint32_t stripe_id,
+                                       const SentStripe& stripe);
   // The same, with `stripe.label` for every member.
   void assign_stripe_label(std::uint32_t stripe_id, const SentStripe& stripe) {
     open_member_labels(stripe_id).fill(stripe.label);
@@ -42,9 +42,11 @@ class LabelBalancer {
 
   // The subset of `ready_planes` that skips this slot, because other planes of `peer_planes` have
   // shorter queues. `backlog` is the connection's unsent bytes.
-  [[nodiscard]] PlaneMask take_idle_planes(const Profile& profile, std::uint32_t connection_index,
-                                           PlaneMask ready_planes, PlaneMask peer_planes,
-                                           float backlog, Picoseconds now);
+  [[nodiscard, gnu::noinline]] PlaneMask take_idle_planes(const Profile& profile,
+                                                          std::uint32_t connection_index,
+                                                          PlaneMask ready_planes,
+                                                          PlaneMask peer_planes, float backlog,
+                                                          Picoseconds now);
 
   void record_report(NicContext& nic, std::uint32_t stripe_id, const SentStripe& stripe,
                      const Report& report);

@@ -116,8 +116,8 @@ class PathHealth {
                    Picoseconds now, bool needs_probe);
 
   // The losses on `planes` are certain: tells the arbiters of the routes that they retired.
-  void report_losses(NicContext& nic, const PeerPaths& paths, PlaneMask planes, std::uint32_t spine,
-                     Picoseconds now);
+  [[gnu::noinline]] void report_losses(NicContext& nic, const PeerPaths& paths, PlaneMask planes,
+                                       std::uint32_t spine, Picoseconds now);
   // The packets on `planes` were only late: restores the routes that they retired.
   void withdraw_losses(NicContext& nic, const PeerPaths& paths, PlaneMask planes,
                        std::uint32_t spine, Picoseconds now) {
@@ -132,11 +132,12 @@ class PathHealth {
                           std::uint32_t plane, Picoseconds now);
   void postpone_probes(Picoseconds time) { next_timer_time_ = std::max(next_timer_time_, time); }
   // Takes a loss report or a link verdict.
-  void handle_link_packet(NicContext& nic, const PacketHeader& header, Picoseconds now);
+  [[gnu::noinline]] void handle_link_packet(NicContext& nic, const PacketHeader& header,
+                                            Picoseconds now);
 
   [[nodiscard]] bool has_due_timer(Picoseconds now) const { return next_timer_time_ <= now; }
   // `sender` has just sent data to this NIC, or is this NIC.
-  void run_timers(NicContext& nic, NicId sender, Picoseconds now);
+  [[gnu::noinline]] void run_timers(NicContext& nic, NicId sender, Picoseconds now);
 
   [[nodiscard]] std::size_t get_memory_size() const {
     return routes_.get_memory_size() + arbiter_.get_memory_size();

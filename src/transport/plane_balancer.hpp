@@ -60,7 +60,7 @@ class PlaneBalancer {
       planes >>= kBits.size();
     } while (planes != 0);
   }
-  void update_skip_shares(const Profile& profile);
+  [[gnu::noinline]] void update_skip_shares(const Profile& profile);
   PlaneMask draw_skipped_planes(PlaneMask planes);
 
   std::uint32_t packet_count_ = 0;

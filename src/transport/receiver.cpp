@@ -9,8 +9,10 @@
 namespace spray::transport {
 namespace {
 
-PendingAck make_pending_ack(const PacketHeader& header, std::uint16_t stripe_id, Picoseconds now) {
-  PendingAck ack{};
+// Writes `ack` in place: a copy would wait for the stores of its fields.
+void initialize_ack(PendingAck& ack, const PacketHeader& header, std::uint16_t stripe_id,
+                    Picoseconds now) {
+  ack = {};
   ack.source = header.source;
   ack.incarnation = header.incarnation;
   ack.sequence = header.sequence;
@@ -20,7 +22,6 @@ PendingAck make_pending_ack(const PacketHeader& header, std::uint16_t stripe_id,
   ack.stripe_planes = header.plane_mask;
   ack.connection_slot = kNoIndex;
   ack.flags = header.flags & HeaderFlags::kGenerationMask;
-  return ack;
 }
 
 std::uint8_t encode_share(float share) { return static_cast<std::uint8_t>(share * 255); }
@@ -68,7 +69,8 @@ void Receiver::handle_query(NicContext& nic, const PathHealth& health, const Pac
       tracker_.find_members(connection->placed, header.sequence, query.member_count) == 0) {
     record_congestion(*nic.profile, query.member_count, query.member_count, 0);
   }
-  PendingAck reply = make_pending_ack(header, query.stripe_id, now);
+  PendingAck reply;
+  initialize_ack(reply, header, query.stripe_id, now);
   reply.return_planes = PlaneMask{1} << member.plane;
   send_ack(nic, health, reply, query.member_count, now);
 }
@@ -144,8 +146,8 @@ Receiver::Connection* Receiver::open_connection(NicContext& nic, const PacketHea
   return connection;
 }
 
-PendingAck* Receiver::open_ack(NicContext& nic, const PathHealth& health,
-                               const PacketHeader& header, Picoseconds now) {
+[[gnu::flatten]] PendingAck* Receiver::open_ack(NicContext& nic, const PathHealth& health,
+                                                const PacketHeader& header, Picoseconds now) {
   if (PendingAck* ack = acks_.find(header)) {
     return ack;
   }
@@ -164,7 +166,8 @@ PendingAck* Receiver::open_ack(NicContext& nic, const PathHealth& health,
     close_ack(nic, health, acks_.get_oldest(), now);
   }
   const std::uint32_t member_count = count_bits(header.plane_mask);
-  PendingAck& ack = acks_.open(make_pending_ack(header, data.stripe_id, now));
+  PendingAck& ack = acks_.open(header);
+  initialize_ack(ack, header, data.stripe_id, now);
   ack.connection_slot = slot_hint;
   ack.awaited = make_member_mask(member_count) ^
                 tracker_.find_members(connection->placed, header.sequence, member_count);
@@ -373,8 +376,8 @@ void Receiver::queue_announcement(NicContext& nic, const PathHealth& health, Pic
   announcement_slot_ = kNoIndex;
 }
 
-void Receiver::close_ack(NicContext& nic, const PathHealth& health, PendingAck& ack,
-                         Picoseconds now) {
+[[gnu::flatten, gnu::noinline]] void Receiver::close_ack(NicContext& nic, const PathHealth& health,
+                                                         PendingAck& ack, Picoseconds now) {
   record_congestion(*nic.profile, count_bits(ack.arrived | ack.trimmed), count_bits(ack.trimmed),
                     count_bits(ack.marked & ~ack.trimmed));
   if (nic.profile->balances_planes) {

@@ -39,8 +39,8 @@ class Receiver {
   [[nodiscard]] PlainResult try_place_member(NicContext& nic, const PathHealth& health,
                                              const PacketHeader& header, Member member,
                                              Picoseconds now, std::uint64_t& address);
-  void handle_query(NicContext& nic, const PathHealth& health, const PacketHeader& header,
-                    Member member, Picoseconds now);
+  [[gnu::noinline]] void handle_query(NicContext& nic, const PathHealth& health,
+                                      const PacketHeader& header, Member member, Picoseconds now);
   void handle_probe(NicContext& nic, const PacketHeader& header, Member member) const;
 
   // Acknowledges the stripes whose remaining members have not arrived within the ACK delay.
@@ -128,7 +128,7 @@ class Receiver {
     return static_cast<float>(senders_.get_count() * profile.stripe_size) >=
            profile.bandwidth_delay_product;
   }
-  void expire_senders(const Profile& profile, Picoseconds now);
+  [[gnu::noinline]] void expire_senders(const Profile& profile, Picoseconds now);
   float update_share(const NicContext& nic, Connection& connection, std::uint32_t arrived_count,
                      Picoseconds now);
   void adapt_ack_delay(const Profile& profile, bool is_split);
@@ -136,7 +136,8 @@ class Receiver {
                          std::uint32_t trimmed_count, std::uint32_t marked_count);
   void send_ack(NicContext& nic, const PathHealth& health, const PendingAck& ack,
                 std::uint32_t member_count, Picoseconds now);
-  void queue_announcement(NicContext& nic, const PathHealth& health, Picoseconds now);
+  [[gnu::noinline]] void queue_announcement(NicContext& nic, const PathHealth& health,
+                                            Picoseconds now);
   void close_ack(NicContext& nic, const PathHealth& health, PendingAck& ack, Picoseconds now);
 
   FlatMap<Connection> connections_;

@@ -47,8 +47,8 @@ class RouteTable {
   void forget_plane(NicContext& nic, std::uint32_t leaf, std::uint32_t plane, Picoseconds now);
 
   // Forgets the routes through `spine` in `planes` to the remote `leaf`.
-  void forget_routes(NicContext& nic, std::uint32_t leaf, PlaneMask planes, std::uint32_t spine,
-                     Picoseconds now);
+  [[gnu::noinline]] void forget_routes(NicContext& nic, std::uint32_t leaf, PlaneMask planes,
+                                       std::uint32_t spine, Picoseconds now);
 
   // Takes the answer to a probe of the route through `spine` to `leaf`.
   void handle_probe_reply(NicContext& nic, std::uint32_t leaf, std::uint32_t plane,

@@ -38,13 +38,14 @@ class Sender {
   [[nodiscard]] Picoseconds get_next_send_time() const { return next_send_time_; }
 
   void handle_ack(NicContext& nic, PathHealth& health, const PacketHeader& header, Picoseconds now);
-  void handle_probe_reply(NicContext& nic, PathHealth& health, const PacketHeader& header,
-                          std::uint32_t plane, Picoseconds now);
+  [[gnu::noinline]] void handle_probe_reply(NicContext& nic, PathHealth& health,
+                                            const PacketHeader& header, std::uint32_t plane,
+                                            Picoseconds now);
   // Takes evidence that data may be locking control packets out of a port.
   void request_data_pause(const Profile& profile, Picoseconds now) {
     data_pause_.request_pause(profile, loss_detector_.get_loss_deadline(profile), now);
   }
-  void run_timers(NicContext& nic, PathHealth& health, Picoseconds now);
+  [[gnu::noinline]] void run_timers(NicContext& nic, PathHealth& health, Picoseconds now);
   [[nodiscard]] Picoseconds get_next_timer_time() const {
     return std::min(loss_detector_.get_next_deadline(),
                     silence_timers_.is_empty() ? kNever : silence_timers_.get_top().key);
@@ -99,7 +100,8 @@ class Sender {
   }
   void clear_backlog(const NicContext& nic, SendConnection& connection);
   void complete_writes(NicContext& nic, std::uint32_t connection_index);
-  void fail_connection(NicContext& nic, std::uint32_t connection_index, WriteStatus status);
+  [[gnu::noinline]] void fail_connection(NicContext& nic, std::uint32_t connection_index,
+                                         WriteStatus status);
 
   // sender_transmit.cpp
   [[nodiscard]] std::uint32_t count_sending_connections() const {
@@ -107,9 +109,9 @@ class Sender {
   }
   void schedule_connection(std::uint32_t connection_index);
 
-  void admit_posted_writes(NicContext& nic);
-  bool poll_repairs(NicContext& nic, const PathHealth& health, SendOpportunity& opportunity,
-                    Stripe& stripe);
+  [[gnu::noinline]] void admit_posted_writes(NicContext& nic);
+  [[gnu::noinline]] bool poll_repairs(NicContext& nic, const PathHealth& health,
+                                      SendOpportunity& opportunity, Stripe& stripe);
   bool poll_scheduler(NicContext& nic, const PathHealth& health, SendOpportunity& opportunity,
                       Stripe& stripe);
   Turn take_turn(NicContext& nic, const PathHealth& health, std::uint32_t connection_index,
@@ -127,14 +129,14 @@ class Sender {
   // sender_feedback.cpp
   void handle_stripe_ack(NicContext& nic, PathHealth& health, const PacketHeader& header,
                          Picoseconds now);
-  void update_labels(NicContext& nic, const PacketHeader& header, MemberOutcomes outcomes,
-                     const CongestionFeedback& feedback);
+  [[gnu::noinline]] void update_labels(NicContext& nic, const PacketHeader& header,
+                                       MemberOutcomes outcomes, const CongestionFeedback& feedback);
   void handle_congestion(NicContext& nic, const PathHealth& health, std::uint32_t connection_index,
                          CongestionFeedback feedback, Picoseconds now);
   void resolve_members(SentStripe& stripe, MemberMask members);
   void mark_lost(NicContext& nic, std::uint32_t stripe_id, MemberMask members, Picoseconds now);
-  void blame_paths(NicContext& nic, PathHealth& health, const SentStripe& stripe,
-                   MemberMask members, Picoseconds now);
+  [[gnu::noinline]] void blame_paths(NicContext& nic, PathHealth& health, const SentStripe& stripe,
+                                     MemberMask members, Picoseconds now);
   void release_if_resolved(std::uint32_t stripe_id);
   void repair_cumulative_sequence(std::uint32_t connection_index, Picoseconds now);
 
@@ -143,14 +145,16 @@ class Sender {
                                             const SendConnection& connection) {
     return nic.profile->paces_uplinks && connection.paths.leaf != nic.location.leaf;
   }
-  Route select_paced_route(NicContext& nic, const PathHealth& health,
-                           std::uint32_t connection_index, const SentStripe* repair, bool uses_turn,
-                           PortPacer::ReadyPorts ready, Picoseconds now);
+  [[gnu::noinline]] Route select_paced_route(NicContext& nic, const PathHealth& health,
+                                             std::uint32_t connection_index,
+                                             const SentStripe* repair, bool uses_turn,
+                                             PortPacer::ReadyPorts ready, Picoseconds now);
   void record_paced_slots(const NicContext& nic, const SendConnection& connection,
                           const Route& route, PlaneMask sent_planes, bool is_repair,
                           const SendOpportunity& opportunity);
-  void balance_uplinks(NicContext& nic, const PathHealth& health, const PacketHeader& header,
-                       MemberOutcomes outcomes, const CongestionFeedback& feedback);
+  [[gnu::noinline]] void balance_uplinks(NicContext& nic, const PathHealth& health,
+                                         const PacketHeader& header, MemberOutcomes outcomes,
+                                         const CongestionFeedback& feedback);
 
   // sender_timers.cpp
   static void record_progress(const Profile& profile, SendConnection& connection, Picoseconds now);

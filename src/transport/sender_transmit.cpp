@@ -64,7 +64,7 @@ bool Sender::poll_data(NicContext& nic, const PathHealth& health, Picoseconds no
     const Picoseconds max_backlog = profile.send_ahead_time + profile.packet_time * 7 / 8;
     SendOpportunity opportunity = {now, usable_planes,
                                    nic.ports.find_ready_ports(usable_planes, now, max_backlog)};
-    if (poll_repairs(nic, health, opportunity, stripe) ||
+    if ((!repair_queue_.is_empty() && poll_repairs(nic, health, opportunity, stripe)) ||
         poll_scheduler(nic, health, opportunity, stripe)) {
       update_ready_time();
       return true;
@@ -437,11 +437,11 @@ void Sender::emit_stripe(NicContext& nic, const SentStripe& sent, Stripe& stripe
                                 sent.sequence - connection.writes.get_acknowledged_sequence()),
                             .stripe_id = static_cast<std::uint16_t>(stripe_id)}};
 
-  const PlaneMask last_plane = std::bit_floor(sent.planes);
   const std::uint32_t last_size =
       get_payload_size(stripe.header, count_bits(sent.planes) - 1, profile.config.mtu);
-  nic.ports.occupy_ports(sent.planes ^ last_plane, sent.send_time, profile.packet_time);
-  nic.ports.occupy_ports(last_plane, sent.send_time,
+  const PlaneMask short_plane = last_size == profile.config.mtu ? 0 : std::bit_floor(sent.planes);
+  nic.ports.occupy_ports(sent.planes ^ short_plane, sent.send_time, profile.packet_time);
+  nic.ports.occupy_ports(short_plane, sent.send_time,
                          profile.link_rate.compute_serialization_delay(last_size + kHeaderSize));
 }
 

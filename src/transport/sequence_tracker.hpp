@@ -62,7 +62,7 @@ class SequenceTracker {
   }
 
   // Inserts every sequence before `end_sequence`, which may be beyond the sequence range.
-  void insert_prefix(SequenceSet& set, std::uint32_t end_sequence);
+  [[gnu::noinline]] void insert_prefix(SequenceSet& set, std::uint32_t end_sequence);
 
   // Makes `set` hold exactly the sequences before `cumulative`.
   void reset(SequenceSet& set, std::uint32_t cumulative);
@@ -83,7 +83,7 @@ class SequenceTracker {
     return set.bitmap_index + (sequence & (sequence_range_ - 1)) / kWordBits;
   }
   void borrow_bitmap(SequenceSet& set);
-  void insert_in_bitmap(SequenceSet& set, std::uint32_t sequence);
+  [[gnu::noinline]] void insert_in_bitmap(SequenceSet& set, std::uint32_t sequence);
 
   std::uint32_t sequence_range_;
   FlatArray<std::uint64_t> words_;  // Circular bitmaps; a free one is all zero.
