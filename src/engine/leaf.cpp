@@ -170,15 +170,19 @@ void Leaf::run_window(Picoseconds start_time, const fabric::WindowFaults& faults
                              Picoseconds horizon, Picoseconds period,
                              fabric::Buffer<Packet>& arrivals,
                              std::span<fabric::Buffer<Packet>> outputs) {
-    tier[plane].run_until(horizon, {horizon - period, arrival_duration}, arrivals, outputs, links_,
-                          workspace.ports);
+    if (!tier[plane].is_idle_until(horizon, arrivals)) {
+      tier[plane].run_until(horizon, {horizon - period, arrival_duration}, arrivals, outputs,
+                            links_, workspace.ports);
+    }
     prefetch_queue.clear();
   };
   const auto queue_next_plane = [&](std::vector<fabric::SwitchPorts>& tier, std::size_t plane,
                                     const fabric::PlaneBuffers& arrivals) {
     if (plane + 1 < plane_count) {
       tier[plane + 1].queue_state(prefetch_queue);
-      prefetch_queue.add_elements(arrivals[plane + 1]);
+      if (arrivals[plane + 1].size() >= fabric::kMinVectorPacketCount) {
+        prefetch_queue.add_elements(arrivals[plane + 1]);
+      }
     }
   };
 
@@ -205,9 +209,11 @@ void Leaf::run_window(Picoseconds start_time, const fabric::WindowFaults& faults
   nic_stage_.mark_stripes();
 
   for (std::size_t plane = 0; plane < plane_count; ++plane) {
-    stripes.mark_packets(workspace.local_packets[plane]);
-    downlinks[plane].hold_packets(workspace.local_packets[plane]);
-    workspace.local_packets[plane].clear();
+    if (fabric::Buffer<Packet>& local = workspace.local_packets[plane]; !local.empty()) {
+      stripes.mark_packets(local);
+      downlinks[plane].hold_packets(local);
+      local.clear();
+    }
     fabric::Buffer<Packet>& packets = workspace.remote_packets[plane];
     if (plane == 0) {
       workspace.batch_builder.queue_state(prefetch_queue);

@@ -6,19 +6,30 @@
 
 namespace spray::engine {
 
-void NicPrefetcher::list_stripes(const NicTask& task, StripeLists& lists) {
-  lists.data.clear();
-  lists.control.clear();
-  std::uint32_t* data = lists.data.reserve_tail(task.arrival_count);
-  std::uint32_t* control = lists.control.reserve_tail(task.arrival_count);
+void NicPrefetcher::list_stripes(const NicTask& task, const fabric::StripeTable& stripes,
+                                 StripeLists& lists) {
+  first_members_.resize(task.arrival_count);
+  const fabric::Packet** first_member = first_members_.begin();
+#pragma GCC unroll 2
   for (const fabric::Packet& packet : task.get_arrivals()) {
     const std::uint32_t stripe = packet.stripe;
-    const unsigned is_control = packet.flags / fabric::PacketFlags::kControl % 2;
-    const unsigned is_new =
+    *first_member = &packet;
+    first_member +=
         std::exchange(recent_stripes_[stripe % kRecentStripeCount], stripe) != stripe ? 1 : 0;
+  }
+  first_members_.set_end(first_member);
+
+  lists.data.resize(first_members_.size());
+  lists.control.resize(first_members_.size());
+  std::uint32_t* data = lists.data.begin();
+  std::uint32_t* control = lists.control.begin();
+  for (const fabric::Packet* packet : first_members_) {
+    const std::uint32_t stripe = packet->stripe;
+    const std::size_t is_control = packet->flags / fabric::PacketFlags::kControl % 2;
+    prefetch_line(&stripes.get_stripe(stripe));
     *data = stripe;
     *control = stripe;
-    data += is_new & ~is_control;
+    data += 1 - is_control;
     control += is_control;
   }
   lists.data.set_end(data);
@@ -62,12 +73,7 @@ void NicPrefetcher::list_stripes(const NicTask& task, StripeLists& lists) {
   });
   visit_task(4, [&](const NicTask& task, const nic::SimulatedNic& nic, StripeLists& lists) {
     nic.get_endpoint().prefetch_state(PrefetchLevel::kQueues, context.turn_count);
-    list_stripes(task, lists);
-    for (const fabric::Buffer<std::uint32_t>* list : {&lists.data, &lists.control}) {
-      for (const std::uint32_t stripe : *list) {
-        prefetch_line(&context.stripes->get_stripe(stripe));
-      }
-    }
+    list_stripes(task, *context.stripes, lists);
   });
   LineCursor cursor;
   visit_task(kDepth, [&](const NicTask& task, const nic::SimulatedNic& nic, const StripeLists&) {

@@ -54,8 +54,10 @@ class NicPrefetcher {
     fabric::Buffer<std::uint32_t> control;
   };
 
-  void list_stripes(const NicTask& task, StripeLists& lists);
+  // Also starts loading their headers.
+  void list_stripes(const NicTask& task, const fabric::StripeTable& stripes, StripeLists& lists);
 
+  fabric::Buffer<const fabric::Packet*> first_members_;
   std::array<StripeLists, kRingSize> lists_;
   std::array<std::uint32_t, kRecentStripeCount> recent_stripes_{};  // By index modulo the size.
 };

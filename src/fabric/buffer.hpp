@@ -60,7 +60,9 @@ class Buffer {
 
   // New elements are zero at first, and then keep the value that they last had.
   void resize(std::size_t count) {
-    reserve_tail(count - std::min(count, size()));
+    if (count > static_cast<std::size_t>(limit_ - begin())) [[unlikely]] {
+      grow_storage(count);
+    }
     end_ = begin() + count;
   }
 

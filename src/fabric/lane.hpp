@@ -47,6 +47,10 @@ struct NicLanes {
   std::uint32_t plane_stride;
 
   [[nodiscard]] std::uint32_t get_lane(const Packet& packet) const {
+    // The compiler takes this branch out of the loops over packets.
+    if (plane_stride == 0) {
+      return packet.port % kNicBlockSize;
+    }
     return packet.port % kNicBlockSize + packet.plane * plane_stride;
   }
 };

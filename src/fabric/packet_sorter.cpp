@@ -31,6 +31,15 @@ constexpr OrderKey kSentinelDistance = OrderKey{1} << 62;
   return distance < kMaxInsertionDistance;
 }
 
+// Replaces each of `counts` by `offset` plus the counts before it. Returns the next offset.
+inline std::uint32_t convert_to_offsets(std::span<std::uint32_t> counts, std::uint32_t offset) {
+#pragma GCC unroll 4
+  for (std::uint32_t& count : counts) {
+    offset += std::exchange(count, offset);
+  }
+  return offset;
+}
+
 }  // namespace
 
 template <typename Layout>
@@ -65,8 +74,10 @@ void PacketSorter::dispatch_sort(const Input<Layout>& input) {
 template <typename Layout>
 void PacketSorter::sort_by_counting(const Input<Layout>& input) {
   lay_out_lanes<Layout::kGroupSize, false>(*input.held, make_order_key(input.range.begin, 0));
-  sort_by_time(input.fresh, input.range);
-  insert_in_lanes(input.layout, *input.stripes);
+  insert_in_lanes(input.fresh.size() <= kMaxInsertionDistance
+                      ? input.fresh
+                      : sort_by_time(input.fresh, input.range),
+                  input.layout, *input.stripes);
 }
 
 #if defined(SPRAY_TARGET_AVX512)
@@ -74,8 +85,7 @@ template <typename Layout>
 [[SPRAY_TARGET_AVX2]] void PacketSorter::sort_with_networks(const Input<Layout>& input) {
   if (lay_out_lanes<Layout::kGroupSize, true>(*input.held, make_order_key(input.range.begin, 0)) >
       NetworkSorter::kMaxFreshCount) {
-    sort_by_time(input.fresh, input.range);
-    insert_in_lanes(input.layout, *input.stripes);
+    insert_in_lanes(sort_by_time(input.fresh, input.range), input.layout, *input.stripes);
     return;
   }
   visit_packets(input.fresh,
@@ -143,11 +153,11 @@ template <std::uint32_t kGroupSize, bool kListsFreshParts>
   for (const std::uint32_t first_lane : groups_) {
 #pragma GCC unroll 2
     for (std::uint32_t offset = 0; offset < kGroupSize; ++offset) {
-      const std::uint32_t index = first_lane + offset;
+      const std::size_t index = std::size_t{first_lane} + offset;
       const std::uint32_t held_count = std::exchange(held_counts[index], 0);
       const std::uint32_t fresh_count = std::exchange(fresh_counts[index], 0);
       (position++)->key = begin_key - kSentinelDistance;
-      *lane++ = {index, held_count + fresh_count, position};
+      *lane++ = {first_lane + offset, held_count + fresh_count, position};
       position =
           offset + 1 < kGroupSize
               ? copy_packet_blocks<HeldLanes::kMinBlockSize>({held_packet, held_count}, position)
@@ -167,35 +177,38 @@ template <std::uint32_t kGroupSize, bool kListsFreshParts>
   return max_fresh_count;
 }
 
-// Fills `by_time_`.
-void PacketSorter::sort_by_time(std::span<const Packet> packets, TimeRange range) {
+// The buckets form a ring, so that a bucket's index is a bit field of the key. A packet outside
+// `range` wraps around. The result is valid until the next call.
+std::span<const Packet> PacketSorter::sort_by_time(std::span<const Packet> packets,
+                                                   TimeRange range) {
   const auto duration = static_cast<std::uint64_t>(range.duration.count());
   const int time_shift = static_cast<int>(
       std::bit_width(duration / std::clamp<std::size_t>(packets.size() / 2, 1, kMaxBucketCount)));
-  const std::uint64_t last_bucket = (duration >> time_shift) + 1;
-  const auto get_bucket = [begin_key = make_order_key(range.begin, 0), last_bucket,
-                           shift = time_shift + kSaltBitCount](const Packet& packet) {
-    return std::min((packet.key - begin_key) >> shift, last_bucket);
-  };
+  const std::size_t bucket_count = std::bit_ceil((duration >> time_shift) + 2);
+  const auto get_bucket = [mask = bucket_count - 1, shift = time_shift + kSaltBitCount](
+                              OrderKey key) { return key >> shift & mask; };
 
-  bucket_offsets_.resize(last_bucket + 1);
+  bucket_offsets_.resize(bucket_count);
   std::ranges::fill(bucket_offsets_, 0);
   by_time_.resize(packets.size());
-  std::uint32_t* const bucket_offsets = bucket_offsets_.begin();
-  Packet* const by_time = by_time_.begin();
-  visit_packets(packets, [=](const Packet& packet) { ++bucket_offsets[get_bucket(packet)]; });
-  std::exclusive_scan(bucket_offsets, bucket_offsets_.end(), bucket_offsets, 0U);
-  visit_packets(packets, [=](const Packet& packet) {
-    by_time[bucket_offsets[get_bucket(packet)]++] = packet;
+  std::uint32_t* const offsets = bucket_offsets_.begin();
+  visit_packets(packets, [=](const Packet& packet) { ++offsets[get_bucket(packet.key)]; });
+  std::uint32_t* const first_bucket = offsets + get_bucket(make_order_key(range.begin, 0));
+  convert_to_offsets({offsets, first_bucket},
+                     convert_to_offsets({first_bucket, bucket_offsets_.end()}, 0));
+  visit_packets(packets, [=, by_time = by_time_.begin()](const Packet& packet) {
+    by_time[offsets[get_bucket(packet.key)]++] = packet;
   });
+  return by_time_;
 }
 
-// Appends `by_time_` to the lanes.
+// Appends `packets`, which are few or nearly in order, to their lanes.
 template <typename Layout>
-void PacketSorter::insert_in_lanes(Layout layout, const StripeTable& stripes) {
+void PacketSorter::insert_in_lanes(std::span<const Packet> packets, Layout layout,
+                                   const StripeTable& stripes) {
   Packet** const lane_ends = lane_ends_.begin();
   unordered_lanes_.clear();
-  visit_packets(by_time_, [&, layout, lane_ends](const Packet& packet) {
+  visit_packets(packets, [&, layout, lane_ends](const Packet& packet) {
     Packet* const position = lane_ends[layout.get_lane(packet)]++;
     const bool is_in_order = is_key_lower(position[-1].key, packet.key);
     *position = packet;

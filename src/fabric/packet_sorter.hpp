@@ -52,9 +52,11 @@ class PacketSorter {
   // With kListsFreshParts, returns the largest number of fresh packets in a lane.
   template <std::uint32_t kGroupSize, bool kListsFreshParts>
   std::uint32_t lay_out_lanes(const HeldLanes& held, OrderKey begin_key);
-  [[gnu::always_inline]] inline void sort_by_time(std::span<const Packet> packets, TimeRange range);
+  [[gnu::always_inline]] inline std::span<const Packet> sort_by_time(
+      std::span<const Packet> packets, TimeRange range);
   template <typename Layout>
-  [[gnu::always_inline]] inline void insert_in_lanes(Layout layout, const StripeTable& stripes);
+  [[gnu::always_inline]] inline void insert_in_lanes(std::span<const Packet> packets, Layout layout,
+                                                     const StripeTable& stripes);
   void sort_unordered_lanes(const StripeTable& stripes);
 
   InstructionSet instruction_set_;

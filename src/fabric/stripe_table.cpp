@@ -13,7 +13,7 @@ void StripeTable::grow_table() {
   entries_.reserve(new_size);
   entries_.resize(new_size);
   targets_.resize(new_size);
-  marks_.resize(is_sweeping() ? new_size : 0);
+  is_unmarked_.resize(is_sweeping() ? new_size : 0, 1);
   for (std::size_t index = new_size; index > old_size; --index) {
     free_indices_.push_back(static_cast<std::uint32_t>(index - 1));
   }
@@ -65,9 +65,11 @@ bool StripeTable::has_lower_content(const Packet& left, const Packet& right) con
 }
 
 void StripeTable::begin_sweep_if_due() {
-  // A window at a steady rate adds about as many entries as stay live, so each one sweeps.
-  if (used_count_ + added_count_ > live_count_ + live_count_ / 2 + kMinGrowth) {
-    marks_.assign(entries_.size() + 1, 0);
+  // A window at a steady rate adds about as many entries as stay live, so each one sweeps. A sweep
+  // scans the whole table, which a burst may have left far larger than `live_count_`.
+  if (used_count_ + added_count_ >
+      std::max(live_count_ + live_count_ / 2, entries_.size() / 4) + kMinGrowth) {
+    is_unmarked_.assign(entries_.size() + 1, 1);
   }
 }
 
@@ -75,8 +77,9 @@ void StripeTable::mark_packets(std::span<const Packet> packets) {
   if (!is_sweeping()) {
     return;
   }
-  visit_packets(packets,
-                [marks = marks_.data()](const Packet& packet) { marks[packet.stripe] = 1; });
+  visit_packets(packets, [is_unmarked = is_unmarked_.data()](const Packet& packet) {
+    is_unmarked[packet.stripe] = 0;
+  });
 }
 
 void StripeTable::finish_sweep() {
@@ -87,18 +90,19 @@ void StripeTable::finish_sweep() {
   }
   free_indices_.resize(entries_.size());
   std::size_t free_count = 0;
+#pragma GCC unroll 4
   for (std::size_t index = entries_.size(); index-- > 0;) {
     free_indices_[free_count] = static_cast<std::uint32_t>(index);
-    free_count += 1U - marks_[index];
+    free_count += is_unmarked_[index];
   }
   free_indices_.resize(free_count);
   used_count_ = live_count_ = entries_.size() - free_count;
   for (std::size_t index = 0; index < attachments_.size(); ++index) {
-    if (marks_[index] == 0) {
+    if (is_unmarked_[index] != 0) {
       attachments_[index] = Attachment{};
     }
   }
-  marks_.clear();
+  is_unmarked_.clear();
 }
 
 }  // namespace spray::fabric

@@ -74,7 +74,7 @@ class StripeTable {
   void begin_sweep_if_due();
   void mark_packets(std::span<const Packet> packets);
   void finish_sweep();
-  [[nodiscard]] bool is_sweeping() const { return !marks_.empty(); }
+  [[nodiscard]] bool is_sweeping() const { return !is_unmarked_.empty(); }
 
   template <typename Archive>
   void visit_state(Archive& archive) {
@@ -109,10 +109,10 @@ class StripeTable {
   std::vector<std::uint32_t> targets_;
   std::vector<std::uint32_t> free_indices_;  // Descending, so that entries fill in address order.
   std::vector<Attachment> attachments_;      // By stripe index; empty until a packet needs one.
-  std::vector<std::uint8_t> marks_;
-  std::uint64_t live_count_ = 0;   // After the last sweep.
-  std::uint64_t used_count_ = 0;   // After the last window.
-  std::uint64_t added_count_ = 0;  // In the last window.
+  std::vector<std::uint8_t> is_unmarked_;    // By stripe index: 0 or 1. Empty outside a sweep.
+  std::uint64_t live_count_ = 0;             // After the last sweep.
+  std::uint64_t used_count_ = 0;             // After the last window.
+  std::uint64_t added_count_ = 0;            // In the last window.
 };
 
 }  // namespace spray::fabric

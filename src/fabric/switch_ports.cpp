@@ -19,11 +19,10 @@ SwitchPorts::SwitchPorts(const Network& network, Hop hop, std::uint32_t plane)
 void SwitchPorts::run_until(Picoseconds horizon, TimeRange range, Buffer<Packet>& arrivals,
                             std::span<Buffer<Packet>> outputs, LeafLinks& links,
                             PortWorkspace& workspace) {
-  if (arrivals.empty() && next_event_time_ >= horizon) {
-    return;
+  if (!unsorted_.empty()) {
+    arrivals.append(unsorted_);
+    unsorted_.clear();
   }
-  arrivals.append(unsorted_);
-  unsorted_.clear();
   const std::size_t packet_count = arrivals.size() + held_.get_packets().size();
   const std::span<const Lane> lanes = workspace.sorter.sort_packets(
       held_, arrivals, PortLanes{2 * static_cast<std::uint32_t>(ports_.size())}, range,

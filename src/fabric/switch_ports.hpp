@@ -42,6 +42,10 @@ class SwitchPorts {
   // block of NICs.
   void run_until(Picoseconds horizon, TimeRange range, Buffer<Packet>& arrivals,
                  std::span<Buffer<Packet>> outputs, LeafLinks& links, PortWorkspace& workspace);
+  // Whether run_until would do nothing.
+  [[nodiscard]] bool is_idle_until(Picoseconds horizon, const Buffer<Packet>& arrivals) const {
+    return arrivals.empty() && next_event_time_ >= horizon;
+  }
 
   // Queues what the next run reads, unless the ports are nearly idle.
   void queue_state(PrefetchQueue& queue) const {
@@ -58,8 +62,10 @@ class SwitchPorts {
   // A run with a horizon up to this time and no arrivals does nothing.
   [[nodiscard]] Picoseconds get_next_event_time() const { return next_event_time_; }
   void mark_stripes(StripeTable& stripes) const {
-    stripes.mark_packets(held_.get_packets());
-    stripes.mark_packets(unsorted_);
+    if (next_event_time_ != kNever) {
+      stripes.mark_packets(held_.get_packets());
+      stripes.mark_packets(unsorted_);
+    }
   }
   [[nodiscard]] PortCounters take_counters();
 

@@ -48,54 +48,13 @@ class UniformPort {
   // `arrivals`.
   [[gnu::always_inline]] bool try_run_port(Port& port, PortArrivals& arrivals,
                                            Packet*& output) const {
-    const Packet* data = arrivals.full_size.data();
-    const Packet* const data_end = data + arrivals.full_size.size();
-    const Packet* control = arrivals.other.data();
-    const Packet* const control_end = control + arrivals.other.size();
     if (arrivals.other.size() > max_control_count_ || port.trimmed_size != 0) {
       return false;
     }
-    Packet* departure = output;
-    std::int64_t idle_time =
-        std::max<Picoseconds>(port.idle_time - horizon_, -kMaxQueueingDelay).count() *
-        (std::int64_t{1} << kSaltBitCount);
-    while (true) {
-      const std::int64_t control_time = std::min<std::int64_t>(get_time(*control), 0);
-      // Only a lane that is longer than the peak can exceed it.
-      while (static_cast<std::size_t>(data_end - data) > max_data_count_ &&
-             std::max(idle_time, get_time(*data)) < control_time)
-        [[unlikely]] {
-          idle_time = std::max(idle_time, get_time(*data));
-          if (get_time(data[max_data_count_]) <= idle_time) {
-            return false;
-          }
-          send_data_packet(data++, data_end, idle_time, *departure++);
-        }
-      for (std::int64_t start_time = std::max(idle_time, get_time(*data));
-           start_time < control_time; start_time = std::max(idle_time, get_time(*data))) {
-        idle_time = start_time;
-        send_data_packet(data++, data_end, idle_time, *departure++);
-      }
-      idle_time = std::max(idle_time, control_time);
-      if (idle_time >= 0) {
-        break;
-      }
-      if (!is_plain_control(*control)) [[unlikely]] {
-        return false;
-      }
-      idle_time += control_duration_;
-      store_departure(*control++, idle_time, 0, *departure++);
-    }
-
-    if ((static_cast<std::size_t>(data_end - data) > max_data_count_ &&
-         get_time(data[max_data_count_]) < 0) ||
-        has_irregular_arrival(control)) [[unlikely]] {
-      return false;
-    }
-    port.idle_time = horizon_ + Picoseconds{idle_time >> kSaltBitCount};
-    output = departure;
-    arrivals = {.full_size = {data, data_end}, .other = {control, control_end}};
-    return true;
+    // Only a lane that is longer than the peak can exceed it.
+    return arrivals.full_size.size() > max_data_count_
+               ? try_send_packets<true>(port, arrivals, output)
+               : try_send_packets<false>(port, arrivals, output);
   }
 
   // From the horizon to when `port` can next send one of `arrivals`; about 70 s if it has none.
@@ -123,6 +82,50 @@ class UniformPort {
       }
     }
     return false;
+  }
+
+  template <bool kChecksPeak>
+  [[gnu::always_inline]] bool try_send_packets(Port& port, PortArrivals& arrivals,
+                                               Packet*& output) const {
+    const Packet* data = arrivals.full_size.data();
+    const Packet* const data_end = data + arrivals.full_size.size();
+    const Packet* control = arrivals.other.data();
+    const auto exceeds_peak = [&](std::int64_t time) {
+      return kChecksPeak && get_time(*std::min(data + max_data_count_, data_end)) <= time;
+    };
+    Packet* departure = output;
+    std::int64_t idle_time =
+        std::max<Picoseconds>(port.idle_time - horizon_, -kMaxQueueingDelay).count() *
+        (std::int64_t{1} << kSaltBitCount);
+    while (true) {
+      const std::int64_t control_time = std::min<std::int64_t>(get_time(*control), 0);
+      for (std::int64_t start_time = std::max(idle_time, get_time(*data));
+           start_time < control_time; start_time = std::max(idle_time, get_time(*data))) {
+        idle_time = start_time;
+        if (exceeds_peak(idle_time)) [[unlikely]] {
+          return false;
+        }
+        send_data_packet(data++, data_end, idle_time, *departure++);
+      }
+      idle_time = std::max(idle_time, control_time);
+      if (idle_time >= 0) {
+        break;
+      }
+      if (!is_plain_control(*control)) [[unlikely]] {
+        return false;
+      }
+      idle_time += control_duration_;
+      store_departure(*control++, idle_time, 0, *departure++);
+    }
+
+    if (exceeds_peak(-1) || has_irregular_arrival(control)) [[unlikely]] {
+      return false;
+    }
+    port.idle_time = horizon_ + Picoseconds{idle_time >> kSaltBitCount};
+    output = departure;
+    arrivals = {.full_size = {data, data_end},
+                .other = {control, std::to_address(arrivals.other.end())}};
+    return true;
   }
 
   // Sends `*data` at `time`, which it advances.

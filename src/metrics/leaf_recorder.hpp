@@ -53,6 +53,7 @@ class LeafRecorder {
   // Starts loading what the NIC's placements will touch.
   void prefetch_receiver(std::uint32_t nic_index) const {
     prefetch_line(&progress_[nic_index]);
+    throughput_.prefetch_bin(nic_index);
     recovery_.prefetch_receiver(nic_index);
   }
   // The same for the placements of the stripe with `header`, once that has been loaded.

@@ -94,16 +94,22 @@ void RecoveryTracker::start_judging(const Window& window, const FaultList& fault
   }
   Receiver& receiver = receivers_[window.nic_index];
   const NicId nic = context_.get_nics()[window.nic_index];
-  std::vector<NicId> sources(context_.plan->get_incoming_count(nic));
-  for (std::uint32_t index = 0; index < sources.size(); ++index) {
-    sources[index] = context_.plan->get_incoming_write(chunk.step, nic, index).source;
-  }
+  std::vector<NicId> sources;  // Of the first incoming writes; a wide fault needs only one.
+  const auto is_affected_by = [&](const Fault& fault) {
+    const std::uint32_t write_count = context_.plan->get_incoming_count(nic);
+    for (std::uint32_t index = 0; index < write_count; ++index) {
+      if (index == sources.size()) {
+        sources.push_back(context_.plan->get_incoming_write(chunk.step, nic, index).source);
+      }
+      if (covers_connection(fault, *context_.topology, sources[index], nic)) {
+        return true;
+      }
+    }
+    return false;
+  };
   const auto end_fault = find_first_start(faults, window.end_time + kSlot);
   for (auto fault = first_fault; fault != end_fault; ++fault) {
-    const bool is_affected = std::any_of(sources.begin(), sources.end(), [&](NicId source) {
-      return covers_connection(**fault, *context_.topology, source, nic);
-    });
-    if (is_affected) {
+    if (is_affected_by(**fault)) {
       const std::uint32_t fault_index = fault_selector_.get_index(**fault);
       receiver.judged_faults.push_back(fault_index);
       receiver.first_fault_end = std::min(receiver.first_fault_end, (*fault)->end);

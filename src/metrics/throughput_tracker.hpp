@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/prefetch.hpp"
 #include "metrics/leaf_context.hpp"
 #include "metrics/result_chunk.hpp"
 
@@ -18,6 +19,8 @@ class ThroughputTracker {
   // the bin that holds `time`. `placed_size` counts the step's placements before `time`.
   Picoseconds advance_time(std::uint32_t nic_index, Picoseconds time, std::uint64_t placed_size,
                            ResultChunk& chunk);
+
+  void prefetch_bin(std::uint32_t nic_index) const { prefetch_line(&open_bins_[nic_index]); }
 
   // Appends the watched NIC's closed bins to `rows`. A bin that the next step shares stays open, so
   // that it has one row. `placed_size` restarts from 0 afterwards.

@@ -61,8 +61,8 @@ class SimulatedMemory {
   void start_step(std::uint32_t step);
 
   // Returns false if the payload belongs to a write that failed in an earlier step.
-  bool place_payload(const transport::Placement& placement, const Payload& payload,
-                     Picoseconds now) {
+  [[gnu::always_inline]] bool place_payload(const transport::Placement& placement,
+                                            const Payload& payload, Picoseconds now) {
     return payload.is_corrupt || (payload.source_address & kRealPayloadBit) != 0
                ? place_irregular_payload(placement, payload, now)
                : place_synthetic_payload(placement, payload.source_address, now);
@@ -113,8 +113,8 @@ class SimulatedMemory {
     return step_source_address_ | (index & kIndexTagMask) << kOffsetBits;
   }
 
-  void record_placement(std::uint32_t index, std::uint64_t offset, std::uint32_t size,
-                        Picoseconds now) {
+  [[gnu::always_inline]] void record_placement(std::uint32_t index, std::uint64_t offset,
+                                               std::uint32_t size, Picoseconds now) {
     ReceiverHalf& half = halves_[index];
     if (!half.has_placement() || size >= half.missing_size) [[unlikely]] {
       record_boundary_placement(index, offset, size, now);
