@@ -127,6 +127,11 @@ std::optional<LossDetector::Expiry> LossDetector::poll_expiry(const Profile& pro
   }
   const Picoseconds jitter = stripe.deadline_jitter * profile.packet_time;
   const Picoseconds deadline = stripe.send_time + get_loss_deadline(profile) + jitter;
+  if (const Picoseconds delayed_deadline = deadline + delayed_planes_.get_extra_delay();
+      now < delayed_deadline && delayed_planes_.contains(stripe.planes, stripe.outstanding)) {
+    set_timer(stripe_id, delayed_deadline);
+    return Expiry{stripe_id, Action::kWait};
+  }
   // A stripe that was never queried is asked about first, even past its deadline: the endpoint
   // itself may have been paused.
   if (has_own_timer && (stripe.has_sibling || now >= deadline)) {

@@ -4,6 +4,7 @@
 
 #include "base/flat_array.hpp"
 #include "transport/bits.hpp"
+#include "transport/delayed_planes.hpp"
 #include "transport/nic_context.hpp"
 #include "transport/prefetch_level.hpp"
 #include "transport/profile.hpp"
@@ -43,7 +44,7 @@ struct alignas(64) SentStripe {
 class LossDetector {
  public:
   // An overdue stripe is queried twice, and then reassessed once a round trip until its deadline.
-  enum class Action : std::uint8_t { kQuery, kReassess, kDeclareLoss, kConfirmLoss };
+  enum class Action : std::uint8_t { kQuery, kReassess, kDeclareLoss, kConfirmLoss, kWait };
   struct Expiry {
     std::uint32_t stripe_id;
     Action action;
@@ -98,6 +99,8 @@ class LossDetector {
     return std::max(get_overdue_age(), profile.round_trip + profile.drain_time + overdue_margin_);
   }
 
+  DelayedPlanes& get_delayed_planes() { return delayed_planes_; }
+
   void prefetch_state(PrefetchLevel level, std::uint32_t turn_count) const;
 
   [[nodiscard]] std::size_t get_memory_size() const {
@@ -107,7 +110,7 @@ class LossDetector {
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(next_deadline_, peak_round_trip_, peak_skew_, overdue_margin_, next_extension_time_,
-            stripes_, send_order_, timers_);
+            delayed_planes_, stripes_, send_order_, timers_);
   }
 
  private:
@@ -129,6 +132,7 @@ class LossDetector {
   Picoseconds next_extension_time_{0};
   float peak_round_trip_;  // Decaying maxima over all connections, in picoseconds.
   float peak_skew_;
+  DelayedPlanes delayed_planes_;
   Pool<SentStripe> stripes_;
   RingQueue<StripeReference>
       send_order_;  // The timers of stripes that are not late expire in order.

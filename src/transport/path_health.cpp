@@ -118,6 +118,14 @@ void PathHealth::handle_link_packet(NicContext& nic, const PacketHeader& header,
   next_timer_time_ = now;
 }
 
+void PathHealth::retire_peer_planes(NicContext& nic, PeerPaths& paths, PlaneMask planes,
+                                    Picoseconds now) {
+  for (PlaneMask rest = planes & ~paths.retired_planes; rest != 0; rest &= rest - 1) {
+    record_plane_event(nic, paths.peer, find_lowest_bit(rest), true, now);
+  }
+  paths.retired_planes |= planes;
+}
+
 void PathHealth::probe_peer_planes(NicContext& nic, PeerPaths& paths, Picoseconds now) {
   if (paths.next_probe_time <= now) {
     paths.next_probe_time = now + nic.profile->plane_probe_interval;

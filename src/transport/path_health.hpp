@@ -124,6 +124,11 @@ class PathHealth {
     routes_.forget_routes(nic, paths.leaf, planes, spine, now);
   }
 
+  [[nodiscard]] PlaneMask get_retired_planes(const PeerPaths& paths) const {
+    return retired_planes_ | paths.retired_planes;
+  }
+  static void retire_peer_planes(NicContext& nic, PeerPaths& paths, PlaneMask planes,
+                                 Picoseconds now);
   // Sends a probe if one is due for the planes that are retired towards this peer.
   static void probe_peer_planes(NicContext& nic, PeerPaths& paths, Picoseconds now);
 

@@ -57,8 +57,10 @@ void PlaneBalancer::update_skip_shares(const Profile& profile) {
     const bool is_significant = !has_noisy_drops_ || drop_excess > kMaxChanceExcess;
     share += kMarkGain * (compute_excess(marked_counts_[index], marked_count) - tolerance) +
              (is_significant ? kDropGain * (1 - share) * drop_excess : 0);
+    // Without a mark, late members show a longer path rather than a queue.
     if (const int arrived_count = packet_counts_[index] - dropped_counts_[index];
-        !has_noisy_drops_ && 2 * late_counts_[index] > arrived_count) {
+        !has_noisy_drops_ && ((queued_planes_ >> index) & 1) != 0 &&
+        2 * late_counts_[index] > arrived_count) {
       // Senders also leave a plane out where its spine is retired.
       const float load =
           std::min(1 - static_cast<float>(skip_shares_[index]) / kShareScale,
@@ -73,6 +75,7 @@ void PlaneBalancer::update_skip_shares(const Profile& profile) {
     throttled_planes_ |= skip_shares_[index] > 0 ? PlaneMask{1} << index : 0;
   }
   offered_counts_ = {};
+  queued_planes_ = 0;
   packet_count_ = 0;
   has_noisy_drops_ = false;
 }

@@ -19,6 +19,7 @@ class PlaneBalancer {
     PlaneMask late = 0;     // Of `arrived`: after an earlier ACK of the stripe.
     bool is_noisy = false;  // Its drops may differ between the planes by chance.
     PlaneMask offered = 0;  // The stripe's planes, in its first report only.
+    bool has_mark = true;   // On one of `arrived`, even if `marked` leaves it out.
   };
 
   void record_report(const Profile& profile, Report report) {
@@ -31,6 +32,7 @@ class PlaneBalancer {
     }
     if (report.late != 0) {
       increment_counts(late_counts_, report.late);
+      queued_planes_ |= report.has_mark ? report.late : 0;
     }
     packet_count_ += count_bits(report.arrived | report.dropped);
     if (packet_count_ >= profile.balance_packet_count) {
@@ -65,6 +67,7 @@ class PlaneBalancer {
 
   std::uint32_t packet_count_ = 0;
   PlaneMask throttled_planes_ = 0;
+  PlaneMask queued_planes_ = 0;  // With a late and marked packet since the last update.
   std::uint32_t phase_ = 0;
   bool has_noisy_drops_ = false;
   PlaneCounts packet_counts_{};  // These five are since the last update.

@@ -59,6 +59,11 @@ Profile::Profile(const TransportConfig& transport_config, const Topology& fabric
   derive_common_constants();
 
   balances_planes = retires_planes && port_count > 1;
+  if (balances_planes && config.congestion_control == CongestionControl::kAdaptive) {
+    min_extra_delay = (loss_deadline - round_trip) / 2;
+    max_extra_delay = std::min(packet_time * sequence_range / port_count - round_trip - drain_time,
+                               config.timeout / 8);
+  }
   balance_packet_count = static_cast<std::uint32_t>(
       std::clamp(packet_rate * convert_to_float(round_trip + target_delay),
                  16.0F * static_cast<float>(port_count), 0x1p15F));
@@ -132,10 +137,12 @@ void Profile::derive_common_constants() {
   // A loss and the loss of its retransmission must not stall the connection; nor two more, where
   // full queues drop silently.
   constexpr float kMaxSequenceRange = 32'768;
+  // A bitmap of 512 bytes leaves room for a delayed plane.
+  const float min_sequence_range = topology == nullptr ? 128 : 4096;
   sequence_range = std::bit_ceil(static_cast<std::uint32_t>(
       std::clamp(count_sent_packets((has_trimming || topology == nullptr ? 2 : 4) * loss_deadline +
                                     round_trip),
-                 128.0F, kMaxSequenceRange)));
+                 min_sequence_range, kMaxSequenceRange)));
 
   bandwidth_delay_product = count_sent_packets(round_trip);
   packet_rate = count_sent_packets(Picoseconds{1});

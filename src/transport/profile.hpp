@@ -121,6 +121,9 @@ struct Profile {
   float detour_gain = 0;  // Rise of the share of detours with each slot of a retired spine.
   std::uint32_t max_lossy_route_count = 0;
   std::uint32_t max_retired_route_count = 0;
+  // The range of a plane's extra round-trip delay in which it counts as delayed, and stays usable.
+  Picoseconds min_extra_delay = kNever;
+  Picoseconds max_extra_delay{};
 
  private:
   void derive_common_constants();

@@ -399,7 +399,8 @@ void Receiver::queue_announcement(NicContext& nic, const PathHealth& health, Pic
                                    .dropped = get_member_planes(ack.stripe_planes, ack.trimmed),
                                    .late = is_split && is_comparable ? arrived_planes : 0,
                                    .is_noisy = !is_comparable,
-                                   .offered = is_split ? 0 : ack.stripe_planes});
+                                   .offered = is_split ? 0 : ack.stripe_planes,
+                                   .has_mark = ack.marked != 0});
   }
   send_ack(nic, health, ack, count_bits(ack.stripe_planes), now);
   acks_.close(ack);

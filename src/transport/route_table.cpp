@@ -20,6 +20,18 @@ void record_event(NicContext& nic, const RetiredRoute& route, bool is_retired, P
                          .is_retired = is_retired});
 }
 
+// The fault may be the target's own port, so half of the later probes go to any NIC of its leaf.
+NicId select_probe_target(NicContext& nic, const RetiredRoute& route) {
+  if (route.probe_count <= kInitialProbeCount || nic.draw_below(2) == 0) {
+    return route.probe_target;
+  }
+  const std::span<const NicId> nics = nic.profile->topology->get_leaf_nics(route.leaf);
+  const NicId target = nics[nic.draw_below(static_cast<std::uint32_t>(nics.size()))];
+  return ((nic.profile->get_location(target).plane_mask >> route.plane) & 1) != 0
+             ? target
+             : route.probe_target;
+}
+
 }  // namespace
 
 template <typename Predicate>
@@ -115,7 +127,8 @@ Picoseconds RouteTable::run_timers(NicContext& nic, NicId remote_peer, Picosecon
   Picoseconds next_time = kNever;
   for (RetiredRoute& route : routes_) {
     if (route.due_time <= now) {
-      const NicId target = route.leaf == nic.location.leaf ? remote_peer : route.probe_target;
+      const NicId target =
+          route.leaf == nic.location.leaf ? remote_peer : select_probe_target(nic, route);
       if (target != nic.id) {
         nic.queue_probe(target, PlaneMask{1} << route.plane, route.spine, now);
         if (route.probe_count <= kInitialProbeCount) {

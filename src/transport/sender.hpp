@@ -15,7 +15,8 @@ namespace spray::transport {
 
 // The sending half of an endpoint. sender.cpp has the life cycle of writes and connections,
 // sender_transmit.cpp the choice of what to send, sender_feedback.cpp ACKs, sender_timers.cpp
-// what happens when they do not come, and sender_uplinks.cpp what an oversubscribed leaf adds.
+// what happens when they do not come, sender_uplinks.cpp what an oversubscribed leaf adds, and
+// sender_delayed_planes.cpp what a plane with extra delay adds.
 class Sender {
  public:
   Sender(const Profile& profile, std::uint32_t first_incarnation)
@@ -155,6 +156,17 @@ class Sender {
   [[gnu::noinline]] void balance_uplinks(NicContext& nic, const PathHealth& health,
                                          const PacketHeader& header, MemberOutcomes outcomes,
                                          const CongestionFeedback& feedback);
+
+  // sender_delayed_planes.cpp
+  [[nodiscard]] Picoseconds estimate_remaining_time(const Profile& profile,
+                                                    const SendConnection& connection) const;
+  [[gnu::noinline]] Picoseconds admit_delayed_plane(const NicContext& nic, const PathHealth& health,
+                                                    const SendConnection& connection,
+                                                    std::uint32_t plane, Picoseconds round_trip,
+                                                    Picoseconds now);
+  [[gnu::noinline]] Picoseconds handle_delayed_members(NicContext& nic, const PathHealth& health,
+                                                       const SentStripe& stripe, MemberMask arrived,
+                                                       Picoseconds round_trip, Picoseconds now);
 
   // sender_timers.cpp
   static void record_progress(const Profile& profile, SendConnection& connection, Picoseconds now);

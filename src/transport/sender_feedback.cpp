@@ -80,8 +80,14 @@ void Sender::handle_stripe_ack(NicContext& nic, PathHealth& health, const Packet
   const auto arrived = static_cast<MemberMask>(ack.arrived & stripe.get_unresolved_members());
   const auto trimmed = static_cast<MemberMask>(ack.trimmed & stripe.outstanding & ~arrived);
   const auto corrupt = static_cast<MemberMask>(ack.corrupt & stripe.outstanding & ~arrived);
-  const Picoseconds arrival_time = now - std::chrono::nanoseconds{static_cast<std::uint32_t>(
-                                             std::min(ack.hold_time_ns.decode(), 0x1p31F))};
+  const Picoseconds hold_time = std::chrono::nanoseconds{
+      static_cast<std::uint32_t>(std::min(ack.hold_time_ns.decode(), 0x1p31F))};
+  Picoseconds arrival_time = now - hold_time;
+  if (loss_detector_.get_delayed_planes().get_planes() != 0 ||
+      arrival_time - stripe.send_time > profile.loss_deadline) [[unlikely]] {
+    arrival_time -=
+        handle_delayed_members(nic, health, stripe, arrived, arrival_time - stripe.send_time, now);
+  }
 
   CongestionFeedback feedback = {
       .send_time = stripe.send_time,
@@ -104,11 +110,14 @@ void Sender::handle_stripe_ack(NicContext& nic, PathHealth& health, const Packet
           profile, stripe, std::min(round_trip, convert_to_float(profile.config.timeout / 16)), 0);
     } else {
       // The member that completes a stripe is acknowledged at once, unless the receiver is paused.
-      const bool is_complete = (stripe.outstanding & ~(arrived | trimmed)) == 0;
+      // Beside a delayed plane, every first ACK is held for the whole ACK delay.
+      const auto missing = static_cast<MemberMask>(stripe.outstanding & ~(arrived | trimmed));
+      const bool is_complete =
+          missing == 0 || loss_detector_.get_delayed_planes().contains(stripe.planes, missing);
       loss_detector_.record_round_trip(
           profile, stripe, round_trip,
-          is_complete ? convert_to_float(std::min(now - arrival_time,
-                                                  profile.ack_delay + profile.max_extra_ack_delay))
+          is_complete ? convert_to_float(
+                            std::min(hold_time, profile.ack_delay + profile.max_extra_ack_delay))
                       : 0);
     }
   }

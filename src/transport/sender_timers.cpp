@@ -65,8 +65,12 @@ void Sender::record_progress(const Profile& profile, SendConnection& connection,
 void Sender::handle_probe_reply(NicContext& nic, PathHealth& health, const PacketHeader& header,
                                 std::uint32_t plane, Picoseconds now) {
   const std::uint32_t* index = connection_indices_.find(header.source);
+  Picoseconds round_trip = now - Picoseconds{header.probe.send_time_ps};
+  if (index != nullptr) {
+    round_trip -= admit_delayed_plane(nic, health, connections_[*index], plane, round_trip, now);
+  }
   // A route this slow would lose every data packet to the deadline, but it may be the only one.
-  const bool is_slow = header.probe.send_time_ps < (now - nic.profile->loss_deadline).count();
+  const bool is_slow = round_trip > nic.profile->loss_deadline;
   if (!is_slow || (index != nullptr && connections_[*index].is_silent)) {
     health.handle_probe_reply(nic, index != nullptr ? &connections_[*index].paths : nullptr, header,
                               plane, now);
@@ -109,6 +113,10 @@ void Sender::handle_probe_reply(NicContext& nic, PathHealth& health, const Packe
 
 void Sender::run_timers(NicContext& nic, PathHealth& health, Picoseconds now) {
   while (const auto expiry = loss_detector_.poll_expiry(*nic.profile, now)) {
+    // Even if the cumulative sequence covers the stripe: its own ACK shows that the delay persists.
+    if (expiry->action == LossDetector::Action::kWait) {
+      continue;
+    }
     SentStripe& stripe = loss_detector_.get_stripe(expiry->stripe_id);
     const std::uint32_t index = stripe.connection_index;
     resolve_members(stripe, connections_[index].writes.find_acknowledged_members(stripe.sequence));

@@ -210,8 +210,10 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
   SendConnection& connection = connections_[connection_index];
   SentStripe* repair = connection.first_repair == kNoIndex ? nullptr : find_repair(connection);
 
-  const SendLimit limit = congestion_.get_limit(profile, connection.window,
-                                                connection.count_window_packets(), opportunity.now);
+  const SendLimit limit = congestion_.get_limit(
+      profile, connection.window,
+      loss_detector_.get_delayed_planes().discount_packets(connection.count_window_packets()),
+      opportunity.now);
   const UplinkPacer& uplink_pacer = congestion_.get_uplink_pacer();
   const bool is_paced = is_uplink_paced(nic, connection);
   const std::uint32_t max_count = std::min(

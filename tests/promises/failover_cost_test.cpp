@@ -75,5 +75,35 @@ TEST(FailoverCostTest, RetransmissionAvoidsTheSpineThatLostThePacket) {
   EXPECT_LE(cost.completion_time, 2 * kIdealTime);
 }
 
+// The fault adds 80 us to the round trip of one plane in two.
+constexpr std::string_view kRingWithDelayedPlane = R"(
+  fabric = { hosts = 4, planes = 2, nics_per_leaf = 8, port_buffer = "64KiB" }
+  traffic = [{ pattern = "ring", size = "32MiB" }]
+  fault = [{ target = "plane", kind = "delay", plane = 1, extra_delay = "10us" }]
+)";
+
+// The plane is unused for one such round trip at the start, and for one at the end.
+TEST(FailoverCostTest, LongWritesUseDelayedPlane) {
+  EXPECT_LE(measure_cost(kRingWithDelayedPlane).completion_time,
+            (16 * kMebibyteTime + 100us) * 1.08);
+}
+
+// Each write waits for the previous one, so the delayed plane would cost 80 us a write.
+TEST(FailoverCostTest, OverlappingWritesLeaveDelayedPlane) {
+  const std::vector<std::string> overrides = {"traffic.0.size=[200000, 262144]",
+                                              "traffic.0.writes=64", "traffic.0.overlap=true"};
+  EXPECT_LE(measure_cost(kRingWithDelayedPlane, overrides).completion_time,
+            64 * (kMebibyteTime / 4 + 10us) * 1.05);
+}
+
+// The first packets on the delayed plane are acknowledged after 170 us, when it is already retired.
+TEST(FailoverCostTest, RetiredPlaneDoesNotStretchLossDeadline) {
+  const Cost cost = measure_cost(R"(
+    fabric = { hosts = 16, nics_per_leaf = 16, link_rate = "200Gbps", port_buffer = "64KiB", trimming = false }
+    traffic = [{ pattern = "incast", senders = 50, receiver = 94, size = "1536KiB" }]
+    fault = [{ target = "leaf", kind = "delay", plane = 4, leaf = 0, extra_delay = "40us", at = "2us" }])");
+  EXPECT_LE(cost.completion_time, 75 * kMebibyteTime / 16 * 1.15);
+}
+
 }  // namespace
 }  // namespace spray::promises

@@ -62,6 +62,23 @@ TEST(PathHealthTest, KeepsALossyLinkRetiredAlthoughProbesSucceed) {
       count_path_packets(network, is_data_on_link, false, network.get_profile().hold_down_time), 0);
 }
 
+TEST(PathHealthTest, RestoresARouteWhoseProbeTargetHasADeadPort) {
+  TestNetwork network;
+  std::uint32_t packet_count = 0;
+  network.set_filter([&](TestPacket& packet) {
+    const bool is_to_receiver = packet.stripe.header.destination == kReceiver;
+    packet_count += is_on_link(packet) && packet.is_data() && !is_to_receiver ? 1 : 0;
+    return !(is_on_link(packet) && is_to_receiver);
+  });
+  network.post_write(kSender, TestNetwork::make_request(kReceiver, 0, 4 * kMebibyte));
+  ASSERT_TRUE(network.run_until_idle());
+  for (int index = 0; index < 20; ++index) {
+    network.post_write(kSender, TestNetwork::make_request(kReceiver + 1, 0, 4 * kMebibyte));
+    ASSERT_TRUE(network.run_until_idle());
+  }
+  EXPECT_GT(packet_count, 0);
+}
+
 TEST(PathHealthTest, SendsNothingOnAPortThatIsSignalledDown) {
   TestNetwork network({}, 3);
   network.get_endpoint(kSender).handle_link_signal(3, false, network.get_time());

@@ -17,11 +17,15 @@ class PlaneBalancerTest : public testing::Test {
   }
 
   // Reports one round trip, in which kSlowPlane delivers a quarter as much as each other plane.
-  void report_quarter_rate(PlaneMask marked, PlaneMask late) {
+  void report_quarter_rate(PlaneMask marked, PlaneMask late, bool has_mark = true) {
     for (std::uint32_t index = 0; index < profile_.balance_packet_count / 7; ++index) {
       balancer_.record_report(profile_, {kAllPlanes & ~kSlowPlane, 0, 0});
       if (index % 4 == 0) {
-        balancer_.record_report(profile_, {kSlowPlane, marked, 0, late});
+        balancer_.record_report(profile_, {.arrived = kSlowPlane,
+                                           .marked = marked,
+                                           .dropped = 0,
+                                           .late = late,
+                                           .has_mark = has_mark});
       }
     }
   }
@@ -77,6 +81,11 @@ TEST_F(PlaneBalancerTest, ThrottlesALatePlaneToItsArrivalRateWithoutOvershoot) {
 
 TEST_F(PlaneBalancerTest, KeepsALatePlaneThatDeliversAllItIsOffered) {
   report_half_load();
+  EXPECT_EQ(count_skips(kSlowPlane), 0);
+}
+
+TEST_F(PlaneBalancerTest, KeepsALatePlaneWithoutMarks) {
+  report_quarter_rate(0, kSlowPlane, /*has_mark=*/false);
   EXPECT_EQ(count_skips(kSlowPlane), 0);
 }
 
