@@ -1,5 +1,6 @@
 #include "transport/label_balancer.hpp"
 
+#include <cmath>
 #include <utility>
 
 #include "transport/congestion_feedback.hpp"
@@ -20,6 +21,10 @@ float compute_rate_loss(const Profile& profile, float delay, float target_delay)
 }  // namespace
 
 void LabelBalancer::add_connection(NicContext& nic) {
+  if (connections_.empty()) {
+    plane_count_ = nic.profile->plane_count;
+    change_credit_ = nic.draw_fraction();
+  }
   connections_.emplace_back();
   for (std::uint32_t plane = 0; plane < nic.profile->plane_count; ++plane) {
     single_labels_.push_back(nic.draw_label());
@@ -93,7 +98,7 @@ void LabelBalancer::assign_labels(NicContext& nic, NicId peer, std::uint32_t str
     visit_members(stripe.planes, stripe.outstanding, [&](std::uint32_t index, std::uint32_t plane) {
       labels[index] = (connection.skipped_labels >> plane & 1) != 0
                           ? nic.draw_label()
-                          : get_single_label(profile, stripe.connection_index, plane);
+                          : get_single_label(stripe.connection_index, plane);
     });
     connection.skipped_labels &= ~stripe.planes;
     return;
@@ -128,9 +133,11 @@ PlaneMask LabelBalancer::take_idle_planes(const Profile& profile, std::uint32_t 
   FlatArray<LabelQueue>& queues = tables_[connection.table_index].queues;
   float delay_sum = 0;
   float max_delay = 0;
+  float max_idle_share = 0;
   visit_planes(peer_planes, [&](std::uint32_t plane) {
     delay_sum += queues[plane].get_mean_delay();
     max_delay = std::max(max_delay, queues[plane].get_mean_delay());
+    max_idle_share = std::max(max_idle_share, queues[plane].get_mean_idle_share());
   });
   const auto compute_other_delay = [&](float delay) {
     return (delay_sum - delay) / static_cast<float>(count_bits(peer_planes) - 1);
@@ -146,13 +153,19 @@ PlaneMask LabelBalancer::take_idle_planes(const Profile& profile, std::uint32_t 
   // At full load a queue never drains by itself, and the other planes' standing queues would give
   // each sender of an overloaded plane a different reference.
   const float max_drain_share = compute_excess_share(max_delay) / 10;
+  constexpr float kNegligibleShare = 0.001F;
+  if (max_drain_share == 0 && max_idle_share < kNegligibleShare) {
+    return 0;
+  }
   const float remaining_time =
       std::max(connection.stripe_interval, convert_to_float(profile.packet_time)) *
       (1 + backlog / static_cast<float>(profile.config.mtu * profile.stripe_size));
   PlaneMask idle_planes = 0;
   visit_planes(ready_planes & peer_planes, [&](std::uint32_t plane) {
     const float delay = queues[plane].get_mean_delay();
-    const bool delays_completion = delay - compute_other_delay(delay) > remaining_time;
+    // Only a slow link explains an excess above the drain time. `remaining_time` alone is too short
+    // for a connection that sends partial stripes or retransmissions.
+    const bool delays_completion = delay - compute_other_delay(delay) > std::max(remaining_time, convert_to_float(profile.drain_time));
     const float idle_share =
         delays_completion
             ? kMaxIdleShare
@@ -171,65 +184,72 @@ void LabelBalancer::record_report(NicContext& nic, std::uint32_t stripe_id,
     return;
   }
   const Profile& profile = *nic.profile;
-  const std::uint32_t table_index = connections_[stripe.connection_index].table_index;
-  connections_[stripe.connection_index].idles_planes =
-      profile.idles_planes_by_delay(report.sender_count);
-  // Of a stripe's several ACKs, only one reports member 0.
-  if (table_index != kNoIndex && ((report.arrived | report.trimmed) & 1) != 0 &&
-      static_cast<float>(tables_[table_index].ack_labels.get_size()) < profile.max_window) {
-    tables_[table_index].ack_labels.append() = stripe.label;
-  }
-  const float max_delay =
-      report.delays.first_delay +
-      report.delays.offset_unit * static_cast<float>(std::ranges::max(report.delays.offsets));
-  const float drain_time = convert_to_float(profile.drain_time);
-  const auto record_member = [&](std::uint32_t index, std::uint32_t plane) {
-    const std::uint16_t label = sent_labels_[stripe_id][index];
-    const bool is_trimmed = (report.trimmed >> index & 1) != 0;
-    const float delay = std::max(report.delays.get_delay(index), 1.0F);
-    std::uint16_t& single_label = get_single_label(profile, stripe.connection_index, plane);
-    if (label == single_label && is_trimmed) {
-      single_label = nic.draw_label();
-    } else if (label == single_label) {
-      record_single_delay(nic, stripe.connection_index, plane, delay);
-    } else if (table_index != kNoIndex) {
-      Table& table = tables_[table_index];
-      table.sampled_planes |= PlaneMask{1} << plane;
-      table.recent_planes |= PlaneMask{1} << plane;
-      LabelQueue& queue = table.queues[plane];
-      const float trim_delay = std::max(drain_time, queue.get_mean_delay() + drain_time / 2);
-      queue.return_label(nic, {.label = label,
-                               .send_time = stripe.send_time,
-                               .delay = is_trimmed ? std::min(trim_delay, 3 * drain_time) : delay,
-                               .hold_time = max_delay - delay,
-                               .is_trimmed = is_trimmed});
-    }
-  };
-  visit_members(stripe.planes, report.arrived | report.trimmed, record_member);
-}
-
-// If the share `error` of a link's labels is skipped once, its excess queue is gone. That is the
-// proportional term of the controller, and a replacement is its integral term.
-void LabelBalancer::record_single_delay(NicContext& nic, std::uint32_t connection_index,
-                                        std::uint32_t plane, float delay) {
-  constexpr float kProportionalGain = 1.5F;
-  constexpr float kIntegralGain = 0.5F;
-  constexpr float kMeanGain = 1.0F / 256;
-  const Profile& profile = *nic.profile;
-  Connection& connection = connections_[connection_index];
-  mean_delay_ += kMeanGain * (delay - mean_delay_);
-  const float excess_delay = delay - mean_delay_ - convert_to_float(profile.packet_time);
-  if (excess_delay <= 0 || connection.stripe_interval == 0) {
+  Connection& connection = connections_[stripe.connection_index];
+  connection.idles_planes = profile.idles_planes_by_delay(report.sender_count);
+  const MemberLabels& labels = sent_labels_[stripe_id];
+  const MemberMask other_members = update_single_labels(nic, stripe, labels, report);
+  if (connection.table_index == kNoIndex) {
     return;
   }
-  const float error = excess_delay / std::max(connection.stripe_interval,
-                                              convert_to_float(profile.single_label_interval));
-  const float fraction = nic.draw_fraction();
-  if (fraction < kIntegralGain * error) {
-    get_single_label(profile, connection_index, plane) = nic.draw_label();
-  } else if (fraction < (kIntegralGain + kProportionalGain) * error) {
-    connection.skipped_labels |= PlaneMask{1} << plane;
+  Table& table = tables_[connection.table_index];
+  // Of a stripe's several ACKs, only one reports member 0.
+  if (((report.arrived | report.trimmed) & 1) != 0 &&
+      static_cast<float>(table.ack_labels.get_size()) < profile.max_window) {
+    table.ack_labels.append() = stripe.label;
   }
+  const float max_delay = report.delays.first_delay + report.delays.offset_unit * static_cast<float>(std::ranges::max(report.delays.offsets));
+  const float drain_time = convert_to_float(profile.drain_time);
+  visit_members(stripe.planes, other_members, [&](std::uint32_t index, std::uint32_t plane) {
+    table.sampled_planes |= PlaneMask{1} << plane;
+    LabelQueue& queue = table.queues[plane];
+    const bool is_trimmed = (report.trimmed >> index & 1) != 0;
+    const float delay = is_trimmed ? std::clamp(queue.get_mean_delay() + drain_time / 2, drain_time, 3 * drain_time) : std::max(report.delays.get_delay(index), 1.0F);
+    queue.return_label(nic, {.label = labels[index], .send_time = stripe.send_time, .delay = delay, .hold_time = max_delay - delay, .is_trimmed = is_trimmed});
+  });
+  table.recent_planes |= table.sampled_planes;
+}
+
+// If a link's labels are skipped once with a probability of its excess delay over the stripe
+// interval, that excess is gone. That is the proportional term of the controller, and a replacement
+// is its integral term.
+MemberMask LabelBalancer::update_single_labels(NicContext& nic, const SentStripe& stripe, const MemberLabels& labels, const Report& report) {
+  constexpr float kProportionalGain = 1.5F;
+  constexpr float kIntegralGain = 0.5F;
+  constexpr float kTotalGain = kProportionalGain + kIntegralGain;
+  constexpr float kMeanGain = 1.0F / 256;
+  const Profile& profile = *nic.profile;
+  Connection& connection = connections_[stripe.connection_index];
+  const float mean_delay = mean_delay_;
+  const float tolerance = convert_to_float(profile.packet_time);
+  const float gain = connection.stripe_interval == 0 ? 0 : kTotalGain / std::max(connection.stripe_interval, convert_to_float(profile.single_label_interval));
+  float credit = change_credit_;
+  float excess_sum = 0;
+  MemberMask other_members = 0;
+  visit_members(stripe.planes, report.arrived | report.trimmed, [&](std::uint32_t index, std::uint32_t plane) {
+    std::uint16_t& label = get_single_label(stripe.connection_index, plane);
+    if (label != labels[index]) {
+      other_members |= static_cast<MemberMask>(1U << index);
+      return;
+    }
+    if ((report.trimmed >> index & 1) != 0) {
+      label = nic.draw_label();
+      return;
+    }
+    const float excess_delay = report.delays.get_delay(index) - mean_delay;
+    excess_sum += excess_delay;
+    credit += gain * compute_positive_part(excess_delay - tolerance);
+    if (credit >= 1) [[unlikely]] {
+      credit -= std::floor(credit);
+      if (nic.draw_fraction() < kIntegralGain / kTotalGain) {
+        label = nic.draw_label();
+      } else {
+        connection.skipped_labels |= PlaneMask{1} << plane;
+      }
+    }
+  });
+  change_credit_ = credit;
+  mean_delay_ = std::max(mean_delay + kMeanGain * excess_sum, 1.0F);
+  return other_members;
 }
 
 void LabelBalancer::replace_labels(NicContext& nic, std::uint32_t stripe_id,
@@ -241,7 +261,7 @@ void LabelBalancer::replace_labels(NicContext& nic, std::uint32_t stripe_id,
   visit_members(stripe.planes, members, [&](std::uint32_t index, std::uint32_t plane) {
     const std::uint16_t label = sent_labels_[stripe_id][index];
     if (std::uint16_t& single_label =
-            get_single_label(*nic.profile, stripe.connection_index, plane);
+            get_single_label(stripe.connection_index, plane);
         label == single_label) {
       single_label = nic.draw_label();
     } else if (table_index != kNoIndex && !stripe.has_congestion) {
@@ -261,7 +281,7 @@ std::size_t LabelBalancer::get_memory_size() const {
   std::size_t size = connections_.get_memory_size() + single_labels_.get_memory_size() +
                      tables_.get_memory_size() + sent_labels_.get_memory_size();
   for (const Table& table : tables_) {
-    size += table.queues.get_memory_size();
+    size += table.queues.get_memory_size() + table.ack_labels.get_memory_size();
     for (const LabelQueue& queue : table.queues) {
       size += queue.get_memory_size();
     }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/prefetch.hpp"
 #include "transport/arrival_offsets.hpp"
 #include "transport/label_queue.hpp"
 #include "transport/loss_detector.hpp"
@@ -55,11 +56,23 @@ class LabelBalancer {
                       MemberMask members);
   void handle_probe_reply(std::uint32_t connection_index, std::uint32_t plane, std::uint16_t label);
 
+  void prefetch_connection(std::uint32_t connection_index) const {
+    if (plane_count_ != 0) {
+      prefetch_object(connections_[connection_index]);
+      prefetch_object(single_labels_[std::size_t{connection_index} * plane_count_]);
+    }
+  }
+  void prefetch_stripe(std::uint32_t stripe_id) const {
+    if (plane_count_ != 0 && stripe_id < sent_labels_.size()) {
+      prefetch_object(sent_labels_[stripe_id]);
+    }
+  }
+
   [[nodiscard]] std::size_t get_memory_size() const;
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(connections_, single_labels_, tables_, sent_labels_, latest_stripe_id_, mean_delay_);
+    archive(plane_count_, connections_, single_labels_, tables_, sent_labels_, latest_stripe_id_, mean_delay_, change_credit_);
   }
 
  private:
@@ -91,20 +104,22 @@ class LabelBalancer {
 
   std::uint32_t allocate_table(const Profile& profile, std::uint32_t connection_index,
                                Picoseconds now);
-  void record_single_delay(NicContext& nic, std::uint32_t connection_index, std::uint32_t plane,
-                           float delay);
+  // Returns the reported members whose label is not the connection's single label.
+  MemberMask update_single_labels(NicContext& nic, const SentStripe& stripe, const MemberLabels& labels, const Report& report);
   MemberLabels& open_member_labels(std::uint32_t stripe_id);
-  std::uint16_t& get_single_label(const Profile& profile, std::uint32_t connection_index,
+  std::uint16_t& get_single_label(std::uint32_t connection_index,
                                   std::uint32_t plane) {
-    return single_labels_[std::size_t{connection_index} * profile.plane_count + plane];
+    return single_labels_[std::size_t{connection_index} * plane_count_ + plane];
   }
 
+  std::uint32_t plane_count_ = 0;  // 0 until the first connection.
   FlatArray<Connection> connections_;
   FlatArray<std::uint16_t> single_labels_;  // By connection, then plane.
   FlatArray<Table> tables_;
   FlatArray<MemberLabels> sent_labels_;  // By stripe id.
   std::uint32_t latest_stripe_id_ = 0;
   float mean_delay_ = 0;  // Of all single labels, in picoseconds.
+  float change_credit_ = 0;  // At 1, a single label is skipped or replaced.
 };
 
 }  // namespace spray::transport

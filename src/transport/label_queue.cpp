@@ -30,14 +30,15 @@ void LabelQueue::insert_entry(Entry entry) {
 
 std::uint16_t LabelQueue::take_label(NicContext& nic, Picoseconds now) {
   constexpr float kIntervalGain = 0.125F;
-  constexpr float kMaxAgePacketCount = 16;
+  constexpr float kMaxAgePacketCount = 64;
   if (last_send_time_ != kNever) {
     const float interval = convert_to_float(
         std::clamp(now - last_send_time_, Picoseconds{1}, nic.profile->single_label_interval));
     packet_interval_ += (packet_interval_ == 0 ? 1 : kIntervalGain) * (interval - packet_interval_);
   }
   last_send_time_ = now;
-  // A lower rate or a shorter round trip leaves surplus labels, which would delay the feedback.
+  // A lower rate or a shorter round trip leaves surplus labels, which would delay the feedback. Those that
+  // a short pause between writes leaves are still balanced, and stay.
   const float max_age = 2 * mean_hold_time_ + kMaxAgePacketCount * packet_interval_;
   if (entries_.get_size() > 2 && entries_[1].compute_age(now) > max_age) {
     entries_.pop_front();
@@ -79,7 +80,7 @@ void LabelQueue::return_label(NicContext& nic, const Sample& sample) {
 
   const float excess_delay = sample.delay - mean_delay_;
   replacement_credit_ += kReplacementGain *
-                         std::max(excess_delay - kTolerance * packet_time, 0.0F) /
+                         compute_positive_part(excess_delay - kTolerance * packet_time) /
                          (convert_to_float(profile.round_trip) + sample.delay);
   std::uint16_t label = sample.label;
   if (sample.is_trimmed || replacement_credit_ >= 1) {

@@ -1,10 +1,14 @@
 #pragma once
 
+#include <cmath>
 #include <limits>
 
 #include "transport/nic_context.hpp"
 
 namespace spray::transport {
+
+// std::max(`value`, 0) without a branch, which the sign of an excess delay would often mispredict.
+inline float compute_positive_part(float value) { return (value + std::abs(value)) / 2; }
 
 // The entropy labels of one connection in one plane that have no packet in flight. They are reused
 // in the order in which their last packets arrived. A label keeps its path, so each link gets
@@ -36,6 +40,7 @@ class LabelQueue {
   bool take_idle_slot(const Profile& profile, float idle_share);
 
   [[nodiscard]] float get_mean_delay() const { return mean_delay_; }
+  [[nodiscard]] float get_mean_idle_share() const { return mean_idle_share_; }
   [[nodiscard]] std::size_t get_memory_size() const {
     return entries_.get_memory_size() + retired_labels_.get_memory_size();
   }

@@ -51,6 +51,7 @@ void Sender::prefetch_state(PrefetchLevel level, std::uint32_t turn_count) const
     scheduler_.visit_next_connections(turn_count, [&](std::uint32_t index) {
       prefetch_object(connections_[index]);
       path_selector_.prefetch_labels(index);
+      label_balancer_.prefetch_connection(index);
     });
   } else if (level == PrefetchLevel::kDependents) {
     scheduler_.visit_next_connections(turn_count, [&](std::uint32_t index) {
@@ -70,9 +71,11 @@ void Sender::prefetch_ack_state(PrefetchLevel level, std::uint32_t stripe_id) co
   const SentStripe& stripe = loss_detector_.get_stripe(stripe_id);
   if (level == PrefetchLevel::kRecords) {
     prefetch_object(stripe);
+    label_balancer_.prefetch_stripe(stripe_id);
   } else if (level == PrefetchLevel::kDependents) {
     prefetch_object(connections_[stripe.connection_index]);
     path_selector_.prefetch_labels(stripe.connection_index);
+    label_balancer_.prefetch_connection(stripe.connection_index);
   } else if (level == PrefetchLevel::kWindows) {
     congestion_.prefetch_window(connections_[stripe.connection_index].window);
   }

@@ -4,6 +4,7 @@
 
 #include "fuzz/record_checker.hpp"
 #include "scenario/parser.hpp"
+#include "scenario/quantity.hpp"
 
 // Fully loaded fabrics whose switches hash the labels.
 namespace spray::promises {
@@ -32,6 +33,15 @@ TEST(EntropyLabelTest, PermutationKeepsQueuesBounded) {
     fabric = { hosts = 32, nics_per_leaf = 8, port_buffer = "64KiB" }
     traffic = [{ pattern = "permutation", size = "32MiB" }])");
   EXPECT_LT(compute_retransmission_share(record), 0.005);
+}
+
+// The writes last nine round trips.
+TEST(EntropyLabelTest, LabelsBalanceWithinFewRoundTrips) {
+  const fuzz::RunRecord record = record_entropy_run(R"(
+    fabric = { hosts = 16, planes = 2, nics_per_leaf = 16, link_delay = "20us" }
+    traffic = [{ pattern = "permutation", size = "32MiB" }])");
+  // 1,363 us of data, and a round trip of 160 us.
+  EXPECT_LE(find_last_completion(record), (1363us + 160us) * 1.07);
 }
 
 // With 255 peers a connection has one label in each plane. Shared labels lose about 2%.
@@ -105,12 +115,62 @@ TEST(EntropyLabelTest, LivePlaneDoesNotIdleForASilentlyDeadPlane) {
   EXPECT_LE(find_last_completion(record), 1363us * 1.03);
 }
 
-// Eight NICs of a 4:1 leaf fill its uplinks at their line rate, so the label cycle must not grow.
+// Eight NICs of a 4:1 leaf fill its uplinks at their line rate, so the labels must be balanced.
 TEST(EntropyLabelTest, FewNicsBalanceOversubscribedUplinks) {
   const fuzz::RunRecord record = record_entropy_run(R"(
     fabric = { hosts = 16, spines = 8 }
     traffic = [{ pattern = "ring", size = "64MiB" }])");
   EXPECT_LE(find_last_completion(record), 682us * 1.075);
+}
+
+constexpr std::string_view kOversubscribedDeadSpine = R"(
+  fabric = { hosts = 8, planes = 2, nics_per_leaf = 8, spines = 4, port_buffer = "256KiB", link_delay = "500ns" }
+  traffic = [{ pattern = "ring", size = "12MiB" }]
+  fault = [{ target = "spine", kind = "down", at = "80us", silent = true }]
+  output = { bin = "1us", watch_nics = "all" })";
+
+TEST(EntropyLabelTest, EveryNicKeepsItsShareOfTheSurvivingUplinks) {
+  const fuzz::RunRecord record = record_entropy_run(kOversubscribedDeadSpine);
+  constexpr std::ptrdiff_t kFirstBin = 280;
+  constexpr std::size_t kBinCount = 1000;
+  constexpr std::ptrdiff_t kWindowBinCount = 20;
+  std::vector placed_sizes(64, std::vector<std::uint64_t>(kBinCount));
+  for (std::string_view rows = record.throughput_rows; !rows.empty();) {
+    const std::vector<std::string_view> fields = fuzz::pop_csv_row(rows);
+    if (const std::uint64_t bin = parse_decimal(fields[0]).value() / 1000; bin < kBinCount) {
+      placed_sizes[parse_decimal(fields[1]).value()][bin] = parse_decimal(fields[2]).value();
+    }
+  }
+  std::uint64_t min_size = std::numeric_limits<std::uint64_t>::max();
+  for (const std::vector<std::uint64_t>& sizes : placed_sizes) {
+    for (auto first = sizes.begin() + kFirstBin; first <= sizes.end() - kWindowBinCount; ++first) {
+      min_size = std::min(min_size, std::reduce(first, first + kWindowBinCount));
+    }
+  }
+  // Eight NICs share seven uplinks, which carry 246 kB of payload each in a window.
+  EXPECT_GE(static_cast<double>(min_size), 0.85 * 246'154 * 7 / 8);
+}
+
+// With random labels an eighth of the ACKs is lost, and the queries add a third to the control
+// packets. The switches route around a signalled failure.
+TEST(EntropyLabelTest, AcksLeaveASilentlyDeadSpine) {
+  const auto count_control_packets = [](const std::string& fault_override) {
+    return fuzz::record_run(parse_scenario(kOversubscribedDeadSpine,
+                                           {"transport.path_label=entropy", fault_override}))
+        .totals.counters.control_packets;
+  };
+  EXPECT_LT(count_control_packets("fault.0.silent=true"),
+            count_control_packets("fault.0.silent=false") * 11 / 10);
+}
+
+// Paced senders of partial stripes must not take ordinary queues for slow planes.
+TEST(EntropyLabelTest, UnevenIncastUsesEveryPlaneUntilItsEnd) {
+  const fuzz::RunRecord record = record_entropy_run(R"(
+    fabric = { hosts = 8, nics_per_leaf = 16, link_rate = "50Gbps", port_buffer = "64KiB", trimming = false }
+    transport = { mtu = 512 }
+    traffic = [{ pattern = "incast", size = ["75kB", "750kB"], senders = 20 }])");
+  // The ideal time is 109 us.
+  EXPECT_LE(find_last_completion(record), 109us * 1.25);
 }
 
 TEST(EntropyLabelTest, ConnectionStateStaysBelow384Bytes) {
