@@ -33,8 +33,9 @@ void Sender::handle_ack(NicContext& nic, PathHealth& health, const PacketHeader&
   connection.paths.advertisement = extract_advertisement(*nic.profile, header);
   const bool has_advanced = connection.writes.record_acknowledgement(header.sequence);
   const bool was_stalled = now - connection.last_progress_time > nic.profile->loss_deadline;
-  if (has_advanced || ack.trimmed != 0 || (header.flags & HeaderFlags::kHasNewBytes) != 0 ||
-      (is_stripe_known && (ack.arrived | (ack.placed & stripe->outstanding)) != 0)) {
+  // A trim that is reported too late to slow the sender could recur forever, and is no progress.
+  if (has_advanced || (header.flags & HeaderFlags::kHasNewBytes) != 0 ||
+      (is_stripe_known && (ack.arrived | ack.trimmed | (ack.placed & stripe->outstanding)) != 0)) {
     record_progress(*nic.profile, connection, now);
     connection.paths.has_verified_route = false;
   }

@@ -217,6 +217,16 @@ TEST(RegressionTest, ProbesOfManySilentPeersStayWithinPacketLimit) {
   EXPECT_EQ(check_scenario(scenario).violation, std::nullopt);
 }
 
+// The timeout caps the loss deadline below the round trip, so every NACK comes after its repeat.
+TEST(RegressionTest, LateNacksDoNotPostponeTimeout) {
+  expect_no_violation(R"(
+    seed = 3240
+    fabric = { hosts = 7, nics_per_host = 4, nic_ports = "one-plane", nics_per_leaf = 5, spines = 1, link_rate = "25Gbps", port_buffer = 640 }
+    transport = { congestion_control = "nscc", mtu = 256, timeout = "9024ns" }
+    traffic = [{ pattern = "all-to-all", size = 1536, placement = "contiguous", skew = 1.5 }]
+    fault = [{ target = "fabric-link", kind = "degrade", plane = 2, leaf = 1, spine = 0, rate = "1666666666bps", direction = "down" }])");
+}
+
 TEST(RegressionTest, ProbesDoNotFillDegradedLink) {
   expect_no_violation(R"(
     seed = 2298010
