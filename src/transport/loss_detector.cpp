@@ -10,8 +10,8 @@ constexpr float kPeakDecay = 1.0F / 256;
 
 constexpr std::uint8_t kMaxQueryCount = 2;
 
-void update_peak(float& peak, float sample) {
-  peak = std::max(sample, peak + kPeakDecay * (sample - peak));
+void update_peak(float& peak, float sample, float decay) {
+  peak = std::max(sample, peak + decay * (sample - peak));
 }
 
 }  // namespace
@@ -48,7 +48,7 @@ void LossDetector::release_stripe(std::uint32_t stripe_id) {
 }
 
 void LossDetector::record_round_trip(const Profile& profile, SentStripe& stripe, float round_trip,
-                                     float skew) {
+                                     float skew, bool is_draining) {
   if (stripe.first_round_trip == 0) {
     stripe.first_round_trip = round_trip;
   }
@@ -60,9 +60,13 @@ void LossDetector::record_round_trip(const Profile& profile, SentStripe& stripe,
         std::max(convert_to_float(profile.drain_time / 2), kMaxSkewGrowth * peak_skew_);
     last_round_trip = std::min(last_round_trip, stripe.first_round_trip + max_skew);
   }
-  update_peak(peak_round_trip_, last_round_trip);
+  // The queues drain at the end of a step, when few samples are left to show it.
+  const float decay =
+      is_draining ? std::max(kPeakDecay, 0.5F / static_cast<float>(stripes_.get_live_count()))
+                  : kPeakDecay;
+  update_peak(peak_round_trip_, last_round_trip, decay);
   // The constant keeps the peak from decaying into the slow subnormal range.
-  update_peak(peak_skew_, std::max(last_round_trip - stripe.first_round_trip, 1.0F));
+  update_peak(peak_skew_, std::max(last_round_trip - stripe.first_round_trip, 1.0F), decay);
 }
 
 void LossDetector::record_slow_route(const Profile& profile, Picoseconds round_trip) {

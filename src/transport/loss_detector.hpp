@@ -73,7 +73,9 @@ class LossDetector {
   [[nodiscard]] std::uint32_t get_id_bound() const { return stripes_.get_slot_count(); }
 
   // Members of `stripe` arrived, with this mean round trip; the last of them `skew` after the mean.
-  void record_round_trip(const Profile& profile, SentStripe& stripe, float round_trip, float skew);
+  // `is_draining`: the NIC is on a fabric, and has sent all its data.
+  void record_round_trip(const Profile& profile, SentStripe& stripe, float round_trip, float skew,
+                         bool is_draining);
   // Raises the loss deadline above `round_trip`, which was not measured on a stripe.
   void record_slow_route(const Profile& profile, Picoseconds round_trip);
   // An ACK came after its stripe was declared lost. Acts once in a loss deadline.

@@ -108,6 +108,8 @@ class Sender {
   [[nodiscard]] std::uint32_t count_sending_connections() const {
     return static_cast<std::uint32_t>(scheduler_.get_size() + paced_connections_.get_size());
   }
+  // Whether every posted packet has been sent at least once.
+  [[nodiscard]] bool is_draining() const { return weight_sum_ == 0; }
   void schedule_connection(std::uint32_t connection_index);
 
   [[gnu::noinline]] void admit_posted_writes(NicContext& nic);

@@ -108,7 +108,8 @@ void Sender::handle_stripe_ack(NicContext& nic, PathHealth& health, const Packet
     if (profile.topology == nullptr) {
       // A long pause of a host must not stretch the timers of later losses up to the timeout.
       loss_detector_.record_round_trip(
-          profile, stripe, std::min(round_trip, convert_to_float(profile.config.timeout / 16)), 0);
+          profile, stripe, std::min(round_trip, convert_to_float(profile.config.timeout / 16)), 0,
+          false);
     } else {
       // The member that completes a stripe is acknowledged at once, unless the receiver is paused.
       // Beside a delayed plane, every first ACK is held for the whole ACK delay.
@@ -119,7 +120,8 @@ void Sender::handle_stripe_ack(NicContext& nic, PathHealth& health, const Packet
           profile, stripe, round_trip,
           is_complete ? convert_to_float(
                             std::min(hold_time, profile.ack_delay + profile.max_extra_ack_delay))
-                      : 0);
+                      : 0,
+          is_draining());
     }
   }
   handle_congestion(nic, health, stripe.connection_index, feedback, now);

@@ -305,6 +305,13 @@ Route Sender::select_route(NicContext& nic, const PathHealth& health,
     // A plane that has just lost a packet is the last choice for a retransmission.
     ready.planes = select_nonempty(ready.planes & ~connection.paths.loss_runs.get_suspect_planes(),
                                    ready.planes);
+    // Each repeat of a whole stripe would otherwise put the same member on a lossy plane.
+    // A busy NIC keeps its ports in step instead.
+    if (profile.balances_planes && is_draining()) {
+      const PlaneMask first_plane =
+          get_member_planes(repair->planes, 1U << find_lowest_bit(repair->lost));
+      ready.planes = select_nonempty(ready.planes & ~first_plane, ready.planes);
+    }
   }
 
   if (profile.retires_links && count_bits(ready.planes) > kMaxStripeSize) [[unlikely]] {

@@ -44,6 +44,43 @@ TEST(LossRecoveryTest, RetransmitsATrimmedOrCorruptPacketAtOnce) {
   }
 }
 
+TEST(LossRecoveryTest, RepeatOfAWholeStripeMovesItsFirstMemberToAnotherPlane) {
+  TestNetwork network;
+  std::vector<std::uint32_t> planes;
+  network.set_filter([&](TestPacket& packet) {
+    if (packet.is_data() && packet.get_packet_index() == 0) {
+      planes.push_back(packet.member.plane);
+    }
+    return packet.is_data() ? packet.member.plane != 0 : planes.size() > 1;
+  });
+  network.post_write(kSender, TestNetwork::make_request(kReceiver, 0, 32'768));
+  ASSERT_TRUE(network.run_until_idle());
+
+  EXPECT_THAT(network.get_statuses(kSender), ElementsAre(WriteStatus::kOk));
+  EXPECT_THAT(planes, ElementsAre(0, 1));
+}
+
+TEST(LossRecoveryTest, LastStripesOfANicShortenItsTimers) {
+  const TestNetwork network;
+  const Profile& profile = network.get_profile();
+  const auto find_first_query_time = [&](bool is_draining) {
+    LossDetector detector(profile);
+    SentStripe stripe;
+    stripe.outstanding = 1;
+    for (const Picoseconds round_trip : {40us, 10us, 10us, 10us, 10us, 10us}) {
+      const std::uint32_t stripe_id = detector.add_stripe(stripe);
+      detector.record_round_trip(profile, detector.get_stripe(stripe_id),
+                                 convert_to_float(round_trip), 0, is_draining);
+      detector.get_stripe(stripe_id).outstanding = 0;
+      detector.release_stripe(stripe_id);
+    }
+    detector.add_stripe(stripe);
+    return detector.get_next_deadline();
+  };
+  EXPECT_GT(find_first_query_time(false), 40us);
+  EXPECT_LT(find_first_query_time(true), 16us);
+}
+
 TEST(LossRecoveryTest, ReorderingWithinTheQueueBoundIsNotLoss) {
   TestNetwork network;
   network.set_filter([&](TestPacket& packet) {
