@@ -99,6 +99,12 @@ An independent check timed the short writes of an incast of 8 x 64 MiB and 8 x 2
 3/8 keeps every flow within P4's factor of 3. With all changes the copy's excess is 43 us, and the main job's 48 us (1.008, from 1.011).
 On 1,000 new survey seeds the geometric mean went from 1.132 to 1.035, and the worst from 13.8 to 1.32.
 
+## Shares that their senders cannot use
+
+After a leaf of a two-plane fabric failed, a receiver's senders behind it had the largest backlogs and half the rate. The others foresaw an overload near their end,
+and kept to their small shares while the receiver ran at half its rate: a window at 0.72 of P3's capacity. Foreseeing an overload only at a receiver with marks fixed that, but delayed
+every incast's first cut (the survey's incasts: 1.042 to 1.046, one from 1.03 to 1.16). Without marks, a sender now compares itself with the equal share if that is larger.
+
 ## Still weak
 
 - The factors (four windows, a fifth, 1.25 and 2, an increase of 3, an excess of 0.4) are measured, not derived.
