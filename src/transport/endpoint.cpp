@@ -39,6 +39,12 @@ std::uint32_t Endpoint::post_write(const WriteRequest& request, Picoseconds now)
 
 [[gnu::flatten]] void Endpoint::handle_control_packet(const PacketHeader& header, Member member,
                                                       Picoseconds now) {
+  if (nic_.profile->balances_uplinks &&
+      (header.kind == PacketKind::kProbe || header.kind == PacketKind::kProbeReply) &&
+      header.probe.poll_kind != PollKind::kNone) {
+    sender_.handle_poll(nic_, header, now);
+    return;
+  }
   switch (header.kind) {
     case PacketKind::kAck:
       sender_.handle_ack(nic_, health_, header, now);

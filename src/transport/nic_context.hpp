@@ -40,7 +40,11 @@ struct NicContext {
   }
 
   void queue_probe(NicId destination, PlaneMask planes, std::uint32_t label, Picoseconds now) {
-    queue_control_packet(PacketKind::kProbe, destination, planes, label).probe = {now.count()};
+    queue_control_packet(PacketKind::kProbe, destination, planes, label).probe = {
+        .send_time_ps = now.count(),
+        .poll_kind = PollKind::kNone,
+        .delivered_planes = 0,
+        .load = 0};
   }
 
   void record_path_event(const PathEvent& event) {

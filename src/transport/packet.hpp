@@ -108,8 +108,15 @@ struct QueryFields {
   CompactNumber later_size;  // Wire bytes of the writes behind that one; 1 if there is none.
 };
 
+// A probe that is a poll asks for the state of a NIC, and says nothing about a path.
+enum class PollKind : std::uint32_t { kNone, kLoad, kPlanes };  // NOLINT(performance-enum-size)
+
 struct ProbeFields {
   std::int64_t send_time_ps;  // On the prober's clock; echoed in the reply.
+  PollKind poll_kind;
+  // The reply to a poll; see NeighborMonitor.
+  PlaneMask delivered_planes;
+  float load;
 };
 
 // Of a loss report or a link verdict.

@@ -105,6 +105,7 @@ struct Profile {
   float equal_uplink_share = 1;            // Of a NIC's line rate.
   Picoseconds uplink_target_delay{};    // Queueing delay when all NICs of a leaf share its uplinks.
   Picoseconds uplink_unloaded_delay{};  // Queueing delay that a path has even below full load.
+  Picoseconds timetable_max_delay{};  // Queueing delay above which an UplinkTimetable skips slots.
   std::uint32_t max_fresh_connection_count = 0;
   std::uint32_t balance_packet_count = 0;  // Reported between two comparisons of the planes.
   float equal_share_size = 0;  // The last bytes at a receiver, which its senders share equally.

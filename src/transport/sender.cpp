@@ -99,6 +99,9 @@ void Sender::clear_backlog(const NicContext& nic, SendConnection& connection) {
   if (connection.backlog != 0) {
     set_backlog(nic, connection, 0);
     weight_sum_ -= connection.weight.decode_integer();
+    if (nic.profile->balances_uplinks) {
+      timetable_.remove_peer(static_cast<std::uint32_t>(&connection - connections_.data()));
+    }
     if (is_uplink_paced(nic, connection)) {
       congestion_.get_uplink_pacer().remove_weight(connection.weight.decode_integer());
     }
@@ -160,7 +163,8 @@ std::size_t Sender::get_memory_size() const {
          posted_writes_.get_memory_size() + loss_detector_.get_memory_size() +
          silence_timers_.get_memory_size() + path_selector_.get_memory_size() +
          label_balancer_.get_memory_size() + uplink_balancer_.get_memory_size() +
-         congestion_.get_memory_size() + connection_indices_.get_memory_size();
+         timetable_.get_memory_size() + congestion_.get_memory_size() +
+         connection_indices_.get_memory_size();
 }
 
 }  // namespace spray::transport

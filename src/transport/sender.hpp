@@ -4,12 +4,14 @@
 #include "transport/data_pause.hpp"
 #include "transport/label_balancer.hpp"
 #include "transport/loss_detector.hpp"
+#include "transport/neighbor_monitor.hpp"
 #include "transport/path_selector.hpp"
 #include "transport/post_batch.hpp"
 #include "transport/prefetch_level.hpp"
 #include "transport/scheduler.hpp"
 #include "transport/send_connection.hpp"
 #include "transport/uplink_balancer.hpp"
+#include "transport/uplink_timetable.hpp"
 
 namespace spray::transport {
 
@@ -46,6 +48,7 @@ class Sender {
   void request_data_pause(const Profile& profile, Picoseconds now) {
     data_pause_.request_pause(profile, loss_detector_.get_loss_deadline(profile), now);
   }
+  [[gnu::noinline]] void handle_poll(NicContext& nic, const PacketHeader& header, Picoseconds now);
   [[gnu::noinline]] void run_timers(NicContext& nic, PathHealth& health, Picoseconds now);
   [[nodiscard]] Picoseconds get_next_timer_time() const {
     return std::min(loss_detector_.get_next_deadline(),
@@ -70,8 +73,9 @@ class Sender {
             has_latin_square_, has_stale_keys_, congestion_, connections_, writes_, scheduler_,
             repair_queue_, paced_connections_, posted_writes_, loss_detector_, silence_timers_,
             next_stalled_query_time_, silence_end_time_, data_pause_, fault_evidence_end_time_,
-            path_selector_, label_balancer_, uplink_balancer_, connection_indices_, local_backlog_,
-            remote_backlog_, first_incarnation_, unused_incarnation_);
+            path_selector_, label_balancer_, uplink_balancer_, timetable_, neighbors_,
+            connection_indices_, local_backlog_, remote_backlog_, first_incarnation_,
+            unused_incarnation_);
   }
 
  private:
@@ -80,6 +84,7 @@ class Sender {
     kFinished,  // Sent new data, and the next connection is due.
     kBlocked,   // The connection waits for an ACK or a post.
     kPaced,     // It waits for its next send time.
+    kNotDue,    // It waits for its next slot in the timetable.
     kNoPort,    // It waits for a port that reaches its peer.
     kWaiting,   // The whole NIC waits, and the connection keeps its turn.
   };
@@ -112,13 +117,16 @@ class Sender {
   [[nodiscard]] bool is_draining() const { return weight_sum_ == 0; }
   void schedule_connection(std::uint32_t connection_index);
 
-  [[gnu::noinline]] void admit_posted_writes(NicContext& nic);
+  [[gnu::noinline]] void admit_posted_writes(NicContext& nic, const PathHealth& health,
+                                             Picoseconds now);
   [[gnu::noinline]] bool poll_repairs(NicContext& nic, const PathHealth& health,
                                       SendOpportunity& opportunity, Stripe& stripe);
   bool poll_scheduler(NicContext& nic, const PathHealth& health, SendOpportunity& opportunity,
                       Stripe& stripe);
   Turn take_turn(NicContext& nic, const PathHealth& health, std::uint32_t connection_index,
                  SendOpportunity& opportunity, Stripe& stripe);
+  void idle_unreaching_ports(NicContext& nic, std::uint32_t connection_index, PlaneMask peer_planes,
+                             const SendOpportunity& opportunity) const;
   Route select_route(NicContext& nic, const PathHealth& health, std::uint32_t connection_index,
                      const SentStripe* repair, bool uses_turn, PortPacer::ReadyPorts ready,
                      Picoseconds now);
@@ -148,6 +156,15 @@ class Sender {
                                             const SendConnection& connection) {
     return nic.profile->paces_uplinks && connection.paths.leaf != nic.location.leaf;
   }
+  [[nodiscard]] bool is_in_timetable(const Profile& profile, std::uint32_t connection_index) const {
+    return profile.balances_uplinks && timetable_.controls_connection(connection_index);
+  }
+  void plan_timetable(NicContext& nic, const PathHealth& health, Picoseconds now);
+  [[gnu::noinline]] PlaneMask find_due_planes(const NicContext& nic, std::uint32_t connection_index,
+                                              PlaneMask peer_planes, Picoseconds now);
+  [[gnu::noinline]] void record_uplink_slots(NicContext& nic, std::uint32_t connection_index,
+                                             const Route& route, PlaneMask sent_planes,
+                                             bool is_repair, const SendOpportunity& opportunity);
   [[gnu::noinline]] Route select_paced_route(NicContext& nic, const PathHealth& health,
                                              std::uint32_t connection_index,
                                              const SentStripe* repair, bool uses_turn,
@@ -157,7 +174,7 @@ class Sender {
                           const SendOpportunity& opportunity);
   [[gnu::noinline]] void balance_uplinks(NicContext& nic, const PathHealth& health,
                                          const PacketHeader& header, MemberOutcomes outcomes,
-                                         const CongestionFeedback& feedback);
+                                         const CongestionFeedback& feedback, Picoseconds now);
 
   // sender_delayed_planes.cpp
   [[nodiscard]] Picoseconds estimate_remaining_time(const Profile& profile,
@@ -216,6 +233,8 @@ class Sender {
   PathSelector path_selector_;
   LabelBalancer label_balancer_;
   UplinkBalancer uplink_balancer_;
+  UplinkTimetable timetable_;
+  NeighborMonitor neighbors_;
   FlatMap<std::uint32_t> connection_indices_;
   // Sums of SendConnection::backlog, with Profile::balances_uplinks.
   std::int64_t local_backlog_ = 0;

@@ -126,7 +126,7 @@ void Sender::handle_stripe_ack(NicContext& nic, PathHealth& health, const Packet
   }
   handle_congestion(nic, health, stripe.connection_index, feedback, now);
   if (profile.balances_uplinks) {
-    balance_uplinks(nic, health, header, {arrived, trimmed, corrupt}, feedback);
+    balance_uplinks(nic, health, header, {arrived, trimmed, corrupt}, feedback, now);
   }
   path_selector_.get_detour_limiter().record_queues(stripe.planes, ack.marked | trimmed);
   health.record_deliveries(nic, connection.paths,

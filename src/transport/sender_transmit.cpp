@@ -17,6 +17,23 @@ std::uint64_t compute_turn_interval(float packet_weight) {
                                     std::max(packet_weight, float{kMaxStripeSize}));
 }
 
+// The consecutive packets that `connection` can send next. `repair` is null for new data.
+std::uint32_t count_next_packets(const Profile& profile, const SendConnection& connection,
+                                 const WritePool& writes, const SentStripe* repair) {
+  if (repair == nullptr) {
+    return connection.writes.count_sendable_packets(writes, profile.sequence_range);
+  }
+  return static_cast<std::uint32_t>(
+      std::countr_one(std::uint32_t{repair->lost} >> find_lowest_bit(repair->lost)));
+}
+
+// At most `max_count` of `planes`.
+PlaneMask take_planes(SendConnection& connection, PlaneMask planes, std::uint32_t max_count) {
+  return count_bits(planes) <= max_count
+             ? planes
+             : PortPacer::take_in_rotation(planes, max_count, connection.next_plane);
+}
+
 // Gives `sent` the first lost packets of `repair`, one for each of its planes.
 void take_lost_packets(NicContext& nic, SendConnection& connection, SentStripe& repair,
                        SentStripe& sent) {
@@ -39,7 +56,7 @@ void take_lost_packets(NicContext& nic, SendConnection& connection, SentStripe& 
 bool Sender::poll_data(NicContext& nic, const PathHealth& health, Picoseconds now, Stripe& stripe) {
   const Profile& profile = *nic.profile;
   if (!posted_writes_.empty()) {
-    admit_posted_writes(nic);
+    admit_posted_writes(nic, health, now);
   }
   if (profile.has_scarce_control_buffer && data_pause_.is_active(now)) [[unlikely]] {
     next_send_time_ = data_pause_.get_end_time();
@@ -97,7 +114,7 @@ void Sender::schedule_connection(std::uint32_t connection_index) {
   wake_transmission();
 }
 
-void Sender::admit_posted_writes(NicContext& nic) {
+void Sender::admit_posted_writes(NicContext& nic, const PathHealth& health, Picoseconds now) {
   if (count_sending_connections() == 0) {
     nic.ports.reset_control_time();
     has_latin_square_ = false;
@@ -123,6 +140,9 @@ void Sender::admit_posted_writes(NicContext& nic) {
       connection.schedule_key = virtual_time_ + (is_one_stripe ? 0 : phase);
       scheduler_.push(connection.schedule_key, index);
     }
+  }
+  if (nic.profile->balances_uplinks) {
+    plan_timetable(nic, health, now);
   }
   posted_writes_.clear();
   // A large batch is rare, and its memory is better used by the stripes that now go in flight.
@@ -175,6 +195,10 @@ bool Sender::poll_scheduler(NicContext& nic, const PathHealth& health, SendOppor
       connection.schedule_key += compute_turn_interval(
           (profile.balances_uplinks ? uplink_balancer_.get_turn_factor(index) : 1) *
           compute_packet_weight(profile, connection, stripe.header.data.write_size));
+      if (is_in_timetable(profile, index)) {
+        // The scheduler must not make up for the timetable's unequal turn counts.
+        connection.schedule_key = ++virtual_time_;
+      }
       scheduler_.pop_first();
       connection.is_scheduled = connection.writes.has_unsent_packets();
       if (connection.is_scheduled) {
@@ -189,6 +213,10 @@ bool Sender::poll_scheduler(NicContext& nic, const PathHealth& health, SendOppor
     scheduler_.pop_first();
     if (turn == Turn::kBlocked) {
       connection.is_scheduled = false;
+    } else if (turn == Turn::kNotDue) {
+      paced_connections_.push(
+          std::max(timetable_.find_send_time(index, nic.ports), opportunity.now + Picoseconds{1}),
+          index);
     } else if (turn == Turn::kPaced) {
       paced_connections_.push(
           congestion_.get_limit(profile, connection.window, 0, opportunity.now).time, index);
@@ -215,12 +243,10 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
       loss_detector_.get_delayed_planes().discount_packets(connection.count_window_packets()),
       opportunity.now);
   const UplinkPacer& uplink_pacer = congestion_.get_uplink_pacer();
-  const bool is_paced = is_uplink_paced(nic, connection);
-  const std::uint32_t max_count = std::min(
-      repair != nullptr ? static_cast<std::uint32_t>(std::countr_one(std::uint32_t{repair->lost} >>
-                                                                     find_lowest_bit(repair->lost)))
-                        : connection.writes.count_sendable_packets(writes_, profile.sequence_range),
-      limit.packet_count);
+  const bool has_timetable = is_in_timetable(profile, connection_index);
+  const bool is_paced = is_uplink_paced(nic, connection) && !has_timetable;
+  const std::uint32_t max_count =
+      std::min(count_next_packets(profile, connection, writes_, repair), limit.packet_count);
   if (max_count == 0 || connection.is_silent) {
     return Turn::kBlocked;
   }
@@ -234,9 +260,11 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
   PortPacer::ReadyPorts ready = opportunity.ready;
   const PlaneMask peer_planes =
       PathSelector::get_peer_planes(nic, connection.paths, opportunity.usable_planes);
-  ready.planes &= peer_planes;
+  ready.planes &= has_timetable
+                      ? find_due_planes(nic, connection_index, peer_planes, opportunity.now)
+                      : peer_planes;
   if (ready.planes == 0) {
-    return Turn::kNoPort;
+    return has_timetable ? Turn::kNotDue : Turn::kNoPort;
   }
   // A repeat that has waited for the connection's turn takes the place of new packets.
   const bool uses_turn = repair == nullptr ||
@@ -247,24 +275,14 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
                                               ready, opportunity.now);
   if (route.planes == 0) {
     opportunity.ready.planes &= ~route.idle_planes;
-    if (is_paced) {
-      record_paced_slots(nic, connection, route, 0, repair != nullptr, opportunity);
-    }
+    record_uplink_slots(nic, connection_index, route, 0, repair != nullptr, opportunity);
     return Turn::kNoPort;
   }
-  // Ports that do not reach this peer could serve the next. But that is the same peer for every
-  // member of an all-to-all, and its ports would get twice their rate. A minority of them idles.
-  if (peer_planes != opportunity.usable_planes && profile.retires_planes &&
-      2 * count_bits(peer_planes) >= count_bits(opportunity.usable_planes)) {
-    nic.ports.occupy_ports(opportunity.ready.planes & ~peer_planes, opportunity.now,
-                           profile.packet_time);
-  }
+  idle_unreaching_ports(nic, connection_index, peer_planes, opportunity);
   SentStripe sent;
   sent.send_time = opportunity.now;
   sent.connection_index = connection_index;
-  sent.planes = count_bits(route.planes) <= max_count
-                    ? route.planes
-                    : PortPacer::take_in_rotation(route.planes, max_count, connection.next_plane);
+  sent.planes = take_planes(connection, route.planes, max_count);
   sent.label = static_cast<std::uint16_t>(route.label);
   const std::uint32_t packet_count = count_bits(sent.planes);
   const std::uint32_t slot_count =
@@ -281,8 +299,8 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
     take_lost_packets(nic, connection, *repair, sent);
   }
   sent.outstanding = make_member_mask(packet_count);
-  if (is_paced) {
-    record_paced_slots(nic, connection, route, sent.planes, repair != nullptr, opportunity);
+  if (profile.paces_uplinks) {
+    record_uplink_slots(nic, connection_index, route, sent.planes, repair != nullptr, opportunity);
   }
   emit_stripe(nic, sent, stripe);
   record_transmission(nic, connection, stripe.header, repair == nullptr, opportunity.now);
@@ -293,6 +311,19 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
     PathHealth::probe_peer_planes(nic, connection.paths, opportunity.now);
   }
   return is_turn_finished ? Turn::kFinished : Turn::kSent;
+}
+
+// Ports that do not reach a peer could serve the next. But that is the same peer for every member
+// of an all-to-all, and its ports would get twice their rate. A minority of them idles.
+void Sender::idle_unreaching_ports(NicContext& nic, std::uint32_t connection_index,
+                                   PlaneMask peer_planes,
+                                   const SendOpportunity& opportunity) const {
+  if (peer_planes != opportunity.usable_planes &&
+      !is_in_timetable(*nic.profile, connection_index) && nic.profile->retires_planes &&
+      2 * count_bits(peer_planes) >= count_bits(opportunity.usable_planes)) {
+    nic.ports.occupy_ports(opportunity.ready.planes & ~peer_planes, opportunity.now,
+                           nic.profile->packet_time);
+  }
 }
 
 // `repair` is null for new data. Occupies the ports that the route leaves idle.
@@ -337,6 +368,15 @@ Route Sender::select_route(NicContext& nic, const PathHealth& health,
     // The pacer's queues can be too short for marks.
     request.is_congested = congestion_.get_uplink_pacer().compute_stripe_interval(profile) >
                            convert_to_float(profile.packet_time);
+  }
+  const bool has_timetable = is_in_timetable(profile, connection_index);
+  if (has_timetable) {
+    request.planned_spine = timetable_.get_spine(connection_index);
+    request.is_congested = true;
+    // A repair on another spine would leave a standing queue there, so only a stall justifies it.
+    if (now - connection.last_progress_time < 2 * profile.loss_deadline) {
+      request.lost_spine = kNoIndex;
+    }
   }
   Route route = path_selector_.select_route(nic, health, connection.paths, request);
   if (profile.balances_labels && !connection.paths.has_verified_route) {

@@ -5,11 +5,14 @@ namespace spray::transport {
 void UplinkBalancer::allocate_tables(NicContext& nic) {
   const Profile& profile = *nic.profile;
   planes_.resize(std::size_t{kLeafGroupCount} * profile.plane_count);
-  skip_credits_.resize(std::size_t{profile.retires_links ? profile.label_count : 1} *
-                       profile.plane_count);
+  spine_credits_.resize(std::size_t{profile.retires_links ? profile.label_count : 0} *
+                        profile.plane_count);
   // The NICs of a leaf see the same delays, and must not all skip at once.
-  for (float& credit : skip_credits_) {
+  for (float& credit : spine_credits_) {
     credit = nic.draw_fraction() / 2;
+  }
+  for (PlaneState& state : planes_) {
+    state.skip_credit = nic.draw_fraction();
   }
 }
 
@@ -28,7 +31,9 @@ void UplinkBalancer::record_report(NicContext& nic, const UplinkPacer& pacer,
   if (planes_.empty()) {
     allocate_tables(nic);
   }
-  update_turn_factor(profile, pacer, report);
+  if (!report.has_timetable) {
+    update_turn_factor(profile, pacer, report);
+  }
 
   const float packet_time = convert_to_float(profile.packet_time);
   const float mean_delay = pacer.get_queueing_delay();
@@ -50,10 +55,14 @@ void UplinkBalancer::record_report(NicContext& nic, const UplinkPacer& pacer,
                [&](std::uint32_t plane) { leaf_excess += states[plane].excess_delay; });
   leaf_excess /= static_cast<float>(count_bits(report.peer_planes));
   // Short queues cause no skips, since a NIC at its line rate cannot make them up.
+  const float timetable_threshold = convert_to_float(profile.timetable_max_delay) - mean_delay;
   const float plane_threshold =
-      std::max(leaf_excess + kPlaneTolerance * packet_time, target_delay / 2 - mean_delay);
+      report.has_timetable
+          ? timetable_threshold
+          : std::max(leaf_excess + kPlaneTolerance * packet_time, target_delay / 2 - mean_delay);
   const float spine_threshold =
-      std::max(leaf_excess + kSpineTolerance * packet_time, target_delay - mean_delay);
+      std::max(leaf_excess + kSpineTolerance * packet_time,
+               report.has_timetable ? timetable_threshold : target_delay - mean_delay);
 
   visit_members(
       report.stripe_planes, report.arrived | report.trimmed,
@@ -71,7 +80,7 @@ void UplinkBalancer::record_report(NicContext& nic, const UplinkPacer& pacer,
         state.skip_share =
             std::clamp(state.integral + kPlaneProportionalGain * error, 0.0F, kMaxSkipShare);
         if (profile.retires_links) {
-          float& credit = get_skip_credit(profile, report.label, plane);
+          float& credit = get_spine_credit(profile, report.label, plane);
           credit = std::clamp(credit + kSpineGain * (excess_delay - spine_threshold) / spine_lag,
                               0.0F, 2.0F);
         }
@@ -79,7 +88,7 @@ void UplinkBalancer::record_report(NicContext& nic, const UplinkPacer& pacer,
 }
 
 // If the peer has lost its own port, more turns restore its total rate. If its leaf has lost the
-// plane, they would only lengthen a queue. The connection's delay distinguishes the two.
+// plane, they would only lengthen a queue.
 void UplinkBalancer::update_turn_factor(const Profile& profile, const UplinkPacer& pacer,
                                         const Report& report) {
   constexpr float kTurnGain = 0.2F;
@@ -108,26 +117,45 @@ void UplinkBalancer::update_turn_factor(const Profile& profile, const UplinkPace
                kMaxTargetMultiple * convert_to_float(profile.uplink_target_delay));
   factor +=
       kTurnGain * std::min(turn_interval / round_trip, 1.0F) * (target_delay - delay) / round_trip;
-  factor = std::clamp(factor, std::min(1 / pacer.get_rate(), 1.0F), max_factor);
+  const float min_factor = std::min(1 / pacer.get_rate(), 1.0F);
+  factor = pacer.has_port_fault() ? std::clamp(factor, min_factor, max_factor) : min_factor;
 }
 
-PlaneMask UplinkBalancer::take_skipped_planes(const Profile& profile, std::uint32_t leaf,
-                                              std::uint32_t label, PlaneMask planes,
-                                              PlaneMask peer_planes) {
+float UplinkBalancer::find_min_skip_share(const Profile& profile, std::uint32_t leaf,
+                                          PlaneMask planes) {
   if (planes_.empty()) {
     return 0;
   }
   const std::span<PlaneState> states = get_plane_states(profile, leaf);
   float min_share = 1;
-  visit_planes(peer_planes, [&](std::uint32_t plane) {
+  visit_planes(planes, [&](std::uint32_t plane) {
     min_share = std::min(min_share, states[plane].skip_share);
   });
+  return min_share;
+}
+
+PlaneMask UplinkBalancer::take_skipped_planes(const Profile& profile, std::uint32_t leaf,
+                                              std::uint32_t label, PlaneMask planes,
+                                              std::optional<PlaneMask> peer_planes) {
+  if (planes_.empty()) {
+    return 0;
+  }
+  const float common_share = peer_planes ? find_min_skip_share(profile, leaf, *peer_planes) : 0;
+  const auto take_credit = [](float& credit) {
+    const bool has_credit = credit >= 1;
+    credit -= has_credit ? 1 : 0;
+    return has_credit;
+  };
+  const std::span<PlaneState> states = get_plane_states(profile, leaf);
   PlaneMask skipped_planes = 0;
   visit_planes(planes, [&](std::uint32_t plane) {
-    float& credit = get_skip_credit(profile, label, plane);
-    credit += states[plane].skip_share - min_share;
-    if (credit >= 1) {
-      credit -= 1;
+    // A spine's credit falls with each short delay, which filters noise. But a timetable has short
+    // delays to all other leaves, and they would hide a long queue at one.
+    float& credit = peer_planes && profile.retires_links ? get_spine_credit(profile, label, plane)
+                                                         : states[plane].skip_credit;
+    credit += states[plane].skip_share - common_share;
+    if ((profile.retires_links && take_credit(get_spine_credit(profile, label, plane))) ||
+        take_credit(states[plane].skip_credit)) {
       skipped_planes |= PlaneMask{1} << plane;
     }
   });

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "transport/arrival_offsets.hpp"
 #include "transport/nic_context.hpp"
 #include "transport/uplink_pacer.hpp"
@@ -24,14 +26,19 @@ class UplinkBalancer {
     MemberMask arrived;
     MemberMask trimmed;
     MemberDelays delays;
+    bool has_timetable = false;  // An UplinkTimetable sets the rate, and skips are not made up.
   };
 
   void record_report(NicContext& nic, const UplinkPacer& pacer, const Report& report);
 
-  // The subset of `planes` that a stripe with `label` to `leaf` leaves out.
+  // The subset of `planes` that a stripe with `label` to `leaf` leaves out. The pacer responds to
+  // the skip share that all of `peer_planes` have in common; a timetable passes none.
   [[nodiscard]] PlaneMask take_skipped_planes(const Profile& profile, std::uint32_t leaf,
                                               std::uint32_t label, PlaneMask planes,
-                                              PlaneMask peer_planes);
+                                              std::optional<PlaneMask> peer_planes);
+  // The share of the slots to `leaf` that all of `planes` skip.
+  [[nodiscard]] float find_min_skip_share(const Profile& profile, std::uint32_t leaf,
+                                          PlaneMask planes);
 
   // The factor of a connection's turn frequency. It differs from 1 only if the peer lacks a plane.
   [[nodiscard]] float get_turn_factor(std::uint32_t connection_index) const {
@@ -51,13 +58,13 @@ class UplinkBalancer {
   void use_slots(PlaneMask planes) { used_planes_ |= planes; }
 
   [[nodiscard]] std::size_t get_memory_size() const {
-    return turn_factors_.get_memory_size() + skip_credits_.get_memory_size() +
+    return turn_factors_.get_memory_size() + spine_credits_.get_memory_size() +
            planes_.get_memory_size();
   }
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(stripe_count_, used_planes_, turn_factors_, skip_credits_, planes_);
+    archive(stripe_count_, used_planes_, turn_factors_, spine_credits_, planes_);
   }
 
  private:
@@ -68,25 +75,26 @@ class UplinkBalancer {
     float excess_delay = 0;  // Moving average, over the pacer's delay.
     float integral = 0;      // Of `skip_share`; below 0 it is a margin against noise.
     float skip_share = 0;
+    float skip_credit = 0;
   };
 
   [[nodiscard]] std::span<PlaneState> get_plane_states(const Profile& profile, std::uint32_t leaf) {
     return std::span(planes_).subspan(std::size_t{leaf % kLeafGroupCount} * profile.plane_count,
                                       profile.plane_count);
   }
-  // Entropy labels name no spine, and share one credit in each plane.
-  [[nodiscard]] float& get_skip_credit(const Profile& profile, std::uint32_t label,
-                                       std::uint32_t plane) {
-    return skip_credits_[(profile.retires_links ? label * profile.plane_count : 0) + plane];
+  // Requires source routes.
+  [[nodiscard]] float& get_spine_credit(const Profile& profile, std::uint32_t label,
+                                        std::uint32_t plane) {
+    return spine_credits_[label * profile.plane_count + plane];
   }
   void allocate_tables(NicContext& nic);
   void update_turn_factor(const Profile& profile, const UplinkPacer& pacer, const Report& report);
 
   std::uint64_t stripe_count_ = 0;
   PlaneMask used_planes_ = 0;
-  FlatArray<float> turn_factors_;  // By connection; as long as the highest index that needed one.
-  FlatArray<float> skip_credits_;  // By spine and plane. A credit of 1 skips one slot.
-  FlatArray<PlaneState> planes_;   // By leaf group and plane.
+  FlatArray<float> turn_factors_;   // By connection; as long as the highest index that needed one.
+  FlatArray<float> spine_credits_;  // By spine and plane. A credit of 1 skips one slot.
+  FlatArray<PlaneState> planes_;    // By leaf group and plane.
 };
 
 }  // namespace spray::transport

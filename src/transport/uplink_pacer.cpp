@@ -1,6 +1,7 @@
 #include "transport/uplink_pacer.hpp"
 
 #include <cmath>
+#include <utility>
 
 namespace spray::transport {
 namespace {
@@ -25,7 +26,7 @@ float UplinkPacer::compute_target_delay(const Profile& profile, float total_rate
     return unloaded_delay + (base_delay - unloaded_delay) / std::sqrt(total_rate);
   }
   // A NIC that has lost a port lengthens the queues of the other planes until its neighbors move
-  // their load. The target must fit the buffer, since a whole leaf may have lost that plane.
+  // their load.
   const float squared_rate = total_rate * total_rate;
   return std::max(base_delay, std::min(base_delay / (squared_rate * squared_rate),
                                        kMaxBufferShare * convert_to_float(profile.drain_time)));
@@ -37,15 +38,39 @@ void UplinkPacer::restart(const Profile& profile) {
   phase_ = Phase::kStarting;
   queueing_delay_ = 0;
   fair_share_ = active_share_ = 1;
-  rate_ = base_rate_ = std::min(kInitialRate, compute_max_rate(profile));
+  rate_ = base_rate_ = std::min({kInitialRate, compute_max_rate(profile), rate_limit_});
+}
+
+bool UplinkPacer::has_short_backlog(const Profile& profile) const {
+  return static_cast<float>(posted_weight_sum_) <
+         2 * profile.bandwidth_delay_product * static_cast<float>(profile.config.mtu);
+}
+
+void UplinkPacer::relax_rate_limit(const Profile& profile, Picoseconds now) {
+  constexpr float kGrowthPerRoundTrip = 0.01F;
+  const float round_trip_count = convert_to_float(now - std::exchange(last_send_time_, now)) /
+                                 convert_to_float(profile.round_trip);
+  rate_limit_ =
+      has_short_backlog(profile)
+          ? std::min(rate_limit_ * (1 + kGrowthPerRoundTrip * round_trip_count), kNoRateLimit)
+          : kNoRateLimit;
+}
+
+void UplinkPacer::resume_at_share(const Profile& profile, Picoseconds now) {
+  phase_ = Phase::kSteady;
+  next_send_time_ = now;
+  round_turn_count_ = 0;
+  rate_ = base_rate_ = compute_min_rate(profile);
 }
 
 void UplinkPacer::record_transmission(const Profile& profile, const Transmission& transmission,
                                       Picoseconds now) {
   // Makes up for the turns of peers on the NIC's own leaf.
   constexpr std::int64_t kMaxBurstStripeCount = 4;
+  relax_rate_limit(profile, now);
   if (next_send_time_ < now - profile.loss_deadline) {
     restart(profile);
+    phase_start_time_ = now;
   }
   const auto peer_count = static_cast<float>(transmission.peer_count);
   plane_count_ = static_cast<float>(transmission.plane_count);
@@ -81,6 +106,11 @@ void UplinkPacer::handle_feedback(const Profile& profile, const CongestionFeedba
   if (feedback.sender_count != 0) {
     fair_share_ += (feedback.equal_share - fair_share_) / 4;
   }
+  // A silent loss stalls a short write for about its own duration, and its successor would soon
+  // ramp up to the same loss.
+  if (!profile.has_trimming && dropped_share > 0 && has_short_backlog(profile)) {
+    rate_limit_ = std::min(rate_limit_, std::max(rate_, 1.0F));
+  }
 
   if (phase_ == Phase::kStarting) {
     update_start(profile, arrived_share, dropped_share > 0, now);
@@ -89,11 +119,16 @@ void UplinkPacer::handle_feedback(const Profile& profile, const CongestionFeedba
   } else {
     base_rate_ += arrived_share * compute_rate_change(profile, round_trip) -
                   kDropGain * dropped_share * rate_;
-    if (now > measurement_start_time_ + profile.loss_deadline) {
+    if (now > phase_start_time_ + profile.loss_deadline) {
       phase_ = Phase::kSteady;
     }
   }
   update_rate(profile);
+  if (plane_count_ == static_cast<float>(profile.port_count) &&
+      feedback.arrived_count == profile.stripe_size) {
+    constexpr float kHealthyRateGain = 0.25F;
+    healthy_rate_ += kHealthyRateGain * arrived_share * (std::max(rate_, 1.0F) - healthy_rate_);
+  }
 }
 
 // The rate about doubles in a round trip, until a queue shows that the last step was too much.
@@ -106,11 +141,15 @@ void UplinkPacer::update_start(const Profile& profile, float arrived_share, bool
                                 convert_to_float(profile.uplink_unloaded_delay)));
   if (idle_share > 0 && !has_drops) {
     base_rate_ *= 1 + kStartGain * arrived_share * idle_share;
+    // The first queue after a long time at the line rate has another cause than the start.
+    if (rate_ >= compute_max_rate(profile) && now > phase_start_time_ + profile.loss_deadline) {
+      phase_ = Phase::kSteady;
+    }
     return;
   }
   base_rate_ /= 2;
   phase_ = Phase::kMeasuring;
-  measurement_start_time_ = now;
+  phase_start_time_ = now;
   measured_packet_count_ = 0;
 }
 
@@ -120,7 +159,7 @@ void UplinkPacer::measure_delivery_rate(const Profile& profile, std::uint32_t ar
   constexpr float kRateMargin = 0.9F;
   measured_packet_count_ += arrived_count;
   const float stripe_count = static_cast<float>(measured_packet_count_) / plane_count_;
-  const Picoseconds duration = now - measurement_start_time_;
+  const Picoseconds duration = now - phase_start_time_;
   if (stripe_count >= kMinStripeCount && 2 * duration > profile.round_trip) {
     const float delivery_rate =
         stripe_count * convert_to_float(profile.slot_time) / convert_to_float(duration);
@@ -129,17 +168,43 @@ void UplinkPacer::measure_delivery_rate(const Profile& profile, std::uint32_t ar
   }
 }
 
+// Whether most of the NIC's traffic lacks a plane because of a failed port, at either end.
+bool UplinkPacer::is_compensating_port(const Profile& profile) const {
+  return has_port_fault_ && (1 - plane_share_) * static_cast<float>(profile.port_count) > 0.5F;
+}
+
+// A longer queue makes the neighbors yield, unless the whole leaf has lost the plane.
+float UplinkPacer::select_target_delay(const Profile& profile) const {
+  const float total_rate = rate_ * plane_share_;
+  if (!is_compensating_port(profile) || total_rate >= healthy_rate_) {
+    return compute_target_delay(profile, std::max(total_rate, std::min(rate_, 1.0F)));
+  }
+  return compute_target_delay(profile, healthy_rate_) *
+         compute_target_delay(profile, total_rate / healthy_rate_) /
+         convert_to_float(profile.uplink_target_delay);
+}
+
 float UplinkPacer::compute_rate_change(const Profile& profile, float round_trip) const {
   constexpr float kDelayGain = 0.14F;
   // Where a queue drains in a small part of a round trip, the first term alone is slow to ramp up.
   constexpr float kIdleGain = 0.12F;
   constexpr float kIdleTargetShare = 0.7F;
-  const float target_delay = compute_target_delay(profile, rate_ * plane_share_);
+  // A NIC with a failed port is a small part of the load, so its higher gain is stable.
+  constexpr float kPortFaultGainMultiple = 8;
+  const float delay_gain =
+      kDelayGain * (is_compensating_port(profile) ? kPortFaultGainMultiple : 1);
+  const float target_delay = select_target_delay(profile);
   const float idle_delay =
       kIdleTargetShare * std::min(target_delay, convert_to_float(profile.uplink_target_delay));
-  return kDelayGain * std::sqrt(rate_) / plane_share_ * (target_delay - queueing_delay_) /
-             round_trip +
-         kIdleGain * compute_idle_share(queueing_delay_, idle_delay) * rate_;
+  const float change =
+      delay_gain * std::sqrt(rate_) / plane_share_ * (target_delay - queueing_delay_) / round_trip +
+      kIdleGain * compute_idle_share(queueing_delay_, idle_delay) * rate_;
+  // A queue that grows fast takes that share of the throughput from the NICs at their floor.
+  constexpr float kMaxLoadedIncrease = 0.04F;
+  const bool is_loaded =
+      phase_ == Phase::kSteady && queueing_delay_ > convert_to_float(profile.uplink_unloaded_delay);
+  return is_loaded && !is_compensating_port(profile) ? std::min(change, kMaxLoadedIncrease * rate_)
+                                                     : change;
 }
 
 // With entropy labels no route is retired, and only a standing queue shows a dead link. The share
@@ -186,7 +251,8 @@ void UplinkPacer::update_rate(const Profile& profile) {
       phase_ == Phase::kStarting ? 1 : round_trip / (round_trip + kDelayResponse * excess_delay);
   const float min_rate = compute_min_rate(profile);
   const float max_rate = compute_max_rate(profile) / (share_multiple_ != 0 ? share_multiple_ : 1);
-  base_rate_ = std::clamp(base_rate_, min_rate, max_rate / std::min(factor, 1.0F));
+  base_rate_ = std::clamp(std::min(base_rate_, rate_limit_ / factor), min_rate,
+                          max_rate / std::min(factor, 1.0F));
   rate_ = std::max(base_rate_ * factor, min_rate);
 }
 

@@ -37,12 +37,19 @@ class UplinkPacer {
   void add_weight(std::uint64_t weight) { posted_weight_sum_ = weight_sum_ += weight; }
   void remove_weight(std::uint64_t weight) { weight_sum_ -= weight; }
 
+  // Holds the equal share while an UplinkTimetable sets the rate, to continue from there.
+  void resume_at_share(const Profile& profile, Picoseconds now);
+  void set_port_fault(bool has_port_fault) { has_port_fault_ = has_port_fault; }
+  [[nodiscard]] bool has_port_fault() const { return has_port_fault_; }
+
   void record_transmission(const Profile& profile, const Transmission& transmission,
                            Picoseconds now);
   // Takes feedback from another leaf.
   void handle_feedback(const Profile& profile, const CongestionFeedback& feedback, Picoseconds now);
 
  private:
+  static constexpr float kNoRateLimit = 1e6F;
+
   enum class Phase : std::uint8_t {
     kStarting,   // No queue was seen since the NIC was last idle.
     kMeasuring,  // The ACKs now show the rate that the first queue let through.
@@ -51,6 +58,10 @@ class UplinkPacer {
   };
 
   void restart(const Profile& profile);
+  [[nodiscard]] bool has_short_backlog(const Profile& profile) const;
+  void relax_rate_limit(const Profile& profile, Picoseconds now);
+  [[nodiscard]] bool is_compensating_port(const Profile& profile) const;
+  [[nodiscard]] float select_target_delay(const Profile& profile) const;
   [[nodiscard]] float estimate_dead_link_share(const Profile& profile) const;
   [[nodiscard]] float compute_min_rate(const Profile& profile) const;
   void update_rate(const Profile& profile);
@@ -60,24 +71,28 @@ class UplinkPacer {
   [[nodiscard]] float compute_rate_change(const Profile& profile, float round_trip) const;
 
   Picoseconds next_send_time_ = -kNever;
-  Picoseconds measurement_start_time_{0};
+  Picoseconds last_send_time_{0};
+  Picoseconds phase_start_time_{0};  // Of Phase::kStarting or Phase::kMeasuring.
   std::uint64_t weight_sum_ = 0;
   std::uint64_t posted_weight_sum_ = 1;  // At the latest post.
   std::uint32_t measured_packet_count_ = 0;
   std::uint32_t round_turn_count_ = 0;  // Until `active_share_` is next updated.
 
+  float rate_limit_ = kNoRateLimit;  // Starts at the rate of a short backlog's latest loss.
   float rate_ = 1;
   float base_rate_ = 1;    // At Profile::uplink_target_delay.
   float plane_count_ = 1;  // Of the latest stripe.
   float share_multiple_ = 0;
   // Moving averages.
   float queueing_delay_ = 0;
-  float plane_share_ = 1;  // Of the NIC's ports.
-  float fair_share_ = 1;   // CongestionFeedback::equal_share.
+  float healthy_rate_ = 1;  // While all planes work; at least 1.
+  float plane_share_ = 1;   // Of the NIC's ports.
+  float fair_share_ = 1;    // CongestionFeedback::equal_share.
   // The part of an all-to-all's connections that is unfinished. They do not inherit the rate of the
   // others, since they may all end on one leaf.
   float active_share_ = 1;
   bool has_backlog_ = false;
+  bool has_port_fault_ = false;  // NeighborMonitor::has_port_fault.
   Phase phase_ = Phase::kStarting;
 };
 

@@ -49,6 +49,31 @@ TEST_F(UplinkSharingTest, StartEndsNearTheDeliveryRate) {
   EXPECT_NEAR(pacer_.get_rate(), 0.9 * 4, 0.1);
 }
 
+TEST_F(UplinkSharingTest, LateFirstQueueDoesNotHalveTheRate) {
+  while (now_ < 2 * profile_.loss_deadline) {
+    exchange_stripe(profile_.packet_time, Picoseconds{0});
+  }
+  for (int index = 0; index < 6; ++index) {
+    exchange_stripe(profile_.packet_time, profile_.uplink_target_delay);
+  }
+  EXPECT_GT(pacer_.get_rate(), 3.5);
+}
+
+TEST_F(UplinkSharingTest, RateRisesSlowlyWhileThereIsAQueue) {
+  while (now_ < 2 * profile_.loss_deadline) {
+    exchange_stripe(profile_.slot_time, profile_.uplink_target_delay);
+  }
+  const auto measure_rate_after_round_trip = [&] {
+    for (const Picoseconds end_time = now_ + profile_.round_trip; now_ < end_time;) {
+      exchange_stripe(convert_to_duration(pacer_.compute_stripe_interval(profile_)),
+                      3 * profile_.packet_time);
+    }
+    return pacer_.get_rate();
+  };
+  const float earlier_rate = measure_rate_after_round_trip();
+  EXPECT_LT(measure_rate_after_round_trip(), 1.06 * earlier_rate);
+}
+
 TEST_F(UplinkSharingTest, LastConnectionOfAllToAllKeepsItsStripeInterval) {
   pacer_.add_weight(400);
   exchange_stripe(profile_.slot_time, Picoseconds{0});
