@@ -89,7 +89,7 @@ as long, and the queue grew to 84 us, which the last packets then paid: 1.63 of 
 raises the peak by 5% at most, which outruns its decay only if a whole plane is late: 1.32. Over random fabrics with a degraded link or switch
 the mean went from 1.087 to 1.083.
 
-A plane whose delay exceeds the loss deadline is still treated as dead: 1.25 of ideal with one of four planes 40 us late, and 2.0 with one of two.
+A plane whose delay exceeds the loss deadline was treated as dead, until the work in [delayed-planes.md](delayed-planes.md): 1.25 of ideal with one of four planes 40 us late, and 2.0 with one of two.
 Using it well needs a deadline for each plane, a window that leaves its packets out, a longer sequence range, and a rule that leaves it before a write's end.
 Without that rule, a plane that is 80 us late each way would take a 500 us write to 1.32, against 1.35 with the plane dead. A short version restored the plane on a slow
 probe reply, and raised the deadline, if the window and the backlog promised a gain. Over 195 runs with a delay fault it took the mean from 1.132 to 1.128, and that of whole planes
@@ -202,7 +202,7 @@ ports, which delivered nothing for 70 us. The bound counts a connection's querie
 In the middle rows an answer lowered the count by one; resetting it gave the same times. Seed 1205 now sends 35,698 control packets, not 314,430.
 On 400 new seeds of the traffic survey the mean stayed at 1.036; one run was over 5% faster, and two were 5 to 6% slower.
 
-## A control buffer of one header (not fixed)
+## A control buffer of one header
 
 A busy port then passes one control packet for each data packet. With `nscc` on one plane at 1/16 of its rate, 69% of the control packets were dropped and
 19 to 40 of 672 writes timed out, over six seeds. The first guess was that the probes cause this collapse, but fewer probes fail more writes.
@@ -218,9 +218,70 @@ Data needs only its ACK to survive. But that does not generalize: on 5,000 scena
 probes took the violations from 15 to 16, and they were not kept. Where the data buffer holds one or two packets, the data is dropped too. With a control buffer of
 four headers the same scenarios have no violation.
 
-## The packet limit when all planes flap (not a transport defect)
+All of those assumed random loss. A log of every packet in a three-NIC case showed a lockout instead. Control packets catch up with the data packet ahead of them at each
+store-and-forward hop, and only the first fits in the buffer. That was always a healthy connection's ACK, so no number of probes helps while data flows. Hence the pauses.
+
+The 79 violating scenarios among 30,000, with four seeds each. Pauses are unconditional in this table:
+
+| Option | Violations of 316 |
+| --- | ---: |
+| None | 265 |
+| 16 timeouts without progress, as without trimming (in all later rows) | 262 |
+| Four pauses a timeout, for a quarter or half of the time | 94, 32 |
+| Eight pauses, for a quarter | 147 |
+| No data probe in the second half of a silence (in all later rows) | 246 |
+| Four pauses, for a quarter or half of the time | 34, 4 |
+| The latter with 2 timeouts without progress, and no data probe after the first quarter | 39 |
+| Two pauses, for a quarter, and no data probe after the first quarter | 4 |
+
+A pause must outlast the slow queues, so few long ones beat many short ones. Most failures that remained with pauses had sent only 5 to 12 probes in their timeout: each data probe stops the probes for a stretched deadline.
+
+The final rules, with one part removed, on 78 of those scenarios with ten seeds each:
+
+| Variant | Violations of 780 |
+| --- | ---: |
+| Final | 1 |
+| No pauses | 593 |
+| Data probes until the timeout | 121 |
+| Only probes trigger a pause; only losses | 3; 1 |
+| Pauses of a quarter of the time, not a third | 5 |
+| No bound on a NIC's probe rate | 1 |
+
+The bound matters in the 79th, which has 102 NICs at 20:1: 666 timeouts without it and 24 with it, and at 14:1 287 and 9. Nine are due to a crash. At 20:1 the link
+carries seven headers for each connection in a timeout, less what the data takes; that case remains. On 40,000 new scenarios there was no violation, where the old rate predicts 105.
+These changes cost 5.6% of the completion time on this sweep, whose timeout is only 100 round trips.
+
+## The packet limit when all planes flap
 
 A 96-NIC all-to-all exceeded the fuzzer's limit of 2,685,000 packets, as it does at b87fc39. Its eight planes are up for 5.8 us at a time against a round trip of 8.4 us, so 2,900
 of 2,976 writes time out. The run ends by itself, with 3,482 data packets and 3.5 million control packets: about 150 probes on each of eight planes for each connection.
-The reachability check needs that many, since the only working plane may carry 20% of round trips for half the timeout. The limit's allowance for probes would have to grow
-with the connections and planes. It is unchanged.
+The reachability check needs that many, since the only working plane may carry 20% of round trips for half the timeout.
+
+But many peers that fall silent together share a fault, so their probes need to cover the planes only jointly. Each now takes two planes in rotation, until one peer answers: 1.2 million control packets.
+Fewer rounds, in place of fewer planes, would have lengthened every outage, and was not built. The flap sweep's time went to 1.017, and its runs with an error from 383 to 375. The limit is unchanged.
+
+## Late NACKs
+
+Fuzzer seeds 3240 and 20102724 never ended. Their timeout is about one round trip, which caps the loss deadline, and a link is at 1/15 of its rate. Each NACK came after its packet's repeat, so it
+gave the window no feedback, but it counted as progress. The connection neither slowed down nor timed out, and its queries starved its data. Such a NACK is no longer progress. The slow-link sweep's time stayed at 1.000.
+
+## Resonance
+
+Failover survey seed 1465 fell to 0.10 of its capacity 670 us after the fault. The last hop dropped every 65th packet, for its ACKs, and the loss deadline was five such periods. One packet was lost four times, until the sequence range stalled.
+A random 0 to 16 packet times on a retransmission's timers gave 0.97.
+
+The spines resonate too: a repeat could take the same dead spine again and again. Avoiding the spine that lost the packet, with the next section's change, took 170 one-plane fabrics with a dead or lossy link from 1.334 to 1.195.
+Mistake: the first version also moved repeats onto a retired spine, where they idled. With two spines, connections stopped altogether.
+
+## Early repeats blamed nothing
+
+Under light load every loss ends in an early repeat, so one-packet writes never retired a dead plane. Their path is now blamed at the deadline. Slowdown of 600 rings of 100 rounds, with 64 bytes to 30 kB a write:
+
+| Fault | Before | After |
+| --- | ---: | ---: |
+| Dead plane | 2.50 | 1.55 |
+| Dead NIC link | 2.18 | 1.36 |
+| Dead spine | 1.40 | 1.30 |
+| All, with lossy ones | 1.59 | 1.33 |
+
+Their spurious repeats rose from 0.05% to 0.10%, since a known fault makes repeats earlier.

@@ -87,3 +87,8 @@ Each was removed in turn, on 162 fabrics of the failover survey with source rout
 All stay. The first two halve the false retirements, and are the only drop signal of `nscc`. The last variant would keep a gray link in use on any loaded fabric.
 Never retiring the last usable plane removed one miss, and none of 7 on 128 new two-plane fabrics, and was not kept. Of 20 misses, 13 were on oversubscribed fabrics, and 6 were all-to-alls that lost a leaf. The guess that
 false retirements cause them was wrong: in three missed runs that were traced, one route in all was retired after 190 us.
+
+## A probe target with a dead port
+
+A loss to a NIC with a dead port retires a route to its whole leaf. If that NIC's advertisement comes before the third loss, the route is not forgotten, and its probes go to the dead port for ever.
+Half of the later probes now go to a random NIC of the leaf. Forgetting routes on an advertisement was not built: the plane balancer advertises working planes too, and would restore dead routes.

@@ -94,3 +94,34 @@ The slack that the trims had given was hiding another fault: see "A repaired pla
 A NIC that spends 1.5% of its time on ACKs, as with one plane, skipped one spine in 65. The NICs skip at different times, so each queue was a
 random walk again: a permutation into 32 KiB buffers trimmed 0.18% and took 1.025 of ideal. The clock now leaves out the NIC's ACK time: no trims, 1.016. NICs drift
 apart by their difference in ACK load, which bounds a queue as periodic streams do.
+
+## Detours around a retired spine
+
+A port took another spine whenever its NIC's mark share was below 5%. At full load that oscillated, with a period of 250 us: the detours filled the plane's queues, the receiver's
+plane balancer cut the plane, the marks ended, and the detours came back all at once. That caused the narrow margins of the P3 tests (0.86 to 0.90) and survey seeds 294, 317 and 355.
+There were four defects.
+
+1. In a Latin square the freed port took the next write's planned spine, which is always the same neighbour of the retired one. A detour now draws its spine.
+2. All or nothing: by the time a mark returns, a round trip of overload is queued, and at full load it never drains. The share of detours now ramps.
+3. The plane balancer took the arrival rate of a late plane for its capacity, although the senders were idling that plane's retired slots. With two spines it halved a plane that was already halved. It now counts what was offered.
+4. Without trimming, overflows in that plane retired its healthy routes, since the siblings' planes had no queue. They now need lost probes.
+
+150 survey fabrics at 1:1 with source routes, two or four planes and a dead spine or link. The window is the mean of each run's worst one:
+
+| Variant | Misses of P3 | Worst window | Slowdown |
+| --- | ---: | ---: | ---: |
+| Before | 3 | 0.961 | 1.0325 |
+| 1 alone | 3 | 0.966 | 1.0260 |
+| 2 alone | 0 | 0.967 | 1.0284 |
+| 1 and 2, a ramp of 8 round trips (chosen) | 0 | 0.971 | 1.0241 |
+| ... of 16 | 1 | 0.970 | 1.0244 |
+| ... of 8, and the old threshold as well | 0 | 0.972 | 1.0239 |
+
+The ramp costs where capacity is spare. On 900 small fabrics, writes of 100 us went from 1.140 to 1.112 at full load, and from 1.065 to 1.076 at half load. A ramp of 4 round trips gave 1.069 there with the old threshold,
+but without it one P3 test fell to 0.864. On 200 new survey fabrics the misses went from 5 to 1.
+
+Leaves of 2 or 4 spines show the other two. On 240 of them: 68 misses before, 39 with 1 and 2, and 16 with 3. On 200 without trimming: 78 before, 38 with 1 to 3, 31 with 4, and 26 once repeats avoid
+the spine that lost them. Most that remain have one plane.
+
+With one plane and no trimming, the receiver takes a dead spine's losses for an overload, which then excuses them, so the spine can stay in use for 200 us. Probing a sample of the routes of such losses left the 26 misses
+at 26, and gained 0.2% of time. It was not kept.

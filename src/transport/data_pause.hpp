@@ -14,9 +14,9 @@ class DataPause {
  public:
   // Joins the current or next pause, for long enough to drain the queues and exchange probes.
   void request_pause(const Profile& profile, Picoseconds loss_deadline, Picoseconds now) {
-    const std::int64_t kPausesPerTimeout = 2;
-    const std::int64_t kMinPeriodPerPause = 3;
-    const std::int64_t kDeadlinesPerPause = 4;
+    constexpr std::int64_t kPausesPerTimeout = 2;
+    constexpr std::int64_t kMinPeriodPerPause = 3;
+    constexpr std::int64_t kDeadlinesPerPause = 4;
     if (profile.has_scarce_control_buffer) {
       const Picoseconds period =
           std::max(profile.config.timeout / kPausesPerTimeout, profile.round_trip);

@@ -44,6 +44,7 @@ struct alignas(64) SentStripe {
 class LossDetector {
  public:
   // An overdue stripe is queried twice, and then reassessed once a round trip until its deadline.
+  // kWait: its missing members are on delayed planes, and its timer has been restarted.
   enum class Action : std::uint8_t { kQuery, kReassess, kDeclareLoss, kConfirmLoss, kWait };
   struct Expiry {
     std::uint32_t stripe_id;

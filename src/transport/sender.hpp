@@ -144,6 +144,8 @@ class Sender {
                                        MemberOutcomes outcomes, const CongestionFeedback& feedback);
   void handle_congestion(NicContext& nic, const PathHealth& health, std::uint32_t connection_index,
                          CongestionFeedback feedback, Picoseconds now);
+  [[gnu::noinline]] void exonerate_members(NicContext& nic, PathHealth& health,
+                                           const AckFields& ack, Picoseconds now);
   void resolve_members(SentStripe& stripe, MemberMask members);
   void mark_lost(NicContext& nic, std::uint32_t stripe_id, MemberMask members, Picoseconds now);
   [[gnu::noinline]] void blame_paths(NicContext& nic, PathHealth& health, const SentStripe& stripe,

@@ -6,6 +6,30 @@ namespace {
 
 float decode_share(std::uint8_t share) { return static_cast<float>(share) * (1.0F / 255); }
 
+// Takes the mean `round_trip` of an ACK that reported the `reported` members after `hold_time`.
+void record_round_trip(const Profile& profile, LossDetector& detector, SentStripe& stripe,
+                       MemberMask reported, float round_trip, Picoseconds hold_time,
+                       bool is_draining) {
+  if (profile.topology == nullptr) {
+    // A long pause of a host must not stretch the timers of later losses up to the timeout.
+    detector.record_round_trip(profile, stripe,
+                               std::min(round_trip, convert_to_float(profile.config.timeout / 16)),
+                               0, false);
+  } else {
+    // The member that completes a stripe is acknowledged at once, unless the receiver is paused.
+    // Beside a delayed plane, every first ACK is held for the whole ACK delay.
+    const auto missing = static_cast<MemberMask>(stripe.outstanding & ~reported);
+    const bool is_complete =
+        missing == 0 || detector.get_delayed_planes().contains(stripe.planes, missing);
+    detector.record_round_trip(
+        profile, stripe, round_trip,
+        is_complete
+            ? convert_to_float(std::min(hold_time, profile.ack_delay + profile.max_extra_ack_delay))
+            : 0,
+        is_draining);
+  }
+}
+
 }  // namespace
 
 void Sender::handle_ack(NicContext& nic, PathHealth& health, const PacketHeader& header,
@@ -105,24 +129,8 @@ void Sender::handle_stripe_ack(NicContext& nic, PathHealth& health, const Packet
   if (arrived != 0) {
     const float round_trip = std::max(convert_to_float(arrival_time - stripe.send_time), 1.0F);
     feedback.queueing_delay = std::max(round_trip - feedback.base_round_trip, 0.0F);
-    if (profile.topology == nullptr) {
-      // A long pause of a host must not stretch the timers of later losses up to the timeout.
-      loss_detector_.record_round_trip(
-          profile, stripe, std::min(round_trip, convert_to_float(profile.config.timeout / 16)), 0,
-          false);
-    } else {
-      // The member that completes a stripe is acknowledged at once, unless the receiver is paused.
-      // Beside a delayed plane, every first ACK is held for the whole ACK delay.
-      const auto missing = static_cast<MemberMask>(stripe.outstanding & ~(arrived | trimmed));
-      const bool is_complete =
-          missing == 0 || loss_detector_.get_delayed_planes().contains(stripe.planes, missing);
-      loss_detector_.record_round_trip(
-          profile, stripe, round_trip,
-          is_complete ? convert_to_float(
-                            std::min(hold_time, profile.ack_delay + profile.max_extra_ack_delay))
-                      : 0,
-          is_draining());
-    }
+    record_round_trip(profile, loss_detector_, stripe, arrived | trimmed, round_trip, hold_time,
+                      is_draining());
   }
   handle_congestion(nic, health, stripe.connection_index, feedback, now);
   if (profile.balances_uplinks) {
@@ -131,17 +139,8 @@ void Sender::handle_stripe_ack(NicContext& nic, PathHealth& health, const Packet
   path_selector_.get_detour_limiter().record_queues(stripe.planes, ack.marked | trimmed);
   health.record_deliveries(nic, connection.paths,
                            get_member_planes(stripe.planes, arrived | trimmed));
-  // A query overtakes the retransmission, so what its reply shows placed came by the original
-  // route.
-  const bool is_query_reply = (ack.arrived | ack.trimmed | ack.corrupt) == 0;
-  if (const auto exonerated = static_cast<MemberMask>(
-          stripe.suspected & (is_query_reply ? ack.placed : ack.arrived | ack.trimmed));
-      exonerated != 0) {
-    stripe.suspected ^= exonerated;
-    if (!stripe.is_blame_deferred) {
-      health.withdraw_losses(nic, connection.paths, get_member_planes(stripe.planes, exonerated),
-                             stripe.label, now);
-    }
+  if (stripe.suspected != 0) [[unlikely]] {
+    exonerate_members(nic, health, ack, now);
   }
   if (profile.balances_labels || profile.recycles_labels) {
     update_labels(nic, header, {arrived, trimmed, corrupt}, feedback);
@@ -174,6 +173,24 @@ void Sender::handle_stripe_ack(NicContext& nic, PathHealth& health, const Packet
              !profile.has_control_priority) {
     // A minority would prove nothing: one plane with shorter queues is the likelier cause.
     loss_detector_.await_remaining_members(profile, ack.stripe_id, arrival_time);
+  }
+}
+
+void Sender::exonerate_members(NicContext& nic, PathHealth& health, const AckFields& ack,
+                               Picoseconds now) {
+  SentStripe& stripe = loss_detector_.get_stripe(ack.stripe_id);
+  const SendConnection& connection = connections_[stripe.connection_index];
+  // A query overtakes the retransmission, so what its reply shows placed came by the original
+  // route.
+  const bool is_query_reply = (ack.arrived | ack.trimmed | ack.corrupt) == 0;
+  if (const auto exonerated = static_cast<MemberMask>(
+          stripe.suspected & (is_query_reply ? ack.placed : ack.arrived | ack.trimmed));
+      exonerated != 0) {
+    stripe.suspected ^= exonerated;
+    if (!stripe.is_blame_deferred) {
+      health.withdraw_losses(nic, connection.paths, get_member_planes(stripe.planes, exonerated),
+                             stripe.label, now);
+    }
   }
 }
 

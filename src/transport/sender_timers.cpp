@@ -31,8 +31,8 @@ constexpr std::uint8_t kMaxUnansweredQueryCount = 4;
 // Probes that saturate a link displace their own replies. Those of a NIC's `silent_count`
 // connections therefore take a small part of its share of the uplinks, which may be degraded.
 Picoseconds compute_min_probe_interval(const Profile& profile, std::size_t silent_count) {
-  const std::int64_t kHeaderSlotsPerProbe = 32;
-  const std::int64_t kMinRateLimitedProbeCount = 16;
+  constexpr std::int64_t kHeaderSlotsPerProbe = 32;
+  constexpr std::int64_t kMinRateLimitedProbeCount = 16;
   const Picoseconds header_slot_time =
       profile.slot_time / (profile.packet_time / profile.header_time);
   return std::max(
