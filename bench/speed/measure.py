@@ -60,6 +60,7 @@ CASES = [
         "fault.0.probability=0.026 traffic.0.rounds=32",
     ),
     Case("corner/bytes", "permutation.toml", "job.payload=bytes"),
+    Case("corner/bytes-1-thread", "permutation.toml", "job.payload=bytes", thread_count=1),
     Case("corner/million-row-list", LIST_SCENARIO),
     Case(
         "corner/10-million-rows",
@@ -70,6 +71,13 @@ CASES = [
     Case("corner/4-threads-a-core", "step.toml", "fabric.nics_per_leaf=8", 4 * CORE_COUNT),
     Case("work/full-fabric-incast", "incast.toml", FULL_FABRIC, CORE_COUNT),
     Case("work/1-step", "all-to-all.toml"),
+    Case("work/10-steps", "all-to-all.toml", "job.steps=10"),
+    Case(
+        "work/10-steps-flap",
+        "all-to-all.toml",
+        "job.steps=10 fault.0.target=nic-link fault.0.kind=flap fault.0.period=300us "
+        "fault.0.down_time=80us",
+    ),
     Case("work/100-steps", "all-to-all.toml", "job.steps=100"),
     Case("work/no-outage", "failover-leaf.toml", "fault.0.duration=1ns"),
     Case(
