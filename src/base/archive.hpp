@@ -70,7 +70,8 @@ class ArchiveWriter : public Archive<ArchiveWriter> {
   explicit ArchiveWriter(std::function<void(std::span<const std::byte>)> sink)
       : sink_(std::move(sink)) {}
 
-  void transfer_bytes(const void* data, std::size_t size) {
+  // Inlined, it draws a false -Wstringop-overflow from GCC 12.
+  [[gnu::noinline]] void transfer_bytes(const void* data, std::size_t size) {
     const auto* bytes = static_cast<const std::byte*>(data);
     if (output_ != nullptr) {
       output_->insert(output_->end(), bytes, bytes + size);

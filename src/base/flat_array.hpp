@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "base/prefetch.hpp"
@@ -167,9 +168,22 @@ class IndexHeap {
   }
 
   Entry pop() {
-    std::pop_heap(entries_.begin(), entries_.end(), IsLater{});
-    const Entry entry = entries_.back();
+    const Entry entry = entries_.front();
+    const Entry last = entries_.back();
     entries_.pop_back();
+    // As std::pop_heap, whose choice of the child is an unpredictable branch.
+    std::size_t hole = 0;
+    for (std::size_t child = 1; child + 1 < entries_.size(); child = 2 * hole + 1) {
+      child += static_cast<std::size_t>(IsLater{}(entries_[child], entries_[child + 1]));
+      entries_[std::exchange(hole, child)] = entries_[child];
+    }
+    if (2 * hole + 2 == entries_.size()) {
+      entries_[std::exchange(hole, 2 * hole + 1)] = entries_.back();
+    }
+    if (!entries_.empty()) {
+      entries_[hole] = last;
+      std::push_heap(entries_.data(), &entries_[hole] + 1, IsLater{});
+    }
     return entry;
   }
 
@@ -183,7 +197,9 @@ class IndexHeap {
  private:
   struct IsLater {
     bool operator()(const Entry& left, const Entry& right) const {
-      return left.key != right.key ? left.key > right.key : left.index > right.index;
+      return static_cast<int>(left.key > right.key) + static_cast<int>(left.key >= right.key) +
+                 static_cast<int>(left.index > right.index) >=
+             2;  // No branch.
     }
   };
 

@@ -172,7 +172,7 @@ class NicPortGroup {
   Packet prototype = stripe.prototype;
   prototype.flags = is_control ? PacketFlags::kControl : PacketFlags::kFullSize;
   const auto send_member = [&](std::uint32_t plane, auto select_port) {
-    const Picoseconds end_time = std::max(now, idle_times[plane]) + duration;
+    const Picoseconds end_time = select_max_time(now, idle_times[plane]) + duration;
     if (end_time >= max_end_time) [[unlikely]] {
       other_planes |= PlaneMask{1} << plane;
       return;

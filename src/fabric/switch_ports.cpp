@@ -24,6 +24,12 @@ void SwitchPorts::run_until(Picoseconds horizon, TimeRange range, Buffer<Packet>
     unsorted_.clear();
   }
   const std::size_t packet_count = arrivals.size() + held_.get_packets().size();
+  // queue_state leaves out the ports of a nearly idle stage.
+  if (packet_count < kMinVectorPacketCount) {
+    for (const Packet& packet : arrivals) {
+      prefetch_line(&ports_[packet.port]);
+    }
+  }
   const std::span<const Lane> lanes = workspace.sorter.sort_packets(
       held_, arrivals, PortLanes{2 * static_cast<std::uint32_t>(ports_.size())}, range,
       links.stripes);

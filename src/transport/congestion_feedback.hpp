@@ -13,6 +13,14 @@ inline Picoseconds convert_to_duration(float picoseconds) {
   return Picoseconds{static_cast<std::int64_t>(picoseconds)};
 }
 
+// std::clamp for a `value` that often reaches a bound. GCC branches on constant bounds.
+inline float clamp_float(float value, float low, float high) {
+#if defined(__SSE2__)
+  asm("" : "+x"(low), "+x"(high));
+#endif
+  return std::min(std::max(value, low), high);
+}
+
 // Floor of a moving average, since subnormal operands are slow.
 inline constexpr float kMinShare = 1e-6F;
 // Trim share from which a receiver is overloaded, and its senders jump to their fair shares.

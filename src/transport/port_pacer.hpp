@@ -39,8 +39,9 @@ class PortPacer {
   // kNever if `planes` is empty.
   [[nodiscard]] Picoseconds find_earliest_idle_time(PlaneMask planes) const {
     Picoseconds idle_time = kNever;
-    visit_planes(planes,
-                 [&](std::uint32_t plane) { idle_time = std::min(idle_time, idle_times_[plane]); });
+    visit_planes(planes, [&](std::uint32_t plane) {
+      idle_time = Picoseconds{std::min(idle_time.count(), idle_times_[plane].count())};
+    });
     return idle_time;
   }
 

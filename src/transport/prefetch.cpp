@@ -47,20 +47,27 @@ void Sender::prefetch_state(PrefetchLevel level, std::uint32_t turn_count) const
   if (level == PrefetchLevel::kQueues) {
     scheduler_.prefetch_order(turn_count);
     prefetch_elements(paced_connections_.get_first_entries(kPrefetchedHeapSize));
-  } else if (level == PrefetchLevel::kRecords) {
-    scheduler_.visit_next_connections(turn_count, [&](std::uint32_t index) {
-      prefetch_object(connections_[index]);
+    uplink_balancer_.prefetch_tables();
+    return;
+  }
+  const auto prefetch_turn = [&](std::uint32_t index) {
+    const SendConnection& connection = connections_[index];
+    if (level == PrefetchLevel::kRecords) {
+      prefetch_object(connection);
       path_selector_.prefetch_labels(index);
       label_balancer_.prefetch_connection(index);
-    });
-  } else if (level == PrefetchLevel::kDependents) {
-    scheduler_.visit_next_connections(turn_count, [&](std::uint32_t index) {
-      const SendConnection& connection = connections_[index];
+    } else {
       congestion_.prefetch_window(connection.window);
       if (connection.writes.has_unsent_packets()) {
         prefetch_object(writes_[connection.writes.get_current_index()]);
       }
-    });
+    }
+  };
+  if (level != PrefetchLevel::kWindows) {
+    scheduler_.visit_next_connections(turn_count, prefetch_turn);
+    for (const auto& entry : paced_connections_.get_first_entries(turn_count / 2)) {
+      prefetch_turn(entry.index);
+    }
   }
 }
 
@@ -77,7 +84,11 @@ void Sender::prefetch_ack_state(PrefetchLevel level, std::uint32_t stripe_id) co
     path_selector_.prefetch_labels(stripe.connection_index);
     label_balancer_.prefetch_connection(stripe.connection_index);
   } else if (level == PrefetchLevel::kWindows) {
-    congestion_.prefetch_window(connections_[stripe.connection_index].window);
+    const SendConnection& connection = connections_[stripe.connection_index];
+    congestion_.prefetch_window(connection.window);
+    if (stripe.write_index != connection.writes.get_current_index()) {
+      writes_.prefetch_value(stripe.write_index);  // The ACK may complete it.
+    }
   }
 }
 

@@ -75,14 +75,14 @@ void UplinkBalancer::record_report(NicContext& nic, const UplinkPacer& pacer,
         state.excess_delay +=
             std::min(2 * sample_share, 0.25F) * (excess_delay - state.excess_delay);
         const float error = (state.excess_delay - plane_threshold) / plane_lag;
-        state.integral = std::clamp(state.integral + sample_share * kPlaneIntegralGain * error,
-                                    -kPlaneMargin, kMaxSkipShare);
+        state.integral = clamp_float(state.integral + sample_share * kPlaneIntegralGain * error,
+                                     -kPlaneMargin, kMaxSkipShare);
         state.skip_share =
-            std::clamp(state.integral + kPlaneProportionalGain * error, 0.0F, kMaxSkipShare);
+            clamp_float(state.integral + kPlaneProportionalGain * error, 0.0F, kMaxSkipShare);
         if (profile.retires_links) {
           float& credit = get_spine_credit(profile, report.label, plane);
-          credit = std::clamp(credit + kSpineGain * (excess_delay - spine_threshold) / spine_lag,
-                              0.0F, 2.0F);
+          credit = clamp_float(credit + kSpineGain * (excess_delay - spine_threshold) / spine_lag,
+                               0.0F, 2.0F);
         }
       });
 }

@@ -62,6 +62,13 @@ class UplinkBalancer {
            planes_.get_memory_size();
   }
 
+  void prefetch_tables() const {
+    if (!planes_.empty()) {
+      prefetch_elements(planes_);
+      prefetch_elements(spine_credits_);
+    }
+  }
+
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(stripe_count_, used_planes_, turn_factors_, spine_credits_, planes_);

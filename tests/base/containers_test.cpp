@@ -10,6 +10,23 @@
 namespace spray {
 namespace {
 
+TEST(IndexHeapTest, PopsByKeyAndThenIndexAtEverySize) {
+  for (std::uint32_t size = 1; size <= 40; ++size) {
+    IndexHeap<std::uint32_t> heap;
+    std::vector<std::pair<std::uint32_t, std::uint32_t>> expected;
+    for (std::uint32_t position = 0; position < size; ++position) {
+      expected.emplace_back(position * size % 7, position * 5 % 11);
+      heap.push(expected.back().first, expected.back().second);
+    }
+    std::ranges::sort(expected);
+    for (const auto& entry : expected) {
+      const auto [key, index] = heap.pop();
+      EXPECT_EQ(std::pair(key, index), entry);
+    }
+    EXPECT_TRUE(heap.is_empty());
+  }
+}
+
 TEST(FlatMapTest, AgreesWithAnOrderedMap) {
   FlatMap<std::uint32_t> map;
   std::map<std::uint32_t, std::uint32_t> expected;

@@ -9,6 +9,14 @@ using namespace std::chrono_literals;
 
 constexpr NicId kOtherSender = 1;
 
+TEST(CompactNumberTest, DecodesTheIntegerPartOfEveryValue) {
+  for (std::uint16_t bits = 0; bits <= CompactNumber::encode(0x1p64F).bits; ++bits) {
+    const CompactNumber number{bits};
+    ASSERT_EQ(number.decode_integer(), static_cast<std::uint64_t>(number.decode()));
+  }
+  EXPECT_EQ(CompactNumber::encode(-5).decode_integer(), 1);
+}
+
 TEST(CompactNumberTest, RoundsDownByLessThanAThousandth) {
   for (std::uint64_t value = 1; value <= 2048; ++value) {
     EXPECT_EQ(CompactNumber::encode(static_cast<float>(value)).decode_integer(), value);
