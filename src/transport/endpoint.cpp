@@ -1,5 +1,7 @@
 #include "transport/endpoint.hpp"
 
+#include "base/inlining.hpp"
+
 namespace spray::transport {
 namespace {
 
@@ -37,8 +39,8 @@ std::uint32_t Endpoint::post_write(const WriteRequest& request, Picoseconds now)
   return incarnation;
 }
 
-[[gnu::flatten]] void Endpoint::handle_control_packet(const PacketHeader& header, Member member,
-                                                      Picoseconds now) {
+SPRAY_FLATTEN void Endpoint::handle_control_packet(const PacketHeader& header, Member member,
+                                                   Picoseconds now) {
   if (nic_.profile->balances_uplinks &&
       (header.kind == PacketKind::kProbe || header.kind == PacketKind::kProbeReply) &&
       header.probe.poll_kind != PollKind::kNone) {
@@ -78,7 +80,7 @@ void Endpoint::handle_port_backlog(std::uint32_t plane, Picoseconds idle_time) {
   nic_.ports.extend_backlog(plane, idle_time);
 }
 
-[[gnu::flatten]] bool Endpoint::run_due_events(Picoseconds now, Stripe& stripe) {
+SPRAY_FLATTEN bool Endpoint::run_due_events(Picoseconds now, Stripe& stripe) {
   const Profile& profile = *nic_.profile;
   if (receiver_.get_next_deadline(profile) <= now) {
     receiver_.send_expired_acks(nic_, health_, now);

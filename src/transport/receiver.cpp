@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/inlining.hpp"
 #include "transport/arrival_offsets.hpp"
 #include "transport/congestion_feedback.hpp"
 #include "transport/leaf_horizons.hpp"
@@ -146,8 +147,8 @@ Receiver::Connection* Receiver::open_connection(NicContext& nic, const PacketHea
   return connection;
 }
 
-[[gnu::flatten]] PendingAck* Receiver::open_ack(NicContext& nic, const PathHealth& health,
-                                                const PacketHeader& header, Picoseconds now) {
+SPRAY_FLATTEN PendingAck* Receiver::open_ack(NicContext& nic, const PathHealth& health,
+                                             const PacketHeader& header, Picoseconds now) {
   if (PendingAck* ack = acks_.find(header)) {
     return ack;
   }
@@ -376,7 +377,7 @@ void Receiver::queue_announcement(NicContext& nic, const PathHealth& health, Pic
   announcement_slot_ = kNoIndex;
 }
 
-[[gnu::flatten, gnu::noinline]] void Receiver::close_ack(NicContext& nic, const PathHealth& health,
+SPRAY_FLATTEN [[gnu::noinline]] void Receiver::close_ack(NicContext& nic, const PathHealth& health,
                                                          PendingAck& ack, Picoseconds now) {
   record_congestion(*nic.profile, count_bits(ack.arrived | ack.trimmed), count_bits(ack.trimmed),
                     count_bits(ack.marked & ~ack.trimmed));
