@@ -105,6 +105,8 @@ After a leaf of a two-plane fabric failed, a receiver's senders behind it had th
 and kept to their small shares while the receiver ran at half its rate: a window at 0.72 of P3's capacity. Foreseeing an overload only at a receiver with marks fixed that, but delayed
 every incast's first cut (the survey's incasts: 1.042 to 1.046, one from 1.03 to 1.16). Without marks, a sender now compares itself with the equal share if that is larger.
 
+Pacing a foreseen overload at no more than the fair rate, however short the queues, did not help: 33 misses of P3 in 866 all-to-alls against 30.
+
 ## Still weak
 
 - The factors (four windows, a fifth, 1.25 and 2, an increase of 3, an excess of 0.4) are measured, not derived.

@@ -65,8 +65,16 @@ With up to four random faults of any kind, 120 short runs went from a mean of 1.
 Always is fastest, also after a failure, because NICs yield to the ones that it has delayed. But P3 judges each NIC against an equal share, and the promise comes first.
 The rule by sender needs a flag in every data packet, and misses NICs that have one peer each.
 
+## Wrong guess: senders on the receiver's leaf need no scaling
+
+They do not use its fabric links. But an independent check ran a 512-to-1 incast beside an uneven permutation at 4:1. The remote windows grew to several times their small shares, and the resulting trims
+pushed a local window to its floor, where it waited 1.2 ms for its next packet. Mean and worst of 32 seeds: 1.08 and 1.16 before, 1.16 and 1.72 unscaled, 1.11 and 1.17 scaled.
+
+Letting a drop cancel a raised share without trimming, as the earlier backlog factor did, changed nothing on the variations.
+
 ## Still weak
 
+- Writes finish together, so short ones finish later: on uneven traffic the mean write takes 13 to 28% longer, and the step 7% less.
 - Steps of under 20 round trips take up to 1.14.
 - The arbiter assumes that all links of its leaf work. The windows and the pacer correct the rest.
 - While the arbiter's host is down, the leaf has equal shares.

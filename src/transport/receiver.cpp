@@ -276,11 +276,16 @@ float Receiver::update_share(const NicContext& nic, Connection& connection,
   // The other senders are, on average, halfway to their next stripe.
   const float divisor =
       senders_.compute_share_divisor(backlog - arrived_size / 2, profile.equal_share_size);
-  if (!connection.sender.is_remote || nic.leaf_deadlines.incoming <= now) {
+  if (nic.leaf_deadlines.incoming <= now) {
     return divisor;
   }
-  return divisor / LeafHorizons::compute_share(profile, senders_.get_backlog().total_size,
-                                               nic.leaf_deadlines.incoming, now);
+  // A few local senders with unscaled shares would cause trims that then starve them.
+  const NicBacklog backlogs = senders_.get_backlog();
+  const bool is_scaled =
+      connection.sender.is_remote || 2 * backlogs.remote_size >= backlogs.total_size;
+  return is_scaled ? divisor / LeafHorizons::compute_share(profile, backlogs.total_size,
+                                                           nic.leaf_deadlines.incoming, now)
+                   : divisor;
 }
 
 void Receiver::record_congestion(const Profile& profile, std::uint32_t packet_count,

@@ -56,6 +56,16 @@ TEST(LoadSharingTest, NicsShareOversubscribedLinksByBacklog) {
   EXPECT_LE(measure_completions(text, {"traffic.0.skew=0.3"}).second, 535us * 1.08);
 }
 
+TEST(LoadSharingTest, IncastIntoABusyLeafDoesNotStarveItsLocalSenders) {
+  const std::string_view text = R"(
+    seed = 5
+    fabric = { hosts = 72, planes = 2, nics_per_leaf = 16, spines = 4 }
+    traffic = [{ pattern = "incast", senders = 512, size = "64KiB", start = "100us" },
+               { pattern = "permutation", size = ["1MB", "16MB"] }])";
+  // The ideal time, which the receiver's ports set.
+  EXPECT_LE(measure_completions(text, {}).second, 1467us * 1.25);
+}
+
 // The writes between the two leaves have one plane and large backlogs, so they cannot use their
 // fair shares.
 TEST(LoadSharingTest, ReceiverWithoutQueuesDoesNotThrottleShortBacklogs) {
