@@ -87,3 +87,5 @@ Three alternating runs of the main job on a Zen 3 took 200 s (182-203) in 31.8 G
 repeats 4.8 million packets where it repeated 87 million ([congestion-control.md](congestion-control.md)). The two
 effects were not measured apart on the whole job. 16 threads gave 9.9, 9.9 and 13.2 times the rate of one, so that
 target is still met only on some runs, and the goal of 120 s is below this code's floor.
+
+[engine-speed-fourth-pass.md](engine-speed-fourth-pass.md) continues from here.
