@@ -248,7 +248,9 @@ The final rules, with one part removed, on 78 of those scenarios with ten seeds 
 | No bound on a NIC's probe rate | 1 |
 
 The bound matters in the 79th, which has 102 NICs at 20:1: 666 timeouts without it and 24 with it, and at 14:1 287 and 9. Nine are due to a crash. At 20:1 the link
-carries seven headers for each connection in a timeout, less what the data takes; that case remains. On 40,000 new scenarios there was no violation, where the old rate predicts 105.
+carries seven headers for each connection in a timeout, less what the data takes; the bound then allowed each connection 16 probes a timeout, however recently it had been answered.
+It now allows an interval of 1/k of the time until the timeout. Of 32 seeds, 8 fail with k = 8, none with 12 or 16, 16 with 24, and all with 32; k is 14.
+Before that last change, on 40,000 new scenarios there was no violation, where the old rate predicts 105.
 These changes cost 5.6% of the completion time on this sweep, whose timeout is only 100 round trips.
 
 ## The packet limit when all planes flap

@@ -30,15 +30,16 @@ constexpr std::uint8_t kMaxUnansweredQueryCount = 4;
 
 // Probes that saturate a link displace their own replies. Those of a NIC's `silent_count`
 // connections therefore take a small part of its share of the uplinks, which may be degraded.
-Picoseconds compute_min_probe_interval(const Profile& profile, std::size_t silent_count) {
+// The few with little `remaining_time` until their timeout exceed that part.
+Picoseconds compute_min_probe_interval(const Profile& profile, std::size_t silent_count,
+                                       Picoseconds remaining_time) {
   constexpr std::int64_t kHeaderSlotsPerProbe = 32;
-  constexpr std::int64_t kMinRateLimitedProbeCount = 16;
+  constexpr std::int64_t kMinRemainingProbeCount = 14;
   const Picoseconds header_slot_time =
       profile.slot_time / (profile.packet_time / profile.header_time);
-  return std::max(
-      profile.probe_interval / 4,
-      std::min(kHeaderSlotsPerProbe * header_slot_time * static_cast<std::int64_t>(silent_count),
-               profile.config.timeout / kMinRateLimitedProbeCount));
+  return std::max(profile.probe_interval / 4, std::min(kHeaderSlotsPerProbe * header_slot_time *
+                                                           static_cast<std::int64_t>(silent_count),
+                                                       remaining_time / kMinRemainingProbeCount));
 }
 
 // Uniform between a half and one and a half of `mean_interval`.
@@ -322,7 +323,7 @@ Picoseconds Sender::find_next_probe_time(NicContext& nic, const SendConnection& 
                                   : (now - connection.last_progress_time) / kStallTimePerBackoff;
   const Picoseconds interval =
       std::max(std::min({backoff, profile.config.timeout / kMinProbeCount, remaining_time / 2}),
-               compute_min_probe_interval(profile, silence_timers_.get_size() + 1));
+               compute_min_probe_interval(profile, silence_timers_.get_size() + 1, remaining_time));
   const Picoseconds probe_time = now + std::min(draw_interval(nic, interval), remaining_time);
   if (!profile.has_control_priority ||
       connection.last_answer_time - connection.last_progress_time <= profile.config.timeout) {

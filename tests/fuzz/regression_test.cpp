@@ -194,11 +194,11 @@ TEST(RegressionTest, AcksDoNotLockProbesOutOfControlBuffer) {
     fault = [{ target = "plane", kind = "degrade", plane = 0, rate = "3500Mbps" }])");
 }
 
-// At 128 probes a timeout, a leaf's connections would offer its uplink 30 times its rate.
+// At 128 probes a timeout, a leaf's connections would offer its uplink ten times its rate.
 TEST(RegressionTest, ProbesDoNotDisplaceTheirRepliesOnSlowUplink) {
   expect_no_violation(R"(
     seed = 8126003
-    fabric = { hosts = 34, nics_per_host = 3, planes = 1, nics_per_leaf = 14, spines = 1, link_rate = "25Gbps", link_delay = "500ns", switch_latency = "400ns", port_buffer = 8704, control_buffer = 64 }
+    fabric = { hosts = 34, nics_per_host = 3, planes = 1, nics_per_leaf = 20, spines = 1, link_rate = "25Gbps", link_delay = "500ns", switch_latency = "400ns", port_buffer = 8704, control_buffer = 64 }
     transport = { mtu = 1024, timeout = "1614848ns" }
     traffic = [{ pattern = "all-to-all", size = [16, 1023], group_size = 26, placement = "contiguous", skew = 1.5 }]
     fault = [{ target = "plane", kind = "degrade", plane = 0, rate = "1666666666bps" }])");
