@@ -85,7 +85,8 @@ Profile::Profile(const TransportConfig& transport_config, const Topology& fabric
     uplink_target_delay = std::max({std::min(drain_time * 7 / 16, round_trip * 9 / 20),
                                     5 * packet_time, uplink_unloaded_delay});
     // Above the delay that the collisions within a round cause.
-    timetable_max_delay = 9 * packet_time;
+    timetable_max_delay =
+        std::clamp(drain_time * 7 / 8, 9 * packet_time, (is_source_routed ? 9 : 18) * packet_time);
     equal_uplink_share = divide(packet_time, slot_time);
     min_share_multiple *= equal_uplink_share;
   }

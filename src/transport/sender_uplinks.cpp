@@ -3,6 +3,16 @@
 #include "transport/sender.hpp"
 
 namespace spray::transport {
+namespace {
+
+// A short packet takes a whole slot, and source routes need a Latin square.
+bool fits_timetable(const Profile& profile, const QueuedWrite& write) {
+  constexpr std::uint64_t kMinFillPercent = 97;
+  return 100 * write.size >= kMinFillPercent * write.packet_count * profile.config.mtu &&
+         (write.spines.stride != 0 || !profile.retires_links);
+}
+
+}  // namespace
 
 // Like select_route, for a peer behind oversubscribed uplinks.
 Route Sender::select_paced_route(NicContext& nic, const PathHealth& health,
@@ -77,7 +87,7 @@ void Sender::balance_uplinks(NicContext& nic, const PathHealth& health, const Pa
   if (timetable_.controls_connection(stripe.connection_index)) {
     timetable_.record_sender_count(stripe.connection_index, feedback.sender_count);
     // Without trimming, the losses to a fault count in the trim share too.
-    if (feedback.trim_share > 2 * nic.profile->target_trim_share &&
+    if (feedback.trim_share > kOverloadTrimShare &&
         feedback.queueing_delay > convert_to_float(nic.profile->drain_time * 3 / 4)) {
       timetable_ = {};
     }
@@ -104,22 +114,24 @@ void Sender::balance_uplinks(NicContext& nic, const PathHealth& health, const Pa
        .delays = extract_member_delays(*nic.profile, header, feedback.queueing_delay),
        .has_timetable = has_timetable});
   // The timetable has no minimum rate, and would yield to every NIC that has one.
-  constexpr float kMaxCommonSkipShare = 0.1F;
+  // With entropy labels, chance alone often exceeds a tenth.
+  const float max_skip_share = nic.profile->retires_links ? 0.1F : 0.3F;
   if (has_timetable && !neighbors_.has_port_fault(now) &&
       uplink_balancer_.find_min_skip_share(*nic.profile, paths.leaf,
                                            PathHealth::get_usable_planes(paths, usable_planes)) >
-          kMaxCommonSkipShare) {
+          max_skip_share) {
     timetable_ = {};
   }
 }
 
 // Replaces the timetable. The posted writes get one if they are all that the NIC has to send, and
-// form a Latin square with equal backlogs.
+// give equal backlogs to several peers.
 void Sender::plan_timetable(NicContext& nic, const PathHealth& health, Picoseconds now) {
   // A NIC whose neighbors are idle sends too slowly until the first poll returns.
   constexpr std::int64_t kMinRoundTripCount = 16;
-  constexpr std::uint64_t kMinRoundCount = 16;
   const Profile& profile = *nic.profile;
+  // Entropy labels take tens of rounds to balance the links, and slots are skipped meanwhile.
+  const std::uint64_t min_round_count = profile.retires_links ? 16 : 64;
   timetable_ = {};
   const std::uint32_t peer_count = count_sending_connections();
   if (peer_count < 2 || posted_writes_.size() < peer_count ||
@@ -133,18 +145,18 @@ void Sender::plan_timetable(NicContext& nic, const PathHealth& health, Picosecon
   std::uint32_t remote_count = 0;
   for (const PostedWrite& posted : posted_writes_) {
     const std::uint32_t index = posted.started_connection;
-    const SpineSequence spines = writes_[posted.write_index].spines;
-    if (index != kNoIndex && spines.stride != 0 &&
+    const QueuedWrite& write = writes_[posted.write_index];
+    if (index != kNoIndex && fits_timetable(profile, write) &&
         connections_[index].weight.decode_integer() * peer_count == weight_sum_) {
       const bool is_remote = is_uplink_paced(nic, connections_[index]);
-      timetable.add_peer({index, spines, is_remote});
+      timetable.add_peer({index, write.spines, is_remote});
       ++equal_count;
       remote_count += is_remote ? 1 : 0;
     }
   }
   const std::uint64_t round_count =
       weight_sum_ / peer_count / profile.port_count / (profile.config.mtu + kHeaderSize);
-  if (equal_count == peer_count && remote_count >= 2 && round_count >= kMinRoundCount &&
+  if (equal_count == peer_count && remote_count >= 2 && round_count >= min_round_count &&
       static_cast<std::int64_t>(round_count * remote_count) * profile.slot_time >=
           kMinRoundTripCount * profile.round_trip) {
     timetable_ = std::move(timetable);

@@ -23,14 +23,15 @@ void UplinkTimetable::remove_peer(std::uint32_t connection_index) {
 }
 
 void UplinkTimetable::start_rounds(const NicContext& nic, Picoseconds now) {
-  constexpr float kUtilization = 0.995F;
   const Profile& profile = *nic.profile;
+  // Hashed labels load the links unevenly.
+  const float utilization = profile.retires_links ? 0.995F : 0.985F;
   // The ACKs must still fit after a plane has failed.
   const float ack_share =
       convert_to_float(profile.header_time) /
       convert_to_float(profile.packet_time * std::max(profile.stripe_size - 1, 1U));
   round_time_ = convert_to_duration(convert_to_float(profile.slot_time * remote_count_) *
-                                    (1 + ack_share) / kUtilization);
+                                    (1 + ack_share) / utilization);
   is_running_ = true;
   // The NICs of a host belong to different groups, whose slots are interleaved.
   const std::uint32_t host_size = profile.topology->get_config().nics_per_host;

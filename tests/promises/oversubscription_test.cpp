@@ -44,6 +44,14 @@ TEST(OversubscriptionTest, DeadLeafCausesNoStandingOverflow) {
   EXPECT_LE(counters.retransmitted_packets, counters.data_packets / 100);
 }
 
+TEST(OversubscriptionTest, DeadLeafCausesNoStandingOverflowWithEntropyLabels) {
+  const fuzz::RunRecord record = run_all_to_all(
+      R"({ target = "leaf", kind = "down", at = "100us" })",
+      {"transport.path_label=entropy", "fabric.link_rate=200Gbps", "traffic.0.size=3MiB"});
+  EXPECT_LE(record.totals.counters.retransmitted_packets,
+            record.totals.counters.data_packets / 100);
+}
+
 TEST(OversubscriptionTest, NeighborsYieldToANicWithADeadPort) {
   EXPECT_LE(find_last_completion(
                 run_all_to_all(R"({ target = "nic-link", kind = "down", at = "100us" })")),
