@@ -23,6 +23,9 @@ Mean and worst slowdown of 200 such scenarios with lossy links, leaves, spines a
 On a busy NIC the first change splits stripes and puts the ports out of step: the worst of eight seeds of `step.toml` rose from 1.017 to 1.031. The 1.28 is a
 step of 110 us with a whole plane at 10% loss a link; the next is 1.17. Sending twice needs a third state of a stripe, for little gain.
 
+The fast decay first applied on healthy fabrics too. There, 4 of 218 trimming fabrics of the traffic survey then had over 0.01% spurious repeats, against none, and 9 of 82
+without trimming against 6. It now needs trimming and evidence of a fault.
+
 ## Wrong guess: delay can replace trims
 
 Without trimming, a skewed all-to-all waits for its last drops to be detected, so a window should yield before the queue overflows. Counting the delay above 0.7 of a

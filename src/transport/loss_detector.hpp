@@ -74,7 +74,7 @@ class LossDetector {
   [[nodiscard]] std::uint32_t get_id_bound() const { return stripes_.get_slot_count(); }
 
   // Members of `stripe` arrived, with this mean round trip; the last of them `skew` after the mean.
-  // `is_draining`: the NIC is on a fabric, and has sent all its data.
+  // `is_draining`: the NIC has sent all its data, and knows of a fault on its fabric.
   void record_round_trip(const Profile& profile, SentStripe& stripe, float round_trip, float skew,
                          bool is_draining);
   // Raises the loss deadline above `round_trip`, which was not measured on a stripe.

@@ -129,8 +129,10 @@ void Sender::handle_stripe_ack(NicContext& nic, PathHealth& health, const Packet
   if (arrived != 0) {
     const float round_trip = std::max(convert_to_float(arrival_time - stripe.send_time), 1.0F);
     feedback.queueing_delay = std::max(round_trip - feedback.base_round_trip, 0.0F);
+    // Short timers risk needless repeats. Without trimming, a full queue can look like a fault.
+    const bool has_fault = profile.has_trimming && now < fault_evidence_end_time_;
     record_round_trip(profile, loss_detector_, stripe, arrived | trimmed, round_trip, hold_time,
-                      is_draining());
+                      is_draining() && has_fault);
   }
   handle_congestion(nic, health, stripe.connection_index, feedback, now);
   if (profile.balances_uplinks) {
