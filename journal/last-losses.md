@@ -30,3 +30,8 @@ without trimming against 6. It now needs trimming and evidence of a fault.
 
 Without trimming, a skewed all-to-all waits for its last drops to be detected, so a window should yield before the queue overflows. Counting the delay above 0.7 of a
 buffer as trims took that one run from 1.42 to 1.28, but the traffic survey's fabrics without trimming from 1.032 to 1.034; with three times the gain, 1.23 and 1.061. It is not used.
+
+## Spurious repeats without trimming
+
+The 6 fabrics above exceed 0.01% because a drop at a full queue is sometimes blamed on a path, after which the NIC repeats its overdue stripes at once. Ignoring that evidence
+removed them in two short incasts, one of which then took 1.30 of ideal instead of 1.19, and only halved them in a skewed all-to-all. The slowest write comes first, so the rule stays.
