@@ -275,6 +275,9 @@ A random 0 to 16 packet times on a retransmission's timers gave 0.97.
 The spines resonate too: a repeat could take the same dead spine again and again. Avoiding the spine that lost the packet, with the next section's change, took 170 one-plane fabrics with a dead or lossy link from 1.334 to 1.195.
 Mistake: the first version also moved repeats onto a retired spine, where they idled. With two spines, connections stopped altogether.
 
+Fuzzer seeds 20358195 and 20428909 idled for ever in another way. A paced NIC's rotation advances once every plane has had its slot, and a repeat that avoids one plane never gives it that slot. At a retired spine,
+a repeat of a packet that was not trimmed now always takes a detour.
+
 ## Early repeats blamed nothing
 
 Under light load every loss ends in an early repeat, so one-packet writes never retired a dead plane. Their path is now blamed at the deadline. Slowdown of 600 rings of 100 rounds, with 64 bytes to 30 kB a write:

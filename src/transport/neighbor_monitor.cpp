@@ -9,6 +9,11 @@ Picoseconds compute_poll_interval(const Profile& profile) {
 }
 
 void send_poll(NicContext& nic, NicId destination, PlaneMask planes, PollKind kind) {
+  // A neighbor with one port may be in another plane.
+  planes &= nic.profile->get_location(destination).plane_mask;
+  if (planes == 0) {
+    return;
+  }
   std::uint32_t first_plane = nic.draw_below(nic.profile->plane_count);
   nic.queue_control_packet(PacketKind::kProbe, destination,
                            PortPacer::take_in_rotation(planes, 1, first_plane), nic.draw_label())

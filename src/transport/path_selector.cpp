@@ -120,7 +120,10 @@ Route PathSelector::select_source_route(NicContext& nic, const PathHealth& healt
     const PlaneMask planes = ready_planes & ~health.find_retired_routes(nic, paths, spine);
     if (planes != 0) {
       // Idling is safe only now, when a later slot is known to have a usable spine.
-      return is_detour || draw_detour() ? Route{planes, spine} : Route{0, spine, ready_planes};
+      // A repeat that avoids a plane may never advance a paced NIC's rotation to that slot.
+      return is_detour || request.lost_spine != kNoIndex || draw_detour()
+                 ? Route{planes, spine}
+                 : Route{0, spine, ready_planes};
     }
   }
   return {ready_planes, spine};

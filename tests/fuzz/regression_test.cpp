@@ -227,6 +227,19 @@ TEST(RegressionTest, LateNacksDoNotPostponeTimeout) {
     fault = [{ target = "fabric-link", kind = "degrade", plane = 2, leaf = 1, spine = 0, rate = "1666666666bps", direction = "down" }])");
 }
 
+// A repeat avoids one of two planes, and the rotation's spine is retired in the other.
+TEST(RegressionTest, RetransmissionDoesNotIdleAtRetiredSpine) {
+  EXPECT_EQ(check_scenario(generate_scenario(20358195)).violation, std::nullopt);
+  EXPECT_EQ(check_scenario(generate_scenario(20428909)).violation, std::nullopt);
+}
+
+TEST(RegressionTest, PollsSkipNeighborsInOtherPlanes) {
+  expect_no_violation(R"(
+    seed = 20423437
+    fabric = { hosts = 6, nics_per_host = 3, planes = 2, nic_ports = "one-plane", cabling = "rail-optimized", nics_per_leaf = 4, spines = 1, link_rate = "10Gbps", switch_latency = "70ns", port_buffer = "130KiB" }
+    traffic = [{ pattern = "all-to-all", size = 72192, hosts = "3-5", placement = "random" }])");
+}
+
 TEST(RegressionTest, ProbesDoNotFillDegradedLink) {
   expect_no_violation(R"(
     seed = 2298010
