@@ -204,13 +204,94 @@ The other three examples have entropy labels, 16 or 32 planes and no trimming, a
 and 1.38 between 92cfcc1 and b179abb; disabling the idle planes or the label probes now does not restore them. The skewed one went from 1.21 to 1.42
 between 0224bf6 and 92cfcc1. The higher floor leaves them at 1.40, 1.41 and 1.48.
 
+## Third design: a timetable for all-to-alls
+
+A quarter of the survey's 2:1 all-to-alls missed P3 at 8e534fb. Plots of every sender's rate and every packet's delay showed four causes:
+
+1. After a dead leaf, retransmissions to that leaf used no turn of their connection. Its downlinks overflowed for the whole run (seed 513: 9% of all stripes were repeats).
+2. Each NIC's rate follows its own delay samples, so the phases of a receiver's senders drift, and at times coincide (seed 1660).
+3. The start at 2.2 times the share leaves up to 60 packets in the queues, which drain unequally.
+4. At the end, connections finish at different times while a queue grows at the slowest leaf (seed 834).
+
+Misses in 87 source-routed all-to-alls of the survey (seeds 1 to 3000, NICs of at most 400 Gbit/s), and the mean slowdown:
+
+| Design | Misses | Dead NIC link | Other faults |
+| --- | ---: | ---: | ---: |
+| The pacer | 26 | 1.112 | 1.021 |
+| Slots fixed by the clock, with extra and skipped slots from a PI controller for each connection and plane; best of 20 variants | 24 | 1.166 | 1.032 |
+| The same slots with no controller, on the 61 runs without a dead NIC link (the pacer: 24) | 2 | | 1.024 |
+| ... with the slots of a host's NICs interleaved | 0 | | 1.025 |
+| No controller while polls show a busy leaf; the pacer after a port fault or a rise of the delay | 6 | 1.116 | 1.025 |
+| ... but extra slots after a port fault, and skips above 9 packet times (chosen) | 2 | 1.066 | 1.022 |
+
+**Wrong guess: locking the phases is enough.** Any probing for spare capacity, even for 1%, causes most of the jitter. A delay cannot tell a full
+schedule from a half-empty one without building a queue, so the NICs of a leaf ask each other instead.
+
+What broke the timetable on the way:
+
+- A utilization that left room for the ACKs of two planes overloaded the last one, together with polls at a fixed interval (about 1.5% of the dead leaf's links). The polls now back off.
+- Extra slots advanced a connection's virtual time, and the scheduler starved it for 60 us when the timetable ended.
+- One credit for spine and plane skips never reached 1, since short delays to other leaves lowered it. The queue stood at 40 packets.
+- Moving a repair off the spine that had lost it left up to 25 packets on other spines, which drain at 0.5% of the rate.
+- Without trimming, the losses to a fault raise the trim share and cancelled the timetable. Cancellation now needs a long delay too.
+- Cancelling on skips also during a port fault: 6 misses against 2.
+
+### Entropy labels
+
+On 149 such all-to-alls from seed 10000, with the labels of 22c149c:
+
+| Design | Misses | Dead NIC link | Other faults |
+| --- | ---: | ---: | ---: |
+| The pacer | 57 | 1.118 | 1.031 |
+| The timetable at 0.975 of the share | 43 | 1.080 | 1.048 |
+| ... at 0.985 (chosen) | 44 | 1.082 | 1.041 |
+
+This is a trade-off: commit 801f9b5 has the pacer. Starting the timetable only after the loss of a plane costs less, but had 31 misses in 84 against 29 with the
+pacer and 22 from the start. One label for each connection and plane oscillates: 60 misses in 65 against 21. Batches of 16 to 64 rounds or with short packets took up to 1.61 of ideal
+instead of 1.16, and are excluded.
+
+### Port faults
+
+The raised target had applied after a dead leaf or plane too, where it cannot gain anything, so its gain had to be low. Polls now distinguish the cases. Mean slowdown of 150 rings
+and permutations at 2:1 and 4:1 with a dead NIC link:
+
+| Variant | Slowdown |
+| --- | ---: |
+| Before | 1.097 |
+| A raised target only after the polls' confirmation | 1.101 |
+| ... with 3, 6, 12, 25 times the gain | 1.088, 1.083, 1.081, 1.079 |
+| ... with 8 times, and a target relative to the NIC's rate before the fault, not to the equal share (chosen) | 1.073 |
+
+### Rings and permutations
+
+- **A timetable for one peer**: 20 misses against 15 in 169 slow fabrics, and a slowdown of 1.059 against 1.031. Few such leaves are saturated.
+- **Other constants** (no spine skips, three times their gain, a slower average, a start at 1.1): 14 to 22 misses against 15.
+- **A late first queue halved the rate** of a NIC that had been at its line rate for 80 us. Ending the start after a loss deadline took the worst of 8 seeds from 795 to 768 us.
+- **At most 4% of increase a round trip while there is a queue.** When some writes end, their neighbours had grown a queue by a seventh of the elapsed time. The 2:1 ring of the results
+  table missed P3 on 2 of 100 seeds, and now on none. A stronger response to the delay (1.2) had 4.
+- **Polling the neighbours for the initial rate**: of 720 runs, 30 became over 5% faster and 35 over 5% slower. Removed.
+- **A cap after a silent loss** took the mean slowdown of ring rounds without trimming from 1.267 to 1.239. For long backlogs it cost mixed traffic 1.090 against 1.078, so it applies only to short ones.
+
+### Three plane controllers
+
+On oversubscribed leaves the label balancer no longer idles planes ([entropy-labels.md](entropy-labels.md)). Disabling the receiver's `PlaneBalancer` there too made 8 of 200 runs with faults
+over 5% slower, the worst from 1.06 to 1.36; the three worst have a slow NIC port. It stays.
+
+### Result
+
+Seeds 20001 to 22400 of the survey were not used for tuning. The second figures include the other transport changes up to 117cf52.
+
+| 2:1 fabrics | Runs | Misses of P3 | Slowdown: dead NIC link | Other faults |
+| --- | ---: | --- | --- | --- |
+| All-to-all, source routes | 133 | 29, now 1 | 1.098, now 1.058 | 1.016, now 1.017 |
+| All-to-all, entropy labels | 146 | 46, now 40 | 1.120, now 1.093 | 1.036, now 1.040 |
+| One peer, source routes | 264 | 21, now 14 | 1.081, now 1.062 | 1.029, now 1.033 |
+
 ## Still weak
 
-- P3 does not hold on oversubscribed leaves. Of the 29 source-routed misses, 22 are all-to-alls and 15 follow a dead leaf. Half of the
-  all-to-alls with a dead leaf miss.
-- At 50G a window holds two rounds of an all-to-all, so a jitter of a few packet times moves several senders' stripes out of it. Locking the
-  rounds to the clock might help, and was not tried.
-- Where a buffer drains in a small part of a round trip, the delay signal is weak, and a NIC with a dead port takes up to 1.4 of ideal.
-- The shorter target costs some lightly loaded runs. The worst of 303 new ones, a ring of 1 MiB at 4:1, went from 1.07 to 1.20. With entropy labels,
-  mixed traffic went from 1.071 to 1.085 on the tuning set.
-- NICs with unequal backlogs get equal shares once the buffers fill. The floor that P3 needs keeps a light NIC from yielding.
+- P3 does not hold on oversubscribed leaves with entropy labels, or with one peer. 43 of those 54 misses are at 50G, where a window is 30 packet times and the delays of two
+  spines differ by more than the 4.5 that it tolerates.
+- All-to-alls with uneven sizes, later posts, or other traffic on the leaf have no timetable. After a dead leaf, their retransmissions can still keep its downlinks full.
+- Of 600 new runs of varied traffic, 76 are over 5% faster than at 8e534fb and 21 over 5% slower. The worst are ring rounds at 4:1 (1.21 to 1.44) and an all-to-all in random groups of four (1.01 to 1.16).
+- Ring rounds with 64 KiB buffers and no trimming take 1.48 to 1.68 of ideal on six seeds (before: 1.54 to 1.80). The first round still starts at 2.2 times the share.
+- With one peer, a NIC with a dead port takes up to 1.43 of ideal.
