@@ -253,6 +253,10 @@ It now allows an interval of 1/k of the time until the timeout. Of 32 seeds, 8 f
 Before that last change, on 40,000 new scenarios there was no violation, where the old rate predicts 105.
 These changes cost 5.6% of the completion time on this sweep, whose timeout is only 100 round trips.
 
+**Wrong guess: any loss or probe may trigger a pause.** An independent check failed one spine beside a 4 KiB control buffer. Healthy NICs then paused twice in each timeout, which
+broke P3 and took the run from 1.02 to 1.43 of ideal. Only the probes of a silent peer now request a pause. Requiring a stall of two or four deadlines for a loss left 4 and 6 violations in 390
+runs of the 78 scenarios. Accepting a grown deadline as well, which shows a slow link, leaves none in 780.
+
 ## The packet limit when all planes flap
 
 A 96-NIC all-to-all exceeded the fuzzer's limit of 2,685,000 packets, as it does at b87fc39. Its eight planes are up for 5.8 us at a time against a round trip of 8.4 us, so 2,900

@@ -56,7 +56,9 @@ SPRAY_FLATTEN void Endpoint::handle_control_packet(const PacketHeader& header, M
       break;
     case PacketKind::kProbe:
       receiver_.handle_probe(nic_, header, member);
-      sender_.request_data_pause(*nic_.profile, now);
+      if ((header.flags & HeaderFlags::kRequestsPause) != 0) {
+        sender_.request_data_pause(*nic_.profile, now);
+      }
       break;
     case PacketKind::kProbeReply:
       sender_.handle_probe_reply(nic_, health_, header, member.plane, now);

@@ -39,12 +39,14 @@ struct NicContext {
     return header;
   }
 
-  void queue_probe(NicId destination, PlaneMask planes, std::uint32_t label, Picoseconds now) {
-    queue_control_packet(PacketKind::kProbe, destination, planes, label).probe = {
-        .send_time_ps = now.count(),
-        .poll_kind = PollKind::kNone,
-        .delivered_planes = 0,
-        .load = 0};
+  PacketHeader& queue_probe(NicId destination, PlaneMask planes, std::uint32_t label,
+                            Picoseconds now) {
+    PacketHeader& header = queue_control_packet(PacketKind::kProbe, destination, planes, label);
+    header.probe = {.send_time_ps = now.count(),
+                    .poll_kind = PollKind::kNone,
+                    .delivered_planes = 0,
+                    .load = 0};
+    return header;
   }
 
   void record_path_event(const PathEvent& event) {

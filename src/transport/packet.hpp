@@ -46,7 +46,8 @@ struct HeaderFlags {
   static constexpr std::uint8_t kHasCompactOffsets = 0x80;  // ACK: see compact_offsets.hpp.
   // Probe reply: `incarnation` and `sequence` are the receiver's, as in an ACK.
   static constexpr std::uint8_t kHasCumulativeSequence = 0x80;
-  static constexpr std::uint8_t kHasHorizons = 0x80;  // Backlog report: the reply.
+  static constexpr std::uint8_t kRequestsPause = 0x80;  // Probe of a silent peer: see DataPause.
+  static constexpr std::uint8_t kHasHorizons = 0x80;    // Backlog report: the reply.
 };
 
 // A link between a spine and a leaf that the context implies: the plane in the upper 5 bits and

@@ -66,7 +66,9 @@ void Sender::record_progress(const Profile& profile, SendConnection& connection,
 void Sender::handle_probe_reply(NicContext& nic, PathHealth& health, const PacketHeader& header,
                                 std::uint32_t plane, Picoseconds now) {
   const std::uint32_t* index = connection_indices_.find(header.source);
-  Picoseconds round_trip = now - Picoseconds{header.probe.send_time_ps};
+  const Picoseconds probe_age =
+      now - std::clamp(Picoseconds{header.probe.send_time_ps}, Picoseconds{0}, now);
+  Picoseconds round_trip = probe_age;
   if (index != nullptr) {
     round_trip -= admit_delayed_plane(nic, health, connections_[*index], plane, round_trip, now);
   }
@@ -79,7 +81,7 @@ void Sender::handle_probe_reply(NicContext& nic, PathHealth& health, const Packe
   if (is_slow && nic.profile->topology != nullptr) {
     // Probes have priority, and on a degraded link they can be the queue that makes them slow.
     constexpr std::int64_t kBackoffFactor = 4;
-    health.postpone_probes(now + kBackoffFactor * (now - Picoseconds{header.probe.send_time_ps}));
+    health.postpone_probes(now + kBackoffFactor * probe_age);
   }
   if (index != nullptr) {
     SendConnection& connection = connections_[*index];
@@ -93,8 +95,7 @@ void Sender::handle_probe_reply(NicContext& nic, PathHealth& health, const Packe
       connection.paths.verified_label = header.label;
       // The only route left may be slower than the deadline.
       if (nic.profile->topology != nullptr) {
-        loss_detector_.record_slow_route(*nic.profile,
-                                         now - Picoseconds{header.probe.send_time_ps});
+        loss_detector_.record_slow_route(*nic.profile, probe_age);
       }
     }
     // A link can be up for long enough for data one way, or for a probe both ways, but not for data
@@ -255,7 +256,10 @@ void Sender::declare_loss(NicContext& nic, PathHealth& health, std::uint32_t str
     confirm_host_loss(nic, health, stripe_id, now);
     return;
   }
-  request_data_pause(*nic.profile, now);
+  // The losses to a failure must not pause a NIC. A lockout comes with stalls and slow links.
+  if (is_stalled || loss_detector_.get_loss_deadline(profile) > profile.loss_deadline) {
+    request_data_pause(profile, now);
+  }
   const bool is_whole_stripe = count_bits(stripe.outstanding) > 1 &&
                                stripe.outstanding == make_member_mask(count_bits(stripe.planes));
   if (connection.last_answer_time <= stripe.send_time) {
@@ -400,7 +404,8 @@ void Sender::probe_silent_peer(NicContext& nic, std::uint32_t connection_index, 
         nic, connection.paths, count_probe_planes(*nic.profile, connection, now),
         connection.next_plane);
     request_data_pause(*nic.profile, now);
-    nic.queue_probe(connection.paths.peer, route.planes, route.label, now);
+    nic.queue_probe(connection.paths.peer, route.planes, route.label, now).flags =
+        HeaderFlags::kRequestsPause;
     silence_timers_.push(find_next_probe_time(nic, connection, now), connection_index);
   }
 }

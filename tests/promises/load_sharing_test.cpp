@@ -90,6 +90,18 @@ TEST(LoadSharingTest, ReceiverWithoutQueuesDoesNotThrottleShortBacklogs) {
   }
 }
 
+TEST(LoadSharingTest, DeadSpineCausesNoDataPause) {
+  const std::string_view text = R"(
+    fabric = { hosts = 8, planes = 2, nics_per_leaf = 16, control_buffer = 4096 }
+    transport = { timeout = "1ms" }
+    traffic = [{ pattern = "permutation", size = "16MiB" }]
+    fault = [{ target = "spine", kind = "down", at = "60us", silent = true }])";
+  for (const std::string label : {"source-route", "entropy"}) {
+    EXPECT_LE(measure_completions(text, {"transport.path_label=" + label}).second,
+              4 * kLineTime * 32 / 31 * 1.07);
+  }
+}
+
 TEST(LoadSharingTest, SlowPortCostsOnlyItsOwnCapacity) {
   const std::string text = std::string(kRing) + R"(
     fault = [{ target = "nic-link", kind = "degrade", rate = "25Gbps", silent = true }])";
