@@ -165,7 +165,8 @@ PlaneMask LabelBalancer::take_idle_planes(const Profile& profile, std::uint32_t 
     const float delay = queues[plane].get_mean_delay();
     // Only a slow link explains an excess above the drain time. `remaining_time` alone is too short
     // for a connection that sends partial stripes or retransmissions.
-    const bool delays_completion = delay - compute_other_delay(delay) > std::max(remaining_time, convert_to_float(profile.drain_time));
+    const bool delays_completion = delay - compute_other_delay(delay) >
+                                   std::max(remaining_time, convert_to_float(profile.drain_time));
     const float idle_share =
         delays_completion
             ? kMaxIdleShare
@@ -197,14 +198,22 @@ void LabelBalancer::record_report(NicContext& nic, std::uint32_t stripe_id,
       static_cast<float>(table.ack_labels.get_size()) < profile.max_window) {
     table.ack_labels.append() = stripe.label;
   }
-  const float max_delay = report.delays.first_delay + report.delays.offset_unit * static_cast<float>(std::ranges::max(report.delays.offsets));
+  const float max_delay =
+      report.delays.first_delay +
+      report.delays.offset_unit * static_cast<float>(std::ranges::max(report.delays.offsets));
   const float drain_time = convert_to_float(profile.drain_time);
   visit_members(stripe.planes, other_members, [&](std::uint32_t index, std::uint32_t plane) {
     table.sampled_planes |= PlaneMask{1} << plane;
     LabelQueue& queue = table.queues[plane];
     const bool is_trimmed = (report.trimmed >> index & 1) != 0;
-    const float delay = is_trimmed ? std::clamp(queue.get_mean_delay() + drain_time / 2, drain_time, 3 * drain_time) : std::max(report.delays.get_delay(index), 1.0F);
-    queue.return_label(nic, {.label = labels[index], .send_time = stripe.send_time, .delay = delay, .hold_time = max_delay - delay, .is_trimmed = is_trimmed});
+    const float delay =
+        is_trimmed ? std::clamp(queue.get_mean_delay() + drain_time / 2, drain_time, 3 * drain_time)
+                   : std::max(report.delays.get_delay(index), 1.0F);
+    queue.return_label(nic, {.label = labels[index],
+                             .send_time = stripe.send_time,
+                             .delay = delay,
+                             .hold_time = max_delay - delay,
+                             .is_trimmed = is_trimmed});
   });
   table.recent_planes |= table.sampled_planes;
 }
@@ -212,7 +221,8 @@ void LabelBalancer::record_report(NicContext& nic, std::uint32_t stripe_id,
 // If a link's labels are skipped once with a probability of its excess delay over the stripe
 // interval, that excess is gone. That is the proportional term of the controller, and a replacement
 // is its integral term.
-MemberMask LabelBalancer::update_single_labels(NicContext& nic, const SentStripe& stripe, const MemberLabels& labels, const Report& report) {
+MemberMask LabelBalancer::update_single_labels(NicContext& nic, const SentStripe& stripe,
+                                               const MemberLabels& labels, const Report& report) {
   constexpr float kProportionalGain = 1.5F;
   constexpr float kIntegralGain = 0.5F;
   constexpr float kTotalGain = kProportionalGain + kIntegralGain;
@@ -221,32 +231,36 @@ MemberMask LabelBalancer::update_single_labels(NicContext& nic, const SentStripe
   Connection& connection = connections_[stripe.connection_index];
   const float mean_delay = mean_delay_;
   const float tolerance = convert_to_float(profile.packet_time);
-  const float gain = connection.stripe_interval == 0 ? 0 : kTotalGain / std::max(connection.stripe_interval, convert_to_float(profile.single_label_interval));
+  const float gain = connection.stripe_interval == 0
+                         ? 0
+                         : kTotalGain / std::max(connection.stripe_interval,
+                                                 convert_to_float(profile.single_label_interval));
   float credit = change_credit_;
   float excess_sum = 0;
   MemberMask other_members = 0;
-  visit_members(stripe.planes, report.arrived | report.trimmed, [&](std::uint32_t index, std::uint32_t plane) {
-    std::uint16_t& label = get_single_label(stripe.connection_index, plane);
-    if (label != labels[index]) {
-      other_members |= static_cast<MemberMask>(1U << index);
-      return;
-    }
-    if ((report.trimmed >> index & 1) != 0) {
-      label = nic.draw_label();
-      return;
-    }
-    const float excess_delay = report.delays.get_delay(index) - mean_delay;
-    excess_sum += excess_delay;
-    credit += gain * compute_positive_part(excess_delay - tolerance);
-    if (credit >= 1) [[unlikely]] {
-      credit -= std::floor(credit);
-      if (nic.draw_fraction() < kIntegralGain / kTotalGain) {
-        label = nic.draw_label();
-      } else {
-        connection.skipped_labels |= PlaneMask{1} << plane;
-      }
-    }
-  });
+  visit_members(stripe.planes, report.arrived | report.trimmed,
+                [&](std::uint32_t index, std::uint32_t plane) {
+                  std::uint16_t& label = get_single_label(stripe.connection_index, plane);
+                  if (label != labels[index]) {
+                    other_members |= static_cast<MemberMask>(1U << index);
+                    return;
+                  }
+                  if ((report.trimmed >> index & 1) != 0) {
+                    label = nic.draw_label();
+                    return;
+                  }
+                  const float excess_delay = report.delays.get_delay(index) - mean_delay;
+                  excess_sum += excess_delay;
+                  credit += gain * compute_positive_part(excess_delay - tolerance);
+                  if (credit >= 1) [[unlikely]] {
+                    credit -= std::floor(credit);
+                    if (nic.draw_fraction() < kIntegralGain / kTotalGain) {
+                      label = nic.draw_label();
+                    } else {
+                      connection.skipped_labels |= PlaneMask{1} << plane;
+                    }
+                  }
+                });
   change_credit_ = credit;
   mean_delay_ = std::max(mean_delay + kMeanGain * excess_sum, 1.0F);
   return other_members;
@@ -260,8 +274,7 @@ void LabelBalancer::replace_labels(NicContext& nic, std::uint32_t stripe_id,
   const std::uint32_t table_index = connections_[stripe.connection_index].table_index;
   visit_members(stripe.planes, members, [&](std::uint32_t index, std::uint32_t plane) {
     const std::uint16_t label = sent_labels_[stripe_id][index];
-    if (std::uint16_t& single_label =
-            get_single_label(stripe.connection_index, plane);
+    if (std::uint16_t& single_label = get_single_label(stripe.connection_index, plane);
         label == single_label) {
       single_label = nic.draw_label();
     } else if (table_index != kNoIndex && !stripe.has_congestion) {

@@ -72,7 +72,8 @@ class LabelBalancer {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(plane_count_, connections_, single_labels_, tables_, sent_labels_, latest_stripe_id_, mean_delay_, change_credit_);
+    archive(plane_count_, connections_, single_labels_, tables_, sent_labels_, latest_stripe_id_,
+            mean_delay_, change_credit_);
   }
 
  private:
@@ -105,10 +106,10 @@ class LabelBalancer {
   std::uint32_t allocate_table(const Profile& profile, std::uint32_t connection_index,
                                Picoseconds now);
   // Returns the reported members whose label is not the connection's single label.
-  MemberMask update_single_labels(NicContext& nic, const SentStripe& stripe, const MemberLabels& labels, const Report& report);
+  MemberMask update_single_labels(NicContext& nic, const SentStripe& stripe,
+                                  const MemberLabels& labels, const Report& report);
   MemberLabels& open_member_labels(std::uint32_t stripe_id);
-  std::uint16_t& get_single_label(std::uint32_t connection_index,
-                                  std::uint32_t plane) {
+  std::uint16_t& get_single_label(std::uint32_t connection_index, std::uint32_t plane) {
     return single_labels_[std::size_t{connection_index} * plane_count_ + plane];
   }
 
@@ -118,7 +119,7 @@ class LabelBalancer {
   FlatArray<Table> tables_;
   FlatArray<MemberLabels> sent_labels_;  // By stripe id.
   std::uint32_t latest_stripe_id_ = 0;
-  float mean_delay_ = 0;  // Of all single labels, in picoseconds.
+  float mean_delay_ = 0;     // Of all single labels, in picoseconds.
   float change_credit_ = 0;  // At 1, a single label is skipped or replaced.
 };
 

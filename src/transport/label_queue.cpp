@@ -37,8 +37,8 @@ std::uint16_t LabelQueue::take_label(NicContext& nic, Picoseconds now) {
     packet_interval_ += (packet_interval_ == 0 ? 1 : kIntervalGain) * (interval - packet_interval_);
   }
   last_send_time_ = now;
-  // A lower rate or a shorter round trip leaves surplus labels, which would delay the feedback. Those that
-  // a short pause between writes leaves are still balanced, and stay.
+  // A lower rate or a shorter round trip leaves surplus labels, which would delay the feedback.
+  // Those that a short pause between writes leaves are still balanced, and stay.
   const float max_age = 2 * mean_hold_time_ + kMaxAgePacketCount * packet_interval_;
   if (entries_.get_size() > 2 && entries_[1].compute_age(now) > max_age) {
     entries_.pop_front();
