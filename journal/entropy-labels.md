@@ -199,3 +199,9 @@ Commit 1521c87 against 8e534fb, on seeds that were not used for tuning. The late
 - **Several dead spines at 2:1** leave the floor above the capacity. With 4 of 16 and no trimming, 17% of the packets are repeated, against 10% with idling, in about the same time.
 - **The simulator still takes 1.6 times as long** on `step.toml` as with source routes, although a label now takes nearly constant time, single labels need no random draw for each member,
   and their state is prefetched. In a profile the label code is about a third of the difference, and the rest is spread over every stage.
+
+## Very long writes
+
+An independent check ran a permutation of 700 MB on 16 two-plane NICs beside a dead spine. Single senders stayed at 0.99 of the line rate for milliseconds while the others had 0.91,
+and four of 48,000 windows missed P3. Probably such a sender's labels have converged on a spine of its own. With 350 MB and eight seeds, the first design took 1.010 of ideal and the second 1.022. A random label
+for one packet in 1,024 or 256 gave 1.018 and 1.016. That is not adopted: each such packet can hit the dead spine, and the gap remains.

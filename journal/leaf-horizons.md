@@ -51,7 +51,8 @@ A share goes stale at once when a backlog grows from nothing, and a window of al
 The new window mode is 1% better on `moe.toml`, but it has no response to a fault, and short writes lose their third of an equal share.
 The chosen design adds no field to the ACK, and replaces the pacer's factor for a large backlog.
 
-With up to four random faults of any kind, 120 short runs went from a mean of 1.203 to 1.132.
+On seeds that were not used for tuning, and with the later changes of the pacer: `moe.toml` went from a mean of 1.043 and a worst of 1.086 to 1.017 and 1.041 (32 seeds),
+and the variations from 1.126 and 1.27 to 1.047 and 1.11. With up to four random faults of any kind, 120 short runs went from a mean of 1.203 to 1.132.
 
 ## Equal traffic keeps equal shares
 
