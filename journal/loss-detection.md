@@ -256,6 +256,7 @@ These changes cost 5.6% of the completion time on this sweep, whose timeout is o
 **Wrong guess: any loss or probe may trigger a pause.** An independent check failed one spine beside a 4 KiB control buffer. Healthy NICs then paused twice in each timeout, which
 broke P3 and took the run from 1.02 to 1.43 of ideal. Only the probes of a silent peer now request a pause. Requiring a stall of two or four deadlines for a loss left 4 and 6 violations in 390
 runs of the 78 scenarios. Accepting a grown deadline as well, which shows a slow link, leaves none in 780.
+That still missed P3 in 14 of 142 such fabrics, against 2 without pauses: full queues alone raise the deadline a little. Requiring growth by half, for probes too, gives 2 and still none in 780.
 
 ## The packet limit when all planes flap
 

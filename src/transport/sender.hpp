@@ -191,6 +191,8 @@ class Sender {
 
   // sender_timers.cpp
   static void record_progress(const Profile& profile, SendConnection& connection, Picoseconds now);
+  [[nodiscard]] bool has_lockout_evidence(const Profile& profile, const SendConnection& connection,
+                                          Picoseconds now) const;
   [[nodiscard]] bool has_overflow_evidence(const SentStripe& stripe) const;
   [[nodiscard]] bool is_lost_to_overflow(const Profile& profile, const SentStripe& stripe,
                                          Picoseconds now) const;

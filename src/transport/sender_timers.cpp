@@ -158,6 +158,14 @@ void Sender::run_timers(NicContext& nic, PathHealth& health, Picoseconds now) {
   }
 }
 
+// The losses and brief silences after a failure must not pause a NIC. A lockout comes with stalls
+// and slow links. Full queues alone can raise the deadline by a quarter.
+bool Sender::has_lockout_evidence(const Profile& profile, const SendConnection& connection,
+                                  Picoseconds now) const {
+  return now - connection.last_progress_time > kStallDeadlineCount * profile.loss_deadline ||
+         loss_detector_.get_loss_deadline(profile) > profile.loss_deadline * 3 / 2;
+}
+
 bool Sender::has_overflow_evidence(const SentStripe& stripe) const {
   return stripe.has_congestion ||
          congestion_.has_overload_since(connections_[stripe.connection_index].window,
@@ -256,8 +264,7 @@ void Sender::declare_loss(NicContext& nic, PathHealth& health, std::uint32_t str
     confirm_host_loss(nic, health, stripe_id, now);
     return;
   }
-  // The losses to a failure must not pause a NIC. A lockout comes with stalls and slow links.
-  if (is_stalled || loss_detector_.get_loss_deadline(profile) > profile.loss_deadline) {
+  if (has_lockout_evidence(profile, connection, now)) {
     request_data_pause(profile, now);
   }
   const bool is_whole_stripe = count_bits(stripe.outstanding) > 1 &&
@@ -403,9 +410,11 @@ void Sender::probe_silent_peer(NicContext& nic, std::uint32_t connection_index, 
     const Route route = PathSelector::select_probe_route(
         nic, connection.paths, count_probe_planes(*nic.profile, connection, now),
         connection.next_plane);
-    request_data_pause(*nic.profile, now);
-    nic.queue_probe(connection.paths.peer, route.planes, route.label, now).flags =
-        HeaderFlags::kRequestsPause;
+    PacketHeader& probe = nic.queue_probe(connection.paths.peer, route.planes, route.label, now);
+    if (has_lockout_evidence(*nic.profile, connection, now)) {
+      probe.flags = HeaderFlags::kRequestsPause;
+      request_data_pause(*nic.profile, now);
+    }
     silence_timers_.push(find_next_probe_time(nic, connection, now), connection_index);
   }
 }

@@ -102,6 +102,17 @@ TEST(LoadSharingTest, DeadSpineCausesNoDataPause) {
   }
 }
 
+TEST(LoadSharingTest, FullQueuesCauseNoDataPause) {
+  const std::string_view text = R"(
+    seed = 50010
+    fabric = { hosts = 8, planes = 4, nics_per_leaf = 8, link_rate = "200Gbps", link_delay = "1500ns", port_buffer = "64KiB", trimming = false, control_buffer = 4096 }
+    transport = { timeout = "1ms", path_label = "entropy" }
+    traffic = [{ pattern = "ring", size = "50MB" }]
+    fault = [{ target = "fabric-link", kind = "down", at = "99us" }])";
+  // 508 us of data, on 31 of 32 links. A pause would add over 90 us.
+  EXPECT_LE(measure_completions(text, {}).second, 508us * 32 / 31 * 1.1);
+}
+
 TEST(LoadSharingTest, SlowPortCostsOnlyItsOwnCapacity) {
   const std::string text = std::string(kRing) + R"(
     fault = [{ target = "nic-link", kind = "degrade", rate = "25Gbps", silent = true }])";
