@@ -295,3 +295,8 @@ Seeds 20001 to 22400 of the survey were not used for tuning. The second figures 
 - Of 600 new runs of varied traffic, 76 are over 5% faster than at 8e534fb and 21 over 5% slower. The worst are ring rounds at 4:1 (1.21 to 1.44) and an all-to-all in random groups of four (1.01 to 1.16).
 - Ring rounds with 64 KiB buffers and no trimming take 1.48 to 1.68 of ideal on six seeds (before: 1.54 to 1.80). The first round still starts at 2.2 times the share.
 - With one peer, a NIC with a dead port takes up to 1.43 of ideal.
+
+## A paused host and the timetable
+
+After a host paused for 150 us, its peers each had one connection left. Their loads were equally low, so the polls showed a saturated leaf, and the timetable kept them at one slot a round:
+1.67 of ideal over eight seeds. A NIC now drops its timetable when a silent connection has made no progress for two loss deadlines, which gives 1.26.

@@ -407,6 +407,10 @@ void Sender::probe_silent_peer(NicContext& nic, std::uint32_t connection_index, 
   }
   connection.has_silence_timer = connection.is_silent;
   if (connection.is_silent) {
+    // A timetable has no slots in which the connection could catch up.
+    if (now - connection.last_progress_time > 2 * nic.profile->loss_deadline) {
+      timetable_ = {};
+    }
     const Route route = PathSelector::select_probe_route(
         nic, connection.paths, count_probe_planes(*nic.profile, connection, now),
         connection.next_plane);

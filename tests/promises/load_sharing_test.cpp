@@ -113,6 +113,15 @@ TEST(LoadSharingTest, FullQueuesCauseNoDataPause) {
   EXPECT_LE(measure_completions(text, {}).second, 508us * 32 / 31 * 1.1);
 }
 
+TEST(LoadSharingTest, PeersOfAPausedHostLeaveTheirTimetables) {
+  const std::string_view text = R"(
+    fabric = { hosts = 8, planes = 4, spines = 8, link_rate = "50Gbps", port_buffer = "64KiB", trimming = false }
+    traffic = [{ pattern = "all-to-all", size = 446428 }]
+    fault = [{ target = "host", kind = "pause", at = "60us", duration = "150us" }])";
+  // The ideal time, and the whole pause.
+  EXPECT_LE(measure_completions(text, {}).second, 298us + 150us);
+}
+
 TEST(LoadSharingTest, SlowPortCostsOnlyItsOwnCapacity) {
   const std::string text = std::string(kRing) + R"(
     fault = [{ target = "nic-link", kind = "degrade", rate = "25Gbps", silent = true }])";
