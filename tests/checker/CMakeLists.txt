@@ -11,3 +11,8 @@ foreach(name IN ITEMS doctored_records udp_network_faults udp_process_faults ser
                    --binary-directory $<TARGET_FILE_DIR:spray> ${name})
   set_tests_properties(checker.${name} PROPERTIES PROCESSORS 2 SKIP_RETURN_CODE 77)
 endforeach()
+
+add_test(NAME checker.completion
+         COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/check_completion.py
+                 --program $<TARGET_FILE:spray> --seeds 100)
+set_tests_properties(checker.completion PROPERTIES PROCESSORS 2)
