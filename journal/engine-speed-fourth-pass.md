@@ -53,3 +53,16 @@ takes as long as two on a core that is 1.5 times slower.
 - **More flattening is better.** It stops paying beyond the transport's own entry points.
 - **The incast's idle leaves set its time.** They have most of its instructions, but on 8 threads a third of the time
   or more is waiting for the receiver's leaf.
+
+## The result
+
+Three alternating runs of the main job on a Zen 3 took 205 s (180-220) at commit aabba67 and 219 s (188-250) at 8e534fb.
+The host's load fell during the series, so the 4% between the best runs is the better estimate, and it is within the
+spread. The transport gained several mechanisms in between; with them the instructions fell from 1,349 to 1,282 a packet.
+On that host the slowest of 16 independent runs took only 7 to 9% longer than one alone in the two quiet rounds, and
+16 threads gave 11.9 and 12.9 times. That supports the explanation above; nothing in this pass changed the barrier.
+
+At aabba67 GCC leaves `SimulatedMemory::add_placement` as a call for each packet. Forcing it inline was not tried.
+
+Figures that docs/performance.md no longer has: in alternation, the main job took 208 s (205-210) at b2969e8 and
+634 s (633-850) at the tag `baseline`; `memcpy` plus XXH3 of 4 KiB blocks reached 7.4 GB/s (7.3-7.6) on a Zen 3.
