@@ -71,6 +71,12 @@ constexpr std::uint32_t find_coprime(std::uint32_t value, std::uint32_t modulus)
   return value;
 }
 
+// A stride near `count` over the square of the golden ratio that visits all `count` indices. Any
+// run of its steps is spread evenly.
+inline std::uint32_t find_golden_stride(std::uint32_t count) {
+  return find_coprime(count * 382 / 1000, count);
+}
+
 // `preferred` if it is not empty, else `fallback`.
 constexpr PlaneMask select_nonempty(PlaneMask preferred, PlaneMask fallback) {
   return preferred != 0 ? preferred : fallback;

@@ -34,7 +34,7 @@ void NeighborMonitor::record_deliveries(PlaneMask planes) {
 void NeighborMonitor::select_next_neighbor(const NicContext& nic) {
   const auto nic_count =
       static_cast<std::uint32_t>(nic.profile->topology->get_leaf_nics(nic.location.leaf).size());
-  const std::uint32_t stride = find_coprime(nic_count * 382 / 1000, nic_count);
+  const std::uint32_t stride = find_golden_stride(nic_count);
   neighbor_index_ = (neighbor_index_ + stride) % nic_count;
   if (neighbor_index_ == nic.location.index) {
     neighbor_index_ = (neighbor_index_ + stride) % nic_count;

@@ -33,7 +33,7 @@ Profile::Profile(const TransportConfig& transport_config, const Topology& fabric
   if (is_source_routed) {
     label_count = fabric.spine_count;
     // The golden ratio spreads any run of ports, such as one host's, evenly over the spines.
-    port_stride = find_coprime(label_count * 382 / 1000, label_count);
+    port_stride = find_golden_stride(label_count);
   }
   const std::uint32_t packet_size = config.mtu + kHeaderSize;
   const std::uint32_t buffer_size = std::max(fabric.port_buffer_size, packet_size);
