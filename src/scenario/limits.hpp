@@ -15,6 +15,7 @@ inline constexpr std::uint32_t kScenarioFormatVersion = 1;
 inline constexpr Picoseconds kMaxRunTime = std::chrono::days{30};
 inline constexpr Picoseconds kMaxDelay = std::chrono::hours{1};
 inline constexpr Picoseconds kMaxHopDelay = std::chrono::milliseconds{100};
+inline constexpr Picoseconds kMaxHardwareDelay = std::chrono::milliseconds{1};
 
 inline constexpr std::uint64_t kMinLinkRate = 1'000'000;
 inline constexpr std::uint64_t kMaxLinkRate = 10'000'000'000'000;

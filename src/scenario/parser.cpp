@@ -6,6 +6,7 @@
 
 #include "base/error.hpp"
 #include "scenario/fault_parser.hpp"
+#include "scenario/hardware_parser.hpp"
 #include "scenario/limits.hpp"
 #include "scenario/quantity.hpp"
 #include "scenario/table_reader.hpp"
@@ -17,8 +18,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr auto kTopLevelKeys = make_names("version", "seed", "fabric", "transport", "job",
-                                          "traffic", "fault", "fault_process", "output");
+constexpr auto kTopLevelKeys = make_names("version", "seed", "fabric", "hardware", "transport",
+                                          "job", "traffic", "fault", "fault_process", "output");
 constexpr auto kBlockKeys = make_names("traffic", "fault", "fault_process");
 
 transport::TransportConfig parse_transport(const ValueReader& value) {
@@ -136,6 +137,9 @@ Scenario parse_root(const DocumentNode& document, const std::filesystem::path& d
     scenario.transport = parse_transport(*transport);
   }
   scenario.fabric = parse_fabric(root.require_value("fabric"), scenario.transport.mtu);
+  if (const auto hardware = root.find_value("hardware")) {
+    scenario.hardware = parse_hardware(*hardware);
+  }
   if (const auto job = root.find_value("job")) {
     scenario.job = parse_job(*job);
   }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/fabric_config.hpp"
+#include "scenario/hardware_config.hpp"
 #include "transport/config.hpp"
 
 // A validated scenario with every default and drawn fault filled in. docs/scenario.md describes
@@ -126,6 +127,7 @@ struct OutputConfig {
 struct Scenario {
   std::uint64_t seed = 1;
   FabricConfig fabric;
+  HardwareConfig hardware;
   transport::TransportConfig transport;
   JobConfig job;
   std::vector<TrafficBlock> traffic;
@@ -137,7 +139,7 @@ struct Scenario {
   // The archive includes padding bytes: to identify a scenario, hash format_scenario's text.
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(seed, fabric, transport, job, traffic, faults, output);
+    archive(seed, fabric, hardware, transport, job, traffic, faults, output);
   }
 };
 

@@ -200,4 +200,13 @@ void TableReader::read_duration(std::string_view key, Picoseconds& result, Picos
   }
 }
 
+void TableReader::read_duration_range(std::string_view key, DurationRange& result,
+                                      Picoseconds max) const {
+  if (const auto value = find_value(key)) {
+    const auto [low, high] = value->read_bounds();
+    result.min = low.read_duration(Picoseconds{0}, max);
+    result.max = high.read_duration(result.min, max);
+  }
+}
+
 }  // namespace spray

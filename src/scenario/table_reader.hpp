@@ -10,6 +10,7 @@
 
 #include "base/units.hpp"
 #include "scenario/document.hpp"
+#include "scenario/duration_range.hpp"
 #include "scenario/names.hpp"
 
 // Typed access to a document. Every failure is an InputError with the location, key and value.
@@ -70,6 +71,7 @@ class TableReader {
                  std::uint32_t max) const;
   void read_duration(std::string_view key, Picoseconds& result, Picoseconds min,
                      Picoseconds max) const;
+  void read_duration_range(std::string_view key, DurationRange& result, Picoseconds max) const;
 
   template <typename Enum>
   void read_enum(std::string_view key, Enum& result) const {

@@ -37,6 +37,15 @@ class TomlWriter {
     write_string(key, format_duration(value));
   }
 
+  void write_duration_range(std::string_view key, DurationRange range) {
+    if (range.min == range.max) {
+      write_duration(key, range.min);
+    } else {
+      write_literal(key, fmt::format(R"(["{}", "{}"])", format_duration(range.min),
+                                     format_duration(range.max)));
+    }
+  }
+
   template <typename Enum>
   void write_enum(std::string_view key, Enum value) {
     write_string(key, get_enum_name(value));
@@ -69,6 +78,20 @@ void write_fabric(TomlWriter& writer, const FabricConfig& fabric) {
   writer.write_literal("ecn", fmt::format("[{}, {}]", fabric.ecn_min_share, fabric.ecn_max_share));
   writer.write_literal("trimming", fabric.trimming);
   writer.write_duration("signal_delay", fabric.signal_delay);
+}
+
+// Omits ideal hardware, so that the text, which identifies a stored run, equals that of the
+// releases without this table.
+void write_hardware(TomlWriter& writer, const HardwareConfig& hardware) {
+  if (hardware == HardwareConfig{}) {
+    return;
+  }
+  writer.begin_table("[hardware]");
+  writer.write_duration("nic_link_delay_spread", hardware.nic_link_delay_spread);
+  writer.write_duration("fabric_link_delay_spread", hardware.fabric_link_delay_spread);
+  writer.write_duration("clock_offset", hardware.clock_offset);
+  writer.write_duration_range("nic_latency", hardware.nic_latency);
+  writer.write_duration_range("post_interval", hardware.post_interval);
 }
 
 void write_transport(TomlWriter& writer, const transport::TransportConfig& config) {
@@ -199,6 +222,7 @@ std::string format_scenario(const Scenario& scenario) {
     writer.write_string("seed", fmt::to_string(scenario.seed));  // TOML's integers are signed.
   }
   write_fabric(writer, scenario.fabric);
+  write_hardware(writer, scenario.hardware);
   write_transport(writer, scenario.transport);
   write_job(writer, scenario.job);
   for (std::size_t index = 0; index < scenario.traffic.size(); ++index) {

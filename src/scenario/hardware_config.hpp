@@ -1,0 +1,29 @@
+#pragma once
+
+#include "base/units.hpp"
+#include "scenario/duration_range.hpp"
+
+namespace spray {
+
+// How the hardware departs from the fabric's nominal shape: the [hardware] table of a scenario.
+// The transport never receives it.
+struct HardwareConfig {
+  // Each link adds a fixed uniform draw up to its spread to FabricConfig::link_delay.
+  Picoseconds nic_link_delay_spread{0};
+  Picoseconds fabric_link_delay_spread{0};
+  Picoseconds clock_offset{0};  // Each NIC's clock is ahead by a fixed uniform draw up to this.
+  DurationRange nic_latency;    // Of a stripe's fetch, and of a stripe or control packet received.
+  DurationRange post_interval;  // Between two posts of one NIC.
+
+  bool operator==(const HardwareConfig&) const = default;
+};
+
+// preset = "typical".
+inline constexpr HardwareConfig kTypicalHardware{
+    .nic_link_delay_spread = std::chrono::nanoseconds{200},
+    .fabric_link_delay_spread = std::chrono::microseconds{2},
+    .clock_offset = std::chrono::microseconds{1},
+    .nic_latency = {std::chrono::nanoseconds{600}, std::chrono::nanoseconds{1400}},
+    .post_interval = {std::chrono::nanoseconds{200}, std::chrono::microseconds{1}}};
+
+}  // namespace spray

@@ -1,0 +1,43 @@
+#include "scenario/scenario_testing.hpp"
+
+namespace spray::test {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+using testing::Not;
+
+TEST(HardwareParserTest, DefaultsToIdealHardwareAndOmitsItsTable) {
+  const Scenario scenario = parse_with_overrides({"hardware.preset=ideal"});
+
+  EXPECT_EQ(scenario, parse_with_overrides({}));
+  EXPECT_THAT(format_scenario(scenario), Not(HasSubstr("[hardware]")));
+}
+
+TEST(HardwareParserTest, KeysOverrideThePreset) {
+  const Scenario scenario = parse_with_overrides(
+      {"hardware.clock_offset=0ns", "hardware.preset=Typical", "hardware.post_interval=5ns"});
+
+  const HardwareConfig expected{.nic_link_delay_spread = 200ns,
+                                .fabric_link_delay_spread = 2us,
+                                .clock_offset = 0ns,
+                                .nic_latency = {600ns, 1400ns},
+                                .post_interval = {5ns, 5ns}};
+  EXPECT_EQ(scenario.hardware, expected);
+  EXPECT_EQ(write_and_reload(scenario), scenario);
+}
+
+TEST(HardwareParserTest, RejectsInvalidValues) {
+  const auto capture_error = [](const std::string& assignment) {
+    return capture_input_error([&] { parse_with_overrides({assignment}); });
+  };
+
+  EXPECT_THAT(capture_error("hardware.preset=real"), HasSubstr("one of ideal, typical"));
+  EXPECT_THAT(capture_error("hardware.nic_latency=[2us,1us]"), HasSubstr("from 2us to 1ms"));
+  EXPECT_THAT(capture_error("hardware.fabric_link_delay_spread=1s"), HasSubstr("to 1ms"));
+  EXPECT_THAT(capture_error("hardware.clock_offset=[1us,2us]"), HasSubstr("a single value"));
+  EXPECT_THAT(capture_error("hardware.nic_latncy=1us"), HasSubstr("\"nic_latency\""));
+}
+
+}  // namespace
+}  // namespace spray::test
