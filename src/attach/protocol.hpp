@@ -6,7 +6,7 @@
 #include <variant>
 #include <vector>
 
-#include "cluster/channel.hpp"
+#include "cluster/channel/channel.hpp"
 #include "nic/client_messages.hpp"
 
 // The messages between libspray and the gateway of `spray serve`, on a cluster::Channel. The two

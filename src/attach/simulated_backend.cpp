@@ -13,7 +13,7 @@
 #include "backend/conversion.hpp"
 #include "backend/library_thread.hpp"
 #include "base/hash.hpp"
-#include "cluster/network.hpp"
+#include "cluster/channel/network.hpp"
 #include "metrics/counter_fields.hpp"
 
 namespace spray::attach {

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "cli/command.hpp"
-#include "cluster/coordinator.hpp"
+#include "cluster/coordinator/coordinator.hpp"
 
 namespace spray::cli {
 

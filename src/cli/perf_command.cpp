@@ -4,7 +4,7 @@
 
 #include "base/error.hpp"
 #include "cli/command.hpp"
-#include "cluster/address.hpp"
+#include "cluster/channel/address.hpp"
 #include "perf/server.hpp"
 #include "perf/tables.hpp"
 #include "scenario/quantity.hpp"

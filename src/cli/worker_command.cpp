@@ -4,9 +4,9 @@
 #include "cli/cluster_options.hpp"
 #include "cli/interrupt.hpp"
 #include "cli/scenario_options.hpp"
-#include "cluster/authentication.hpp"
-#include "cluster/process.hpp"
-#include "cluster/worker.hpp"
+#include "cluster/channel/authentication.hpp"
+#include "cluster/system/process.hpp"
+#include "cluster/worker/worker.hpp"
 
 namespace spray::cli {
 namespace {

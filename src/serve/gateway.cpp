@@ -10,9 +10,9 @@
 #include <utility>
 
 #include "attach/protocol.hpp"
-#include "cluster/authentication.hpp"
-#include "cluster/clock_pacer.hpp"
-#include "cluster/log.hpp"
+#include "cluster/channel/authentication.hpp"
+#include "cluster/channel/log.hpp"
+#include "cluster/worker/clock_pacer.hpp"
 #include "serve/completion_gate.hpp"
 #include "serve/nic_allocator.hpp"
 

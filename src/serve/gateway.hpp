@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "base/topology.hpp"
-#include "cluster/client_service.hpp"
+#include "cluster/coordinator/client_service.hpp"
 
 namespace spray::serve {
 

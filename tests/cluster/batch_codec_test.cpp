@@ -1,4 +1,4 @@
-#include "cluster/batch_codec.hpp"
+#include "cluster/exchange/batch_codec.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "cluster/checkpoint_store.hpp"
+#include "cluster/checkpoint/checkpoint_store.hpp"
 
 #include <gmock/gmock.h>
 

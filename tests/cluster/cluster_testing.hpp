@@ -4,7 +4,7 @@
 #include <string_view>
 
 #include "base/hash.hpp"
-#include "cluster/serialization.hpp"
+#include "cluster/channel/serialization.hpp"
 #include "engine/partition.hpp"
 #include "engine/step_controller.hpp"
 

@@ -5,13 +5,13 @@
 
 #include <random>
 
-#include "cluster/batch_codec.hpp"
+#include "cluster/channel/frame.hpp"
 #include "cluster/cluster_testing.hpp"
-#include "cluster/detour_router.hpp"
-#include "cluster/exchange.hpp"
-#include "cluster/frame.hpp"
-#include "cluster/peer_messages.hpp"
-#include "cluster/run_directory.hpp"
+#include "cluster/coordinator/run_directory.hpp"
+#include "cluster/exchange/batch_codec.hpp"
+#include "cluster/exchange/detour_router.hpp"
+#include "cluster/exchange/exchange.hpp"
+#include "cluster/protocol/peer_messages.hpp"
 #include "fuzz/scenario_generator.hpp"
 
 namespace spray::cluster {

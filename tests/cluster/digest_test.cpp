@@ -2,8 +2,8 @@
 
 #include <future>
 
-#include "cluster/coordinator.hpp"
-#include "cluster/network.hpp"
+#include "cluster/channel/network.hpp"
+#include "cluster/coordinator/coordinator.hpp"
 #include "fuzz/scenario_generator.hpp"
 #include "support/temporary_directory.hpp"
 

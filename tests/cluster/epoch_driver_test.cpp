@@ -1,4 +1,4 @@
-#include "cluster/epoch_driver.hpp"
+#include "cluster/coordinator/epoch_driver.hpp"
 
 #include <gtest/gtest.h>
 

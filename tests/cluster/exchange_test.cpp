@@ -1,4 +1,4 @@
-#include "cluster/exchange.hpp"
+#include "cluster/exchange/exchange.hpp"
 
 #include <gmock/gmock.h>
 
@@ -6,7 +6,7 @@
 #include <set>
 
 #include "base/hash.hpp"
-#include "cluster/detour_router.hpp"
+#include "cluster/exchange/detour_router.hpp"
 
 namespace spray::cluster {
 namespace {

@@ -1,4 +1,4 @@
-#include "cluster/frame.hpp"
+#include "cluster/channel/frame.hpp"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "cluster/image_service.hpp"
+#include "cluster/worker/image_service.hpp"
 
 #include <gmock/gmock.h>
 

@@ -1,10 +1,10 @@
-#include "cluster/network.hpp"
+#include "cluster/channel/network.hpp"
 
 #include <gmock/gmock.h>
 
+#include "cluster/channel/mailbox.hpp"
+#include "cluster/channel/request.hpp"
 #include "cluster/cluster_testing.hpp"
-#include "cluster/mailbox.hpp"
-#include "cluster/request.hpp"
 
 namespace spray::cluster {
 namespace {

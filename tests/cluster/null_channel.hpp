@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/channel.hpp"
+#include "cluster/channel/channel.hpp"
 
 namespace spray::cluster {
 

@@ -1,10 +1,10 @@
-#include "cluster/planner.hpp"
+#include "cluster/coordinator/planner.hpp"
 
 #include <gmock/gmock.h>
 
-#include "cluster/checkpoint_schedule.hpp"
+#include "cluster/coordinator/checkpoint_schedule.hpp"
+#include "cluster/coordinator/start_policy.hpp"
 #include "cluster/null_channel.hpp"
-#include "cluster/start_policy.hpp"
 
 namespace spray::cluster {
 namespace {

@@ -1,4 +1,4 @@
-#include "cluster/run_directory.hpp"
+#include "cluster/coordinator/run_directory.hpp"
 
 #include <gtest/gtest.h>
 

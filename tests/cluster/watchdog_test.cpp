@@ -1,4 +1,4 @@
-#include "cluster/watchdog.hpp"
+#include "cluster/system/watchdog.hpp"
 
 #include <gtest/gtest.h>
 

@@ -3,8 +3,8 @@
 #include <thread>
 
 #include "attach/protocol.hpp"
-#include "cluster/mailbox.hpp"
-#include "cluster/network.hpp"
+#include "cluster/channel/mailbox.hpp"
+#include "cluster/channel/network.hpp"
 #include "serve/processes.hpp"
 
 namespace spray::test {

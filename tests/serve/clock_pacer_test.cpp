@@ -1,4 +1,4 @@
-#include "cluster/clock_pacer.hpp"
+#include "cluster/worker/clock_pacer.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <chrono>
+#include <ctime>
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "cluster/channel/serialization.hpp"
+
+namespace spray::cluster {
+
+using Clock = std::chrono::steady_clock;
+using Milliseconds = std::chrono::milliseconds;
+using Seconds = std::chrono::duration<double>;
+
+inline double read_clock_seconds(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return static_cast<double>(time.tv_sec) + 1e-9 * static_cast<double>(time.tv_nsec);
+}
+
+enum class CloseReason : std::uint8_t {
+  kDisconnected,  // Not reachable, closed by the peer, or an invalid frame or message.
+  kTimeout,       // Nothing arrived for Liveness::timeout.
+  kRefused        // Another secret, build or program: connecting again cannot succeed.
+};
+
+struct Liveness {
+  Milliseconds keepalive_interval{1000};
+  // Counted in keepalive intervals, so time for which this process was stopped does not count.
+  Milliseconds timeout{20'000};
+};
+
+// Both run on the network thread, and neither runs once the channel is closed.
+struct ChannelHandlers {
+  // A RunError from it closes the channel.
+  std::function<void(Bytes message)> handle_message;
+  // Not called for Channel::close.
+  std::function<void(CloseReason reason, const std::string& description)> handle_close;
+};
+
+// An authenticated TCP connection that carries messages in order and detects a silent peer. Every
+// method may be called on any thread; on the network thread it takes effect at once.
+class Channel {
+ public:
+  virtual ~Channel() = default;
+
+  // Queues `message`, which must not be empty. Does nothing on a closed channel.
+  virtual void send_shared_message(std::shared_ptr<const Bytes> message) = 0;
+  void send_message(Bytes message) {
+    send_shared_message(std::make_shared<const Bytes>(std::move(message)));
+  }
+
+  virtual void set_liveness(const Liveness& liveness) = 0;
+  virtual void set_handlers(ChannelHandlers handlers) = 0;
+
+  // Makes this end acknowledge data as soon as it is read, and enables get_unacknowledged_age.
+  virtual void track_acknowledgements() = 0;
+
+  // How long ago the oldest frame that the peer's kernel has not acknowledged was sent; 0 if there
+  // is none. Requires track_acknowledgements at both ends. For the network thread only.
+  [[nodiscard]] virtual Clock::duration get_unacknowledged_age() = 0;
+
+  // Discards the messages that are still queued.
+  virtual void close() = 0;
+
+  // The peer's IP address, once a message has arrived.
+  [[nodiscard]] virtual std::string get_remote_host() const = 0;
+};
+
+using ChannelPointer = std::shared_ptr<Channel>;
+
+}  // namespace spray::cluster

@@ -1,0 +1,26 @@
+#include "cluster/channel/log.hpp"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <cstdio>
+
+#include "cluster/channel/channel.hpp"
+
+namespace spray::cluster {
+namespace {
+
+const Clock::time_point kProcessStartTime = Clock::now();
+
+}  // namespace
+
+void log_event(std::string_view description) {
+  const std::string_view erase_progress_bar = isatty(STDERR_FILENO) != 0 ? "\r\033[K" : "";
+  const std::string line =
+      fmt::format("{}[{:7.2f}] {}\n", erase_progress_bar,
+                  Seconds(Clock::now() - kProcessStartTime).count(), description);
+  // A log on a full disk must not end the run.
+  static_cast<void>(std::fputs(line.c_str(), stderr));
+}
+
+}  // namespace spray::cluster

@@ -1,0 +1,186 @@
+#include "cluster/channel/network.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <pthread.h>
+#include <sys/resource.h>
+
+#include <asio/executor_work_guard.hpp>
+#include <asio/post.hpp>
+#include <mutex>
+#include <thread>
+
+#include "cluster/channel/log.hpp"
+#include "cluster/channel/tcp_channel.hpp"
+
+namespace spray::cluster {
+namespace {
+
+using asio::ip::tcp;
+
+// A coordinator of 1,000 workers needs more descriptors than the usual soft limit of 1,024.
+void raise_descriptor_limit() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) == 0) {
+    limit.rlim_cur = limit.rlim_max;
+    setrlimit(RLIMIT_NOFILE, &limit);
+  }
+}
+
+// Creates channels and can close them all, which frees the handlers that refer to their channel.
+class ChannelRegistry {
+ public:
+  ChannelRegistry(asio::io_context& context, const Credentials& credentials)
+      : context_(context), credentials_(credentials) {}
+
+  [[nodiscard]] const Credentials& get_credentials() const { return credentials_; }
+
+  std::shared_ptr<TcpChannel> create_channel(const Liveness& liveness, ChannelHandlers handlers) {
+    auto channel =
+        std::make_shared<TcpChannel>(context_, credentials_, liveness, std::move(handlers));
+    const std::lock_guard lock(mutex_);
+    std::erase_if(channels_, [](const auto& entry) { return entry.expired(); });
+    channels_.push_back(channel);
+    return channel;
+  }
+
+  void close_channels() {
+    const std::lock_guard lock(mutex_);
+    for (const std::weak_ptr<TcpChannel>& entry : channels_) {
+      if (const auto channel = entry.lock()) {
+        channel->close();
+      }
+    }
+  }
+
+ private:
+  asio::io_context& context_;
+  Credentials credentials_;
+  std::mutex mutex_;
+  std::vector<std::weak_ptr<TcpChannel>> channels_;
+};
+
+class Listener : public std::enable_shared_from_this<Listener> {
+ public:
+  Listener(Network& network, asio::io_context& context, ChannelRegistry& channels,
+           const tcp::endpoint& endpoint, Network::AcceptHandler handle_accept)
+      : network_(network),
+        channels_(channels),
+        acceptor_(context, endpoint),
+        handle_accept_(std::move(handle_accept)) {
+    fcntl(acceptor_.native_handle(), F_SETFD, FD_CLOEXEC);
+  }
+
+  [[nodiscard]] Address get_address() const {
+    const tcp::endpoint endpoint = acceptor_.local_endpoint();
+    return {endpoint.address().to_string(), endpoint.port()};
+  }
+
+  void accept_connection() {
+    acceptor_.async_accept([self = shared_from_this()](std::error_code error, tcp::socket socket) {
+      if (error) {  // Typically out of descriptors, until handshakes time out.
+        self->network_.schedule_task(Milliseconds{100}, [self] { self->accept_connection(); });
+        return;
+      }
+      self->start_channel(std::move(socket));
+      self->accept_connection();
+    });
+  }
+
+ private:
+  void start_channel(tcp::socket socket) {
+    const auto channel = channels_.create_channel({}, {});
+    const auto log_refusal = [self = shared_from_this(), &accepted = *channel](
+                                 CloseReason reason, const std::string& description) {
+      constexpr int kMaxLoggedRefusalCount = 20;
+      if (reason == CloseReason::kRefused && self->refusal_count_++ < kMaxLoggedRefusalCount) {
+        log_event(fmt::format("refused a connection from {}: {}", accepted.get_remote_host(),
+                              description));
+      }
+    };
+    const auto hand_over = [self = shared_from_this(), &accepted = *channel](Bytes message) {
+      self->handle_accept_(accepted.shared_from_this(), std::move(message));
+    };
+    channel->set_handlers({hand_over, log_refusal});
+    channel->start_accepted(std::move(socket));
+  }
+
+  Network& network_;
+  ChannelRegistry& channels_;
+  tcp::acceptor acceptor_;
+  Network::AcceptHandler handle_accept_;
+  std::int64_t refusal_count_ = 0;
+};
+
+}  // namespace
+
+struct Network::State {
+  explicit State(const Credentials& credentials) : channels(context, credentials) {}
+
+  asio::io_context context{1};
+  ChannelRegistry channels;
+  asio::executor_work_guard<asio::io_context::executor_type> work_guard{context.get_executor()};
+  std::thread thread;
+};
+
+Network::Network(const Credentials& credentials) : state_(std::make_unique<State>(credentials)) {
+  state_->thread = std::thread([this] { state_->context.run(); });
+}
+
+Network::~Network() { stop_thread(); }
+
+Address Network::listen_at(const Address& address, AcceptHandler handle_accept) {
+  raise_descriptor_limit();
+  try {
+    const tcp::endpoint endpoint =
+        *tcp::resolver(state_->context)
+             .resolve(address.host, std::to_string(address.port), tcp::resolver::numeric_service)
+             .begin();
+    if (!endpoint.address().is_loopback() && !state_->channels.get_credentials().has_secret) {
+      throw InputError(fmt::format(
+          "--listen {}: an address other than loopback requires SPRAY_TOKEN or --token-file",
+          format_address(address)));
+    }
+    const auto listener = std::make_shared<Listener>(*this, state_->context, state_->channels,
+                                                     endpoint, std::move(handle_accept));
+    Address bound_address = listener->get_address();
+    post_task([listener] { listener->accept_connection(); });
+    return bound_address;
+  } catch (const std::system_error& error) {
+    throw InputError(fmt::format("--listen {}: {}", format_address(address), error.what()));
+  }
+}
+
+ChannelPointer Network::connect_to(const Address& address, const Liveness& liveness,
+                                   ChannelHandlers handlers) {
+  auto channel = state_->channels.create_channel(liveness, std::move(handlers));
+  post_task([channel, address] { channel->start_connecting(address); });
+  return channel;
+}
+
+void Network::post_task(std::function<void()> task) {
+  asio::post(state_->context, std::move(task));
+}
+
+void Network::schedule_task(Milliseconds delay, std::function<void()> task) {
+  const auto timer = std::make_shared<asio::steady_timer>(state_->context, delay);
+  timer->async_wait([timer, task = std::move(task)](std::error_code) { task(); });
+}
+
+double Network::get_cpu_seconds() const {
+  clockid_t clock = 0;
+  pthread_getcpuclockid(state_->thread.native_handle(), &clock);
+  return read_clock_seconds(clock);
+}
+
+void Network::stop_thread() {
+  if (state_->thread.joinable()) {
+    post_task([this] {
+      state_->channels.close_channels();
+      state_->context.stop();
+    });
+    state_->thread.join();
+  }
+}
+
+}  // namespace spray::cluster

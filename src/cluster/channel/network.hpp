@@ -1,0 +1,49 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "cluster/channel/address.hpp"
+#include "cluster/channel/authentication.hpp"
+#include "cluster/channel/channel.hpp"
+
+namespace spray::cluster {
+
+// A process's sockets and the one thread that serves them, so that keepalives and relayed packets
+// flow while the other threads compute. Every method may be called on any thread.
+class Network {
+ public:
+  // Receives a new channel's first message, and either sets its handlers or closes it. A RunError
+  // closes it too.
+  using AcceptHandler = std::function<void(const ChannelPointer& channel, Bytes first_message)>;
+
+  explicit Network(const Credentials& credentials);
+  Network(const Network&) = delete;
+  Network& operator=(const Network&) = delete;
+  ~Network();
+
+  // Returns the bound address, with a numeric host. Throws InputError if `address` cannot be bound,
+  // or is not loopback and there is no secret.
+  Address listen_at(const Address& address, AcceptHandler handle_accept);
+
+  // Returns at once; a failure to connect arrives at `handlers.handle_close`.
+  ChannelPointer connect_to(const Address& address, const Liveness& liveness,
+                            ChannelHandlers handlers);
+
+  // Run `task` on the network thread, in the order of the calls if there is no delay.
+  void post_task(std::function<void()> task);
+  void schedule_task(Milliseconds delay, std::function<void()> task);
+
+  // User and system time of the network thread, which must not be stopped.
+  [[nodiscard]] double get_cpu_seconds() const;
+
+  // Closes every channel, and returns when no handler or task can run any more. Not for the network
+  // thread.
+  void stop_thread();
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace spray::cluster

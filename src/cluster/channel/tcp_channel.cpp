@@ -1,0 +1,302 @@
+#include "cluster/channel/tcp_channel.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <linux/sockios.h>
+#include <netinet/tcp.h>
+#include <sys/ioctl.h>
+
+#include <asio/connect.hpp>
+#include <asio/dispatch.hpp>
+#include <asio/post.hpp>
+#include <asio/read.hpp>
+#include <asio/write.hpp>
+#include <utility>
+
+namespace spray::cluster {
+namespace {
+
+using asio::ip::tcp;
+
+constexpr std::size_t kMinReadSize = 4096;
+constexpr std::size_t kMaxReadSize = std::size_t{256} * 1024;
+
+template <typename Value>
+auto get_buffer(Value& value) {
+  return asio::buffer(&value, sizeof(value));
+}
+
+}  // namespace
+
+TcpChannel::TcpChannel(asio::io_context& context, const Credentials& credentials,
+                       const Liveness& liveness, ChannelHandlers handlers)
+    : context_(context),
+      socket_(context),
+      timer_(context),
+      credentials_(credentials),
+      liveness_(liveness),
+      handlers_(std::make_shared<const ChannelHandlers>(std::move(handlers))) {}
+
+template <typename Continuation>
+auto TcpChannel::make_completion_handler(Continuation continuation) {
+  return [self = shared_from_this(), continuation = std::move(continuation)](std::error_code error,
+                                                                             const auto& result) {
+    if (self->is_closed_) {
+      return;
+    }
+    if (error) {
+      self->close_with_error(CloseReason::kDisconnected,
+                             error == asio::error::eof ? "connection closed" : error.message());
+    } else {
+      continuation(result);
+    }
+  };
+}
+
+template <typename Function>
+void TcpChannel::dispatch_if_open(Function function) {
+  asio::dispatch(context_, [self = shared_from_this(), function = std::move(function)]() mutable {
+    if (!self->is_closed_) {
+      function();
+    }
+  });
+}
+
+void TcpChannel::start_connecting(const Address& address) {
+  if (is_closed_) {
+    return;
+  }
+  is_connecting_end_ = true;
+  schedule_liveness_check();
+  const auto resolver = std::make_shared<tcp::resolver>(context_);
+  const auto connect_to_endpoints = [this, resolver](const tcp::resolver::results_type& results) {
+    std::vector<tcp::endpoint> endpoints(results.begin(), results.end());
+    std::erase_if(endpoints, [this](const tcp::endpoint& endpoint) {
+      return !credentials_.has_secret && !endpoint.address().is_loopback();
+    });
+    if (endpoints.empty()) {
+      close_with_error(CloseReason::kRefused,
+                       "an address other than loopback requires SPRAY_TOKEN or --token-file");
+      return;
+    }
+    asio::async_connect(socket_, endpoints,
+                        make_completion_handler([this](const auto&) { exchange_greetings(); }));
+  };
+  resolver->async_resolve(address.host, std::to_string(address.port),
+                          tcp::resolver::numeric_service,
+                          make_completion_handler(connect_to_endpoints));
+}
+
+void TcpChannel::start_accepted(tcp::socket socket) {
+  socket_ = std::move(socket);
+  schedule_liveness_check();
+  exchange_greetings();
+}
+
+void TcpChannel::exchange_greetings() {
+  std::error_code ignored_error;  // The first write reports a broken socket.
+  socket_.set_option(tcp::no_delay(true), ignored_error);
+  fcntl(socket_.native_handle(), F_SETFD, FD_CLOEXEC);
+  const tcp::endpoint local_endpoint = socket_.local_endpoint(ignored_error);
+  const tcp::endpoint remote_endpoint = socket_.remote_endpoint(ignored_error);
+  remote_host_ = remote_endpoint.address().to_string();
+  if (local_endpoint == remote_endpoint) {
+    // TCP connects a socket to itself if the kernel picks the destination port as the source port.
+    asio::post(context_, [self = shared_from_this()] {
+      self->close_with_error(CloseReason::kDisconnected, "connection refused");
+    });
+    return;
+  }
+  local_greeting_ = make_greeting(credentials_);
+  const auto read_greeting = [this](std::size_t) {
+    asio::async_read(socket_, get_buffer(remote_greeting_),
+                     make_completion_handler([this](std::size_t) { exchange_proofs(); }));
+  };
+  asio::async_write(socket_, get_buffer(local_greeting_), make_completion_handler(read_greeting));
+}
+
+void TcpChannel::exchange_proofs() {
+  try {
+    keys_ =
+        derive_session_keys(credentials_, local_greeting_, remote_greeting_, is_connecting_end_);
+  } catch (const RunError& error) {
+    close_with_error(CloseReason::kRefused, error.what());
+    return;
+  }
+  silent_duration_ = {};
+  const auto finish = make_completion_handler([this](std::size_t) { finish_handshake(); });
+  if (is_connecting_end_) {
+    const auto read_proof = [this, finish](std::size_t) {
+      asio::async_read(socket_, get_buffer(remote_proof_), finish);
+    };
+    asio::async_write(socket_, get_buffer(keys_.outbound.proof),
+                      make_completion_handler(read_proof));
+  } else {
+    const auto write_proof = [this, finish](std::size_t) {
+      if (!verify_proof(keys_, remote_proof_)) {
+        keys_.outbound.proof = {};  // Reports the refusal, and reveals nothing about the secret.
+      }
+      asio::async_write(socket_, get_buffer(keys_.outbound.proof), finish);
+    };
+    asio::async_read(socket_, get_buffer(remote_proof_), make_completion_handler(write_proof));
+  }
+}
+
+void TcpChannel::finish_handshake() {
+  if (!verify_proof(keys_, remote_proof_)) {
+    close_with_error(CloseReason::kRefused,
+                     "the peer has a different secret (SPRAY_TOKEN or --token-file)");
+    return;
+  }
+  silent_duration_ = {};
+  const TagKind tag_kind = credentials_.has_secret ? TagKind::kAuthenticator : TagKind::kChecksum;
+  encoder_.emplace(keys_.outbound.frame_key, tag_kind);
+  decoder_.emplace(keys_.inbound.frame_key, tag_kind);
+  read_buffer_.resize(kMinReadSize);
+  write_frames();
+  read_frames();
+}
+
+void TcpChannel::read_frames() {
+  const auto deliver_messages = [this](std::size_t size) {
+    silent_duration_ = {};
+    if (tracks_acknowledgements_) {
+      const int is_enabled = 1;  // The kernel clears the option again.
+      setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_QUICKACK, &is_enabled,
+                 sizeof(is_enabled));
+    }
+    try {
+      for (Bytes& message : decoder_->decode_messages(ByteSpan(read_buffer_).first(size))) {
+        // The copy keeps a handler alive while it replaces the handlers or closes the channel.
+        if (const auto handlers = handlers_; handlers && !message.empty()) {
+          handlers->handle_message(std::move(message));
+        }
+      }
+    } catch (const RunError& error) {
+      close_with_error(CloseReason::kDisconnected, error.what());
+    }
+    if (size == read_buffer_.size()) {
+      read_buffer_.resize(std::min(2 * size, kMaxReadSize));
+    }
+    if (!is_closed_) {
+      read_frames();
+    }
+  };
+  socket_.async_read_some(asio::buffer(read_buffer_), make_completion_handler(deliver_messages));
+}
+
+void TcpChannel::write_frames() {
+  if (!encoder_ || !write_buffer_.empty() || queued_messages_.empty()) {
+    return;
+  }
+  drop_acknowledged_frames();
+  while (!queued_messages_.empty() && write_buffer_.size() < kMaxFramePayloadSize) {
+    const ByteSpan message = *queued_messages_.front();
+    framed_size_ += encoder_->append_frame(message.subspan(framed_size_), write_buffer_);
+    if (framed_size_ == message.size()) {
+      queued_messages_.pop_front();
+      framed_size_ = 0;
+    }
+  }
+  encoded_size_ += write_buffer_.size();
+  if (tracks_acknowledgements_) {
+    unacknowledged_frames_.push_back({encoded_size_, Clock::now()});
+  }
+  const auto write_next_frames = [this](std::size_t) {
+    write_buffer_.clear();
+    write_frames();
+  };
+  // Unlike Asio's default of 64 KiB, this hands the whole buffer to one system call.
+  const auto get_max_write_size = [](std::error_code error, std::size_t) {
+    return error ? 0 : std::numeric_limits<std::size_t>::max();
+  };
+  asio::async_write(socket_, asio::buffer(write_buffer_), get_max_write_size,
+                    make_completion_handler(write_next_frames));
+}
+
+void TcpChannel::drop_acknowledged_frames() {
+  int queued_size = 0;
+  if (unacknowledged_frames_.empty() ||
+      ioctl(socket_.native_handle(), SIOCOUTQ, &queued_size) != 0) {  // NOLINT(*-vararg)
+    return;
+  }
+  // An upper bound: the kernel may have taken a part of write_buffer_.
+  const std::uint64_t unacknowledged_size = write_buffer_.size() + queued_size;
+  while (!unacknowledged_frames_.empty() &&
+         unacknowledged_frames_.front().end_offset + unacknowledged_size <= encoded_size_) {
+    unacknowledged_frames_.pop_front();
+  }
+}
+
+Clock::duration TcpChannel::get_unacknowledged_age() {
+  drop_acknowledged_frames();
+  return unacknowledged_frames_.empty() ? Clock::duration{0}
+                                        : Clock::now() - unacknowledged_frames_.front().send_time;
+}
+
+void TcpChannel::track_acknowledgements() {
+  dispatch_if_open([this] { tracks_acknowledgements_ = true; });
+}
+
+void TcpChannel::schedule_liveness_check() {
+  timer_.expires_after(liveness_.keepalive_interval);
+  timer_.async_wait([this, self = shared_from_this()](std::error_code error) {
+    if (error || is_closed_) {
+      return;
+    }
+    if (silent_duration_ >= liveness_.timeout) {
+      close_with_error(CloseReason::kTimeout,
+                       fmt::format("no answer for {:g} s", Seconds(silent_duration_).count()));
+      return;
+    }
+    silent_duration_ += liveness_.keepalive_interval;
+    if (!std::exchange(has_sent_since_check_, false) && queued_messages_.empty()) {
+      queued_messages_.push_back(std::make_shared<const Bytes>());  // A keepalive.
+      write_frames();
+    }
+    schedule_liveness_check();
+  });
+}
+
+void TcpChannel::send_shared_message(std::shared_ptr<const Bytes> message) {
+  dispatch_if_open([this, message = std::move(message)]() mutable {
+    has_sent_since_check_ = true;
+    queued_messages_.push_back(std::move(message));
+    write_frames();
+  });
+}
+
+void TcpChannel::set_liveness(const Liveness& liveness) {
+  dispatch_if_open([this, liveness] {
+    liveness_ = liveness;
+    silent_duration_ = {};
+    schedule_liveness_check();
+  });
+}
+
+void TcpChannel::set_handlers(ChannelHandlers handlers) {
+  dispatch_if_open([this, handlers = std::move(handlers)]() mutable {
+    handlers_ = std::make_shared<const ChannelHandlers>(std::move(handlers));
+  });
+}
+
+void TcpChannel::close() {
+  dispatch_if_open([this] {
+    is_closed_ = true;
+    std::error_code ignored_error;
+    socket_.close(ignored_error);
+    timer_.cancel();
+    queued_messages_.clear();
+    handlers_.reset();
+  });
+}
+
+void TcpChannel::close_with_error(CloseReason reason, const std::string& description) {
+  const auto handlers = handlers_;
+  close();
+  if (handlers && handlers->handle_close) {
+    handlers->handle_close(reason, description);
+  }
+}
+
+}  // namespace spray::cluster

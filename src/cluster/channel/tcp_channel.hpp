@@ -1,0 +1,85 @@
+#pragma once
+
+#include <asio/io_context.hpp>
+#include <asio/ip/tcp.hpp>
+#include <asio/steady_timer.hpp>
+#include <deque>
+#include <optional>
+
+#include "cluster/channel/address.hpp"
+#include "cluster/channel/authentication.hpp"
+#include "cluster/channel/channel.hpp"
+#include "cluster/channel/frame.hpp"
+
+namespace spray::cluster {
+
+// Stays alive until it is closed, whoever else holds it.
+class TcpChannel final : public Channel, public std::enable_shared_from_this<TcpChannel> {
+ public:
+  TcpChannel(asio::io_context& context, const Credentials& credentials, const Liveness& liveness,
+             ChannelHandlers handlers);
+
+  // Call one of these, once, on the network thread.
+  void start_connecting(const Address& address);
+  void start_accepted(asio::ip::tcp::socket socket);
+
+  void send_shared_message(std::shared_ptr<const Bytes> message) override;
+  void set_liveness(const Liveness& liveness) override;
+  void set_handlers(ChannelHandlers handlers) override;
+  void track_acknowledgements() override;
+  [[nodiscard]] Clock::duration get_unacknowledged_age() override;
+  void close() override;
+  [[nodiscard]] std::string get_remote_host() const override { return remote_host_; }
+
+ private:
+  struct SentFrames {
+    std::uint64_t end_offset;  // In the stream of frames.
+    Clock::time_point send_time;
+  };
+
+  // Wraps `continuation` as an Asio completion handler that closes the channel on an error.
+  template <typename Continuation>
+  auto make_completion_handler(Continuation continuation);
+  template <typename Function>
+  void dispatch_if_open(Function function);
+
+  void exchange_greetings();
+  void exchange_proofs();
+  void finish_handshake();
+  void read_frames();
+  void write_frames();
+  void drop_acknowledged_frames();
+  void schedule_liveness_check();
+  void close_with_error(CloseReason reason, const std::string& description);
+
+  asio::io_context& context_;
+  asio::ip::tcp::socket socket_;
+  asio::steady_timer timer_;
+  Credentials credentials_;
+  Liveness liveness_;
+  std::shared_ptr<const ChannelHandlers> handlers_;
+  std::string remote_host_;
+  bool is_connecting_end_ = false;
+  bool is_closed_ = false;
+
+  Greeting local_greeting_{};
+  Greeting remote_greeting_{};
+  SessionKeys keys_{};
+  Key remote_proof_{};
+
+  std::optional<FrameDecoder> decoder_;  // Set, with encoder_, by the handshake.
+  Bytes read_buffer_;
+  Milliseconds silent_duration_{0};
+
+  std::optional<FrameEncoder> encoder_;
+  std::deque<std::shared_ptr<const Bytes>> queued_messages_;
+  std::size_t framed_size_ = 0;  // Of the first queued message.
+  Bytes write_buffer_;           // Not empty while a write is in progress.
+  bool has_sent_since_check_ = false;
+
+  bool tracks_acknowledgements_ = false;
+  std::uint64_t encoded_size_ = 0;  // Of all frames so far.
+  std::deque<SentFrames> unacknowledged_frames_;
+};
+
+}  // namespace spray::cluster

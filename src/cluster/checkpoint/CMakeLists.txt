@@ -1,0 +1,1 @@
+spray_add_library(checkpoint spray_cluster_system)

@@ -1,0 +1,140 @@
+#include "cluster/checkpoint/checkpoint_store.hpp"
+
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include <charconv>
+#include <optional>
+#include <system_error>
+
+#include "base/files.hpp"
+#include "base/hash.hpp"
+#include "cluster/channel/log.hpp"
+#include "cluster/system/machine.hpp"
+
+namespace spray::cluster {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kExtension = ".leaf";
+
+std::string format_file_name(const ImageId& id) {
+  return fmt::format("{:016x}-{:016x}-{:016x}{}", id.run_id, id.sequence, id.checksum, kExtension);
+}
+
+// Also accepts the name of an image's temporary file.
+std::optional<ImageId> parse_file_name(std::string_view name) {
+  constexpr std::size_t kDigitCount = 16;
+  ImageId id;
+  std::string_view remainder = name;
+  for (std::uint64_t* field : {&id.run_id, &id.sequence, &id.checksum}) {
+    const std::string_view digits = remainder.substr(0, kDigitCount);
+    std::from_chars(digits.begin(), digits.end(), *field, 16);
+    remainder.remove_prefix(std::min(remainder.size(), kDigitCount + 1));
+  }
+  return name.starts_with(format_file_name(id)) ? std::optional(id) : std::nullopt;
+}
+
+template <typename Function>
+void visit_image_files(const fs::path& directory, Function visit_file) {
+  std::error_code error;
+  for (fs::directory_iterator entry(directory, error); !error && entry != fs::directory_iterator();
+       entry.increment(error)) {
+    if (const auto id = parse_file_name(entry->path().filename().native())) {
+      visit_file(*id, entry->path());
+    }
+  }
+}
+
+}  // namespace
+
+Bytes encode_image(const std::function<void(ArchiveWriter&)>& save_leaf) {
+  return compress_archive([&](ArchiveWriter& archive) {
+    std::uint32_t version = kImageFormatVersion;
+    archive(version);
+    save_leaf(archive);
+  });
+}
+
+void decode_image(const ImageId& id, ByteSpan image,
+                  const std::function<void(ArchiveReader&)>& restore_leaf) {
+  if (compute_checksum(image) != id.checksum) {
+    throw RunError("a checkpoint image fails its checksum");
+  }
+  const Bytes state = decompress_bytes(image);
+  ArchiveReader archive(state);
+  std::uint32_t version = 0;
+  archive(version);
+  if (version != kImageFormatVersion) {
+    throw RunError(fmt::format("a checkpoint image has version {}, expected {}", version,
+                               kImageFormatVersion));
+  }
+  restore_leaf(archive);
+  SPRAY_CHECK(archive.get_remaining_size() == 0);
+}
+
+CheckpointStore::CheckpointStore(fs::path state_directory)
+    : state_directory_(std::move(state_directory)) {
+  try {
+    create_private_directory(state_directory_);
+  } catch (const std::system_error& error) {
+    log_event(fmt::format("cannot use the state directory: {}", error.what()));
+  }
+  struct stat status {};
+  stat(state_directory_.c_str(), &status);
+  storage_id_ = hash_values(get_machine_id(), status.st_dev, status.st_ino);
+}
+
+bool CheckpointStore::write_image(const ImageId& id, ByteSpan image) const {
+  try {
+    create_private_directory(state_directory_);
+    replace_private_file(get_image_path(id), image);
+    return true;
+  } catch (const std::system_error& error) {
+    log_event(fmt::format("cannot write a checkpoint image: {}", error.what()));
+    return false;
+  }
+}
+
+Bytes CheckpointStore::read_image(const ImageId& id) const {
+  try {
+    Bytes image = read_file(get_image_path(id));
+    if (compute_checksum(image) == id.checksum) {
+      return image;
+    }
+    log_event(fmt::format("removing {}: it fails its checksum", get_image_path(id).string()));
+    fs::remove(get_image_path(id));
+  } catch (const std::system_error& error) {
+    if (error.code() != std::errc::no_such_file_or_directory) {
+      log_event(fmt::format("cannot read a checkpoint image: {}", error.what()));
+    }
+  }
+  return {};
+}
+
+std::vector<ImageId> CheckpointStore::list_images() const {
+  std::vector<ImageId> ids;
+  visit_image_files(state_directory_, [&](const ImageId& id, const fs::path& path) {
+    if (path.extension() == kExtension) {
+      ids.push_back(id);
+    }
+  });
+  return ids;
+}
+
+void CheckpointStore::remove_images(std::uint64_t run_id, std::uint64_t first_sequence,
+                                    std::uint64_t end_sequence) const {
+  visit_image_files(state_directory_, [&](const ImageId& id, const fs::path& path) {
+    if (id.run_id == run_id && id.sequence >= first_sequence && id.sequence < end_sequence) {
+      std::error_code ignored_error;
+      fs::remove(path, ignored_error);
+    }
+  });
+}
+
+fs::path CheckpointStore::get_image_path(const ImageId& id) const {
+  return state_directory_ / format_file_name(id);
+}
+
+}  // namespace spray::cluster

@@ -1,0 +1,160 @@
+#include "cluster/coordinator/assignment.hpp"
+
+#include <algorithm>
+#include <numeric>
+#include <utility>
+
+namespace spray::cluster {
+namespace {
+
+constexpr std::uint32_t kUnassigned = UINT32_MAX;
+
+// The makespan, relative to a free assignment, that is accepted to avoid transfers.
+constexpr double kPreferenceTolerance = 1.1;
+
+class AssignmentBuilder {
+ public:
+  AssignmentBuilder(std::span<const LeafDemand> leaves, std::span<const WorkerCapacity> workers)
+      : leaves_(leaves), workers_(workers), usages_(workers.size()), leaf_order_(leaves.size()) {
+    assignment_.leaf_workers.assign(leaves.size(), kUnassigned);
+    std::iota(leaf_order_.begin(), leaf_order_.end(), 0);
+    std::ranges::stable_sort(leaf_order_, std::greater{},
+                             [&](std::uint32_t leaf) { return leaves[leaf].load; });
+  }
+
+  // Tries every leaf's first preference, then every second one, and so on.
+  void assign_preferred_workers(double max_time) {
+    for (std::size_t choice = 0, tried_count = 1; std::exchange(tried_count, 0) > 0; ++choice) {
+      for (const std::uint32_t leaf : leaf_order_) {
+        if (is_assigned(leaf) || choice >= leaves_[leaf].preferred_workers.size()) {
+          continue;
+        }
+        ++tried_count;
+        const std::uint32_t worker = leaves_[leaf].preferred_workers[choice];
+        if (has_memory(worker, leaf) && estimate_times(worker, leaf).first <= max_time) {
+          assign_leaf(leaf, worker);
+        }
+      }
+    }
+  }
+
+  // Longest processing time first: each leaf goes to the worker that would finish it earliest.
+  std::optional<Assignment> assign_remaining_leaves() {
+    for (const std::uint32_t leaf : leaf_order_) {
+      if (is_assigned(leaf)) {
+        continue;
+      }
+      std::optional<std::uint32_t> best_worker;
+      for (std::uint32_t worker = 0; worker < workers_.size(); ++worker) {
+        if (has_memory(worker, leaf) &&
+            (!best_worker || estimate_times(worker, leaf) < estimate_times(*best_worker, leaf))) {
+          best_worker = worker;
+        }
+      }
+      if (!best_worker) {
+        return std::nullopt;
+      }
+      assign_leaf(leaf, *best_worker);
+    }
+    return assignment_;
+  }
+
+  std::vector<double> assign_all_leaves(std::span<const std::uint32_t> leaf_workers) {
+    std::vector<double> times(workers_.size());
+    for (std::uint32_t leaf = 0; leaf < leaf_workers.size(); ++leaf) {
+      times[leaf_workers[leaf]] = estimate_times(leaf_workers[leaf], leaf).first;
+      assign_leaf(leaf, leaf_workers[leaf]);
+    }
+    return times;
+  }
+
+ private:
+  struct Usage {
+    double total_load = 0.0;
+    double max_load = 0.0;
+    std::uint64_t memory_size = 0;
+  };
+
+  [[nodiscard]] bool is_assigned(std::uint32_t leaf) const {
+    return assignment_.leaf_workers[leaf] != kUnassigned;
+  }
+
+  [[nodiscard]] bool has_memory(std::uint32_t worker, std::uint32_t leaf) const {
+    return usages_[worker].memory_size + leaves_[leaf].memory_size <= workers_[worker].memory_size;
+  }
+
+  // The time of `worker` with `leaf` added, given that a leaf runs on one thread; then, to break
+  // ties, the time if the load spread evenly over the threads.
+  [[nodiscard]] std::pair<double, double> estimate_times(std::uint32_t worker,
+                                                         std::uint32_t leaf) const {
+    const double load = leaves_[leaf].load;
+    const double mean_load = (usages_[worker].total_load + load) / workers_[worker].thread_count;
+    const double speed = workers_[worker].thread_speed;
+    return {std::max({mean_load, usages_[worker].max_load, load}) / speed, mean_load / speed};
+  }
+
+  void assign_leaf(std::uint32_t leaf, std::uint32_t worker) {
+    assignment_.leaf_workers[leaf] = worker;
+    assignment_.makespan = std::max(assignment_.makespan, estimate_times(worker, leaf).first);
+    Usage& usage = usages_[worker];
+    usage.total_load += leaves_[leaf].load;
+    usage.max_load = std::max(usage.max_load, leaves_[leaf].load);
+    usage.memory_size += leaves_[leaf].memory_size;
+  }
+
+  std::span<const LeafDemand> leaves_;
+  std::span<const WorkerCapacity> workers_;
+  std::vector<Usage> usages_;
+  std::vector<std::uint32_t> leaf_order_;
+  Assignment assignment_;
+};
+
+}  // namespace
+
+std::optional<Assignment> assign_leaves(std::span<const LeafDemand> leaves,
+                                        std::span<const WorkerCapacity> workers) {
+  auto free_assignment = AssignmentBuilder(leaves, workers).assign_remaining_leaves();
+  if (!free_assignment) {
+    return std::nullopt;
+  }
+  const double max_time = kPreferenceTolerance * free_assignment->makespan;
+  AssignmentBuilder builder(leaves, workers);
+  builder.assign_preferred_workers(max_time);
+  auto preferred_assignment = builder.assign_remaining_leaves();
+  const bool is_acceptable = preferred_assignment && preferred_assignment->makespan <= max_time;
+  return is_acceptable ? preferred_assignment : free_assignment;
+}
+
+void assign_leaves_to_idle_workers(std::span<const LeafDemand> leaves,
+                                   std::span<const WorkerCapacity> workers,
+                                   std::span<std::uint32_t> leaf_workers) {
+  std::vector<std::uint32_t> leaf_counts(workers.size());
+  for (const std::uint32_t worker : leaf_workers) {
+    ++leaf_counts[worker];
+  }
+  for (std::uint32_t worker = 0; worker < workers.size(); ++worker) {
+    if (leaf_counts[worker] != 0) {
+      continue;
+    }
+    std::optional<std::uint32_t> best_leaf;
+    for (std::uint32_t leaf = 0; leaf < leaves.size(); ++leaf) {
+      if (leaf_counts[leaf_workers[leaf]] > 1 &&
+          leaves[leaf].memory_size <= workers[worker].memory_size &&
+          (!best_leaf || leaves[leaf].load < leaves[*best_leaf].load)) {
+        best_leaf = leaf;
+      }
+    }
+    if (best_leaf) {
+      --leaf_counts[std::exchange(leaf_workers[*best_leaf], worker)];
+      leaf_counts[worker] = 1;
+    }
+  }
+}
+
+std::vector<double> estimate_worker_times(std::span<const LeafDemand> leaves,
+                                          std::span<const WorkerCapacity> workers,
+                                          std::span<const std::uint32_t> leaf_workers) {
+  return AssignmentBuilder(leaves, workers).assign_all_leaves(leaf_workers);
+}
+
+}  // namespace spray::cluster

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "cluster/protocol/control_messages.hpp"
+
+namespace spray::cluster {
+
+// Decides when to take a checkpoint, and assembles it from the owners' reports.
+class CheckpointSchedule {
+ public:
+  struct Outcome {
+    Checkpoint checkpoint;
+    std::vector<SavedImage> images;
+    std::size_t min_copy_count = 0;  // 0: the checkpoint is not usable.
+    double pause_seconds = 0.0;      // The longest of the owners'.
+    double duration_seconds = 0.0;   // From the request to the last copy.
+  };
+
+  // Without `fixed_interval`, the interval grows with the time that a checkpoint takes. An interval
+  // of 0 disables checkpoints.
+  CheckpointSchedule(std::optional<Milliseconds> fixed_interval, std::uint64_t last_sequence);
+
+  // Abandons the checkpoint in progress. `is_degraded`: the last one may have lost copies.
+  void start_epoch(const Plan& plan, bool is_degraded, Clock::time_point now);
+
+  // Returns a directive if a checkpoint is due and none is in progress.
+  std::optional<TakeCheckpoint> poll_request(Clock::time_point now);
+
+  // Returns the outcome with the last owner's report.
+  std::optional<Outcome> add_report(CheckpointSaved report, Clock::time_point now);
+
+ private:
+  std::optional<Milliseconds> fixed_interval_;
+  Clock::duration interval_;
+  std::uint64_t last_sequence_;
+  std::size_t leaf_count_ = 0;
+  Clock::time_point due_time_;
+  Clock::time_point request_time_;
+  std::optional<Outcome> outcome_;  // Set while a checkpoint is in progress.
+};
+
+}  // namespace spray::cluster

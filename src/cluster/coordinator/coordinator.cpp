@@ -1,0 +1,339 @@
+#include "cluster/coordinator/coordinator.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "cluster/channel/log.hpp"
+#include "cluster/channel/mailbox.hpp"
+#include "cluster/channel/network.hpp"
+#include "cluster/coordinator/client.hpp"
+#include "cluster/coordinator/epoch_driver.hpp"
+#include "cluster/coordinator/local_workers.hpp"
+#include "cluster/coordinator/start_policy.hpp"
+#include "cluster/coordinator/status_report.hpp"
+#include "cluster/system/machine.hpp"
+
+namespace spray::cluster {
+namespace {
+
+constexpr Milliseconds kTickInterval{20};
+
+class Coordinator {
+ public:
+  Coordinator(const engine::Model& model, const CoordinatorOptions& options)
+      : options_(options),
+        secret_(options.listen_address ? options.secret : generate_secret()),
+        network_(make_credentials(secret_)),
+        client_service_(options.make_client_service ? options.make_client_service() : nullptr),
+        membership_(options.worker_timeout),
+        start_policy_(options.worker_timeout, options.join_timeout) {
+    // What can refuse the run goes before what changes the output directory.
+    try {
+      address_ = network_.listen_at(options.listen_address.value_or(Address{"127.0.0.1", 0}),
+                                    [this](const ChannelPointer& channel, const Bytes& message) {
+                                      accept_channel(channel, message);
+                                    });
+      directory_.emplace(model.scenario, options.output_directory, options.open_mode);
+      driver_.emplace(*directory_, membership_, estimate_run_demand(model), options.plan_policy,
+                      options.checkpoint_interval);
+      compressed_scenario_ = compress_value(directory_->get_initial_scenario());
+    } catch (...) {
+      network_.stop_thread();
+      throw;
+    }
+  }
+  Coordinator(const Coordinator&) = delete;
+  Coordinator& operator=(const Coordinator&) = delete;
+  ~Coordinator() { network_.stop_thread(); }
+
+  CoordinatorResult run_to_end() {
+    if (const auto failure_count = directory_->get_earlier_failure_count()) {
+      return {*failure_count,
+              fmt::format("The run in {} has finished already; its results are unchanged.\n",
+                          options_.output_directory.string())};
+    }
+    try {
+      start_accepting_workers();
+      if (client_service_) {
+        serve_clients();
+      }
+      while (!client_service_ && !directory_->is_finished()) {
+        process_event();
+      }
+      // Workers delete their images when they hear of success, so the results are saved first.
+      write_results(directory_->is_finished() ? report::RunStatus::kFinished
+                                              : report::RunStatus::kInterrupted,
+                    format_status("finished"));
+    } catch (const std::exception& error) {
+      const std::string status_text = format_status(fmt::format("stopped: {}", error.what()));
+      dismiss_workers(error.what());
+      try {
+        write_results(
+            is_interrupted_ ? report::RunStatus::kInterrupted : report::RunStatus::kFailed,
+            status_text);
+      } catch (const std::exception& second_error) {
+        log_event(second_error.what());
+      }
+      throw;
+    }
+    dismiss_workers("");
+    directory_->remove_local_images();
+    const report::OutputWriter& writer = directory_->get_writer();
+    return {writer.get_failed_write_count(), writer.format_result_table()};
+  }
+
+ private:
+  // Returns after an interrupt.
+  void serve_clients() {
+    driver_->enable_clients();
+    options_.announce_address(address_);
+    for (std::uint64_t epoch = 0; !is_interrupted_; process_event()) {
+      const Plan& plan = driver_->get_plan();
+      if (std::exchange(epoch, plan.epoch) == plan.epoch) {
+        continue;
+      }
+      std::vector<ChannelPointer> owners;
+      for (std::uint32_t rank = 0; rank < plan.routing.owner_count; ++rank) {
+        owners.push_back(membership_.get_channel(plan.members[rank].id));
+      }
+      network_.post_task([this, plan, owners] { client_service_->start_epoch(plan, owners); });
+    }
+  }
+
+  [[nodiscard]] bool is_self_contained() const {
+    return options_.local_worker_count >= options_.expected_worker_count;
+  }
+
+  void start_accepting_workers() {
+    Address local_address = address_;
+    if (is_wildcard_host(address_.host)) {
+      local_address.host = address_.host == "::" ? "::1" : "127.0.0.1";
+    }
+    write_contact_file(options_.output_directory,
+                       {local_address, options_.listen_address ? "" : secret_});
+    if (directory_->is_finished()) {
+      return;
+    }
+    std::vector<std::string> arguments{"--join",      format_address(local_address),
+                                       "--threads",   std::to_string(options_.local_thread_count),
+                                       "--state-dir", directory_->get_local_state_directory()};
+    if (!is_self_contained()) {
+      arguments.insert(arguments.end(), {"--listen", format_address({address_.host, 0})});
+      log_event(fmt::format("listening at {} for {} workers", format_address(address_),
+                            options_.expected_worker_count));
+    }
+    local_workers_.start_workers(options_.local_worker_count, arguments, secret_);
+  }
+
+  // On the network thread, which decodes messages so that a malformed one only closes its channel.
+  void accept_channel(const ChannelPointer& channel, const Bytes& message) {
+    if (client_service_ && client_service_->accept_client(channel, message)) {
+      return;
+    }
+    auto request = decode_message<CoordinatorRequest>(message);
+    ChannelHandlers handlers{[](const Bytes&) { throw RunError("unexpected message"); }, {}};
+    if (const auto* join = std::get_if<JoinRequest>(&request)) {
+      SPRAY_CHECK(join->worker.thread_count >= 1 && std::isfinite(join->worker.thread_speed) &&
+                  join->worker.steal_share >= 0.0);
+      const std::uint64_t id = join->worker.id;
+      handlers.handle_message = [this, id, channel](const Bytes& bytes) {
+        std::uint64_t epoch = 0;
+        ArchiveReader{bytes}(epoch);
+        auto decoded = decode_message<ReportBody>(ByteSpan(bytes).subspan(sizeof(epoch)));
+        if (auto* events = std::get_if<ClientReport>(&decoded);
+            events != nullptr && client_service_) {
+          client_service_->handle_report(epoch, std::move(*events));
+          return;
+        }
+        tasks_.push_value([this, id, channel, epoch, body = std::move(decoded)]() mutable {
+          if (membership_.get_channel(id) == channel) {
+            driver_->handle_report(id, epoch, std::move(body));
+          }
+        });
+      };
+      handlers.handle_close = [this, id, channel](CloseReason reason, const std::string& text) {
+        tasks_.push_value([=, this] { handle_close(id, channel, reason, text); });
+      };
+    }
+    channel->set_handlers(std::move(handlers));
+    tasks_.push_value([this, channel, request = std::move(request)]() mutable {
+      std::visit([&](auto& body) { handle_request(channel, std::move(body)); }, request);
+    });
+  }
+
+  void handle_request(const ChannelPointer& channel, JoinRequest request) {
+    if (is_ending_) {
+      channel->close();
+      return;
+    }
+    if (const ChannelPointer old_channel = membership_.get_channel(request.worker.id)) {
+      handle_close(request.worker.id, old_channel, CloseReason::kTimeout, "it has connected again");
+    }
+    if (request.worker.address.host.empty()) {
+      request.worker.address.host = channel->get_remote_host();
+    }
+    if (request.worker.machine_id == machine_id_) {
+      request.worker.thread_speed = 0.0;  // It shares its cores with every worker's reports.
+    }
+    const WorkerRecord& worker = membership_.add_worker(request, channel);
+    // The worker waits longer, because it gains nothing from noticing a lost coordinator early.
+    const Liveness liveness = membership_.get_liveness(worker);
+    channel->set_liveness(liveness);
+    channel->send_message(
+        encode_message<Order>(Welcome{directory_->get_record().run_id,
+                                      {liveness.keepalive_interval, 2 * liveness.timeout},
+                                      compressed_scenario_}));
+    start_policy_.handle_join();
+    max_worker_count_ = std::max(max_worker_count_, membership_.get_connected_count());
+    if (has_started()) {
+      log_event(fmt::format("{} has joined", worker.format_name()));
+      driver_->handle_worker_join(Clock::now());
+    }
+  }
+
+  void handle_request(const ChannelPointer& channel, StatusRequest /*request*/) {
+    const std::string_view state =
+        driver_->is_running() ? "running" : (has_started() ? "recovering" : "waiting for workers");
+    send_client_reply(channel, ReplyKind::kSuccess, format_status(state));
+  }
+
+  void handle_request(const ChannelPointer& channel, InjectRequest request) {
+    driver_->get_injections().add_request(channel, std::move(request));
+  }
+
+  void handle_close(std::uint64_t id, const ChannelPointer& channel, CloseReason reason,
+                    const std::string& description) {
+    if (membership_.get_channel(id) != channel) {
+      return;
+    }
+    channel->close();
+    membership_.remove_worker(id, reason);
+    if (!is_ending_) {
+      log_event(
+          fmt::format("{} is lost: {}", membership_.get_worker(id).format_name(), description));
+      driver_->handle_worker_loss(id);
+      start_policy_.handle_loss();
+    }
+  }
+
+  void process_event() {
+    if (const auto task = tasks_.wait_for_value({}, next_tick_time_)) {
+      (*task)();
+    }
+    const Clock::time_point now = Clock::now();
+    if (now < next_tick_time_ || (directory_->is_finished() && !client_service_)) {
+      return;
+    }
+    next_tick_time_ = now + kTickInterval;
+    if (options_.interrupt_flag != nullptr && *options_.interrupt_flag) {
+      is_interrupted_ = true;
+      if (client_service_) {
+        return;
+      }
+      throw RunError(fmt::format("interrupted after {} of {} steps; continue the run with --resume",
+                                 directory_->get_writer().get_finished_step_count(),
+                                 directory_->get_scenario().job.step_count));
+    }
+    if (!driver_->is_running()) {
+      start_epoch_if_ready(now);
+      return;
+    }
+    driver_->handle_tick(now);
+    if (options_.handle_progress) {
+      const WorkerProgress& progress =
+          membership_.get_worker(driver_->get_plan().members.front().id).progress;
+      options_.handle_progress({static_cast<std::uint32_t>(progress.step), progress.time,
+                                progress.open_write_count, progress.packets});
+    }
+  }
+
+  void start_epoch_if_ready(Clock::time_point now) {
+    const std::size_t connected_count = membership_.get_connected_count();
+    const std::size_t running_count = local_workers_.count_running_workers();
+    const bool is_complete =
+        connected_count >= (is_self_contained() ? running_count : options_.expected_worker_count);
+    const StartDecision decision = start_policy_.advance_time(kTickInterval, is_complete);
+    if (decision == StartDecision::kWait) {
+      return;
+    }
+    if (driver_->start_epoch(now)) {
+      start_policy_.handle_start();
+      return;
+    }
+    if (decision == StartDecision::kStartIfPossible) {
+      return;
+    }
+    std::string problem =
+        connected_count == 0
+            ? "no worker is connected"
+            : fmt::format("the {} connected workers lack the memory for {} MiB of leaves",
+                          connected_count, driver_->get_planner().sum_leaf_memory_sizes() >> 20);
+    if (!has_started() && is_complete && connected_count != 0) {
+      throw InputError(problem + "; add workers, and pass --resume");
+    }
+    if (!has_started() && !is_complete) {
+      problem = fmt::format("--join-timeout of {:g} s has passed, and {}",
+                            Seconds(options_.join_timeout).count(), problem);
+    }
+    throw RunError(client_service_ ? problem : problem + "; continue the run with --resume");
+  }
+
+  [[nodiscard]] bool has_started() const { return !driver_->get_plan().members.empty(); }
+
+  [[nodiscard]] std::string format_status(std::string_view state) const {
+    return (client_service_ ? client_service_->format_status() : "") +
+           format_status_report(state, *directory_, membership_, driver_->get_plan());
+  }
+
+  void write_results(report::RunStatus status, const std::string& status_text) {
+    directory_->write_summary(status, static_cast<std::uint32_t>(max_worker_count_));
+    write_final_status(options_.output_directory, status_text);
+  }
+
+  // Returns when the workers have closed their connections, or are overdue.
+  void dismiss_workers(const std::string& error) {
+    is_ending_ = true;
+    driver_->stop_epoch();
+    driver_->get_injections().refuse_requests("the run ended before the fault took effect");
+    local_workers_.stop_workers();
+    const auto message = std::make_shared<const Bytes>(encode_message<Order>(EndRun{error}));
+    for (const WorkerRecord* worker : membership_.list_connected_workers()) {
+      worker->channel->send_shared_message(message);
+    }
+    const Clock::time_point deadline = Clock::now() + options_.worker_timeout / 2;
+    while (membership_.get_connected_count() != 0 && Clock::now() < deadline) {
+      if (const auto task = tasks_.wait_for_value({}, deadline)) {
+        (*task)();
+      }
+    }
+  }
+
+  const CoordinatorOptions& options_;
+  std::uint64_t machine_id_ = get_machine_id();
+  std::string secret_;
+  Network network_;
+  std::unique_ptr<ClientService> client_service_;
+  TaskQueue tasks_;
+  Membership membership_;
+  StartPolicy start_policy_;
+  Address address_;
+  std::optional<RunDirectory> directory_;
+  std::optional<EpochDriver> driver_;
+  Bytes compressed_scenario_;
+  LocalWorkers local_workers_;
+
+  Clock::time_point next_tick_time_;
+  std::size_t max_worker_count_ = 0;
+  bool is_interrupted_ = false;
+  bool is_ending_ = false;
+};
+
+}  // namespace
+
+CoordinatorResult run_coordinator(const engine::Model& model, const CoordinatorOptions& options) {
+  return Coordinator(model, options).run_to_end();
+}
+
+}  // namespace spray::cluster

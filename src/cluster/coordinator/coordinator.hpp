@@ -1,0 +1,49 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "cluster/coordinator/client_service.hpp"
+#include "cluster/coordinator/planner.hpp"
+#include "cluster/coordinator/run_directory.hpp"
+#include "cluster/worker/worker.hpp"
+#include "engine/simulation.hpp"
+
+namespace spray::cluster {
+
+inline constexpr Milliseconds kDefaultWorkerTimeout = std::chrono::seconds{6};
+
+struct CoordinatorOptions {
+  std::filesystem::path output_directory;
+  OpenMode open_mode = OpenMode::kCreate;
+  std::optional<Address> listen_address;  // Unset: any loopback port, with a secret drawn here.
+  std::string secret;
+  std::uint32_t expected_worker_count = 1;  // The local ones included.
+  std::uint32_t local_worker_count = 0;
+  std::uint32_t local_thread_count = 1;
+  PlanPolicy plan_policy;
+  std::optional<Milliseconds> checkpoint_interval;  // 0: no checkpoints. Unset: adaptive.
+  Milliseconds worker_timeout = kDefaultWorkerTimeout;
+  Milliseconds join_timeout = kDefaultJoinTimeout;
+  std::function<void(const engine::Progress&)> handle_progress;  // Optional.
+  const std::atomic<bool>* interrupt_flag = nullptr;             // Optional.
+  // Optional, and together. The run then serves attached clients until it is interrupted.
+  std::function<std::unique_ptr<ClientService>()> make_client_service;
+  std::function<void(const Address&)> announce_address;
+};
+
+struct CoordinatorResult {
+  std::uint64_t failed_write_count;
+  std::string result_table;
+};
+
+// Runs `model` on workers and writes every output file. Throws InputError before any work, and
+// RunError if the run is interrupted or cannot finish; it can then be resumed. Call on the main
+// thread.
+CoordinatorResult run_coordinator(const engine::Model& model, const CoordinatorOptions& options);
+
+}  // namespace spray::cluster

@@ -1,0 +1,96 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "cluster/coordinator/checkpoint_schedule.hpp"
+#include "cluster/coordinator/injection_queue.hpp"
+#include "cluster/coordinator/planner.hpp"
+#include "cluster/coordinator/run_directory.hpp"
+
+namespace spray::cluster {
+
+// The coordinator's side of a sequence of epochs: starts them, issues directives, commits what the
+// owners report, and ends an epoch that cannot continue. It is never on a round's path.
+class EpochDriver {
+ public:
+  EpochDriver(RunDirectory& directory, Membership& membership, RunDemand demand, PlanPolicy policy,
+              std::optional<Milliseconds> checkpoint_interval);
+
+  [[nodiscard]] bool is_running() const { return is_running_; }
+  // The current or last plan; it has no members before the first epoch.
+  [[nodiscard]] const Plan& get_plan() const { return plan_; }
+  [[nodiscard]] const Planner& get_planner() const { return planner_; }
+  [[nodiscard]] InjectionQueue& get_injections() { return injections_; }
+
+  // Returns false if the connected workers lack the memory. Throws RunError if epoch after epoch
+  // has failed without progress.
+  bool start_epoch(Clock::time_point now);
+
+  // Call before the first epoch. A new epoch crashes the clients' NICs, so none then starts merely
+  // to use a new worker.
+  void enable_clients() { serves_clients_ = true; }
+
+  // Ignores every later report.
+  void stop_epoch() { is_running_ = false; }
+
+  // Call often while an epoch runs.
+  void handle_tick(Clock::time_point now);
+
+  // Ignores a report from another epoch. Throws RunError if the run cannot finish.
+  void handle_report(std::uint64_t worker_id, std::uint64_t epoch, ReportBody body);
+
+  void handle_worker_loss(std::uint64_t worker_id);
+  // Jumps ahead if the new worker completes a checkpoint that the epoch could not start from.
+  void handle_worker_join(Clock::time_point now);
+
+ private:
+  void adopt_plan(Plan plan, Clock::time_point now);
+  void replace_checkpoint(const Checkpoint& checkpoint);
+  void rebalance_leaves(Clock::time_point now);
+  void end_epoch();
+  void send_directive(const Directive& directive);
+  // To the members with a rank below `end_rank`.
+  void broadcast_order(const Order& order, std::size_t end_rank);
+  [[nodiscard]] WorkerRecord& get_member(std::uint32_t rank) const;
+  [[nodiscard]] std::optional<Plan> propose_plan(Clock::time_point now) const;
+
+  void handle_body(std::uint32_t rank, const WorkerProgress& progress);
+  void handle_body(std::uint32_t rank, StepFinished report);
+  void handle_body(std::uint32_t rank, CheckpointSaved report);
+  void handle_body(std::uint32_t rank, const FaultsInjected& report);
+  void handle_body(std::uint32_t rank, const LinkFailed& report);
+  void handle_body(std::uint32_t rank, const RestoreFailed& report);
+  void handle_body(std::uint32_t rank, const RunStuck& report);
+  void handle_body(std::uint32_t rank, const SimulationFailed& report);
+  void handle_body(std::uint32_t /*rank*/, const ClientReport& /*report*/) {}  // For ClientService.
+
+  RunDirectory& directory_;
+  Membership& membership_;
+  Planner planner_;
+  CheckpointSchedule checkpoints_;
+  InjectionQueue injections_;
+  std::uint32_t epoch_count_ = 0;
+  std::uint32_t fruitless_epoch_count_ = 0;
+  std::uint32_t rebalance_backoff_ = 0;  // In checkpoints.
+  std::uint32_t checkpoints_until_rebalance_ = 0;
+  Picoseconds max_time_{0};  // The furthest that any epoch has come.
+  // A checkpoint ahead of the recorded one, with images that only lost workers hold. They may
+  // return, so its other images stay until the run has overtaken it. Sequence 0: there is none.
+  Checkpoint incomplete_checkpoint_;
+
+  Plan plan_;
+  bool serves_clients_ = false;
+  bool is_running_ = false;
+  std::map<std::uint64_t, std::uint32_t> ranks_;                     // By worker id.
+  std::map<std::uint32_t, std::vector<StepFinished>> step_reports_;  // By step.
+  std::vector<RunStuck> stuck_reports_;
+  std::set<WorkerPair> failed_links_;  // The reporter, then its peer.
+  std::string first_link_failure_;
+  Clock::time_point link_verdict_time_;
+};
+
+}  // namespace spray::cluster

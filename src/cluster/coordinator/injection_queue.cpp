@@ -1,0 +1,58 @@
+#include "cluster/coordinator/injection_queue.hpp"
+
+#include <fmt/core.h>
+
+#include "cluster/channel/log.hpp"
+#include "scenario/parser.hpp"
+#include "scenario/quantity.hpp"
+#include "scenario/writer.hpp"
+
+namespace spray::cluster {
+
+void send_client_reply(const ChannelPointer& client, ReplyKind kind, const std::string& text) {
+  client->send_message(serialize_values(ClientReply{kind, text}));
+}
+
+void InjectionQueue::add_request(ChannelPointer client, InjectRequest request) {
+  entries_.push_back({std::move(client), std::move(request)});
+}
+
+std::optional<InjectFaults> InjectionQueue::poll_directive() {
+  for (; !is_in_progress_ && !entries_.empty(); entries_.pop_front()) {
+    try {
+      std::vector<Fault> faults =
+          parse_fault(entries_.front().request.assignments, directory_.get_scenario());
+      if (faults.empty() || faults.front().target == FaultTarget::kHost) {
+        throw InputError("only a fault of a link, a switch or a plane can be injected");
+      }
+      is_in_progress_ = true;
+      return InjectFaults{std::move(faults), directory_.get_record().min_fault_start};
+    } catch (const InputError& error) {
+      send_client_reply(entries_.front().client, ReplyKind::kInputError, error.what());
+    }
+  }
+  return std::nullopt;
+}
+
+void InjectionQueue::commit_faults(const FaultsInjected& report) {
+  SPRAY_CHECK(is_in_progress_ && !report.faults.empty());
+  directory_.commit_faults(report.faults);
+  std::string text;
+  for (const Fault& fault : report.faults) {
+    const std::string line =
+        fmt::format("injected at {}: {}", format_duration(fault.start), describe_fault(fault));
+    log_event(line);
+    text += line + '\n';
+  }
+  send_client_reply(entries_.front().client, ReplyKind::kSuccess, text);
+  entries_.pop_front();
+  is_in_progress_ = false;
+}
+
+void InjectionQueue::refuse_requests(const std::string& reason) {
+  for (; !entries_.empty(); entries_.pop_front()) {
+    send_client_reply(entries_.front().client, ReplyKind::kRunError, reason);
+  }
+}
+
+}  // namespace spray::cluster

@@ -1,0 +1,118 @@
+#include "cluster/coordinator/membership.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <array>
+
+namespace spray::cluster {
+namespace {
+
+constexpr int kKeepalivesPerTimeout = 4;
+constexpr int kQuarantineInTimeouts = 10;
+constexpr std::uint32_t kMaxDoublingCount = 6;
+
+int compute_backoff_factor(std::uint32_t failure_count) {
+  return 1 << std::min(failure_count, kMaxDoublingCount);
+}
+
+}  // namespace
+
+std::string WorkerRecord::format_name() const {
+  return fmt::format("worker {} ({}, pid {})", number, format_address(description.address),
+                     description.process_id);
+}
+
+WorkerRecord& Membership::add_worker(const JoinRequest& request, ChannelPointer channel) {
+  const auto [entry, is_new] = workers_.try_emplace(request.worker.id);
+  WorkerRecord& worker = entry->second;
+  SPRAY_CHECK(!worker.channel);
+  if (is_new) {
+    worker.number = static_cast<std::uint32_t>(workers_.size() - 1);
+  }
+  worker.description = request.worker;
+  worker.channel = std::move(channel);
+  ++connected_count_;
+  for (auto& [image, storages] : image_storages_) {
+    storages.erase(request.worker.storage_id);
+  }
+  for (const ImageId& image : request.stored_images) {
+    record_image(request.worker.storage_id, image);
+  }
+  return worker;
+}
+
+void Membership::remove_worker(std::uint64_t id, CloseReason reason) {
+  WorkerRecord& worker = get_worker(id);
+  SPRAY_CHECK(worker.channel);
+  worker.channel.reset();
+  worker.timeout_count += reason == CloseReason::kTimeout ? 1 : 0;
+  --connected_count_;
+}
+
+ChannelPointer Membership::get_channel(std::uint64_t id) const {
+  const auto entry = workers_.find(id);
+  return entry == workers_.end() ? nullptr : entry->second.channel;
+}
+
+std::vector<const WorkerRecord*> Membership::list_connected_workers() const {
+  std::vector<const WorkerRecord*> workers;
+  for (const auto& [id, worker] : workers_) {
+    if (worker.channel) {
+      workers.push_back(&worker);
+    }
+  }
+  std::ranges::sort(workers, {}, &WorkerRecord::number);
+  return workers;
+}
+
+Liveness Membership::get_liveness(const WorkerRecord& worker) const {
+  return {worker_timeout_ / kKeepalivesPerTimeout,
+          worker_timeout_ * compute_backoff_factor(worker.timeout_count)};
+}
+
+std::vector<std::uint64_t> Membership::quarantine_link_ends(std::set<WorkerPair> failed_links,
+                                                            Clock::time_point now) {
+  std::vector<std::uint64_t> quarantined_ids;
+  while (!failed_links.empty()) {
+    // Greedy vertex cover. A tie goes to the repeat offender, then to the end that did not answer.
+    std::map<std::uint64_t, std::array<std::uint32_t, 3>> scores;
+    for (const auto& [reporter, peer] : failed_links) {
+      for (const std::uint64_t id : {reporter, peer}) {
+        ++scores[id][0];
+        scores[id][1] = get_worker(id).quarantine_count;
+      }
+      ++scores[peer][2];
+    }
+    const std::uint64_t id =
+        std::ranges::max_element(scores, {}, [](const auto& entry) { return entry.second; })->first;
+    WorkerRecord& worker = get_worker(id);
+    worker.quarantine_end = now + kQuarantineInTimeouts * worker_timeout_ *
+                                      compute_backoff_factor(worker.quarantine_count++);
+    quarantined_ids.push_back(id);
+    std::erase_if(failed_links,
+                  [id](const WorkerPair& link) { return link.first == id || link.second == id; });
+  }
+  return quarantined_ids;
+}
+
+void Membership::record_image(std::uint64_t storage_id, const ImageId& image) {
+  image_storages_[image].insert(storage_id);
+}
+
+void Membership::forget_image(std::uint64_t storage_id, const ImageId& image) {
+  image_storages_[image].erase(storage_id);
+}
+
+void Membership::forget_images_before(std::uint64_t sequence) {
+  std::erase_if(image_storages_,
+                [&](const auto& entry) { return entry.first.sequence < sequence; });
+}
+
+const std::set<std::uint64_t>& Membership::get_image_storages(const ImageId& image) const {
+  static const std::set<std::uint64_t> kNoStorages;
+  const auto entry = image_storages_.find(image);
+  return entry == image_storages_.end() ? kNoStorages : entry->second;
+}
+
+}  // namespace spray::cluster

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "cluster/protocol/control_messages.hpp"
+
+namespace spray::cluster {
+
+struct WorkerRecord {
+  WorkerDescription description;
+  std::uint32_t number = 0;  // In the order of first joins.
+  ChannelPointer channel;    // Null while the worker is lost.
+  std::uint32_t timeout_count = 0;
+  std::uint32_t quarantine_count = 0;
+  Clock::time_point quarantine_end;
+  WorkerProgress progress;
+  // As an owner, relative to the median worker. It replaces the benchmark's speed.
+  std::optional<double> measured_speed;
+
+  [[nodiscard]] std::string format_name() const;
+};
+
+using WorkerPair = std::pair<std::uint64_t, std::uint64_t>;
+
+// Every worker that has joined, what went wrong with it, and which images its disk holds.
+class Membership {
+ public:
+  explicit Membership(Milliseconds worker_timeout) : worker_timeout_(worker_timeout) {}
+
+  // A worker that joins again keeps its number and its history.
+  WorkerRecord& add_worker(const JoinRequest& request, ChannelPointer channel);
+  void remove_worker(std::uint64_t id, CloseReason reason);
+
+  [[nodiscard]] WorkerRecord& get_worker(std::uint64_t id) { return workers_.at(id); }
+  [[nodiscard]] const WorkerRecord& get_worker(std::uint64_t id) const { return workers_.at(id); }
+
+  // Null if the worker is unknown or lost.
+  [[nodiscard]] ChannelPointer get_channel(std::uint64_t id) const;
+
+  // In the order of their numbers.
+  [[nodiscard]] std::vector<const WorkerRecord*> list_connected_workers() const;
+  [[nodiscard]] std::size_t get_connected_count() const { return connected_count_; }
+
+  // The timeout doubles each time that the worker has exceeded it, so that a slow worker is not
+  // evicted again and again.
+  [[nodiscard]] Liveness get_liveness(const WorkerRecord& worker) const;
+
+  // Quarantines few workers that together are an end of each of `failed_links`, each for twice as
+  // long as the last time. Returns their ids.
+  std::vector<std::uint64_t> quarantine_link_ends(std::set<WorkerPair> failed_links,
+                                                  Clock::time_point now);
+
+  void record_image(std::uint64_t storage_id, const ImageId& image);
+  void forget_image(std::uint64_t storage_id, const ImageId& image);
+  void forget_images_before(std::uint64_t sequence);
+  // The storage ids of the disks that hold `image`, whether or not a worker can reach them now.
+  [[nodiscard]] const std::set<std::uint64_t>& get_image_storages(const ImageId& image) const;
+
+ private:
+  Milliseconds worker_timeout_;
+  std::map<std::uint64_t, WorkerRecord> workers_;
+  std::size_t connected_count_ = 0;
+  std::map<ImageId, std::set<std::uint64_t>> image_storages_;
+};
+
+}  // namespace spray::cluster

@@ -1,0 +1,271 @@
+#include "cluster/coordinator/planner.hpp"
+
+#include <algorithm>
+#include <map>
+
+#include "cluster/channel/authentication.hpp"
+#include "engine/estimate.hpp"
+
+namespace spray::cluster {
+namespace {
+
+constexpr std::uint32_t kNoIndex = UINT32_MAX;
+constexpr std::size_t kMaxListedHolderCount = 4;
+
+// The speed benchmark is short and the network's cost does not follow it, so it may move a worker's
+// share only this far from the median's. Below a ratio of 2, the benchmark alone leaves no worker
+// without a leaf while another has two; steal time and the coordinator's load can.
+constexpr double kMinRelativeSpeed = 0.7;
+constexpr double kMaxRelativeSpeed = 1.35;
+
+// A leaf with more or less work than estimated also looks like a slow or a fast owner.
+constexpr double kMinMeasuredSpeed = 0.1;
+constexpr double kMaxMeasuredSpeed = 1.6;
+
+// A contended machine waits for its core at every message, so it delays the rounds by far more than
+// its steal share: 40% cost as much as a core of less than half the speed.
+constexpr double kSlowdownPerStealShare = 4.0;
+
+// The coordinator's machine also handles every worker's reports.
+constexpr double kCoordinatorSlowdownPerWorker = 0.002;
+
+// Once owners are measured, the benchmark has to promise clearly more for a spare to replace one.
+constexpr double kUnmeasuredSpeedFactor = 0.85;
+
+double compute_median(std::vector<double> values) {
+  const auto middle = values.begin() + std::ssize(values) / 2;
+  std::ranges::nth_element(values, middle);
+  return *middle;
+}
+
+bool share_one_machine(const std::vector<const WorkerRecord*>& workers) {
+  return std::ranges::all_of(workers, [&](const WorkerRecord* worker) {
+    return worker->description.machine_id == workers.front()->description.machine_id;
+  });
+}
+
+// Orders `workers` so that each keeps its position in `previous_order` if that still exists. The
+// grid then changes little, and few pairs of machines talk for the first time.
+std::vector<std::uint32_t> keep_positions(std::vector<std::uint32_t> workers,
+                                          std::span<const std::uint32_t> previous_order) {
+  std::vector<std::uint32_t> order(workers.size(), kNoIndex);
+  for (std::size_t position = 0; position < std::min(order.size(), previous_order.size());
+       ++position) {
+    if (std::erase(workers, previous_order[position]) != 0) {
+      order[position] = previous_order[position];
+    }
+  }
+  auto next_worker = workers.begin();
+  for (std::uint32_t& worker : order) {
+    worker = worker == kNoIndex ? *next_worker++ : worker;
+  }
+  return order;
+}
+
+// Returns worker indices by rank, and the number of owners among them.
+std::pair<std::vector<std::uint32_t>, std::uint32_t> rank_workers(
+    std::size_t worker_count, const Assignment& assignment,
+    std::span<const std::uint32_t> previous_order, std::uint32_t previous_owner_count) {
+  std::vector<bool> owns_leaves(worker_count);
+  for (const std::uint32_t worker : assignment.leaf_workers) {
+    owns_leaves[worker] = true;
+  }
+  std::vector<std::uint32_t> owners;
+  std::vector<std::uint32_t> others;
+  for (std::uint32_t worker = 0; worker < worker_count; ++worker) {
+    (owns_leaves[worker] ? owners : others).push_back(worker);
+  }
+  std::vector<std::uint32_t> order =
+      keep_positions(owners, previous_order.first(previous_owner_count));
+  std::ranges::copy(keep_positions(others, previous_order.subspan(previous_owner_count)),
+                    std::back_inserter(order));
+  return {order, static_cast<std::uint32_t>(owners.size())};
+}
+
+}  // namespace
+
+RunDemand estimate_run_demand(const engine::Model& model) {
+  RunDemand demand{
+      {}, engine::estimate_model_memory_size(model), engine::estimate_thread_memory_size(model)};
+  for (std::uint32_t leaf = 0; leaf < model.topology.get_leaf_count(); ++leaf) {
+    demand.leaves.push_back({std::max(1.0, engine::estimate_leaf_load(model, leaf)),
+                             engine::estimate_leaf_memory_size(model, leaf),
+                             {}});
+  }
+  return demand;
+}
+
+std::optional<Plan> Planner::propose_plan(const Checkpoint& checkpoint, const Plan& previous_plan,
+                                          Clock::time_point now) const {
+  const Workers connected_workers = membership_.list_connected_workers();
+  Workers healthy_workers = connected_workers;
+  std::erase_if(healthy_workers,
+                [now](const auto* worker) { return worker->quarantine_end > now; });
+  auto plan = propose_plan_for(healthy_workers, checkpoint, previous_plan);
+  return plan ? plan : propose_plan_for(connected_workers, checkpoint, previous_plan);
+}
+
+std::optional<Plan> Planner::propose_plan_for(const Workers& workers, const Checkpoint& checkpoint,
+                                              const Plan& previous_plan) const {
+  if (workers.empty()) {
+    return std::nullopt;
+  }
+  std::vector<std::uint32_t> previous_order;
+  for (const PlanMember& member : previous_plan.members) {
+    const auto worker = std::ranges::find(workers, &membership_.get_worker(member.id));
+    previous_order.push_back(
+        worker == workers.end() ? kNoIndex : static_cast<std::uint32_t>(worker - workers.begin()));
+  }
+  IndexLists holders = find_image_holders(workers, checkpoint);
+  std::vector<LeafDemand> leaves = demand_.leaves;
+  for (std::size_t leaf = 0; leaf < previous_plan.leaf_owners.size(); ++leaf) {
+    const std::uint32_t previous_owner = previous_order[previous_plan.leaf_owners[leaf]];
+    if (previous_owner != kNoIndex) {
+      leaves[leaf].preferred_workers.push_back(previous_owner);
+    }
+  }
+  for (std::size_t leaf = 0; leaf < holders.size(); ++leaf) {
+    std::ranges::copy(holders[leaf], std::back_inserter(leaves[leaf].preferred_workers));
+  }
+  const std::vector<WorkerCapacity> capacities = compute_capacities(workers);
+  std::optional<Assignment> assignment = assign_leaves(leaves, capacities);
+  if (!assignment) {
+    return std::nullopt;
+  }
+  if (policy_.uses_all_workers) {
+    assign_leaves_to_idle_workers(leaves, capacities, assignment->leaf_workers);
+  }
+
+  const auto [order, owner_count] =
+      rank_workers(workers.size(), *assignment, previous_order, previous_plan.routing.owner_count);
+  Plan plan;
+  plan.epoch = generate_id();
+  plan.run_id = run_id_;
+  plan.routing = plan_routing(owner_count, policy_.routing_mode);
+  std::vector<std::uint32_t> ranks(workers.size());
+  for (const std::uint32_t index : order) {
+    ranks[index] = static_cast<std::uint32_t>(plan.members.size());
+    const WorkerDescription& worker = workers[index]->description;
+    plan.members.push_back({worker.id, worker.machine_id, worker.storage_id, worker.address,
+                            membership_.get_liveness(*workers[index])});
+  }
+  const auto convert_to_ranks = [&ranks](std::vector<std::uint32_t> indices) {
+    std::ranges::transform(indices, indices.begin(), [&](auto index) { return ranks[index]; });
+    return indices;
+  };
+  plan.leaf_owners = convert_to_ranks(assignment->leaf_workers);
+  std::ranges::transform(holders, std::back_inserter(plan.image_holders), convert_to_ranks);
+  if (!holders.empty()) {
+    plan.checkpoint = checkpoint;
+  }
+  return plan;
+}
+
+std::vector<WorkerCapacity> Planner::compute_capacities(const Workers& workers) const {
+  std::vector<double> speeds;
+  std::map<std::uint64_t, std::uint32_t> machine_worker_counts;
+  for (const WorkerRecord* worker : workers) {
+    speeds.push_back(worker->description.thread_speed);
+    ++machine_worker_counts[worker->description.machine_id];
+  }
+  const double median_speed = std::max(compute_median(speeds), 1.0);
+  // Workers on one machine ran their benchmarks against each other.
+  const bool is_uniform = share_one_machine(workers);
+  const bool has_measurements = std::ranges::any_of(
+      workers, [](const auto* worker) { return worker->measured_speed.has_value(); });
+  std::vector<WorkerCapacity> capacities;
+  for (const WorkerRecord* worker : workers) {
+    const WorkerDescription& description = worker->description;
+    const std::uint32_t sharing_count = machine_worker_counts[description.machine_id];
+    const std::uint64_t memory_size = description.memory_size / sharing_count;
+    const std::uint64_t reserved_size =
+        demand_.process_memory_size + description.thread_count * demand_.thread_memory_size;
+    const double benchmark_speed =
+        std::clamp(description.thread_speed / median_speed, kMinRelativeSpeed, kMaxRelativeSpeed) *
+        (has_measurements ? kUnmeasuredSpeedFactor : 1.0);
+    const double slowdown =
+        1.0 + kSlowdownPerStealShare * description.steal_share +
+        (description.thread_speed == 0.0
+             ? kCoordinatorSlowdownPerWorker * static_cast<double>(workers.size())
+             : 0.0);
+    const double speed = worker->measured_speed.value_or(benchmark_speed) / slowdown;
+    capacities.push_back({is_uniform ? 1.0 : speed, description.thread_count,
+                          memory_size - std::min(memory_size, reserved_size)});
+  }
+  return capacities;
+}
+
+Planner::IndexLists Planner::find_image_holders(const Workers& workers,
+                                                const Checkpoint& checkpoint) const {
+  std::map<std::uint64_t, std::uint32_t> storage_workers;
+  for (std::uint32_t index = 0; index < workers.size(); ++index) {
+    storage_workers.emplace(workers[index]->description.storage_id, index);
+  }
+  IndexLists holders;
+  for (const std::uint64_t checksum : checkpoint.image_checksums) {
+    std::vector<std::uint32_t>& leaf_holders = holders.emplace_back();
+    for (const std::uint64_t storage_id :
+         membership_.get_image_storages({run_id_, checkpoint.sequence, checksum})) {
+      const auto entry = storage_workers.find(storage_id);
+      if (entry != storage_workers.end() && leaf_holders.size() < kMaxListedHolderCount) {
+        leaf_holders.push_back(entry->second);
+      }
+    }
+    if (leaf_holders.empty()) {
+      return {};
+    }
+  }
+  return holders;
+}
+
+Planner::Workers Planner::list_members(const Plan& plan) const {
+  Workers workers;
+  workers.reserve(plan.members.size());
+  for (const PlanMember& member : plan.members) {
+    workers.push_back(&membership_.get_worker(member.id));
+  }
+  return workers;
+}
+
+double Planner::estimate_makespan(const Plan& plan) const {
+  return std::ranges::max(estimate_worker_times(
+      demand_.leaves, compute_capacities(list_members(plan)), plan.leaf_owners));
+}
+
+std::vector<double> Planner::measure_owner_speeds(const Plan& plan) const {
+  const Workers workers = list_members(plan);
+  if (share_one_machine(workers)) {
+    return {};
+  }
+  const std::vector<WorkerCapacity> capacities = compute_capacities(workers);
+  const std::vector<double> expected_times =
+      estimate_worker_times(demand_.leaves, capacities, plan.leaf_owners);
+  std::vector<double> slowdowns;
+  for (std::uint32_t rank = 0; rank < plan.routing.owner_count; ++rank) {
+    const WorkerProgress& progress = workers[rank]->progress;
+    if (progress.round_count == 0) {
+      return {};
+    }
+    const double round_seconds = (progress.compute_seconds + progress.packing_seconds) /
+                                 static_cast<double>(progress.round_count);
+    slowdowns.push_back(round_seconds / expected_times[rank]);
+  }
+  const double median_slowdown = compute_median(slowdowns);
+  std::vector<double> speeds;
+  speeds.reserve(slowdowns.size());
+  for (std::uint32_t rank = 0; rank < plan.routing.owner_count; ++rank) {
+    speeds.push_back(std::clamp(capacities[rank].thread_speed * median_slowdown / slowdowns[rank],
+                                kMinMeasuredSpeed, kMaxMeasuredSpeed));
+  }
+  return speeds;
+}
+
+std::uint64_t Planner::sum_leaf_memory_sizes() const {
+  std::uint64_t size = 0;
+  for (const LeafDemand& leaf : demand_.leaves) {
+    size += leaf.memory_size;
+  }
+  return size;
+}
+
+}  // namespace spray::cluster

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <vector>
+
+#include "cluster/coordinator/run_record.hpp"
+#include "cluster/protocol/control_messages.hpp"
+#include "report/output_directory.hpp"
+#include "report/output_writer.hpp"
+
+namespace spray::cluster {
+
+enum class OpenMode : std::uint8_t { kCreate, kOverwrite, kResume };
+
+// The subdirectory of an output directory that holds the coordinator's files.
+std::filesystem::path get_cluster_directory(const std::filesystem::path& output_directory);
+
+// A coordinator's output directory: the results, and the record that makes them resumable. Each
+// step reaches the files once, whatever the rollbacks; a resume cuts them back to the last record.
+class RunDirectory {
+ public:
+  // Throws InputError if the directory is unusable, is in use, or with OpenMode::kResume holds
+  // another scenario's run. If the recorded progress is missing, damaged or another build's, the
+  // run resumes from its start, with its injected faults and none of its rows.
+  RunDirectory(Scenario scenario, const std::filesystem::path& output_directory, OpenMode mode);
+  RunDirectory(const RunDirectory&) = delete;
+  RunDirectory& operator=(const RunDirectory&) = delete;
+
+  // The number of failed writes, if the run had finished before it was resumed. Its files are then
+  // left as they are, and there is no writer.
+  [[nodiscard]] std::optional<std::uint64_t> get_earlier_failure_count() const {
+    return earlier_failure_count_;
+  }
+
+  // With the injected faults.
+  [[nodiscard]] const Scenario& get_scenario() const { return scenario_; }
+  [[nodiscard]] Scenario get_initial_scenario() const;
+  [[nodiscard]] const RunRecord& get_record() const { return record_; }
+  [[nodiscard]] const report::OutputWriter& get_writer() const { return *writer_; }
+  [[nodiscard]] bool is_finished() const {
+    return writer_->get_finished_step_count() == scenario_.job.step_count;
+  }
+  [[nodiscard]] double get_wall_seconds() const;
+
+  // For the checkpoint images of the workers that the coordinator starts.
+  [[nodiscard]] std::filesystem::path get_local_state_directory() const;
+  void remove_local_images() const;
+
+  // `reports` holds every owner's results of the next step, from one epoch.
+  void commit_step(std::vector<StepFinished> reports);
+  void count_restart() { ++record_.restart_count; }
+
+  // These return when the record is on disk.
+  void commit_checkpoint(Checkpoint checkpoint);
+  void commit_faults(const std::vector<Fault>& faults);
+  void write_summary(report::RunStatus status, std::uint32_t worker_count);
+
+ private:
+  void start_run(bool overwrites);
+  void resume_run();
+  // Returns whether the CSV files hold the rows that `progress` counts.
+  bool restore_progress(const RunProgress& progress);
+  void save_record();
+
+  Clock::time_point start_time_ = Clock::now();
+  double earlier_wall_seconds_ = 0.0;
+  Scenario scenario_;
+  report::OutputDirectory directory_;
+  std::optional<std::uint64_t> earlier_failure_count_;
+  RunRecord record_;
+  std::optional<report::OutputWriter> writer_;
+};
+
+}  // namespace spray::cluster

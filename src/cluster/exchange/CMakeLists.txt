@@ -1,0 +1,1 @@
+spray_add_library(exchange spray_channel spray_engine)

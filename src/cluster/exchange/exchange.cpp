@@ -1,0 +1,105 @@
+#include "cluster/exchange/exchange.hpp"
+
+#include <algorithm>
+#include <iterator>
+#include <utility>
+
+namespace spray::cluster {
+namespace {
+
+std::shared_ptr<const Bytes> encode_hop(HopHeader header, RoundData& data) {
+  constexpr std::size_t kMaxFieldsSize = 16;  // Of a parcel or a RoundData, without their bytes.
+  std::size_t size = sizeof(header) + kMaxFieldsSize + data.summary.size();
+  for (const Parcel& parcel : data.parcels) {
+    size += kMaxFieldsSize + parcel.contents.size();
+  }
+  auto message = std::make_shared<Bytes>();
+  message->reserve(size);
+  ArchiveWriter{*message}(header, data);
+  return message;
+}
+
+}  // namespace
+
+void Exchange::Collection::add_data(std::uint32_t source, RoundData data) {
+  sources.push_back(source);
+  summaries.push_back(std::move(data.summary));
+  std::ranges::move(data.parcels, std::back_inserter(parcels));
+}
+
+Exchange::Exchange(Routing routing, std::uint32_t rank, ExchangeHandlers handlers)
+    : routing_(std::move(routing)), rank_(rank), handlers_(std::move(handlers)) {
+  for (std::uint32_t hop = 0; hop < routing_.get_hop_count(); ++hop) {
+    hop_sources_.push_back(routing_.list_sources(rank_, hop));
+  }
+}
+
+void Exchange::submit_round(RoundData data) {
+  SPRAY_CHECK(rank_ < routing_.owner_count && submitted_count_ == round_);
+  ++submitted_count_;
+  send_current_hop(std::move(data));
+  finish_complete_hops();
+}
+
+void Exchange::handle_message(ByteSpan message) {
+  HopHeader header;
+  ArchiveReader{message}(header);
+  SPRAY_CHECK(header.target == rank_ && header.source != rank_);
+  SPRAY_CHECK(header.hop < hop_sources_.size() &&
+              std::ranges::binary_search(hop_sources_[header.hop], header.source));
+  // A source can be one round ahead, but no more: its round needed this owner's summary.
+  SPRAY_CHECK(header.round <= submitted_count_);
+  const HopKey key{header.round, header.hop};
+  if (key < HopKey{round_, hop_} ||
+      std::ranges::count(collections_[key].sources, header.source) != 0) {
+    return;  // Another copy was faster.
+  }
+  RoundData data;
+  deserialize_values(message, header, data);
+  for (const Parcel& parcel : data.parcels) {
+    SPRAY_CHECK(parcel.destination < routing_.owner_count);
+    for (std::uint32_t hop = 0; hop <= header.hop; ++hop) {
+      SPRAY_CHECK(routing_.get_digit(parcel.destination, hop) == routing_.get_digit(rank_, hop));
+    }
+  }
+  collections_[key].add_data(header.source, std::move(data));
+  finish_complete_hops();
+}
+
+void Exchange::send_current_hop(RoundData data) {
+  const std::uint32_t radix = routing_.radices[hop_];
+  std::vector<std::vector<Parcel>> digit_parcels(radix);
+  for (Parcel& parcel : data.parcels) {
+    digit_parcels[routing_.get_digit(parcel.destination, hop_)].push_back(std::move(parcel));
+  }
+  std::vector<HopMessage> messages;
+  // Each owner starts after its own digit, so that no target gets every first or last message.
+  for (std::uint32_t offset = 1; offset <= radix; ++offset) {
+    const std::uint32_t digit = (routing_.get_digit(rank_, hop_) + offset) % radix;
+    RoundData share{data.summary, std::move(digit_parcels[digit])};
+    const std::optional<std::uint32_t> target = routing_.find_target(rank_, hop_, digit);
+    if (target == rank_) {
+      collections_[{round_, hop_}].add_data(rank_, std::move(share));
+    } else if (target) {
+      messages.push_back({*target, encode_hop({round_, hop_, rank_, *target}, share)});
+    }
+  }
+  handlers_.send_messages(std::move(messages));
+}
+
+void Exchange::finish_complete_hops() {
+  // A collection lacks this owner's own share until the hop before it is complete.
+  while (collections_[{round_, hop_}].sources.size() == hop_sources_[hop_].size()) {
+    Collection collection = std::move(collections_.extract({round_, hop_}).mapped());
+    RoundData data{handlers_.merge_summaries(collection.summaries), std::move(collection.parcels)};
+    if (++hop_ < routing_.get_hop_count()) {
+      send_current_hop(std::move(data));
+    } else {
+      hop_ = 0;
+      ++round_;
+      handlers_.deliver_result(std::move(data));
+    }
+  }
+}
+
+}  // namespace spray::cluster

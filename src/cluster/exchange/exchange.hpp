@@ -1,0 +1,94 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "cluster/channel/serialization.hpp"
+#include "cluster/exchange/routing.hpp"
+
+namespace spray::cluster {
+
+// Opaque bytes from one owner to another.
+struct Parcel {
+  std::uint32_t destination = 0;  // A rank.
+  Bytes contents;
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(destination, contents);
+  }
+};
+
+// What an owner gives to a round, or gets from it.
+struct RoundData {
+  Bytes summary;  // Merged over all owners in the result.
+  std::vector<Parcel> parcels;
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(summary, parcels);
+  }
+};
+
+// The first bytes of every message of an Exchange.
+struct HopHeader {
+  std::uint64_t round = 0;
+  std::uint64_t hop = 0;
+  std::uint32_t source = 0;  // Ranks of this hop's ends.
+  std::uint32_t target = 0;
+};
+
+struct HopMessage {
+  std::uint32_t target = 0;
+  std::shared_ptr<const Bytes> contents;
+};
+
+struct ExchangeHandlers {
+  // The messages of one hop. They may arrive in any order and more than once.
+  std::function<void(std::vector<HopMessage> messages)> send_messages;
+  // Must be associative and commutative.
+  std::function<Bytes(const std::vector<Bytes>& summaries)> merge_summaries;
+  std::function<void(RoundData result)> deliver_result;
+};
+
+// One owner's part in the rounds of an epoch, without I/O. A round is an all-to-all of parcels, an
+// all-reduce of summaries and a barrier, in the hops of a Routing.
+class Exchange {
+ public:
+  Exchange(Routing routing, std::uint32_t rank, ExchangeHandlers handlers);
+
+  // Call first, and then once after each result.
+  void submit_round(RoundData data);
+
+  // Throws RunError if `message` is malformed or not one that its source may send now.
+  void handle_message(ByteSpan message);
+
+ private:
+  using HopKey = std::pair<std::uint64_t, std::uint64_t>;  // Round, hop.
+
+  // The messages of one hop that have arrived.
+  struct Collection {
+    std::vector<std::uint32_t> sources;
+    std::vector<Bytes> summaries;
+    std::vector<Parcel> parcels;
+
+    void add_data(std::uint32_t source, RoundData data);
+  };
+
+  void send_current_hop(RoundData data);
+  void finish_complete_hops();
+
+  Routing routing_;
+  std::uint32_t rank_;
+  ExchangeHandlers handlers_;
+  std::vector<std::vector<std::uint32_t>> hop_sources_;
+  std::uint64_t submitted_count_ = 0;
+  std::uint64_t round_ = 0;  // With hop_, the first hop that is not complete.
+  std::uint32_t hop_ = 0;
+  std::map<HopKey, Collection> collections_;
+};
+
+}  // namespace spray::cluster

@@ -1,0 +1,1 @@
+spray_add_library(cluster_protocol spray_checkpoint spray_exchange)

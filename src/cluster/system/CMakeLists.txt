@@ -1,0 +1,1 @@
+spray_add_library(cluster_system spray_channel spray_scenario)

@@ -1,0 +1,1 @@
+spray_add_library(worker spray_cluster_protocol)

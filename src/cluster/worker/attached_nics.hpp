@@ -1,0 +1,62 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <stop_token>
+#include <vector>
+
+#include "cluster/channel/mailbox.hpp"
+#include "cluster/worker/clock_pacer.hpp"
+#include "engine/partition.hpp"
+#include "engine/step_controller.hpp"
+
+namespace spray::cluster {
+
+// The part of a round's summary that concerns attached clients. The default is merge's identity.
+struct ClientSummary {
+  std::uint64_t input_count = 0;
+  std::uint64_t open_write_count = 0;
+  std::uint64_t reporter_count = 0;  // Owners that send a ClientReport for the round.
+  Picoseconds time_limit = kNever;   // From rank 0.
+
+  void merge(const ClientSummary& other);
+};
+
+// An owner's side of `spray serve` for one epoch: gives the clients' commands to their NICs between
+// rounds and reports the NICs' events. On rank 0 it also paces the clock.
+class AttachedNics {
+ public:
+  // `partition`, `controller` and `orders` must outlive the object.
+  AttachedNics(engine::Partition& partition, const engine::StepController& controller,
+               Mailbox<ClientOrder>& orders, std::uint64_t epoch, std::uint32_t rank);
+
+  // For StepController::plan_round.
+  [[nodiscard]] Picoseconds get_time_limit() const { return time_limit_; }
+
+  // One round: before the partition runs `command`; after it; and with the merged summary, once
+  // the controller has the merged status.
+  void apply_orders(const engine::RoundCommand& command, const std::stop_token& stop_token);
+  [[nodiscard]] ClientSummary summarize_round();
+  [[nodiscard]] std::optional<ClientReport> finish_round(const ClientSummary& merged);
+
+ private:
+  void apply_order(const ClientOrder& order, Picoseconds time);
+
+  engine::Partition& partition_;
+  const engine::StepController& controller_;
+  Mailbox<ClientOrder>& orders_;
+  std::uint64_t epoch_;
+  std::optional<ClockPacer> pacer_;
+  std::map<NicId, nic::ClientEndpoint*> endpoints_;
+  std::uint64_t input_count_ = 0;
+  Picoseconds time_limit_{-1};
+  bool is_waiting_ = false;  // In this round.
+
+  std::optional<ClientReport> report_;  // Of this round.
+  std::uint64_t reported_round_count_ = 0;
+  Picoseconds announced_time_{0};
+  Clock::time_point next_announcement_time_;
+};
+
+}  // namespace spray::cluster

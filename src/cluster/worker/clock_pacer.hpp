@@ -1,0 +1,54 @@
+#pragma once
+
+#include "cluster/protocol/control_messages.hpp"
+
+namespace spray::cluster {
+
+// Ties the simulated clock of `spray serve` to its clients. Busy time runs as fast as it can. Idle
+// time advances at wall speed at most, and not at all while clients are uploading writes or may be
+// about to answer a completion, so that their own speed stays out of what they measure.
+class ClockPacer {
+ public:
+  // The longest step of idle time, and the longest sleep between two rounds.
+  static constexpr Milliseconds kTick{10};
+  // How long the clock waits for clients after their last activity.
+  static constexpr Milliseconds kGracePeriod{100};
+
+  // The state of all owners after a round.
+  struct RoundState {
+    Picoseconds time{0};
+    Picoseconds next_event_time = kNever;
+    std::uint64_t input_count = 0;  // Applied in this epoch.
+    std::uint64_t open_write_count = 0;
+  };
+
+  void handle_gateway_status(const GatewayStatus& status, Clock::time_point now);
+  void handle_round(const RoundState& state, bool has_waited, Clock::time_point now);
+
+  // Whether the gateway has attached its clients in this epoch.
+  [[nodiscard]] bool is_ready() const { return is_ready_; }
+  // When a RoundKind::kWait round should end, unless an order arrives first.
+  [[nodiscard]] Clock::time_point get_wake_time(Clock::time_point now) const;
+  // For StepController::plan_round, after a round that ends at `time`.
+  [[nodiscard]] Picoseconds compute_time_limit(Picoseconds time, bool is_waiting,
+                                               Clock::time_point now) const;
+
+ private:
+  [[nodiscard]] bool has_input_in_transit() const {
+    return round_.input_count < gateway_.input_count;
+  }
+  // Not even busy time advances before this.
+  [[nodiscard]] Clock::time_point get_hold_end() const;
+  [[nodiscard]] Picoseconds get_idle_step() const;
+  // When the clock may advance by get_idle_step.
+  [[nodiscard]] Clock::time_point get_idle_end() const;
+
+  GatewayStatus gateway_;
+  RoundState round_;
+  bool has_gateway_status_ = false;
+  bool is_ready_ = false;
+  Clock::time_point grace_end_;
+  Clock::time_point last_run_time_;  // Of a round that did not wait.
+};
+
+}  // namespace spray::cluster

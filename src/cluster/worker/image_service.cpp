@@ -1,0 +1,144 @@
+#include "cluster/worker/image_service.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "cluster/channel/log.hpp"
+#include "cluster/channel/request.hpp"
+
+namespace spray::cluster {
+namespace {
+
+constexpr std::size_t kCopyCount = 2;
+
+// A peer whose disk hangs still sends keepalives, so a request has a deadline too.
+constexpr int kRequestDeadlineInTimeouts = 10;
+
+// A holder that does not reply is asked again for this long before it is reported as unreachable.
+constexpr int kFetchRetryInTimeouts = 2;
+
+void ignore_messages(const ChannelPointer& channel) {
+  channel->set_handlers({[](const Bytes&) {}, {}});
+}
+
+}  // namespace
+
+ImageService::ImageService(Network& network, const std::filesystem::path& state_directory)
+    : network_(network),
+      store_(state_directory),
+      disk_thread_([this](const std::stop_token& stop_token) {
+        while (const auto task = disk_tasks_.wait_for_value(stop_token)) {
+          (*task)();
+        }
+      }) {}
+
+void ImageService::serve_request(const ChannelPointer& channel, StoreImage request) {
+  ignore_messages(channel);
+  disk_tasks_.push_value([this, channel, request = std::move(request)] {
+    const std::uint8_t is_stored = store_.write_image(request.id, request.image) ? 1 : 0;
+    channel->send_message(serialize_values(is_stored));
+  });
+}
+
+void ImageService::serve_request(const ChannelPointer& channel, const FetchImage& request) {
+  ignore_messages(channel);
+  disk_tasks_.push_value([this, channel, request] {
+    channel->send_message(serialize_values(store_.read_image(request.id)));
+  });
+}
+
+void ImageService::remove_images(std::uint64_t run_id, std::uint64_t first_sequence,
+                                 std::uint64_t end_sequence) {
+  disk_tasks_.push_value([=, this] { store_.remove_images(run_id, first_sequence, end_sequence); });
+}
+
+template <typename Reply>
+std::optional<Reply> ImageService::ask_peer(const Plan& plan, std::uint32_t rank,
+                                            std::uint32_t peer, Bytes request,
+                                            const std::stop_token& stop_token) {
+  const Liveness liveness = plan.get_link_liveness(rank, peer);
+  const auto deadline = Clock::now() + kRequestDeadlineInTimeouts * liveness.timeout;
+  try {
+    Reply reply{};
+    deserialize_values(send_request(network_, plan.members[peer].address, liveness,
+                                    std::move(request), deadline, stop_token),
+                       reply);
+    return reply;
+  } catch (const RunError& error) {
+    const std::lock_guard lock(mutex_);
+    if (!stop_token.stop_requested() &&
+        std::exchange(failure_epochs_[plan.members[peer].id], plan.epoch) != plan.epoch) {
+      log_event(fmt::format("cannot transfer a checkpoint image: {}", error.what()));
+    }
+    return std::nullopt;
+  }
+}
+
+std::vector<std::uint32_t> ImageService::order_peers(const Plan& plan,
+                                                     std::vector<std::uint32_t> peers) {
+  const std::lock_guard lock(mutex_);
+  std::ranges::stable_partition(peers, [&](std::uint32_t peer) {
+    return failure_epochs_[plan.members[peer].id] != plan.epoch;
+  });
+  return peers;
+}
+
+std::vector<std::uint32_t> ImageService::replicate_image(const Plan& plan, std::uint32_t rank,
+                                                         const StoreImage& request,
+                                                         const std::stop_token& stop_token) {
+  std::vector<std::uint32_t> holders;
+  if (store_.write_image(request.id, request.image)) {
+    holders.push_back(rank);
+  }
+  for (const std::uint32_t target : order_peers(plan, plan.list_replica_targets(rank))) {
+    if (holders.size() < kCopyCount && !stop_token.stop_requested() &&
+        ask_peer<std::uint8_t>(plan, rank, target, encode_message<PeerRequest>(request),
+                               stop_token) == 1) {
+      holders.push_back(target);
+    }
+  }
+  return holders;
+}
+
+FetchResult ImageService::fetch_image(const Plan& plan, std::uint32_t rank, std::uint32_t leaf,
+                                      const std::stop_token& stop_token) {
+  FetchResult result{store_.read_image(plan.get_image_id(leaf)), {}};
+  if (result.image.empty()) {
+    ++fetch_count_;
+    result = fetch_remote_image(plan, rank, leaf, stop_token);
+    --fetch_count_;
+  }
+  return result;
+}
+
+FetchResult ImageService::fetch_remote_image(const Plan& plan, std::uint32_t rank,
+                                             std::uint32_t leaf,
+                                             const std::stop_token& stop_token) {
+  const Bytes request = encode_message<PeerRequest>(FetchImage{plan.get_image_id(leaf)});
+  std::vector<std::uint32_t> holders = order_peers(plan, plan.image_holders[leaf]);
+  std::erase(holders, rank);
+  std::vector<std::uint32_t> unreachable_holders = holders;
+  const auto start_time = Clock::now();
+  do {
+    std::vector<std::uint32_t> holders_to_retry;
+    for (const std::uint32_t holder : holders) {
+      std::optional<Bytes> image = ask_peer<Bytes>(plan, rank, holder, request, stop_token);
+      if (image && !image->empty()) {
+        return {std::move(*image), {}};
+      }
+      const Milliseconds timeout = plan.get_link_liveness(rank, holder).timeout;
+      if (image) {
+        std::erase(unreachable_holders, holder);
+      } else if (Clock::now() < start_time + kFetchRetryInTimeouts * timeout) {
+        holders_to_retry.push_back(holder);
+      }
+    }
+    holders = std::move(holders_to_retry);
+  } while (!holders.empty() &&
+           sleep_unless_stopped(stop_token, plan.members[rank].liveness.keepalive_interval));
+  return {{}, std::move(unreachable_holders)};
+}
+
+}  // namespace spray::cluster

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <stop_token>
+#include <thread>
+
+#include "cluster/channel/mailbox.hpp"
+#include "cluster/channel/network.hpp"
+#include "cluster/checkpoint/checkpoint_store.hpp"
+#include "cluster/protocol/peer_messages.hpp"
+#include "cluster/protocol/plan.hpp"
+
+namespace spray::cluster {
+
+struct FetchResult {
+  Bytes image;  // Empty if no holder returned an intact copy.
+  // If `image` is empty: the ranks of the holders that never replied, whose copies may be intact.
+  std::vector<std::uint32_t> unreachable_holders;
+};
+
+// Moves checkpoint images between this worker's disk and its peers'. Thread-safe.
+class ImageService {
+ public:
+  ImageService(Network& network, const std::filesystem::path& state_directory);
+
+  [[nodiscard]] const CheckpointStore& get_store() const { return store_; }
+
+  // These return at once, and work on the service's disk thread.
+  void serve_request(const ChannelPointer& channel, StoreImage request);
+  void serve_request(const ChannelPointer& channel, const FetchImage& request);
+  void remove_images(std::uint64_t run_id, std::uint64_t first_sequence,
+                     std::uint64_t end_sequence);
+
+  // Puts the image on two disks if it can, this worker's first. Returns the holders' ranks.
+  std::vector<std::uint32_t> replicate_image(const Plan& plan, std::uint32_t rank,
+                                             const StoreImage& request,
+                                             const std::stop_token& stop_token);
+
+  // Returns the first intact copy of the image of `leaf` in the plan's checkpoint.
+  FetchResult fetch_image(const Plan& plan, std::uint32_t rank, std::uint32_t leaf,
+                          const std::stop_token& stop_token);
+
+  // Whether fetch_image waits for a peer.
+  [[nodiscard]] bool is_fetching() const { return fetch_count_ != 0; }
+
+ private:
+  // Returns nothing if the request fails.
+  template <typename Reply>
+  std::optional<Reply> ask_peer(const Plan& plan, std::uint32_t rank, std::uint32_t peer,
+                                Bytes request, const std::stop_token& stop_token);
+
+  // Moves the peers that have failed a request in this epoch to the end. The loss of a spare does
+  // not end an epoch, so every image would otherwise wait for its timeout.
+  std::vector<std::uint32_t> order_peers(const Plan& plan, std::vector<std::uint32_t> peers);
+
+  FetchResult fetch_remote_image(const Plan& plan, std::uint32_t rank, std::uint32_t leaf,
+                                 const std::stop_token& stop_token);
+
+  Network& network_;
+  CheckpointStore store_;
+  std::atomic<int> fetch_count_ = 0;
+  std::mutex mutex_;
+  std::map<std::uint64_t, std::uint64_t> failure_epochs_;  // By worker id; guarded by mutex_.
+  TaskQueue disk_tasks_;
+  std::jthread disk_thread_;
+};
+
+}  // namespace spray::cluster

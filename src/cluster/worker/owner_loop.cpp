@@ -1,0 +1,294 @@
+#include "cluster/worker/owner_loop.hpp"
+
+#include <algorithm>
+#include <future>
+#include <utility>
+
+#include "engine/simulation.hpp"
+
+namespace spray::cluster {
+namespace {
+
+// How far an owner may run ahead of the coordinator's output, which bounds the latter's memory.
+constexpr std::uint32_t kMaxUncommittedStepCount = 4;
+
+struct RoundSummary {
+  engine::RoundStatus status;
+  ClientSummary clients;
+  std::vector<Bytes> directives;  // From rank 0 alone, so the merge order does not affect them.
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(status, clients, directives);
+  }
+};
+
+std::vector<std::uint32_t> list_owned_leaves(const Plan& plan, std::uint32_t rank) {
+  std::vector<std::uint32_t> leaves;
+  for (std::uint32_t leaf = 0; leaf < plan.leaf_owners.size(); ++leaf) {
+    if (plan.leaf_owners[leaf] == rank) {
+      leaves.push_back(leaf);
+    }
+  }
+  return leaves;
+}
+
+Scenario append_faults(Scenario scenario, const std::vector<Fault>& faults) {
+  scenario.faults.insert(scenario.faults.end(), faults.begin(), faults.end());
+  return scenario;
+}
+
+double get_seconds_since(Clock::time_point time) { return Seconds(Clock::now() - time).count(); }
+
+// Calls `function` with each index below `count`, on up to `thread_count` threads.
+void run_in_parallel(std::size_t count, std::uint32_t thread_count,
+                     const std::function<void(std::size_t)>& function) {
+  std::atomic<std::size_t> next_index = 0;
+  const auto run_share = [&] {
+    for (std::size_t index = next_index++; index < count; index = next_index++) {
+      function(index);
+    }
+  };
+  std::vector<std::future<void>> helpers;
+  while (helpers.size() + 1 < std::min<std::size_t>(count, thread_count)) {
+    helpers.push_back(std::async(std::launch::async, run_share));
+  }
+  run_share();
+  for (std::future<void>& helper : helpers) {
+    helper.get();
+  }
+}
+
+}  // namespace
+
+Bytes merge_round_summaries(const std::vector<Bytes>& summaries) {
+  RoundSummary merged;
+  for (const Bytes& bytes : summaries) {
+    RoundSummary summary;
+    deserialize_values(bytes, summary);
+    merged.status.merge(summary.status);
+    merged.clients.merge(summary.clients);
+    std::ranges::move(summary.directives, std::back_inserter(merged.directives));
+  }
+  return serialize_values(merged);
+}
+
+OwnerLoop::OwnerLoop(const Scenario& scenario, OwnerContext& context, ImageService& images,
+                     std::stop_token stop_token)
+    : context_(context),
+      plan_(*context.plan),
+      images_(images),
+      stop_token_(std::move(stop_token)),
+      leaves_(list_owned_leaves(plan_, context.rank)),
+      model_(append_faults(scenario, plan_.injected_faults)),
+      controller_(model_.scenario),
+      decoders_{BatchDecoder(model_), BatchDecoder(model_)},
+      partition_(model_, leaves_, context.thread_count),
+      committed_step_count_(plan_.committed_step_count),
+      outbound_parcels_(plan_.routing.owner_count),
+      parcel_mutexes_(plan_.routing.owner_count) {}
+
+void OwnerLoop::run_rounds() {
+  plan_.validate_shape(model_.topology.get_leaf_count());
+  if (plan_.checkpoint.sequence != 0 && !restore_checkpoint()) {
+    return;
+  }
+  initial_data_packet_count_ = controller_.get_status().packets.delivered_data;
+  progress_.setup_seconds = get_seconds_since(std::exchange(start_time_, Clock::now()));
+  if (plan_.serves_clients) {
+    attached_nics_.emplace(partition_, controller_, context_.client_orders, plan_.epoch,
+                           context_.rank);
+  }
+  while (!stop_token_.stop_requested()) {
+    const engine::RoundCommand command =
+        controller_.plan_round(attached_nics_ ? attached_nics_->get_time_limit() : kNever);
+    if (command.kind == engine::RoundKind::kStuck) {
+      context_.send_report(
+          RunStuck{command, partition_.describe_open_writes(engine::kMaxStuckWriteCount)});
+      return;
+    }
+    if (command.kind == engine::RoundKind::kFinished || !run_round(command)) {
+      return;
+    }
+  }
+}
+
+bool OwnerLoop::restore_checkpoint() {
+  deserialize_values(plan_.checkpoint.controller_state, controller_);
+  std::atomic<bool> has_failed = false;
+  run_in_parallel(leaves_.size(), context_.thread_count, [&](std::size_t index) {
+    if (has_failed || stop_token_.stop_requested()) {
+      return;
+    }
+    const std::uint32_t leaf = leaves_[index];
+    const auto [image, unreachable_holders] =
+        images_.fetch_image(plan_, context_.rank, leaf, stop_token_);
+    if (!image.empty()) {
+      decode_image(plan_.get_image_id(leaf), image,
+                   [&](ArchiveReader& archive) { partition_.restore_leaf(leaf, archive); });
+    } else if (!has_failed.exchange(true) && !stop_token_.stop_requested()) {
+      context_.send_report(RestoreFailed{leaf, unreachable_holders});
+    }
+  });
+  return !has_failed;
+}
+
+bool OwnerLoop::run_round(const engine::RoundCommand& command) {
+  if (attached_nics_) {
+    attached_nics_->apply_orders(command, stop_token_);
+  }
+  const auto compute_start_time = Clock::now();
+  RoundSummary summary;
+  summary.status = partition_.run_round(
+      command, [this](std::span<const engine::Batch> batches) { pack_batches(batches); });
+  const double packing_seconds =
+      Seconds(Clock::duration{packing_ticks_.exchange(0)}).count() /
+      std::min<double>(context_.thread_count, static_cast<double>(leaves_.size()));
+  progress_.packing_seconds += packing_seconds;
+  progress_.compute_seconds += get_seconds_since(compute_start_time) - packing_seconds;
+
+  if (attached_nics_) {
+    summary.clients = attached_nics_->summarize_round();
+  }
+  std::ranges::move(context_.directives.take_values(), std::back_inserter(summary.directives));
+  RoundData data{serialize_values(summary), {}};
+  for (std::uint32_t rank = 0; rank < outbound_parcels_.size(); ++rank) {
+    if (!outbound_parcels_[rank].empty()) {
+      progress_.packed_size += outbound_parcels_[rank].size();
+      data.parcels.push_back({rank, std::exchange(outbound_parcels_[rank], {})});
+    }
+  }
+  context_.submit_round(std::move(data));
+  const std::optional<RoundData> result = context_.round_results.wait_for_value(stop_token_);
+  if (!result) {
+    return false;
+  }
+  unpack_parcels(result->parcels);
+  deserialize_values(result->summary, summary);
+  controller_.handle_status(summary.status);
+  if (auto report = attached_nics_ ? attached_nics_->finish_round(summary.clients) : std::nullopt) {
+    context_.send_report(std::move(*report));
+  }
+  ++progress_.round_count;
+  update_progress();
+
+  // The step's results go first, so that a checkpoint never lies beyond uncommitted output.
+  if (command.kind == engine::RoundKind::kEndStep && !report_step(command.step)) {
+    return false;
+  }
+  for (const Bytes& directive : summary.directives) {
+    std::visit([this](const auto& body) { apply_directive(body); },
+               decode_message<Directive>(directive));
+  }
+  return true;
+}
+
+void OwnerLoop::pack_batches(std::span<const engine::Batch> batches) {
+  thread_local BatchEncoder encoder;
+  const auto start_time = Clock::now();
+  for (const engine::Batch& batch : batches) {
+    const ByteSpan bytes = encoder.encode_batch(model_, batch);
+    const std::uint32_t rank = plan_.leaf_owners[batch.destination_leaf];
+    const std::lock_guard lock(parcel_mutexes_[rank]);
+    outbound_parcels_[rank].insert(outbound_parcels_[rank].end(), bytes.begin(), bytes.end());
+  }
+  packing_ticks_ += (Clock::now() - start_time).count();
+}
+
+void OwnerLoop::unpack_parcels(const std::vector<Parcel>& parcels) {
+  const auto start_time = Clock::now();
+  std::vector<ByteSpan> contents;
+  contents.reserve(parcels.size());
+  for (const Parcel& parcel : parcels) {
+    contents.emplace_back(parcel.contents);
+  }
+  BatchDecoder& decoder = decoders_[progress_.round_count % decoders_.size()];
+  for (const engine::Batch& batch : decoder.decode_batches(contents)) {
+    SPRAY_CHECK(plan_.leaf_owners[batch.destination_leaf] == context_.rank);
+    partition_.add_inbound(batch);
+  }
+  progress_.packing_seconds += get_seconds_since(start_time);
+}
+
+bool OwnerLoop::report_step(std::uint32_t step) {
+  std::vector<metrics::ResultChunk> chunks = partition_.take_results();
+  if (step < plan_.committed_step_count) {
+    return true;
+  }
+  SPRAY_CHECK(chunks.size() == leaves_.size());
+  StepFinished report{step, controller_.get_fault_horizon(), {}, {}};
+  report.results.resize(chunks.size());
+  run_in_parallel(chunks.size(), context_.thread_count, [&](std::size_t index) {
+    report.results[index] = {leaves_[index], compress_value(std::move(chunks[index]))};
+  });
+  report.progress = progress_;
+  context_.send_report(std::move(report));
+  while (step >= committed_step_count_ + kMaxUncommittedStepCount) {
+    const auto step_count = context_.committed_step_counts.wait_for_value(stop_token_);
+    if (!step_count) {
+      return false;
+    }
+    committed_step_count_ = *step_count;
+  }
+  return true;
+}
+
+void OwnerLoop::apply_directive(const TakeCheckpoint& directive) {
+  const auto start_time = Clock::now();
+  std::vector<StoreImage> requests(leaves_.size());
+  run_in_parallel(leaves_.size(), context_.thread_count, [&](std::size_t index) {
+    Bytes image = encode_image(
+        [&](ArchiveWriter& archive) { partition_.save_leaf(leaves_[index], archive); });
+    requests[index].id = {plan_.run_id, directive.sequence, compute_checksum(image)};
+    requests[index].image = std::move(image);
+  });
+  CheckpointSaved report;
+  report.checkpoint = {directive.sequence,
+                       controller_.get_time(),
+                       controller_.get_fault_horizon(),
+                       serialize_values(controller_),
+                       {}};
+  report.pause_seconds = get_seconds_since(start_time);
+  progress_.checkpoint_seconds += report.pause_seconds;
+
+  // The coordinator asks for one checkpoint at a time, so the previous thread has finished.
+  replication_thread_ = std::jthread([this, report = std::move(report),
+                                      requests = std::move(requests)](
+                                         const std::stop_token& stop_token) mutable {
+    for (std::size_t index = 0; index < requests.size() && !stop_token.stop_requested(); ++index) {
+      const StoreImage request = std::move(requests[index]);
+      report.images.push_back({leaves_[index], request.id.checksum,
+                               images_.replicate_image(plan_, context_.rank, request, stop_token)});
+    }
+    if (!stop_token.stop_requested()) {
+      context_.send_report(report);
+    }
+  });
+}
+
+void OwnerLoop::apply_directive(InjectFaults directive) {
+  const Picoseconds min_start = std::chrono::ceil<std::chrono::microseconds>(
+      std::max(directive.min_start, controller_.get_fault_horizon()));
+  for (Fault& fault : directive.faults) {
+    const Picoseconds delay = std::max(min_start - fault.start, Picoseconds{0});
+    fault.start += delay;
+    fault.end += fault.end == kNever ? Picoseconds{0} : delay;
+    model_.add_fault(fault);
+  }
+  if (context_.rank == 0) {
+    context_.send_report(FaultsInjected{directive.faults});
+  }
+}
+
+void OwnerLoop::update_progress() {
+  const engine::RoundStatus& status = controller_.get_status();
+  progress_.time = controller_.get_time();
+  progress_.step = controller_.get_step();
+  progress_.open_write_count = status.open_count;
+  progress_.packets = status.packets;
+  progress_.data_packet_count = status.packets.delivered_data - initial_data_packet_count_;
+  progress_.elapsed_seconds = get_seconds_since(start_time_);
+  context_.publish_progress(progress_);
+}
+
+}  // namespace spray::cluster

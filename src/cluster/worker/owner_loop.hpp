@@ -1,0 +1,84 @@
+#pragma once
+
+#include <array>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <stop_token>
+#include <thread>
+
+#include "cluster/channel/mailbox.hpp"
+#include "cluster/exchange/batch_codec.hpp"
+#include "cluster/exchange/exchange.hpp"
+#include "cluster/protocol/control_messages.hpp"
+#include "cluster/worker/attached_nics.hpp"
+#include "cluster/worker/image_service.hpp"
+#include "engine/partition.hpp"
+#include "engine/step_controller.hpp"
+
+namespace spray::cluster {
+
+// What an owner's simulation thread shares with the rest of its worker, for one epoch.
+struct OwnerContext {
+  std::shared_ptr<const Plan> plan;
+  std::uint32_t rank = 0;
+  std::uint32_t thread_count = 1;
+  std::function<void(ReportBody)> send_report;
+  std::function<void(RoundData)> submit_round;
+  std::function<void(const WorkerProgress&)> publish_progress;  // After each round.
+  Mailbox<RoundData> round_results;
+  Mailbox<Bytes> directives;  // Rank 0 only.
+  Mailbox<std::uint32_t> committed_step_counts;
+  Mailbox<ClientOrder> client_orders;
+};
+
+// The merge function for the summaries that an OwnerLoop submits.
+Bytes merge_round_summaries(const std::vector<Bytes>& summaries);
+
+// Simulates one owner's leaves for one epoch.
+class OwnerLoop {
+ public:
+  // `scenario` lacks the plan's injected faults.
+  OwnerLoop(const Scenario& scenario, OwnerContext& context, ImageService& images,
+            std::stop_token stop_token);
+
+  // Returns when the run is over or stuck, the checkpoint is not available, or the epoch is
+  // stopped. Throws RunError if a self-check fails.
+  void run_rounds();
+
+ private:
+  // These return false if the epoch cannot continue.
+  bool restore_checkpoint();
+  bool run_round(const engine::RoundCommand& command);
+  bool report_step(std::uint32_t step);
+
+  void pack_batches(std::span<const engine::Batch> batches);
+  void unpack_parcels(const std::vector<Parcel>& parcels);
+  void apply_directive(const TakeCheckpoint& directive);
+  void apply_directive(InjectFaults directive);
+  void update_progress();
+
+  OwnerContext& context_;
+  const Plan& plan_;
+  ImageService& images_;
+  std::stop_token stop_token_;
+  Clock::time_point start_time_ = Clock::now();
+  std::vector<std::uint32_t> leaves_;
+  engine::Model model_;
+  engine::StepController controller_;
+  // The engine reads a round's batches during the next round, so two decoders alternate.
+  std::array<BatchDecoder, 2> decoders_;
+  engine::Partition partition_;
+  std::optional<AttachedNics> attached_nics_;  // Only under `spray serve`.
+  std::uint32_t committed_step_count_;
+
+  std::vector<Bytes> outbound_parcels_;  // By rank.
+  std::vector<std::mutex> parcel_mutexes_;
+  std::atomic<Clock::rep> packing_ticks_ = 0;  // Summed over the engine's threads.
+
+  WorkerProgress progress_;
+  std::uint64_t initial_data_packet_count_ = 0;
+  std::jthread replication_thread_;
+};
+
+}  // namespace spray::cluster

@@ -1,0 +1,238 @@
+#include "cluster/worker/worker.hpp"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "base/machine.hpp"
+#include "cluster/channel/log.hpp"
+#include "cluster/system/machine.hpp"
+#include "cluster/worker/worker_epoch.hpp"
+
+namespace spray::cluster {
+namespace {
+
+constexpr Liveness kJoinLiveness{Milliseconds{1000}, Milliseconds{8000}};
+constexpr Milliseconds kBenchmarkDuration{2000};  // Contention on shared hosts comes in bursts.
+constexpr Milliseconds kMinJoinDelay{10};
+constexpr Milliseconds kMaxJoinDelay{1000};
+constexpr Milliseconds kLeaderReportInterval{200};  // Rank 0 feeds the progress bar.
+
+std::filesystem::path choose_state_directory(const WorkerOptions& options) {
+  return options.state_directory.empty()
+             ? std::filesystem::temp_directory_path() / fmt::format("spray-state-{}", geteuid())
+             : options.state_directory;
+}
+
+Address choose_listen_address(const WorkerOptions& options) {
+  const std::string& host = options.coordinator_address.host;
+  const bool is_local =
+      options.secret.empty() || (options.advertised_host.empty() && is_loopback_host(host));
+  const bool is_ipv6 = host.find(':') != std::string::npos;
+  return options.listen_address.value_or(
+      Address{is_local ? "127.0.0.1" : (is_ipv6 ? "::" : "0.0.0.0"), 0});
+}
+
+class Worker {
+ public:
+  explicit Worker(const WorkerOptions& options)
+      : options_(options),
+        network_(make_credentials(options.secret)),
+        images_(network_, choose_state_directory(options)) {
+    description_.id = generate_id();
+    description_.machine_id = get_machine_id();
+    description_.storage_id = images_.get_store().get_storage_id();
+    description_.process_id = static_cast<std::uint32_t>(getpid());
+    description_.thread_count = options.thread_count;
+    description_.memory_size = get_available_memory_size();
+    if (!is_loopback_host(options.coordinator_address.host)) {
+      description_.thread_speed = measure_thread_speed(kBenchmarkDuration);
+      steal_meter_.add_sample();
+      description_.steal_share = steal_meter_.get_share();
+    }
+    description_.address = network_.listen_at(choose_listen_address(options),
+                                              [this](const ChannelPointer& channel, Bytes message) {
+                                                accept_peer(channel, std::move(message));
+                                              });
+    std::string& host = description_.address.host;
+    if (!options.advertised_host.empty() || is_wildcard_host(host)) {
+      host = options.advertised_host;
+    }
+  }
+  Worker(const Worker&) = delete;
+  Worker& operator=(const Worker&) = delete;
+  ~Worker() {
+    epoch_.reset();
+    network_.stop_thread();
+  }
+
+  void serve_run() {
+    while (!is_finished_) {
+      if (Clock::now() >= timer_deadline_) {
+        handle_timer();
+      } else if (const auto task = tasks_.wait_for_value({}, timer_deadline_)) {
+        (*task)();
+      }
+    }
+  }
+
+ private:
+  // On the network thread.
+  void accept_peer(const ChannelPointer& channel, Bytes message) {
+    auto request = decode_message<PeerRequest>(std::exchange(message, {}));
+    if (const auto* link = std::get_if<OpenLink>(&request)) {
+      const auto mesh = current_mesh_.lock();
+      if (!mesh) {
+        throw RunError("no epoch is running");
+      }
+      mesh->accept_link(channel, *link);
+    } else if (auto* store = std::get_if<StoreImage>(&request)) {
+      images_.serve_request(channel, std::move(*store));
+    } else {
+      images_.serve_request(channel, std::get<FetchImage>(request));
+    }
+  }
+
+  void handle_timer() {
+    timer_deadline_ = Clock::time_point::max();
+    if (!coordinator_) {
+      join_coordinator();
+    } else if (epoch_) {
+      epoch_->report_progress();
+      timer_deadline_ = Clock::now() + (epoch_->get_rank() == 0 ? kLeaderReportInterval
+                                                                : keepalive_interval_ * 9 / 10);
+    }
+  }
+
+  // A channel's close is its last task, and the next channel opens after it.
+  void join_coordinator() {
+    const auto queue_order = [this](const Bytes& message) {
+      tasks_.push_value([this, order = decode_message<Order>(message)]() mutable {
+        std::visit([this](auto& body) { handle_order(std::move(body)); }, order);
+      });
+    };
+    const auto queue_close = [this](CloseReason reason, const std::string& description) {
+      tasks_.push_value([=, this] { handle_close(reason, description); });
+    };
+    coordinator_ = network_.connect_to(options_.coordinator_address, kJoinLiveness,
+                                       {queue_order, queue_close});
+    coordinator_->send_message(encode_message<CoordinatorRequest>(
+        JoinRequest{description_, images_.get_store().list_images()}));
+  }
+
+  void handle_close(CloseReason reason, const std::string& description) {
+    const std::string message = fmt::format(
+        "coordinator {}: {}", format_address(options_.coordinator_address), description);
+    if (reason == CloseReason::kRefused) {
+      throw InputError(message);
+    }
+    if (scenario_) {
+      join_deadline_ = Clock::now() + options_.join_timeout;
+      join_delay_ = kMinJoinDelay;
+    }
+    if (Clock::now() >= join_deadline_) {
+      throw RunError(fmt::format("{}; --join-timeout of {:g} s has passed", message,
+                                 Seconds(options_.join_timeout).count()));
+    }
+    if (join_delay_ == kMinJoinDelay) {
+      log_event(fmt::format("{}; trying again", message));
+    }
+    coordinator_.reset();
+    scenario_.reset();
+    epoch_.reset();
+    timer_deadline_ = Clock::now() + join_delay_;
+    join_delay_ = std::min(2 * join_delay_, kMaxJoinDelay);
+  }
+
+  void handle_order(const Welcome& order) {
+    auto scenario = std::make_shared<Scenario>();
+    deserialize_values(decompress_bytes(order.compressed_scenario), *scenario);
+    scenario_ = std::move(scenario);
+    run_id_ = order.run_id;
+    keepalive_interval_ = order.liveness.keepalive_interval;
+    coordinator_->set_liveness(order.liveness);
+  }
+
+  void handle_order(const StartEpoch& order) {
+    epoch_.reset();
+    const auto plan = std::make_shared<Plan>();
+    deserialize_values(decompress_bytes(order.compressed_plan), *plan);
+    plan->routing.validate_shape(plan->members.size());
+    const auto member = std::ranges::find(plan->members, description_.id, &PlanMember::id);
+    if (member == plan->members.end()) {
+      return;
+    }
+    SPRAY_CHECK(scenario_ && plan->run_id == run_id_);
+    // A worker that the coordinator sees on loopback is on the coordinator's machine.
+    for (PlanMember& peer : plan->members) {
+      if (is_loopback_host(peer.address.host) &&
+          !is_loopback_host(coordinator_->get_remote_host())) {
+        peer.address.host = coordinator_->get_remote_host();
+      }
+    }
+    const auto abort_worker = [this](const std::string& description) {
+      tasks_.push_value([description] { throw RunError(description); });
+    };
+    epoch_ = std::make_unique<WorkerEpoch>(
+        WorkerServices{network_, images_, steal_meter_, options_.thread_count, abort_worker,
+                       options_.hang_policy},
+        coordinator_, scenario_, plan, static_cast<std::uint32_t>(member - plan->members.begin()));
+    network_.post_task([this, mesh = epoch_->get_mesh()] { current_mesh_ = mesh; });
+    timer_deadline_ = Clock::now() + kLeaderReportInterval;
+  }
+
+  void handle_order(const RemoveImages& order) {
+    images_.remove_images(run_id_, order.first_sequence, order.end_sequence);
+  }
+
+  void handle_order(const EndRun& order) {
+    coordinator_->close();
+    if (!order.error.empty()) {
+      throw RunError(fmt::format("the coordinator stopped the run: {}", order.error));
+    }
+    epoch_.reset();
+    images_.remove_images(run_id_, 0, UINT64_MAX);
+    is_finished_ = true;
+  }
+
+  void handle_order(ApplyDirective order) { forward_to_epoch(std::move(order)); }
+  void handle_order(StepsCommitted order) { forward_to_epoch(order); }
+
+  void handle_order(ClientOrder order) {
+    if (epoch_) {
+      epoch_->handle_order(std::move(order));
+    }
+  }
+
+  template <typename EpochOrder>
+  void forward_to_epoch(EpochOrder order) {
+    SPRAY_CHECK(epoch_ != nullptr);
+    epoch_->handle_order(std::move(order));
+  }
+
+  const WorkerOptions& options_;
+  TaskQueue tasks_;
+  Network network_;
+  ImageService images_;
+  StealMeter steal_meter_;
+  WorkerDescription description_;
+  std::weak_ptr<PeerMesh> current_mesh_;  // Used on the network thread only.
+
+  ChannelPointer coordinator_;
+  Clock::time_point timer_deadline_;  // Of the next attempt to join, or the next progress report.
+  Clock::time_point join_deadline_ = Clock::now() + options_.join_timeout;
+  Milliseconds join_delay_ = kMinJoinDelay;
+
+  std::shared_ptr<const Scenario> scenario_;  // Set while this worker is a member of a run.
+  std::uint64_t run_id_ = 0;
+  Milliseconds keepalive_interval_{0};
+  std::unique_ptr<WorkerEpoch> epoch_;
+  bool is_finished_ = false;
+};
+
+}  // namespace
+
+void run_worker(const WorkerOptions& options) { Worker(options).serve_run(); }
+
+}  // namespace spray::cluster

@@ -1,0 +1,146 @@
+#include "cluster/worker/worker_epoch.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/machine.hpp"
+
+namespace spray::cluster {
+
+WorkerEpoch::WorkerEpoch(const WorkerServices& services, ChannelPointer coordinator,
+                         std::shared_ptr<const Scenario> scenario, std::shared_ptr<const Plan> plan,
+                         std::uint32_t rank)
+    : services_(services),
+      send_to_coordinator_(
+          [coordinator = std::move(coordinator), epoch = plan->epoch](const ReportBody& body) {
+            coordinator->send_message(encode_message(body, epoch));
+          }),
+      initial_socket_seconds_(services.network.get_cpu_seconds()) {
+  // The mesh can outlive this object on the network thread, so its handlers do not refer to it.
+  MeshHandlers handlers{
+      merge_round_summaries,
+      [context = context_](RoundData result) {
+        context->round_results.push_value(std::move(result));
+      },
+      [send = send_to_coordinator_](std::uint32_t peer, const std::string& description) {
+        send(LinkFailed{peer, description});
+      }};
+  mesh_ = std::make_shared<PeerMesh>(services_.network, plan, rank, std::move(handlers));
+  services_.network.post_task([mesh = mesh_] { mesh->connect_links(); });
+
+  context_->plan = std::move(plan);
+  context_->rank = rank;
+  context_->thread_count = services_.thread_count;
+  context_->send_report = [this](ReportBody body) { send_report(std::move(body)); };
+  context_->submit_round = [this](RoundData data) {
+    if (context_->plan->routing.owner_count == 1) {  // Saves two thread wake-ups.
+      context_->round_results.push_value(std::move(data));
+      return;
+    }
+    services_.network.post_task(
+        [mesh = mesh_, send = send_to_coordinator_, data = std::move(data)]() mutable {
+          try {
+            mesh->submit_round(std::move(data));
+          } catch (const RunError& error) {
+            send(SimulationFailed{error.what()});
+          }
+        });
+  };
+  context_->publish_progress = [this](const WorkerProgress& progress) {
+    const std::lock_guard lock(progress_mutex_);
+    progress_ = progress;
+  };
+  if (rank < context_->plan->routing.owner_count) {
+    start_watchdog();
+    simulation_thread_ =
+        std::jthread([this, scenario = std::move(scenario)](const std::stop_token& stop_token) {
+          simulate_leaves(*scenario, stop_token);
+        });
+  } else if (context_->plan->members[rank].machine_id != context_->plan->members[0].machine_id) {
+    probe_thread_ = std::jthread(std::bind_front(&WorkerEpoch::probe_machine, this));
+  }
+}
+
+WorkerEpoch::~WorkerEpoch() {
+  is_stopping_ = true;
+  services_.network.post_task([mesh = mesh_] { mesh->close_links(); });
+}
+
+void WorkerEpoch::simulate_leaves(const Scenario& scenario, const std::stop_token& stop_token) {
+  try {
+    OwnerLoop(scenario, *context_, services_.images, stop_token).run_rounds();
+  } catch (const RunError& error) {
+    send_report(SimulationFailed{error.what()});
+  } catch (const std::exception& error) {  // Out of memory or threads: another worker may not be.
+    services_.abort_worker(error.what());
+  }
+  has_simulation_ended_ = true;
+}
+
+void WorkerEpoch::probe_machine(const std::stop_token& stop_token) const {
+  constexpr Milliseconds kProbeDuration{100};
+  constexpr Milliseconds kProbeInterval{400};
+  do {
+    services_.steal_meter.run_probe(kProbeDuration);
+  } while (sleep_unless_stopped(stop_token, kProbeInterval));
+}
+
+void WorkerEpoch::start_watchdog() {
+  const HangPolicy& policy = services_.hang_policy;
+  if (policy.handle_hang) {
+    const Plan& plan = *context_->plan;
+    const auto leaf_count =
+        static_cast<std::uint32_t>(std::ranges::count(plan.leaf_owners, get_rank()));
+    watchdog_.emplace(
+        HangDetector(plan.members[get_rank()].liveness, leaf_count / services_.thread_count,
+                     policy.restart_count),
+        [this] { return sample_activity(); }, policy.handle_hang);
+  }
+}
+
+ThreadActivity WorkerEpoch::sample_activity() {
+  const bool awaits_peer = context_->round_results.is_awaited() ||
+                           context_->committed_step_counts.is_awaited() ||
+                           services_.images.is_fetching();
+  const std::lock_guard lock(progress_mutex_);
+  return {progress_.round_count, has_simulation_ended_ || (awaits_peer && !is_stopping_),
+          services_.network.get_cpu_seconds()};
+}
+
+void WorkerEpoch::handle_order(ApplyDirective order) {
+  context_->directives.push_value(std::move(order.directive));
+}
+
+void WorkerEpoch::handle_order(StepsCommitted order) {
+  context_->committed_step_counts.push_value(order.step_count);
+}
+
+void WorkerEpoch::handle_order(ClientOrder order) {
+  if (order.epoch == context_->plan->epoch) {
+    context_->client_orders.push_value(std::move(order));
+  }
+}
+
+void WorkerEpoch::report_progress() {
+  // Under the lock, so that this report cannot overtake a newer one in a StepFinished.
+  const std::lock_guard lock(progress_mutex_);
+  if (progress_.round_count == 0) {
+    progress_.elapsed_seconds = Seconds(Clock::now() - start_time_).count();
+  }
+  send_report(progress_);
+}
+
+void WorkerEpoch::send_report(ReportBody body) {
+  auto* const step = std::get_if<StepFinished>(&body);
+  if (auto* progress = step != nullptr ? &step->progress : std::get_if<WorkerProgress>(&body)) {
+    if (get_rank() < context_->plan->routing.owner_count) {
+      services_.steal_meter.add_sample();
+    }
+    progress->steal_share = services_.steal_meter.get_share();
+    progress->peak_rss_size = get_peak_rss_size();
+    progress->socket_seconds = services_.network.get_cpu_seconds() - initial_socket_seconds_;
+  }
+  send_to_coordinator_(body);
+}
+
+}  // namespace spray::cluster

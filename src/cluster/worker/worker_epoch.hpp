@@ -1,0 +1,68 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <thread>
+
+#include "cluster/system/machine.hpp"
+#include "cluster/system/watchdog.hpp"
+#include "cluster/worker/owner_loop.hpp"
+#include "cluster/worker/peer_mesh.hpp"
+#include "cluster/worker/worker.hpp"
+
+namespace spray::cluster {
+
+// The parts of a worker that outlive its epochs.
+struct WorkerServices {
+  Network& network;
+  ImageService& images;
+  StealMeter& steal_meter;
+  std::uint32_t thread_count;
+  // Ends this worker, on any thread, after an error that is not the simulation's own.
+  std::function<void(const std::string& description)> abort_worker;
+  const HangPolicy& hang_policy;
+};
+
+// One worker's role in one epoch: owner or spare. Destruction stops it.
+class WorkerEpoch {
+ public:
+  WorkerEpoch(const WorkerServices& services, ChannelPointer coordinator,
+              std::shared_ptr<const Scenario> scenario, std::shared_ptr<const Plan> plan,
+              std::uint32_t rank);
+  WorkerEpoch(const WorkerEpoch&) = delete;
+  WorkerEpoch& operator=(const WorkerEpoch&) = delete;
+  ~WorkerEpoch();
+
+  // For use on the network thread.
+  [[nodiscard]] std::shared_ptr<PeerMesh> get_mesh() const { return mesh_; }
+  [[nodiscard]] std::uint32_t get_rank() const { return context_->rank; }
+
+  void handle_order(ApplyDirective order);
+  void handle_order(StepsCommitted order);
+  void handle_order(ClientOrder order);  // Ignores one from an earlier epoch.
+  void report_progress();
+
+ private:
+  void simulate_leaves(const Scenario& scenario, const std::stop_token& stop_token);
+  void probe_machine(const std::stop_token& stop_token) const;
+  void start_watchdog();
+  ThreadActivity sample_activity();
+  void send_report(ReportBody body);
+
+  WorkerServices services_;
+  std::function<void(const ReportBody&)> send_to_coordinator_;
+  std::shared_ptr<OwnerContext> context_ = std::make_shared<OwnerContext>();
+  std::shared_ptr<PeerMesh> mesh_;
+  Clock::time_point start_time_ = Clock::now();
+  double initial_socket_seconds_;
+  std::mutex progress_mutex_;
+  WorkerProgress progress_;
+  std::atomic<bool> is_stopping_ = false;
+  std::atomic<bool> has_simulation_ended_ = false;
+  std::optional<Watchdog> watchdog_;  // Outlives the simulation thread, so it guards the join too.
+  std::jthread simulation_thread_;
+  std::jthread probe_thread_;  // Of a spare.
+};
+
+}  // namespace spray::cluster
