@@ -44,9 +44,11 @@ void add_block_variants(const TrafficBlock& original, std::size_t index, Variant
   if (original.pattern == TrafficPattern::kIncast) {
     add_variant([](TrafficBlock& block) { block.sender_count = (block.sender_count + 1) / 2; });
   } else if (original.pattern != TrafficPattern::kList) {
-    if (original.last_host - original.first_host > 1) {
-      add_variant([](TrafficBlock& block) { ++block.first_host; });
-      add_variant([](TrafficBlock& block) { --block.last_host; });
+    if (const std::vector<std::uint32_t> hosts = original.hosts.list_hosts(); hosts.size() > 2) {
+      add_variant([&](TrafficBlock& block) { block.hosts = HostSet(std::span(hosts).subspan(1)); });
+      add_variant([&](TrafficBlock& block) {
+        block.hosts = HostSet(std::span(hosts).first(hosts.size() - 1));
+      });
     }
   } else if (original.trigger_count != 0) {
     add_variant([](TrafficBlock& block) {

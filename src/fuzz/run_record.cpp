@@ -11,7 +11,7 @@
 namespace spray::fuzz {
 namespace {
 
-constexpr std::size_t kWriteColumnCount = 13;
+constexpr std::size_t kWriteColumnCount = 14;
 
 WriteRow parse_write_row(const std::vector<std::string_view>& fields) {
   SPRAY_CHECK(fields.size() == kWriteColumnCount);
@@ -33,7 +33,8 @@ WriteRow parse_write_row(const std::vector<std::string_view>& fields) {
           .delivery_time = parse_time(9),
           .completion_time = parse_time(10),
           .max_gap = parse_time(11),
-          .status = std::string(fields[12])};
+          .status = std::string(fields[12]),
+          .traffic_block = static_cast<std::uint32_t>(parse_integer(13))};
 }
 
 }  // namespace

@@ -25,6 +25,7 @@ struct WriteRow {
   Picoseconds completion_time = kNever;
   Picoseconds max_gap = kNever;
   std::string status;
+  std::uint32_t traffic_block = 0;
 
   [[nodiscard]] bool is_ok() const { return status == "ok"; }
 };

@@ -160,10 +160,10 @@ std::uint32_t generate_peers(RandomStream& random, const Topology& topology, Tra
     return block.sender_count;
   }
   if (random.draw_boolean(0.3)) {
-    block.first_host = random.draw_index(fabric.host_count - 1);
-    block.last_host = random.draw_integer(block.first_host + 1, fabric.host_count - 1);
+    const std::uint32_t first_host = random.draw_index(fabric.host_count - 1);
+    block.hosts = {first_host, random.draw_integer(first_host + 1, fabric.host_count - 1)};
   }
-  const std::uint32_t host_count = block.last_host - block.first_host + 1;
+  const std::uint32_t host_count = block.hosts.get_host_count();
   const std::uint32_t nic_count = host_count * fabric.nics_per_host;
   if (block.pattern == TrafficPattern::kPermutation) {
     return nic_count;
@@ -184,7 +184,7 @@ TrafficBlock generate_traffic(RandomStream& random, const Topology& topology, st
   const Picoseconds round_trip = topology.get_config().get_unloaded_round_trip();
   TrafficBlock block;
   block.pattern = random.draw_element({kAllToAll, kRing, kPermutation, kIncast, kList});
-  block.last_host = topology.get_config().host_count - 1;
+  block.hosts = {0, topology.get_config().host_count - 1};
   block.start = round_trip * random.draw_element({0, 0, 1, 4});
   block.jitter = round_trip * random.draw_element({0, 0, 1, 3});
   if (block.pattern == kList) {

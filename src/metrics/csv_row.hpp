@@ -11,7 +11,7 @@
 
 namespace spray::metrics {
 
-// Builds one CSV row of up to 15 integers and a last field.
+// Builds one CSV row of up to 15 fields.
 class CsvRow {
  public:
   // Leaves the field empty if `value` is UINT64_MAX.
@@ -32,11 +32,16 @@ class CsvRow {
                                : std::chrono::floor<std::chrono::nanoseconds>(time).count());
   }
 
-  // Appends the row to `output`, with `last_field` unless that is empty, and starts a new row.
-  void append_to(std::string& output, std::string_view last_field = {}) {
-    output.append(text_.data(), size_ - (last_field.empty() ? 1 : 0))
-        .append(last_field)
-        .push_back('\n');
+  // Requires a `word` of at most 20 characters that needs no quotes.
+  void add_word(std::string_view word) {
+    size_ += word.copy(&text_[size_], word.size());
+    text_[size_++] = ',';
+  }
+
+  // Appends the row to `output`, and starts a new row.
+  void append_to(std::string& output) {
+    text_[size_ - 1] = '\n';
+    output.append(text_.data(), size_);
     size_ = 0;
   }
 

@@ -84,7 +84,9 @@ std::string format_write_rows(const std::vector<WriteRecord>& records) {
           record.delivery_time, record.completion_time, record.max_gap}) {
       row.add_time(time);
     }
-    row.append_to(text, get_outcome_name(record.outcome));
+    row.add_word(get_outcome_name(record.outcome));
+    row.add_integer(record.traffic_block);
+    row.append_to(text);
   }
   return text;
 }

@@ -14,7 +14,7 @@ namespace spray::metrics {
 
 inline constexpr std::string_view kWritesHeader =
     "step,src,dst,connection,message,bytes,posted_ns,first_placed_ns,placed_ns,delivered_ns,"
-    "completed_ns,max_gap_ns,status\n";
+    "completed_ns,max_gap_ns,status,traffic\n";
 
 // The limit on writes.csv unless the scenario sets `output.writes`.
 inline constexpr std::uint64_t kDefaultMaxRowCount = 10'000'000;

@@ -31,7 +31,7 @@ struct LeafMessage {
   Picoseconds time{0};                    // Of the completion or the activation.
   std::uint32_t leaf = 0;                 // The addressee.
   std::uint32_t trigger_id = kNoTrigger;  // kNoTrigger if the message holds `half`.
-  SenderHalf half;
+  SenderHalf half;  // Of an activation, only `destination` is set: the NIC that activated it.
 };
 static_assert(std::has_unique_object_representations_v<LeafMessage>);
 

@@ -8,7 +8,6 @@
 
 #include "metrics/leaf_recorder.hpp"
 #include "nic/simulated_nic.hpp"
-#include "nic/trigger_counters.hpp"
 #include "nic/write_join.hpp"
 #include "transport/endpoint.hpp"
 
@@ -28,10 +27,7 @@ class BasicLeafNics {
 
   // `environment` and `recorder` must outlive the NICs.
   BasicLeafNics(const Environment& environment, std::uint32_t leaf, Recorder& recorder)
-      : state_(std::make_unique<LeafState>()),
-        recorder_(&recorder),
-        triggers_(environment, environment.topology->get_leaf_nics(leaf)) {
-    state_->environment = &environment;
+      : state_(std::make_unique<LeafState>(environment, leaf)), recorder_(&recorder) {
     const std::span<const NicId> ids = environment.topology->get_leaf_nics(leaf);
     nics_.reserve(ids.size());
     for (const NicId id : ids) {
@@ -51,7 +47,7 @@ class BasicLeafNics {
     state_->step = step;
     state_->step_start_time = start_time;
     state_->progress = {.last_completion_time = start_time};
-    triggers_.reset_counts();
+    state_->triggers.reset_counts();
     for (Nic& nic : nics_) {
       nic.get_memory().start_step(step);
       nic.get_ledger().start_step();
@@ -86,7 +82,7 @@ class BasicLeafNics {
     return !activations.empty();
   }
 
-  // Ends the ring rounds and triggered writes that were never released. Adds to the outbox.
+  // Ends the blocked writes that were never released. Adds to the outbox.
   void cancel_blocked_writes() {
     for (Nic& nic : nics_) {
       nic.get_ledger().cancel_blocked_writes();
@@ -114,7 +110,7 @@ class BasicLeafNics {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(*state_, triggers_);
+    archive(*state_);
     for (Nic& nic : nics_) {
       archive(nic);
     }
@@ -123,17 +119,16 @@ class BasicLeafNics {
  private:
   void handle_activation(const LeafMessage& activation) {
     --state_->progress.open_count;
-    const Picoseconds release_time =
-        activation.time + state_->environment->scenario->fabric.get_unloaded_round_trip();
-    for (const TriggerCounters::Waiter& waiter :
-         triggers_.count_activation(activation.trigger_id)) {
-      nics_[waiter.nic_index].get_ledger().release_write(waiter.outgoing_index, release_time);
+    for (const TriggerCounters::Release& release : state_->triggers.count_remote_activation(
+             {activation.time, activation.trigger_id, activation.half.destination})) {
+      nics_[state_->environment->topology->get_location(release.nic).index]
+          .get_ledger()
+          .release_write(release.outgoing_index, release.time);
     }
   }
 
   std::unique_ptr<LeafState> state_;  // The NICs point to it.
   Recorder* recorder_;
-  TriggerCounters triggers_;
   std::vector<Nic> nics_;
 };
 

@@ -6,13 +6,14 @@
 
 #include "nic/environment.hpp"
 #include "nic/leaf_message.hpp"
+#include "nic/trigger_counters.hpp"
 
 namespace spray::nic {
 
 // How far the current step is. Only the sum over all leaves has a meaning.
 struct StepProgress {
   std::int64_t open_count = 0;     // Writes scheduled or posted, and activations in transit.
-  std::int64_t blocked_count = 0;  // Writes that wait for a ring round or a trigger.
+  std::int64_t blocked_count = 0;  // Writes that wait for another write.
   Picoseconds last_completion_time{0};
 
   void merge(const StepProgress& other) {
@@ -24,7 +25,12 @@ struct StepProgress {
 
 // The state that the NICs of one leaf share.
 struct LeafState {
-  const Environment* environment = nullptr;
+  LeafState(const Environment& run_environment, std::uint32_t leaf)
+      : environment(&run_environment),
+        triggers(run_environment, run_environment.topology->get_leaf_nics(leaf)) {}
+
+  const Environment* environment;
+  TriggerCounters triggers;
   std::uint32_t step = 0;
   Picoseconds step_start_time{0};
   StepProgress progress;
@@ -32,7 +38,7 @@ struct LeafState {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(step, step_start_time, progress, outbox);
+    archive(triggers, step, step_start_time, progress, outbox);
   }
 };
 

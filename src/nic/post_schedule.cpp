@@ -25,17 +25,23 @@ void PostSchedule::add_released_write(std::uint32_t index, Picoseconds time) {
   update_next_time();
 }
 
+bool PostSchedule::is_initial_write_next() const {
+  return released_writes_.empty() ||
+         (!initial_batches_.empty() && initial_batches_.back() < released_writes_.front());
+}
+
+std::uint32_t PostSchedule::get_next_index() const {
+  return (is_initial_write_next() ? initial_batches_.back() : released_writes_.front()).begin;
+}
+
 std::uint32_t PostSchedule::pop_write() {
-  std::uint32_t index = 0;
-  if (released_writes_.empty() ||
-      (!initial_batches_.empty() && initial_batches_.back() < released_writes_.front())) {
+  const std::uint32_t index = get_next_index();
+  if (is_initial_write_next()) {
     Batch& batch = initial_batches_.back();
-    index = batch.begin++;
-    if (batch.begin == batch.end) {
+    if (++batch.begin == batch.end) {
       initial_batches_.pop_back();
     }
   } else {
-    index = released_writes_.front().begin;
     std::pop_heap(released_writes_.begin(), released_writes_.end(), std::greater{});
     released_writes_.pop_back();
   }

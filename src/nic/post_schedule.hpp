@@ -19,7 +19,8 @@ class PostSchedule {
 
   // kNever if the schedule is empty.
   [[nodiscard]] Picoseconds get_next_time() const { return next_time_; }
-  // Removes the first write and returns its index. Requires one.
+  // These require a write in the schedule. pop_write removes the first and returns its index.
+  [[nodiscard]] std::uint32_t get_next_index() const;
   std::uint32_t pop_write();
 
   template <typename Archive>
@@ -37,6 +38,7 @@ class PostSchedule {
     auto operator<=>(const Batch&) const = default;
   };
 
+  [[nodiscard]] bool is_initial_write_next() const;
   void update_next_time();
 
   Picoseconds next_time_ = kNever;

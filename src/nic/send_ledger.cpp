@@ -22,7 +22,8 @@ WriteOutcome convert_to_outcome(transport::WriteStatus status) {
 }  // namespace
 
 SendLedger::SendLedger(LeafState& leaf, NicId nic)
-    : leaf_(&leaf),
+    : block_progress_(leaf.environment->plan, nic),
+      leaf_(&leaf),
       nic_(nic),
       writes_(leaf.environment->plan.get_outgoing_count(nic)),
       states_(writes_.size(), WriteState::kSucceeded) {
@@ -55,47 +56,91 @@ void SendLedger::start_step() {
   for (Connection& connection : connections_) {
     connection.last_index = kNoIndex;
   }
-  for (std::uint32_t index = 0; index < writes_.size(); ++index) {
-    const PlannedWrite write = get_write(index);
-    if (write.round != 0 || workload::has_start_trigger(write)) {
-      states_[index] = WriteState::kBlocked;
-      ++leaf_->progress.blocked_count;
-      continue;
+  block_progress_.start_step();
+  const workload::TrafficPlan& plan = leaf_->environment->plan;
+  for (const BlockProgress::Segment& segment : plan.get_segments(nic_)) {
+    const std::uint32_t window = plan.get_config(segment.traffic_block).window;
+    const bool is_ready = block_progress_.get_ready_time(segment.traffic_block) != kNever;
+    for (std::uint32_t index = segment.outgoing_begin; index < segment.outgoing_end; ++index) {
+      const PlannedWrite write = get_write(index);
+      const bool is_blocked = write.round != 0 || workload::has_start_trigger(write) ||
+                              (window != 0 && index - segment.outgoing_begin >= window);
+      if (is_blocked || !is_ready) {
+        states_[index] = is_blocked ? WriteState::kBlocked : WriteState::kAwaitingBlocks;
+        writes_[index].post_time = leaf_->step_start_time;
+        ++leaf_->progress.blocked_count;
+      } else {
+        states_[index] = WriteState::kScheduled;
+        ++leaf_->progress.open_count;
+        schedule_.add_initial_write(index, leaf_->step_start_time + write.start);
+      }
     }
-    states_[index] = WriteState::kScheduled;
-    ++leaf_->progress.open_count;
-    schedule_.add_initial_write(index, leaf_->step_start_time + write.start);
   }
   schedule_.sort_initial_writes();
+  update_next_post_time();
 }
 
 void SendLedger::release_write(std::uint32_t outgoing_index, Picoseconds time) {
-  if (states_[outgoing_index] != WriteState::kBlocked) {
+  WriteState& state = states_[outgoing_index];
+  if (state == WriteState::kBlocked) {
+    state = WriteState::kAwaitingBlocks;
+  } else if (state > WriteState::kScheduled || writes_[outgoing_index].post_time <= time) {
     return;
   }
-  states_[outgoing_index] = WriteState::kScheduled;
-  --leaf_->progress.blocked_count;
-  ++leaf_->progress.open_count;
-  schedule_.add_released_write(
-      outgoing_index, std::max(time, leaf_->step_start_time + get_write(outgoing_index).start));
+  writes_[outgoing_index].post_time = time;
+  schedule_write(outgoing_index);
+}
+
+void SendLedger::schedule_write(std::uint32_t outgoing_index) {
+  const PlannedWrite write = get_write(outgoing_index);
+  const Picoseconds ready_time = block_progress_.get_ready_time(write.traffic_block);
+  if (ready_time == kNever) {
+    return;
+  }
+  if (std::exchange(states_[outgoing_index], WriteState::kScheduled) != WriteState::kScheduled) {
+    --leaf_->progress.blocked_count;
+    ++leaf_->progress.open_count;
+  }
+  const Picoseconds step_start = leaf_->step_start_time;
+  const Picoseconds start_time =
+      step_start + leaf_->environment->plan.get_start(write, ready_time - step_start);
+  schedule_.add_released_write(outgoing_index,
+                               std::max(writes_[outgoing_index].post_time, start_time));
+  update_next_post_time();
+}
+
+void SendLedger::count_finished_write(std::uint32_t traffic_block, Picoseconds now) {
+  for (const BlockProgress::Segment& segment :
+       block_progress_.count_finished_write(traffic_block, now)) {
+    for (std::uint32_t index = segment.outgoing_begin; index < segment.outgoing_end; ++index) {
+      if (states_[index] == WriteState::kAwaitingBlocks) {
+        schedule_write(index);
+      }
+    }
+  }
+}
+
+void SendLedger::update_next_post_time() {
+  next_post_time_ = std::max(schedule_.get_next_time(), post_interval_end_);
 }
 
 PlannedWrite SendLedger::pop_scheduled_write() { return get_write(schedule_.pop_write()); }
 
 transport::WriteRequest SendLedger::make_request(const PlannedWrite& write, Picoseconds now) const {
   const Environment& environment = *leaf_->environment;
-  const bool overlaps = environment.scenario->traffic[write.traffic_block].overlaps;
+  const TrafficBlock& block = environment.plan.get_config(write.traffic_block);
   return {.destination = write.destination,
           .key = environment.host_schedule.get_memory_key(write.destination, now),
           .remote_offset = workload::get_buffer_address(write.incoming_index -
-                                                        (overlaps ? write.repetition : 0)),
+                                                        (block.overlaps ? write.repetition : 0)),
           .source_address = workload::get_source_address(
               leaf_->step, write.incoming_index,
               environment.scenario->job.payload == PayloadMode::kBytes),
           .size = write.size,
           .context = write.outgoing_index,
           .immediate = write.incoming_index,
-          .has_immediate = true};
+          .has_immediate = true,
+          .priority = block.priority};
 }
 
 void SendLedger::close_connection(Connection& connection) {
@@ -120,6 +165,14 @@ void SendLedger::record_post(const PlannedWrite& write, std::optional<std::uint3
   }
   number_message(write.outgoing_index, now);
   states_[write.outgoing_index] = WriteState::kPosted;
+  // A write that was moved to an earlier time has left a stale entry.
+  while (schedule_.get_next_time() != kNever &&
+         states_[schedule_.get_next_index()] != WriteState::kScheduled) {
+    schedule_.pop_write();
+  }
+  post_interval_end_ =
+      now + leaf_->environment->plan.draw_post_interval(leaf_->step, nic_, write.outgoing_index);
+  update_next_post_time();
   if (incarnation.has_value()) {
     connection.incarnation = *incarnation;
   } else {
@@ -152,7 +205,14 @@ void SendLedger::complete_write(const PlannedWrite& write, WriteOutcome outcome,
   --leaf_->progress.open_count;
   leaf_->progress.last_completion_time = std::max(leaf_->progress.last_completion_time, now);
   emit_half(write, outcome, now);
-  if (outcome == WriteOutcome::kOk && write.row != nullptr) {
+  if (const auto next_index = block_progress_.advance_window(write.traffic_block)) {
+    release_write(*next_index, now);
+  }
+  if (outcome != WriteOutcome::kOk) {
+    return;
+  }
+  count_finished_write(write.traffic_block, now);
+  if (write.row != nullptr) {
     activate_trigger(write.traffic_block, write.row->send_done_trigger, now);
   }
 }
@@ -183,6 +243,7 @@ void SendLedger::handle_delivery(std::uint32_t incoming_index, Picoseconds now) 
   const Environment& environment = *leaf_->environment;
   const PlannedWrite write = environment.plan.get_incoming_write(leaf_->step, nic_, incoming_index);
   const TrafficBlock& block = environment.scenario->traffic[write.traffic_block];
+  count_finished_write(write.traffic_block, now);
   if (write.row != nullptr) {
     activate_trigger(write.traffic_block, write.row->receive_done_trigger, now);
   }
@@ -202,9 +263,16 @@ void SendLedger::activate_trigger(std::uint32_t traffic_block, std::uint32_t tri
     return;
   }
   const workload::TriggerTable& triggers = leaf_->environment->triggers;
-  for (const auto& [trigger_id, leaf] :
-       triggers.get_listeners(triggers.get_trigger_id(traffic_block, trigger))) {
-    leaf_->outbox.push_back({.time = now, .leaf = leaf, .trigger_id = trigger_id, .half = {}});
+  const std::uint32_t trigger_id = triggers.get_trigger_id(traffic_block, trigger);
+  for (const TriggerCounters::Release& release :
+       leaf_->triggers.count_own_activation({now, trigger_id, nic_})) {
+    release_write(release.outgoing_index, release.time);
+  }
+  for (const workload::TriggerTable::Listener& listener : triggers.get_listeners(trigger_id)) {
+    leaf_->outbox.push_back({.time = now,
+                             .leaf = listener.leaf,
+                             .trigger_id = trigger_id,
+                             .half = {.destination = nic_}});
     ++leaf_->progress.open_count;
   }
 }
@@ -221,7 +289,7 @@ void SendLedger::fail_posted_writes(Picoseconds now) {
 void SendLedger::cancel_blocked_writes() {
   std::vector<std::uint32_t> indexes;
   for (std::uint32_t index = 0; index < writes_.size(); ++index) {
-    if (states_[index] == WriteState::kBlocked) {
+    if (states_[index] < WriteState::kScheduled) {
       number_message(index, kNever);
       indexes.push_back(index);
     }

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "nic/block_progress.hpp"
 #include "nic/leaf_state.hpp"
 #include "nic/post_schedule.hpp"
 #include "transport/work.hpp"
@@ -25,7 +26,7 @@ class SendLedger {
   // Schedules the writes of the leaf's current step.
   void start_step();
 
-  [[nodiscard]] Picoseconds get_next_post_time() const { return schedule_.get_next_time(); }
+  [[nodiscard]] Picoseconds get_next_post_time() const { return next_post_time_; }
 
   // Removes the next write from the schedule. The caller then calls record_post.
   workload::PlannedWrite pop_scheduled_write();
@@ -39,7 +40,8 @@ class SendLedger {
   // Releases whatever waits for the delivery of this NIC's incoming write `incoming_index`.
   void handle_delivery(std::uint32_t incoming_index, Picoseconds now);
 
-  // Schedules blocked write `outgoing_index` at `time`, or at its own start if that is later.
+  // Lets write `outgoing_index` be posted from `time` on, once its block has started. A second call
+  // can only move the write to an earlier time.
   void release_write(std::uint32_t outgoing_index, Picoseconds time);
 
   // Ends every posted write as kHostCrashed.
@@ -53,14 +55,22 @@ class SendLedger {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(schedule_, writes_, states_, connections_);
+    archive(next_post_time_, post_interval_end_, schedule_, block_progress_, writes_, states_,
+            connections_);
   }
 
  private:
-  enum class WriteState : std::uint8_t { kBlocked, kScheduled, kPosted, kSucceeded, kFailed };
+  enum class WriteState : std::uint8_t {
+    kBlocked,         // Waits for a ring round, a trigger or the window.
+    kAwaitingBlocks,  // Waits only for the predecessors of its block.
+    kScheduled,
+    kPosted,
+    kSucceeded,
+    kFailed
+  };
 
   struct Write {
-    Picoseconds post_time{0};
+    Picoseconds post_time{0};  // Until the post of a released write: the time of its release.
     std::uint32_t peer_index = 0;
     std::uint32_t generation = 0;
     std::uint32_t message = 0;
@@ -76,6 +86,10 @@ class SendLedger {
   };
 
   [[nodiscard]] workload::PlannedWrite get_write(std::uint32_t outgoing_index) const;
+  // Adds a released write to the schedule, if its block is ready.
+  void schedule_write(std::uint32_t outgoing_index);
+  void count_finished_write(std::uint32_t traffic_block, Picoseconds now);
+  void update_next_post_time();
   static void close_connection(Connection& connection);
   void number_message(std::uint32_t outgoing_index, Picoseconds post_time);
   void complete_write(const workload::PlannedWrite& write, WriteOutcome outcome, Picoseconds now);
@@ -83,7 +97,10 @@ class SendLedger {
   void emit_half(const workload::PlannedWrite& write, WriteOutcome outcome, Picoseconds time);
   void activate_trigger(std::uint32_t traffic_block, std::uint32_t trigger, Picoseconds now);
 
+  Picoseconds next_post_time_ = kNever;
+  Picoseconds post_interval_end_{0};  // No write is posted earlier.
   PostSchedule schedule_;
+  BlockProgress block_progress_;
   LeafState* leaf_;
   NicId nic_;
   std::vector<Write> writes_;            // By outgoing index.

@@ -1,44 +1,100 @@
 #include "nic/trigger_counters.hpp"
 
 #include <algorithm>
-#include <utility>
 
 namespace spray::nic {
 
-TriggerCounters::TriggerCounters(const Environment& environment, std::span<const NicId> nics) {
+TriggerCounters::TriggerCounters(const Environment& environment, std::span<const NicId> nics)
+    : round_trip_(environment.scenario->fabric.get_unloaded_round_trip()) {
   if (environment.triggers.is_empty()) {
     return;
   }
-  for (std::uint32_t nic_index = 0; nic_index < nics.size(); ++nic_index) {
-    const NicId nic = nics[nic_index];
+  for (const NicId nic : nics) {
     for (std::uint32_t index = 0; index < environment.plan.get_outgoing_count(nic); ++index) {
       const workload::PlannedWrite write = environment.plan.get_outgoing_write(0, nic, index);
       if (workload::has_start_trigger(write)) {
         waiters_.push_back({.trigger_id = environment.triggers.get_trigger_id(
                                 write.traffic_block, write.row->start_trigger),
+                            .nic = nic,
                             .required_activations = write.row->required_activations,
-                            .nic_index = nic_index,
                             .outgoing_index = index});
       }
     }
   }
-  std::ranges::sort(waiters_, {}, [](const Waiter& waiter) {
-    return std::pair(waiter.trigger_id, waiter.required_activations);
-  });
-  counts_.resize(waiters_.size());
+  std::sort(waiters_.begin(), waiters_.end());
+  for (std::uint32_t index = 0; index < waiters_.size(); ++index) {
+    const Waiter& waiter = waiters_[index];
+    if (listeners_.empty() || listeners_.back().trigger_id != waiter.trigger_id ||
+        listeners_.back().nic != waiter.nic) {
+      listeners_.push_back({waiter.trigger_id, waiter.nic, index, index});
+    }
+    ++listeners_.back().end;
+  }
+  counts_.resize(listeners_.size());
 }
 
-void TriggerCounters::reset_counts() { std::ranges::fill(counts_, 0); }
+void TriggerCounters::reset_counts() {
+  std::ranges::fill(counts_, 0);
+  recent_activations_.clear();
+}
 
-std::span<const TriggerCounters::Waiter> TriggerCounters::count_activation(
-    std::uint32_t trigger_id) {
-  const auto waiters = std::ranges::equal_range(waiters_, trigger_id, {}, &Waiter::trigger_id);
-  if (waiters.empty()) {
-    return {};
+std::vector<TriggerCounters::Release> TriggerCounters::count_own_activation(
+    const Activation& activation) {
+  const std::span<const Listener> listeners = find_listeners(activation.trigger_id);
+  const auto listener = std::ranges::find(listeners, activation.source, &Listener::nic);
+  std::vector<Release> releases;
+  if (listener == listeners.end()) {
+    return releases;
   }
-  const std::uint32_t count = ++counts_[waiters.begin() - waiters_.begin()];
-  const auto released = std::ranges::equal_range(waiters, count, {}, &Waiter::required_activations);
-  return {released.begin(), released.end()};
+  // Each activation in transit is observed after this one, so its ordinal rises by 1.
+  std::uint32_t count = increment_count(*listener);
+  for (auto other = recent_activations_.rbegin();
+       other != recent_activations_.rend() && other->time + round_trip_ > activation.time;
+       ++other) {
+    if (other->trigger_id == activation.trigger_id && other->source != activation.source) {
+      append_releases(*listener, count--, other->time + round_trip_, releases);
+    }
+  }
+  append_releases(*listener, count, activation.time, releases);
+  return releases;
+}
+
+std::vector<TriggerCounters::Release> TriggerCounters::count_remote_activation(
+    const Activation& activation) {
+  // Pruning only at twice the required age amortizes the cost of the erasure.
+  if (!recent_activations_.empty() &&
+      recent_activations_.front().time + 2 * round_trip_ < activation.time) {
+    std::erase_if(recent_activations_, [&](const Activation& other) {
+      return other.time + round_trip_ <= activation.time;
+    });
+  }
+  recent_activations_.push_back(activation);
+  std::vector<Release> releases;
+  for (const Listener& listener : find_listeners(activation.trigger_id)) {
+    if (listener.nic != activation.source) {
+      append_releases(listener, increment_count(listener), activation.time + round_trip_, releases);
+    }
+  }
+  return releases;
+}
+
+std::span<const TriggerCounters::Listener> TriggerCounters::find_listeners(
+    std::uint32_t trigger_id) const {
+  const auto range = std::ranges::equal_range(listeners_, trigger_id, {}, &Listener::trigger_id);
+  return {range.begin(), range.end()};
+}
+
+std::uint32_t TriggerCounters::increment_count(const Listener& listener) {
+  return ++counts_[&listener - listeners_.data()];
+}
+
+void TriggerCounters::append_releases(const Listener& listener, std::uint32_t count,
+                                      Picoseconds time, std::vector<Release>& releases) const {
+  const auto waiters = std::span(waiters_).subspan(listener.begin, listener.end - listener.begin);
+  for (const Waiter& waiter :
+       std::ranges::equal_range(waiters, count, {}, &Waiter::required_activations)) {
+    releases.push_back({time, waiter.nic, waiter.outgoing_index});
+  }
 }
 
 }  // namespace spray::nic

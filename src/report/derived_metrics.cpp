@@ -45,7 +45,7 @@ struct Collective {
 };
 
 Collective classify_block(const TrafficBlock& block, std::uint32_t nics_per_host) {
-  const std::uint32_t host_count = block.last_host - block.first_host + 1;
+  const std::uint32_t host_count = block.hosts.get_host_count();
   const std::uint32_t rank_count =
       block.group_size == 0 ? host_count : std::min(block.group_size, host_count);
   const double nic_count = static_cast<double>(host_count) * nics_per_host;

@@ -25,6 +25,7 @@ inline constexpr std::uint32_t kMaxRepeatCount = 1'000'000;  // Of steps, writes
 inline constexpr std::uint32_t kMaxOverlappingWriteCount = 1024;
 inline constexpr double kMaxSkew = 10.0;
 inline constexpr std::size_t kMaxTrafficBlockCount = 4096;
+inline constexpr std::size_t kMaxBlockNameSize = 100;
 inline constexpr std::size_t kMaxBlockNicCount = 1 << 26;  // Traffic blocks times NICs.
 inline constexpr std::uint32_t kMaxFaultCount = 100'000;
 inline constexpr std::size_t kMaxScenarioFileSize = std::size_t{64} << 20;

@@ -29,6 +29,8 @@ inline constexpr auto kEnumNames<transport::PathSelection> = make_names("adaptiv
 template <>
 inline constexpr auto kEnumNames<transport::CongestionControl> = make_names("adaptive", "nscc");
 template <>
+inline constexpr auto kEnumNames<transport::Priority> = make_names("normal", "high");
+template <>
 inline constexpr auto kEnumNames<PayloadMode> = make_names("synthetic", "bytes");
 template <>
 inline constexpr auto kEnumNames<TrafficPattern> = make_names("all-to-all", "ring", "permutation",

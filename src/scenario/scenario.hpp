@@ -3,11 +3,14 @@
 #include <compare>
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "base/fabric_config.hpp"
 #include "scenario/hardware_config.hpp"
+#include "scenario/host_set.hpp"
 #include "transport/config.hpp"
+#include "transport/priority.hpp"
 
 // A validated scenario with every default and drawn fault filled in. docs/scenario.md describes
 // the keys.
@@ -29,7 +32,7 @@ enum class HostPlacement : std::uint8_t { kContiguous, kStrided, kRandom };
 inline constexpr std::uint32_t kNoTrigger = UINT32_MAX;
 
 // A row of a list file. A trigger is a counter that is zero at the start of each step. A write
-// with a `start_trigger` is posted one unloaded round trip after that counter reaches
+// with a `start_trigger` is posted when its source has observed
 // `required_activations`; this expresses htsim's one-shot, multi-shot and barrier triggers.
 struct ListedWrite {
   NicId source = 0;
@@ -45,11 +48,11 @@ struct ListedWrite {
 };
 
 struct TrafficBlock {
+  std::string name;  // Can be empty.
   TrafficPattern pattern = TrafficPattern::kAllToAll;
   std::uint64_t min_size = 0;  // Log-uniform up to max_size.
   std::uint64_t max_size = 0;
-  std::uint32_t first_host = 0;
-  std::uint32_t last_host = 0;   // Inclusive.
+  HostSet hosts;
   std::uint32_t group_size = 0;  // 0: one group.
   HostPlacement placement = HostPlacement::kContiguous;
   double skew = 0.0;
@@ -58,6 +61,10 @@ struct TrafficBlock {
   std::uint32_t round_count = 1;
   Picoseconds start{0};
   Picoseconds jitter{0};
+  std::vector<std::uint32_t> predecessors;  // The ascending indexes of the blocks in `after`.
+  DurationRange compute;
+  std::uint32_t window = 0;  // The block's open writes on one NIC; 0: no limit.
+  transport::Priority priority = transport::Priority::kNormal;
   std::uint32_t sender_count = 512;
   NicId receiver = 0;
   std::uint32_t trigger_count = 0;         // Trigger indices in listed_writes are below this.
@@ -67,9 +74,9 @@ struct TrafficBlock {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(pattern, min_size, max_size, first_host, last_host, group_size, placement, skew,
-            write_count, overlaps, round_count, start, jitter, sender_count, receiver,
-            trigger_count, listed_writes);
+    archive(name, pattern, min_size, max_size, hosts, group_size, placement, skew, write_count,
+            overlaps, round_count, start, jitter, predecessors, compute, window, priority,
+            sender_count, receiver, trigger_count, listed_writes);
   }
 };
 

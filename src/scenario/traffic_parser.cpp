@@ -3,8 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cctype>
+#include <map>
 
 #include "base/error.hpp"
+#include "scenario/block_dependencies.hpp"
 #include "scenario/connection_matrix.hpp"
 #include "scenario/limits.hpp"
 #include "scenario/quantity.hpp"
@@ -19,23 +22,60 @@ using enum TrafficPattern;
 
 constexpr auto kTrafficKeys =
     make_names("pattern", "size", "hosts", "group_size", "placement", "skew", "writes", "overlap",
-               "rounds", "start", "jitter", "senders", "receiver", "file", "format", "start_unit");
+               "rounds", "start", "jitter", "senders", "receiver", "file", "format", "start_unit",
+               "name", "after", "compute", "window", "priority");
 
-void parse_host_range(const TableReader& table, const FabricConfig& fabric, TrafficBlock& block) {
-  block.last_host = fabric.host_count - 1;
+std::string parse_block_name(const TableReader& table) {
+  const std::optional<ValueReader> value = table.find_value("name");
+  if (!value) {
+    return {};
+  }
+  const std::string_view name = value->read_text();
+  const auto is_control = [](unsigned char character) { return std::iscntrl(character) != 0; };
+  if (name.empty() || name.size() > kMaxBlockNameSize || std::ranges::any_of(name, is_control)) {
+    value->throw_error(
+        fmt::format("expected 1 to {} bytes with no control character", kMaxBlockNameSize));
+  }
+  return std::string(name);
+}
+
+HostSet parse_hosts(const TableReader& table, const FabricConfig& fabric) {
+  const std::uint32_t last_host = fabric.host_count - 1;
   const std::optional<ValueReader> value = table.find_value("hosts");
   if (!value || value->is_word("all")) {
-    return;
+    return {0, last_host};
   }
-  // A bare number could be a count of hosts as well as one host's id.
-  const std::string_view text = value->read_text();
-  const std::optional<IntegerRange> range = parse_integer_range(text);
-  if (!range || range->last > block.last_host || parse_decimal(text)) {
-    value->throw_error(
-        fmt::format(R"(expected "all" or an inclusive range within "0-{}")", block.last_host));
+  const std::string expectation = fmt::format(
+      R"(expected "all" or an inclusive range within "0-{}", or a list such as "0-3,8-11")",
+      last_host);
+  const std::vector<ValueReader> elements = value->read_elements();
+  std::vector<IntegerRange> ranges;
+  for (const ValueReader& element : elements) {
+    // A bare number could be a count of hosts, and [0, 7] a range, as well as host ids.
+    if (parse_decimal(element.read_text()) && elements.size() <= 2) {
+      value->throw_error(expectation);
+    }
+    for (const std::string_view token : split_tokens(element.read_text(), ",;")) {
+      const std::optional<IntegerRange> range = parse_integer_range(token);
+      if (!range || range->last > last_host) {
+        value->throw_error(expectation);
+      }
+      ranges.push_back(*range);
+    }
   }
-  block.first_host = static_cast<std::uint32_t>(range->first);
-  block.last_host = static_cast<std::uint32_t>(range->last);
+  if (ranges.empty()) {
+    value->throw_error(expectation);
+  }
+  std::ranges::sort(ranges, {}, &IntegerRange::first);
+  HostSet hosts;
+  for (const IntegerRange& range : ranges) {
+    const auto first = static_cast<std::uint32_t>(range.first);
+    if (hosts.contains(first)) {
+      value->throw_error(fmt::format("the ranges overlap at host {}", first));
+    }
+    hosts.append_range(first, static_cast<std::uint32_t>(range.last));
+  }
+  return hosts;
 }
 
 // A key that the pattern ignores may only hold its default, so that no setting is silently lost.
@@ -52,12 +92,13 @@ void check_applicable_keys(const TableReader& table, const FabricConfig& fabric,
   require("group_size", has_groups || block.group_size == defaults.group_size);
   require("placement", has_groups || block.placement == defaults.placement);
   require("skew", pattern == kAllToAll || block.skew == defaults.skew);
+  require("window", pattern == kAllToAll || block.window == defaults.window);
   require("rounds", pattern == kRing || block.round_count == defaults.round_count);
   require("senders", pattern == kIncast || block.sender_count == defaults.sender_count);
   require("receiver", pattern == kIncast || block.receiver == defaults.receiver);
   require("writes", pattern != kList || block.write_count == defaults.write_count);
   require("overlap", pattern != kList || !block.overlaps);
-  require("hosts", pattern != kList || block.last_host - block.first_host + 1 == fabric.host_count);
+  require("hosts", pattern != kList || block.hosts.get_host_count() == fabric.host_count);
   require("size", pattern != kList);
   require("file", pattern == kList);
   require("format", pattern == kList);
@@ -82,10 +123,9 @@ void check_sender_count(const TableReader& table, const Topology& topology,
   for (NicId nic = 0; nic < nics_per_host; ++nic) {
     candidates_per_host += topology.get_location(nic).plane_mask == receiver_planes ? 1 : 0;
   }
-  const std::uint32_t receiver_host = block.receiver / nics_per_host;
-  const bool has_receiver = receiver_host >= block.first_host && receiver_host <= block.last_host;
+  const bool has_receiver = block.hosts.contains(block.receiver / nics_per_host);
   const std::uint32_t candidate_count =
-      (block.last_host - block.first_host + (has_receiver ? 0 : 1)) * candidates_per_host;
+      (block.hosts.get_host_count() - (has_receiver ? 1 : 0)) * candidates_per_host;
   if (block.sender_count > candidate_count) {
     table.throw_error("senders",
                       fmt::format("{} senders, but only {} NICs of other hosts can reach NIC {}",
@@ -122,15 +162,13 @@ void load_list_file(const TableReader& table, const Topology& topology,
   std::sort(block.listed_writes.begin(), block.listed_writes.end());
 }
 
-}  // namespace
-
-TrafficBlock parse_traffic_block(const ValueReader& value, const Topology& topology,
+TrafficBlock parse_traffic_block(const TableReader& table, const Topology& topology,
                                  const std::filesystem::path& directory) {
   const FabricConfig& fabric = topology.get_config();
-  const TableReader table(value, kTrafficKeys);
   TrafficBlock block;
   block.pattern = table.require_value("pattern").read_enum<TrafficPattern>();
-  parse_host_range(table, fabric, block);
+  block.name = parse_block_name(table);
+  block.hosts = parse_hosts(table, fabric);
   table.read_integer("group_size", block.group_size, 0, kMaxNicCount);
   table.read_enum("placement", block.placement);
   if (const auto skew = table.find_value("skew")) {
@@ -142,6 +180,9 @@ TrafficBlock parse_traffic_block(const ValueReader& value, const Topology& topol
   table.read_integer("rounds", block.round_count, 1, kMaxRepeatCount);
   table.read_duration("start", block.start, 0ns, kMaxDelay);
   table.read_duration("jitter", block.jitter, 0ns, kMaxDelay);
+  table.read_duration_range("compute", block.compute, kMaxDelay);
+  table.read_integer("window", block.window, 0, kMaxRepeatCount);
+  table.read_enum("priority", block.priority);
   table.read_integer("senders", block.sender_count, 1, kMaxNicCount);
   table.read_integer("receiver", block.receiver, 0, fabric.get_nic_count() - 1);
   check_applicable_keys(table, fabric, block);
@@ -153,11 +194,89 @@ TrafficBlock parse_traffic_block(const ValueReader& value, const Topology& topol
   parse_size_range(table, block);
   if (block.pattern == kIncast) {
     check_sender_count(table, topology, block);
-  } else if (block.first_host == block.last_host) {
+  } else if (block.hosts.get_host_count() < 2) {
     table.throw_error(
         "hosts", fmt::format("pattern {} needs 2 hosts or more", get_enum_name(block.pattern)));
   }
   return block;
+}
+
+// Sets the predecessors of `blocks`, which were read from `tables`.
+void resolve_dependencies(std::span<const TableReader> tables, std::span<TrafficBlock> blocks) {
+  std::map<std::string, std::uint32_t> indexes_by_name;
+  std::vector<std::string_view> names;
+  for (std::uint32_t index = 0; index < blocks.size(); ++index) {
+    const std::string& name = blocks[index].name;
+    if (name.empty()) {
+      continue;
+    }
+    const auto [entry, is_new] = indexes_by_name.emplace(convert_to_lowercase(name), index);
+    if (!is_new) {
+      tables[index].throw_error(
+          "name", fmt::format("duplicate name: traffic block {} has it too", entry->second));
+    }
+    names.emplace_back(name);
+  }
+  for (std::uint32_t index = 0; index < blocks.size(); ++index) {
+    const std::optional<ValueReader> after = tables[index].find_value("after");
+    std::vector<std::uint32_t>& predecessors = blocks[index].predecessors;
+    for (const ValueReader& element : after ? after->read_elements() : std::vector<ValueReader>{}) {
+      const std::string_view name = element.read_text();
+      const auto entry = indexes_by_name.find(convert_to_lowercase(name));
+      if (entry == indexes_by_name.end()) {
+        tables[index].throw_error(
+            "after", fmt::format("no traffic block has the name {}{}", quote_text(name),
+                                 names.empty() ? ""
+                                               : "; the nearest is " +
+                                                     quote_text(find_nearest_name(name, names))));
+      }
+      predecessors.push_back(entry->second);
+    }
+    std::ranges::sort(predecessors);
+    predecessors.erase(std::unique(predecessors.begin(), predecessors.end()), predecessors.end());
+  }
+}
+
+void check_dependencies(std::span<const TableReader> tables, std::span<const TrafficBlock> blocks) {
+  if (const std::vector<std::uint32_t> cycle = find_dependency_cycle(blocks); !cycle.empty()) {
+    std::string text;
+    for (const std::uint32_t index : cycle) {
+      text += blocks[index].name + " after ";
+    }
+    tables[cycle.front()].throw_error(
+        "after", fmt::format("dependency cycle: {}{}", text, blocks[cycle.front()].name));
+  }
+  std::vector<Picoseconds> chain_delays(blocks.size());
+  for (const std::uint32_t index : sort_blocks_topologically(blocks)) {
+    Picoseconds& delay = chain_delays[index];
+    for (const std::uint32_t predecessor : blocks[index].predecessors) {
+      delay = std::max(delay, chain_delays[predecessor]);
+    }
+    const std::vector<ListedWrite>& rows = blocks[index].listed_writes;
+    delay += blocks[index].jitter + blocks[index].compute.max +
+             (rows.empty() ? 0ns : std::ranges::max(rows, {}, &ListedWrite::start).start);
+    if (delay > kMaxRunTime) {
+      tables[index].throw_error(
+          "after", fmt::format("the delays of this dependency chain exceed the limit of {}",
+                               format_duration(kMaxRunTime)));
+    }
+  }
+}
+
+}  // namespace
+
+std::vector<TrafficBlock> parse_traffic(std::span<const ValueReader> values,
+                                        const Topology& topology,
+                                        const std::filesystem::path& directory) {
+  std::vector<TableReader> tables;
+  std::vector<TrafficBlock> blocks;
+  for (const ValueReader& value : values) {
+    blocks.push_back(
+        parse_traffic_block(tables.emplace_back(value, kTrafficKeys), topology, directory));
+  }
+  resolve_dependencies(tables, blocks);
+  check_dependencies(tables, blocks);
+  return blocks;
 }
 
 }  // namespace spray

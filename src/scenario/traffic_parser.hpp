@@ -1,6 +1,8 @@
 #pragma once
 
 #include <filesystem>
+#include <span>
+#include <vector>
 
 #include "base/topology.hpp"
 #include "scenario/scenario.hpp"
@@ -8,8 +10,9 @@
 
 namespace spray {
 
-// Reads one [[traffic]] table. A list file's relative path starts at `directory`.
-TrafficBlock parse_traffic_block(const ValueReader& value, const Topology& topology,
-                                 const std::filesystem::path& directory);
+// Reads the [[traffic]] tables. A list file's relative path starts at `directory`.
+std::vector<TrafficBlock> parse_traffic(std::span<const ValueReader> values,
+                                        const Topology& topology,
+                                        const std::filesystem::path& directory);
 
 }  // namespace spray

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <fstream>
+#include <iomanip>
+#include <sstream>
 
 #include "base/files.hpp"
 #include "scenario/connection_matrix.hpp"
@@ -19,6 +21,13 @@ namespace {
 constexpr std::string_view kResolvedScenarioHeading =
     "# Written by spray: the scenario as it ran, with every default and drawn fault.\n";
 
+// Requires a `text` with no control character.
+std::string quote_toml_string(std::string_view text) {
+  std::ostringstream stream;
+  stream << std::quoted(text);
+  return stream.str();
+}
+
 class TomlWriter {
  public:
   void begin_table(std::string_view header) { text_ += fmt::format("\n{}\n", header); }
@@ -28,9 +37,8 @@ class TomlWriter {
     text_ += fmt::format("{} = {}\n", key, value);
   }
 
-  // Requires a `value` with no character that needs an escape.
   void write_string(std::string_view key, std::string_view value) {
-    write_literal(key, fmt::format("\"{}\"", value));
+    write_literal(key, quote_toml_string(value));
   }
 
   void write_duration(std::string_view key, Picoseconds value) {
@@ -118,7 +126,7 @@ void write_generated_pattern(TomlWriter& writer, const TrafficBlock& block) {
     writer.write_literal("size", fmt::format(R"(["{}", "{}"])", format_size(block.min_size),
                                              format_size(block.max_size)));
   }
-  writer.write_string("hosts", fmt::format("{}-{}", block.first_host, block.last_host));
+  writer.write_string("hosts", block.hosts.format_ranges());
   writer.write_literal("writes", block.write_count);
   writer.write_literal("overlap", block.overlaps);
   if (block.pattern == TrafficPattern::kAllToAll || block.pattern == TrafficPattern::kRing) {
@@ -135,8 +143,34 @@ void write_generated_pattern(TomlWriter& writer, const TrafficBlock& block) {
   }
 }
 
-void write_traffic(TomlWriter& writer, const TrafficBlock& block, std::size_t block_index) {
+// Omits the defaults, so that the text, which identifies a stored run, equals that of the releases
+// without these keys.
+void write_posting_keys(TomlWriter& writer, const Scenario& scenario, const TrafficBlock& block) {
+  if (!block.predecessors.empty()) {
+    std::vector<std::string> names;
+    names.reserve(block.predecessors.size());
+    for (const std::uint32_t predecessor : block.predecessors) {
+      names.push_back(quote_toml_string(scenario.traffic[predecessor].name));
+    }
+    writer.write_literal("after", fmt::format("[{}]", fmt::join(names, ", ")));
+  }
+  if (!block.compute.is_zero()) {
+    writer.write_duration_range("compute", block.compute);
+  }
+  if (block.window != 0) {
+    writer.write_literal("window", block.window);
+  }
+  if (block.priority != transport::Priority::kNormal) {
+    writer.write_enum("priority", block.priority);
+  }
+}
+
+void write_traffic(TomlWriter& writer, const Scenario& scenario, std::size_t block_index) {
+  const TrafficBlock& block = scenario.traffic[block_index];
   writer.begin_table("[[traffic]]");
+  if (!block.name.empty()) {
+    writer.write_string("name", block.name);
+  }
   writer.write_enum("pattern", block.pattern);
   if (block.pattern == TrafficPattern::kList) {
     writer.write_string("file", format_list_file_name(block_index, block.trigger_count != 0));
@@ -149,6 +183,7 @@ void write_traffic(TomlWriter& writer, const TrafficBlock& block, std::size_t bl
   }
   writer.write_duration("start", block.start);
   writer.write_duration("jitter", block.jitter);
+  write_posting_keys(writer, scenario, block);
 }
 
 void write_fault(TomlWriter& writer, const Fault& fault) {
@@ -226,7 +261,7 @@ std::string format_scenario(const Scenario& scenario) {
   write_transport(writer, scenario.transport);
   write_job(writer, scenario.job);
   for (std::size_t index = 0; index < scenario.traffic.size(); ++index) {
-    write_traffic(writer, scenario.traffic[index], index);
+    write_traffic(writer, scenario, index);
   }
   for (const Fault& fault : scenario.faults) {
     write_fault(writer, fault);

@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "transport/packet.hpp"
+#include "transport/priority.hpp"
 
 // What an application gives to an endpoint and gets back. Addresses are opaque to the transport:
 // it adds offsets to them and never dereferences one.
@@ -18,6 +19,7 @@ struct WriteRequest {
   std::uint64_t context = 0;  // Returned in the sender's completion.
   std::uint32_t immediate = 0;
   bool has_immediate = false;  // The receiver gets a completion only if this is set.
+  Priority priority = Priority::kNormal;
 };
 
 enum class WriteStatus : std::uint8_t {

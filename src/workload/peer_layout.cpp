@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <map>
-#include <numeric>
 
 #include "base/error.hpp"
 #include "base/hash.hpp"
@@ -22,9 +21,8 @@ void shuffle_values(std::vector<std::uint32_t>& values, std::uint64_t seed) {
 // Orders the block's hosts so that each run of `group_size` hosts is a group.
 std::vector<std::uint32_t> order_hosts(const TrafficBlock& block, std::uint32_t group_size,
                                        std::uint64_t seed) {
-  const std::uint32_t host_count = block.last_host - block.first_host + 1;
-  std::vector<std::uint32_t> hosts(host_count);
-  std::iota(hosts.begin(), hosts.end(), block.first_host);
+  const std::uint32_t host_count = block.hosts.get_host_count();
+  std::vector<std::uint32_t> hosts = block.hosts.list_hosts();
   if (block.placement == HostPlacement::kRandom) {
     shuffle_values(hosts, seed);
     // The transport serves peers in id order, which is then the order of their records in memory.
@@ -33,10 +31,11 @@ std::vector<std::uint32_t> order_hosts(const TrafficBlock& block, std::uint32_t 
       std::ranges::sort(std::span(hosts).subspan(begin, std::min(group_size, host_count - begin)));
     }
   } else if (block.placement == HostPlacement::kStrided) {
-    std::uint32_t host = block.first_host;
+    const std::vector<std::uint32_t> sorted_hosts = hosts;
+    auto host = sorted_hosts.begin();
     for (std::uint32_t rank = 0; rank < group_size; ++rank) {
       for (std::uint32_t position = rank; position < host_count; position += group_size) {
-        hosts[position] = host++;
+        hosts[position] = *host++;
       }
     }
   }
@@ -48,16 +47,17 @@ std::map<PlaneMask, std::vector<NicId>> group_nics_by_planes(const TrafficBlock&
                                                              const Topology& topology) {
   const std::uint32_t nics_per_host = topology.get_config().nics_per_host;
   std::map<PlaneMask, std::vector<NicId>> sets;
-  for (NicId nic = block.first_host * nics_per_host; nic < (block.last_host + 1) * nics_per_host;
-       ++nic) {
-    sets[topology.get_location(nic).plane_mask].push_back(nic);
+  for (const std::uint32_t host : block.hosts.list_hosts()) {
+    for (NicId nic = host * nics_per_host; nic < (host + 1) * nics_per_host; ++nic) {
+      sets[topology.get_location(nic).plane_mask].push_back(nic);
+    }
   }
   return sets;
 }
 
 std::vector<PeerEdge> draw_permutation(const TrafficBlock& block, const Topology& topology,
                                        std::uint64_t seed) {
-  if (block.first_host == block.last_host) {
+  if (block.hosts.get_host_count() < 2) {
     throw InputError("a permutation needs at least 2 hosts");
   }
   const std::uint32_t nics_per_host = topology.get_config().nics_per_host;
@@ -117,7 +117,7 @@ PeerLayout::PeerLayout(const TrafficBlock& block, const Topology& topology, std:
   switch (block.pattern) {
     case TrafficPattern::kAllToAll:
     case TrafficPattern::kRing:
-      group_size_ = block.last_host - block.first_host + 1;
+      group_size_ = block.hosts.get_host_count();
       group_size_ = block.group_size == 0 ? group_size_ : std::min(block.group_size, group_size_);
       hosts_ = order_hosts(block, group_size_, seed);
       for (const std::uint32_t host : hosts_) {

@@ -7,12 +7,19 @@
 
 #include "base/error.hpp"
 #include "base/hash.hpp"
+#include "scenario/block_dependencies.hpp"
 #include "workload/address.hpp"
 
 namespace spray::workload {
 namespace {
 
-enum class DrawPurpose : std::uint32_t { kPeers = 0x7261'0001, kSizes, kJitter };
+enum class DrawPurpose : std::uint32_t {
+  kPeers = 0x7261'0001,
+  kSizes,
+  kJitter,
+  kCompute,
+  kPostInterval
+};
 
 std::uint32_t add_write_count(std::uint32_t begin, std::uint64_t edge_count,
                               std::uint64_t writes_per_edge, NicId nic) {
@@ -48,8 +55,9 @@ TrafficLoad& TrafficLoad::operator+=(const TrafficLoad& other) {
 }
 
 TrafficPlan::TrafficPlan(const Scenario& scenario, const Topology& topology)
-    : scenario_(&scenario) {
+    : scenario_(&scenario), successors_(list_successors(scenario.traffic)) {
   for (const TrafficBlock& block : scenario.traffic) {
+    has_block_progress_ = has_block_progress_ || block.window != 0 || !block.predecessors.empty();
     const std::uint64_t seed = hash_values(scenario.seed, blocks_.size());
     PeerLayout layout(block, topology, hash_values(seed, DrawPurpose::kPeers));
     WriteSizes sizes(block, layout, hash_values(seed, DrawPurpose::kSizes));
@@ -59,6 +67,7 @@ TrafficPlan::TrafficPlan(const Scenario& scenario, const Topology& topology)
     blocks_.push_back({.layout = std::move(layout),
                        .sizes = std::move(sizes),
                        .jitter_seed = hash_values(seed, DrawPurpose::kJitter),
+                       .compute_seed = hash_values(seed, DrawPurpose::kCompute),
                        .writes_per_edge = static_cast<std::uint32_t>(writes_per_edge)});
   }
   index_segments(scenario.fabric.get_nic_count());
@@ -110,10 +119,32 @@ std::span<const TrafficPlan::Segment> TrafficPlan::get_segments(NicId nic) const
                                       segment_offsets_[nic + 1] - segment_offsets_[nic]);
 }
 
-const TrafficPlan::Segment& TrafficPlan::find_segment(NicId nic,
+const TrafficPlan::Segment* TrafficPlan::find_segment(NicId nic,
                                                       std::uint32_t traffic_block) const {
   const std::span<const Segment> segments = get_segments(nic);
+  const auto match = std::ranges::lower_bound(segments, traffic_block, {}, &Segment::traffic_block);
+  return match != segments.end() && match->traffic_block == traffic_block ? &*match : nullptr;
+}
+
+const TrafficPlan::Segment& TrafficPlan::get_segment(NicId nic, std::uint32_t traffic_block) const {
+  const std::span<const Segment> segments = get_segments(nic);
   return *std::ranges::lower_bound(segments, traffic_block, {}, &Segment::traffic_block);
+}
+
+Picoseconds TrafficPlan::draw_compute_time(std::uint32_t step, NicId nic,
+                                           std::uint32_t traffic_block) const {
+  const std::uint32_t host = nic / scenario_->fabric.nics_per_host;
+  return get_config(traffic_block)
+      .compute.draw_duration(hash_values(blocks_[traffic_block].compute_seed, step, host));
+}
+
+Picoseconds TrafficPlan::draw_post_interval(std::uint32_t step, NicId nic,
+                                            std::uint32_t outgoing_index) const {
+  const DurationRange& range = scenario_->hardware.post_interval;
+  return range.min == range.max
+             ? range.min
+             : range.draw_duration(hash_values(scenario_->seed, DrawPurpose::kPostInterval, step,
+                                               nic, outgoing_index));
 }
 
 std::uint32_t TrafficPlan::get_outgoing_count(NicId nic) const {
@@ -147,7 +178,7 @@ PlannedWrite TrafficPlan::get_incoming_write(std::uint32_t step, NicId nic,
 PlannedWrite TrafficPlan::get_next_round_write(std::uint32_t step,
                                                const PlannedWrite& received) const {
   return describe_write(
-      step, find_segment(received.destination, received.traffic_block), EdgeDirection::kOutgoing,
+      step, get_segment(received.destination, received.traffic_block), EdgeDirection::kOutgoing,
       (received.round + 1) * scenario_->traffic[received.traffic_block].write_count);
 }
 
@@ -167,22 +198,25 @@ PlannedWrite TrafficPlan::describe_write(std::uint32_t step, const Segment& segm
     start += Picoseconds{static_cast<std::int64_t>(hash_values(block.jitter_seed, step, host) %
                                                    (config.jitter.count() + 1))};
   }
-  const auto get_segment = [&](NicId nic, EdgeDirection own_direction) -> const Segment& {
-    return block.is_aligned || direction == own_direction ? segment
-                                                          : find_segment(nic, block_index);
+  if (!config.compute.is_zero()) {
+    start += draw_compute_time(step, edge.source, block_index);
+  }
+  const auto get_end_segment = [&](NicId nic, EdgeDirection own_direction) -> const Segment& {
+    return block.is_aligned || direction == own_direction ? segment : get_segment(nic, block_index);
   };
-  return {.source = edge.source,
-          .destination = edge.destination,
-          .size = is_list ? edge.size : block.sizes.draw_size(step, block.layout, edge, ordinal),
-          .start = start,
-          .traffic_block = block_index,
-          .round = ordinal / config.write_count,
-          .repetition = ordinal % config.write_count,
-          .outgoing_index = get_segment(edge.source, EdgeDirection::kOutgoing).outgoing_begin +
-                            edge.outgoing_index * block.writes_per_edge + ordinal,
-          .incoming_index = get_segment(edge.destination, EdgeDirection::kIncoming).incoming_begin +
-                            edge.incoming_index * block.writes_per_edge + ordinal,
-          .row = config.trigger_count == 0 ? nullptr : &config.listed_writes[edge.position]};
+  return {
+      .source = edge.source,
+      .destination = edge.destination,
+      .size = is_list ? edge.size : block.sizes.draw_size(step, block.layout, edge, ordinal),
+      .start = start,
+      .traffic_block = block_index,
+      .round = ordinal / config.write_count,
+      .repetition = ordinal % config.write_count,
+      .outgoing_index = get_end_segment(edge.source, EdgeDirection::kOutgoing).outgoing_begin +
+                        edge.outgoing_index * block.writes_per_edge + ordinal,
+      .incoming_index = get_end_segment(edge.destination, EdgeDirection::kIncoming).incoming_begin +
+                        edge.incoming_index * block.writes_per_edge + ordinal,
+      .row = config.trigger_count == 0 ? nullptr : &config.listed_writes[edge.position]};
 }
 
 TrafficLoad TrafficPlan::compute_load(const Segment& segment, EdgeDirection direction) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <span>
 #include <string>
@@ -18,7 +19,9 @@ struct PlannedWrite {
   NicId source;
   NicId destination;
   std::uint64_t size;
-  Picoseconds start;  // Earliest post time as an offset in the step, jitter included.
+  // A lower bound of the post time as an offset in the step, with jitter and compute. Dependencies,
+  // windows and the post interval can delay the post.
+  Picoseconds start;
   std::uint32_t traffic_block;
   std::uint32_t round;           // A ring round above 0 also waits for the previous round.
   std::uint32_t repetition;      // Below TrafficBlock::write_count.
@@ -49,6 +52,21 @@ struct TrafficLoad {
 // memory is proportional to the NICs of each traffic block and the list rows, not to the writes.
 class TrafficPlan {
  public:
+  // The part of one NIC in one traffic block.
+  struct Segment {
+    std::uint32_t traffic_block;
+    std::uint32_t member;  // In the block's PeerLayout.
+    std::uint32_t outgoing_begin;
+    std::uint32_t outgoing_end;
+    std::uint32_t incoming_begin;
+    std::uint32_t incoming_end;
+
+    // In both directions.
+    [[nodiscard]] std::uint32_t get_write_count() const {
+      return outgoing_end - outgoing_begin + incoming_end - incoming_begin;
+    }
+  };
+
   // `scenario` and `topology` must outlive the plan. Throws InputError if a pattern cannot be drawn
   // or a NIC has more than kMaxWritesPerNic writes in one direction.
   TrafficPlan(const Scenario& scenario, const Topology& topology);
@@ -69,33 +87,51 @@ class TrafficPlan {
   [[nodiscard]] PlannedWrite get_next_round_write(std::uint32_t step,
                                                   const PlannedWrite& received) const;
 
+  // Ordered by traffic block.
+  [[nodiscard]] std::span<const Segment> get_segments(NicId nic) const;
+  // Null if `nic` is not a member of the block.
+  [[nodiscard]] const Segment* find_segment(NicId nic, std::uint32_t traffic_block) const;
+  // Requires that `nic` is a member of the block.
+  [[nodiscard]] const Segment& get_segment(NicId nic, std::uint32_t traffic_block) const;
+
+  [[nodiscard]] const TrafficBlock& get_config(std::uint32_t traffic_block) const {
+    return scenario_->traffic[traffic_block];
+  }
+  // The blocks whose `after` names `traffic_block`.
+  [[nodiscard]] std::span<const std::uint32_t> get_successors(std::uint32_t traffic_block) const {
+    return successors_[traffic_block];
+  }
+  // Whether any block has `after` or `window`.
+  [[nodiscard]] bool has_block_progress() const { return has_block_progress_; }
+
+  // PlannedWrite::start, given that the predecessors of the block end at offset `ready_time`.
+  [[nodiscard]] Picoseconds get_start(const PlannedWrite& write, Picoseconds ready_time) const {
+    return write.start +
+           std::max(ready_time - get_config(write.traffic_block).start, Picoseconds{0});
+  }
+  // How long the host of `nic` computes before it posts the block.
+  [[nodiscard]] Picoseconds draw_compute_time(std::uint32_t step, NicId nic,
+                                              std::uint32_t traffic_block) const;
+  // The minimum time from the post of a write to the NIC's next post.
+  [[nodiscard]] Picoseconds draw_post_interval(std::uint32_t step, NicId nic,
+                                               std::uint32_t outgoing_index) const;
+
   // These do not enumerate the writes of a pattern.
   [[nodiscard]] TrafficLoad compute_outgoing_load(std::span<const NicId> nics) const;
   [[nodiscard]] TrafficLoad compute_incoming_load(std::span<const NicId> nics) const;
   [[nodiscard]] TrafficLoad compute_total_load() const;
 
  private:
-  // The part of one NIC in one traffic block.
-  struct Segment {
-    std::uint32_t traffic_block;
-    std::uint32_t member;  // In the block's PeerLayout.
-    std::uint32_t outgoing_begin;
-    std::uint32_t outgoing_end;
-    std::uint32_t incoming_begin;
-    std::uint32_t incoming_end;
-  };
-
   struct Block {
     PeerLayout layout;
     WriteSizes sizes;
     std::uint64_t jitter_seed;
+    std::uint64_t compute_seed;
     std::uint32_t writes_per_edge;
     // Whether all members have the same first indexes, so that no peer's segment has to be read.
     bool is_aligned = true;
   };
 
-  [[nodiscard]] std::span<const Segment> get_segments(NicId nic) const;
-  [[nodiscard]] const Segment& find_segment(NicId nic, std::uint32_t traffic_block) const;
   [[nodiscard]] PlannedWrite describe_write(std::uint32_t step, const Segment& segment,
                                             EdgeDirection direction, std::uint32_t index) const;
   [[nodiscard]] TrafficLoad compute_load(const Segment& segment, EdgeDirection direction) const;
@@ -105,8 +141,10 @@ class TrafficPlan {
 
   const Scenario* scenario_;
   std::uint64_t write_count_ = 0;
+  bool has_block_progress_ = false;
   std::vector<Block> blocks_;
-  std::vector<std::uint32_t> segment_offsets_;  // By NIC, into `segments_`.
+  std::vector<std::vector<std::uint32_t>> successors_;  // By traffic block.
+  std::vector<std::uint32_t> segment_offsets_;          // By NIC, into `segments_`.
   std::vector<Segment> segments_;
 };
 

@@ -34,8 +34,8 @@ TEST(LeafRecorderTest, FormatsRowsInACanonicalOrderWithEmptyFieldsForMissingTime
   const ResultChunk chunk = recorder.end_step(300ms);
 
   EXPECT_EQ(chunk.rows.at(0).write_rows,
-            "0,3,0,0,0,67108864,0,5000,696000,696000,700000,1000,ok\n"
-            "0,0,1,1,1,67108864,,,,,,,cancelled\n");
+            "0,3,0,0,0,67108864,0,5000,696000,696000,700000,1000,ok,0\n"
+            "0,0,1,1,1,67108864,,,,,,,cancelled,0\n");
   const WriteTotals& writes = chunk.totals.blocks.at(0);
   EXPECT_EQ(writes.get_write_count(), 2);
   EXPECT_EQ(writes.get_ok_count(), 1);

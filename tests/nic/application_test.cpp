@@ -22,10 +22,9 @@ Scenario make_list_scenario(std::vector<ListedWrite> rows, const std::string& te
                                     "\n" +
                                     text);
   std::sort(rows.begin(), rows.end());
-  scenario.traffic[0] = {.pattern = TrafficPattern::kList,
-                         .last_host = 3,
-                         .trigger_count = 2,
-                         .listed_writes = std::move(rows)};
+  scenario.traffic[0].pattern = TrafficPattern::kList;
+  scenario.traffic[0].trigger_count = 2;
+  scenario.traffic[0].listed_writes = std::move(rows);
   return scenario;
 }
 
@@ -140,12 +139,145 @@ TEST(ApplicationTest, BarrierActsOneRoundTripAfterLastActivation) {
   }
 }
 
+TEST(ApplicationTest, OwnActivationStartsWriteImmediately) {
+  const Scenario scenario = make_list_scenario(
+      {{.source = 0,
+        .destination = 1,
+        .size = 100,
+        .send_done_trigger = 0,
+        .receive_done_trigger = 1},
+       {.source = 1, .destination = 2, .size = 1, .start_trigger = 1, .required_activations = 1},
+       {.source = 0, .destination = 2, .size = 2, .start_trigger = 0, .required_activations = 1},
+       {.source = 3, .destination = 2, .size = 3, .start_trigger = 0, .required_activations = 1}});
+  const auto records = run_scenario(scenario);
+  ASSERT_THAT(get_column(records, &WriteRecord::size), ElementsAre(100, 1, 2, 3));
+  EXPECT_THAT(get_column(records, &WriteRecord::post_time),
+              ElementsAre(0us, records[0].delivery_time, records[0].completion_time,
+                          records[0].completion_time + scenario.fabric.get_unloaded_round_trip()));
+}
+
+TEST(ApplicationTest, OwnActivationOvertakesRemoteActivationInTransit) {
+  const Scenario scenario = make_list_scenario(
+      {{.source = 2, .destination = 3, .size = 100, .receive_done_trigger = 0},
+       {.source = 0, .destination = 1, .size = 200, .start = 3us, .receive_done_trigger = 0},
+       {.source = 1, .destination = 2, .size = 1, .start_trigger = 0, .required_activations = 1},
+       {.source = 1, .destination = 2, .size = 2, .start_trigger = 0, .required_activations = 2}},
+      R"(job = { steps = 2, step_period = "1ms" })");
+  const auto records = run_scenario(scenario);
+  ASSERT_THAT(get_column(records, &WriteRecord::size), ElementsAre(100, 200, 1, 2, 100, 200, 1, 2));
+  for (const std::size_t first : {0, 4}) {
+    ASSERT_LT(records[first].delivery_time, records[first + 1].delivery_time);
+    EXPECT_EQ(records[first + 2].post_time, records[first + 1].delivery_time);
+    EXPECT_EQ(records[first + 3].post_time,
+              records[first].delivery_time + scenario.fabric.get_unloaded_round_trip());
+  }
+}
+
 TEST(ApplicationTest, FailedWriteDoesNotActivateTrigger) {
   const auto records = run_scenario(make_list_scenario(
       {{.source = 0, .destination = 1, .size = 100, .send_done_trigger = 0},
        {.source = 2, .destination = 3, .size = 1, .start_trigger = 0, .required_activations = 1}},
       R"(fault = [{ target = "host", kind = "crash", host = 0 }])"));
   EXPECT_THAT(get_column(records, &WriteRecord::outcome), ElementsAre(kHostCrashed, kCancelled));
+}
+
+std::vector<WriteRecord> select_writes(std::vector<WriteRecord> records, NicId source) {
+  std::erase_if(records, [&](const WriteRecord& record) { return record.source != source; });
+  return records;
+}
+
+// When `nic` had received and completed its writes of the blocks below `block_count`.
+Picoseconds find_ready_time(const std::vector<WriteRecord>& records, std::uint32_t step, NicId nic,
+                            std::uint32_t block_count) {
+  Picoseconds time{0};
+  for (const WriteRecord& record : records) {
+    if (record.step == step && record.traffic_block < block_count) {
+      time = std::max({time, record.source == nic ? record.completion_time : time,
+                       record.destination == nic ? record.delivery_time : time});
+    }
+  }
+  return time;
+}
+
+TEST(ApplicationTest, PostIntervalSpacesThePostsOfAllBlocks) {
+  const auto records = run_scenario(make_scenario(R"(
+    hardware = { post_interval = "300ns" }
+    traffic = [{ pattern = "all-to-all", size = 1 }, { pattern = "ring", size = 1 },
+               { pattern = "ring", size = 1, start = "5us" }])"));
+  EXPECT_THAT(get_column(select_writes(records, 2), &WriteRecord::post_time),
+              ElementsAre(0ns, 300ns, 600ns, 900ns, 5us));
+  EXPECT_THAT(get_column(select_writes(records, 2), &WriteRecord::destination),
+              ElementsAre(3, 0, 1, 3, 3));
+}
+
+TEST(ApplicationTest, PostIntervalIsDrawnForEachPost) {
+  const auto records = select_writes(run_scenario(make_scenario(R"(
+    hardware = { post_interval = ["200ns", "1us"] }
+    traffic = [{ pattern = "ring", size = 1, writes = 100 }])")),
+                                     0);
+  std::vector<Picoseconds> intervals;
+  for (std::size_t index = 1; index < records.size(); ++index) {
+    intervals.push_back(records[index].post_time - records[index - 1].post_time);
+  }
+  EXPECT_THAT(std::ranges::min(intervals), testing::AllOf(testing::Ge(200ns), testing::Lt(300ns)));
+  EXPECT_THAT(std::ranges::max(intervals), testing::AllOf(testing::Gt(900ns), testing::Le(1us)));
+}
+
+TEST(ApplicationTest, WindowPostsToTheNextRankAtEachCompletion) {
+  const auto records = select_writes(
+      run_scenario(make_scenario(
+          R"(traffic = [{ pattern = "all-to-all", size = ["1kB", "1MB"], window = 2 }])")),
+      2);
+  ASSERT_EQ(records.size(), 3);
+  EXPECT_EQ(records[1].post_time, 0ns);
+  EXPECT_EQ(records[2].destination, 1);
+  EXPECT_EQ(records[2].post_time, std::min(records[0].completion_time, records[1].completion_time));
+}
+
+TEST(ApplicationTest, FailedWriteLeavesTheWindow) {
+  const auto records = run_scenario(make_scenario(R"(
+    transport = { timeout = "1ms" }
+    traffic = [{ pattern = "all-to-all", size = 1, window = 1 }]
+    fault = [{ target = "host", kind = "crash", host = 1 }])"));
+  EXPECT_THAT(get_column(select_writes(records, 0), &WriteRecord::outcome),
+              ElementsAre(kTimeout, kOk, kOk));
+  EXPECT_THAT(get_column(select_writes(records, 1), &WriteRecord::outcome),
+              ElementsAre(kHostCrashed, kHostCrashed, kHostCrashed));
+}
+
+TEST(ApplicationTest, BlockStartsAfterItsPredecessorsAndItsComputeTime) {
+  const auto records = run_scenario(make_scenario(R"(
+    job = { steps = 2, step_period = "1ms" }
+    traffic = [{ name = "a", pattern = "all-to-all", size = ["1kB", "1MB"] },
+               { name = "b", pattern = "ring", hosts = "0,2", size = "2MB" },
+               { after = ["a", "b"], pattern = "all-to-all", size = 1, compute = "7us" }])"));
+  ASSERT_EQ(records.size(), 2 * (12 + 2 + 12));
+  for (const WriteRecord& record : records) {
+    if (record.traffic_block == 2) {
+      EXPECT_EQ(record.post_time, find_ready_time(records, record.step, record.source, 2) + 7us);
+    }
+  }
+}
+
+TEST(ApplicationTest, ReceivedRingRoundWaitsForTheStartOfItsBlock) {
+  const auto records = run_scenario(make_scenario(R"(
+    traffic = [{ name = "a", pattern = "ring", hosts = "0,3", size = "4MB" },
+               { after = "a", pattern = "ring", hosts = "0-2", size = 1, rounds = 3, compute = "2us" }])"));
+  const Picoseconds start = find_ready_time(records, 0, 0, 1) + 2us;
+  EXPECT_THAT(get_column(select_writes(records, 0), &WriteRecord::post_time),
+              ElementsAre(0us, start, start, start));
+  EXPECT_EQ(select_writes(records, 1)[0].post_time, 2us);
+}
+
+TEST(ApplicationTest, FailedWriteCancelsTheSuccessorsOnItsTwoNics) {
+  auto records = run_scenario(make_scenario(R"(
+    traffic = [{ name = "a", pattern = "incast", hosts = "0-1", senders = 1, size = 1 },
+               { after = "a", pattern = "ring", size = 1, start = "20us" }]
+    fault = [{ target = "host", kind = "crash", host = 1, duration = "1us" }])"));
+  std::erase_if(records, [](const WriteRecord& record) { return record.traffic_block == 0; });
+  EXPECT_THAT(get_column(records, &WriteRecord::source), ElementsAre(2, 3, 0, 1));
+  EXPECT_THAT(get_column(records, &WriteRecord::outcome),
+              ElementsAre(kOk, kOk, kCancelled, kCancelled));
 }
 
 }  // namespace

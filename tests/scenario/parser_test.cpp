@@ -21,7 +21,7 @@ TEST(ParserTest, FillsInDefaults) {
   EXPECT_EQ(scenario.transport, transport::TransportConfig{});
   EXPECT_EQ(scenario.job, JobConfig{});
   EXPECT_EQ(scenario.output, OutputConfig{});
-  EXPECT_EQ(scenario.traffic.at(0).last_host, 15);
+  EXPECT_EQ(scenario.traffic.at(0).hosts, HostSet(0, 15));
 }
 
 TEST(ParserTest, AppliesOverridesOfEveryType) {
@@ -37,8 +37,7 @@ TEST(ParserTest, AppliesOverridesOfEveryType) {
   EXPECT_EQ(scenario.fabric.link_delay, 1500ns);
   EXPECT_EQ(scenario.traffic.at(0).min_size, 1000);
   EXPECT_EQ(scenario.traffic.at(0).max_size, 2 << 20);
-  EXPECT_EQ(scenario.traffic.at(0).first_host, 2);
-  EXPECT_EQ(scenario.traffic.at(0).last_host, 9);
+  EXPECT_EQ(scenario.traffic.at(0).hosts, HostSet(2, 9));
   EXPECT_THAT(scenario.output.watched_nics, ElementsAre(3, 5));
   EXPECT_EQ(scenario.output.write_share, 0.25);
 }
