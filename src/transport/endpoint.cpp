@@ -142,6 +142,10 @@ std::optional<Completion> Endpoint::poll_completion() { return poll_queue(nic_.c
 
 std::optional<PathEvent> Endpoint::poll_path_event() { return poll_queue(nic_.path_events); }
 
+std::optional<RouteObservation> Endpoint::poll_route_observation() {
+  return poll_queue(nic_.route_observations);
+}
+
 void Endpoint::reset() {
   Endpoint restarted(*nic_.profile, nic_.id);
   restarted.sender_ = Sender(*nic_.profile, sender_.get_unused_incarnation());

@@ -70,6 +70,8 @@ class Endpoint {
 
   // Path events are kept, up to a small bound, until polled.
   [[nodiscard]] std::optional<PathEvent> poll_path_event();
+  // So are route observations.
+  [[nodiscard]] std::optional<RouteObservation> poll_route_observation();
 
   // kNever if no timer is set. A value in the past means now.
   [[nodiscard]] Picoseconds get_next_deadline() const { return next_deadline_; }

@@ -4,6 +4,7 @@
 #include "base/hash.hpp"
 #include "transport/port_pacer.hpp"
 #include "transport/profile.hpp"
+#include "transport/route_observation.hpp"
 #include "transport/work.hpp"
 
 namespace spray::transport {
@@ -57,6 +58,13 @@ struct NicContext {
     path_events.append() = event;
   }
 
+  void record_route_observation(const RouteObservation& observation) {
+    constexpr std::uint32_t kMaxObservationCount = 256;
+    if (route_observations.get_size() < kMaxObservationCount) {
+      route_observations.append() = observation;
+    }
+  }
+
   // Uniform in [0, `bound`). The stream belongs to this NIC, so no partition can change it.
   std::uint32_t draw_below(std::uint32_t bound) {
     return reduce_to_range(mix_bits(++random_state), bound);
@@ -70,13 +78,13 @@ struct NicContext {
 
   [[nodiscard]] std::size_t get_memory_size() const {
     return control_packets.get_memory_size() + completions.get_memory_size() +
-           path_events.get_memory_size();
+           path_events.get_memory_size() + route_observations.get_memory_size();
   }
 
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(up_planes, random_state, control_packets, completions, path_events, counters, ports,
-            leaf_deadlines);
+            leaf_deadlines, route_observations);
   }
 
   const Profile* profile;
@@ -87,6 +95,7 @@ struct NicContext {
   RingQueue<PacketHeader> control_packets;
   RingQueue<Completion> completions;
   RingQueue<PathEvent> path_events;
+  RingQueue<RouteObservation> route_observations;
   Counters counters;
   PortPacer ports;
   LeafDeadlines leaf_deadlines;

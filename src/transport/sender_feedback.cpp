@@ -189,6 +189,9 @@ void Sender::exonerate_members(NicContext& nic, PathHealth& health, const AckFie
           stripe.suspected & (is_query_reply ? ack.placed : ack.arrived | ack.trimmed));
       exonerated != 0) {
     stripe.suspected ^= exonerated;
+    nic.record_route_observation({connection.paths.peer,
+                                  get_member_planes(stripe.planes, exonerated), stripe.label,
+                                  RouteObservation::Kind::kSpuriousLoss});
     if (!stripe.is_blame_deferred) {
       health.withdraw_losses(nic, connection.paths, get_member_planes(stripe.planes, exonerated),
                              stripe.label, now);

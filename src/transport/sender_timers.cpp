@@ -148,6 +148,9 @@ void Sender::run_timers(NicContext& nic, PathHealth& health, Picoseconds now) {
           loss_detector_.defer_blame(*nic.profile, expiry->stripe_id);
         }
         label_balancer_.replace_labels(nic, expiry->stripe_id, stripe, stripe.outstanding);
+        nic.record_route_observation({connections_[index].paths.peer,
+                                      get_member_planes(stripe.planes, stripe.outstanding),
+                                      stripe.label, RouteObservation::Kind::kLost});
         mark_lost(nic, expiry->stripe_id, stripe.outstanding, now);
       }
     }
@@ -294,6 +297,9 @@ void Sender::declare_loss(NicContext& nic, PathHealth& health, std::uint32_t str
     begin_silence(nic, index, now);
   }
   label_balancer_.replace_labels(nic, stripe_id, stripe, stripe.outstanding);
+  nic.record_route_observation({connections_[index].paths.peer,
+                                get_member_planes(stripe.planes, stripe.outstanding), stripe.label,
+                                RouteObservation::Kind::kLost});
   mark_lost(nic, stripe_id, stripe.outstanding, now);
 }
 
@@ -310,6 +316,9 @@ void Sender::confirm_host_loss(NicContext& nic, PathHealth& health, std::uint32_
         nic, health, index,
         {.send_time = stripe.send_time, .dropped_count = count_bits(stripe.outstanding)}, now);
     blame_paths(nic, health, stripe, stripe.outstanding, now);
+    nic.record_route_observation({connections_[index].paths.peer,
+                                  get_member_planes(stripe.planes, stripe.outstanding),
+                                  stripe.label, RouteObservation::Kind::kLost});
     mark_lost(nic, stripe_id, stripe.outstanding, now);
     return;
   }
