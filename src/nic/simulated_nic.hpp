@@ -255,7 +255,8 @@ class BasicSimulatedNic {
   void start_endpoint(Picoseconds now) {
     if (memory_.get_region_size() != 0) {
       SPRAY_CHECK(endpoint_.register_region(environment_->host_schedule.get_memory_key(id_, now), 0,
-                                            memory_.get_region_size()));
+                                            memory_.get_region_size(),
+                                            transport::RegionLifetime::kUntilReset));
     }
     endpoint_.reserve_connections(ledger_.get_peer_count(), count_sources(environment_->plan, id_));
   }

@@ -20,8 +20,9 @@ std::optional<Value> poll_queue(RingQueue<Value>& queue) {
 Endpoint::Endpoint(const Profile& profile, NicId id)
     : receiver_(profile), health_(id), sender_(profile, 0), nic_(profile, id) {}
 
-bool Endpoint::register_region(MemoryKey key, std::uint64_t base_address, std::uint64_t size) {
-  return receiver_.register_region(key, base_address, size);
+bool Endpoint::register_region(MemoryKey key, std::uint64_t base_address, std::uint64_t size,
+                               RegionLifetime lifetime) {
+  return receiver_.register_region(key, base_address, size, lifetime);
 }
 
 bool Endpoint::revoke_region(MemoryKey key) { return receiver_.revoke_region(key); }

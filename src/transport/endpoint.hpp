@@ -26,8 +26,10 @@ class Endpoint {
 
   // Lets peers write [0, `size`) with `key`. Returns false if `key` is in use. After reset() or a
   // process restart the caller must not reuse a key: stale packets are rejected by their key.
-  [[nodiscard]] bool register_region(MemoryKey key, std::uint64_t base_address, std::uint64_t size);
-  // No placement refers to the region after this call. Returns false if `key` is unknown.
+  [[nodiscard]] bool register_region(MemoryKey key, std::uint64_t base_address, std::uint64_t size,
+                                     RegionLifetime lifetime = RegionLifetime::kUntilRevoked);
+  // No placement refers to the region after this call, and a write that is placed in part fails.
+  // Returns false if `key` is unknown. Requires a region of kUntilRevoked.
   bool revoke_region(MemoryKey key);
 
   // Sizes the tables for a known load, so that they do not grow in steps. Optional.

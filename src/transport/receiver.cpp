@@ -25,6 +25,11 @@ void initialize_ack(PendingAck& ack, const PacketHeader& header, std::uint16_t s
   ack.flags = header.flags & HeaderFlags::kGenerationMask;
 }
 
+SequenceRange get_write_sequences(const Profile& profile, const PacketHeader& header) {
+  const std::uint32_t first = header.sequence - header.data.packet_index;
+  return {first, first + profile.count_packets(header.data.write_size)};
+}
+
 std::uint8_t encode_share(float share) { return static_cast<std::uint8_t>(share * 255); }
 
 }  // namespace
@@ -32,7 +37,46 @@ std::uint8_t encode_share(float share) { return static_cast<std::uint8_t>(share 
 bool Receiver::revoke_region(MemoryKey key) {
   recent_region_.reset();
   acks_.clear_plain_members();
+  started_writes_.remove_writes(key, [&](const StartedWrite& write) {
+    if (!has_ended(write) && !tracker_.contains_range(connections_.find(write.source)->placed,
+                                                      write.sequences.first, write.sequences.end)) {
+      reject_write(write.source, write.sequences, WriteStatus::kInvalidKey);
+    }
+  });
   return regions_.erase(key);
+}
+
+WriteStatus Receiver::validate_write(const Profile& profile, const PacketHeader& header,
+                                     std::uint32_t sequence) {
+  WriteStatus status = rejections_.get_status(header.source, sequence);
+  if (status == WriteStatus::kOk) {
+    const Region* region = find_region(header.data.key);
+    if (region != nullptr && region->contains_write(header.data)) {
+      has_rejections_ = !rejections_.is_empty();
+      return status;
+    }
+    status = region == nullptr ? WriteStatus::kInvalidKey : WriteStatus::kOutOfBounds;
+  }
+  reject_write(header.source, get_write_sequences(profile, header), status);
+  return status;
+}
+
+void Receiver::reject_write(NicId source, SequenceRange sequences, WriteStatus status) {
+  rejections_.add_write(source, sequences, status);
+  has_rejections_ = true;
+  acks_.clear_plain_members();
+}
+
+void Receiver::record_started_write(const Profile& profile, const PacketHeader& header) {
+  started_writes_.add_write(
+      {header.source, header.incarnation, get_write_sequences(profile, header), header.data.key},
+      [this](const StartedWrite& write) { return has_ended(write); });
+}
+
+bool Receiver::has_ended(const StartedWrite& write) const {
+  const Connection& connection = *connections_.find(write.source);
+  return connection.incarnation != write.incarnation ||
+         compute_distance(write.sequences.end, connection.placed.cumulative) >= 0;
 }
 
 bool Receiver::load_region(MemoryKey key) {
@@ -44,11 +88,12 @@ bool Receiver::load_region(MemoryKey key) {
   return region != nullptr;
 }
 
-bool Receiver::register_region(MemoryKey key, std::uint64_t base_address, std::uint64_t size) {
+bool Receiver::register_region(MemoryKey key, std::uint64_t base_address, std::uint64_t size,
+                               RegionLifetime lifetime) {
   if (regions_.find(key) != nullptr) {
     return false;
   }
-  regions_.insert(key, {base_address, size});
+  regions_.insert(key, {base_address, size, lifetime});
   return true;
 }
 
@@ -122,10 +167,14 @@ Receiver::Connection* Receiver::open_connection(NicContext& nic, const PacketHea
     tracker_.reset(connection->placed, acknowledged_sequence);
     connection->incarnation = header.incarnation;
     connection->end_sequence = acknowledged_sequence;
+    if (has_rejections_) [[unlikely]] {
+      rejections_.remove_source(header.source);
+    }
   }
   // The sender knows of more than this end only if this end restarted after acknowledging it.
   if (compute_distance(connection->placed.cumulative, acknowledged_sequence) > 0) {
     tracker_.insert_prefix(connection->placed, acknowledged_sequence);
+    rejections_.remove_acknowledged_writes(header.source, acknowledged_sequence);
     deliver_writes(nic, header.source, *connection);
   }
   // A sender of many short writes must count between them too.

@@ -9,7 +9,9 @@
 #include "transport/path_health.hpp"
 #include "transport/plane_balancer.hpp"
 #include "transport/prefetch_level.hpp"
+#include "transport/rejection_table.hpp"
 #include "transport/sequence_tracker.hpp"
+#include "transport/started_writes.hpp"
 
 namespace spray::transport {
 
@@ -25,7 +27,8 @@ class Receiver {
  public:
   explicit Receiver(const Profile& profile) : tracker_(profile.sequence_range) {}
 
-  [[nodiscard]] bool register_region(MemoryKey key, std::uint64_t base_address, std::uint64_t size);
+  [[nodiscard]] bool register_region(MemoryKey key, std::uint64_t base_address, std::uint64_t size,
+                                     RegionLifetime lifetime);
   bool revoke_region(MemoryKey key);
   void reserve_connections(std::uint32_t count) { connections_.reserve(count); }
 
@@ -69,6 +72,8 @@ class Receiver {
     archive(connections_, regions_, acks_, extra_ack_delay_, tracker_, deliveries_, senders_,
             next_expiry_time_, trim_share_, mark_share_, round_trim_share_, next_ack_plane_,
             announced_planes_, announcement_slot_, next_announcement_time_, plane_balancer_);
+    archive(rejections_, started_writes_);
+    has_rejections_ = !rejections_.is_empty();
     recent_region_.reset();
   }
 
@@ -76,6 +81,11 @@ class Receiver {
   struct Region {
     std::uint64_t base_address;
     std::uint64_t size;
+    RegionLifetime lifetime;
+
+    [[nodiscard]] bool contains_write(const DataFields& data) const {
+      return data.remote_offset <= size && data.write_size <= size - data.remote_offset;
+    }
   };
 
   // Kept for as long as the endpoint lives: it is what rejects a late duplicate.
@@ -120,6 +130,13 @@ class Receiver {
                        Picoseconds now);
   bool place_packet(NicContext& nic, Connection& connection, PendingAck& ack,
                     const PacketHeader& header, std::uint32_t member_index, Placement& placement);
+  // Returns kOk if the packet at `sequence` may be placed. Otherwise it rejects the write.
+  [[gnu::noinline]] WriteStatus validate_write(const Profile& profile, const PacketHeader& header,
+                                               std::uint32_t sequence);
+  void reject_write(NicId source, SequenceRange sequences, WriteStatus status);
+  [[gnu::noinline]] void record_started_write(const Profile& profile, const PacketHeader& header);
+  // Whether the cumulative sequence covers `write`, or a later incarnation has replaced it.
+  [[nodiscard]] bool has_ended(const StartedWrite& write) const;
   void queue_delivery(Connection& connection, const Delivery& delivery);
   std::uint32_t pop_delivery(Connection& connection);
   void deliver_writes(NicContext& nic, NicId source, Connection& connection);
@@ -143,6 +160,7 @@ class Receiver {
   FlatMap<Connection> connections_;
   std::optional<Region> recent_region_;  // A copy of the region of `recent_key_`.
   MemoryKey recent_key_ = 0;
+  bool has_rejections_ = false;  // False only if `rejections_` is empty; saves a cache line.
   AckCoalescer acks_;
   Picoseconds extra_ack_delay_{0};  // Follows the skew between the planes.
   ActiveSenders senders_;
@@ -158,6 +176,8 @@ class Receiver {
   Pool<Delivery> deliveries_;
   SequenceTracker tracker_;
   FlatMap<Region> regions_;
+  RejectionTable rejections_;
+  StartedWrites started_writes_;
 };
 
 // The path of every data packet is inlined into the driver's loop.
@@ -244,12 +264,16 @@ class Receiver {
   // Every packet is checked against the whole write, so a rejected write changes no byte.
   const DataFields& data = header.data;
   const Region* region = find_region(data.key);
-  if (region == nullptr || data.remote_offset > region->size ||
-      data.write_size > region->size - data.remote_offset) [[unlikely]] {
-    ack.status = static_cast<std::uint8_t>(region == nullptr ? WriteStatus::kInvalidKey
-                                                             : WriteStatus::kOutOfBounds);
-    ++nic.counters.rejected_packets;
-    return false;
+  if (region == nullptr || !region->contains_write(data) || has_rejections_) [[unlikely]] {
+    if (const WriteStatus status = validate_write(*nic.profile, header, sequence);
+        status != WriteStatus::kOk) {
+      ack.status = static_cast<std::uint8_t>(status);
+      ++nic.counters.rejected_packets;
+      return false;
+    }
+  }
+  if (region->lifetime == RegionLifetime::kUntilRevoked) [[unlikely]] {
+    record_started_write(*nic.profile, header);
   }
 
   const std::uint32_t mtu = nic.profile->config.mtu;

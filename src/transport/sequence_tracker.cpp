@@ -4,6 +4,18 @@
 
 namespace spray::transport {
 
+bool SequenceTracker::contains_range(const SequenceSet& set, std::uint32_t first,
+                                     std::uint32_t end) const {
+  if (std::cmp_greater(compute_distance(set.cumulative, end), sequence_range_)) {
+    return false;
+  }
+  std::uint32_t sequence = compute_distance(first, set.cumulative) > 0 ? set.cumulative : first;
+  while (compute_distance(sequence, end) > 0 && contains(set, sequence)) {
+    ++sequence;
+  }
+  return compute_distance(sequence, end) <= 0;
+}
+
 MemberMask SequenceTracker::find_members(const SequenceSet& set, std::uint32_t first_sequence,
                                          std::uint32_t count) const {
   if (set.bitmap_index == kNoIndex) {

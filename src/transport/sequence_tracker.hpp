@@ -36,6 +36,10 @@ class SequenceTracker {
     return ((words_[get_word_index(set, sequence)] >> (sequence % kWordBits)) & 1) != 0;
   }
 
+  // Whether `set` holds every sequence from `first` to before `end`, which may be beyond the range.
+  [[nodiscard]] bool contains_range(const SequenceSet& set, std::uint32_t first,
+                                    std::uint32_t end) const;
+
   // Which of the `count` sequences from `first_sequence` are in `set`.
   [[nodiscard]] MemberMask find_members(const SequenceSet& set, std::uint32_t first_sequence,
                                         std::uint32_t count) const;
