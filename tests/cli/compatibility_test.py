@@ -8,7 +8,8 @@ from typing import Any
 
 from cluster_testing import ClusterTestCase, SprayProcess
 
-FIXTURE_DIRECTORY = Path(__file__).resolve().parent / "fixtures/version-1"
+FIXTURE_DIRECTORY = Path(__file__).resolve().parent / "fixtures"
+RELEASE_DIRECTORY = FIXTURE_DIRECTORY / "release-0.1.0"
 INJECTED_FAULT_COUNT = 3
 
 
@@ -25,8 +26,10 @@ def flatten_values(value: Any, path: str = "") -> dict[str, Any]:
 
 
 class FixtureTestCase(ClusterTestCase):
+    fixture_directory = FIXTURE_DIRECTORY / "version-1"
+
     def copy_fixture(self, name: str) -> None:
-        shutil.copytree(FIXTURE_DIRECTORY / name, self.directory / "out")
+        shutil.copytree(self.fixture_directory / name, self.directory / "out")
 
     def read_output_files(self) -> dict[Path, bytes]:
         paths = (self.directory / "out").rglob("*")
@@ -35,7 +38,7 @@ class FixtureTestCase(ClusterTestCase):
 
 class StoredScenarioTest(FixtureTestCase):
     def test_a_resolved_scenario_runs_with_every_value_and_list_row(self) -> None:
-        stored = FIXTURE_DIRECTORY / "scenario"
+        stored = self.fixture_directory / "scenario"
 
         self.compute_digest(str(stored / "scenario.toml"))
 
@@ -107,7 +110,7 @@ class StoredInterruptedRunTest(FixtureTestCase):
 
     def resume_run(self, scenario: str) -> SprayProcess:
         process = self.start_spray("run", scenario, "--output=out", "--resume")
-        stored_scenario = FIXTURE_DIRECTORY / "interrupted/scenario.toml"
+        stored_scenario = self.fixture_directory / "interrupted/scenario.toml"
         self.assert_undisturbed_results(process, 0, str(stored_scenario))
         self.assertEqual(len(self.read_summary("out")["faults"]), 1 + INJECTED_FAULT_COUNT)
         self.assertEqual(list(self.directory.rglob("*.leaf")), [])
@@ -148,3 +151,15 @@ class StoredInterruptedRunTest(FixtureTestCase):
         self.record_path.write_bytes(struct.pack("<I", 1000) + self.record_path.read_bytes()[4:])
 
         self.assert_refused("format version 1000")
+
+
+class ReleasedScenarioTest(StoredScenarioTest):
+    fixture_directory = RELEASE_DIRECTORY
+
+
+class ReleasedResultsTest(StoredResultsTest):
+    fixture_directory = RELEASE_DIRECTORY
+
+
+class ReleasedInterruptedRunTest(StoredInterruptedRunTest):
+    fixture_directory = RELEASE_DIRECTORY
