@@ -11,6 +11,7 @@
 #include "cluster/coordinator/client.hpp"
 #include "cluster/coordinator/epoch_driver.hpp"
 #include "cluster/coordinator/local_workers.hpp"
+#include "cluster/coordinator/result_spool.hpp"
 #include "cluster/coordinator/start_policy.hpp"
 #include "cluster/coordinator/status_report.hpp"
 #include "cluster/system/machine.hpp"
@@ -35,7 +36,8 @@ class Coordinator {
                                     [this](const ChannelPointer& channel, const Bytes& message) {
                                       accept_channel(channel, message);
                                     });
-      directory_.emplace(model.scenario, options.output_directory, options.open_mode);
+      directory_.emplace(model.scenario, options.output_directory, options.open_mode,
+                         options.worker_group);
       driver_.emplace(*directory_, membership_, estimate_run_demand(model), options.plan_policy,
                       options.checkpoint_interval);
       compressed_scenario_ = compress_value(directory_->get_initial_scenario());
@@ -46,7 +48,12 @@ class Coordinator {
   }
   Coordinator(const Coordinator&) = delete;
   Coordinator& operator=(const Coordinator&) = delete;
-  ~Coordinator() { network_.stop_thread(); }
+  ~Coordinator() {
+    if (options_.worker_group != nullptr) {
+      options_.worker_group->release_workers();
+    }
+    network_.stop_thread();
+  }
 
   CoordinatorResult run_to_end() {
     if (const auto failure_count = directory_->get_earlier_failure_count()) {
@@ -147,6 +154,10 @@ class Coordinator {
           client_service_->handle_report(epoch, std::move(*events));
           return;
         }
+        if (auto* step = std::get_if<StepFinished>(&decoded);
+            step != nullptr && options_.worker_group != nullptr) {
+          spool_results(*step, directory_->get_local_state_directory());
+        }
         tasks_.push_value([this, id, channel, epoch, body = std::move(decoded)]() mutable {
           if (membership_.get_channel(id) == channel) {
             driver_->handle_report(id, epoch, std::move(body));
@@ -200,6 +211,10 @@ class Coordinator {
   }
 
   void handle_request(const ChannelPointer& channel, InjectRequest request) {
+    if (options_.worker_group != nullptr) {
+      send_client_reply(channel, ReplyKind::kInputError, kSweepInjectionError);
+      return;
+    }
     driver_->get_injections().add_request(channel, std::move(request));
   }
 
@@ -236,6 +251,9 @@ class Coordinator {
                                  directory_->get_writer().get_finished_step_count(),
                                  directory_->get_scenario().job.step_count));
     }
+    if (options_.worker_group != nullptr) {
+      poll_worker_group();
+    }
     if (!driver_->is_running()) {
       start_epoch_if_ready(now);
       return;
@@ -249,20 +267,34 @@ class Coordinator {
     }
   }
 
+  void poll_worker_group() {
+    const RunRecord& record = directory_->get_record();
+    is_group_complete_ = options_.worker_group->poll_workers(
+        {record.run_id, driver_->is_running(), lacks_memory_, record.restart_count},
+        std::bind_front(&Coordinator::accept_channel, this));
+    for (const auto& task : tasks_.take_values()) {  // Those workers join before an epoch starts.
+      task();
+    }
+  }
+
   void start_epoch_if_ready(Clock::time_point now) {
     const std::size_t connected_count = membership_.get_connected_count();
     const std::size_t running_count = local_workers_.count_running_workers();
     const bool is_complete =
-        connected_count >= (is_self_contained() ? running_count : options_.expected_worker_count);
+        options_.worker_group != nullptr
+            ? is_group_complete_
+            : connected_count >=
+                  (is_self_contained() ? running_count : options_.expected_worker_count);
     const StartDecision decision = start_policy_.advance_time(kTickInterval, is_complete);
     if (decision == StartDecision::kWait) {
       return;
     }
-    if (driver_->start_epoch(now)) {
+    lacks_memory_ = !driver_->start_epoch(now);
+    if (!lacks_memory_) {
       start_policy_.handle_start();
       return;
     }
-    if (decision == StartDecision::kStartIfPossible) {
+    if (decision == StartDecision::kStartIfPossible || options_.worker_group != nullptr) {
       return;
     }
     std::string problem =
@@ -297,6 +329,10 @@ class Coordinator {
     is_ending_ = true;
     driver_->stop_epoch();
     driver_->get_injections().refuse_requests("the run ended before the fault took effect");
+    if (options_.worker_group != nullptr) {
+      options_.worker_group->release_workers();
+      return;
+    }
     local_workers_.stop_workers();
     const auto message = std::make_shared<const Bytes>(encode_message<Order>(EndRun{error}));
     for (const WorkerRecord* worker : membership_.list_connected_workers()) {
@@ -328,6 +364,8 @@ class Coordinator {
   std::size_t max_worker_count_ = 0;
   bool is_interrupted_ = false;
   bool is_ending_ = false;
+  bool is_group_complete_ = false;
+  bool lacks_memory_ = false;
 };
 
 }  // namespace

@@ -34,6 +34,9 @@ struct CoordinatorOptions {
   // Optional, and together. The run then serves attached clients until it is interrupted.
   std::function<std::unique_ptr<ClientService>()> make_client_service;
   std::function<void(const Address&)> announce_address;
+  // Optional. Supplies every worker, and takes them back at the end. The run then waits for enough
+  // workers until it is interrupted.
+  WorkerGroup* worker_group = nullptr;
 };
 
 struct CoordinatorResult {
@@ -42,8 +45,8 @@ struct CoordinatorResult {
 };
 
 // Runs `model` on workers and writes every output file. Throws InputError before any work, and
-// RunError if the run is interrupted or cannot finish; it can then be resumed. Call on the main
-// thread.
+// RunError if the run is interrupted or cannot finish; it can then be resumed. With local workers,
+// call on the main thread.
 CoordinatorResult run_coordinator(const engine::Model& model, const CoordinatorOptions& options);
 
 }  // namespace spray::cluster

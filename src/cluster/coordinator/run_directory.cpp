@@ -8,6 +8,7 @@
 
 #include "cluster/channel/authentication.hpp"
 #include "cluster/channel/log.hpp"
+#include "cluster/coordinator/result_spool.hpp"
 #include "scenario/parser.hpp"
 #include "scenario/writer.hpp"
 
@@ -29,9 +30,7 @@ std::uint64_t compute_scenario_checksum(const Scenario& scenario) {
 }
 
 fs::path require_run(const fs::path& output_directory) {
-  std::error_code error;
-  if (!fs::exists(get_record_path(output_directory), error) &&
-      list_saved_scenario_files(output_directory).empty()) {
+  if (!contains_run(output_directory)) {
     throw InputError(fmt::format("cannot resume in output directory {}: it holds no run",
                                  output_directory.string()));
   }
@@ -90,9 +89,29 @@ fs::path get_cluster_directory(const fs::path& output_directory) {
   return output_directory / report::kClusterDirectoryName;
 }
 
-RunDirectory::RunDirectory(Scenario scenario, const fs::path& output_directory, OpenMode mode)
+bool contains_run(const fs::path& output_directory) {
+  std::error_code error;
+  return fs::exists(get_record_path(output_directory), error) ||
+         !list_saved_scenario_files(output_directory).empty();
+}
+
+std::optional<std::uint64_t> identify_run(const Scenario& scenario,
+                                          const fs::path& output_directory) {
+  try {
+    const std::optional<StoredRecord> record = read_record(output_directory);
+    match_initial_scenario(scenario, output_directory, record);
+    return record ? std::optional(record->inputs.run_id) : std::nullopt;
+  } catch (const std::runtime_error& error) {
+    throw InputError(fmt::format("cannot resume in output directory {}: {}",
+                                 output_directory.string(), error.what()));
+  }
+}
+
+RunDirectory::RunDirectory(Scenario scenario, const fs::path& output_directory, OpenMode mode,
+                           WorkerGroup* worker_group)
     : scenario_(std::move(scenario)),
-      directory_(mode == OpenMode::kResume ? require_run(output_directory) : output_directory) {
+      directory_(mode == OpenMode::kResume ? require_run(output_directory) : output_directory),
+      worker_group_(worker_group) {
   try {
     if (mode == OpenMode::kResume) {
       resume_run();
@@ -196,12 +215,22 @@ void RunDirectory::commit_step(std::vector<StepFinished> reports) {
     std::ranges::move(report.results, std::back_inserter(results));
   }
   std::ranges::sort(results, {}, &LeafResult::leaf);
-  writer_->add_step([&](std::uint32_t leaf) {
+  const auto load_chunk = [&](std::uint32_t leaf) {
     SPRAY_CHECK(leaf < results.size() && results[leaf].leaf == leaf);
     metrics::ResultChunk chunk;
-    deserialize_values(decompress_bytes(std::exchange(results[leaf].compressed_chunk, {})), chunk);
+    deserialize_values(decompress_bytes(take_chunk(results[leaf])), chunk);
     return chunk;
-  });
+  };
+  if (worker_group_ == nullptr) {
+    writer_->add_step(load_chunk);
+    return;
+  }
+  std::uint64_t result_size = 0;
+  for (const LeafResult& result : results) {
+    result_size += get_chunk_size(result);
+  }
+  worker_group_->schedule_output(result_size, step + 1 == scenario_.job.step_count,
+                                 [&] { writer_->add_step(load_chunk); });
 }
 
 void RunDirectory::commit_checkpoint(Checkpoint checkpoint) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cluster/coordinator/run_record.hpp"
+#include "cluster/coordinator/worker_group.hpp"
 #include "cluster/protocol/control_messages.hpp"
 #include "report/output_directory.hpp"
 #include "report/output_writer.hpp"
@@ -17,6 +18,14 @@ enum class OpenMode : std::uint8_t { kCreate, kOverwrite, kResume };
 // The subdirectory of an output directory that holds the coordinator's files.
 std::filesystem::path get_cluster_directory(const std::filesystem::path& output_directory);
 
+// Whether a run has started in `output_directory`, so that OpenMode::kResume applies.
+bool contains_run(const std::filesystem::path& output_directory);
+
+// Returns the id of that run, if it has a record. Changes nothing. Throws InputError if the run has
+// another scenario than `scenario`.
+std::optional<std::uint64_t> identify_run(const Scenario& scenario,
+                                          const std::filesystem::path& output_directory);
+
 // A coordinator's output directory: the results, and the record that makes them resumable. Each
 // step reaches the files once, whatever the rollbacks; a resume cuts them back to the last record.
 class RunDirectory {
@@ -24,7 +33,8 @@ class RunDirectory {
   // Throws InputError if the directory is unusable, is in use, or with OpenMode::kResume holds
   // another scenario's run. If the recorded progress is missing, damaged or another build's, the
   // run resumes from its start, with its injected faults and none of its rows.
-  RunDirectory(Scenario scenario, const std::filesystem::path& output_directory, OpenMode mode);
+  RunDirectory(Scenario scenario, const std::filesystem::path& output_directory, OpenMode mode,
+               WorkerGroup* worker_group = nullptr);
   RunDirectory(const RunDirectory&) = delete;
   RunDirectory& operator=(const RunDirectory&) = delete;
 
@@ -68,6 +78,7 @@ class RunDirectory {
   double earlier_wall_seconds_ = 0.0;
   Scenario scenario_;
   report::OutputDirectory directory_;
+  WorkerGroup* worker_group_;
   std::optional<std::uint64_t> earlier_failure_count_;
   RunRecord record_;
   std::optional<report::OutputWriter> writer_;

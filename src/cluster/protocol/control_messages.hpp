@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <string>
 #include <variant>
 #include <vector>
@@ -124,6 +125,23 @@ struct EndRun {
   }
 };
 
+// From a sweep, in answer to every JoinRequest. A Welcome follows when a run needs the worker.
+struct AwaitRun {
+  Liveness liveness;
+  std::uint64_t slot_count = 1;  // The process joins this many times, to serve that many runs.
+};
+
+// From a sweep: the worker keeps its images, closes the connection and joins again.
+struct LeaveRun {
+  template <typename Archive>
+  void visit_state(Archive& /*archive*/) {}
+};
+
+// From a sweep, at any time: the results of that run are on disk.
+struct RemoveRunImages {
+  std::uint64_t run_id = 0;
+};
+
 // What rank 0 needs to know about the attached clients in order to pace the clock.
 struct GatewayStatus {
   std::uint64_t input_count = 0;   // Sent to all owners in this epoch.
@@ -144,7 +162,7 @@ struct ClientOrder {
 };
 
 using Order = std::variant<Welcome, StartEpoch, ApplyDirective, StepsCommitted, RemoveImages,
-                           EndRun, ClientOrder>;
+                           EndRun, ClientOrder, AwaitRun, LeaveRun, RemoveRunImages>;
 
 // ---- From a worker to the coordinator: the epoch, then a ReportBody.
 
@@ -167,9 +185,12 @@ struct WorkerProgress {
   double steal_share = 0.0;  // Of the last few seconds, whatever their epoch.
 };
 
+struct SpoolFile;
+
 struct LeafResult {
   std::uint32_t leaf = 0;
   Bytes compressed_chunk;
+  std::shared_ptr<const SpoolFile> spool_file{};  // Set if the coordinator moved the chunk there.
 
   template <typename Archive>
   void visit_state(Archive& archive) {

@@ -1,6 +1,7 @@
 #include "cluster/worker/worker.hpp"
 
 #include <fmt/format.h>
+#include <malloc.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -34,10 +35,13 @@ Address choose_listen_address(const WorkerOptions& options) {
       Address{is_local ? "127.0.0.1" : (is_ipv6 ? "::" : "0.0.0.0"), 0});
 }
 
+// One slot of a worker process: it serves one run at a time.
 class Worker {
  public:
-  explicit Worker(const WorkerOptions& options)
+  // A further slot takes the memory size and the speed that `first_slot` has measured.
+  explicit Worker(const WorkerOptions& options, const WorkerDescription* first_slot = nullptr)
       : options_(options),
+        is_first_slot_(first_slot == nullptr),
         network_(make_credentials(options.secret)),
         images_(network_, choose_state_directory(options)) {
     description_.id = generate_id();
@@ -46,7 +50,11 @@ class Worker {
     description_.process_id = static_cast<std::uint32_t>(getpid());
     description_.thread_count = options.thread_count;
     description_.memory_size = get_available_memory_size();
-    if (!is_loopback_host(options.coordinator_address.host)) {
+    if (first_slot != nullptr) {
+      description_.memory_size = first_slot->memory_size;
+      description_.thread_speed = first_slot->thread_speed;
+      description_.steal_share = first_slot->steal_share;
+    } else if (!is_loopback_host(options.coordinator_address.host)) {
       description_.thread_speed = measure_thread_speed(kBenchmarkDuration);
       steal_meter_.add_sample();
       description_.steal_share = steal_meter_.get_share();
@@ -67,11 +75,11 @@ class Worker {
     network_.stop_thread();
   }
 
-  void serve_run() {
-    while (!is_finished_) {
+  void serve_run(const std::stop_token& stop_token = {}) {
+    while (!is_finished_ && !stop_token.stop_requested()) {
       if (Clock::now() >= timer_deadline_) {
         handle_timer();
-      } else if (const auto task = tasks_.wait_for_value({}, timer_deadline_)) {
+      } else if (const auto task = tasks_.wait_for_value(stop_token, timer_deadline_)) {
         (*task)();
       }
     }
@@ -105,15 +113,22 @@ class Worker {
     }
   }
 
-  // A channel's close is its last task, and the next channel opens after it.
+  // The tasks of a channel that leave_run has closed are dropped.
   void join_coordinator() {
-    const auto queue_order = [this](const Bytes& message) {
-      tasks_.push_value([this, order = decode_message<Order>(message)]() mutable {
-        std::visit([this](auto& body) { handle_order(std::move(body)); }, order);
+    const auto queue_order = [this, session = session_](const Bytes& message) {
+      tasks_.push_value([this, session, order = decode_message<Order>(message)]() mutable {
+        if (session == session_) {
+          std::visit([this](auto& body) { handle_order(std::move(body)); }, order);
+        }
       });
     };
-    const auto queue_close = [this](CloseReason reason, const std::string& description) {
-      tasks_.push_value([=, this] { handle_close(reason, description); });
+    const auto queue_close = [this, session = session_](CloseReason reason,
+                                                        const std::string& description) {
+      tasks_.push_value([=, this] {
+        if (session == session_) {
+          handle_close(reason, description);
+        }
+      });
     };
     coordinator_ = network_.connect_to(options_.coordinator_address, kJoinLiveness,
                                        {queue_order, queue_close});
@@ -127,10 +142,7 @@ class Worker {
     if (reason == CloseReason::kRefused) {
       throw InputError(message);
     }
-    if (scenario_) {
-      join_deadline_ = Clock::now() + options_.join_timeout;
-      join_delay_ = kMinJoinDelay;
-    }
+    leave_run();
     if (Clock::now() >= join_deadline_) {
       throw RunError(fmt::format("{}; --join-timeout of {:g} s has passed", message,
                                  Seconds(options_.join_timeout).count()));
@@ -138,14 +150,48 @@ class Worker {
     if (join_delay_ == kMinJoinDelay) {
       log_event(fmt::format("{}; trying again", message));
     }
-    coordinator_.reset();
-    scenario_.reset();
-    epoch_.reset();
     timer_deadline_ = Clock::now() + join_delay_;
     join_delay_ = std::min(2 * join_delay_, kMaxJoinDelay);
   }
 
+  void leave_run() {
+    if (std::exchange(is_accepted_, false)) {
+      join_deadline_ = Clock::now() + options_.join_timeout;
+      join_delay_ = kMinJoinDelay;
+    }
+    ++session_;
+    scenario_.reset();
+    epoch_.reset();
+    malloc_trim(0);  // The next run's threads may allocate from other arenas.
+    std::exchange(coordinator_, nullptr)->close();  // Last, so that keepalives cover the above.
+  }
+
+  void handle_order(LeaveRun /*order*/) {
+    leave_run();
+    timer_deadline_ = Clock::now();
+  }
+
+  void handle_order(const AwaitRun& order) {
+    is_accepted_ = true;
+    coordinator_->set_liveness(order.liveness);
+    // Each slot listens on a port of its own.
+    const bool can_add_slots = is_first_slot_ && choose_listen_address(options_).port == 0;
+    while (can_add_slots && slot_threads_.size() + 1 < order.slot_count) {
+      slot_threads_.emplace_back([this,
+                                  first_slot = description_](const std::stop_token& stop_token) {
+        try {
+          Worker(options_, &first_slot).serve_run(stop_token);
+        } catch (const std::exception&) {
+          tasks_.push_value([error = std::current_exception()] { std::rethrow_exception(error); });
+        }
+      });
+    }
+  }
+
+  void handle_order(RemoveRunImages order) { images_.remove_images(order.run_id, 0, UINT64_MAX); }
+
   void handle_order(const Welcome& order) {
+    is_accepted_ = true;
     auto scenario = std::make_shared<Scenario>();
     deserialize_values(decompress_bytes(order.compressed_scenario), *scenario);
     scenario_ = std::move(scenario);
@@ -212,6 +258,7 @@ class Worker {
   }
 
   const WorkerOptions& options_;
+  bool is_first_slot_;
   TaskQueue tasks_;
   Network network_;
   ImageService images_;
@@ -220,6 +267,8 @@ class Worker {
   std::weak_ptr<PeerMesh> current_mesh_;  // Used on the network thread only.
 
   ChannelPointer coordinator_;
+  std::uint64_t session_ = 0;         // Counts the connections to the coordinator.
+  bool is_accepted_ = false;          // The coordinator has answered on this connection.
   Clock::time_point timer_deadline_;  // Of the next attempt to join, or the next progress report.
   Clock::time_point join_deadline_ = Clock::now() + options_.join_timeout;
   Milliseconds join_delay_ = kMinJoinDelay;
@@ -229,6 +278,7 @@ class Worker {
   Milliseconds keepalive_interval_{0};
   std::unique_ptr<WorkerEpoch> epoch_;
   bool is_finished_ = false;
+  std::vector<std::jthread> slot_threads_;
 };
 
 }  // namespace
