@@ -60,7 +60,7 @@ Leaf::Leaf(const Model& model, std::uint32_t leaf)
                       window_duration_ / 2 + hop_delay};
   for (std::size_t tier = 0; tier < kTierCount; ++tier) {
     for (std::uint32_t plane = 0; plane < model.scenario.fabric.plane_count; ++plane) {
-      ports_[tier].emplace_back(model.network, kTierHops[tier], plane);
+      ports_[tier].emplace_back(model.network, kTierHops[tier], plane, leaf);
     }
   }
 }
@@ -162,9 +162,11 @@ void Leaf::run_window(Picoseconds start_time, const fabric::WindowFaults& faults
   std::vector<fabric::SwitchPorts>& uplinks = get_ports(PortTier::kLeafUplink);
   const std::size_t plane_count = spines.size();
   const Picoseconds half_window = window_duration_ / 2;
-  // New arrivals come after the stage's last horizon, by up to a window and a serialization delay.
+  // New arrivals come after the stage's last horizon, by up to a window, a serialization delay and
+  // the hardware's delays.
   const Picoseconds arrival_duration = window_duration_ + model_->network.full_packet_duration +
-                                       model_->scenario.fabric.switch_latency;
+                                       model_->scenario.fabric.switch_latency +
+                                       model_->scenario.hardware.get_max_hop_delay();
   PrefetchQueue& prefetch_queue = workspace.ports.prefetch_queue;
   const auto run_ports = [&](std::vector<fabric::SwitchPorts>& tier, std::size_t plane,
                              Picoseconds horizon, Picoseconds period,

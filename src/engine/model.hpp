@@ -35,7 +35,7 @@ inline Picoseconds get_window_duration(const FabricConfig& config) {
 // A window looks up the link states before its start plus this duration. Packets that arrive
 // later are set aside, and RoundStatus::committed_time covers any later state that it reads.
 inline Picoseconds get_lookahead(const Scenario& scenario) {
-  return 3 * get_window_duration(scenario.fabric) +
+  return 3 * get_window_duration(scenario.fabric) + scenario.hardware.get_max_hop_delay() +
          scenario.fabric.link_rate.compute_serialization_delay(scenario.transport.mtu +
                                                                kHeaderSize);
 }

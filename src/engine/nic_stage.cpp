@@ -72,9 +72,11 @@ void NicStage::run_block(std::size_t block_index, Picoseconds begin, Picoseconds
   const bool is_prefetched = arrivals.size() >= kMinPrefetchedArrivalCount;
   prefetch_pages(arrivals);
   prefetch_pages(block.held.get_packets());
+  const fabric::Network& network = *links_->network;
+  const Picoseconds arrival_duration = end - begin + network.full_packet_duration +
+                                       network.hardware.get_cable_spread(fabric::Hop::kLeafToNic);
   const std::span<const fabric::Lane> lanes = workspace.ports.sorter.sort_packets(
-      block.held, arrivals, lanes_, {begin, end - begin + links_->network->full_packet_duration},
-      links_->stripes);
+      block.held, arrivals, lanes_, {begin, arrival_duration}, links_->stripes);
   fabric::Buffer<NicTask>& tasks = workspace.nic_tasks;
   list_tasks(block, lanes, end, tasks);
   for (std::ptrdiff_t position = is_prefetched ? -NicPrefetcher::kDepth : 0;
@@ -98,16 +100,15 @@ void NicStage::list_tasks(Block& block, std::span<const fabric::Lane> lanes, Pic
   for (std::uint32_t lane = 0; lane < lanes_.lane_count; ++lane) {
     NicTask task{.nic_index = block.nic_indices[lane], .arrival_count = 0, .arrivals = nullptr};
     if (!lanes.empty() && lanes.front().index == lane) {
-      const std::span<const Packet> packets(lanes.front().packets, lanes.front().count);
+      const std::span<Packet> packets(lanes.front().packets, lanes.front().count);
       lanes = lanes.subspan(1);
-      const auto last_packet = std::find_if(
-          packets.rbegin(), packets.rend(),
-          [&](const Packet& packet) { return fabric::get_key_time(packet.key, end) < end; });
+      const fabric::ReceivePipeline pipeline =
+          links_->network->hardware.get_receive_pipeline(links_->leaf, task.nic_index);
       task.arrivals = packets.data();
-      task.arrival_count = static_cast<std::uint32_t>(packets.rend() - last_packet);
+      task.arrival_count = static_cast<std::uint32_t>(pipeline.release_packets(packets, end));
       if (const auto later_packets = packets.subspan(task.arrival_count); !later_packets.empty()) {
         block.next_arrival_time =
-            std::min(block.next_arrival_time, fabric::get_key_time(later_packets.front().key, end));
+            std::min(block.next_arrival_time, pipeline.get_ready_time(later_packets.front(), end));
         held.reserve_packets(later_packets.size());
         held.append_lane(lane, later_packets);
       }

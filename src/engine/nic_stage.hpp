@@ -57,7 +57,7 @@ class NicStage {
 
   // The NICs on fabric::kNicBlockSize consecutive downlinks.
   struct Block {
-    fabric::HeldLanes held;  // Arrivals after the last interval.
+    fabric::HeldLanes held;  // Arrivals that reach the transport after the last interval.
     Picoseconds next_arrival_time = kNever;
     Picoseconds next_wake_time = kNever;
     std::vector<std::uint32_t> nic_indices;  // By lane; kNoIndex where no NIC is attached.

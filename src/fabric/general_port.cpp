@@ -58,7 +58,7 @@ Picoseconds GeneralPort::run_port(const Context& context, PortArrivals arrivals,
   const Network& network = *context.links->network;
   for (const Packet& packet : departures) {
     const Picoseconds start_time =
-        get_time(packet) - network.get_hop_delay(context.link.hop) -
+        get_time(packet) - context.link_delay -
         ((packet.flags & PacketFlags::kFullSize) != 0 ? network.full_packet_duration
                                                       : network.header_duration);
     LeafLinks::Result result = context.links->transmit_packet(packet, context.link, context.faults,
@@ -148,7 +148,7 @@ inline void GeneralPort::send_packet(const Packet& packet) {
   Picoseconds& idle_time = context_.port->idle_time;
   if (context_.faults.empty() && (packet.flags & PacketFlags::kTraced) == 0) {
     idle_time += config_->link_rate.compute_serialization_delay(links.get_wire_size(packet));
-    route_packet({packet, idle_time + links.network->get_hop_delay(context_.link.hop)});
+    route_packet({packet, idle_time + context_.link_delay});
     return;
   }
   LeafLinks::Result result =
@@ -165,7 +165,8 @@ inline void GeneralPort::route_packet(LeafLinks::Arrival arrival) {
   if (hop == Hop::kSpineToLeaf) {
     packet.port = static_cast<std::uint16_t>(context_.links->stripes.get_targets()[packet.stripe]);
   } else if (hop == Hop::kLeafToNic) {
-    packet.key = packet.plane;  // A NIC takes simultaneous arrivals in plane order.
+    packet.key = get_plane_salt(packet.plane) |
+                 (packet.key & context_.links->network->hardware.get_nic_salt_mask());
   }
   context_.links->forward_packet(arrival, static_cast<Stage>(hop), *context_.output);
 }

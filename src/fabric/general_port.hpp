@@ -54,6 +54,7 @@ class GeneralPort {
   struct Context {
     LeafLinks* links;
     Link link;
+    Picoseconds link_delay;  // Network::get_link_delay.
     FaultSpan faults;
     std::uint64_t ecn_multiplier;
     Picoseconds horizon;

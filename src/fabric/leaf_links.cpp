@@ -86,7 +86,7 @@ LeafLinks::Result LeafLinks::transmit_packet(Packet packet, const Link& link, Fa
       record_loss(packet, link, transmission.corruption_fault, start_time);
       stripes.ensure_attachment(packet).flipped_bit = transmission.flipped_bit;
     }
-    arrival_time = result.end_time + network->get_hop_delay(link.hop) + transmission.extra_delay;
+    arrival_time = result.end_time + network->get_link_delay(link) + transmission.extra_delay;
     result.arrival_storage[result.arrival_count++] = {packet, arrival_time};
     if (transmission.duplicate_delay != kNever) {
       ++counts.duplicated;

@@ -9,6 +9,7 @@
 #include "base/topology.hpp"
 #include "fabric/ecn_marker.hpp"
 #include "fabric/fault_schedule.hpp"
+#include "fabric/hardware_delays.hpp"
 #include "fabric/trace.hpp"
 #include "scenario/scenario.hpp"
 
@@ -61,9 +62,20 @@ class Network {
   }
   void report_hop(const HopEvent& event) const;
 
-  // From the end of a transmission on `hop` to the packet's arrival at the next port or NIC.
+  // From the end of a transmission on `hop` to the packet's arrival at the next port or NIC, with
+  // the shortest cable.
   [[nodiscard]] Picoseconds get_hop_delay(Hop hop) const {
     return config.link_delay + (hop == Hop::kLeafToNic ? Picoseconds{0} : config.switch_latency);
+  }
+
+  // The same for `link`, with its own cable.
+  [[nodiscard]] Picoseconds get_link_delay(const Link& link) const {
+    if (hardware.get_cable_spread(link.hop) == Picoseconds{0}) {
+      return get_hop_delay(link.hop);
+    }
+    const std::uint32_t port = is_nic_hop(link.hop) ? locate_nic(link.peer).port : link.peer;
+    return get_hop_delay(link.hop) +
+           hardware.get_cables(link.hop, link.plane, link.leaf).draw_delay(port);
   }
 
   const Topology& topology;
@@ -72,6 +84,7 @@ class Network {
   const bool has_entropy_labels;
   const Picoseconds full_packet_duration;
   const Picoseconds header_duration;
+  const HardwareDelays hardware;
   const EcnMarker ecn;
   FaultSchedule faults;
   InstructionSet instruction_set = detect_instruction_set();  // No effect on results.

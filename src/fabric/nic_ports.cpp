@@ -2,7 +2,28 @@
 
 #include <utility>
 
+#include "scenario/limits.hpp"
+
 namespace spray::fabric {
+
+NicPortGroup::NicPortGroup(const Network& network, std::uint32_t leaf)
+    : plane_count_(network.config.plane_count),
+      cable_stride_(
+          network.hardware.get_cable_spread(Hop::kNicToLeaf) == Picoseconds{0} ? 0 : plane_count_) {
+  static_assert(kMaxHardwareDelay <= CableDelay::max());
+  const std::span<const NicId> nics = network.topology.get_leaf_nics(leaf);
+  idle_times_.resize(nics.size() * plane_count_);
+  cable_delays_.resize(std::max<std::size_t>(nics.size() * cable_stride_, plane_count_));
+  fetch_end_times_.resize(network.hardware.get_config().nic_latency.is_zero() ? 0 : nics.size());
+  faulty_planes_.resize(nics.size());
+  for (std::uint32_t plane = 0; plane < cable_stride_; ++plane) {
+    const CableDelays cables = network.hardware.get_cables(Hop::kNicToLeaf, plane, leaf);
+    for (std::size_t index = 0; index < nics.size(); ++index) {
+      cable_delays_[index * cable_stride_ + plane] =
+          cables.draw_delay(network.locate_nic(nics[index]).port);
+    }
+  }
+}
 
 void NicPortGroup::begin_window(const LeafLinks& links) {
   if (!has_faults_ && links.window_faults.measured.empty()) {
@@ -28,9 +49,10 @@ void NicPortGroup::begin_window(const LeafLinks& links) {
 }
 
 bool NicPortGroup::transmit_member(const Packet& packet, const SendRequest& request, double window,
-                                   bool is_local, LeafLinks& links, Buffer<Packet>& output) {
+                                   const OutgoingStripe& stripe, LeafLinks& links,
+                                   Buffer<Packet>& output) {
   Picoseconds& idle_time = get_idle_times(request.nic_index)[packet.plane];
-  const Picoseconds start_time = std::max(request.now, idle_time);
+  const Picoseconds start_time = std::max(stripe.ready_time, idle_time);
   const Network& network = *links.network;
   const transport::PacketHeader& header = request.stripe->header;
   const WindowFaults& window_faults = links.window_faults;
@@ -44,9 +66,9 @@ bool NicPortGroup::transmit_member(const Packet& packet, const SendRequest& requ
   }
 
   LeafLinks::Result result =
-      links.transmit_packet(packet, link, link_faults_, request.now, start_time, window);
+      links.transmit_packet(packet, link, link_faults_, stripe.ready_time, start_time, window);
   for (LeafLinks::Arrival& arrival : result.get_arrivals()) {
-    if (network.has_entropy_labels && !is_local) {
+    if (network.has_entropy_labels && !stripe.is_local) {
       FaultSpan candidates = window_faults.active;
       if (arrival.time >= window_faults.end) {
         link_faults_ =
@@ -58,7 +80,7 @@ bool NicPortGroup::transmit_member(const Packet& packet, const SendRequest& requ
           network.select_uplink(network.hash_flow(header, request.get_label(packet.plane)),
                                 links.leaf, packet.plane, candidates, arrival.time));
     }
-    links.forward_packet(arrival, is_local ? Stage::kDownlink : Stage::kUplink, output);
+    links.forward_packet(arrival, stripe.is_local ? Stage::kDownlink : Stage::kUplink, output);
   }
   idle_time = result.end_time;
   return idle_time - start_time >

@@ -33,13 +33,10 @@ struct SendRequest {
 };
 
 // The ports of the NICs of one leaf index. Each is an unbounded FIFO, so a packet's departure is
-// known when it is sent.
+// known when it is sent. A data stripe keeps its position in the FIFOs while it is fetched.
 class NicPortGroup {
  public:
-  NicPortGroup(const Network& network, std::uint32_t leaf)
-      : plane_count_(network.config.plane_count),
-        idle_times_(network.topology.get_leaf_nics(leaf).size() * plane_count_),
-        faulty_planes_(network.topology.get_leaf_nics(leaf).size()) {}
+  NicPortGroup(const Network& network, std::uint32_t leaf);
 
   // Call whenever `links.window_faults` has changed.
   void begin_window(const LeafLinks& links);
@@ -63,8 +60,10 @@ class NicPortGroup {
       }
       const bool is_traced = (packet.flags & PacketFlags::kTraced) != 0;
       const double window = is_traced ? nic.get_endpoint().get_window(header.destination) : 0.0;
-      if (transmit_member(packet, request, window, stripe.is_local, links, outputs[plane])) {
-        nic.handle_port_backlog(plane, get_idle_times(request.nic_index)[plane]);
+      if (transmit_member(packet, request, window, stripe, links, outputs[plane])) {
+        // The next fetch overlaps the backlog, so that the port does not run empty.
+        nic.handle_port_backlog(plane, get_idle_times(request.nic_index)[plane] -
+                                           links.network->hardware.get_config().nic_latency.max);
       }
     }
   }
@@ -72,6 +71,7 @@ class NicPortGroup {
   void prefetch_ports(std::uint32_t nic_index) const {
     prefetch_bytes(&idle_times_[std::size_t{nic_index} * plane_count_],
                    plane_count_ * sizeof(Picoseconds));
+    prefetch_line(get_cable_delays(nic_index));
   }
 
   // No link state at a later time has been read.
@@ -79,12 +79,15 @@ class NicPortGroup {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(committed_time_, idle_times_);
+    archive(committed_time_, idle_times_, fetch_end_times_);
   }
 
  private:
+  using CableDelay = std::chrono::duration<std::int32_t, std::pico>;
+
   struct OutgoingStripe {
-    Packet prototype;  // Its key is the salt.
+    Packet prototype;        // Its key is the salt.
+    Picoseconds ready_time;  // No member starts earlier.
     PlaneMask full_size_planes;
     bool is_local;
 
@@ -100,23 +103,43 @@ class NicPortGroup {
   [[nodiscard]] Picoseconds* get_idle_times(std::uint32_t nic_index) {
     return &idle_times_[std::size_t{nic_index} * plane_count_];
   }
-  static OutgoingStripe add_stripe(const SendRequest& request, LeafLinks& links);
+  [[nodiscard]] const CableDelay* get_cable_delays(std::uint32_t nic_index) const {
+    return &cable_delays_[std::size_t{nic_index} * cable_stride_];
+  }
+  // Returns when the NIC has the stripe's payload.
+  Picoseconds fetch_stripe(const SendRequest& request, const HardwareDelays& hardware);
+  OutgoingStripe add_stripe(const SendRequest& request, LeafLinks& links);
   // Sends the full-size and header-size members that need no more than a FIFO. Returns the planes
   // of the others.
   PlaneMask send_on_healthy_links(const SendRequest& request, const OutgoingStripe& stripe,
                                   const LeafLinks& links, PlaneBuffers& outputs);
   // Sends any member. Returns whether the port runs below the nominal rate.
   bool transmit_member(const Packet& packet, const SendRequest& request, double window,
-                       bool is_local, LeafLinks& links, Buffer<Packet>& output);
+                       const OutgoingStripe& stripe, LeafLinks& links, Buffer<Packet>& output);
 
   std::uint32_t plane_count_;
+  std::uint32_t cable_stride_;  // 0 if all cables are equal, so that the NICs share one cache line.
   bool has_faults_ = false;
   Picoseconds committed_time_{0};
-  std::vector<Picoseconds> idle_times_;   // By NIC index, then plane.
+  std::vector<Picoseconds> idle_times_;       // By NIC index, then plane.
+  std::vector<CableDelay> cable_delays_;      // The same.
+  std::vector<Picoseconds> fetch_end_times_;  // By NIC index. Empty without a NIC latency.
   std::vector<PlaneMask> faulty_planes_;  // By NIC index: the links with a fault in this window.
   std::array<FaultList, kMaxPlaneCount> plane_faults_;
   FaultList link_faults_;
 };
+
+inline Picoseconds NicPortGroup::fetch_stripe(const SendRequest& request,
+                                              const HardwareDelays& hardware) {
+  const transport::PacketHeader& header = request.stripe->header;
+  if (fetch_end_times_.empty() || !transport::is_data_class(header)) {
+    return request.now;
+  }
+  Picoseconds& end_time = fetch_end_times_[request.nic_index];
+  end_time =
+      select_max_time(end_time, request.now + hardware.draw_fetch_latency(header, request.now));
+  return end_time;
+}
 
 [[gnu::always_inline]] inline NicPortGroup::OutgoingStripe NicPortGroup::add_stripe(
     const SendRequest& request, LeafLinks& links) {
@@ -147,6 +170,7 @@ class NicPortGroup {
                     .plane = 0,
                     .flags = static_cast<std::uint8_t>(flags),
                     .port = static_cast<std::uint16_t>(is_local ? destination.port : header.label)},
+      .ready_time = fetch_stripe(request, network.hardware),
       .full_size_planes = full_size_planes,
       .is_local = is_local};
 }
@@ -162,25 +186,28 @@ class NicPortGroup {
       ~(request.has_real_payload ? header.plane_mask : faulty_planes_[request.nic_index]);
   PlaneMask other_planes = header.plane_mask ^ healthy_planes;
 
-  const Picoseconds now = request.now;
+  const Picoseconds ready_time = stripe.ready_time;
   const Picoseconds duration = is_control ? network.header_duration : network.full_packet_duration;
   const Picoseconds hop_delay = network.get_hop_delay(Hop::kNicToLeaf);
-  const Picoseconds max_end_time = links.window_faults.end - hop_delay;
+  const Picoseconds max_end_time =
+      links.window_faults.end - hop_delay - network.hardware.get_cable_spread(Hop::kNicToLeaf);
   const OrderKey key_offset = make_order_key(hop_delay, stripe.prototype.key);
   const bool is_hashed = network.has_entropy_labels && !stripe.is_local;
   Picoseconds* const idle_times = get_idle_times(request.nic_index);
+  const CableDelay* const cable_delays = get_cable_delays(request.nic_index);
   Packet prototype = stripe.prototype;
   prototype.flags = is_control ? PacketFlags::kControl : PacketFlags::kFullSize;
   const auto send_member = [&](std::uint32_t plane, auto select_port) {
-    const Picoseconds end_time = select_max_time(now, idle_times[plane]) + duration;
+    const Picoseconds end_time = select_max_time(ready_time, idle_times[plane]) + duration;
     if (end_time >= max_end_time) [[unlikely]] {
       other_planes |= PlaneMask{1} << plane;
       return;
     }
     idle_times[plane] = end_time;
     Packet packet = prototype;
-    packet.port = select_port(end_time);
-    store_words({make_order_key(end_time, 0) + key_offset,
+    const Picoseconds delayed_end_time = end_time + cable_delays[plane];
+    packet.port = select_port(delayed_end_time + hop_delay);
+    store_words({make_order_key(delayed_end_time, 0) + key_offset,
                  std::bit_cast<PacketWords>(packet).fields +
                      (std::uint64_t{plane} << get_field_shift(offsetof(Packet, plane)))},
                 outputs[plane].append_element());
@@ -188,15 +215,15 @@ class NicPortGroup {
   if (is_hashed) {
     for (PlaneMask planes = healthy_planes; planes != 0; planes &= planes - 1) {
       const auto plane = static_cast<std::uint32_t>(std::countr_zero(planes));
-      send_member(plane, [&](Picoseconds end_time) {
+      send_member(plane, [&](Picoseconds arrival_time) {
         return static_cast<std::uint16_t>(
             network.select_uplink(network.hash_flow(header, request.get_label(plane)), links.leaf,
-                                  plane, links.window_faults.active, end_time + hop_delay));
+                                  plane, links.window_faults.active, arrival_time));
       });
     }
   } else {
     visit_planes(healthy_planes, [&](std::uint32_t plane) {
-      send_member(plane, [&](Picoseconds /*end_time*/) { return prototype.port; });
+      send_member(plane, [&](Picoseconds /*arrival_time*/) { return prototype.port; });
     });
   }
   return other_planes;

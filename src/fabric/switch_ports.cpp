@@ -10,10 +10,11 @@ namespace spray::fabric {
 
 constexpr std::uint32_t kMaxPortCount = std::max(kMaxSpineCount, kMaxNicsPerLeaf);
 
-SwitchPorts::SwitchPorts(const Network& network, Hop hop, std::uint32_t plane)
+SwitchPorts::SwitchPorts(const Network& network, Hop hop, std::uint32_t plane, std::uint32_t leaf)
     : hop_(hop),
       plane_(plane),
       ecn_multiplier_(network.ecn.get_multiplier(hop, plane)),
+      cables_(network.hardware.get_cables(hop, plane, leaf)),
       ports_(is_nic_hop(hop) ? network.config.nics_per_leaf : network.config.spine_count) {}
 
 void SwitchPorts::run_until(Picoseconds horizon, TimeRange range, Buffer<Packet>& arrivals,
@@ -89,7 +90,7 @@ template <typename FastPort>
 
 template <typename FastPort>
 [[gnu::always_inline]] inline std::span<const Lane> SwitchPorts::run_fast_ports(
-    const FastPort& fast_port, const Run& run, std::uint32_t end_port, Buffer<Packet>& output) {
+    FastPort& fast_port, const Run& run, std::uint32_t end_port, Buffer<Packet>& output) {
   const Lane* lane = run.lanes.data();
   const Lane* const end = std::to_address(std::ranges::partition_point(
       run.lanes.first(std::min<std::size_t>(run.lanes.size(), 2 * end_port - lane->index)),
@@ -105,6 +106,9 @@ template <typename FastPort>
   for (; lane != end; lane += 2) {
     prefetch_queue.load_lines();
     Port& port = ports[lane->index / 2];
+    if (!cables_.is_zero()) {
+      fast_port.set_cable_delay(cables_.draw_delay(lane->index / 2));
+    }
     PortArrivals arrivals{.full_size = {lane[1].packets, lane[1].count},
                           .other = {lane[0].packets, lane[0].count}};
     if (!fast_port.try_run_port(port, arrivals, departure)) [[unlikely]] {
@@ -144,6 +148,7 @@ void SwitchPorts::list_faulty_ports(std::span<const Lane> lanes, const LeafLinks
   run.links->select_link_faults(workspace.plane_faults, link, workspace.link_faults);
   return {.links = run.links,
           .link = link,
+          .link_delay = run.links->network->get_link_delay(link),
           .faults = workspace.link_faults,
           .ecn_multiplier = ecn_multiplier_,
           .horizon = run.horizon,

@@ -34,7 +34,7 @@ struct PortWorkspace {
 // and arrive again in the next run, at their original times, which rebuilds the same queues.
 class SwitchPorts {
  public:
-  SwitchPorts(const Network& network, Hop hop, std::uint32_t plane);
+  SwitchPorts(const Network& network, Hop hop, std::uint32_t plane, std::uint32_t leaf);
 
   // Takes `arrivals`, which are mostly in `range`, and commits every transmission that starts
   // before `horizon`. Every packet that arrives before `horizon` must be known. Appends the
@@ -92,8 +92,8 @@ class SwitchPorts {
   // Runs the first of `run.lanes`, up to `end_port` or to a port that needs a GeneralPort. Returns
   // the lanes that are left.
   template <typename FastPort>
-  std::span<const Lane> run_fast_ports(const FastPort& fast_port, const Run& run,
-                                       std::uint32_t end_port, Buffer<Packet>& output);
+  std::span<const Lane> run_fast_ports(FastPort& fast_port, const Run& run, std::uint32_t end_port,
+                                       Buffer<Packet>& output);
   // The result is valid until the next call.
   GeneralPort::Context make_context(const Run& run, std::uint32_t port_index,
                                     Buffer<Packet>& output);
@@ -106,6 +106,7 @@ class SwitchPorts {
   Hop hop_;
   std::uint32_t plane_;
   std::uint64_t ecn_multiplier_;
+  CableDelays cables_;
   PortCounters counters_;
   std::vector<Port> ports_;
   HeldLanes held_;

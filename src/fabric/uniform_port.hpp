@@ -29,10 +29,12 @@ class UniformPort {
       : ecn_(&network.ecn),
         horizon_(parameters.horizon),
         horizon_key_(make_order_key(horizon_, 0)),
-        // A NIC takes simultaneous arrivals in plane order.
-        departure_offset_(make_order_key(horizon_ + network.get_hop_delay(parameters.hop),
-                                         parameters.hop == Hop::kLeafToNic ? parameters.plane : 0)),
-        kept_salt_mask_(parameters.hop == Hop::kLeafToNic ? 0 : kSaltMask),
+        min_departure_offset_(make_order_key(
+            horizon_ + network.get_hop_delay(parameters.hop),
+            parameters.hop == Hop::kLeafToNic ? get_plane_salt(parameters.plane) : 0)),
+        departure_offset_(min_departure_offset_),
+        kept_salt_mask_(parameters.hop == Hop::kLeafToNic ? network.hardware.get_nic_salt_mask()
+                                                          : kSaltMask),
         ecn_multiplier_(parameters.ecn_multiplier),
         data_duration_(network.full_packet_duration.count() << kSaltBitCount),
         control_duration_(network.header_duration.count() << kSaltBitCount),
@@ -41,6 +43,11 @@ class UniformPort {
 
   void set_peak_queue_size(std::uint64_t size) {
     max_data_count_ = static_cast<std::uint32_t>(size) / full_wire_size_;
+  }
+
+  // Of the port that runs next.
+  void set_cable_delay(Picoseconds delay) {
+    departure_offset_ = min_departure_offset_ + make_order_key(delay, 0);
   }
 
   // Returns false, with nothing changed, if the port needs a GeneralPort. Otherwise advances
@@ -152,6 +159,7 @@ class UniformPort {
   const EcnMarker* ecn_;
   Picoseconds horizon_;
   OrderKey horizon_key_;
+  OrderKey min_departure_offset_;
   OrderKey departure_offset_;
   OrderKey kept_salt_mask_;
   std::uint64_t ecn_multiplier_;

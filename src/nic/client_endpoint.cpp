@@ -10,7 +10,7 @@
 namespace spray::nic {
 
 ClientEndpoint::ClientEndpoint(const Environment& environment, NicId id, PlaneMask down_planes)
-    : environment_(&environment), id_(id), endpoint_(environment.profile, id) {
+    : environment_(&environment), id_(id), endpoint_(environment, id) {
   for (; down_planes != 0; down_planes &= down_planes - 1) {
     endpoint_.handle_link_signal(transport::find_lowest_bit(down_planes), false, Picoseconds{0});
   }

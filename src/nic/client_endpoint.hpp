@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "nic/client_messages.hpp"
+#include "nic/clocked_endpoint.hpp"
 #include "nic/environment.hpp"
 #include "transport/endpoint.hpp"
 
@@ -106,7 +107,7 @@ class ClientEndpoint {
 
   const Environment* environment_;
   NicId id_;
-  transport::Endpoint endpoint_;
+  ClockedEndpoint<transport::Endpoint> endpoint_;
   std::array<Picoseconds, kMaxPlaneCount> idle_times_{};  // Of the ports, with both endpoints.
   bool has_turn_ = true;
   bool is_answering_ = true;

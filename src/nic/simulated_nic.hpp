@@ -10,6 +10,7 @@
 #include "base/error.hpp"
 #include "metrics/link_id.hpp"
 #include "nic/client_endpoint.hpp"
+#include "nic/clocked_endpoint.hpp"
 #include "nic/corruption.hpp"
 #include "nic/send_ledger.hpp"
 #include "transport/prefetch_level.hpp"
@@ -47,7 +48,7 @@ class BasicSimulatedNic {
         mtu_(environment_->profile.config.mtu),
         memory_(*environment_->scenario, environment_->plan, id),
         ledger_(leaf, id),
-        endpoint_(environment_->profile, id) {
+        endpoint_(*environment_, id) {
     start_endpoint(Picoseconds{0});
     update_host_deadline();
   }
@@ -211,7 +212,7 @@ class BasicSimulatedNic {
     }
   }
 
-  [[nodiscard]] const Endpoint& get_endpoint() const { return endpoint_; }
+  [[nodiscard]] const ClockedEndpoint<Endpoint>& get_endpoint() const { return endpoint_; }
   [[nodiscard]] workload::SimulatedMemory& get_memory() { return memory_; }
   [[nodiscard]] SendLedger& get_ledger() { return ledger_; }
   [[nodiscard]] const SendLedger& get_ledger() const { return ledger_; }
@@ -381,7 +382,7 @@ class BasicSimulatedNic {
   PlaneMask down_planes_ = 0;  // As signalled.
   workload::SimulatedMemory memory_;
   SendLedger ledger_;
-  Endpoint endpoint_;
+  ClockedEndpoint<Endpoint> endpoint_;
 };
 
 }  // namespace spray::nic

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "base/units.hpp"
 #include "scenario/duration_range.hpp"
 
@@ -14,6 +16,11 @@ struct HardwareConfig {
   Picoseconds clock_offset{0};  // Each NIC's clock is ahead by a fixed uniform draw up to this.
   DurationRange nic_latency;    // Of a stripe's fetch, and of a stripe or control packet received.
   DurationRange post_interval;  // Between two posts of one NIC.
+
+  // The most that these add to a packet's way from a transport or a switch port to the next port.
+  [[nodiscard]] constexpr Picoseconds get_max_hop_delay() const {
+    return std::max(fabric_link_delay_spread, nic_latency.max + nic_link_delay_spread);
+  }
 
   bool operator==(const HardwareConfig&) const = default;
 };

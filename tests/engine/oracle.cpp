@@ -67,7 +67,13 @@ struct Port {
 };
 
 // In the order in which simultaneous events happen.
-enum class EventKind : std::uint8_t { kPortArrival, kDequeue, kNicArrival, kNicTimer };
+enum class EventKind : std::uint8_t {
+  kPortArrival,
+  kDequeue,
+  kNicArrival,
+  kNicDelivery,
+  kNicTimer
+};
 
 struct Event {
   Picoseconds time;
@@ -80,7 +86,7 @@ bool is_later(const Event& left, const Event& right) {
   const auto get_rank = [](const Event& event) {
     const WholePacket& packet = event.packet;
     return std::tuple(event.time, event.kind,
-                      event.kind == EventKind::kNicArrival ? packet.member.plane : packet.salt,
+                      event.kind == EventKind::kNicArrival ? packet.member.plane : 0, packet.salt,
                       std::bit_cast<std::array<std::uint8_t, sizeof(transport::PacketHeader)>>(
                           packet.stripe.header),
                       packet.member.marks, packet.flipped_bit);
@@ -109,6 +115,9 @@ struct OracleLeaf {
 struct NicState {
   Picoseconds timer_time = kNever;
   PlaneMask down_planes = 0;
+  Picoseconds fetch_end_time{0};
+  Picoseconds last_delivery_time{0};
+  std::deque<WholePacket> received_packets;  // Not yet delivered to the transport.
 };
 
 class Oracle {
@@ -191,6 +200,8 @@ class Oracle {
       const Event event = pop_event();
       if (event.kind <= EventKind::kDequeue) {
         handle_port_event(event);
+      } else if (event.kind == EventKind::kNicArrival) {
+        receive_packet(event.link, event.packet);
       } else if (!is_stale(event)) {
         handle_nic_event(event);
       }
@@ -293,6 +304,17 @@ class Oracle {
     }
   }
 
+  void receive_packet(const Link& link, const WholePacket& packet) {
+    NicState& state = nic_states_[link.peer];
+    const Picoseconds latency =
+        model_.network.hardware
+            .get_receive_pipeline(link.leaf, model_.topology.get_location(link.peer).index)
+            .draw_latency(packet.salt);
+    state.last_delivery_time = std::max(state.last_delivery_time, now_ + latency);
+    state.received_packets.push_back(packet);
+    events_.push({state.last_delivery_time, EventKind::kNicDelivery, link});
+  }
+
   void handle_nic_event(const Event& event) {
     const NicId id = event.link.peer;
     nic::SimulatedNic& nic = get_nic(id);
@@ -304,8 +326,9 @@ class Oracle {
         nic.handle_link_signal(plane, !is_down, now_);
       }
     }
-    if (event.kind == EventKind::kNicArrival) {
-      deliver_packet(nic, event.packet);
+    if (event.kind == EventKind::kNicDelivery) {
+      deliver_packet(nic, nic_states_[id].received_packets.front());
+      nic_states_[id].received_packets.pop_front();
     } else {
       nic_states_[id].timer_time = kNever;
       if (nic.get_next_deadline() <= now_) {
@@ -331,6 +354,12 @@ class Oracle {
   void send_stripe(nic::SimulatedNic& nic, const transport::Stripe& stripe) {
     const NicId source = stripe.header.source;
     const transport::MemberLabels* labels = nic.find_member_labels(stripe);
+    Picoseconds ready_time = now_;
+    if (transport::is_data_class(stripe.header)) {
+      ready_time = std::max(nic_states_[source].fetch_end_time,
+                            now_ + model_.network.hardware.draw_fetch_latency(stripe.header, now_));
+      nic_states_[source].fetch_end_time = ready_time;
+    }
     std::uint8_t index = 0;
     for (const std::uint32_t plane : list_planes(stripe.header.plane_mask)) {
       WholePacket packet{
@@ -349,11 +378,11 @@ class Oracle {
       ++summary_.packets.sent;
       const Link link = get_nic_link(Hop::kNicToLeaf, source, plane);
       Picoseconds& idle_time = get_port(link).idle_time;
-      const Picoseconds start_time = std::max(now_, idle_time);
+      const Picoseconds start_time = std::max(ready_time, idle_time);
       const Picoseconds duration = transmit_packet(link, packet, start_time);
       idle_time = start_time + duration;
       if (duration > config_->link_rate.compute_serialization_delay(packet.wire_size)) {
-        nic.handle_port_backlog(plane, idle_time);
+        nic.handle_port_backlog(plane, idle_time - model_.scenario.hardware.nic_latency.max);
       }
     }
   }
@@ -375,8 +404,8 @@ class Oracle {
     if (transmission.flipped_bit != fabric::kNoFlippedBit) {
       packet.flipped_bit = transmission.flipped_bit;
     }
-    const Picoseconds time =
-        start_time + transmission.duration + config_->link_delay + transmission.extra_delay;
+    const Picoseconds time = start_time + transmission.duration +
+                             model_.network.get_link_delay(link) + transmission.extra_delay;
     schedule_arrival(link, packet, time);
     if (transmission.duplicate_delay != kNever) {
       ++add_counter_update(link).packets.duplicated;
@@ -385,13 +414,13 @@ class Oracle {
     return transmission.duration;
   }
 
-  // `packet` reaches the far end of `link` at `time`.
-  void schedule_arrival(const Link& link, const WholePacket& packet, Picoseconds time) {
+  // `packet` reaches the port or NIC after `link` at `time`.
+  void schedule_arrival(const Link& link, WholePacket packet, Picoseconds time) {
     if (link.hop == Hop::kLeafToNic) {
+      packet.salt &= model_.network.hardware.get_nic_salt_mask();
       events_.push({time, EventKind::kNicArrival, link, packet});
       return;
     }
-    time += config_->switch_latency;
     const transport::PacketHeader& header = packet.stripe.header;
     Link next = get_nic_link(Hop::kLeafToNic, header.destination, link.plane);
     if (link.hop == Hop::kLeafToSpine) {
