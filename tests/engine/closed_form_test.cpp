@@ -1,13 +1,12 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include <algorithm>
 #include <map>
 #include <string>
 #include <vector>
 
 #include "base/error.hpp"
-#include "engine/run_summary.hpp"
+#include "engine/single_write.hpp"
 #include "fuzz/scenario_generator.hpp"
 #include "scenario/parser.hpp"
 
@@ -18,36 +17,6 @@ using namespace std::chrono_literals;
 using fabric::Hop;
 using fabric::HopEvent;
 using fabric::HopOutcome;
-
-// 100 Gbit/s.
-constexpr Picoseconds kByteTime{80};
-
-// NIC 0 writes `size` bytes to `destination`. NICs 0 to 3 share a leaf.
-Scenario make_single_write(NicId destination, std::uint64_t size,
-                           const std::vector<std::string>& overrides = {},
-                           const std::string& faults = "") {
-  Scenario scenario = parse_scenario(R"(
-    fabric = { hosts = 8, nics_per_host = 1, nics_per_leaf = 4 }
-    traffic = [{ pattern = "ring", size = 1 }]
-    )" + faults,
-                                     overrides);
-  TrafficBlock& block = scenario.traffic.front();
-  block.pattern = TrafficPattern::kList;
-  block.listed_writes = {{.source = 0, .destination = destination, .size = size, .start = 0ns}};
-  return scenario;
-}
-
-WriteRecord run_single_write(const Scenario& scenario) {
-  return run_staged(scenario).totals.longest_writes.at(0).record;
-}
-
-std::vector<HopEvent> trace_packets(const Scenario& scenario, NicId source, NicId destination) {
-  std::vector<HopEvent> events;
-  run_staged(scenario, 1,
-             {source, destination, [&](const HopEvent& event) { events.push_back(event); }});
-  std::ranges::stable_sort(events, {}, &HopEvent::start_time);
-  return events;
-}
 
 TEST(ClosedFormTest, OnePacketCrossesFourLinksAndThreeSwitches) {
   const WriteRecord write = run_single_write(
