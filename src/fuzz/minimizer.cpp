@@ -67,6 +67,17 @@ void add_block_variants(const TrafficBlock& original, std::size_t index, Variant
   }
 }
 
+void add_hardware_variants(Variants& variants) {
+  const auto add_reset = [&](auto member) {
+    variants.add_variant([&](Scenario& scenario) { scenario.hardware.*member = {}; });
+  };
+  add_reset(&HardwareConfig::nic_link_delay_spread);
+  add_reset(&HardwareConfig::fabric_link_delay_spread);
+  add_reset(&HardwareConfig::clock_offset);
+  add_reset(&HardwareConfig::nic_latency);
+  add_reset(&HardwareConfig::post_interval);
+}
+
 std::vector<Scenario> list_variants(const Scenario& original) {
   Variants variants(original);
   for (std::size_t index = 0; index < original.faults.size(); ++index) {
@@ -90,6 +101,7 @@ std::vector<Scenario> list_variants(const Scenario& original) {
   variants.add_variant([](Scenario& scenario) {
     scenario.fabric.control_buffer_size = scenario.fabric.port_buffer_size;
   });
+  add_hardware_variants(variants);
   for (std::size_t index = 0; index < original.traffic.size(); ++index) {
     add_block_variants(original.traffic[index], index, variants);
   }

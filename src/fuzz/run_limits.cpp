@@ -25,7 +25,7 @@ double count_step_packets(const Scenario& scenario) {
 Picoseconds compute_loaded_round_trip(const Scenario& scenario) {
   const std::uint32_t queue_length =
       scenario.fabric.port_buffer_size / (scenario.transport.mtu + kHeaderSize);
-  return scenario.fabric.get_unloaded_round_trip() +
+  return scenario.fabric.get_unloaded_round_trip() + scenario.hardware.get_max_round_trip_delay() +
          compute_packet_duration(scenario) * (4 + 3 * queue_length);
 }
 

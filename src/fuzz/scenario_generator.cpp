@@ -5,6 +5,7 @@
 
 #include "base/topology.hpp"
 #include "fuzz/fault_generator.hpp"
+#include "fuzz/hardware_generator.hpp"
 #include "fuzz/random_stream.hpp"
 #include "fuzz/run_limits.hpp"
 #include "workload/traffic_plan.hpp"
@@ -226,7 +227,7 @@ Picoseconds estimate_busy_duration(const Scenario& scenario, const Topology& top
 
 }  // namespace
 
-Scenario generate_scenario(std::uint64_t seed) {
+Scenario generate_basic_scenario(std::uint64_t seed) {
   RandomStream random(seed);
   Scenario scenario;
   scenario.seed = seed;
@@ -251,6 +252,12 @@ Scenario generate_scenario(std::uint64_t seed) {
   for (std::uint32_t count = random.draw_integer(0, kMaxGeneratedFaultCount); count > 0; --count) {
     scenario.faults.push_back(generate_fault(random, scenario, topology, busy_duration));
   }
+  return scenario;
+}
+
+Scenario generate_scenario(std::uint64_t seed) {
+  Scenario scenario = generate_basic_scenario(seed);
+  generate_hardware(scenario);
   return scenario;
 }
 

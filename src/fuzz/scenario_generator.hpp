@@ -7,7 +7,12 @@
 namespace spray::fuzz {
 
 // A small valid scenario, a pure function of `seed`: up to 144 NICs, a few thousand data packets,
-// any topology, policy and traffic pattern, and up to 6 faults of any kind. Its writes may fail.
+// any topology, hardware, policy and traffic pattern, and up to 6 faults of any kind. Its writes
+// may fail.
 Scenario generate_scenario(std::uint64_t seed);
+
+// The first stage of generate_scenario. Regression tests name its seeds, so its draws never change:
+// a new key is drawn in a later stage, from a RandomStream of its own.
+Scenario generate_basic_scenario(std::uint64_t seed);
 
 }  // namespace spray::fuzz

@@ -22,6 +22,11 @@ struct HardwareConfig {
     return std::max(fabric_link_delay_spread, nic_latency.max + nic_link_delay_spread);
   }
 
+  // The most that these add to the round trip of a data packet and its ACK.
+  [[nodiscard]] constexpr Picoseconds get_max_round_trip_delay() const {
+    return 4 * (nic_link_delay_spread + fabric_link_delay_spread) + 3 * nic_latency.max;
+  }
+
   bool operator==(const HardwareConfig&) const = default;
 };
 

@@ -77,7 +77,7 @@ TEST(DeterminismTest, MatchesOracleOnRandomScenarios) {
 TEST(DeterminismTest, MatchesOracleWhereFaultsDestroyPacketsInTheLastWindow) {
   for (const std::uint64_t seed : {529, 1779, 2260}) {
     SCOPED_TRACE(seed);
-    expect_oracle_results(fuzz::generate_scenario(seed));
+    expect_oracle_results(fuzz::generate_basic_scenario(seed));
   }
 }
 
@@ -103,6 +103,15 @@ TEST(DeterminismTest, MatchesOracleUnderCongestion) {
   expect_oracle_results(make_congested_scenario({"fabric.trimming=false"}));
   expect_oracle_results(make_congested_scenario(
       {"transport.path_label=entropy", "fabric.nics_per_leaf=70", "fabric.spines=40"}));
+}
+
+// The last two have delays of many windows.
+TEST(DeterminismTest, MatchesOracleWithHardwareDelays) {
+  for (const char* assignment : {"fabric.nics_per_leaf=70", "transport.path_label=entropy",
+                                 "fabric.link_delay=50ns", "hardware.nic_latency=[0us,30us]"}) {
+    SCOPED_TRACE(assignment);
+    expect_oracle_results(make_congested_scenario({"hardware.preset=typical", assignment}));
+  }
 }
 
 // Leaves this large write their headers with non-temporal stores.
@@ -144,6 +153,12 @@ TEST(DeterminismTest, VectorInstructionsDoNotChangeResults) {
     }
   };
   check(make_congested_scenario());
+  check(make_congested_scenario({"hardware.preset=typical", "fabric.link_rate=400Gbps"}));
+  // Either side of the longest cable whose delay fits the vector port's 32-bit times.
+  for (const char* spread : {"250us", "1ms"}) {
+    check(make_congested_scenario(
+        {std::string("hardware.fabric_link_delay_spread=") + spread, "traffic.0.size=16KiB"}));
+  }
   // Lanes of over 16, 32, 128 and 255 packets, with arrivals that tie.
   for (const char* rate : {"200Gbps", "400Gbps", "1600Gbps"}) {
     check(make_congested_scenario({std::string("fabric.link_rate=") + rate, "transport.mtu=1024",

@@ -177,7 +177,7 @@ TEST(RegressionTest, IncastOfShortWritesSendsFewQueries) {
 
 // A 4-byte write is posted while 130 packets of its connection await retransmission.
 TEST(RegressionTest, ShortPostDoesNotStarveEarlierRetransmissions) {
-  EXPECT_EQ(check_scenario(generate_scenario(21008037)).violation, std::nullopt);
+  EXPECT_EQ(check_scenario(generate_basic_scenario(21008037)).violation, std::nullopt);
 }
 
 // Each probe or reply follows a data packet and an ACK, and that ACK fills the control buffer.
@@ -229,8 +229,8 @@ TEST(RegressionTest, LateNacksDoNotPostponeTimeout) {
 
 // A repeat avoids one of two planes, and the rotation's spine is retired in the other.
 TEST(RegressionTest, RetransmissionDoesNotIdleAtRetiredSpine) {
-  EXPECT_EQ(check_scenario(generate_scenario(20358195)).violation, std::nullopt);
-  EXPECT_EQ(check_scenario(generate_scenario(20428909)).violation, std::nullopt);
+  EXPECT_EQ(check_scenario(generate_basic_scenario(20358195)).violation, std::nullopt);
+  EXPECT_EQ(check_scenario(generate_basic_scenario(20428909)).violation, std::nullopt);
 }
 
 TEST(RegressionTest, PollsSkipNeighborsInOtherPlanes) {
