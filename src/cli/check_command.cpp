@@ -42,7 +42,7 @@ void print_load(const engine::Model& model) {
   print_row("steps", format_count(step_count));
   print_row("connections", "at most " + format_count(load.connection_count));
   print_row("writes", format_total(static_cast<double>(load.write_count), step_count));
-  print_row("payload", format_byte_count(step_count * load.payload_bytes));
+  print_row("payload", report::format_byte_count(step_count * load.payload_bytes));
   print_row("data packets", format_total(load.packet_count, step_count));
 }
 
@@ -79,9 +79,9 @@ class CheckCommand : public Command {
         static_cast<double>(engine::estimate_memory_size(model, thread_count));
     const auto available_size = static_cast<double>(get_available_memory_size());
     print_row("memory", fmt::format("{} on {} threads; this machine has {}{}",
-                                    format_byte_count(required_size), thread_count,
+                                    report::format_byte_count(required_size), thread_count,
                                     required_size > available_size ? "only " : "",
-                                    format_byte_count(available_size)));
+                                    report::format_byte_count(available_size)));
     return ExitStatus::kSuccess;
   }
 

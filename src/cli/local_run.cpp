@@ -2,22 +2,12 @@
 
 #include <fmt/core.h>
 
-#include <array>
-
 #include "base/error.hpp"
 #include "base/machine.hpp"
+#include "report/derived_metrics.hpp"
 #include "report/output_directory.hpp"
 
 namespace spray::cli {
-
-std::string format_byte_count(double byte_count) {
-  constexpr std::array kUnits{"KiB", "MiB", "GiB", "TiB", "PiB"};
-  std::size_t unit_index = 0;
-  for (byte_count /= 1024; byte_count >= 1024 && unit_index + 1 < kUnits.size(); ++unit_index) {
-    byte_count /= 1024;
-  }
-  return fmt::format("{:.1f} {}", byte_count, kUnits.at(unit_index));
-}
 
 void check_memory_size(const std::filesystem::path& scenario_path, std::uint64_t required_size) {
   const std::uint64_t available_size = get_available_memory_size();
@@ -25,8 +15,8 @@ void check_memory_size(const std::filesystem::path& scenario_path, std::uint64_t
     throw InputError(fmt::format(
         "{}: the run needs about {} of memory, but {} is available; reduce fabric.hosts or the "
         "traffic, or use several machines (spray run --listen)",
-        scenario_path.string(), format_byte_count(static_cast<double>(required_size)),
-        format_byte_count(static_cast<double>(available_size))));
+        scenario_path.string(), report::format_byte_count(static_cast<double>(required_size)),
+        report::format_byte_count(static_cast<double>(available_size))));
   }
 }
 

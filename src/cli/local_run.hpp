@@ -13,9 +13,6 @@
 // The steps that `run`, `check` and `sweep` share.
 namespace spray::cli {
 
-// Such as "1.5 GiB".
-std::string format_byte_count(double byte_count);
-
 // Throws InputError if `required_size` bytes are more than this machine has available.
 void check_memory_size(const std::filesystem::path& scenario_path, std::uint64_t required_size);
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <vector>
 
 #include "metrics/ideal_time.hpp"
@@ -148,6 +149,15 @@ std::string format_time(Picoseconds time) {
   }
   const std::int64_t tenths = (time.count() + 50'000) / 100'000;
   return fmt::format("{}.{} us", format_count(tenths / 10), tenths % 10);
+}
+
+std::string format_byte_count(double byte_count) {
+  constexpr std::array kUnits{"KiB", "MiB", "GiB", "TiB", "PiB"};
+  std::size_t unit_index = 0;
+  for (byte_count /= 1024; byte_count >= 1024 && unit_index + 1 < kUnits.size(); ++unit_index) {
+    byte_count /= 1024;
+  }
+  return fmt::format("{:.1f} {}", byte_count, kUnits.at(unit_index));
 }
 
 std::string format_count(std::uint64_t count) {

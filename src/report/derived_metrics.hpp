@@ -47,5 +47,7 @@ std::string describe_resource(const metrics::IdealBound& bound);
 std::string format_time(Picoseconds time);
 // With thousands separators.
 std::string format_count(std::uint64_t count);
+// Such as "1.5 GiB".
+std::string format_byte_count(double byte_count);
 
 }  // namespace spray::report

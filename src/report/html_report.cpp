@@ -258,12 +258,14 @@ std::string format_html_report(const RunSummary& summary) {
   data["retired_links"] = make_links(summary, kLinkRetirements);
   data["last_writes"] = make_slow_writes(summary, totals.last_writes);
   data["longest_writes"] = make_slow_writes(summary, totals.longest_writes);
+  return fill_page_template(get_page_template(), data.dump());
+}
 
-  const std::string_view page = get_page_template();
+std::string fill_page_template(std::string_view page, std::string_view json_text) {
   const std::size_t data_offset = page.find(kDataPlaceholder);
   std::string text(page.substr(0, data_offset));
   // No string in the data can then end its script element.
-  for (const char character : data.dump()) {
+  for (const char character : json_text) {
     text += character == '<' ? std::string_view("\\u003c") : std::string_view(&character, 1);
   }
   return text.append(page.substr(data_offset + kDataPlaceholder.size()));

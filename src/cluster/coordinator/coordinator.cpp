@@ -109,29 +109,11 @@ class Coordinator {
     }
   }
 
-  [[nodiscard]] bool is_self_contained() const {
-    return options_.local_worker_count >= options_.expected_worker_count;
-  }
-
   void start_accepting_workers() {
-    Address local_address = address_;
-    if (is_wildcard_host(address_.host)) {
-      local_address.host = address_.host == "::" ? "::1" : "127.0.0.1";
+    publish_contact(options_, address_, secret_);
+    if (!directory_->is_finished()) {
+      start_local_workers(options_, address_, secret_, local_workers_);
     }
-    write_contact_file(options_.output_directory,
-                       {local_address, options_.listen_address ? "" : secret_});
-    if (directory_->is_finished()) {
-      return;
-    }
-    std::vector<std::string> arguments{"--join",      format_address(local_address),
-                                       "--threads",   std::to_string(options_.local_thread_count),
-                                       "--state-dir", directory_->get_local_state_directory()};
-    if (!is_self_contained()) {
-      arguments.insert(arguments.end(), {"--listen", format_address({address_.host, 0})});
-      log_event(fmt::format("listening at {} for {} workers", format_address(address_),
-                            options_.expected_worker_count));
-    }
-    local_workers_.start_workers(options_.local_worker_count, arguments, secret_);
   }
 
   // On the network thread, which decodes messages so that a malformed one only closes its channel.
@@ -284,7 +266,7 @@ class Coordinator {
         options_.worker_group != nullptr
             ? is_group_complete_
             : connected_count >=
-                  (is_self_contained() ? running_count : options_.expected_worker_count);
+                  (options_.is_self_contained() ? running_count : options_.expected_worker_count);
     const StartDecision decision = start_policy_.advance_time(kTickInterval, is_complete);
     if (decision == StartDecision::kWait) {
       return;
@@ -368,7 +350,34 @@ class Coordinator {
   bool lacks_memory_ = false;
 };
 
+Address get_local_address(Address address) {
+  if (is_wildcard_host(address.host)) {
+    address.host = address.host == "::" ? "::1" : "127.0.0.1";
+  }
+  return address;
+}
+
 }  // namespace
+
+void publish_contact(const CoordinatorOptions& options, const Address& address,
+                     const std::string& secret) {
+  write_contact_file(options.output_directory,
+                     {get_local_address(address), options.listen_address ? "" : secret});
+}
+
+void start_local_workers(const CoordinatorOptions& options, const Address& address,
+                         const std::string& secret, LocalWorkers& workers) {
+  std::vector<std::string> arguments{
+      "--join",      format_address(get_local_address(address)),
+      "--threads",   std::to_string(options.local_thread_count),
+      "--state-dir", get_local_state_directory(options.output_directory)};
+  if (!options.is_self_contained()) {
+    arguments.insert(arguments.end(), {"--listen", format_address({address.host, 0})});
+    log_event(fmt::format("listening at {} for {} workers", format_address(address),
+                          options.expected_worker_count));
+  }
+  workers.start_workers(options.local_worker_count, arguments, secret);
+}
 
 CoordinatorResult run_coordinator(const engine::Model& model, const CoordinatorOptions& options) {
   return Coordinator(model, options).run_to_end();

@@ -8,6 +8,7 @@
 #include <string>
 
 #include "cluster/coordinator/client_service.hpp"
+#include "cluster/coordinator/local_workers.hpp"
 #include "cluster/coordinator/planner.hpp"
 #include "cluster/coordinator/run_directory.hpp"
 #include "cluster/worker/worker.hpp"
@@ -37,7 +38,17 @@ struct CoordinatorOptions {
   // Optional. Supplies every worker, and takes them back at the end. The run then waits for enough
   // workers until it is interrupted.
   WorkerGroup* worker_group = nullptr;
+
+  [[nodiscard]] bool is_self_contained() const {
+    return local_worker_count >= expected_worker_count;
+  }
 };
+
+// The first steps of a run or a sweep that has bound `address`.
+void publish_contact(const CoordinatorOptions& options, const Address& address,
+                     const std::string& secret);
+void start_local_workers(const CoordinatorOptions& options, const Address& address,
+                         const std::string& secret, LocalWorkers& workers);
 
 struct CoordinatorResult {
   std::uint64_t failed_write_count;

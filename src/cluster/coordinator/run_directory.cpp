@@ -89,6 +89,10 @@ fs::path get_cluster_directory(const fs::path& output_directory) {
   return output_directory / report::kClusterDirectoryName;
 }
 
+fs::path get_local_state_directory(const fs::path& output_directory) {
+  return get_cluster_directory(output_directory) / "state";
+}
+
 bool contains_run(const fs::path& output_directory) {
   std::error_code error;
   return fs::exists(get_record_path(output_directory), error) ||
@@ -184,7 +188,7 @@ bool RunDirectory::restore_progress(const RunProgress& progress) {
 }
 
 fs::path RunDirectory::get_local_state_directory() const {
-  return get_cluster_directory(directory_.get_path()) / "state";
+  return cluster::get_local_state_directory(directory_.get_path());
 }
 
 void RunDirectory::remove_local_images() const { fs::remove_all(get_local_state_directory()); }

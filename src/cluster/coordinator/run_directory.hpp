@@ -17,6 +17,8 @@ enum class OpenMode : std::uint8_t { kCreate, kOverwrite, kResume };
 
 // The subdirectory of an output directory that holds the coordinator's files.
 std::filesystem::path get_cluster_directory(const std::filesystem::path& output_directory);
+// Its subdirectory for the images of local workers and for spooled results.
+std::filesystem::path get_local_state_directory(const std::filesystem::path& output_directory);
 
 // Whether a run has started in `output_directory`, so that OpenMode::kResume applies.
 bool contains_run(const std::filesystem::path& output_directory);
