@@ -18,6 +18,7 @@ extern "C" {
 #define SPRAY_EXPORT __attribute__((visibility("default")))
 
 #define SPRAY_ADDRESS_SIZE 192
+#define SPRAY_MAX_COMPACT_ADDRESS_SIZE 162
 #define SPRAY_MAX_WRITE_SIZE (UINT64_C(64) << 30)
 /* Per endpoint: writes that were posted and whose completion has not been polled. */
 #define SPRAY_MAX_OUTSTANDING_WRITES (UINT32_C(1) << 20)
@@ -71,7 +72,7 @@ typedef struct spray_options {
   uint32_t plane_count;
   /* SPRAY_PORTS_PER_PLANE: source ports of one plane, 1 to 64. Default: 4. */
   uint32_t ports_per_plane;
-  /* SPRAY_PORT: plane p receives on this port plus p. Default: ports that the kernel chooses. */
+  /* SPRAY_PORT: plane p receives on this port plus p. Default: the first of a free range. */
   uint32_t port;
   /* SPRAY_MTU: payload bytes of a packet, equal at both ends. Default: from the interfaces. */
   uint32_t mtu;
@@ -128,6 +129,15 @@ SPRAY_EXPORT spray_result spray_open_endpoint(const spray_options* options,
 SPRAY_EXPORT void spray_close_endpoint(spray_endpoint* endpoint);
 
 SPRAY_EXPORT spray_result spray_get_address(spray_endpoint* endpoint, spray_address* address);
+
+/* Stores a short form of `address` in `bytes`, which has SPRAY_MAX_COMPACT_ADDRESS_SIZE bytes, and
+ * its length in `size`. libspray(3) says when that is at most 50. */
+SPRAY_EXPORT spray_result spray_compress_address(const spray_address* address, uint8_t* bytes,
+                                                 size_t* size);
+
+/* The inverse of spray_compress_address. */
+SPRAY_EXPORT spray_result spray_expand_address(const uint8_t* bytes, size_t size,
+                                               spray_address* address);
 
 /* Lets peers write [`base`, `base` + `size`), under a new random `key`. The memory must stay valid
  * until spray_revoke_memory or spray_close_endpoint returns. */

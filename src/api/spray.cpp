@@ -7,6 +7,7 @@
 #include <limits>
 #include <string>
 
+#include "api/compact_address.hpp"
 #include "api/open_backend.hpp"
 #include "backend/random.hpp"
 #include "base/error.hpp"
@@ -122,6 +123,22 @@ void spray_close_endpoint(spray_endpoint* endpoint) { delete endpoint; }
 spray_result spray_get_address(spray_endpoint* endpoint, spray_address* address) {
   return run_call(
       [&] { require_argument(address, "address") = get_backend(endpoint).get_address(); });
+}
+
+spray_result spray_compress_address(const spray_address* address, uint8_t* bytes, size_t* size) {
+  return run_call([&] {
+    std::size_t& output_size = require_argument(size, "size");
+    const auto result = spray::api::compress_address(require_argument(address, "address"));
+    std::ranges::copy(result, &require_argument(bytes, "bytes"));
+    output_size = result.size();
+  });
+}
+
+spray_result spray_expand_address(const uint8_t* bytes, size_t size, spray_address* address) {
+  return run_call([&] {
+    require_argument(address, "address") =
+        spray::api::expand_address(require_array(bytes, size, "bytes"));
+  });
 }
 
 spray_result spray_register_memory(spray_endpoint* endpoint, void* base, size_t size,

@@ -70,6 +70,33 @@ FileDescriptor open_socket(const IpAddress& ip_address, std::uint16_t port, bool
   return result;
 }
 
+// Returns each plane's receiving socket. If the kernel chooses the ports of several addresses, they
+// are consecutive where possible, because a compact address has no space for all of both.
+std::vector<FileDescriptor> open_receivers(const std::vector<LocalInterface>& interfaces,
+                                           const backend::Options& options) {
+  constexpr int kMaxAttemptCount = 64;
+  int remaining_attempt_count = options.port != 0 || interfaces.size() > 1 ? kMaxAttemptCount : 0;
+  auto port = static_cast<std::uint16_t>(options.port);
+  std::vector<FileDescriptor> sockets;
+  while (sockets.size() < options.plane_count) {
+    try {
+      const IpAddress& ip_address = interfaces[sockets.size() % interfaces.size()].address;
+      const int socket = sockets.emplace_back(open_socket(ip_address, port, true)).get_value();
+      if (remaining_attempt_count != 0) {
+        port = SocketAddress::get_bound_address(socket).get_port() + 1;
+      }
+    } catch (const std::system_error&) {
+      if (options.port != 0 || port == 0) {
+        throw;
+      }
+      sockets.clear();
+      port = 0;
+      --remaining_attempt_count;
+    }
+  }
+  return sockets;
+}
+
 }  // namespace
 
 PlaneSockets::PlaneSockets(const backend::Options& options, Identity identity)
@@ -84,11 +111,12 @@ PlaneSockets::PlaneSockets(const backend::Options& options, Identity identity)
   address_.identity = identity;
   address_.mtu = choose_mtu(interfaces, options.mtu);
   address_.plane_count = options.plane_count;
+  std::vector<FileDescriptor> receivers = open_receivers(interfaces, options);
   for (std::uint32_t plane = 0; plane < options.plane_count; ++plane) {
     const IpAddress& ip_address = interfaces[plane % interfaces.size()].address;
-    const auto port = static_cast<std::uint16_t>(options.port == 0 ? 0 : options.port + plane);
-    for (std::uint32_t port_index = 0; port_index < ports_per_plane_; ++port_index) {
-      sockets_.push_back(open_socket(ip_address, port_index == 0 ? port : 0, port_index == 0));
+    sockets_.push_back(std::move(receivers[plane]));
+    for (std::uint32_t port_index = 1; port_index < ports_per_plane_; ++port_index) {
+      sockets_.push_back(open_socket(ip_address, 0, false));
     }
     address_.ip_addresses[plane] = ip_address;
     address_.ports[plane] = SocketAddress::get_bound_address(get_socket(plane, 0)).get_port();

@@ -1,0 +1,153 @@
+#include "api/compact_address.hpp"
+
+#include <algorithm>
+#include <bit>
+#include <cstring>
+#include <utility>
+
+#include "backend/backend.hpp"
+#include "base/error.hpp"
+#include "transport/checksum.hpp"
+#include "udp/datagram.hpp"
+
+namespace spray::api {
+namespace {
+
+using Bytes = std::vector<std::uint8_t>;
+using ByteSpan = std::span<const std::uint8_t>;
+
+// Of the expanded address, so that it also covers the format's version.
+using Checksum = std::uint16_t;
+
+constexpr auto kUdpKind = static_cast<std::uint8_t>(backend::AddressKind::kUdp);
+constexpr std::size_t kIpv4Size = 4;
+constexpr udp::IpAddress kMappedIpv4Prefix = {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff};
+
+// Each plane's IP address and port follow, unless they can be derived: the planes use the first
+// `address_count` addresses in turn, and the ports from `first_port` on if that is not 0.
+struct UdpFields {
+  std::uint8_t kind = kUdpKind;
+  std::uint8_t plane_count = 0;
+  std::uint8_t address_count = 1;
+  std::uint8_t ipv4_mask = 0;
+  std::uint16_t mtu = 0;
+  std::uint16_t first_port = 0;
+  udp::Identity identity = 0;
+};
+
+void check_address(bool is_valid) {
+  if (!is_valid) {
+    throw InputError("the address is damaged, or is of another version of libspray");
+  }
+}
+
+Checksum compute_address_checksum(const spray_address& address) {
+  return static_cast<Checksum>(transport::compute_checksum(&address, sizeof(address)));
+}
+
+template <typename Value>
+void append_value(Bytes& bytes, const Value& value) {
+  std::ranges::copy(std::bit_cast<std::array<std::uint8_t, sizeof(Value)>>(value),
+                    std::back_inserter(bytes));
+}
+
+void take_bytes(ByteSpan& bytes, std::span<std::uint8_t> output) {
+  check_address(output.size() <= bytes.size());
+  std::ranges::copy(bytes.first(output.size()), output.begin());
+  bytes = bytes.subspan(output.size());
+}
+
+template <typename Value>
+Value take_value(ByteSpan& bytes) {
+  std::array<std::uint8_t, sizeof(Value)> value{};
+  take_bytes(bytes, value);
+  return std::bit_cast<Value>(value);
+}
+
+std::span<std::uint8_t> get_stored_bytes(udp::IpAddress& address, bool has_ipv4) {
+  return std::span<std::uint8_t>(address).last(has_ipv4 ? kIpv4Size : address.size());
+}
+
+void append_udp_address(Bytes& bytes, udp::EndpointAddress address) {
+  const auto planes = std::span(address.ip_addresses).first(address.plane_count);
+  UdpFields fields{.plane_count = static_cast<std::uint8_t>(planes.size()),
+                   .mtu = static_cast<std::uint16_t>(address.mtu),
+                   .first_port = address.ports[0],
+                   .identity = address.identity};
+  while (!std::equal(planes.begin() + fields.address_count, planes.end(), planes.begin())) {
+    ++fields.address_count;
+  }
+  for (std::size_t plane = 0; plane < fields.address_count; ++plane) {
+    fields.ipv4_mask |= static_cast<std::uint8_t>(udp::is_ipv4(planes[plane]) ? 1U << plane : 0);
+  }
+  for (std::size_t plane = 1; plane < planes.size(); ++plane) {
+    fields.first_port = address.ports[plane] == address.ports[0] + plane ? fields.first_port : 0;
+  }
+  append_value(bytes, fields);
+  for (std::size_t plane = 0; plane < planes.size(); ++plane) {
+    if (plane < fields.address_count) {
+      std::ranges::copy(get_stored_bytes(planes[plane], udp::is_ipv4(planes[plane])),
+                        std::back_inserter(bytes));
+    }
+    if (fields.first_port == 0) {
+      append_value(bytes, address.ports[plane]);
+    }
+  }
+}
+
+spray_address expand_udp_address(ByteSpan bytes) {
+  const auto fields = take_value<UdpFields>(bytes);
+  check_address(fields.plane_count <= backend::kMaxUdpPlaneCount);
+  udp::EndpointAddress address{
+      .identity = fields.identity, .mtu = fields.mtu, .plane_count = fields.plane_count};
+  for (std::size_t plane = 0; plane < fields.plane_count; ++plane) {
+    udp::IpAddress& ip_address = address.ip_addresses[plane];
+    if (plane < fields.address_count) {
+      ip_address = kMappedIpv4Prefix;
+      take_bytes(bytes, get_stored_bytes(ip_address, (fields.ipv4_mask >> plane & 1) != 0));
+    } else {
+      ip_address = address.ip_addresses[plane - fields.address_count];
+    }
+    address.ports[plane] = fields.first_port == 0
+                               ? take_value<std::uint16_t>(bytes)
+                               : static_cast<std::uint16_t>(fields.first_port + plane);
+  }
+  return udp::encode_address(address);
+}
+
+}  // namespace
+
+Bytes compress_address(const spray_address& address) {
+  Bytes bytes;
+  append_value(bytes, compute_address_checksum(address));
+  if (address.bytes[0] == kUdpKind) {
+    const udp::EndpointAddress decoded =
+        udp::decode_address(address).value_or(udp::EndpointAddress{});
+    check_address(decoded.plane_count != 0 && decoded.plane_count <= backend::kMaxUdpPlaneCount);
+    append_udp_address(bytes, decoded);
+  } else {
+    // A simulated NIC's address is mostly trailing zeros.
+    ByteSpan content = address.bytes;
+    while (!content.empty() && content.back() == 0) {
+      content = content.first(content.size() - 1);
+    }
+    std::ranges::copy(content, std::back_inserter(bytes));
+    check_address(!content.empty() && bytes.size() <= SPRAY_MAX_COMPACT_ADDRESS_SIZE);
+  }
+  return bytes;
+}
+
+spray_address expand_address(ByteSpan bytes) {
+  check_address(bytes.size() > sizeof(Checksum) && bytes.size() <= SPRAY_MAX_COMPACT_ADDRESS_SIZE);
+  const auto checksum = take_value<Checksum>(bytes);
+  spray_address address{};
+  if (bytes.front() == kUdpKind) {
+    address = expand_udp_address(bytes);
+  } else {
+    std::ranges::copy(bytes, std::begin(address.bytes));
+  }
+  check_address(checksum == compute_address_checksum(address));
+  return address;
+}
+
+}  // namespace spray::api
