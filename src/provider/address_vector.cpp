@@ -1,5 +1,8 @@
 #include "provider/address_vector.hpp"
 
+#include <arpa/inet.h>
+#include <fmt/core.h>
+
 #include <cstdio>
 #include <cstring>
 #include <string_view>
@@ -7,28 +10,54 @@
 namespace spray::provider {
 namespace {
 
-Name import_name(const void* names, std::size_t index) {
-  Name name;
-  std::memcpy(&name, static_cast<const std::byte*>(names) + index * sizeof(Name), sizeof(Name));
-  return name;
-}
-
 // A name gives access to its endpoint, so the text for logs has only a digest of it.
 const char* format_name(fid_av* /*handle*/, const void* name, char* output, std::size_t* size) {
   const std::size_t digest =
-      std::hash<std::string_view>{}({static_cast<const char*>(name), sizeof(Name)});
+      std::hash<std::string_view>{}({static_cast<const char*>(name), kShortNameSize});
   *size = std::snprintf(output, *size, "%s://%016zx", kProviderName, digest) + 1;
   return output;
+}
+
+// Adds `increment` to the number that ends `text`, as fi_av_insertsym does to nodes and services.
+std::string increment_suffix(const std::string& text, std::size_t increment) {
+  if (increment == 0) {
+    return text;
+  }
+  for (const int family : {AF_INET, AF_INET6}) {
+    std::array<std::uint32_t, 4> words{};
+    if (inet_pton(family, text.c_str(), words.data()) == 1) {
+      std::uint32_t& last_word = family == AF_INET ? words.front() : words.back();
+      last_word = htonl(ntohl(last_word) + static_cast<std::uint32_t>(increment));
+      std::array<char, INET6_ADDRSTRLEN> result{};
+      return inet_ntop(family, words.data(), result.data(), result.size());
+    }
+  }
+  const std::size_t start = text.find_last_not_of("0123456789") + 1;
+  if (start == text.size()) {
+    throw InputError(fmt::format("fi_av_insertsym: '{}' has no numeric suffix", text));
+  }
+  return fmt::format("{}{:0{}}", text.substr(0, start), std::stoull(text.substr(start)) + increment,
+                     text.size() - start);
+}
+
+// The result is invalid, and the cause is logged, if the lookup fails.
+Name fetch_name(const std::string& node, const std::string& service) {
+  Name name;
+  run_operation([&] {
+    name = look_up_name(node.empty() ? nullptr : node.c_str(), service.c_str()).name;
+    return 0;
+  });
+  return name;
 }
 
 }  // namespace
 
 bool export_name(const Name& name, void* output, std::size_t* size) {
-  const std::size_t capacity = std::exchange(*size, sizeof(name));
+  const std::size_t capacity = std::exchange(*size, name.get_size());
   if (capacity != 0) {
-    std::memcpy(output, &name, std::min(capacity, sizeof(name)));
+    std::memcpy(output, &name, std::min(capacity, name.get_size()));
   }
-  return capacity >= sizeof(name);
+  return capacity >= name.get_size();
 }
 
 int AddressVector::open_vector(fid_domain* domain, fi_av_attr* attributes, fid_av** output,
@@ -47,8 +76,8 @@ AddressVector::AddressVector(Domain& domain, void* context)
     : Object(FI_CLASS_AV, context), domain_(domain) {
   static fi_ops_av operations = {.size = sizeof(fi_ops_av),
                                  .insert = insert_names,
-                                 .insertsvc = kUnsupported,
-                                 .insertsym = kUnsupported,
+                                 .insertsvc = insert_service,
+                                 .insertsym = insert_services,
                                  .remove = remove_names,
                                  .lookup = copy_name,
                                  .straddr = format_name,
@@ -58,27 +87,58 @@ AddressVector::AddressVector(Domain& domain, void* context)
 
 int AddressVector::insert_names(fid_av* handle, const void* names, std::size_t count,
                                 fi_addr_t* addresses, std::uint64_t flags, void* context) {
+  return run_operation([&] {
+    std::vector<Name> imported_names;
+    for (const auto* bytes = static_cast<const std::byte*>(names); imported_names.size() < count;) {
+      bytes += imported_names.emplace_back(Name::import_name(bytes)).get_size();
+    }
+    return convert_handle(handle).add_names(imported_names, addresses, flags, context);
+  });
+}
+
+int AddressVector::insert_service(fid_av* handle, const char* node, const char* service,
+                                  fi_addr_t* address, std::uint64_t flags, void* context) {
+  return insert_services(handle, node, 1, service, 1, address, flags, context);
+}
+
+int AddressVector::insert_services(fid_av* handle, const char* node, std::size_t node_count,
+                                   const char* service, std::size_t service_count,
+                                   fi_addr_t* addresses, std::uint64_t flags, void* context) {
+  if (service == nullptr) {
+    return -FI_EINVAL;
+  }
+  return run_operation([&] {
+    std::vector<Name> names;
+    for (std::size_t node_index = 0; node_index < node_count; ++node_index) {
+      for (std::size_t service_index = 0; service_index < service_count; ++service_index) {
+        names.push_back(fetch_name(increment_suffix(node == nullptr ? "" : node, node_index),
+                                   increment_suffix(service, service_index)));
+      }
+    }
+    return convert_handle(handle).add_names(names, addresses, flags, context);
+  });
+}
+
+int AddressVector::add_names(std::span<const Name> names, fi_addr_t* addresses, std::uint64_t flags,
+                             void* context) {
   if ((flags & ~(FI_MORE | FI_SYNC_ERR)) != 0) {
     return -FI_EBADFLAGS;
   }
-  return run_operation([&] {
-    AddressVector& vector = convert_handle(handle);
-    const auto lock = vector.domain_->lock_objects();
-    int inserted_count = 0;
-    for (std::size_t index = 0; index < count; ++index) {
-      const Name name = import_name(names, index);
-      const bool is_valid = name.version == kProtocolVersion;
-      const fi_addr_t address = is_valid ? vector.add_name(name) : FI_ADDR_NOTAVAIL;
-      inserted_count += is_valid ? 1 : 0;
-      if (addresses != nullptr) {
-        addresses[index] = address;
-      }
-      if ((flags & FI_SYNC_ERR) != 0) {
-        static_cast<int*>(context)[index] = is_valid ? 0 : FI_EINVAL;
-      }
+  const auto lock = domain_->lock_objects();
+  int inserted_count = 0;
+  for (std::size_t index = 0; index < names.size(); ++index) {
+    const bool is_valid = names[index].is_valid();
+    const fi_addr_t address = is_valid ? add_name(names[index]) : FI_ADDR_NOTAVAIL;
+    inserted_count += is_valid ? 1 : 0;
+    if (addresses != nullptr) {
+      addresses[index] = address;
     }
-    return inserted_count;
-  });
+    if ((flags & FI_SYNC_ERR) != 0) {
+      static_cast<int*>(context)[index] = is_valid ? 0 : FI_EINVAL;
+    }
+  }
+  domain_->expect_peers(names_.size());
+  return inserted_count;
 }
 
 // fi_av(3): a table assigns the lowest free index.
@@ -96,9 +156,14 @@ int AddressVector::remove_names(fid_av* handle, fi_addr_t* addresses, std::size_
   AddressVector& vector = convert_handle(handle);
   const auto lock = vector.domain_->lock_objects();
   for (const fi_addr_t address : std::span(addresses, count)) {
-    if (vector.find_name(address) == nullptr) {
+    const Name* name = vector.find_name(address);
+    if (name == nullptr) {
       return -FI_EINVAL;
     }
+    run_operation([&] {
+      vector.domain_->remove_peer(*name);
+      return 0;
+    });
     vector.names_[address].reset();
     vector.first_free_index_ = std::min(vector.first_free_index_, address);
   }

@@ -26,10 +26,17 @@ class AddressVector : public Object<AddressVector, fid_av> {
  private:
   static int insert_names(fid_av* handle, const void* names, std::size_t count,
                           fi_addr_t* addresses, std::uint64_t flags, void* context);
+  static int insert_service(fid_av* handle, const char* node, const char* service,
+                            fi_addr_t* address, std::uint64_t flags, void* context);
+  static int insert_services(fid_av* handle, const char* node, std::size_t node_count,
+                             const char* service, std::size_t service_count, fi_addr_t* addresses,
+                             std::uint64_t flags, void* context);
   static int remove_names(fid_av* handle, fi_addr_t* addresses, std::size_t count,
                           std::uint64_t flags);
   static int copy_name(fid_av* handle, fi_addr_t address, void* output, std::size_t* size);
 
+  int add_names(std::span<const Name> names, fi_addr_t* addresses, std::uint64_t flags,
+                void* context);
   fi_addr_t add_name(const Name& name);
 
   Reference<Domain> domain_;

@@ -1,228 +1,186 @@
 #include "provider/channel.hpp"
 
-#include <algorithm>
 #include <utility>
 
 namespace spray::provider {
-namespace {
 
-using Kind = NotificationKind;
-
-spray_write make_write(spray_key key, std::uint64_t offset, std::span<const std::byte> source,
-                       std::optional<std::uint32_t> immediate) {
-  spray_write write{};
-  write.key = key;
-  write.remote_offset = offset;
-  write.source = source.data();
-  write.size = source.size();
-  write.immediate = immediate.value_or(0);
-  write.flags = immediate ? SPRAY_WRITE_WITH_IMMEDIATE : 0;
-  return write;
-}
-
-template <typename Header>
-std::vector<std::byte> stage_bytes(const Header& header, std::span<const std::byte> payload = {}) {
-  std::vector<std::byte> bytes(sizeof(header) + payload.size());
-  const auto header_end =
-      std::ranges::copy(std::as_bytes(std::span{&header, 1}), bytes.begin()).out;
-  std::ranges::copy(payload, header_end);
-  return bytes;
-}
-
-}  // namespace
-
-// The mailbox is not initialized, so that a slot takes physical memory only once it is used.
-Channel::Channel(ChannelContext& context, spray_peer peer)
-    : context_(context),
-      writes_(context, peer),
-      mailbox_(std::make_unique_for_overwrite<Mailbox>()),
-      mailbox_region_(
-          context.endpoint.register_memory(std::as_writable_bytes(std::span{mailbox_.get(), 1}))) {}
-
-void Channel::send_greeting(spray_key key) {
-  if (!peer_key_) {
-    peer_key_ = key;
-    post_notification(mailbox_region_.get_key());
+void Channel::send_greeting(spray_key peer_contact_key, spray_key local_contact_key) {
+  if (!writes_.has_contact_key()) {
+    writes_.set_contact_key(peer_contact_key);
+    writes_.append_notification({NotificationKind::kGreeting, local_contact_key});
   }
 }
 
-void Channel::post_notification(std::uint32_t immediate) {
-  writes_.post_entry({.write = make_write(*peer_key_, 0, {}, immediate)});
-}
-
-bool Channel::post_send(const Operation& operation) {
-  if (writes_.get_failure() != SPRAY_WRITE_OK) {
-    complete_operation(context_.transmit_completions, operation, writes_.get_failure());
+bool Channel::post_transmit(const Operation& operation, RmaTarget target) {
+  bool is_accepted = true;
+  if (has_failed()) {
+    context_.transmit_completions.push_back(make_status_entry(operation, writes_.get_failure()));
     return true;
   }
-  has_refused_send_ = credit_count_ == 0;
-  if (has_refused_send_) {
-    return false;
+  if ((operation.completion_flags & FI_SEND) != 0) {
+    is_accepted = sender_.post_send(operation);
+  } else if ((operation.completion_flags & FI_READ) != 0) {
+    reads_.post_read(operation, target);
+  } else if (operation.remote_data && sender_.has_backlog()) {
+    is_accepted = false;  // Its completion at the peer would overtake those of the backlog.
+  } else {
+    writes_.post_rma_write(operation, target);
   }
-  const bool is_eager = operation.buffer.size() <= kMaxEagerSize;
-  const MessageHeader header{.size = operation.buffer.size(),
-                             .remote_data = operation.remote_data.value_or(0),
-                             .has_remote_data = operation.remote_data ? 1U : 0U};
-  const std::uint64_t offset = sent_count_ % kSlotCount * sizeof(MessageSlot);
-  writes_.post_entry(
-      {.write = make_write(*peer_key_, offset, {}, make_notification(Kind::kMessage)),
-       .staged_bytes = stage_bytes(header, operation.buffer.first(is_eager ? header.size : 0)),
-       .operation = is_eager ? std::optional{operation} : std::nullopt});
-  if (!is_eager) {
-    ungranted_sends_.push_back(operation);
+  if (is_accepted) {
+    context_.begin_transmit(operation);
   }
-  ++sent_count_;
-  --credit_count_;
-  return true;
+  has_refused_operation_ = !is_accepted;
+  return is_accepted;
 }
 
-void Channel::post_rma_write(const Operation& operation, spray_key key, std::uint64_t offset) {
-  std::optional<std::uint32_t> immediate;
-  if (operation.remote_data) {
-    const std::uint32_t upper_data = *operation.remote_data >> kNotificationValueBitCount;
-    if (upper_data != sent_upper_data_) {
-      post_notification(make_notification(Kind::kUpperData, upper_data));
-      sent_upper_data_ = upper_data;
-    }
-    immediate = make_notification(Kind::kRemoteWrite, *operation.remote_data);
-  }
-  const auto copied_bytes =
-      operation.buffer.first(operation.is_injected ? operation.buffer.size() : 0);
-  writes_.post_entry({.write = make_write(key, offset, operation.buffer, immediate),
-                      .staged_bytes = {copied_bytes.begin(), copied_bytes.end()},
-                      .operation = operation});
-}
-
-bool Channel::handle_completion(const spray_completion& completion) {
-  bool has_message = false;
+void Channel::handle_completion(const spray_completion& completion) {
   if (completion.kind == SPRAY_COMPLETION_SEND) {
     writes_.handle_completion(completion.status);
-  } else if (completion.immediate == make_notification(Kind::kFailure) && completion.size != 0) {
-    writes_.fail_queue(SPRAY_WRITE_TIMEOUT);
-  } else {
-    has_message = has_peer_greeting_ && handle_notification(completion);
-    if (!has_peer_greeting_ && completion.size == 0) {
-      handle_greeting(completion.immediate);
-    }
-    report_failure();
+    return;
   }
-  fail_waiting_operations();
-  return has_message;
-}
-
-void Channel::handle_greeting(spray_key key) {
-  send_greeting(key);
-  peer_key_ = key;
-  has_peer_greeting_ = true;
-  credit_count_ = kSlotCount;
-}
-
-// A peer that was only paused or cut off does not know of the failure, and would wait for ever for
-// a greeting, grant or credit. Its liveness checks repeat until a report gets through.
-void Channel::report_failure() {
-  static constexpr std::array<std::byte, 1> kMarker{};
-  if (writes_.get_failure() != SPRAY_WRITE_OK && has_peer_greeting_) {
-    writes_.post_after_failure(make_write(*peer_key_, offsetof(Mailbox, failure_marker), kMarker,
-                                          make_notification(Kind::kFailure)));
+  const auto kind =
+      static_cast<NotificationKind>(completion.immediate >> kNotificationValueBitCount);
+  const std::uint32_t upper_bits = has_upper_bits(kind) ? upper_bits_ : 0;
+  handle_notification({kind, upper_bits << kNotificationValueBitCount |
+                                 (completion.immediate & kNotificationValueMask)},
+                      completion.size);
+  // A peer that was only paused or cut off does not know of the failure, and would wait for ever.
+  // Its liveness checks repeat until a report gets through.
+  if (has_failed() && !has_peer_failed_) {
+    writes_.report_failure();
   }
 }
 
-bool Channel::handle_notification(const spray_completion& completion) {
-  const std::uint32_t value = completion.immediate & kNotificationValueMask;
-  switch (static_cast<Kind>(completion.immediate >> kNotificationValueBitCount)) {
-    case Kind::kMessage:
-      return true;
-    case Kind::kGrant:
-      handle_grant();
+void Channel::handle_notification(Notification notification, std::uint64_t size) {
+  const std::uint32_t value = notification.value;
+  switch (notification.kind) {
+    using enum NotificationKind;
+    case kGreeting:
+      writes_.set_contact_key(value);
       break;
-    case Kind::kPayload:
-      if (!granted_receives_.empty()) {
-        const GrantedReceive& receive = granted_receives_.front();
-        complete_operation(context_.receive_completions, receive.operation, SPRAY_WRITE_OK,
-                           receive.message_size);
-        granted_receives_.pop_front();
+    case kUpperBits:
+      upper_bits_ = value;
+      break;
+    case kRingRequest:
+      receive_ring_.emplace(context_, writes_);
+      is_ring_recalled_ = false;
+      break;
+    case kRingSize:
+      ring_writer_.handle_size(value);
+      break;
+    case kRingKey:
+      ring_writer_.handle_key(value);
+      break;
+    case kRingCredit:
+      ring_writer_.handle_credit(value);
+      break;
+    case kRingRecall:
+      ring_writer_.release_ring();
+      break;
+    case kRingRelease:
+      receive_ring_.reset();
+      break;
+    case kRecords:
+      handle_records(value, size);
+      break;
+    case kBufferCredit:
+      sender_.handle_buffer_credit(value);
+      break;
+    case kReceipt:
+      sender_.handle_receipts(value);
+      break;
+    case kPayload:
+      receiver_.handle_payload(value);
+      break;
+    case kRemoteWrite:
+      receiver_.handle_remote_write(size, value);
+      break;
+    case kReadStatus:
+      reads_.handle_status(value);
+      break;
+    case kReadReply:
+      reads_.handle_reply(value);
+      break;
+    case kPeerStatus:
+      if (value != 0) {
+        has_peer_failed_ = true;
+        writes_.fail_queue(SPRAY_WRITE_TIMEOUT);
       }
-      break;
-    case Kind::kCredit:
-      credit_count_ += value;
-      break;
-    case Kind::kFailure:
-      break;
-    case Kind::kUpperData:
-      received_upper_data_ = value;
-      break;
-    case Kind::kRemoteWrite: {
-      fi_cq_err_entry& entry = context_.receive_completions.emplace_back();
-      entry.flags = FI_RMA | FI_REMOTE_WRITE | FI_REMOTE_CQ_DATA;
-      entry.len = completion.size;
-      entry.data = received_upper_data_ << kNotificationValueBitCount | value;
+  }
+}
+
+void Channel::handle_records(std::size_t offset, std::size_t size) {
+  if (!receive_ring_) {
+    return;  // The peer was removed, and the channel has failed.
+  }
+  for (auto bytes = receive_ring_->consume_bytes(offset, size); !bytes.empty();) {
+    const Record record = take_record(bytes);
+    if (record.header.kind == RecordKind::kGrant) {
+      sender_.handle_grant(record.header);
+    } else if (record.header.kind == RecordKind::kReadRequest) {
+      reads_.answer_request(record.header);
+    } else {
+      handle_message(record);
     }
   }
-  return false;
 }
 
-void Channel::handle_grant() {
-  const Grant grant = mailbox_->grants[received_grant_count_++ % kSlotCount];
-  if (ungranted_sends_.empty()) {
-    return;  // The send has already failed.
-  }
-  const Operation& send = ungranted_sends_.front();
-  const auto payload = send.buffer.first(std::min(grant.size, send.buffer.size()));
-  writes_.post_entry({.write = make_write(static_cast<spray_key>(grant.key), 0, payload,
-                                          make_notification(Kind::kPayload)),
-                      .operation = send});
-  ungranted_sends_.pop_front();
-}
-
-void Channel::deliver_message(Operation receive) {
-  const MessageSlot& slot = mailbox_->slots[matched_count_++ % kSlotCount];
-  const MessageHeader header = slot.header;
-  if (header.has_remote_data != 0) {
-    receive.remote_data = header.remote_data;
-  }
-  const auto destination = receive.buffer.first(std::min(header.size, receive.buffer.size()));
-  if (header.size <= kMaxEagerSize) {
-    std::copy_n(slot.payload.begin(), destination.size(), destination.begin());
-    complete_operation(context_.receive_completions, receive, SPRAY_WRITE_OK, header.size);
+void Channel::handle_message(const Record& message) {
+  const std::uint64_t sequence = receiver_.accept_message(message.header);
+  if (const auto receive = matcher_.take_receive(peer_, message.header)) {
+    receiver_.deliver_message(sequence, message, receive);
   } else {
-    granted_receives_.push_back(
-        {receive, header.size, context_.endpoint.register_memory(destination)});
-    const Grant grant{destination.size(), granted_receives_.back().region.get_key()};
-    // The grant precedes its slot's credit, so the peer reads it before the ring can wrap around.
-    const std::uint64_t offset =
-        offsetof(Mailbox, grants) + sent_grant_count_++ % kSlotCount * sizeof(Grant);
-    writes_.post_entry(
-        {.write = make_write(*peer_key_, offset, {}, make_notification(Kind::kGrant)),
-         .staged_bytes = stage_bytes(grant)});
-    fail_waiting_operations();
-  }
-  if (++unreported_credit_count_ == kSlotCount / 2) {
-    send_credit();
+    matcher_.add_message(
+        {peer_, sequence, message.header, {message.payload.begin(), message.payload.end()}});
   }
 }
 
-void Channel::send_credit() {
-  post_notification(make_notification(Kind::kCredit, std::exchange(unreported_credit_count_, 0)));
+// The connection is ordered, so grants go before payloads: behind one, a grant would keep the
+// opposite direction idle.
+void Channel::flush_writes() {
+  if (has_failed()) {
+    fail_waiting_operations(writes_.get_failure());
+    if (is_ring_recalled_) {
+      receive_ring_.reset();
+    } else if (receive_ring_) {
+      receive_ring_->revoke_region();
+    }
+  } else {
+    receiver_.flush_receipts();
+    ring_writer_.flush_requests();
+    sender_.flush_sends();
+  }
+  writes_.flush_entries();
 }
 
 void Channel::check_liveness() {
-  const bool depends_on_peer = std::exchange(has_refused_send_, false) ||
-                               !ungranted_sends_.empty() || !granted_receives_.empty();
+  const bool depends_on_peer = std::exchange(has_refused_operation_, false) ||
+                               sender_.is_waiting() || receiver_.is_waiting() ||
+                               reads_.is_waiting() || (is_ring_recalled_ && receive_ring_);
   if (depends_on_peer && writes_.is_empty()) {
-    send_credit();
+    writes_.append_notification({NotificationKind::kPeerStatus, 0});
+    flush_writes();
   }
 }
 
-void Channel::fail_waiting_operations() {
-  const spray_write_status failure = writes_.get_failure();
-  if (failure == SPRAY_WRITE_OK) {
-    return;
+void Channel::release_rings() {
+  ring_writer_.release_ring();
+  if (receive_ring_ && !std::exchange(is_ring_recalled_, true)) {
+    writes_.append_notification({NotificationKind::kRingRecall});
   }
-  for (const Operation& send : std::exchange(ungranted_sends_, {})) {
-    complete_operation(context_.transmit_completions, send, failure);
-  }
-  for (const GrantedReceive& receive : std::exchange(granted_receives_, {})) {
-    complete_operation(context_.receive_completions, receive.operation, failure);
+}
+
+void Channel::revoke_regions() {
+  fail_waiting_operations(SPRAY_WRITE_FLUSHED);
+  receive_ring_.reset();
+}
+
+void Channel::fail_waiting_operations(spray_write_status status) {
+  sender_.fail_sends(status);
+  receiver_.fail_receives(status);
+  reads_.fail_reads(status);
+  for (const Operation& receive : matcher_.take_directed_receives(peer_)) {
+    context_.receive_completions.push_back(make_status_entry(receive, status));
   }
 }
 

@@ -1,77 +1,70 @@
 #pragma once
 
-#include <memory>
-
-#include "provider/mailbox.hpp"
-#include "provider/write_queue.hpp"
+#include "provider/matcher.hpp"
+#include "provider/message_receiver.hpp"
+#include "provider/message_sender.hpp"
+#include "provider/read_queue.hpp"
 
 namespace spray::provider {
 
-// Both directions of the message protocol with one peer. Once the peer is unreachable, every
-// operation that involves it ends with an error.
+// Both directions of the protocol with one peer. Once the peer is unreachable, every operation that
+// involves it ends with an error. The writes that a call causes leave in flush_writes.
 class Channel {
  public:
-  Channel(ChannelContext& context, spray_peer peer);
+  Channel(ChannelContext& context, Matcher& matcher, spray_peer peer)
+      : context_(context), matcher_(matcher), peer_(peer) {}
+  Channel(const Channel&) = delete;
+  Channel& operator=(const Channel&) = delete;
 
-  // Must precede post_send and post_rma_write. Only the first call has an effect.
-  void send_greeting(spray_key key);
+  // Must precede post_transmit. It has no effect if either side has already greeted.
+  void send_greeting(spray_key peer_contact_key, spray_key local_contact_key);
 
-  // Returns false if the peer has not greeted yet or its mailbox is full.
-  [[nodiscard]] bool post_send(const Operation& operation);
-  void post_rma_write(const Operation& operation, spray_key key, std::uint64_t offset);
+  // `target` applies to RMA only. Returns false if the application must retry.
+  [[nodiscard]] bool post_transmit(const Operation& operation, RmaTarget target);
 
-  // Takes a completion of libspray that concerns the peer. Returns whether a message has arrived.
-  [[nodiscard]] bool handle_completion(const spray_completion& completion);
-
-  // Matches the oldest unmatched message with `receive`.
-  void deliver_message(Operation receive);
-
-  // If an operation depends on the peer and no write is outstanding, posts one, so that a dead peer
-  // causes a timeout instead of an endless wait. Called periodically.
-  void check_liveness();
-
-  // Prepares for the endpoint's close. Only the destructor may follow.
-  void revoke_regions() {
-    mailbox_region_ = {};
-    granted_receives_.clear();
+  // Discards the message if there is no `receive`.
+  void deliver_message(const UnexpectedMessage& message, const std::optional<Operation>& receive) {
+    receiver_.deliver_message(message.sequence, {message.header, message.payload}, receive);
   }
 
- private:
-  struct GrantedReceive {
-    Operation operation;
-    std::uint64_t message_size;
-    Region region;
-  };
+  // Takes a completion of libspray that concerns the peer.
+  void handle_completion(const spray_completion& completion);
 
-  void post_notification(std::uint32_t immediate);
-  void send_credit();
-  void handle_greeting(spray_key key);
-  void report_failure();
-  bool handle_notification(const spray_completion& completion);
-  void handle_grant();
-  void fail_waiting_operations();
+  void flush_writes();
+
+  // If an operation depends on the peer and no write is outstanding, posts one, so that a dead
+  // peer causes a timeout instead of an endless wait. Called periodically.
+  void check_liveness();
+
+  // Frees both sides' rings once the peer agrees or has failed. A later message gets a new ring.
+  void release_rings();
+
+  // Prepares for the endpoint's close. Only the destructor may follow.
+  void revoke_regions();
+
+  [[nodiscard]] spray_peer get_peer() const { return peer_; }
+
+ private:
+  void handle_notification(Notification notification, std::uint64_t size);
+  void handle_records(std::size_t offset, std::size_t size);
+  void handle_message(const Record& message);
+  void fail_waiting_operations(spray_write_status status);
+
+  [[nodiscard]] bool has_failed() const { return writes_.get_failure() != SPRAY_WRITE_OK; }
 
   ChannelContext& context_;
-  WriteQueue writes_;
-  std::unique_ptr<Mailbox> mailbox_;
-  Region mailbox_region_;
-  std::optional<spray_key> peer_key_;  // Its contact key, and after its greeting its mailbox's.
-  bool has_peer_greeting_ = false;
-
-  // Sending. The counts wrap around.
-  std::uint32_t sent_count_ = 0;
-  std::uint32_t credit_count_ = 0;
-  std::uint32_t received_grant_count_ = 0;
-  std::uint32_t sent_upper_data_ = 0;
-  bool has_refused_send_ = false;
-  std::deque<Operation> ungranted_sends_;
-
-  // Receiving.
-  std::uint32_t matched_count_ = 0;
-  std::uint32_t unreported_credit_count_ = 0;
-  std::uint32_t sent_grant_count_ = 0;
-  std::uint32_t received_upper_data_ = 0;
-  std::deque<GrantedReceive> granted_receives_;
+  Matcher& matcher_;
+  spray_peer peer_;
+  std::uint32_t upper_bits_ = 0;  // The value of the peer's latest kUpperBits.
+  bool has_refused_operation_ = false;
+  bool is_ring_recalled_ = false;
+  bool has_peer_failed_ = false;
+  WriteQueue writes_{context_, peer_};
+  RingWriter ring_writer_{writes_};
+  std::optional<ReceiveRing> receive_ring_;
+  MessageSender sender_{context_, writes_, ring_writer_};
+  MessageReceiver receiver_{context_, writes_, ring_writer_};
+  ReadQueue reads_{context_, writes_, ring_writer_};
 };
 
 }  // namespace spray::provider

@@ -1,7 +1,10 @@
 #include "provider/completion_queue.hpp"
 
+#include <poll.h>
+
 #include <algorithm>
 #include <chrono>
+#include <csignal>
 #include <cstring>
 #include <thread>
 
@@ -12,7 +15,32 @@ using namespace std::chrono_literals;
 
 // fi_cq_sread polls for kSpinTime, and then sleeps for kSleepTime between polls.
 constexpr auto kSpinTime = 1ms;
-constexpr auto kSleepTime = 100us;
+constexpr std::chrono::nanoseconds kSleepTime = 100us;
+
+// Defers the thread's signals to wait_for_signal, so that none goes unnoticed between two polls.
+class SignalBlock {
+ public:
+  SignalBlock() {
+    sigset_t signals;
+    sigfillset(&signals);
+    for (const int synchronous_signal : {SIGBUS, SIGFPE, SIGILL, SIGSEGV}) {
+      sigdelset(&signals, synchronous_signal);
+    }
+    pthread_sigmask(SIG_BLOCK, &signals, &original_mask_);
+  }
+  SignalBlock(const SignalBlock&) = delete;
+  SignalBlock& operator=(const SignalBlock&) = delete;
+  ~SignalBlock() { pthread_sigmask(SIG_SETMASK, &original_mask_, nullptr); }
+
+  // Returns whether a signal handler ran. `timeout` is below a second.
+  [[nodiscard]] bool wait_for_signal(std::chrono::nanoseconds timeout) const {
+    const timespec time{.tv_sec = 0, .tv_nsec = timeout.count()};
+    return ppoll(nullptr, 0, &time, &original_mask_) != 0;
+  }
+
+ private:
+  sigset_t original_mask_{};
+};
 
 }  // namespace
 
@@ -87,7 +115,14 @@ ssize_t CompletionQueue::read_error(fid_cq* handle, fi_cq_err_entry* output,
   }
   // With a non-zero err_data_size, err_data is the application's buffer.
   void* const error_data = output->err_data_size != 0 ? output->err_data : nullptr;
-  *output = queue.entries_.front();
+  // Version 1.20 appended src_addr, for which an older application has no space.
+  constexpr std::size_t kOldSize = offsetof(fi_cq_err_entry, err_data_size) + sizeof(std::size_t);
+  std::memcpy(output, &queue.entries_.front(), kOldSize);
+#if FI_VERSION_GE(FI_VERSION(FI_MAJOR_VERSION, FI_MINOR_VERSION), FI_VERSION(1, 20))
+  if (FI_VERSION_GE(queue.domain_->get_api_version(), FI_VERSION(1, 20))) {
+    output->src_addr = FI_ADDR_NOTAVAIL;
+  }
+#endif
   output->err_data = error_data;
   queue.entries_.pop_front();
   return 1;
@@ -99,6 +134,7 @@ ssize_t CompletionQueue::wait_for_entries(fid_cq* handle, void* buffer, std::siz
   const auto start = std::chrono::steady_clock::now();
   CompletionQueue& queue = convert_handle(handle);
   const std::uint64_t old_signal_count = queue.delivered_signal_count_;
+  const SignalBlock signals;
   while (true) {
     const ssize_t result = read_entries(handle, buffer, count, sources);
     if (result == -FI_EAGAIN && queue.signal_count_ != old_signal_count) {
@@ -113,8 +149,9 @@ ssize_t CompletionQueue::wait_for_entries(fid_cq* handle, void* buffer, std::siz
     }
     if (elapsed < kSpinTime) {
       std::this_thread::yield();
-    } else {
-      std::this_thread::sleep_for(kSleepTime);
+    }
+    if (signals.wait_for_signal(elapsed < kSpinTime ? 0ns : kSleepTime)) {
+      return result;
     }
   }
 }

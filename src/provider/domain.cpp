@@ -10,15 +10,15 @@
 namespace spray::provider {
 namespace {
 
-// Only FI_REMOTE_WRITE access needs a registration in libspray.
+// Only remote access needs a key.
 class MemoryRegion : public Object<MemoryRegion, fid_mr> {
  public:
   MemoryRegion(Domain& domain, std::span<std::byte> memory, std::uint64_t access, void* context)
       : Object(FI_CLASS_MR, context), domain_(domain) {
     key = FI_KEY_NOTAVAIL;
-    if ((access & FI_REMOTE_WRITE) != 0) {
+    if ((access & (FI_REMOTE_READ | FI_REMOTE_WRITE)) != 0) {
       const auto lock = domain.lock_objects();
-      key = domain.add_region(memory);
+      key = domain.add_region(memory, access);
     }
   }
 
@@ -87,20 +87,21 @@ Domain::Domain(Fabric& fabric, void* context) : Object(FI_CLASS_DOMAIN, context)
 }
 
 void Domain::add_messenger(Messenger& messenger) {
-  for (const auto& [key, memory] : regions_) {
-    messenger.expose_region(key, memory);
+  for (const auto& [key, region] : regions_) {
+    messenger.expose_region(key, region.memory, region.access);
   }
+  messenger.expect_peers(peer_count_);
   messengers_.push_back(&messenger);
 }
 
-spray_key Domain::add_region(std::span<std::byte> memory) {
+spray_key Domain::add_region(std::span<std::byte> memory, std::uint64_t access) {
   spray_key key = 0;
   do {
     key = backend::draw_secret<spray_key>();
-  } while (!regions_.emplace(key, memory).second);
+  } while (!regions_.emplace(key, ExposedRegion{memory, access}).second);
   try {
     for (Messenger* messenger : messengers_) {
-      messenger->expose_region(key, memory);
+      messenger->expose_region(key, memory, access);
     }
   } catch (...) {
     remove_region(key);
@@ -114,6 +115,19 @@ void Domain::remove_region(spray_key key) {
     messenger->revoke_region(key);
   }
   regions_.erase(key);
+}
+
+void Domain::expect_peers(std::size_t count) {
+  peer_count_ = std::max(peer_count_, count);
+  for (Messenger* messenger : messengers_) {
+    messenger->expect_peers(count);
+  }
+}
+
+void Domain::remove_peer(const Name& name) {
+  for (Messenger* messenger : messengers_) {
+    messenger->remove_peer(name);
+  }
 }
 
 void Domain::make_progress() { std::ranges::for_each(messengers_, &Messenger::make_progress); }

@@ -25,17 +25,30 @@ class Domain : public Object<Domain, fid_domain> {
   void add_messenger(Messenger& messenger);
   void remove_messenger(Messenger& messenger) { std::erase(messengers_, &messenger); }
 
-  spray_key add_region(std::span<std::byte> memory);
+  spray_key add_region(std::span<std::byte> memory, std::uint64_t access);
   void remove_region(spray_key key);
+
+  // These pass a change of an address vector to every endpoint.
+  void expect_peers(std::size_t count);
+  void remove_peer(const Name& name);
+
+  // The version that the application has passed to fi_getinfo.
+  [[nodiscard]] std::uint32_t get_api_version() const { return fabric_->api_version; }
 
   // Advances every endpoint, because an operation may depend on one that is not being polled.
   void make_progress();
 
  private:
+  struct ExposedRegion {
+    std::span<std::byte> memory;
+    std::uint64_t access;
+  };
+
   Reference<Fabric> fabric_;
   std::mutex mutex_;
   std::vector<Messenger*> messengers_;
-  std::map<spray_key, std::span<std::byte>> regions_;
+  std::map<spray_key, ExposedRegion> regions_;
+  std::size_t peer_count_ = 0;
 };
 
 }  // namespace spray::provider

@@ -7,19 +7,26 @@ namespace spray::provider {
 
 inline constexpr const char* kProviderName = "spray";
 
-// Covers the endpoint name, the mailbox layout and the notifications.
-inline constexpr std::uint32_t kProtocolVersion = 1;
+// Covers the endpoint name, the records and the notifications.
+inline constexpr std::uint8_t kProtocolVersion = 2;
 
-// A message up to this size is copied through the receiver's mailbox. A larger one is written
-// straight into the receive buffer, which costs a round trip.
-inline constexpr std::size_t kMaxEagerSize = 8192;
+// An endpoint divides kTotalRingSize among its peers' receive rings, within these bounds.
+inline constexpr std::size_t kTotalRingSize = 64 << 20;
+inline constexpr std::size_t kMinRingSize = 32 << 10;
+inline constexpr std::size_t kMaxRingSize = 512 << 10;
 
-// Unmatched messages that one peer may have in a mailbox.
-inline constexpr std::uint32_t kSlotCount = 32;
+// A message up to this size is copied through the ring. A larger one is written directly into the
+// receive buffer, which costs a round trip.
+constexpr std::size_t compute_max_eager_size(std::size_t ring_size) { return ring_size / 4; }
 
-inline constexpr std::size_t kMaxInjectSize = 256;
+// Bytes of one peer's eager messages that an endpoint buffers until receives match them. Beyond
+// that, the peer uses the rendezvous protocol for every size.
+inline constexpr std::size_t kMaxBufferedSize = 4 << 20;
+inline constexpr std::size_t kBufferCreditThreshold = kMaxBufferedSize / 4;
+
+inline constexpr std::size_t kMaxInjectSize = compute_max_eager_size(kMinRingSize);
 
 // Outstanding operations of an endpoint, in each direction.
-inline constexpr std::size_t kQueueSize = 4096;
+inline constexpr std::size_t kQueueSize = 65'536;
 
 }  // namespace spray::provider

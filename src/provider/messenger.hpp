@@ -1,7 +1,6 @@
 #pragma once
 
 #include <chrono>
-#include <deque>
 #include <unordered_map>
 
 #include "provider/channel.hpp"
@@ -9,8 +8,8 @@
 
 namespace spray::provider {
 
-// One libspray endpoint, its channels, and the matching of messages with receives in the order of
-// arrival. Not thread-safe. The post functions return false if the application must retry.
+// One libspray endpoint and its channels. Not thread-safe. The post functions return false if the
+// application must retry.
 class Messenger {
  public:
   // Both lists must outlive the messenger.
@@ -18,44 +17,63 @@ class Messenger {
             CompletionList& receive_completions);
   Messenger(const Messenger&) = delete;
   Messenger& operator=(const Messenger&) = delete;
+  // Discards the outstanding operations, with no completions. It first lingers for injected ones,
+  // since the application cannot know when they end.
   ~Messenger();
 
   [[nodiscard]] Name get_name() const;
 
-  void expose_region(spray_key key, std::span<std::byte> memory);
-  void revoke_region(spray_key key) { exposed_regions_.erase(key); }
+  // `access` has FI_REMOTE_READ, FI_REMOTE_WRITE or both.
+  void expose_region(spray_key key, std::span<std::byte> memory, std::uint64_t access);
+  // Waits for the replies to reads of the region.
+  void revoke_region(spray_key key);
 
-  [[nodiscard]] bool post_send(const Name& destination, const Operation& operation);
-  [[nodiscard]] bool post_rma_write(const Name& destination, const Operation& operation,
-                                    spray_key key, std::uint64_t offset);
-  [[nodiscard]] bool post_receive(const Operation& operation);
+  // Later rings get the share of memory that `count` peers leave each.
+  void expect_peers(std::size_t count);
+  void remove_peer(const Name& name);
+
+  // `target` applies to RMA only. With `has_successor`, a send may wait for the next call.
+  [[nodiscard]] bool post_transmit(const Name& destination, const Operation& operation,
+                                   RmaTarget target, bool has_successor);
+
+  // A null `source` stands for every peer.
+  [[nodiscard]] bool post_receive(const Operation& receive, const Name* source);
+
+  // FI_PEEK, to which `flags` may add FI_CLAIM or FI_DISCARD. Throws InputError if the context of a
+  // claim is null or in use.
+  void peek_message(const Operation& receive, const Name* source, std::uint64_t flags);
+
+  // FI_CLAIM without FI_PEEK. Throws InputError if the context has claimed no message.
+  void receive_claimed_message(const Operation& receive, bool is_discarded);
 
   // Returns false if no unmatched receive has `context`.
   bool cancel_receive(void* context);
 
   void make_progress() { poll_endpoint({}); }
 
-  // Waits until the injected operations have ended, since the application cannot know when they do.
-  void drain_injected_operations();
-
  private:
   struct NameHash {
-    std::size_t operator()(const Name& name) const { return name.contact_key; }
+    std::size_t operator()(const Name& name) const { return name.get_contact_key(); }
   };
 
+  // These also schedule the channel for flush_channels.
   Channel& get_channel(spray_peer peer);
   Channel& connect_channel(const Name& name);
+
+  SourceFilter make_filter(const Name* source);
+  void flush_channels();
   void poll_endpoint(std::chrono::nanoseconds timeout);
-  void match_messages();
+  void linger_before_close();
 
   std::optional<Endpoint> endpoint_;
   ChannelContext context_;
   Region contact_region_;
-  std::unordered_map<spray_key, Region> exposed_regions_;
+  std::unordered_map<spray_key, Region> writable_regions_;
+  Matcher matcher_;
+  std::unordered_map<void*, UnexpectedMessage> claimed_messages_;
   std::unordered_map<spray_peer, Channel> channels_;
-  std::unordered_map<Name, Channel*, NameHash> named_channels_;
-  std::deque<Operation> unmatched_receives_;
-  std::deque<Channel*> unmatched_messages_;
+  std::unordered_map<Name, spray_peer, NameHash> peers_;
+  std::vector<Channel*> unflushed_channels_;  // May have duplicates.
   std::chrono::steady_clock::time_point next_liveness_check_;
 };
 

@@ -1,6 +1,9 @@
 #include "provider/name.hpp"
 
 #include <fmt/core.h>
+#include <net/if.h>
+
+#include <spray/spray.hpp>
 
 #include "backend/library_thread.hpp"
 #include "base/error.hpp"
@@ -11,8 +14,7 @@ namespace {
 constexpr const char* kLoopbackHost = "127.0.0.1";
 constexpr std::chrono::seconds kLookupTimeout{5};
 
-void copy_text(const char* text, std::span<char> output) {
-  const std::string_view view = text == nullptr ? "" : text;
+void copy_text(std::string_view view, std::span<char> output) {
   if (view.size() >= output.size()) {
     throw InputError(fmt::format("'{}' is longer than {} characters", view, output.size() - 1));
   }
@@ -35,10 +37,50 @@ void serve_name(TcpListener& listener, const Name& name) {
 
 }  // namespace
 
+Name Name::make_name(const spray_address& full_address, spray_key key) {
+  Name name{.contact_key = std::bit_cast<decltype(contact_key)>(key)};
+  std::size_t size = 0;
+  SPRAY_CHECK(spray_compress_address(&full_address, name.address.data(), &size) == SPRAY_SUCCESS);
+  name.address_size = static_cast<std::uint8_t>(size);
+  return name;
+}
+
+Name Name::import_name(const void* bytes) {
+  Name name;
+  std::memcpy(static_cast<void*>(&name), bytes, offsetof(Name, contact_key));
+  std::memcpy(static_cast<void*>(&name), bytes, name.get_size());
+  return name;
+}
+
+spray_address Name::expand_address() const {
+  spray_address result{};
+  if (spray_expand_address(address.data(), address_size, &result) != SPRAY_SUCCESS) {
+    throw Error(SPRAY_ERROR_INVALID_ARGUMENT);
+  }
+  return result;
+}
+
+bool Name::is_valid() const {
+  spray_address result{};
+  return version == kProtocolVersion &&
+         spray_expand_address(address.data(), address_size, &result) == SPRAY_SUCCESS;
+}
+
+std::size_t Name::get_size() const {
+  const bool is_long =
+      version == kProtocolVersion && offsetof(Name, address) + address_size > kShortNameSize;
+  return is_long ? sizeof(Name) : kShortNameSize;
+}
+
 SourceAddress SourceAddress::make_address(const char* node_text, const char* service_text) {
   SourceAddress result;
-  copy_text(node_text, result.node);
-  copy_text(service_text, result.service);
+  if (node_text != nullptr && *node_text != '\0') {
+    const bool is_interface = if_nametoindex(node_text) != 0;
+    copy_text(is_interface ? node_text : resolve_numeric_address(node_text, "0").host, result.node);
+  }
+  if (service_text != nullptr && *service_text != '\0') {
+    copy_text(resolve_numeric_address(kLoopbackHost, service_text).port, result.service);
+  }
   return result;
 }
 
@@ -57,7 +99,7 @@ NameLookup look_up_name(const char* node, const char* service) {
   TcpStream stream = TcpStream::connect_to(host, service, kLookupTimeout);
   stream.set_receive_timeout(kLookupTimeout);
   NameLookup result{stream.receive_value<Name>(), stream.get_local_host()};
-  if (result.name.version != kProtocolVersion) {
+  if (!result.name.is_valid()) {
     throw InputError(fmt::format("port {} of {} is not a spray endpoint of protocol version {}",
                                  service, host, kProtocolVersion));
   }

@@ -3,6 +3,7 @@
 #include <spray/spray.h>
 
 #include <array>
+#include <bit>
 #include <cstring>
 #include <string>
 #include <thread>
@@ -12,26 +13,43 @@
 
 namespace spray::provider {
 
-// What fi_getname returns and fi_av_insert takes.
-struct Name {
-  std::uint32_t version = kProtocolVersion;
-  spray_key contact_key = 0;  // An empty region, to which a peer sends its greeting.
-  spray_address address{};
+// The smallest limit among libfabric's clients, that of the NCCL plugin.
+inline constexpr std::size_t kShortNameSize = 56;
 
-  bool operator==(const Name& other) const { return std::memcmp(this, &other, sizeof(Name)) == 0; }
+// What fi_getname returns and fi_av_insert takes: the first get_size() bytes. The rest is zero.
+struct Name {
+  std::uint8_t version = kProtocolVersion;
+  std::uint8_t address_size = 0;
+  std::array<std::uint8_t, sizeof(spray_key)> contact_key{};  // An empty region, for notifications.
+  std::array<std::uint8_t, SPRAY_MAX_COMPACT_ADDRESS_SIZE> address{};
+
+  static Name make_name(const spray_address& full_address, spray_key key);
+
+  // Reads no byte beyond the name's size. The result is invalid if `bytes` are not a name.
+  static Name import_name(const void* bytes);
+
+  // Throws Error if the address is damaged.
+  [[nodiscard]] spray_address expand_address() const;
+  [[nodiscard]] bool is_valid() const;
+  [[nodiscard]] spray_key get_contact_key() const { return std::bit_cast<spray_key>(contact_key); }
+
+  // kShortNameSize unless the address does not fit, as with three IPv6 addresses.
+  [[nodiscard]] std::size_t get_size() const;
+
+  bool operator==(const Name& other) const = default;
 };
 
 // The src_addr of an fi_info. A name is random, so an application cannot choose one; it can choose
 // the local IP address, and a TCP port on which the endpoint gives its name to whoever connects.
 struct SourceAddress {
-  std::uint32_t version = 0;  // Distinguishes it from a Name.
-  std::array<char, 32> service{};
-  std::array<char, 164> node{};
+  std::uint8_t version = 0;       // Distinguishes it from a Name.
+  std::array<char, 7> service{};  // A port number.
+  std::array<char, 48> node{};    // An IP address or an interface.
 
-  // Throws InputError if `node_text` or `service_text` is too long. Either may be null.
+  // Throws InputError if `node_text` or `service_text` cannot be resolved. Either may be null.
   static SourceAddress make_address(const char* node_text, const char* service_text);
 };
-static_assert(sizeof(SourceAddress) == sizeof(Name));
+static_assert(sizeof(SourceAddress) == kShortNameSize);
 
 // Serves a name on a TCP port, for peers that pass a node and a service to fi_getinfo.
 class NameServer {

@@ -2,47 +2,46 @@
 
 #include <rdma/fi_errno.h>
 
-#include <algorithm>
 #include <array>
 
 namespace spray::provider {
-namespace {
 
-fi_cq_err_entry& append_entry(CompletionList& completions, const Operation& operation) {
-  fi_cq_err_entry& entry = completions.emplace_back();
+fi_cq_err_entry make_entry(const Operation& operation, int error) {
+  fi_cq_err_entry entry{};
   entry.op_context = operation.context;
   entry.flags = operation.completion_flags;
+  entry.tag = operation.tag;
+  entry.err = error;
   return entry;
 }
 
-}  // namespace
-
-void complete_operation(CompletionList& completions, const Operation& operation,
-                        spray_write_status status, std::size_t size) {
-  if (status != SPRAY_WRITE_OK) {
-    constexpr std::array kErrors = {0, FI_ETIMEDOUT, FI_EACCES, FI_EINVAL, FI_ECANCELED, FI_EIO};
-    fail_operation(completions, operation, kErrors.at(status), status);
-    return;
-  }
-  const bool is_truncated = size > operation.buffer.size();
-  if (!operation.reports_success && !is_truncated) {
-    return;
-  }
-  fi_cq_err_entry& entry = append_entry(completions, operation);
-  entry.len = std::min(size, operation.buffer.size());
-  entry.olen = size - entry.len;
-  entry.err = is_truncated ? FI_ETRUNC : 0;
-  if ((operation.completion_flags & FI_RECV) != 0 && operation.remote_data) {
-    entry.flags |= FI_REMOTE_CQ_DATA;
-    entry.data = *operation.remote_data;
-  }
+fi_cq_err_entry make_status_entry(const Operation& operation, spray_write_status status) {
+  constexpr std::array kErrors = {0, FI_ETIMEDOUT, FI_EACCES, FI_EINVAL, FI_ECANCELED, FI_EIO};
+  fi_cq_err_entry entry = make_entry(operation, kErrors.at(status));
+  entry.prov_errno = status;
+  return entry;
 }
 
-void fail_operation(CompletionList& completions, const Operation& operation, int error,
-                    spray_write_status status) {
-  fi_cq_err_entry& entry = append_entry(completions, operation);
-  entry.err = error;
-  entry.prov_errno = status;
+fi_cq_err_entry make_peek_entry(const Operation& receive, const RecordHeader& message) {
+  fi_cq_err_entry entry = make_entry(receive);
+  entry.len = message.size;
+  entry.tag = message.tag;
+  if ((message.flags & RecordHeader::kHasRemoteData) != 0) {
+    entry.flags |= FI_REMOTE_CQ_DATA;
+    entry.data = message.remote_data;
+  }
+  return entry;
+}
+
+std::optional<fi_cq_err_entry> make_receive_entry(const Operation& receive,
+                                                  const RecordHeader& message) {
+  fi_cq_err_entry entry = make_peek_entry(receive, message);
+  if (message.size > receive.buffer.size()) {
+    entry.len = receive.buffer.size();
+    entry.olen = message.size - entry.len;
+    entry.err = FI_ETRUNC;
+  }
+  return entry.err != 0 || receive.reports_success ? std::optional{entry} : std::nullopt;
 }
 
 }  // namespace spray::provider

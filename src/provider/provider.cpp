@@ -3,6 +3,7 @@
 #include <rdma/providers/fi_log.h>
 #include <rdma/providers/fi_prov.h>
 
+#include <algorithm>
 #include <array>
 #include <spray/spray.hpp>
 #include <system_error>
@@ -15,8 +16,13 @@
 namespace spray::provider {
 namespace {
 
+// libfabric skips a provider whose version is below the application's. Version 1.18, which Open MPI
+// 5 requests, requires nothing that the headers of 1.17 lack.
+constexpr std::uint32_t kApiVersion =
+    std::max<std::uint32_t>(FI_VERSION(FI_MAJOR_VERSION, FI_MINOR_VERSION), FI_VERSION(1, 18));
+
 fi_provider descriptor = {.version = FI_VERSION(SPRAY_VERSION_MAJOR, SPRAY_VERSION_MINOR),
-                          .fi_version = FI_VERSION(FI_MAJOR_VERSION, FI_MINOR_VERSION),
+                          .fi_version = kApiVersion,
                           .context = {},
                           .name = kProviderName,
                           .getinfo = get_info,

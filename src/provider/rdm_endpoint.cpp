@@ -9,11 +9,23 @@ namespace spray::provider {
 namespace {
 
 constexpr std::uint64_t kCommonFlags = FI_COMPLETION | FI_MORE | RdmEndpoint::kDefaultFlags;
+constexpr std::uint64_t kLevelFlags =
+    FI_INJECT_COMPLETE | FI_TRANSMIT_COMPLETE | FI_DELIVERY_COMPLETE | FI_MATCH_COMPLETE;
+constexpr std::uint64_t kTransmitFlags =
+    kCommonFlags | kLevelFlags | RdmEndpoint::kNoCompletion | FI_INJECT | FI_REMOTE_CQ_DATA;
 
-// A transmit completion always means that the bytes are in the peer's memory.
-constexpr std::uint64_t kTransmitFlags = kCommonFlags | RdmEndpoint::kNoCompletion | FI_INJECT |
-                                         FI_REMOTE_CQ_DATA | FI_INJECT_COMPLETE |
-                                         FI_TRANSMIT_COMPLETE | FI_DELIVERY_COMPLETE;
+bool are_receive_flags_valid(const Operation& receive, std::uint64_t flags) {
+  const bool is_search = receive.is_tagged() && (flags & (FI_PEEK | FI_CLAIM)) != 0;
+  return (flags & ~(kCommonFlags | (is_search ? FI_PEEK | FI_CLAIM | FI_DISCARD : 0))) == 0;
+}
+
+CompletionLevel select_level(std::uint64_t flags) {
+  if ((flags & FI_MATCH_COMPLETE) != 0) {
+    return CompletionLevel::kMatch;
+  }
+  return (flags & FI_DELIVERY_COMPLETE) != 0 ? CompletionLevel::kDelivery
+                                             : CompletionLevel::kTransmit;
+}
 
 SourceAddress read_source_address(const fi_info& info) {
   SourceAddress source;
@@ -40,7 +52,8 @@ int RdmEndpoint::open_endpoint(fid_domain* domain, fi_info* info, fid_ep** outpu
 RdmEndpoint::RdmEndpoint(Domain& domain, const fi_info& info, void* context)
     : Object(FI_CLASS_EP, context, kOperations),
       domain_(domain),
-      source_(read_source_address(info)) {
+      source_(read_source_address(info)),
+      has_directed_receive_((info.caps & FI_DIRECTED_RECV) != 0) {
   static fi_ops_ep operations = {.size = sizeof(fi_ops_ep),
                                  .cancel = cancel_operation,
                                  .getopt = [](auto...) { return -FI_ENOPROTOOPT; },
@@ -55,6 +68,7 @@ RdmEndpoint::RdmEndpoint(Domain& domain, const fi_info& info, void* context)
   ops = &operations;
   cm = &connection_operations;
   msg = get_message_operations();
+  tagged = get_tagged_operations();
   rma = get_rma_operations();
   transmit_.default_flags = info.tx_attr == nullptr ? 0 : info.tx_attr->op_flags;
   receive_.default_flags = info.rx_attr == nullptr ? 0 : info.rx_attr->op_flags;
@@ -64,10 +78,6 @@ RdmEndpoint::~RdmEndpoint() {
   if (messenger_) {
     const auto lock = domain_->lock_objects();
     domain_->remove_messenger(*messenger_);
-    run_operation([this] {
-      messenger_->drain_injected_operations();
-      return 0;
-    });
     messenger_.reset();
   }
 }
@@ -165,7 +175,8 @@ ssize_t RdmEndpoint::cancel_operation(::fid* handle, void* context) {
   });
 }
 
-std::optional<Operation> RdmEndpoint::Direction::make_operation(const fi_msg& message,
+std::optional<Operation> RdmEndpoint::Direction::make_operation(const fi_msg_tagged& message,
+                                                                std::uint64_t kind,
                                                                 std::uint64_t flags) const {
   if (message.iov_count > 1) {
     return std::nullopt;
@@ -177,38 +188,55 @@ std::optional<Operation> RdmEndpoint::Direction::make_operation(const fi_msg& me
                         message.msg_iov->iov_len};
   }
   operation.context = message.context;
+  operation.completion_flags = kind;
+  operation.tag = message.tag;
+  operation.ignored_tag_bits = (kind & FI_RECV) != 0 ? message.ignore : 0;
+  operation.level = select_level((flags & kLevelFlags) != 0 ? flags : default_flags);
   if ((flags & FI_REMOTE_CQ_DATA) != 0) {
     operation.remote_data = static_cast<std::uint32_t>(message.data);
   }
   operation.reports_success =
       (flags & kNoCompletion) == 0 && (!has_selective_completion || (flags & FI_COMPLETION) != 0);
-  operation.is_injected = (flags & FI_INJECT) != 0;
+  operation.is_injected = (flags & FI_INJECT) != 0 && (kind & FI_READ) == 0;
   return operation;
 }
 
-ssize_t RdmEndpoint::post_receive(const fi_msg& message, std::uint64_t flags) {
+ssize_t RdmEndpoint::post_receive(const fi_msg_tagged& message, std::uint64_t kind,
+                                  std::uint64_t flags) {
   return run_operation([&] {
     const auto lock = domain_->lock_objects();
     if (!messenger_ || !receive_.queue) {
       return -FI_EOPBADSTATE;
     }
-    std::optional<Operation> operation = receive_.make_operation(message, flags);
-    if (!operation || (flags & ~kCommonFlags) != 0) {
+    const std::optional<Operation> operation = receive_.make_operation(message, kind, flags);
+    if (!operation || !are_receive_flags_valid(*operation, flags)) {
       return operation ? -FI_EBADFLAGS : -FI_EINVAL;
     }
-    operation->completion_flags = FI_MSG | FI_RECV;
-    return messenger_->post_receive(*operation) ? 0 : -FI_EAGAIN;
+    if ((flags & (FI_PEEK | FI_CLAIM)) == FI_CLAIM) {
+      messenger_->receive_claimed_message(*operation, (flags & FI_DISCARD) != 0);
+      return 0;
+    }
+    const bool is_directed = has_directed_receive_ && message.addr != FI_ADDR_UNSPEC;
+    const Name* source = is_directed ? (*address_vector_)->find_name(message.addr) : nullptr;
+    if (is_directed && source == nullptr) {
+      return -FI_EINVAL;
+    }
+    if ((flags & FI_PEEK) != 0) {
+      messenger_->peek_message(*operation, source, flags);
+      return 0;
+    }
+    return messenger_->post_receive(*operation, source) ? 0 : -FI_EAGAIN;
   });
 }
 
-ssize_t RdmEndpoint::post_transmit(const fi_msg& message, const fi_rma_iov* target,
-                                   std::uint64_t flags) {
+ssize_t RdmEndpoint::post_transmit(const fi_msg_tagged& message, std::uint64_t kind,
+                                   std::uint64_t flags, const fi_rma_iov* target) {
   return run_operation([&] {
     const auto lock = domain_->lock_objects();
     if (!messenger_ || !transmit_.queue) {
       return -FI_EOPBADSTATE;
     }
-    std::optional<Operation> operation = transmit_.make_operation(message, flags);
+    std::optional<Operation> operation = transmit_.make_operation(message, kind, flags);
     const Name* name = (*address_vector_)->find_name(message.addr);
     if (!operation || name == nullptr ||
         (target != nullptr && (target->key > std::numeric_limits<spray_key>::max() ||
@@ -225,11 +253,10 @@ ssize_t RdmEndpoint::post_transmit(const fi_msg& message, const fi_rma_iov* targ
     if ((flags & kNoCompletion) != 0) {
       operation->context = fid.context;  // fi_endpoint(3): an inject call's error carries this.
     }
-    operation->completion_flags = target == nullptr ? FI_MSG | FI_SEND : FI_RMA | FI_WRITE;
-    if (target == nullptr
-            ? messenger_->post_send(*name, *operation)
-            : messenger_->post_rma_write(*name, *operation, static_cast<spray_key>(target->key),
-                                         target->addr)) {
+    const RmaTarget range = target == nullptr
+                                ? RmaTarget{}
+                                : RmaTarget{static_cast<spray_key>(target->key), target->addr};
+    if (messenger_->post_transmit(*name, *operation, range, (flags & FI_MORE) != 0)) {
       return 0;
     }
     // Some applications, fi_pingpong among them, retry without reading a completion queue.

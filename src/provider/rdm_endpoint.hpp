@@ -2,6 +2,7 @@
 
 #include <rdma/fi_endpoint.h>
 #include <rdma/fi_rma.h>
+#include <rdma/fi_tagged.h>
 
 #include <optional>
 
@@ -23,9 +24,11 @@ class RdmEndpoint : public Object<RdmEndpoint, fid_ep> {
   RdmEndpoint(Domain& domain, const fi_info& info, void* context);
   ~RdmEndpoint();
 
-  // Every data transfer call reduces to one of these. A write has `target`, and a send has none.
-  ssize_t post_receive(const fi_msg& message, std::uint64_t flags);
-  ssize_t post_transmit(const fi_msg& message, const fi_rma_iov* target, std::uint64_t flags);
+  // Every data transfer call reduces to one of these. `kind` has the flags of its completion, such
+  // as FI_TAGGED | FI_SEND. Only RMA has a `target`.
+  ssize_t post_receive(const fi_msg_tagged& message, std::uint64_t kind, std::uint64_t flags);
+  ssize_t post_transmit(const fi_msg_tagged& message, std::uint64_t kind, std::uint64_t flags,
+                        const fi_rma_iov* target = nullptr);
 
  private:
   // The state of the transmit or the receive side.
@@ -36,7 +39,8 @@ class RdmEndpoint : public Object<RdmEndpoint, fid_ep> {
 
     int bind_queue(CompletionQueue& new_queue, std::uint64_t flags);
     // Returns nothing if `message` has more than one buffer.
-    [[nodiscard]] std::optional<Operation> make_operation(const fi_msg& message,
+    [[nodiscard]] std::optional<Operation> make_operation(const fi_msg_tagged& message,
+                                                          std::uint64_t kind,
                                                           std::uint64_t flags) const;
   };
 
@@ -50,6 +54,7 @@ class RdmEndpoint : public Object<RdmEndpoint, fid_ep> {
 
   Reference<Domain> domain_;
   SourceAddress source_;
+  bool has_directed_receive_;
   std::optional<Reference<AddressVector>> address_vector_;
   Direction transmit_;
   Direction receive_;
@@ -58,8 +63,9 @@ class RdmEndpoint : public Object<RdmEndpoint, fid_ep> {
   std::optional<NameServer> name_server_;
 };
 
-// The tables of fi_msg(3) and fi_rma(3), for an RdmEndpoint.
+// The tables of fi_msg(3), fi_tagged(3) and fi_rma(3), for an RdmEndpoint.
 fi_ops_msg* get_message_operations();
+fi_ops_tagged* get_tagged_operations();
 fi_ops_rma* get_rma_operations();
 
 }  // namespace spray::provider

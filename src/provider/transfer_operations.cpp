@@ -1,4 +1,4 @@
-// The variants of fi_msg(3) and fi_rma(3), each expressed by its general form.
+// The variants of fi_msg(3), fi_tagged(3) and fi_rma(3), each expressed by its general form.
 
 #include "provider/rdm_endpoint.hpp"
 
@@ -11,131 +11,116 @@ using std::uint64_t;
 constexpr uint64_t kDefault = RdmEndpoint::kDefaultFlags;
 constexpr uint64_t kInject = FI_INJECT | RdmEndpoint::kNoCompletion;
 
-ssize_t receive_message(fid_ep* handle, const fi_msg* message, uint64_t flags) {
-  return RdmEndpoint::convert_handle(handle).post_receive(*message, flags);
+// `kind` has the flags of the operation's completion.
+ssize_t post_message(fid_ep* handle, const fi_msg_tagged& message, uint64_t kind, uint64_t flags) {
+  RdmEndpoint& endpoint = RdmEndpoint::convert_handle(handle);
+  return (kind & FI_RECV) != 0 ? endpoint.post_receive(message, kind, flags)
+                               : endpoint.post_transmit(message, kind, flags);
 }
 
-ssize_t receive_vector(fid_ep* handle, const iovec* vectors, void** /*descriptors*/, size_t count,
-                       fi_addr_t source, void* context) {
-  const fi_msg message{vectors, nullptr, count, source, context, 0};
-  return receive_message(handle, &message, kDefault);
+// Takes an fi_msg or an fi_msg_rma.
+template <typename Message>
+fi_msg_tagged add_tag(const Message& message, uint64_t tag = 0, uint64_t ignored_bits = 0) {
+  return {message.msg_iov, nullptr,         message.iov_count, message.addr, tag,
+          ignored_bits,    message.context, message.data};
 }
 
-ssize_t receive_buffer(fid_ep* handle, void* buffer, size_t size, void* /*descriptor*/,
-                       fi_addr_t source, void* context) {
-  const iovec vector{buffer, size};
-  return receive_vector(handle, &vector, nullptr, 1, source, context);
+ssize_t post_message(fid_ep* handle, const fi_msg& message, uint64_t kind, uint64_t flags) {
+  return post_message(handle, add_tag(message), kind, flags);
 }
 
-ssize_t transmit_buffer(fid_ep* handle, const void* buffer, size_t size, fi_addr_t destination,
-                        void* context, uint64_t flags, uint64_t data = 0,
-                        const std::optional<fi_rma_iov>& target = std::nullopt) {
-  const iovec vector{const_cast<void*>(buffer), size};
-  return RdmEndpoint::convert_handle(handle).post_transmit(
-      {&vector, nullptr, 1, destination, context, data}, target ? &*target : nullptr, flags);
+ssize_t post_message(fid_ep* handle, const fi_msg_rma& message, uint64_t kind, uint64_t flags) {
+  return message.rma_iov_count != 1 ? -FI_EINVAL
+                                    : RdmEndpoint::convert_handle(handle).post_transmit(
+                                          add_tag(message), kind, flags, message.rma_iov);
 }
 
-ssize_t send_message(fid_ep* handle, const fi_msg* message, uint64_t flags) {
-  return RdmEndpoint::convert_handle(handle).post_transmit(*message, nullptr, flags);
-}
-
-ssize_t send_vector(fid_ep* handle, const iovec* vectors, void** /*descriptors*/, size_t count,
-                    fi_addr_t destination, void* context) {
-  const fi_msg message{vectors, nullptr, count, destination, context, 0};
-  return send_message(handle, &message, kDefault);
-}
-
-ssize_t send_buffer(fid_ep* handle, const void* buffer, size_t size, void* /*descriptor*/,
-                    fi_addr_t destination, void* context) {
-  return transmit_buffer(handle, buffer, size, destination, context, kDefault);
-}
-
-ssize_t send_with_data(fid_ep* handle, const void* buffer, size_t size, void* /*descriptor*/,
-                       uint64_t data, fi_addr_t destination, void* context) {
-  return transmit_buffer(handle, buffer, size, destination, context, kDefault | FI_REMOTE_CQ_DATA,
-                         data);
-}
-
-ssize_t inject_buffer(fid_ep* handle, const void* buffer, size_t size, fi_addr_t destination) {
-  return transmit_buffer(handle, buffer, size, destination, nullptr, kInject);
-}
-
-ssize_t inject_with_data(fid_ep* handle, const void* buffer, size_t size, uint64_t data,
-                         fi_addr_t destination) {
-  return transmit_buffer(handle, buffer, size, destination, nullptr, kInject | FI_REMOTE_CQ_DATA,
-                         data);
-}
-
-ssize_t write_message(fid_ep* handle, const fi_msg_rma* message, uint64_t flags) {
-  if (message->rma_iov_count != 1) {
-    return -FI_EINVAL;
+// The three interfaces differ only in the `Selectors` that follow the peer's address: none, a tag
+// (and a receive's ignored bits), or an offset and a key.
+template <uint64_t Kind, typename... Selectors>
+struct Variants {
+  template <typename Message>
+  static ssize_t post_general(fid_ep* handle, const Message* message, uint64_t flags) {
+    return post_message(handle, *message, Kind, flags);
   }
-  return RdmEndpoint::convert_handle(handle).post_transmit(
-      {message->msg_iov, nullptr, message->iov_count, message->addr, message->context,
-       message->data},
-      message->rma_iov, flags);
-}
 
-ssize_t write_vector(fid_ep* handle, const iovec* vectors, void** /*descriptors*/, size_t count,
-                     fi_addr_t destination, uint64_t offset, uint64_t key, void* context) {
-  const fi_rma_iov target{offset, count == 0 ? 0 : vectors->iov_len, key};
-  const fi_msg_rma message{vectors, nullptr, count, destination, &target, 1, context, 0};
-  return write_message(handle, &message, kDefault);
-}
+  static ssize_t post_selected(fid_ep* handle, const fi_msg& message, uint64_t flags,
+                               Selectors... selectors) {
+    if constexpr ((Kind & FI_RMA) != 0) {
+      const auto [offset, key] = std::array{selectors...};
+      const fi_rma_iov target{offset, SIZE_MAX, key};
+      return RdmEndpoint::convert_handle(handle).post_transmit(add_tag(message), Kind, flags,
+                                                               &target);
+    } else {
+      return post_message(handle, add_tag(message, selectors...), Kind, flags);
+    }
+  }
 
-ssize_t write_buffer(fid_ep* handle, const void* buffer, size_t size, void* /*descriptor*/,
-                     fi_addr_t destination, uint64_t offset, uint64_t key, void* context) {
-  return transmit_buffer(handle, buffer, size, destination, context, kDefault, 0,
-                         fi_rma_iov{offset, size, key});
-}
+  static ssize_t post_vector(fid_ep* handle, const iovec* vectors, void** /*descriptors*/,
+                             size_t count, fi_addr_t peer, Selectors... selectors, void* context) {
+    return post_selected(handle, {vectors, nullptr, count, peer, context, 0}, kDefault,
+                         selectors...);
+  }
 
-ssize_t write_with_data(fid_ep* handle, const void* buffer, size_t size, void* /*descriptor*/,
-                        uint64_t data, fi_addr_t destination, uint64_t offset, uint64_t key,
-                        void* context) {
-  return transmit_buffer(handle, buffer, size, destination, context, kDefault | FI_REMOTE_CQ_DATA,
-                         data, fi_rma_iov{offset, size, key});
-}
+  template <typename Buffer>
+  static ssize_t post_buffer(fid_ep* handle, Buffer* buffer, size_t size, void* /*descriptor*/,
+                             fi_addr_t peer, Selectors... selectors, void* context) {
+    const iovec vector{const_cast<void*>(buffer), size};
+    return post_vector(handle, &vector, nullptr, 1, peer, selectors..., context);
+  }
 
-ssize_t inject_write(fid_ep* handle, const void* buffer, size_t size, fi_addr_t destination,
-                     uint64_t offset, uint64_t key) {
-  return transmit_buffer(handle, buffer, size, destination, nullptr, kInject, 0,
-                         fi_rma_iov{offset, size, key});
-}
+  static ssize_t post_with_data(fid_ep* handle, const void* buffer, size_t size,
+                                void* /*descriptor*/, uint64_t data, fi_addr_t peer,
+                                Selectors... selectors, void* context) {
+    const iovec vector{const_cast<void*>(buffer), size};
+    return post_selected(handle, {&vector, nullptr, 1, peer, context, data},
+                         kDefault | FI_REMOTE_CQ_DATA, selectors...);
+  }
 
-ssize_t inject_write_with_data(fid_ep* handle, const void* buffer, size_t size, uint64_t data,
-                               fi_addr_t destination, uint64_t offset, uint64_t key) {
-  return transmit_buffer(handle, buffer, size, destination, nullptr, kInject | FI_REMOTE_CQ_DATA,
-                         data, fi_rma_iov{offset, size, key});
+  static ssize_t inject_buffer(fid_ep* handle, const void* buffer, size_t size, fi_addr_t peer,
+                               Selectors... selectors) {
+    const iovec vector{const_cast<void*>(buffer), size};
+    return post_selected(handle, {&vector, nullptr, 1, peer, nullptr, 0}, kInject, selectors...);
+  }
+
+  static ssize_t inject_with_data(fid_ep* handle, const void* buffer, size_t size, uint64_t data,
+                                  fi_addr_t peer, Selectors... selectors) {
+    const iovec vector{const_cast<void*>(buffer), size};
+    return post_selected(handle, {&vector, nullptr, 1, peer, nullptr, data},
+                         kInject | FI_REMOTE_CQ_DATA, selectors...);
+  }
+};
+
+// fi_ops_msg, fi_ops_tagged and fi_ops_rma list the same variants in the same order.
+template <typename Table, typename Inbound, typename Outbound>
+Table* get_operations() {
+  static Table operations = {sizeof(Table),
+                             Inbound::post_buffer,
+                             Inbound::post_vector,
+                             Inbound::post_general,
+                             Outbound::post_buffer,
+                             Outbound::post_vector,
+                             Outbound::post_general,
+                             Outbound::inject_buffer,
+                             Outbound::post_with_data,
+                             Outbound::inject_with_data};
+  return &operations;
 }
 
 }  // namespace
 
 fi_ops_msg* get_message_operations() {
-  static fi_ops_msg operations = {.size = sizeof(fi_ops_msg),
-                                  .recv = receive_buffer,
-                                  .recvv = receive_vector,
-                                  .recvmsg = receive_message,
-                                  .send = send_buffer,
-                                  .sendv = send_vector,
-                                  .sendmsg = send_message,
-                                  .inject = inject_buffer,
-                                  .senddata = send_with_data,
-                                  .injectdata = inject_with_data};
-  return &operations;
+  return get_operations<fi_ops_msg, Variants<FI_MSG | FI_RECV>, Variants<FI_MSG | FI_SEND>>();
+}
+
+fi_ops_tagged* get_tagged_operations() {
+  return get_operations<fi_ops_tagged, Variants<FI_TAGGED | FI_RECV, uint64_t, uint64_t>,
+                        Variants<FI_TAGGED | FI_SEND, uint64_t>>();
 }
 
 fi_ops_rma* get_rma_operations() {
-  static fi_ops_rma operations = {.size = sizeof(fi_ops_rma),
-                                  .read = kUnsupported,
-                                  .readv = kUnsupported,
-                                  .readmsg = kUnsupported,
-                                  .write = write_buffer,
-                                  .writev = write_vector,
-                                  .writemsg = write_message,
-                                  .inject = inject_write,
-                                  .writedata = write_with_data,
-                                  .injectdata = inject_write_with_data};
-  return &operations;
+  return get_operations<fi_ops_rma, Variants<FI_RMA | FI_READ, uint64_t, uint64_t>,
+                        Variants<FI_RMA | FI_WRITE, uint64_t, uint64_t>>();
 }
 
 }  // namespace spray::provider

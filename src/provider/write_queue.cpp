@@ -3,66 +3,121 @@
 namespace spray::provider {
 namespace {
 
-bool is_injected(const WriteQueue::Entry& entry) {
-  return entry.operation && entry.operation->is_injected;
-}
+// The largest write of a simulated cluster.
+constexpr std::size_t kMaxPayloadWriteSize = 1 << 30;
 
 bool is_rejected_rma_write(const WriteQueue::Entry& entry, spray_write_status status) {
   return (status == SPRAY_WRITE_INVALID_KEY || status == SPRAY_WRITE_OUT_OF_BOUNDS) &&
-         entry.operation && (entry.operation->completion_flags & FI_RMA) != 0;
+         !entry.operations.empty() && (entry.operations.front().completion_flags & FI_RMA) != 0;
 }
 
 }  // namespace
 
-void WriteQueue::post_entry(Entry entry) {
-  if (failure_ != SPRAY_WRITE_OK) {
-    if (entry.operation) {
-      complete_operation(context_.transmit_completions, *entry.operation, failure_);
-    }
-    return;
+WriteQueue::Entry& WriteQueue::append_write(RmaTarget target, std::span<const std::byte> source,
+                                            std::optional<Notification> notification) {
+  if (notification && has_upper_bits(notification->kind) &&
+      notification->value >> kNotificationValueBitCount != upper_bits_) {
+    upper_bits_ = notification->value >> kNotificationValueBitCount;
+    append_entry({contact_key_}, {}, Notification{NotificationKind::kUpperBits, upper_bits_});
   }
-  append_entry(std::move(entry));
+  return append_entry(target, source, notification);
 }
 
-void WriteQueue::post_after_failure(const spray_write& write) {
-  if (entries_.empty()) {
-    context_.endpoint.reset_peer(peer_);
-    append_entry({.write = write});
+WriteQueue::Entry& WriteQueue::append_entry(RmaTarget target, std::span<const std::byte> source,
+                                            std::optional<Notification> notification) {
+  spray_write write{};
+  write.peer = peer_;
+  write.key = target.key;
+  write.remote_offset = target.offset;
+  write.source = source.data();
+  write.size = source.size();
+  if (notification) {
+    write.flags = SPRAY_WRITE_WITH_IMMEDIATE;
+    write.immediate = static_cast<std::uint32_t>(notification->kind) << kNotificationValueBitCount |
+                      (notification->value & kNotificationValueMask);
   }
+  return deferred_entries_.emplace_back(Entry{.write = write});
 }
 
-void WriteQueue::append_entry(Entry entry) {
-  entry.write.peer = peer_;
-  if (!entry.staged_bytes.empty()) {
-    entry.write.source = entry.staged_bytes.data();
-    entry.write.size = entry.staged_bytes.size();
+WriteQueue::Entry& WriteQueue::append_payload(spray_key key, std::span<const std::byte> source,
+                                              Notification notification) {
+  std::size_t offset = 0;
+  for (; source.size() - offset > kMaxPayloadWriteSize; offset += kMaxPayloadWriteSize) {
+    append_write({key, offset}, source.subspan(offset, kMaxPayloadWriteSize), std::nullopt);
   }
-  const Entry& stored_entry = entries_.emplace_back(std::move(entry));
+  return append_write({key, offset}, source.subspan(offset), notification);
+}
+
+void WriteQueue::post_rma_write(const Operation& operation, RmaTarget target) {
+  std::optional<Notification> notification;
+  if (operation.remote_data) {
+    notification = {NotificationKind::kRemoteWrite, *operation.remote_data};
+  }
+  Entry& entry = append_write(target, operation.buffer, notification);
+  entry.operations.push_back(operation);
+  if (operation.is_injected) {
+    entry.staged_bytes.assign(operation.buffer.begin(), operation.buffer.end());
+  }
   try {
-    context_.endpoint.post_write(stored_entry.write);
-  } catch (...) {
-    entries_.pop_back();
+    flush_entries();
+  } catch (const Error&) {
+    deferred_entries_.pop_back();
     throw;
   }
-  ++context_.write_count;
-  context_.injected_write_count += is_injected(stored_entry) ? 1 : 0;
+}
+
+void WriteQueue::flush_entries() {
+  while (failure_ != SPRAY_WRITE_OK && !deferred_entries_.empty()) {
+    finish_first_entry(deferred_entries_, failure_);
+  }
+  post_deferred_entries();
+}
+
+void WriteQueue::report_failure() {
+  flush_entries();
+  if (entries_.empty() && has_contact_key()) {
+    context_.endpoint.reset_peer(peer_);
+    append_notification({NotificationKind::kPeerStatus, 1});
+    post_deferred_entries();
+  }
+}
+
+void WriteQueue::post_deferred_entries() {
+  post_entries(deferred_entries_);
+  entries_.splice(entries_.end(), deferred_entries_);
+}
+
+void WriteQueue::post_entries(const std::list<Entry>& entries) {
+  if (entries.empty()) {
+    return;
+  }
+  std::vector<spray_write> writes;
+  writes.reserve(entries.size());
+  for (const Entry& entry : entries) {
+    spray_write& write = writes.emplace_back(entry.write);
+    if (!entry.staged_bytes.empty()) {
+      write.source = entry.staged_bytes.data();
+      write.size = entry.staged_bytes.size();
+    }
+  }
+  context_.endpoint.post_writes(writes);
 }
 
 void WriteQueue::handle_completion(spray_write_status status) {
   if (status == SPRAY_WRITE_FLUSHED && failure_ == SPRAY_WRITE_OK) {
     ++flushed_count_;
   } else {
-    if (status != SPRAY_WRITE_OK && !is_rejected_rma_write(entries_.at(flushed_count_), status)) {
-      fail_queue(status);
+    const Entry& entry = *std::next(entries_.begin(), static_cast<std::ptrdiff_t>(flushed_count_));
+    if (status != SPRAY_WRITE_OK && !is_rejected_rma_write(entry, status)) {
+      // A peer revokes the protocol's regions when it closes, or has timed out on this endpoint.
+      fail_queue(status == SPRAY_WRITE_INVALID_KEY ? SPRAY_WRITE_TIMEOUT : status);
+      status = failure_;
     }
-    finish_entry(entries_.front(), status == SPRAY_WRITE_FLUSHED ? failure_ : status);
-    entries_.pop_front();
+    finish_first_entry(entries_, status);
   }
   if (status != SPRAY_WRITE_OK && failure_ == SPRAY_WRITE_OK && flushed_count_ == entries_.size()) {
     context_.endpoint.reset_peer(peer_);
-    for (const Entry& entry : entries_) {
-      context_.endpoint.post_write(entry.write);
-    }
+    post_entries(entries_);
     flushed_count_ = 0;
   }
 }
@@ -72,17 +127,19 @@ void WriteQueue::fail_queue(spray_write_status status) {
     failure_ = status;
   }
   for (; flushed_count_ != 0; --flushed_count_) {
-    finish_entry(entries_.front(), failure_);
-    entries_.pop_front();
+    finish_first_entry(entries_, failure_);
   }
 }
 
-void WriteQueue::finish_entry(const Entry& entry, spray_write_status status) {
-  --context_.write_count;
-  context_.injected_write_count -= is_injected(entry) ? 1 : 0;
-  if (entry.operation) {
-    complete_operation(context_.transmit_completions, *entry.operation, status);
+void WriteQueue::finish_first_entry(std::list<Entry>& entries, spray_write_status status) {
+  const Entry& entry = entries.front();
+  for (const Operation& operation : entry.operations) {
+    context_.finish_transmit(operation, status);
   }
+  if (entry.outstanding_count != nullptr) {
+    --*entry.outstanding_count;
+  }
+  entries.pop_front();
 }
 
 }  // namespace spray::provider

@@ -1,24 +1,15 @@
 #pragma once
 
-#include <deque>
+#include <list>
 #include <optional>
-#include <spray/spray.hpp>
 #include <vector>
 
-#include "provider/operation.hpp"
+#include "provider/channel_context.hpp"
 
 namespace spray::provider {
 
-// What the channels of one endpoint share.
-struct ChannelContext {
-  Endpoint& endpoint;
-  CompletionList& transmit_completions;
-  CompletionList& receive_completions;
-  std::size_t write_count = 0;           // Outstanding, in all write queues.
-  std::size_t injected_write_count = 0;  // Those of them that the application regards as finished.
-};
-
-// The outstanding writes to one peer, which complete in order.
+// The writes to one peer, which complete in order. The append functions defer a write until
+// flush_entries, so that several share a system call.
 //
 // When the peer rejects an RMA write of the application, libspray flushes the writes behind it.
 // They are not at fault and the peer has been told of none of them, so the queue posts them again.
@@ -26,14 +17,40 @@ class WriteQueue {
  public:
   struct Entry {
     spray_write write;
-    std::vector<std::byte> staged_bytes = {};           // The source, if it is not empty.
-    std::optional<Operation> operation = std::nullopt;  // Ends with this write.
+    std::vector<std::byte> staged_bytes = {};  // The source, if it is not empty.
+    std::vector<Operation> operations = {};    // They end with this write.
+    std::size_t* outstanding_count = nullptr;  // Decremented when this write ends.
+
+    void attach_counter(std::size_t& count) { outstanding_count = &++count; }
   };
 
   WriteQueue(ChannelContext& context, spray_peer peer) : context_(context), peer_(peer) {}
 
-  // Sets the write's peer. After a failure, it ends the entry's operation at once.
-  void post_entry(Entry entry);
+  // The peer's empty region, to which notifications go. It must be set before any is appended.
+  void set_contact_key(spray_key key) { contact_key_ = key; }
+  [[nodiscard]] bool has_contact_key() const { return contact_key_ != 0; }
+
+  // The result is valid until flush_entries.
+  Entry& append_write(RmaTarget target, std::span<const std::byte> source,
+                      std::optional<Notification> notification);
+  Entry& append_notification(Notification notification) {
+    return append_write({contact_key_}, {}, notification);
+  }
+
+  // Fills the region `key` from `source`, in as many writes as that takes. Returns the last.
+  Entry& append_payload(spray_key key, std::span<const std::byte> source,
+                        Notification notification);
+
+  // Returns null if every entry has been flushed.
+  [[nodiscard]] Entry* find_last_deferred_entry() {
+    return deferred_entries_.empty() ? nullptr : &deferred_entries_.back();
+  }
+
+  // Posts at once. Throws Error, with no completion, if libspray refuses the arguments.
+  void post_rma_write(const Operation& operation, RmaTarget target);
+
+  // After a failure, it ends the entries' operations instead of posting them.
+  void flush_entries();
 
   // Takes the completion of the oldest outstanding write.
   void handle_completion(spray_write_status status);
@@ -41,8 +58,8 @@ class WriteQueue {
   // Ends the use of the peer, with `status` as the cause.
   void fail_queue(spray_write_status status);
 
-  // Posts `write` although the queue has failed, unless an earlier write is still outstanding.
-  void post_after_failure(const spray_write& write);
+  // Tells the peer of the failure, unless an earlier write is still outstanding.
+  void report_failure();
 
   [[nodiscard]] bool is_empty() const { return entries_.empty(); }
 
@@ -50,14 +67,21 @@ class WriteQueue {
   [[nodiscard]] spray_write_status get_failure() const { return failure_; }
 
  private:
-  void append_entry(Entry entry);
-  void finish_entry(const Entry& entry, spray_write_status status);
+  Entry& append_entry(RmaTarget target, std::span<const std::byte> source,
+                      std::optional<Notification> notification);
+  void post_entries(const std::list<Entry>& entries);
+  void post_deferred_entries();
+  void finish_first_entry(std::list<Entry>& entries, spray_write_status status);
 
   ChannelContext& context_;
   spray_peer peer_;
-  std::deque<Entry> entries_;
-  std::size_t flushed_count_ = 0;  // The prefix of `entries_` that waits to be posted again.
+  spray_key contact_key_ = 0;
+  std::uint32_t upper_bits_ = 0;  // The value of the latest kUpperBits.
   spray_write_status failure_ = SPRAY_WRITE_OK;
+  // A channel's queues are lists because an empty std::deque allocates 576 bytes.
+  std::list<Entry> deferred_entries_;
+  std::list<Entry> entries_;
+  std::size_t flushed_count_ = 0;  // The prefix of `entries_` that waits to be posted again.
 };
 
 }  // namespace spray::provider

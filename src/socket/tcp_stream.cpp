@@ -37,17 +37,20 @@ void set_option(const FileDescriptor& socket, int level, int name, const Value& 
                     "setsockopt");
 }
 
-// Returns the numeric host and port.
-std::pair<std::string, std::string> get_local_name(const FileDescriptor& socket) {
-  sockaddr_storage storage{};
-  auto* address = reinterpret_cast<sockaddr*>(&storage);
-  socklen_t size = sizeof(storage);
-  check_system_call(getsockname(socket.get_value(), address, &size), "getsockname");
+NumericAddress format_address(const sockaddr* address, socklen_t size) {
   std::array<char, NI_MAXHOST> host{};
   std::array<char, NI_MAXSERV> port{};
   SPRAY_CHECK(getnameinfo(address, size, host.data(), host.size(), port.data(), port.size(),
                           NI_NUMERICHOST | NI_NUMERICSERV) == 0);
   return {host.data(), port.data()};
+}
+
+NumericAddress get_local_name(const FileDescriptor& socket) {
+  sockaddr_storage storage{};
+  auto* address = reinterpret_cast<sockaddr*>(&storage);
+  socklen_t size = sizeof(storage);
+  check_system_call(getsockname(socket.get_value(), address, &size), "getsockname");
+  return format_address(address, size);
 }
 
 FileDescriptor open_listener(const std::string& host, const std::string& port) {
@@ -69,6 +72,16 @@ void check_end_of_stream(ssize_t size) {
 }
 
 }  // namespace
+
+NumericAddress resolve_numeric_address(const std::string& host, const std::string& port) {
+  const AddressList addresses = resolve_address(host, port);
+  const addrinfo* address = addresses.get();
+  while (address != nullptr && address->ai_family != AF_INET) {
+    address = address->ai_next;
+  }
+  address = address == nullptr ? addresses.get() : address;
+  return format_address(address->ai_addr, address->ai_addrlen);
+}
 
 TcpStream TcpStream::connect_to(const std::string& host, const std::string& port,
                                 std::chrono::milliseconds retry_time) {
@@ -100,7 +113,7 @@ TcpStream::TcpStream(FileDescriptor socket) : socket_(std::move(socket)) {
   set_option(socket_, IPPROTO_TCP, TCP_KEEPINTVL, 2);
 }
 
-std::string TcpStream::get_local_host() const { return get_local_name(socket_).first; }
+std::string TcpStream::get_local_host() const { return get_local_name(socket_).host; }
 
 void TcpStream::set_receive_timeout(std::chrono::seconds timeout) {
   set_option(socket_, SOL_SOCKET, SO_RCVTIMEO, timeval{.tv_sec = timeout.count(), .tv_usec = 0});
@@ -135,7 +148,7 @@ TcpListener::TcpListener(const std::string& host, const std::string& port)
     : socket_(open_listener(host, port)) {}
 
 std::uint16_t TcpListener::get_port() const {
-  return static_cast<std::uint16_t>(std::stoul(get_local_name(socket_).second));
+  return static_cast<std::uint16_t>(std::stoul(get_local_name(socket_).port));
 }
 
 TcpStream TcpListener::accept_stream() {

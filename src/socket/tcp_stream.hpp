@@ -20,6 +20,15 @@ class EndOfStreamError : public RunError {
   using RunError::RunError;
 };
 
+// The numeric forms of a host and of a port or service.
+struct NumericAddress {
+  std::string host;
+  std::string port;
+};
+
+// Prefers IPv4 where `host` has both families.
+NumericAddress resolve_numeric_address(const std::string& host, const std::string& port);
+
 class TcpStream {
  public:
   // Retries a refused connection for `retry_time`, since the listener may be starting.

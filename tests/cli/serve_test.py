@@ -74,7 +74,8 @@ class ServeTest(CliTestCase):
     @unittest.skipUnless((BINARY_DIRECTORY / "provider_test").exists(), "needs libfabric")
     def test_runs_libfabric_provider(self) -> None:
         self.start_cluster()
-        self.assertIn("PASSED", self.finish_client(self.start_client("provider_test")))
+        client = self.start_client("provider_test", "--gtest_filter=-*Slow*")
+        self.assertIn("PASSED", self.finish_client(client))
 
     def test_all_reduce_survives_injected_plane_failure(self) -> None:
         cluster = self.start_cluster("--workers=3", "--output=results")

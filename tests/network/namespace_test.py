@@ -131,6 +131,16 @@ class ServeAddressTest(NamespaceTestCase):
 
 
 class SlowLibfabricClientTest(NamespaceTestCase):
+    def test_completions_keep_their_meaning_and_order_with_loss(self) -> None:
+        self.client.run_tool("ethtool -K lo tx-udp-segmentation off")
+        self.client.add_filter_rule("iifname lo numgen random mod 100 < 2 counter drop")
+        process = self.client.start_program(
+            str(BUILD_DIRECTORY / "bin" / "provider_test"),
+            "--gtest_filter=ProviderCompletionTest.*:*LosesNoMessage*",
+        )
+        self.assertIn("PASSED  ] 8 tests", self.wait_for_exit(process))
+        self.assertNotIn("packets 0 ", self.client.run_tool("nft list table ip faults"))
+
     def test_pingpong_checks_data_over_impaired_planes(self) -> None:
         self.impair_planes()
         command = "fi_pingpong -p spray -e rdm -c".split()

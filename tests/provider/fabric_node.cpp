@@ -11,6 +11,8 @@ namespace {
 
 std::vector<FabricNode*> open_nodes;
 
+}  // namespace
+
 void poll_until(const std::function<bool()>& is_done) {
   const auto deadline = std::chrono::steady_clock::now() + kTestTimeout;
   while (!is_done()) {
@@ -20,15 +22,13 @@ void poll_until(const std::function<bool()>& is_done) {
   }
 }
 
-}  // namespace
-
-InfoPointer make_hints() {
+InfoPointer make_hints(std::uint64_t capabilities) {
   // libfabric reads these in its first call. The filter keeps other providers from probing devices.
   static const bool is_configured = setenv("FI_PROVIDER_PATH", SPRAY_PROVIDER_DIRECTORY, 1) == 0 &&
                                     setenv("FI_PROVIDER", "spray", 1) == 0;
   SPRAY_CHECK(is_configured);
   InfoPointer hints(fi_allocinfo());
-  hints->caps = FI_MSG | FI_RMA;
+  hints->caps = capabilities;
   hints->ep_attr->type = FI_EP_RDM;
   hints->domain_attr->mr_mode = FI_MR_PROV_KEY | FI_MR_ALLOCATED | FI_MR_VIRT_ADDR;
   hints->fabric_attr->prov_name = strdup("spray");
@@ -45,7 +45,7 @@ InfoPointer find_info(const fi_info& hints, const char* node, const char* servic
 FabricNode::FabricNode(InfoPointer info, std::uint64_t bind_flags) {
   fi_av_attr vector_attributes{};
   fi_cq_attr queue_attributes{};
-  queue_attributes.format = FI_CQ_FORMAT_DATA;
+  queue_attributes.format = FI_CQ_FORMAT_TAGGED;
   queue_attributes.wait_obj = FI_WAIT_UNSPEC;
   SPRAY_CHECK(info != nullptr);
   SPRAY_CHECK(fi_fabric(info->fabric_attr, &fabric, nullptr) == 0);
@@ -62,8 +62,8 @@ FabricNode::FabricNode(InfoPointer info, std::uint64_t bind_flags) {
 FabricNode::~FabricNode() {
   std::erase(open_nodes, this);
   close_regions();
-  for (fid* object :
-       {&endpoint->fid, &queue->fid, &address_vector->fid, &domain->fid, &fabric->fid}) {
+  close_endpoint();
+  for (fid* object : {&queue->fid, &address_vector->fid, &domain->fid, &fabric->fid}) {
     EXPECT_EQ(fi_close(object), 0);
   }
 }
@@ -75,10 +75,21 @@ fi_addr_t FabricNode::insert_name(const void* name) const {
 }
 
 fi_addr_t FabricNode::insert_peer(const FabricNode& peer) const {
-  std::array<std::byte, 256> name{};
+  return insert_name(peer.get_name().data());
+}
+
+std::vector<std::byte> FabricNode::get_name() const {
+  std::vector<std::byte> name(256);
   std::size_t size = name.size();
-  SPRAY_CHECK(fi_getname(&peer.endpoint->fid, name.data(), &size) == 0);
-  return insert_name(name.data());
+  SPRAY_CHECK(fi_getname(&endpoint->fid, name.data(), &size) == 0);
+  name.resize(size);
+  return name;
+}
+
+void FabricNode::close_endpoint() {
+  if (endpoint != nullptr) {
+    EXPECT_EQ(fi_close(&std::exchange(endpoint, nullptr)->fid), 0);
+  }
 }
 
 std::uint64_t FabricNode::register_memory(std::span<std::byte> memory, std::uint64_t access) {
@@ -108,12 +119,21 @@ fi_cq_err_entry FabricNode::wait_for_entry() {
 
 void FabricNode::poll_all_nodes() {
   for (FabricNode* node : open_nodes) {
-    fi_cq_err_entry entry{};
-    const ssize_t result = fi_cq_read(node->queue, &entry, 1);
-    if (result != -FI_EAGAIN) {
-      SPRAY_CHECK(result == 1 || fi_cq_readerr(node->queue, &entry, 0) == 1);
-      node->entries.push_back(entry);
+    if (node->is_polled) {
+      node->poll_queue();
     }
+  }
+}
+
+void FabricNode::poll_queue() {
+  while (true) {
+    fi_cq_err_entry entry{};
+    const ssize_t result = fi_cq_read(queue, &entry, 1);
+    if (result == -FI_EAGAIN) {
+      return;
+    }
+    SPRAY_CHECK(result == 1 || fi_cq_readerr(queue, &entry, 0) == 1);
+    entries.push_back(entry);
   }
 }
 

@@ -3,6 +3,7 @@
 #include <rdma/fi_cm.h>
 #include <rdma/fi_endpoint.h>
 #include <rdma/fi_rma.h>
+#include <rdma/fi_tagged.h>
 
 #include <deque>
 #include <functional>
@@ -18,12 +19,15 @@ struct InfoDeleter {
 };
 using InfoPointer = std::unique_ptr<fi_info, InfoDeleter>;
 
-// Hints for messages and RMA writes on the provider that has just been built.
-InfoPointer make_hints();
+// Hints for the provider that has just been built.
+InfoPointer make_hints(std::uint64_t capabilities = FI_MSG | FI_RMA);
 
 // Returns null if fi_getinfo fails.
 InfoPointer find_info(const fi_info& hints, const char* node = nullptr,
                       const char* service = nullptr, std::uint64_t flags = 0);
+
+// Polls every node until `is_done` returns true.
+void poll_until(const std::function<bool()>& is_done);
 
 // An enabled endpoint in a domain of its own, with one queue for both directions.
 class FabricNode {
@@ -46,6 +50,11 @@ class FabricNode {
   // Returns the next entry or error of the queue. All nodes make progress meanwhile.
   fi_cq_err_entry wait_for_entry();
   static void poll_all_nodes();
+  // Moves the queue's entries and errors to `entries`.
+  void poll_queue();
+
+  [[nodiscard]] std::vector<std::byte> get_name() const;
+  void close_endpoint();
 
   fid_fabric* fabric = nullptr;
   fid_domain* domain = nullptr;
@@ -53,6 +62,7 @@ class FabricNode {
   fid_cq* queue = nullptr;
   fid_ep* endpoint = nullptr;
   std::deque<fi_cq_err_entry> entries;
+  bool is_polled = true;  // By poll_all_nodes.
 
  private:
   std::vector<fid_mr*> regions_;

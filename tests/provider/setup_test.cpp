@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include <csignal>
 #include <future>
 
 #include "provider/fabric_node.hpp"
@@ -25,8 +26,9 @@ TEST(ProviderSetupTest, RefusesHintsThatItCannotSatisfy) {
   const std::vector<void (*)(fi_info&)> changes = {
       [](fi_info& hints) { hints.ep_attr->type = FI_EP_MSG; },
       [](fi_info& hints) { hints.ep_attr->type = FI_EP_DGRAM; },
-      [](fi_info& hints) { hints.caps |= FI_TAGGED; },
-      [](fi_info& hints) { hints.caps |= FI_READ; },
+      [](fi_info& hints) { hints.caps |= FI_ATOMIC; },
+      [](fi_info& hints) { hints.caps |= FI_MULTI_RECV; },
+      [](fi_info& hints) { hints.domain_attr->mr_key_size = 9; },
       [](fi_info& hints) { hints.addr_format = FI_SOCKADDR_IN; },
       [](fi_info& hints) { hints.domain_attr->mr_mode = FI_MR_LOCAL; },
       [](fi_info& hints) { hints.domain_attr->data_progress = FI_PROGRESS_AUTO; },
@@ -38,6 +40,66 @@ TEST(ProviderSetupTest, RefusesHintsThatItCannotSatisfy) {
     changes[index](*hints);
     EXPECT_EQ(find_info(*hints), nullptr) << "change " << index;
   }
+}
+
+TEST(ProviderSetupTest, ReturnsAtLeastTheHints) {
+  const InfoPointer hints = make_hints(FI_TAGGED | FI_DIRECTED_RECV | FI_RMA);
+  hints->domain_attr->mr_key_size = 8;
+  hints->domain_attr->threading = FI_THREAD_DOMAIN;
+  hints->ep_attr->mem_tag_format = 0x30ff;
+  const InfoPointer info = find_info(*hints);
+
+  ASSERT_NE(info, nullptr);
+  EXPECT_EQ(info->caps, hints->caps | FI_SEND | FI_RECV | FI_READ | FI_WRITE | FI_REMOTE_READ |
+                            FI_REMOTE_WRITE | FI_LOCAL_COMM | FI_REMOTE_COMM);
+  EXPECT_EQ(info->domain_attr->mr_key_size, 8);
+  EXPECT_EQ(info->domain_attr->threading, FI_THREAD_DOMAIN);
+  EXPECT_EQ(info->ep_attr->mem_tag_format, 0x30ff);
+}
+
+TEST(ProviderSetupTest, HasShortNameWithAnAddressForEachPlane) {
+  setenv("SPRAY_ADDRESSES",
+         "127.0.0.1,127.0.1.2,127.0.2.3,127.0.3.4,127.0.4.5,127.0.5.6,127.0.6.7,127.0.7.8", 1);
+  FabricNode node;
+  unsetenv("SPRAY_ADDRESSES");
+  const fi_addr_t address = node.insert_peer(node);
+
+  EXPECT_EQ(node.get_name().size(), 56);
+  ASSERT_EQ(fi_send(node.endpoint, "", 1, nullptr, address, nullptr), 0);
+  EXPECT_EQ(node.wait_for_entry().err, 0);
+}
+
+TEST(ProviderSetupTest, InsertsArrayOfNamesExceptTheDamagedOne) {
+  const FabricNode node;
+  const std::vector name = node.get_name();
+  std::vector<std::byte> names;
+  for (int index = 0; index < 3; ++index) {
+    std::ranges::copy(name, std::back_inserter(names));
+  }
+  names[name.size() + 6] ^= std::byte{1};  // The address's checksum.
+  std::array<fi_addr_t, 3> addresses{};
+
+  EXPECT_EQ(fi_av_insert(node.address_vector, names.data(), 3, addresses.data(), 0, nullptr), 2);
+  EXPECT_THAT(addresses, testing::ElementsAre(0, FI_ADDR_NOTAVAIL, 1));
+}
+
+TEST(ProviderSetupTest, InsertsServerByHostNameAndService) {
+  const std::string service = std::to_string(TcpListener("127.0.0.1", "0").get_port());
+  const FabricNode first(find_info(*make_hints(), "localhost", service.c_str(), FI_SOURCE));
+  const FabricNode second(find_info(*make_hints(), "127.0.0.2", service.c_str(), FI_SOURCE));
+  fid_av* const vector = first.address_vector;
+  const auto look_up_name = [&](fi_addr_t address) {
+    std::vector<std::byte> name(56);
+    std::size_t size = name.size();
+    EXPECT_EQ(fi_av_lookup(vector, address, name.data(), &size), 0);
+    return name;
+  };
+
+  ASSERT_EQ(fi_av_insertsvc(vector, "localhost", service.c_str(), nullptr, 0, nullptr), 1);
+  ASSERT_EQ(fi_av_insertsym(vector, "127.0.0.1", 2, service.c_str(), 1, nullptr, 0, nullptr), 2);
+  EXPECT_EQ(look_up_name(0), first.get_name());
+  EXPECT_EQ(look_up_name(1), first.get_name());
+  EXPECT_EQ(look_up_name(2), second.get_name());
 }
 
 TEST(ProviderSetupTest, KeepsTheBasicRegistrationModeOfAnApplicationWithoutRma) {
@@ -90,11 +152,29 @@ TEST(ProviderSetupTest, FindsServerByNodeAndService) {
 
 TEST(ProviderSetupTest, EndsBlockingReadOnTimeoutOrSignal) {
   const FabricNode node;
-  fi_cq_data_entry entry{};
+  fi_cq_tagged_entry entry{};
 
   EXPECT_EQ(fi_cq_sread(node.queue, &entry, 1, nullptr, 5), -FI_EAGAIN);
   ASSERT_EQ(fi_cq_signal(node.queue), 0);
   EXPECT_EQ(fi_cq_sread(node.queue, &entry, 1, nullptr, -1), -FI_EAGAIN);
+}
+
+TEST(ProviderSetupTest, EndsBlockingReadWhenSignalHandlerRuns) {
+  const FabricNode node;
+  const auto old_handler = std::signal(SIGUSR1, [](int /*signal*/) {});
+  std::atomic<ssize_t> result = 0;
+  std::thread reader([&] {
+    fi_cq_tagged_entry entry{};
+    result = fi_cq_sread(node.queue, &entry, 1, nullptr, -1);
+  });
+  while (result == 0) {
+    pthread_kill(reader.native_handle(), SIGUSR1);
+    std::this_thread::sleep_for(std::chrono::milliseconds{10});
+  }
+  reader.join();
+  std::signal(SIGUSR1, old_handler);
+
+  EXPECT_EQ(result, -FI_EAGAIN);
 }
 
 // With a signal for each timeout, the test ends however late a reader starts.
@@ -104,7 +184,7 @@ TEST(ProviderSetupTest, OneSignalEndsSeveralBlockingReads) {
   std::vector<std::future<ssize_t>> readers(kReaderCount);
   for (std::future<ssize_t>& reader : readers) {
     reader = std::async(std::launch::async, [&] {
-      fi_cq_data_entry entry{};
+      fi_cq_tagged_entry entry{};
       return fi_cq_sread(node.queue, &entry, 1, nullptr, -1);
     });
   }

@@ -10,8 +10,7 @@
 namespace spray::test {
 namespace {
 
-using provider::kMaxEagerSize;
-using provider::kSlotCount;
+constexpr std::size_t kMaxEagerSize = provider::compute_max_eager_size(provider::kMaxRingSize);
 
 class ProviderTransferTest : public testing::Test {
  protected:
@@ -60,12 +59,13 @@ class ProviderTransferTest : public testing::Test {
 
 TEST_F(ProviderTransferTest, DeliversSmallAndLargeMessagesInOrder) {
   constexpr std::array<std::size_t, 5> kSizes = {0, kMaxEagerSize + 1, 1, kMaxEagerSize, 300'000};
-  // Several turns of both rings, with the messages of each batch arriving before their receives.
-  for (std::size_t first = 0; first < 8 * kSlotCount; first += kSlotCount / 2) {
-    for (std::size_t index = first; index < first + kSlotCount / 2; ++index) {
+  constexpr std::size_t kBatchSize = 16;
+  // Several turns of the ring, with the messages of each batch arriving before their receives.
+  for (std::size_t first = 0; first < 16 * kBatchSize; first += kBatchSize) {
+    for (std::size_t index = first; index < first + kBatchSize; ++index) {
       post_send(index, kSizes[index % kSizes.size()]);
     }
-    for (std::size_t index = first; index < first + kSlotCount / 2; ++index) {
+    for (std::size_t index = first; index < first + kBatchSize; ++index) {
       expect_message(index, kSizes[index % kSizes.size()]);
       const fi_cq_err_entry entry = sender_.wait_for_entry();
       EXPECT_EQ(entry.err, 0);
@@ -74,22 +74,47 @@ TEST_F(ProviderTransferTest, DeliversSmallAndLargeMessagesInOrder) {
   }
 }
 
-TEST_F(ProviderTransferTest, RefusesSendWhileMailboxIsFull) {
-  for (std::size_t index = 0; index < kSlotCount; ++index) {
-    post_send(index, 100);
-    ASSERT_EQ(sender_.wait_for_entry().op_context, &source_[index]);
-  }
-  EXPECT_EQ(attempt_send(kSlotCount, 100), -FI_EAGAIN);
+TEST_F(ProviderTransferTest, HoldsPayloadsAtSenderOnceReceiverHasBufferedItsLimit) {
+  constexpr std::size_t kSize = 100'000;
+  constexpr std::size_t kBufferedCount = provider::kMaxBufferedSize / kSize;
+  // The second round needs the credits of the first.
+  for (int round = 0; round < 2; ++round) {
+    for (std::size_t index = 0; index < 2 * kBufferedCount; ++index) {
+      post_send(index, kSize);
+    }
+    post_send(0, 0);
+    poll_until([&] {
+      return sender_.entries.size() > 1 && sender_.entries.back().op_context == source_.data();
+    });
+    EXPECT_LE(sender_.entries.size(), kBufferedCount + 1);
+    EXPECT_GT(sender_.entries.size(), kBufferedCount * 3 / 4);
 
-  for (std::size_t index = 0; index < kSlotCount; ++index) {
-    expect_message(index, 100);
+    for (std::size_t index = 0; index < 2 * kBufferedCount; ++index) {
+      expect_message(index, kSize);
+    }
+    expect_message(0, 0);
+    poll_until([&] { return sender_.entries.size() == 2 * kBufferedCount + 1; });
+    sender_.entries.clear();
   }
-  post_send(kSlotCount, 100);
-  expect_message(kSlotCount, 100);
+}
+
+TEST_F(ProviderTransferTest, CopiesInjectedMessagesBeyondTheBufferLimit) {
+  constexpr std::size_t kSize = provider::kMaxInjectSize;
+  constexpr std::size_t kCount = provider::kMaxBufferedSize / kSize + 20;
+  for (std::size_t index = 0; index < kCount; ++index) {
+    std::copy_n(&source_[index], kSize, buffer_.begin());
+    ASSERT_EQ(FabricNode::retry_post([&] {
+                return fi_injectdata(sender_.endpoint, buffer_.data(), kSize, index, address_);
+              }),
+              0);
+  }
+  for (std::size_t index = 0; index < kCount; ++index) {
+    expect_message(index, kSize);
+  }
 }
 
 TEST_F(ProviderTransferTest, TruncatesMessageToReceiveBuffer) {
-  for (const std::size_t size : {std::size_t{200}, 10 * kMaxEagerSize}) {
+  for (const std::size_t size : {std::size_t{200}, 2 * kMaxEagerSize}) {
     post_receive(100);
     post_send(0, size);
 
@@ -185,6 +210,44 @@ TEST_F(ProviderTransferTest, FailsOnlyRejectedWrites) {
   EXPECT_TRUE(is_zero(std::span(buffer_).subspan(20)));
   post_send(0, 100);
   expect_message(0, 100);
+}
+
+TEST_F(ProviderTransferTest, ReadsOnlyInsideReadableRegions) {
+  const std::uint64_t key = receiver_->register_memory(source_, FI_REMOTE_READ);
+  const std::uint64_t writable_key = receiver_->register_memory(source_, FI_REMOTE_WRITE);
+  const auto complete_read = [&](std::uint64_t region_key, std::size_t offset) {
+    EXPECT_EQ(fi_read(sender_.endpoint, buffer_.data(), kBufferSize - 7, nullptr, address_, offset,
+                      region_key, nullptr),
+              0);
+    const fi_cq_err_entry entry = sender_.wait_for_entry();
+    EXPECT_EQ(entry.flags, FI_RMA | FI_READ);
+    return entry.err;
+  };
+
+  EXPECT_EQ(complete_read(writable_key, 7), FI_EACCES);
+  EXPECT_EQ(complete_read(key, 8), FI_EINVAL);
+  EXPECT_TRUE(is_zero(buffer_));
+  EXPECT_EQ(complete_read(key, 7), 0);
+  EXPECT_EQ(std::memcmp(buffer_.data(), &source_[7], kBufferSize - 7), 0);
+  post_write(key, 0, 10, 0);
+  EXPECT_EQ(sender_.wait_for_entry().err, FI_EACCES);
+}
+
+TEST_F(ProviderTransferTest, ReadsNoByteOfRegionAfterItsClose) {
+  std::vector region = source_;
+  const std::uint64_t key = receiver_->register_memory(region, FI_REMOTE_READ);
+  ASSERT_EQ(
+      fi_read(sender_.endpoint, buffer_.data(), kBufferSize, nullptr, address_, 0, key, nullptr),
+      0);
+  // The message follows the request in the ring, so the reply has begun when it arrives.
+  ASSERT_EQ(fi_recv(receiver_->endpoint, nullptr, 0, nullptr, FI_ADDR_UNSPEC, nullptr), 0);
+  FabricNode::retry_post([&] { return fi_inject(sender_.endpoint, "", 0, address_); });
+  receiver_->wait_for_entry();
+  receiver_->close_regions();
+  std::ranges::fill(region, std::byte{0});
+
+  EXPECT_EQ(sender_.wait_for_entry().err, 0);
+  EXPECT_TRUE(buffer_ == source_);
 }
 
 TEST_F(ProviderTransferTest, GivesNoKeyForLocalAccess) {

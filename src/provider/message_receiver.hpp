@@ -1,0 +1,61 @@
+#pragma once
+
+#include <map>
+
+#include "provider/receive_ring.hpp"
+#include "provider/ring_writer.hpp"
+
+namespace spray::provider {
+
+// One peer's messages, from their match to their completion. Matched messages and writes with
+// remote data complete in the peer's posting order; an unmatched message delays nothing.
+class MessageReceiver {
+ public:
+  MessageReceiver(ChannelContext& context, WriteQueue& writes, RingWriter& ring)
+      : context_(context), writes_(writes), ring_(ring) {}
+
+  // Returns the sequence number of a message that has arrived. The caller delivers or buffers the
+  // message before flush_receipts.
+  [[nodiscard]] std::uint64_t accept_message(const RecordHeader& header);
+
+  // Discards the message if there is no `receive`.
+  void deliver_message(std::uint64_t sequence, const Record& message,
+                       const std::optional<Operation>& receive);
+
+  void handle_payload(std::uint32_t id);
+  void handle_remote_write(std::uint64_t size, std::uint32_t remote_data);
+
+  void flush_receipts();
+
+  // Ends every receive that waits for a payload.
+  void fail_receives(spray_write_status status);
+
+  [[nodiscard]] bool is_waiting() const { return !granted_receives_.empty(); }
+
+ private:
+  struct GrantedReceive {
+    std::uint32_t id;
+    std::uint64_t sequence;
+    std::optional<Operation> operation;
+    Region region;
+  };
+
+  struct PendingCompletion {
+    std::optional<fi_cq_err_entry> entry;
+    bool is_ready = false;
+  };
+
+  void add_ready_completion(std::uint64_t sequence, const std::optional<fi_cq_err_entry>& entry);
+  void report_completions();
+
+  ChannelContext& context_;
+  WriteQueue& writes_;
+  RingWriter& ring_;
+  std::list<GrantedReceive> granted_receives_;  // In the order in which the payloads arrive.
+  std::map<std::uint64_t, PendingCompletion> pending_completions_;  // By sequence number.
+  std::uint64_t next_sequence_ = 0;
+  std::uint32_t unreported_receipt_count_ = 0;
+  std::uint32_t unreported_credit_ = 0;
+};
+
+}  // namespace spray::provider

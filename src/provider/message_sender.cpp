@@ -1,0 +1,103 @@
+#include "provider/message_sender.hpp"
+
+#include <utility>
+
+#include "base/error.hpp"
+#include "provider/limits.hpp"
+
+namespace spray::provider {
+
+bool MessageSender::post_send(const Operation& operation) {
+  if (backlog_.empty() && append_message(operation)) {
+    return true;
+  }
+  if (!operation.is_injected) {
+    backlog_.push_back(operation);
+  }
+  return !operation.is_injected;
+}
+
+void MessageSender::flush_sends() {
+  while (!backlog_.empty() && append_message(backlog_.front())) {
+    backlog_.pop_front();
+  }
+  for (const RecordHeader& grant : std::exchange(grants_, {})) {
+    append_payload(grant);
+  }
+}
+
+bool MessageSender::append_message(const Operation& operation) {
+  const RecordHeader header{.size = operation.buffer.size(),
+                            .flags = (operation.is_tagged() ? RecordHeader::kIsTagged : 0) |
+                                     (operation.remote_data ? RecordHeader::kHasRemoteData : 0),
+                            .remote_data = operation.remote_data.value_or(0),
+                            .tag = operation.tag};
+  // A rendezvous ends in the receive buffer, which satisfies every completion level.
+  const bool is_eager = operation.level != CompletionLevel::kMatch &&
+                        header.size <= compute_max_eager_size(ring_.get_ring_size()) &&
+                        buffered_size_ + sizeof(header) + header.size <= kMaxBufferedSize;
+  return is_eager ? append_eager_message(operation, header)
+                  : append_announcement(operation, header);
+}
+
+bool MessageSender::append_eager_message(const Operation& operation, RecordHeader header) {
+  const bool needs_receipt = operation.level == CompletionLevel::kDelivery;
+  header.flags |= needs_receipt ? RecordHeader::kNeedsReceipt : 0;
+  WriteQueue::Entry* entry = ring_.append_record(header, operation.buffer);
+  if (entry == nullptr) {
+    return false;
+  }
+  buffered_size_ += sizeof(header) + header.size;
+  if (needs_receipt) {
+    unconfirmed_sends_.push_back(operation);
+  } else {
+    entry->operations.push_back(operation);
+  }
+  return true;
+}
+
+bool MessageSender::append_announcement(const Operation& operation, RecordHeader header) {
+  do {
+    last_id_ = (last_id_ + 1) & kNotificationValueMask;
+  } while (announced_sends_.contains(last_id_));
+  header.kind = RecordKind::kAnnouncement;
+  header.id = last_id_;
+  if (ring_.append_record(header) == nullptr) {
+    return false;
+  }
+  const auto copied_bytes = operation.buffer.first(operation.is_injected ? header.size : 0);
+  announced_sends_[header.id] = {operation, {copied_bytes.begin(), copied_bytes.end()}};
+  return true;
+}
+
+void MessageSender::append_payload(const RecordHeader& grant) {
+  const auto node = announced_sends_.extract(grant.id);
+  SPRAY_CHECK(!node.empty() && grant.size <= node.mapped().operation.buffer.size());
+  auto& [operation, injected_bytes] = node.mapped();
+  WriteQueue::Entry& entry =
+      writes_.append_payload(grant.destination_key, operation.buffer.first(grant.size),
+                             {NotificationKind::kPayload, grant.id});
+  injected_bytes.resize(operation.is_injected ? grant.size : 0);
+  entry.staged_bytes = std::move(injected_bytes);
+  entry.operations.push_back(operation);
+}
+
+void MessageSender::handle_receipts(std::uint32_t count) {
+  for (; count != 0 && !unconfirmed_sends_.empty(); --count) {
+    context_.finish_transmit(unconfirmed_sends_.front(), SPRAY_WRITE_OK);
+    unconfirmed_sends_.pop_front();
+  }
+}
+
+void MessageSender::fail_sends(spray_write_status status) {
+  grants_.clear();
+  for (const auto& [id, send] : std::exchange(announced_sends_, {})) {
+    context_.finish_transmit(send.operation, status);
+  }
+  backlog_.splice(backlog_.begin(), unconfirmed_sends_);
+  for (const Operation& operation : std::exchange(backlog_, {})) {
+    context_.finish_transmit(operation, status);
+  }
+}
+
+}  // namespace spray::provider

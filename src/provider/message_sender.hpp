@@ -1,0 +1,58 @@
+#pragma once
+
+#include <map>
+
+#include "provider/ring_writer.hpp"
+
+namespace spray::provider {
+
+// The sends to one peer, from their post to their completion.
+class MessageSender {
+ public:
+  MessageSender(ChannelContext& context, WriteQueue& writes, RingWriter& ring)
+      : context_(context), writes_(writes), ring_(ring) {}
+
+  // A send waits in a backlog while the ring is absent or full. An injected one is refused instead,
+  // because its application has no reason to poll until the backlog has left.
+  [[nodiscard]] bool post_send(const Operation& operation);
+
+  // Appends the backlog as far as the ring has space, and then the granted payloads.
+  void flush_sends();
+
+  void handle_grant(const RecordHeader& grant) { grants_.push_back(grant); }
+  void handle_receipts(std::uint32_t count);
+  void handle_buffer_credit(std::uint32_t size) { buffered_size_ -= size; }
+
+  // Ends every send that waits for the peer.
+  void fail_sends(spray_write_status status);
+
+  [[nodiscard]] bool has_backlog() const { return !backlog_.empty(); }
+  [[nodiscard]] bool is_waiting() const {
+    return has_backlog() || !announced_sends_.empty() || !unconfirmed_sends_.empty();
+  }
+
+ private:
+  struct AnnouncedSend {
+    Operation operation;
+    std::vector<std::byte> injected_bytes;
+  };
+
+  // These return false if the ring lacks the space.
+  bool append_message(const Operation& operation);
+  bool append_eager_message(const Operation& operation, RecordHeader header);
+  bool append_announcement(const Operation& operation, RecordHeader header);
+
+  void append_payload(const RecordHeader& grant);
+
+  ChannelContext& context_;
+  WriteQueue& writes_;
+  RingWriter& ring_;
+  std::list<Operation> backlog_;
+  std::list<Operation> unconfirmed_sends_;  // Eager sends that wait for a receipt.
+  std::map<std::uint32_t, AnnouncedSend> announced_sends_;
+  std::list<RecordHeader> grants_;
+  std::size_t buffered_size_ = 0;  // An upper bound of what the peer buffers.
+  std::uint32_t last_id_ = 0;
+};
+
+}  // namespace spray::provider

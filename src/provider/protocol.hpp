@@ -1,0 +1,74 @@
+#pragma once
+
+#include <spray/spray.h>
+
+#include <cstdint>
+#include <type_traits>
+
+// The records and notifications of the message protocol, which docs/libfabric.md describes.
+namespace spray::provider {
+
+enum class RecordKind : std::uint32_t {
+  kEagerMessage,  // `size` bytes of payload follow the header.
+  kAnnouncement,  // A message whose payload waits for a grant.
+  kGrant,         // Asks for the first `size` bytes of the announced message `id`.
+  kReadRequest,   // Asks for `size` bytes at `region_offset` of the region `region_key`.
+};
+
+// Starts each record of a receive ring. Records are not aligned.
+struct RecordHeader {
+  static constexpr std::uint32_t kIsTagged = 1;
+  static constexpr std::uint32_t kHasRemoteData = 2;
+  static constexpr std::uint32_t kNeedsReceipt = 4;
+
+  RecordKind kind = RecordKind::kEagerMessage;
+  std::uint32_t id = 0;  // Returned by the notification of the requested bytes.
+  std::uint64_t size = 0;
+
+  // Messages only.
+  std::uint32_t flags = 0;
+  std::uint32_t remote_data = 0;
+  std::uint64_t tag = 0;
+
+  // Grants and read requests only.
+  spray_key destination_key = 0;
+  spray_key region_key = 0;
+  std::uint64_t region_offset = 0;
+};
+static_assert(std::has_unique_object_representations_v<RecordHeader>);
+
+// An immediate has a kind in its upper bits, and a value.
+enum class NotificationKind : std::uint8_t {
+  // These have a 32-bit value, whose upper bits are those of the latest kUpperBits.
+  kGreeting,     // Value: the contact key of the side that made the first contact.
+  kRingKey,      // Value: the key of a new receive ring.
+  kRemoteWrite,  // An RMA write is placed. Value: its remote data.
+
+  kUpperBits,
+  kRingRequest,
+  kRingSize,      // Precedes kRingKey.
+  kRingRecall,    // Asks for kRingRelease.
+  kRingRelease,   // No further record goes to the ring.
+  kRingCredit,    // Value: bytes of the ring that have become free.
+  kRecords,       // The write holds whole records. Value: its offset in the ring.
+  kBufferCredit,  // Value: bytes of eager messages that are no longer buffered.
+  kReceipt,       // Value: the number of messages with kNeedsReceipt that have been processed.
+  kPayload,       // The oldest granted message is placed. Value: its id.
+  kReadReply,     // The oldest read has ended. Value: its id.
+  kReadStatus,    // Precedes the kReadReply of a refused read. Value: a spray_write_status.
+  kPeerStatus,    // Value: 0 in a liveness check, and 1 if the peer's channel has failed.
+};
+
+inline constexpr int kNotificationValueBitCount = 28;
+inline constexpr std::uint32_t kNotificationValueMask = (1U << kNotificationValueBitCount) - 1;
+static_assert(static_cast<int>(NotificationKind::kPeerStatus) <
+              1 << (32 - kNotificationValueBitCount));
+
+struct Notification {
+  NotificationKind kind;
+  std::uint32_t value = 0;
+};
+
+constexpr bool has_upper_bits(NotificationKind kind) { return kind < NotificationKind::kUpperBits; }
+
+}  // namespace spray::provider

@@ -1,0 +1,45 @@
+#include "provider/receive_ring.hpp"
+
+#include <algorithm>
+#include <bit>
+#include <cstring>
+#include <utility>
+
+#include "base/error.hpp"
+#include "provider/limits.hpp"
+
+namespace spray::provider {
+
+Record take_record(std::span<const std::byte>& bytes) {
+  RecordHeader header;
+  SPRAY_CHECK(bytes.size() >= sizeof(header));
+  std::memcpy(&header, bytes.data(), sizeof(header));
+  bytes = bytes.subspan(sizeof(header));
+  const std::size_t payload_size = header.kind == RecordKind::kEagerMessage ? header.size : 0;
+  SPRAY_CHECK(bytes.size() >= payload_size);
+  return {header, std::exchange(bytes, bytes.subspan(payload_size)).first(payload_size)};
+}
+
+ReceiveRing::ReceiveRing(ChannelContext& context, WriteQueue& writes)
+    : writes_(writes),
+      size_(std::clamp(std::bit_floor(kTotalRingSize / context.peer_count), kMinRingSize,
+                       kMaxRingSize)),
+      bytes_(new std::byte[size_]),
+      region_(context.endpoint.register_memory({bytes_.get(), size_})) {
+  writes.append_notification({NotificationKind::kRingSize, static_cast<std::uint32_t>(size_)});
+  writes.append_notification({NotificationKind::kRingKey, region_.get_key()});
+}
+
+std::span<const std::byte> ReceiveRing::consume_bytes(std::size_t offset, std::size_t size) {
+  SPRAY_CHECK(offset + size <= size_);
+  unreported_size_ += size + (offset == offset_ ? 0 : size_ - offset_);
+  offset_ = offset + size;
+  // The other three quarters hold the largest record and the bytes that it may skip.
+  if (unreported_size_ >= size_ / 4) {
+    writes_.append_notification({NotificationKind::kRingCredit,
+                                 static_cast<std::uint32_t>(std::exchange(unreported_size_, 0))});
+  }
+  return {bytes_.get() + offset, size};
+}
+
+}  // namespace spray::provider
