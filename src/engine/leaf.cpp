@@ -51,7 +51,8 @@ Leaf::Leaf(const Model& model, std::uint32_t leaf)
     : model_(&model),
       window_duration_(get_window_duration(model.scenario.fabric)),
       horizon_offsets_(),
-      recorder_(model.scenario, model.topology, model.environment.plan, leaf),
+      recorder_(model.scenario, model.topology, model.environment.plan,
+                model.environment.bounds_cache, leaf),
       nics_(model.environment, leaf, recorder_),
       links_(model.network, leaf),
       nic_stage_(links_, nics_, recorder_, window_duration_ / 2) {

@@ -1,35 +1,79 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
+#include <mutex>
+#include <optional>
 
 #include "metrics/leaf_context.hpp"
 #include "metrics/result_chunk.hpp"
+#include "metrics/step_bounds.hpp"
 
-// The ideal time of a step, as docs/outputs.md defines it.
+// The ideal time of a step and of its traffic blocks, as docs/outputs.md defines it.
 namespace spray::metrics {
 
 struct StepInterval {
   std::uint32_t step;
   Picoseconds start_time;
   Picoseconds next_start_time;  // Faults that start at or after this time are ignored.
+
+  bool operator==(const StepInterval&) const = default;
 };
+
+// The bounds of one step, with its dependencies propagated over all NICs.
+struct PropagatedBounds {
+  // Ignores `context.leaf`.
+  PropagatedBounds(const LeafContext& context, const StepInterval& step_interval);
+
+  StepInterval interval;
+  StepBounds fault_free;
+  std::optional<StepBounds> with_faults;  // Unset if the step has no fault.
+};
+
+// Lets the leaves of one run share the PropagatedBounds of the current step. Thread-safe.
+class PropagatedBoundsCache {
+ public:
+  [[nodiscard]] std::shared_ptr<const PropagatedBounds> get_bounds(
+      const LeafContext& context, const StepInterval& interval) const;
+
+ private:
+  mutable std::mutex mutex_;
+  mutable std::shared_ptr<const PropagatedBounds> bounds_;
+};
+
+// One NIC's writes of one traffic block, in one direction.
+struct SegmentKey {
+  NicId nic;
+  std::uint32_t traffic_block;
+  std::uint32_t is_outgoing;
+
+  auto operator<=>(const SegmentKey&) const = default;
+};
+
+// The measured offset of the first post of each segment whose block has predecessors.
+using FirstPostTable = HashedTable<SegmentKey, Picoseconds>;
 
 struct IdealBounds {
   IdealBound with_faults;
   IdealBound fault_free;
+  KeyedTable<std::uint32_t, BlockIdeal> blocks;  // With faults.
 
   void merge(const IdealBounds& other) {
     with_faults.merge(other.with_faults);
     fault_free.merge(other.fault_free);
+    blocks.merge(other.blocks);
   }
 };
 
-// The largest bound among the resources of one leaf index: its NICs' ports, their connections and
-// ring chains, and its uplinks and downlinks. The step's ideal time is the maximum over the leaves.
-IdealBounds compute_leaf_ideal(const LeafContext& context, const StepInterval& interval);
+// The largest bound among the resources of one leaf index: its NICs' ports, posts, connections and
+// dependency chains, and its uplinks and downlinks. The step's ideal time is the maximum over the
+// leaves. `first_posts` affects only the bounds of the blocks.
+IdealBounds compute_leaf_ideal(const LeafContext& context, const PropagatedBounds& bounds,
+                               const FirstPostTable& first_posts = {});
 
 // The bound, with faults, of the ports of `nic` (kNicOutbound, kNicInbound) or of the fabric links
-// of its leaf (kLeafUplinks, kLeafDownlinks). `context.leaf` must be the leaf of `nic`.
+// of its leaf (kLeafUplinks, kLeafDownlinks), if no write waited for a block or a trigger.
+// `context.leaf` must be the leaf of `nic`.
 IdealBound compute_resource_bound(const LeafContext& context, const StepInterval& interval,
                                   ResourceKind kind, NicId nic);
 

@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "metrics/counter_fields.hpp"
-#include "metrics/ideal_time.hpp"
 
 namespace spray::metrics {
 namespace {
@@ -30,8 +29,10 @@ void add_write(WriteTotals& totals, const WriteRecord& record, Picoseconds step_
 }  // namespace
 
 LeafRecorder::LeafRecorder(const Scenario& scenario, const Topology& topology,
-                           const workload::TrafficPlan& plan, std::uint32_t leaf)
+                           const workload::TrafficPlan& plan,
+                           const PropagatedBoundsCache& bounds_cache, std::uint32_t leaf)
     : context_{&scenario, &topology, &plan, leaf},
+      bounds_cache_(&bounds_cache),
       sampler_(scenario, plan),
       fault_selector_(scenario.faults),
       progress_(context_.get_nics().size()),
@@ -46,8 +47,11 @@ void LeafRecorder::begin_step(std::uint32_t step, Picoseconds start_time) {
 
 ResultChunk LeafRecorder::end_step(Picoseconds next_start_time) {
   chunk_.leaf_count = 1;
-  const IdealBounds bounds =
-      compute_leaf_ideal(context_, {chunk_.step, chunk_.start_time, next_start_time});
+  IdealBounds bounds = compute_leaf_ideal(
+      context_,
+      *bounds_cache_->get_bounds(context_, {chunk_.step, chunk_.start_time, next_start_time}),
+      std::exchange(first_posts_, {}));
+  chunk_.block_ideals = std::move(bounds.blocks);
   chunk_.ideal = bounds.with_faults;
   chunk_.fault_free_ideal = bounds.fault_free;
   attach_evidence(chunk_.totals.longest_writes);
@@ -90,6 +94,9 @@ void LeafRecorder::record_write(const WriteRecord& record) {
   Totals& totals = chunk_.totals;
   totals.digest += hash_write(record);
   add_write(totals.blocks[record.traffic_block], record, chunk_.start_time);
+  if (!context_.plan->get_config(record.traffic_block).predecessors.empty()) {
+    add_post({record.destination, record.traffic_block, /*is_outgoing=*/0}, record.post_time);
+  }
   if (sampler_.is_sampled(record)) {
     sampled_writes_.push_back(record);
   }
@@ -98,6 +105,15 @@ void LeafRecorder::record_write(const WriteRecord& record) {
     insert_top_element(totals.longest_writes, write, kSlowestWriteCount, has_longer_duration);
     insert_top_element(totals.last_writes, write, kSlowestWriteCount, has_later_completion);
   }
+}
+
+void LeafRecorder::record_first_post(NicId nic, std::uint32_t traffic_block, Picoseconds time) {
+  add_post({nic, traffic_block, /*is_outgoing=*/1}, time);
+}
+
+void LeafRecorder::add_post(const SegmentKey& segment, Picoseconds time) {
+  Picoseconds& first_post = first_posts_.try_emplace(segment, kNever).first->second;
+  first_post = std::min(first_post, add_saturating(time, -chunk_.start_time));
 }
 
 void LeafRecorder::record_path_event(NicId nic, const transport::PathEvent& event) {

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "metrics/ideal_time.hpp"
 #include "metrics/leaf_context.hpp"
 #include "metrics/loss_tracker.hpp"
 #include "metrics/recovery_tracker.hpp"
@@ -23,7 +24,8 @@ class LeafRecorder {
   // The arguments must outlive the recorder. Faults that start in the future may be appended to
   // `scenario` between calls.
   LeafRecorder(const Scenario& scenario, const Topology& topology,
-               const workload::TrafficPlan& plan, std::uint32_t leaf);
+               const workload::TrafficPlan& plan, const PropagatedBoundsCache& bounds_cache,
+               std::uint32_t leaf);
 
   // Call for every leaf, idle ones included, before the step's first post.
   void begin_step(std::uint32_t step, Picoseconds start_time);
@@ -70,6 +72,8 @@ class LeafRecorder {
   void record_trimmed_header(std::uint32_t nic_index) { ++progress_[nic_index].trimmed_count; }
   // Takes each write once, at its destination's leaf.
   void record_write(const WriteRecord& record);
+  // Takes the time of the first post of `nic` in a block that has predecessors.
+  void record_first_post(NicId nic, std::uint32_t traffic_block, Picoseconds time);
   void record_path_event(NicId nic, const transport::PathEvent& event);
   // Takes an endpoint's running totals. Call before end_step and before Endpoint::reset.
   void record_endpoint(std::uint32_t nic_index, const transport::Counters& counters,
@@ -85,7 +89,8 @@ class LeafRecorder {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(chunk_, progress_, endpoints_, sampled_writes_, throughput_, recovery_, losses_);
+    archive(chunk_, progress_, endpoints_, sampled_writes_, first_posts_, throughput_, recovery_,
+            losses_);
   }
 
  private:
@@ -106,15 +111,18 @@ class LeafRecorder {
   void advance_time(std::uint32_t nic_index, Picoseconds time);
   void record_repair(std::uint32_t nic_index, const transport::PacketHeader& header,
                      std::uint32_t member_index, Picoseconds time);
+  void add_post(const SegmentKey& segment, Picoseconds time);
   void attach_evidence(std::vector<SlowWrite>& writes) const;
 
   LeafContext context_;
+  const PropagatedBoundsCache* bounds_cache_;
   WriteSampler sampler_;
   FaultSelector fault_selector_;
   ResultChunk chunk_;
   std::vector<NicProgress> progress_;
   std::vector<EndpointTotals> endpoints_;
   std::vector<WriteRecord> sampled_writes_;
+  FirstPostTable first_posts_;
   ThroughputTracker throughput_;
   RecoveryTracker recovery_;
   LossTracker losses_;

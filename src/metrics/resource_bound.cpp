@@ -1,17 +1,42 @@
 #include "metrics/resource_bound.hpp"
 
 #include <algorithm>
+#include <utility>
 
-#include "metrics/capacity.hpp"
+#include "metrics/added_delay.hpp"
 #include "scenario/limits.hpp"
 
 namespace spray::metrics {
+namespace {
 
-ResourceTimeline::ResourceTimeline(const Topology& topology, const StepFaults& schedule,
-                                   Resource resource)
-    : topology_(&topology), schedule_(&schedule), resource_(resource) {
+// What is known of the sources and of the destinations of the bytes that cross `resource`.
+std::pair<PathEnd, PathEnd> get_path_ends(const Topology& topology, const Resource& resource) {
+  const auto make_nic_end = [&](NicId nic) {
+    return PathEnd{topology.get_location(nic).leaf, nic};
+  };
+  switch (resource.kind) {
+    case ResourceKind::kNicOutbound:
+      return {make_nic_end(resource.index), {}};
+    case ResourceKind::kNicInbound:
+      return {{}, make_nic_end(resource.index)};
+    case ResourceKind::kLeafUplinks:
+      return {{resource.index, std::nullopt}, {}};
+    case ResourceKind::kLeafDownlinks:
+      return {{}, {resource.index, std::nullopt}};
+    default:
+      return {make_nic_end(resource.index), make_nic_end(resource.destination)};
+  }
+}
+
+}  // namespace
+
+ResourceTimeline::ResourceTimeline(const Scenario& scenario, const Topology& topology,
+                                   const StepFaults& schedule, Resource resource)
+    : scenario_(&scenario), topology_(&topology), schedule_(&schedule), resource_(resource) {
   for (const Fault* fault : schedule.faults) {
-    if (is_affected_by(*fault)) {
+    if (fault->kind == FaultKind::kDelay) {
+      delay_faults_.push_back(fault);
+    } else if (is_affected_by(*fault)) {
       faults_.push_back(fault);
     }
   }
@@ -20,7 +45,7 @@ ResourceTimeline::ResourceTimeline(const Topology& topology, const StepFaults& s
 Picoseconds ResourceTimeline::compute_finish_time(Picoseconds start, std::uint64_t wire_size) {
   auto remaining_size = static_cast<double>(wire_size);
   for (Picoseconds offset = start; offset < kMaxRunTime; offset = next_change_) {
-    if (offset >= next_change_) {
+    if (offset >= next_change_ || offset < rate_start_) {
       update_rate(offset);
     }
     const Picoseconds interval = std::min(next_change_, kMaxRunTime) - offset;
@@ -35,23 +60,56 @@ Picoseconds ResourceTimeline::compute_finish_time(Picoseconds start, std::uint64
   return kNever;
 }
 
-Picoseconds ResourceTimeline::compute_bound(std::span<const Demand> demands) {
-  Picoseconds bound{0};
-  Picoseconds finish_time{0};
-  Picoseconds round_trip{0};  // The shortest among the demands since the resource was last idle.
-  for (const Demand& demand : demands) {
-    if (demand.start >= finish_time) {
-      bound = std::max(bound, finish_time + round_trip);
-      finish_time = demand.start;
-      round_trip = demand.round_trip;
-    }
-    round_trip = std::min(round_trip, demand.round_trip);
-    finish_time = compute_finish_time(finish_time, demand.wire_size);
-    if (finish_time == kNever) {
-      return kNever;
-    }
+EndTimes ResourceTimeline::compute_bound(const Demand& demand) {
+  return add_latency(demand, compute_finish_time(demand.start, demand.wire_size));
+}
+
+EndTimes ResourceTimeline::compute_bound(std::vector<Demand>& demands) {
+  std::erase_if(demands, [](const Demand& demand) { return demand.wire_size == 0; });
+  if (!std::ranges::is_sorted(demands, {}, &Demand::start)) {
+    std::ranges::sort(demands, {}, &Demand::start);
   }
-  return std::max(bound, finish_time + round_trip);
+  EndTimes bound;
+  std::size_t period_count = 0;
+  for (auto next = demands.begin(); next != demands.end();) {
+    Demand period;
+    Picoseconds finish_time = next->start;
+    // Each iteration serves the demands that started during the previous one.
+    for (Picoseconds last_start = finish_time; next != demands.end() && next->start <= last_start;
+         last_start = add_saturating(finish_time, Picoseconds{-1})) {
+      const std::uint64_t served_size = period.wire_size;
+      for (; next != demands.end() && next->start <= last_start; ++next) {
+        period.merge(*next);
+      }
+      finish_time = compute_finish_time(finish_time, period.wire_size - served_size);
+    }
+    bound.merge(add_latency(period, finish_time));
+    demands[period_count++] = period;
+  }
+  demands.resize(period_count);
+  return bound;
+}
+
+EndTimes ResourceTimeline::add_latency(const Demand& demand, Picoseconds finish_time) const {
+  if (finish_time == kNever) {
+    return {kNever, kNever};
+  }
+  const Picoseconds ack_latency = get_ack_latency(*scenario_, demand.is_local);
+  Picoseconds delivery =
+      finish_time + demand.forwarding_delay + get_data_latency(*scenario_, demand.is_local);
+  if (delay_faults_.empty()) {
+    return {delivery, delivery + ack_latency};
+  }
+  const auto [source, destination] = get_path_ends(*topology_, resource_);
+  const Picoseconds origin = schedule_->step_start;
+  delivery +=
+      AddedDelay(*topology_, delay_faults_, source, destination, demand.is_local)
+          .compute_transfer_delay(compute_capacities(origin + finish_time - Picoseconds{1}),
+                                  origin + demand.start, origin + finish_time, origin + delivery);
+  const Picoseconds ack_delay =
+      AddedDelay(*topology_, delay_faults_, destination, source, demand.is_local)
+          .compute_packet_delay(origin + delivery, origin + delivery + ack_latency);
+  return {delivery, delivery + ack_latency + ack_delay};
 }
 
 bool ResourceTimeline::is_affected_by(const Fault& fault) const {
@@ -76,7 +134,7 @@ bool ResourceTimeline::is_affected_by(const Fault& fault) const {
   }
 }
 
-double ResourceTimeline::compute_capacity(Picoseconds time) const {
+PlaneCapacities ResourceTimeline::compute_capacities(Picoseconds time) const {
   const auto compute_ports = [&](NicId nic, FaultDirection direction) {
     return compute_port_capacities(*topology_, faults_, nic, direction, time);
   };
@@ -85,17 +143,17 @@ double ResourceTimeline::compute_capacity(Picoseconds time) const {
   };
   switch (resource_.kind) {
     case ResourceKind::kNicOutbound:
-      return sum_capacities(compute_ports(resource_.index, FaultDirection::kUp));
+      return compute_ports(resource_.index, FaultDirection::kUp);
     case ResourceKind::kNicInbound:
-      return sum_capacities(compute_ports(resource_.index, FaultDirection::kDown));
+      return compute_ports(resource_.index, FaultDirection::kDown);
     case ResourceKind::kLeafUplinks:
-      return sum_capacities(compute_leaf(FaultDirection::kUp));
+      return compute_leaf(FaultDirection::kUp);
     case ResourceKind::kLeafDownlinks:
-      return sum_capacities(compute_leaf(FaultDirection::kDown));
+      return compute_leaf(FaultDirection::kDown);
     default:
       PlaneCapacities capacities = compute_ports(resource_.index, FaultDirection::kUp);
       limit_capacities(capacities, compute_ports(resource_.destination, FaultDirection::kDown));
-      return sum_capacities(capacities);
+      return capacities;
   }
 }
 
@@ -104,8 +162,9 @@ void ResourceTimeline::update_rate(Picoseconds offset) {
   if (time >= schedule_->horizon) {
     std::erase_if(faults_, [](const Fault* fault) { return fault->kind == FaultKind::kFlap; });
   }
-  bytes_per_picosecond_ =
-      compute_capacity(time) * topology_->get_config().link_rate.get_bytes_per_picosecond();
+  bytes_per_picosecond_ = sum_capacities(compute_capacities(time)) *
+                          topology_->get_config().link_rate.get_bytes_per_picosecond();
+  rate_start_ = offset;
   next_change_ = get_next_change(faults_, time) - schedule_->step_start;
 }
 

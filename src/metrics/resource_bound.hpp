@@ -3,30 +3,39 @@
 #include <algorithm>
 #include <cstdint>
 #include <span>
+#include <vector>
 
-#include "metrics/fault_scope.hpp"
+#include "metrics/capacity.hpp"
+#include "metrics/path_latency.hpp"
 #include "metrics/result_chunk.hpp"
 
 namespace spray::metrics {
 
-// Of a write of `size` payload bytes. A 0-byte write is one packet.
-constexpr std::uint64_t get_wire_size(std::uint64_t size, std::uint32_t mtu) {
-  return size + kHeaderSize * std::max<std::uint64_t>(1, (size + mtu - 1) / mtu);
-}
-
-// Without serialization, between NICs on one leaf (`is_local`) or on two.
-inline Picoseconds get_round_trip(const FabricConfig& fabric, bool is_local) {
-  return is_local ? 4 * fabric.link_delay + 2 * fabric.switch_latency
-                  : fabric.get_unloaded_round_trip();
-}
-
-// Wire bytes that must cross a resource.
+// Wire bytes that must cross a resource. The default value is the identity of merge.
 struct Demand {
-  Picoseconds start;  // Offset in the step.
-  Picoseconds round_trip;
-  std::uint64_t wire_size;
+  Picoseconds start = kNever;  // Offset in the step.
+  std::uint64_t wire_size = 0;
+  Picoseconds forwarding_delay = kNever;  // Store-and-forward of the last byte.
+  bool is_local = false;                  // Some bytes stay inside a leaf.
 
-  auto operator<=>(const Demand&) const = default;
+  // Gives a demand that is no harder to serve than the two.
+  void merge(const Demand& other) {
+    start = std::min(start, other.start);
+    wire_size += other.wire_size;
+    forwarding_delay = std::min(forwarding_delay, other.forwarding_delay);
+    is_local = is_local || other.is_local;
+  }
+};
+
+// Lower bounds for the last of a set of writes, as offsets in the step. kNever if it cannot end.
+struct EndTimes {
+  Picoseconds delivery{0};
+  Picoseconds completion{0};
+
+  void merge(const EndTimes& other) {
+    delivery = std::max(delivery, other.delivery);
+    completion = std::max(completion, other.completion);
+  }
 };
 
 // A set of links whose capacity bounds a step's duration.
@@ -44,32 +53,38 @@ struct StepFaults {
   Picoseconds horizon = kNever;
 };
 
-// Serves demands in order at the capacity of one resource that survives at each instant.
+// Serves demands at the capacity of one resource that survives at each instant.
 class ResourceTimeline {
  public:
-  ResourceTimeline(const Topology& topology, const StepFaults& schedule, Resource resource);
-
-  // Whether a fault in the schedule can lower the resource's capacity.
-  [[nodiscard]] bool has_faults() const { return !faults_.empty(); }
+  // The arguments must outlive the timeline.
+  ResourceTimeline(const Scenario& scenario, const Topology& topology, const StepFaults& schedule,
+                   Resource resource);
 
   // When `wire_size` bytes that start at offset `start` have crossed; kNever if they cannot.
-  // `start` must not be earlier than the previous result.
   Picoseconds compute_finish_time(Picoseconds start, std::uint64_t wire_size);
 
-  // When the last of `demands`, which are sorted, can be acknowledged. Call it once.
-  Picoseconds compute_bound(std::span<const Demand> demands);
+  // When `demand` ends if it has the resource to itself.
+  EndTimes compute_bound(const Demand& demand);
+  // When the last of `demands` ends. Replaces them with one demand for each busy period of the
+  // resource, which gives the same bound for it, also together with further demands.
+  EndTimes compute_bound(std::vector<Demand>& demands);
 
  private:
   [[nodiscard]] bool is_affected_by(const Fault& fault) const;
-  [[nodiscard]] double compute_capacity(Picoseconds time) const;
+  [[nodiscard]] PlaneCapacities compute_capacities(Picoseconds time) const;
+  // `demand` has crossed the resource at offset `finish_time`.
+  [[nodiscard]] EndTimes add_latency(const Demand& demand, Picoseconds finish_time) const;
   void update_rate(Picoseconds offset);
 
+  const Scenario* scenario_;
   const Topology* topology_;
   const StepFaults* schedule_;
   Resource resource_;
-  FaultList faults_;
+  FaultList faults_;  // Those that can lower the capacity.
+  FaultList delay_faults_;
   double bytes_per_picosecond_ = 0.0;
-  Picoseconds next_change_{0};  // The offset until which the rate holds.
+  Picoseconds rate_start_{0};  // The rate holds for the offsets [rate_start_, next_change_).
+  Picoseconds next_change_{0};
 };
 
 }  // namespace spray::metrics

@@ -136,6 +136,7 @@ void ResultChunk::merge(ResultChunk&& other) {
   leaf_count += other.leaf_count;
   ideal.merge(other.ideal);
   fault_free_ideal.merge(other.fault_free_ideal);
+  block_ideals.merge(other.block_ideals);
   totals.merge(other.totals);
   placed_size += other.placed_size;
   receiver_count += other.receiver_count;

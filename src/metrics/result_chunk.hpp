@@ -195,7 +195,10 @@ enum class ResourceKind : std::uint32_t {
   kLeafUplinks,
   kLeafDownlinks,
   kConnection,
-  kRingChain
+  kRingChain,
+  kDependencyChain,
+  kWindow,
+  kPostInterval
 };
 
 // A lower bound on a step's duration, and the resource that sets it.
@@ -205,6 +208,18 @@ struct IdealBound {
   std::uint32_t index = 0;  // A leaf index, or a NIC id (the sender, for a connection or a chain).
 
   void merge(const IdealBound& other);
+};
+
+// The bound of one traffic block with the fabric to itself, as offsets in the step. A block with
+// predecessors starts at its measured first posts.
+struct BlockIdeal {
+  Picoseconds start_time = kNever;  // Of the first post.
+  Picoseconds end_time = kUnset;    // Of the last completion.
+
+  void merge(const BlockIdeal& other) {
+    start_time = std::min(start_time, other.start_time);
+    end_time = std::max(end_time, other.end_time);
+  }
 };
 
 // The CSV rows of one leaf, formatted by its owner.
@@ -227,6 +242,7 @@ struct ResultChunk {
   Picoseconds start_time{0};
   IdealBound ideal;
   IdealBound fault_free_ideal;
+  KeyedTable<std::uint32_t, BlockIdeal> block_ideals;
   Totals totals;
   std::uint64_t placed_size = 0;
   std::uint64_t receiver_count = 0;
@@ -239,8 +255,8 @@ struct ResultChunk {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(step, leaf_count, start_time, ideal, fault_free_ideal, totals, placed_size,
-            receiver_count, busiest_receivers, goodput, rows);
+    archive(step, leaf_count, start_time, ideal, fault_free_ideal, block_ideals, totals,
+            placed_size, receiver_count, busiest_receivers, goodput, rows);
   }
 };
 

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "base/topology.hpp"
+#include "metrics/ideal_time.hpp"
 #include "scenario/scenario.hpp"
 #include "transport/profile.hpp"
 #include "workload/host_schedule.hpp"
@@ -24,6 +25,7 @@ struct Environment {
   workload::TrafficPlan plan;
   workload::TriggerTable triggers;
   workload::HostSchedule host_schedule;
+  metrics::PropagatedBoundsCache bounds_cache;
 };
 
 // Peak bytes that `nics` hold during a run: transport, write records and real buffers.

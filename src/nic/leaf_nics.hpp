@@ -96,6 +96,9 @@ class BasicLeafNics {
         return (half.flags & workload::ReceiverHalf::kJoined) != 0;
       }));
       nic.record_endpoint();
+      for (const SendLedger::FirstPost& post : nic.get_ledger().list_first_posts()) {
+        recorder_->record_first_post(post.nic, post.traffic_block, post.time);
+      }
     }
   }
 

@@ -300,6 +300,20 @@ void SendLedger::cancel_blocked_writes() {
   }
 }
 
+std::vector<SendLedger::FirstPost> SendLedger::list_first_posts() const {
+  const workload::TrafficPlan& plan = leaf_->environment->plan;
+  std::vector<FirstPost> posts;
+  for (const BlockProgress::Segment& segment : plan.get_segments(nic_)) {
+    if (!plan.get_config(segment.traffic_block).predecessors.empty()) {
+      FirstPost& post = posts.emplace_back(FirstPost{nic_, segment.traffic_block, kNever});
+      for (std::uint32_t index = segment.outgoing_begin; index < segment.outgoing_end; ++index) {
+        post.time = std::min(post.time, writes_[index].post_time);
+      }
+    }
+  }
+  return posts;
+}
+
 void SendLedger::describe_open_writes(std::size_t limit,
                                       std::vector<std::string>& descriptions) const {
   for (std::uint32_t index = 0; index < writes_.size() && descriptions.size() < limit; ++index) {

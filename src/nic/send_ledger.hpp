@@ -16,6 +16,12 @@ namespace spray::nic {
 // connections and messages, checks the order of send completions and emits the sender halves.
 class SendLedger {
  public:
+  struct FirstPost {
+    NicId nic;
+    std::uint32_t traffic_block;
+    Picoseconds time;  // kNever if all the writes were cancelled.
+  };
+
   // `leaf` must outlive the ledger.
   SendLedger(LeafState& leaf, NicId nic);
 
@@ -47,6 +53,9 @@ class SendLedger {
   // Ends every posted write as kHostCrashed.
   void fail_posted_writes(Picoseconds now);
   void cancel_blocked_writes();
+
+  // Of each block that has predecessors. Call at the end of the step.
+  [[nodiscard]] std::vector<FirstPost> list_first_posts() const;
 
   // Appends a line for each unfinished write, until `descriptions` has `limit` lines.
   void describe_open_writes(std::size_t limit, std::vector<std::string>& descriptions) const;

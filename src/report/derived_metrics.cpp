@@ -105,7 +105,9 @@ std::optional<BlockBandwidth> compute_bandwidth(const Scenario& scenario, const 
   const TrafficBlock& block = scenario.traffic[block_index];
   std::chrono::duration<double> duration{0.0};
   for (const StepResult& step : results.steps) {
-    duration += step.block_slowest_times[block_index] - block.start;
+    const bool has_fixed_start = block.predecessors.empty() && block.compute.is_zero();
+    duration += step.block_slowest_times[block_index] -
+                (has_fixed_start ? block.start : step.block_ideals[block_index].start_time);
   }
   const Collective collective = classify_block(block, scenario.fabric.nics_per_host);
   const double bus_bandwidth =
@@ -137,9 +139,10 @@ std::vector<std::uint32_t> select_largest_indices(
 }
 
 std::string describe_resource(const metrics::IdealBound& bound) {
-  constexpr std::array kPrefixes{"the ports out of NIC",  "the ports into NIC",
-                                 "the uplinks of leaf",   "the spine links into leaf",
-                                 "a connection from NIC", "the ring rounds from NIC"};
+  constexpr std::array kPrefixes{
+      "the ports out of NIC",           "the ports into NIC",    "the uplinks of leaf",
+      "the spine links into leaf",      "a connection from NIC", "the ring rounds from NIC",
+      "the dependency chain up to NIC", "the window of NIC",     "the post interval of NIC"};
   return fmt::format("{} {}", kPrefixes.at(static_cast<std::size_t>(bound.kind)), bound.index);
 }
 

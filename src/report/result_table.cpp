@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "report/block_times.hpp"
 #include "report/derived_metrics.hpp"
 #include "scenario/writer.hpp"
 
@@ -58,6 +59,7 @@ std::string format_result_table(const RunSummary& summary) {
     return "No step finished.\n";
   }
   std::string text = format_steps(results.steps);
+  text += format_block_table(summary);
   if (!summary.scenario.faults.empty()) {
     text += format_faults(summary.scenario.faults, results.totals);
   }

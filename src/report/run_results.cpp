@@ -15,7 +15,11 @@ void RunResults::add_step(const metrics::ResultChunk& chunk, std::size_t block_c
   StepResult step{.start_time = chunk.start_time,
                   .ideal = chunk.ideal,
                   .fault_free_ideal = chunk.fault_free_ideal.duration,
-                  .block_slowest_times = std::vector(block_count, metrics::kUnset)};
+                  .block_slowest_times = std::vector(block_count, metrics::kUnset),
+                  .block_ideals = std::vector<metrics::BlockIdeal>(block_count)};
+  for (const auto& [block, ideal] : chunk.block_ideals) {
+    step.block_ideals.at(block) = ideal;
+  }
   for (const auto& [block, writes] : chunk.totals.blocks) {
     step.block_slowest_times.at(block) = writes.slowest_time;
     step.slowest_time = std::max(step.slowest_time, writes.slowest_time);

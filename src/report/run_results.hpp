@@ -14,7 +14,8 @@ struct StepResult {
   metrics::IdealBound ideal;
   Picoseconds fault_free_ideal{0};
   std::uint64_t failed_write_count = 0;
-  std::vector<Picoseconds> block_slowest_times;  // By traffic block.
+  std::vector<Picoseconds> block_slowest_times;   // By traffic block.
+  std::vector<metrics::BlockIdeal> block_ideals;  // By traffic block.
 
   // Nothing if a write failed or the step had none.
   [[nodiscard]] std::optional<double> get_slowdown() const;
@@ -22,7 +23,7 @@ struct StepResult {
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(start_time, slowest_time, ideal, fault_free_ideal, failed_write_count,
-            block_slowest_times);
+            block_slowest_times, block_ideals);
   }
 };
 

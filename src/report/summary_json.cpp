@@ -7,6 +7,7 @@
 
 #include "metrics/counter_fields.hpp"
 #include "metrics/write_rows.hpp"
+#include "report/block_times.hpp"
 #include "report/derived_metrics.hpp"
 #include "report/promises.hpp"
 #include "scenario/names.hpp"
@@ -18,8 +19,9 @@ namespace {
 constexpr std::array kStatusNames{"finished", "interrupted", "failed"};
 constexpr std::array kVerdictNames{"held", "broken", "not_tested"};
 constexpr std::array kTierNames{"leaf_uplink", "spine", "leaf_downlink"};
-constexpr std::array kResourceNames{"nic_outbound",   "nic_inbound", "leaf_uplinks",
-                                    "leaf_downlinks", "connection",  "ring_chain"};
+constexpr std::array kResourceNames{"nic_outbound",     "nic_inbound", "leaf_uplinks",
+                                    "leaf_downlinks",   "connection",  "ring_chain",
+                                    "dependency_chain", "window",      "post_interval"};
 
 Json make_percentiles(const metrics::Histogram& histogram) {
   return {{"count", histogram.get_count()},
@@ -128,8 +130,17 @@ Json make_block_json(const RunSummary& summary, std::uint32_t block_index) {
   const metrics::WriteTotals& writes = summary.results.totals.blocks.get_value(block_index);
   const std::optional<BlockBandwidth> bandwidth =
       compute_bandwidth(summary.scenario, summary.results, block_index);
-  return {{"pattern", get_enum_name(summary.scenario.traffic[block_index].pattern)},
+  const TrafficBlock& block = summary.scenario.traffic[block_index];
+  const BlockTime time = compute_block_time(summary.results, block_index);
+  return {{"name", block.name.empty() ? Json() : Json(block.name)},
+          {"pattern", get_enum_name(block.pattern)},
           {"slowest_ns", make_time_json(writes.slowest_time)},
+          {"slowest_step", time.step},
+          {"start_ns", make_time_json(time.ideal.start_time)},
+          {"ideal_ns", make_time_json(time.ideal.end_time)},
+          {"duration_ns", make_time_json(time.duration)},
+          {"ideal_duration_ns", make_time_json(time.ideal_duration)},
+          {"slowdown", time.slowdown ? Json(*time.slowdown) : Json()},
           {"writes", make_writes(writes)},
           {"collective", bandwidth ? Json(bandwidth->collective) : Json()},
           {"algbw_bytes_per_second", bandwidth ? Json(bandwidth->algorithm_bandwidth) : Json()},

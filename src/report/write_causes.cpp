@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <array>
 
-#include "metrics/resource_bound.hpp"
+#include "metrics/path_latency.hpp"
 #include "metrics/write_rows.hpp"
 #include "report/derived_metrics.hpp"
 #include "scenario/writer.hpp"
@@ -89,21 +89,19 @@ class CauseFinder {
   }
 
   [[nodiscard]] Picoseconds compute_own_time() const {
-    const Topology& topology = summary_->topology;
-    const metrics::Demand demand{
-        Picoseconds{0}, metrics::get_round_trip(topology.get_config(), is_local_),
-        metrics::get_wire_size(record_.size, summary_->scenario.transport.mtu)};
-    const metrics::StepFaults no_faults;
-    return metrics::ResourceTimeline(topology, no_faults,
-                                     {ResourceKind::kNicOutbound, record_.source})
-        .compute_bound({&demand, 1});
+    const Scenario& scenario = summary_->scenario;
+    return metrics::compute_serialization_time(scenario, summary_->topology, record_.source,
+                                               record_.size) +
+           metrics::get_data_latency(scenario, is_local_) +
+           metrics::get_ack_latency(scenario, is_local_);
   }
 
-  // How long a resource's load must last to have held this write up. Ring rounds spread their load
-  // over the whole step.
+  // How long a resource's load must last to have held this write up. Dependent writes spread their
+  // load over the whole step.
   [[nodiscard]] Picoseconds get_busy_time() const {
-    return get_block().round_count > 1 ? summary_->results.steps[record_.step].slowest_time
-                                       : record_.completion_time - write_.step_start;
+    return summary_->plan.is_in_dependency_chain(record_.traffic_block)
+               ? summary_->results.steps[record_.step].slowest_time
+               : record_.completion_time - write_.step_start;
   }
 
   [[nodiscard]] metrics::IdealBound find_largest_bound() const {

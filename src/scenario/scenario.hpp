@@ -70,6 +70,11 @@ struct TrafficBlock {
   std::uint32_t trigger_count = 0;         // Trigger indices in listed_writes are below this.
   std::vector<ListedWrite> listed_writes;  // Sorted, so the file's row order has no effect.
 
+  // Whether writes of the block wait for other writes of it.
+  [[nodiscard]] bool has_internal_dependencies() const {
+    return round_count > 1 || window != 0 || trigger_count != 0;
+  }
+
   bool operator==(const TrafficBlock&) const = default;
 
   template <typename Archive>

@@ -182,6 +182,16 @@ PlannedWrite TrafficPlan::get_next_round_write(std::uint32_t step,
       (received.round + 1) * scenario_->traffic[received.traffic_block].write_count);
 }
 
+void TrafficPlan::list_writes(std::uint32_t step, const Segment& segment, EdgeDirection direction,
+                              std::vector<PlannedWrite>& writes) const {
+  writes.resize(direction == EdgeDirection::kOutgoing
+                    ? segment.outgoing_end - segment.outgoing_begin
+                    : segment.incoming_end - segment.incoming_begin);
+  for (std::uint32_t index = 0; index < writes.size(); ++index) {
+    writes[index] = describe_write(step, segment, direction, index);
+  }
+}
+
 PlannedWrite TrafficPlan::describe_write(std::uint32_t step, const Segment& segment,
                                          EdgeDirection direction, std::uint32_t index) const {
   const std::uint32_t block_index = segment.traffic_block;

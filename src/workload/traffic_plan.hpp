@@ -87,6 +87,14 @@ class TrafficPlan {
   [[nodiscard]] PlannedWrite get_next_round_write(std::uint32_t step,
                                                   const PlannedWrite& received) const;
 
+  // Sets `writes` to those of `segment` in one direction, in index order.
+  void list_writes(std::uint32_t step, const Segment& segment, EdgeDirection direction,
+                   std::vector<PlannedWrite>& writes) const;
+
+  // The NICs that take part in the block, by Segment::member.
+  [[nodiscard]] std::span<const NicId> get_members(std::uint32_t traffic_block) const {
+    return blocks_[traffic_block].layout.get_members();
+  }
   // Ordered by traffic block.
   [[nodiscard]] std::span<const Segment> get_segments(NicId nic) const;
   // Null if `nic` is not a member of the block.
@@ -100,6 +108,12 @@ class TrafficPlan {
   // The blocks whose `after` names `traffic_block`.
   [[nodiscard]] std::span<const std::uint32_t> get_successors(std::uint32_t traffic_block) const {
     return successors_[traffic_block];
+  }
+  // Whether writes of the block wait for other writes, or are waited for.
+  [[nodiscard]] bool is_in_dependency_chain(std::uint32_t traffic_block) const {
+    const TrafficBlock& block = get_config(traffic_block);
+    return block.has_internal_dependencies() || !block.predecessors.empty() ||
+           !successors_[traffic_block].empty();
   }
   // Whether any block has `after` or `window`.
   [[nodiscard]] bool has_block_progress() const { return has_block_progress_; }

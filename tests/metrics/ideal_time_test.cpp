@@ -13,13 +13,16 @@ using test::to_microseconds;
 
 // One NIC's time for 1 MiB, which is 256 packets of 4,160 wire bytes, at 800 Gbit/s.
 constexpr double kMebibyteTime = 256 * 4160 / 1e5;
+// One link's time for a full packet.
+constexpr double kPacketTime = 4160 / 12'500.0;
 constexpr double kTolerance = 1e-3;
 
 IdealBounds compute_ideal(const MeasuredScenario& model, Picoseconds start_time = 0us) {
   IdealBounds bounds;
   for (std::uint32_t leaf = 0; leaf < model.topology.get_leaf_count(); ++leaf) {
-    bounds.merge(compute_leaf_ideal({&model.scenario, &model.topology, &model.plan, leaf},
-                                    {0, start_time, start_time + 300ms}));
+    const LeafContext context{&model.scenario, &model.topology, &model.plan, leaf};
+    bounds.merge(compute_leaf_ideal(
+        context, *model.bounds_cache.get_bounds(context, {0, start_time, start_time + 300ms})));
   }
   return bounds;
 }
@@ -42,6 +45,11 @@ IdealBounds compute_list_ideal(const std::vector<ListedWrite>& writes,
   Scenario scenario = parse_scenario(std::string(test::kSmallRing) + faults);
   scenario.traffic[0].pattern = TrafficPattern::kList;
   scenario.traffic[0].listed_writes = writes;
+  for (const ListedWrite& write : writes) {
+    if (write.start_trigger != kNoTrigger) {
+      scenario.traffic[0].trigger_count = static_cast<std::uint32_t>(writes.size());
+    }
+  }
   return compute_ideal(MeasuredScenario(scenario));
 }
 
@@ -77,8 +85,36 @@ TEST(IdealTimeTest, CountsTheCapacityThatSurvivesAtEachInstant) {
                 64 * kMebibyteTime * 32 / 31 + 8, kTolerance)
         << keys;
   }
-  EXPECT_NEAR(compute_ring_ideal(make_fault("plane", "kind = 'delay'\nextra_delay = '5us'")),
-              healthy_time, kTolerance);
+}
+
+TEST(IdealTimeTest, AddsTheDelayThatNoPathAvoids) {
+  const auto compute_increase = [](const std::string& target, const std::string& keys) {
+    const IdealBounds bounds = compute_list_ideal(
+        {{0, 2, 8 << 20}}, make_fault(target, "kind = 'delay'\nextra_delay = '5us'\n" + keys));
+    return to_microseconds(bounds.with_faults.duration - bounds.fault_free.duration);
+  };
+  EXPECT_NEAR(compute_increase("plane", "count = 8"), 8 * 5, kTolerance);
+  EXPECT_NEAR(compute_increase("spine", "count = 16"), 4 * 5, kTolerance);
+  EXPECT_NEAR(compute_increase("leaf", "leaf = 1\ncount = 8"), 4 * 5, kTolerance);
+  EXPECT_NEAR(compute_increase("nic", "nic = 2"), 2 * 5, kTolerance);
+  EXPECT_NEAR(compute_increase("nic", "nic = 2\ndirection = 'up'\nat = '50us'"), 5, kTolerance);
+  // The other planes take over 20 us of one plane's bytes, and carry the ACK.
+  EXPECT_NEAR(compute_increase("plane", ""), 20.0 / 8, kTolerance);
+  EXPECT_NEAR(compute_increase("spine", ""), 0, kTolerance);
+  EXPECT_NEAR(compute_increase("nic", "nic = 2\nduration = '50us'"), 0, kTolerance);
+}
+
+TEST(IdealTimeTest, ADelayCostsNoMoreThanAnOutage) {
+  for (const auto& target :
+       {std::pair("plane", "plane = 0\n"), std::pair("nic", "nic = 0\nduration = '1ms'\n")}) {
+    const auto compute_time = [&](const std::string& kind) {
+      return compute_list_ideal({{0, 2, 8 << 20}}, make_fault(target.first, target.second + kind))
+          .with_faults.duration;
+    };
+    const Picoseconds delayed_time = compute_time("kind = 'delay'\nextra_delay = '1s'");
+    EXPECT_LE(delayed_time, compute_time("kind = 'down'") + 1ns);
+    EXPECT_GE(delayed_time, compute_time("kind = 'down'") * 9 / 10);
+  }
 }
 
 TEST(IdealTimeTest, IgnoresAFaultOfAnEarlierStep) {
@@ -120,7 +156,97 @@ TEST(IdealTimeTest, GivesAConnectionItsOwnRoundTrip) {
 TEST(IdealTimeTest, AddsTheOneWayDelayOfEachHopOfARing) {
   // The hops alternate between 2 us inside a leaf and 4 us between leaves.
   EXPECT_NEAR(compute_ring_ideal("", {"traffic.0.size=1MiB", "traffic.0.rounds=5"}),
-              5 * kMebibyteTime + (4 + 2 + 4 + 2) + 8, kTolerance);
+              5 * kMebibyteTime + (4 + 2 + 4 + 2) + 8 + (3 + 1 + 3 + 1 + 3) * kPacketTime,
+              kTolerance);
+}
+
+// From the post of 1 MiB to its delivery on the other leaf, with store-and-forward.
+constexpr double kHopTime = kMebibyteTime + 3 * kPacketTime + 4;
+
+TEST(IdealTimeTest, FollowsAChainOfTriggers) {
+  const auto compute_chain_ideal = [](NicId source_stride) {
+    std::vector<ListedWrite> writes;
+    for (std::uint32_t index = 0; index < 10; ++index) {
+      writes.push_back({.source = index * source_stride % 2,
+                        .destination = 2,
+                        .size = 1 << 20,
+                        .start_trigger = index == 0 ? kNoTrigger : index - 1,
+                        .required_activations = std::min(index, 1U),
+                        .send_done_trigger = index});
+    }
+    std::sort(writes.begin(), writes.end());
+    return compute_list_ideal(writes).fault_free;
+  };
+  EXPECT_NEAR(to_microseconds(compute_chain_ideal(0).duration), 10 * (kHopTime + 4), kTolerance);
+  EXPECT_EQ(compute_chain_ideal(0).kind, ResourceKind::kDependencyChain);
+  // Two NICs take turns, so each activation takes a round trip.
+  EXPECT_NEAR(to_microseconds(compute_chain_ideal(1).duration), 10 * (kHopTime + 4) + 9 * 8,
+              kTolerance);
+}
+
+TEST(IdealTimeTest, ABarrierWaitsForThePortsThatItsActivatorsShare) {
+  const IdealBounds bounds = compute_list_ideal(
+      {{.source = 0, .destination = 2, .size = 1 << 20, .receive_done_trigger = 0},
+       {.source = 1, .destination = 2, .size = 1 << 20, .receive_done_trigger = 0},
+       {.source = 2,
+        .destination = 0,
+        .size = 1 << 20,
+        .start_trigger = 0,
+        .required_activations = 2}});
+  EXPECT_NEAR(to_microseconds(bounds.fault_free.duration), kMebibyteTime + 2 * kHopTime + 4,
+              kTolerance);
+}
+
+// One NIC on each of four leaves.
+IdealBounds compute_traffic_ideal(const std::string& text) {
+  return compute_ideal(
+      MeasuredScenario("fabric = { hosts = 4, nics_per_host = 1, nics_per_leaf = 1 }\n" + text));
+}
+
+TEST(IdealTimeTest, AddsThePredecessorsAndTheComputeTime) {
+  const std::string traffic = R"(traffic = [
+    { name = "a", pattern = "all-to-all", size = "1MiB", compute = "100us" },
+    { name = "b", pattern = "ring", size = "1MiB", start = "100us" },
+    { after = ["a", "b"], pattern = "ring", size = "1MiB", compute = "30us" }])";
+  const IdealBounds bounds =
+      compute_traffic_ideal(traffic + "\n" + make_fault("plane", "kind = 'down'"));
+  const double fixed_time = 100 + 30 + 2 * (3 * kPacketTime + 8);
+  EXPECT_NEAR(to_microseconds(bounds.fault_free.duration), fixed_time + 5 * kMebibyteTime,
+              kTolerance);
+  EXPECT_NEAR(to_microseconds(bounds.with_faults.duration), fixed_time + 5 * kMebibyteTime * 8 / 7,
+              kTolerance);
+  EXPECT_EQ(bounds.with_faults.kind, ResourceKind::kDependencyChain);
+}
+
+TEST(IdealTimeTest, AWindowOfOneWaitsForEachCompletion) {
+  const auto compute_window_ideal = [](const std::string& window) {
+    return compute_traffic_ideal(
+               "traffic = [{ pattern = 'all-to-all', size = '1MiB', window = " + window + " }]")
+        .fault_free;
+  };
+  EXPECT_NEAR(to_microseconds(compute_window_ideal("1").duration), 3 * (kHopTime + 4), kTolerance);
+  EXPECT_EQ(compute_window_ideal("1").kind, ResourceKind::kWindow);
+  EXPECT_NEAR(to_microseconds(compute_window_ideal("2").duration), 2 * kMebibyteTime + kHopTime + 4,
+              kTolerance);
+}
+
+TEST(IdealTimeTest, SpacesThePostsOfAllBlocksAndAddsTheLeastNicLatency) {
+  const IdealBounds bounds = compute_traffic_ideal(R"(
+    hardware = { post_interval = "2us", nic_latency = ["600ns", "5us"] }
+    traffic = [{ pattern = "all-to-all", size = 0 }, { pattern = "ring", size = 0, writes = 5 }])");
+  EXPECT_NEAR(to_microseconds(bounds.fault_free.duration), 7 * 2 + 8 + 3 * 0.6, kTolerance);
+  EXPECT_EQ(bounds.fault_free.kind, ResourceKind::kPostInterval);
+  EXPECT_NEAR(to_microseconds(bounds.blocks.at(1).end_time), 4 * 2 + 8 + 3 * 0.6, kTolerance);
+}
+
+TEST(IdealTimeTest, BoundsEachBlockAsIfItWereAlone) {
+  const IdealBounds bounds = compute_traffic_ideal(R"(traffic = [
+    { pattern = "all-to-all", size = "1MiB", start = "50us" }, { pattern = "ring", size = "64MiB" }])");
+  EXPECT_EQ(bounds.blocks.at(0).start_time, 50us);
+  EXPECT_NEAR(to_microseconds(bounds.blocks.at(0).end_time), 50 + 3 * kMebibyteTime + 8,
+              kTolerance);
+  EXPECT_NEAR(to_microseconds(bounds.blocks.at(1).end_time), 64 * kMebibyteTime + 8, kTolerance);
+  EXPECT_NEAR(to_microseconds(bounds.fault_free.duration), 67 * kMebibyteTime + 8, kTolerance);
 }
 
 TEST(IdealTimeTest, LetsALateHostPostItsWaitingRingRoundsAtOnce) {
@@ -135,7 +261,7 @@ TEST(IdealTimeTest, LetsALateHostPostItsWaitingRingRoundsAtOnce) {
       expected = std::max(expected, model.plan.get_outgoing_write(0, nic, 0).start + delay);
     }
     EXPECT_NEAR(to_microseconds(compute_ideal(model).fault_free.duration),
-                to_microseconds(expected), 0.01);
+                to_microseconds(expected) + 6 * 64 / 12'500.0, kTolerance);
   }
 }
 

@@ -19,7 +19,7 @@ struct MeasuredScenario {
       : scenario(std::move(parsed_scenario)), topology(scenario.fabric), plan(scenario, topology) {}
 
   [[nodiscard]] metrics::LeafRecorder make_recorder(std::uint32_t leaf) const {
-    metrics::LeafRecorder recorder(scenario, topology, plan, leaf);
+    metrics::LeafRecorder recorder(scenario, topology, plan, bounds_cache, leaf);
     recorder.begin_step(0, Picoseconds{0});
     return recorder;
   }
@@ -27,6 +27,7 @@ struct MeasuredScenario {
   Scenario scenario;
   Topology topology;
   workload::TrafficPlan plan;
+  metrics::PropagatedBoundsCache bounds_cache;
 };
 
 // Four NICs on two leaves, each writing 64 MiB to the next. NIC 0 receives from the other leaf.

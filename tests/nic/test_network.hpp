@@ -21,6 +21,7 @@ struct RecordList {
   std::vector<WriteRecord> records;
 
   void record_write(const WriteRecord& record) { records.push_back(record); }
+  void record_first_post(const auto&... /*arguments*/) {}
   void record_placement(const auto&... /*arguments*/) {}
   void record_delivery(const auto&... /*arguments*/) {}
   void record_missing_packet(const auto&... /*arguments*/) {}

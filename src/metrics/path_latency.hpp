@@ -1,0 +1,54 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "base/topology.hpp"
+#include "scenario/scenario.hpp"
+
+// The least times that the fabric and the NICs take without queues and faults.
+namespace spray::metrics {
+
+// Of a write of `size` payload bytes. A 0-byte write is one packet.
+constexpr std::uint64_t get_wire_size(std::uint64_t size, std::uint32_t mtu) {
+  return size + kHeaderSize * std::max<std::uint64_t>(1, (size + mtu - 1) / mtu);
+}
+
+// Without serialization, between NICs on one leaf (`is_local`) or on two.
+inline Picoseconds get_round_trip(const FabricConfig& fabric, bool is_local) {
+  return is_local ? 4 * fabric.link_delay + 2 * fabric.switch_latency
+                  : fabric.get_unloaded_round_trip();
+}
+
+// From a post to a placement, without serialization: the fetch, the path and the reception.
+inline Picoseconds get_data_latency(const Scenario& scenario, bool is_local) {
+  return get_round_trip(scenario.fabric, is_local) / 2 + 2 * scenario.hardware.nic_latency.min;
+}
+
+// From a delivery to the sender's completion. An ACK is not fetched.
+inline Picoseconds get_ack_latency(const Scenario& scenario, bool is_local) {
+  return get_round_trip(scenario.fabric, is_local) / 2 + scenario.hardware.nic_latency.min;
+}
+
+inline bool is_local_connection(const Topology& topology, NicId source, NicId destination) {
+  return topology.get_location(source).leaf == topology.get_location(destination).leaf;
+}
+
+// The time that the switches take to store and forward the smallest packet of a write of `size`
+// payload bytes.
+Picoseconds compute_forwarding_delay(const Scenario& scenario, std::uint64_t size, bool is_local);
+
+// The time that the ports of `source` take to serialize a write of `size` payload bytes.
+Picoseconds compute_serialization_time(const Scenario& scenario, const Topology& topology,
+                                       NicId source, std::uint64_t size);
+
+// From the post of a write of `size` payload bytes to its delivery, with store-and-forward.
+Picoseconds compute_unloaded_delivery_time(const Scenario& scenario, const Topology& topology,
+                                           NicId source, NicId destination, std::uint64_t size);
+
+// kNever if `time` is kNever.
+constexpr Picoseconds add_saturating(Picoseconds time, Picoseconds duration) {
+  return time == kNever ? kNever : time + duration;
+}
+
+}  // namespace spray::metrics
