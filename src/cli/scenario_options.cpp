@@ -1,8 +1,11 @@
 #include "cli/scenario_options.hpp"
 
+#include <fmt/core.h>
+
 #include "scenario/limits.hpp"
 #include "scenario/parser.hpp"
 #include "scenario/text.hpp"
+#include "scenario/warnings.hpp"
 
 namespace spray::cli {
 
@@ -23,6 +26,12 @@ std::vector<Option> ScenarioOptions::declare_options(
   return options;
 }
 
+Scenario ScenarioOptions::load_scenario() const {
+  Scenario scenario = parse_scenario(read_scenario_text());
+  print_warnings(scenario);
+  return scenario;
+}
+
 std::string ScenarioOptions::read_scenario_text() const {
   return read_text_file(path, kMaxScenarioFileSize);
 }
@@ -33,6 +42,12 @@ Scenario ScenarioOptions::parse_scenario(std::string_view text) const {
     assignments.push_back("seed=" + std::to_string(*seed));
   }
   return spray::parse_scenario(text, assignments, path);
+}
+
+void print_warnings(const Scenario& scenario) {
+  for (const std::string& warning : find_warnings(scenario)) {
+    fmt::print(stderr, "spray: warning: {}\n", warning);
+  }
 }
 
 }  // namespace spray::cli

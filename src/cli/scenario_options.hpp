@@ -20,7 +20,8 @@ struct ScenarioOptions {
   // Returns those options, followed by `command_options`.
   std::vector<Option> declare_options(std::initializer_list<Option> command_options);
 
-  [[nodiscard]] Scenario load_scenario() const { return parse_scenario(read_scenario_text()); }
+  // Also prints the scenario's warnings.
+  [[nodiscard]] Scenario load_scenario() const;
   // Its two halves, for a command that resolves one file several times.
   [[nodiscard]] std::string read_scenario_text() const;
   [[nodiscard]] Scenario parse_scenario(std::string_view text) const;
@@ -34,5 +35,7 @@ struct ScenarioOptions {
     return thread_count.value_or(get_usable_core_count());
   }
 };
+
+void print_warnings(const Scenario& scenario);
 
 }  // namespace spray::cli

@@ -1,5 +1,6 @@
 spray_add_library(report spray_metrics spray::json)
 spray_optimize_for_build_time(spray_report)
+target_compile_definitions(spray_report PRIVATE SPRAY_VERSION="${PROJECT_VERSION}")
 
 # Reads the file at `path` into `variable`, and configures again when the file changes.
 function(read_page_part variable path)

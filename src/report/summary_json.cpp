@@ -192,7 +192,8 @@ std::string format_summary_json(const RunSummary& summary) {
   for (const char* key : {"steps", "traffic", "faults"}) {
     document[key] = Json::array();
   }
-  document["run"] = {{"wall_seconds", summary.cost.wall_seconds},
+  document["run"] = {{"version", SPRAY_VERSION},
+                     {"wall_seconds", summary.cost.wall_seconds},
                      {"workers", summary.cost.worker_count},
                      {"restarts", summary.cost.restart_count},
                      {"peak_rss_bytes", summary.cost.peak_rss_size}};

@@ -37,16 +37,17 @@ class MatrixParser {
     for (std::size_t line_number = 1; !text.empty(); ++line_number) {
       reader_.set_line_number(line_number);
       const std::string_view line = pop_line(text);
+      reader_.check_row_size(line.size());
       const std::string content = convert_to_lowercase(line.substr(0, line.find('#')));
       if (const auto tokens = split_tokens(content, " \t"); !tokens.empty()) {
         parse_line(tokens);
       }
     }
-    if (writes_.empty() && !declared_connections_) {
-      reader_.set_line_number(1);
-      reader_.throw_error("the file has neither a Connections line nor a connection");
-    }
     check_count("connections", declared_connections_, writes_.size());
+    if (writes_.empty()) {
+      reader_.set_line_number(1);
+      reader_.throw_error("the file has no connection; a matrix needs at least one");
+    }
     check_count("triggers", declared_triggers_, triggers_.size());
     link_triggers();
     check_reachability();

@@ -30,6 +30,7 @@ inline constexpr std::size_t kMaxBlockNicCount = 1 << 26;  // Traffic blocks tim
 inline constexpr std::uint32_t kMaxFaultCount = 100'000;
 inline constexpr std::size_t kMaxScenarioFileSize = std::size_t{64} << 20;
 inline constexpr std::size_t kMaxListFileSize = std::size_t{2} << 30;
+inline constexpr std::size_t kMaxListRowSize = std::size_t{256} << 10;
 inline constexpr std::size_t kMaxListRowCount = 50'000'000;
 
 }  // namespace spray

@@ -17,6 +17,14 @@ void ListRowReader::throw_error(const ListField& field, std::string_view reason)
   throw_error(fmt::format("{} = {}: {}", field.name, quote_text(field.text), reason));
 }
 
+void ListRowReader::check_row_size(std::size_t size) const {
+  if (size > kMaxListRowSize) {
+    throw_error(fmt::format(
+        "row is above the limit of {} KiB; a line ending or a closing quote may be missing",
+        kMaxListRowSize >> 10));
+  }
+}
+
 NicId ListRowReader::read_nic(const ListField& field) const {
   const std::uint32_t nic_count = topology_->get_config().get_nic_count();
   const std::uint64_t nic = parse_decimal(field.text).value_or(nic_count);

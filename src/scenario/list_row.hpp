@@ -29,6 +29,9 @@ class ListRowReader {
   [[noreturn]] void throw_error(std::string_view reason) const;
   [[noreturn]] void throw_error(const ListField& field, std::string_view reason) const;
 
+  // Refuses a row of `size` bytes past the limit, before its fields take many times that memory.
+  void check_row_size(std::size_t size) const;
+
   [[nodiscard]] NicId read_nic(const ListField& field) const;
   [[nodiscard]] std::uint64_t read_size(const ListField& field) const;
   [[nodiscard]] Picoseconds read_start(const ListField& field, Picoseconds unit) const;

@@ -115,6 +115,7 @@ Header pop_header(std::string_view& text, ListRowReader& reader) {
   for (std::size_t number = 1; number <= kMaxTitleLineCount && !text.empty(); ++number) {
     reader.set_line_number(number);
     const std::string_view line = pop_line(text);
+    reader.check_row_size(line.size());
     if (const std::optional<Header> header = parse_header(line, reader)) {
       return *header;
     }
@@ -216,15 +217,20 @@ std::vector<ListedWrite> parse_write_list(std::string_view text, const std::stri
   const Header header = pop_header(text, reader);
   RecordSplitter splitter(header.separator);
   std::vector<ListedWrite> writes;
+  const std::size_t header_line_number = reader.get_line_number();
   bool is_record_complete = true;
-  for (std::size_t line_number = reader.get_line_number() + 1; !text.empty(); ++line_number) {
+  std::size_t record_size = 0;
+  for (std::size_t line_number = header_line_number + 1; !text.empty(); ++line_number) {
     const std::string_view line = pop_line(text);
     if (is_record_complete) {
       reader.set_line_number(line_number);
       if (line.starts_with('#')) {
         continue;
       }
+      record_size = 0;
     }
+    record_size += line.size() + 1;
+    reader.check_row_size(record_size);
     is_record_complete = splitter.add_line(line);
     std::vector<std::string>& fields = splitter.get_fields();
     if (is_record_complete &&
@@ -234,6 +240,10 @@ std::vector<ListedWrite> parse_write_list(std::string_view text, const std::stri
   }
   if (!is_record_complete) {
     reader.throw_error("a quoted field has no closing quote");
+  }
+  if (writes.empty()) {
+    reader.set_line_number(header_line_number);
+    reader.throw_error("no row follows the header; a list needs at least one write");
   }
   return writes;
 }

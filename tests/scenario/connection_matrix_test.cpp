@@ -49,7 +49,7 @@ TEST(ConnectionMatrixTest, RefusesInconsistentMatrices) {
   const std::vector<std::pair<std::string, std::string>> cases{
       {"Connections 2\n0->1 start 0 size 1",
        "list.txt:1: declares 2 connections, but the file has 1"},
-      {"", "neither a Connections line nor a connection"},
+      {"", "has no connection"},
       {"0->1 size 1", "either start or trigger"},
       {"0->1 start 0 trigger 1 size 1", "either start or trigger"},
       {"0->1 start 0 size", R"("size" has no value)"},
