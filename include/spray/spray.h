@@ -82,6 +82,9 @@ typedef struct spray_options {
 
 /* The peer gets a SPRAY_COMPLETION_RECEIVE that carries `immediate`. */
 #define SPRAY_WRITE_WITH_IMMEDIATE 1U
+/* Until this write completes, its connection goes before the others at both ends. The writes to one
+ * peer keep their order, so the earlier ones share the priority. */
+#define SPRAY_WRITE_HIGH_PRIORITY 2U
 
 typedef struct spray_write {
   spray_peer peer;
@@ -91,7 +94,7 @@ typedef struct spray_write {
   uint64_t size;          /* 0 to SPRAY_MAX_WRITE_SIZE. */
   uint64_t context;       /* Returned in the sender's completion. */
   uint32_t immediate;
-  uint32_t flags; /* 0 or SPRAY_WRITE_WITH_IMMEDIATE. */
+  uint32_t flags; /* Any of SPRAY_WRITE_WITH_IMMEDIATE and SPRAY_WRITE_HIGH_PRIORITY. */
 } spray_write;
 
 typedef enum spray_completion_kind {

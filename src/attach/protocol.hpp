@@ -13,7 +13,9 @@
 // can be different builds, so no struct has padding and kProtocolVersion covers every layout.
 namespace spray::attach {
 
-inline constexpr std::uint32_t kProtocolVersion = 1;
+inline constexpr std::uint32_t kProtocolVersion = 2;
+// Version 1 differs only in that it never sets ClientCommand::kHasHighPriority.
+inline constexpr std::uint32_t kMinProtocolVersion = 1;
 inline constexpr NicId kAnyNic = UINT32_MAX;
 // The NIC answers this request number once it has the client.
 inline constexpr std::uint64_t kAttachRequestNumber = 1;

@@ -12,6 +12,8 @@ namespace {
 constexpr std::size_t kMaxBatchSize = std::size_t{256} << 10;
 
 static_assert(nic::kHostCrashedStatus == SPRAY_WRITE_HOST_CRASHED);
+static_assert(nic::ClientCommand::kHasImmediate == SPRAY_WRITE_WITH_IMMEDIATE &&
+              nic::ClientCommand::kHasHighPriority == SPRAY_WRITE_HIGH_PRIORITY);
 
 // The write's share of the window: its bytes, and its records at the NIC.
 std::uint64_t get_charged_size(const spray_write& write) { return write.size + 256; }
@@ -83,7 +85,7 @@ WriteBatch WriteTracker::take_batch() {
          .peer_nic = peers_.at(write.peer).nic,
          .generation = generation,
          .immediate = write.immediate,
-         .has_immediate = write.flags & SPRAY_WRITE_WITH_IMMEDIATE,
+         .flags = write.flags,
          .remote_offset = write.remote_offset,
          .size = write.size});
     if (is_complete) {

@@ -21,7 +21,10 @@ transport::WriteRequest convert_write(const spray_write& write) {
           .size = write.size,
           .context = write.context,
           .immediate = write.immediate,
-          .has_immediate = (write.flags & SPRAY_WRITE_WITH_IMMEDIATE) != 0};
+          .has_immediate = (write.flags & SPRAY_WRITE_WITH_IMMEDIATE) != 0,
+          .priority = (write.flags & SPRAY_WRITE_HIGH_PRIORITY) != 0
+                          ? transport::Priority::kHigh
+                          : transport::Priority::kNormal};
 }
 
 spray_completion convert_completion(const transport::Completion& completion) {

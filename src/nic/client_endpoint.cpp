@@ -114,7 +114,10 @@ void ClientEndpoint::post_write(const ClientCommand& command, bool is_host_crash
        .size = command.size,
        .context = slot,
        .immediate = command.immediate,
-       .has_immediate = command.has_immediate != 0},
+       .has_immediate = (command.flags & ClientCommand::kHasImmediate) != 0,
+       .priority = (command.flags & ClientCommand::kHasHighPriority) != 0
+                       ? transport::Priority::kHigh
+                       : transport::Priority::kNormal},
       now);
   if (!std::exchange(has_posted_, true)) {
     output_.first_incarnation = incarnation;

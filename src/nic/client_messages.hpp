@@ -27,6 +27,10 @@ struct ClientCommand {
     kCrash,  // The endpoint stops answering.
   };
 
+  // Bits of `flags`.
+  static constexpr std::uint32_t kHasImmediate = 1;
+  static constexpr std::uint32_t kHasHighPriority = 2;
+
   Kind kind = Kind::kUpload;
   std::uint32_t payload_size = 0;  // The command's share of ClientInput::payload.
   transport::MemoryKey key = 0;
@@ -35,7 +39,7 @@ struct ClientCommand {
   // After a failure, the writes to `peer` are flushed until this rises.
   std::uint32_t generation = 0;
   std::uint32_t immediate = 0;
-  std::uint32_t has_immediate = 0;
+  std::uint32_t flags = 0;
   std::uint64_t remote_offset = 0;
   std::uint64_t size = 0;
 };

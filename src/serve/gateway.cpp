@@ -110,7 +110,8 @@ class Gateway final : public cluster::ClientService {
  private:
   [[nodiscard]] NicId choose_nic(const attach::AttachRequest& request) const {
     const std::uint32_t nic_count = topology_.get_config().get_nic_count();
-    if (request.version != attach::kProtocolVersion) {
+    if (request.version < attach::kMinProtocolVersion ||
+        request.version > attach::kProtocolVersion) {
       throw InputError(fmt::format("libspray has protocol version {}, and spray serve version {}",
                                    request.version, attach::kProtocolVersion));
     }

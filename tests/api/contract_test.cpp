@@ -60,6 +60,20 @@ TEST_F(ContractTest, PlacesWriteWhileReceiverMakesNoCall) {
   EXPECT_TRUE(std::ranges::equal(memory.subspan(7, 100'001), std::span(source_).first(100'001)));
 }
 
+TEST_F(ContractTest, HighPriorityKeepsThePostingOrderAndImpliesNoImmediate) {
+  std::array writes{make_prefix_write(0, 100'000, 1), make_prefix_write(100'000, 10, 2),
+                    make_prefix_write(200'000, 10, 3)};
+  writes[1].flags = SPRAY_WRITE_HIGH_PRIORITY;
+  writes[2].flags |= SPRAY_WRITE_HIGH_PRIORITY;
+
+  sender_.endpoint.post_writes(writes);
+
+  EXPECT_THAT(sender_.wait_for_statuses(3), testing::Each(SPRAY_WRITE_OK));
+  EXPECT_THAT(receiver_.wait_for_completions(2),
+              ElementsAre(testing::Field(&spray_completion::immediate, 1),
+                          testing::Field(&spray_completion::immediate, 3)));
+}
+
 TEST_F(ContractTest, CompletesWritesInPostingOrderAtBothEnds) {
   constexpr std::uint32_t kWriteCount = 200;
   for (std::uint32_t index = 0; index < kWriteCount; ++index) {
@@ -191,7 +205,7 @@ TEST_F(ContractTest, PostsNoneOfBatchWithInvalidWrite) {
   };
   const std::array results = {
       post_with_valid_write([](spray_write& write) { write.peer = 0xfffffff0; }),
-      post_with_valid_write([](spray_write& write) { write.flags = 2; }),
+      post_with_valid_write([](spray_write& write) { write.flags = 4; }),
       post_with_valid_write([](spray_write& write) { write.source = nullptr; }),
       post_with_valid_write([](spray_write& write) { write.remote_offset = UINT64_MAX - 7; }),
       post_with_valid_write([](spray_write& write) { write.size = SPRAY_MAX_WRITE_SIZE + 1; })};
