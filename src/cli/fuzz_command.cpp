@@ -17,6 +17,23 @@ namespace {
 constexpr std::size_t kMaxListedSeedCount = 12;
 constexpr std::uint64_t kMaxSeed = INT64_MAX / 2;
 
+auto group_by_kind(const std::vector<fuzz::Failure>& failures) {
+  std::map<std::string, std::vector<fuzz::Failure>> failures_by_kind;
+  for (const fuzz::Failure& failure : failures) {
+    failures_by_kind[fuzz::get_violation_kind(failure.violation)].push_back(failure);
+  }
+  return failures_by_kind;
+}
+
+void print_heading(const std::string& violation, const std::vector<fuzz::Failure>& failures) {
+  fmt::print("# VIOLATION: {}\n# {} seeds:", violation.substr(0, violation.find('\n')),
+             failures.size());
+  for (std::size_t index = 0; index < std::min(failures.size(), kMaxListedSeedCount); ++index) {
+    fmt::print(" {}", failures[index].seed);
+  }
+  fmt::print("\n");
+}
+
 class FuzzCommand : public Command {
  public:
   std::vector<Option> declare_options() override {
@@ -45,20 +62,22 @@ class FuzzCommand : public Command {
 
   ExitStatus execute() override {
     const fuzz::CampaignResult result = check_seeds();
-    std::map<std::string, std::vector<fuzz::Failure>> failures_by_kind;
-    for (const fuzz::Failure& failure : result.failures) {
-      failures_by_kind[fuzz::get_violation_kind(failure.violation)].push_back(failure);
-    }
-    for (const auto& [kind, failures] : failures_by_kind) {
+    for (const auto& [kind, failures] : group_by_kind(result.failures)) {
       report_failures(failures);
     }
+    for (const auto& [kind, failures] : group_by_kind(result.history_failures)) {
+      const std::string& violation = failures.front().violation;
+      print_heading(violation, failures);
+      fmt::print("# ---- call history ----{}\n", violation.substr(violation.find('\n')));
+    }
+    const std::size_t failure_count = result.failures.size() + result.history_failures.size();
     const fuzz::Coverage& coverage = result.coverage;
     fmt::print("# {} writes, {} of them with an error; {} data packets, {} retransmissions\n",
                coverage.write_count, coverage.error_count, coverage.data_packet_count,
                coverage.retransmission_count);
     fmt::print("# {} of {} seeds checked, from seed {}; {} failed\n", result.checked_count,
-               options_.seed_count, options_.first_seed, result.failures.size());
-    return result.failures.empty() && result.checked_count == options_.seed_count
+               options_.seed_count, options_.first_seed, failure_count);
+    return failure_count == 0 && result.checked_count == options_.seed_count
                ? ExitStatus::kSuccess
                : ExitStatus::kRunFailed;
   }
@@ -79,12 +98,7 @@ class FuzzCommand : public Command {
   void report_failures(const std::vector<fuzz::Failure>& failures) const {
     const Scenario scenario = fuzz::minimize_failure(failures.front());
     const std::string violation = fuzz::check_scenario(scenario).violation.value_or("");
-    fmt::print("# VIOLATION: {}\n# {} seeds:", violation.substr(0, violation.find('\n')),
-               failures.size());
-    for (std::size_t index = 0; index < std::min(failures.size(), kMaxListedSeedCount); ++index) {
-      fmt::print(" {}", failures[index].seed);
-    }
-    fmt::print("\n");
+    print_heading(violation, failures);
     const std::vector<ScenarioFile> files = format_scenario_files(scenario);
     for (const ScenarioFile& file : files) {
       fmt::print("# ---- {} ----\n{}\n", file.name, file.contents);

@@ -5,6 +5,7 @@
 #include <future>
 #include <mutex>
 
+#include "fuzz/history_runner.hpp"
 #include "fuzz/minimizer.hpp"
 #include "fuzz/scenario_generator.hpp"
 
@@ -22,11 +23,16 @@ CampaignResult run_campaign(const CampaignOptions& options) {
       }
       const std::uint64_t seed = options.first_seed + index;
       const Verdict verdict = check_scenario(generate_scenario(seed));
+      const Verdict history_verdict = check_history(seed);
       const std::scoped_lock lock(result_mutex);
       ++result.checked_count;
       result.coverage.merge(verdict.coverage);
       if (verdict.violation.has_value()) {
         result.failures.push_back({.seed = seed, .violation = *verdict.violation});
+      }
+      result.coverage.merge(history_verdict.coverage);
+      if (history_verdict.violation.has_value()) {
+        result.history_failures.push_back({.seed = seed, .violation = *history_verdict.violation});
       }
     }
   };
@@ -41,6 +47,7 @@ CampaignResult run_campaign(const CampaignOptions& options) {
     task.get();
   }
   std::ranges::sort(result.failures, {}, &Failure::seed);
+  std::ranges::sort(result.history_failures, {}, &Failure::seed);
   return result;
 }
 

@@ -26,12 +26,13 @@ struct CampaignOptions {
 };
 
 struct CampaignResult {
-  std::uint64_t checked_count = 0;  // Below the seed count after an interrupt.
-  std::vector<Failure> failures;    // By seed.
+  std::uint64_t checked_count = 0;        // Below the seed count after an interrupt.
+  std::vector<Failure> failures;          // By seed.
+  std::vector<Failure> history_failures;  // Of check_history, by seed.
   Coverage coverage;
 };
 
-// Generates, runs and checks the scenario of each seed.
+// Generates, runs and checks the scenario and the call history of each seed.
 CampaignResult run_campaign(const CampaignOptions& options);
 
 // `violation` with each number replaced by "#", so that failures with one cause compare equal.

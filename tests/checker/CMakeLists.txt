@@ -5,7 +5,8 @@ add_executable(recording_client recording_client.cpp)
 target_link_libraries(recording_client PRIVATE spray::spray Threads::Threads)
 
 foreach(name IN ITEMS doctored_records udp_network_faults udp_process_faults serve_fabric_faults
-                      serve_host_faults serve_process_faults batch_process_faults machine_records)
+                      serve_host_faults serve_process_faults batch_process_faults machine_records
+                      udp_late_packets)
   add_test(NAME checker.${name}
            COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/check_promises.py
                    --binary-directory $<TARGET_FILE_DIR:spray> ${name})

@@ -12,12 +12,14 @@ from pathlib import Path
 import batch_checks
 import client_checks
 import doctored_records
+import late_packet_check
 import machine_checks
 from test_bed import TestBed, Violation
 
 CHECKS = {
     "doctored_records": doctored_records.check_doctored_records,
     "udp_network_faults": client_checks.check_udp_network_faults,
+    "udp_late_packets": late_packet_check.check_udp_late_packets,
     "udp_process_faults": client_checks.check_udp_process_faults,
     "serve_fabric_faults": client_checks.check_serve_fabric_faults,
     "serve_host_faults": client_checks.check_serve_host_faults,
@@ -63,7 +65,7 @@ def main() -> int:
     has_filter = enter_namespace()
     if not has_filter:
         print("no network namespace with nftables: no packet is filtered and no process cut off")
-        names = [name for name in names if name != "udp_network_faults"]
+        names = [name for name in names if name not in ("udp_network_faults", "udp_late_packets")]
 
     status = 0 if names else SKIP_STATUS
     for name in names:

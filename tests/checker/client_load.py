@@ -11,7 +11,7 @@ import time
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 
-from record_model import Event, Record, Status, Stream
+from record_model import Event, Record, Role, Status, Stream
 from stream_generator import LOAD_SHAPES, draw_stream, format_command
 from test_bed import TestBed, Violation, wait_until
 
@@ -153,6 +153,31 @@ class ClientLoad:
     def wait_for_streams(self, streams: list[Stream]) -> None:
         """Ignores the streams of paused senders."""
         self.record_until(lambda: self._have_ended(streams), "7: some writes did not complete")
+
+    def _wait_for_event(self, kind: str, stream: Stream) -> None:
+        self.record_until(
+            lambda: any(
+                event.kind == kind and event.values[0] == stream.id for event in self.record.events
+            ),
+            f"16: the receiver of stream {stream.id} did not report {kind}",
+        )
+
+    def register_rejected_keys(self, streams: list[Stream]) -> int:
+        """Makes the key of each write that ended as INVALID_KEY valid. Returns their count."""
+        count = 0
+        for stream in streams:
+            for write in stream.writes:
+                if self._statuses.get(write.id) == Status.INVALID_KEY:
+                    key = self._keys[stream.id]
+                    if write.role == Role.WRONG_KEY:
+                        key ^= 0xFFFFFFFF
+                    else:
+                        self._wait_for_event("revoke", stream)
+                    command = f"expose {stream.id} {key}\n"
+                    self.clients[stream.receiver].unsent_input += command.encode()
+                    self._wait_for_event("expose", stream)
+                    count += 1
+        return count
 
     def finish_streams(self, streams: list[Stream]) -> bool:
         """Revokes the regions of failed streams. Returns whether no peer or host was lost."""

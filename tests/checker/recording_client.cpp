@@ -5,6 +5,7 @@
 //   receive STREAM        registers the stream's region file
 //   send STREAM ADDRESS KEY
 //   revoke STREAM_ID
+//   expose STREAM_ID KEY  registers the stream's region again, with KEY
 //   abandon               closes the endpoint, whatever is outstanding
 // where STREAM is: ID REGION_FILE REGION_SIZE REVOKING_WRITE_ID WRITE_COUNT WRITE...
 //
@@ -147,12 +148,15 @@ class Client {
       print_event("register", stream.id, stream.key);
     } else if (command == "send") {
       start_sending(add_stream(outgoing_streams_));
+    } else if (command == "expose") {
+      const Stream& stream = read_incoming_stream();
+      spray_key key = 0;
+      std::cin >> key;
+      check_result(spray_register_memory_with_key(endpoint_, stream.region.data(),
+                                                  stream.region.size(), key));
+      print_event("expose", stream.id);
     } else {
-      std::uint32_t stream_id = 0;
-      std::cin >> stream_id;
-      revoke_region(std::ranges::find(incoming_streams_, stream_id, [](const auto& entry) {
-                      return entry.second.id;
-                    })->second);
+      revoke_region(read_incoming_stream());
     }
   }
 
@@ -186,6 +190,14 @@ class Client {
     Stream stream = read_stream();
     const std::uint64_t last_write_id = stream.writes.back().id;
     return streams[last_write_id] = std::move(stream);
+  }
+
+  Stream& read_incoming_stream() {
+    std::uint32_t stream_id = 0;
+    std::cin >> stream_id;
+    return std::ranges::find(incoming_streams_, stream_id,
+                             [](const auto& entry) { return entry.second.id; })
+        ->second;
   }
 
   void start_sending(Stream& stream) {

@@ -17,6 +17,9 @@ TEST(CampaignTest, SlowFindsNoViolation) {
   EXPECT_EQ(result.checked_count, kSeedCount);
   EXPECT_GT(result.coverage.error_count, 0);
   EXPECT_GT(result.coverage.retransmission_count, 0);
+  for (const Failure& failure : result.history_failures) {
+    ADD_FAILURE() << "seed " << failure.seed << ": " << failure.violation;
+  }
   for (const Failure& failure : result.failures) {
     ADD_FAILURE() << "seed " << failure.seed << ": " << failure.violation << "\n"
                   << format_scenario(generate_scenario(failure.seed));
