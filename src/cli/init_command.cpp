@@ -27,6 +27,14 @@ hosts = 16
 #port_buffer = "128KiB"
 #trimming = true                  # With false, a full buffer drops the packet.
 
+[hardware]                        # With preset = "typical", the defaults are those on the right.
+#preset = "ideal"
+#nic_link_delay_spread = "0ns"    # "200ns": each link adds a fixed draw up to this to link_delay.
+#fabric_link_delay_spread = "0ns" # "2us"
+#clock_offset = "0ns"             # "1us": each NIC's clock is ahead by a fixed draw up to this.
+#nic_latency = "0ns"              # ["600ns", "1.4us"]: to fetch a stripe, and to receive one.
+#post_interval = "0ns"            # ["200ns", "1us"]: between two posts of a NIC.
+
 [transport]
 #path_label = "source-route"      # Or "entropy".
 #path_selection = "adaptive"      # Baselines: "reps", "oblivious", "single-path".

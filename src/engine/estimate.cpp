@@ -16,6 +16,8 @@ constexpr double kQueueBytesPerPacket = 50.0;
 constexpr double kFaultQueueBytesPerPacket = 150.0;
 constexpr double kEntropyQueueFactor = 2.0;       // A stripe's members take unrelated paths.
 constexpr double kPayloadBytesPerPacket = 400.0;  // An attachment for each packet.
+// For each packet that a leaf sends and receives in HardwareConfig::get_max_round_trip_delay.
+constexpr double kHardwareBytesPerPacket = 17.0;
 constexpr double kThreadBytesPerPacket = 60.0;
 constexpr double kBytesPerRow = 200.0;  // Of writes.csv: the record, then its text.
 constexpr double kBytesPerPort = 24.0;
@@ -25,12 +27,12 @@ constexpr std::uint64_t kProcessBaseSize = 8 << 20;
 constexpr std::uint64_t kModelBytesPerNic = 32;
 constexpr std::uint64_t kModelBytesPerNicAndBlock = 32;
 
-// The packets that the NICs of `leaf` send and receive in one window, at most.
-double estimate_window_packet_count(const Model& model, std::uint32_t leaf) {
+// The packets that the NICs of `leaf` send and receive in `duration`, at most.
+double estimate_packet_count(const Model& model, std::uint32_t leaf, Picoseconds duration) {
   const FabricConfig& config = model.scenario.fabric;
   const double port_count = config.nic_ports == NicPorts::kAllPlanes ? config.plane_count : 1;
   const double line_rate_count =
-      port_count * (1.0 + static_cast<double>(get_window_duration(config).count()) /
+      port_count * (1.0 + static_cast<double>(duration.count()) /
                               static_cast<double>(model.network.full_packet_duration.count()));
   const workload::TrafficPlan& plan = model.environment.plan;
   double packet_count = 0.0;
@@ -39,6 +41,18 @@ double estimate_window_packet_count(const Model& model, std::uint32_t leaf) {
                     std::min(line_rate_count, plan.compute_incoming_load({&nic, 1}).packet_count);
   }
   return packet_count;
+}
+
+double estimate_window_packet_count(const Model& model, std::uint32_t leaf) {
+  return estimate_packet_count(model, leaf, get_window_duration(model.scenario.fabric));
+}
+
+// Of the packets that longer cables and the NICs' latency keep in flight.
+double estimate_hardware_memory_size(const Model& model, std::uint32_t leaf) {
+  const Picoseconds delay = model.scenario.hardware.get_max_round_trip_delay();
+  return delay == Picoseconds{0}
+             ? 0.0
+             : kHardwareBytesPerPacket * estimate_packet_count(model, leaf, delay);
 }
 
 double estimate_bytes_per_packet(const Model& model, std::uint32_t leaf) {
@@ -72,9 +86,9 @@ std::uint64_t estimate_leaf_memory_size(const Model& model, std::uint32_t leaf) 
       metrics::compute_write_share(model.scenario, plan);
   return kLeafBaseSize + static_cast<std::uint64_t>(kBytesPerRow * row_count) +
          nic::estimate_memory_size(model.environment, model.topology.get_leaf_nics(leaf)) +
-         static_cast<std::uint64_t>(kBytesPerPort * port_count +
-                                    estimate_bytes_per_packet(model, leaf) *
-                                        estimate_window_packet_count(model, leaf));
+         static_cast<std::uint64_t>(
+             kBytesPerPort * port_count + estimate_hardware_memory_size(model, leaf) +
+             estimate_bytes_per_packet(model, leaf) * estimate_window_packet_count(model, leaf));
 }
 
 std::uint64_t estimate_model_memory_size(const Model& model) {
