@@ -17,14 +17,18 @@ namespace {
 constexpr std::uint32_t kMaxWorkerCount = 4096;
 constexpr cluster::Milliseconds kMinWorkerTimeout{100};
 
-cluster::RoutingMode parse_routing_mode(const std::string& text) {
-  constexpr std::array<std::string_view, 4> kNames{"auto", "direct", "grid", "cube"};
+// `names` follow the enumerators of `Mode`, and the first is the default.
+template <typename Mode>
+Mode parse_mode(std::string_view option, const std::string& text,
+                const std::array<std::string_view, 4>& names) {
   const auto* const name =
-      std::ranges::find(kNames, text.empty() ? "auto" : convert_to_lowercase(text));
-  if (name == kNames.end()) {
-    throw_option_error("--routing", text, "expected auto, direct, grid or cube");
+      text.empty() ? names.begin() : std::ranges::find(names, convert_to_lowercase(text));
+  if (name == names.end()) {
+    throw_option_error(
+        option, text,
+        fmt::format("expected {}, {}, {} or {}", names[0], names[1], names[2], names[3]));
   }
-  return static_cast<cluster::RoutingMode>(name - kNames.begin());
+  return static_cast<Mode>(name - names.begin());
 }
 
 }  // namespace
@@ -62,6 +66,10 @@ std::vector<Option> ClusterOptions::declare_options(std::vector<Option> options)
         "Paths between workers: auto (default), direct, grid or cube"},
        {"--use-all-workers", &uses_all_workers, "",
         "Give slow workers a leaf too, instead of keeping them as spares"},
+       {"--recovery", &recovery, "MODE",
+        "Response to a lost worker: auto (default), replicas, replay or rollback"},
+       {"--spares", &spare_count, "N", "Keep N workers without leaves (default: one in 64)", false,
+        0, kMaxWorkerCount},
        {"--checkpoint-interval", &checkpoint_interval, "TIME",
         "Wall time between checkpoints; 0s: none (default: 16s, more if they are slow)"},
        {"--worker-timeout", &worker_timeout, "TIME",
@@ -73,7 +81,10 @@ std::vector<Option> ClusterOptions::declare_options(std::vector<Option> options)
 
 bool ClusterOptions::uses_workers() const {
   return local_worker_count != 0 || expected_worker_count != 0 || resumes || uses_all_workers ||
-         !(listen_address + routing + checkpoint_interval + worker_timeout + join_timeout).empty();
+         spare_count ||
+         !(listen_address + routing + recovery + checkpoint_interval + worker_timeout +
+           join_timeout)
+              .empty();
 }
 
 cluster::CoordinatorOptions ClusterOptions::make_coordinator_options(
@@ -99,7 +110,12 @@ cluster::CoordinatorOptions ClusterOptions::make_coordinator_options(
   options.expected_worker_count = std::max(expected_worker_count, options.local_worker_count);
   options.local_thread_count = thread_count.value_or(
       std::max(1U, get_usable_core_count() / std::max(1U, options.local_worker_count)));
-  options.plan_policy = {parse_routing_mode(routing), uses_all_workers};
+  options.plan_policy = {
+      parse_mode<cluster::RoutingMode>("--routing", routing, {"auto", "direct", "grid", "cube"}),
+      uses_all_workers,
+      parse_mode<cluster::RecoveryMode>("--recovery", recovery,
+                                        {"auto", "replicas", "replay", "rollback"}),
+      spare_count};
   if (!checkpoint_interval.empty()) {
     options.checkpoint_interval =
         parse_wall_duration("--checkpoint-interval", checkpoint_interval, {});

@@ -156,7 +156,7 @@ TEST_F(DecoderFuzzTest, MessagesDecodeOrAreRefused) {
     EXPECT_LT(count_accepted_mutants(corpus, decode_message<Variant>), kMutantCount);
   };
   fuzz_variant(std::vector<CoordinatorRequest>{join, InjectRequest{{"kind=down", "a"}}});
-  fuzz_variant(std::vector<PeerRequest>{OpenLink{1, 2}, StoreImage{{}, payload}});
+  fuzz_variant(std::vector<PeerRequest>{OpenLink{1, 2, {}, {}, {}}, StoreImage{{}, payload}});
   fuzz_variant(std::vector<ReportBody>{StepFinished{1, {}, {{2, payload}}, {}},
                                        CheckpointSaved{{}, {{1, 2, {3, 4}}}, 0.0}});
 }

@@ -55,6 +55,7 @@ class IncompleteCheckpointTest : public ::testing::Test {
     driver.handle_report(plan.members[0].id, plan.epoch,
                          WorkerProgress{.time = time, .round_count = 1});
     driver.handle_tick(Clock::now() + 1h);
+    driver.handle_report(plan.members[0].id, plan.epoch, IssuedDirective{});
     CheckpointSaved report;
     report.checkpoint.sequence = ++sequence;
     report.checkpoint.time = report.checkpoint.fault_horizon = time;

@@ -37,7 +37,7 @@ class PlannerTest : public ::testing::Test {
     for (std::uint32_t leaf = 0; leaf < kLeafCount; ++leaf) {
       checkpoint.image_checksums.push_back(leaf);
       const std::uint32_t owner = plan.leaf_owners[leaf];
-      for (const std::uint32_t rank : {owner, plan.list_replica_targets(owner).front()}) {
+      for (const std::uint32_t rank : {owner, plan.list_copy_targets(owner).front()}) {
         membership.record_image(plan.members[rank].storage_id, {kRunId, 1, leaf});
       }
     }
@@ -152,7 +152,7 @@ TEST_F(PlannerTest, AThousandUnevenMachinesAllOwnLeavesOnlyOnRequest) {
         .value();
   };
 
-  EXPECT_EQ(plan_epoch(false, {}).routing.owner_count, kWorkerCount - 9);
+  EXPECT_EQ(plan_epoch(false, {}).routing.owner_count, kWorkerCount - 9 - kWorkerCount / 64);
   const Plan plan = plan_epoch(true, {});
   EXPECT_EQ(plan.routing.owner_count, kWorkerCount);
   membership.remove_worker(5, CloseReason::kDisconnected);

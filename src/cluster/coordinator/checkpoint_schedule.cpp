@@ -38,12 +38,26 @@ std::optional<TakeCheckpoint> CheckpointSchedule::poll_request(Clock::time_point
   }
   outcome_ = Outcome{};
   request_time_ = now;
-  return TakeCheckpoint{++last_sequence_};
+  return TakeCheckpoint{++last_sequence_, {}};
+}
+
+void CheckpointSchedule::abandon_checkpoint() { outcome_.reset(); }
+
+bool CheckpointSchedule::awaits_image(std::uint32_t leaf) const {
+  return outcome_ && std::ranges::count(outcome_->images, leaf, &SavedImage::leaf) == 0;
+}
+
+bool CheckpointSchedule::is_conflicting(const CheckpointSaved& report) const {
+  return outcome_ && outcome_->checkpoint.sequence == report.checkpoint.sequence &&
+         outcome_->replay_point.history_checksum != report.replay_point.history_checksum;
 }
 
 std::optional<CheckpointSchedule::Outcome> CheckpointSchedule::add_report(CheckpointSaved report,
                                                                           Clock::time_point now) {
-  SPRAY_CHECK(outcome_ && report.checkpoint.sequence == last_sequence_);
+  if (!outcome_ || report.checkpoint.sequence != last_sequence_) {
+    return std::nullopt;
+  }
+  outcome_->replay_point = report.replay_point;
   outcome_->checkpoint = std::move(report.checkpoint);
   outcome_->pause_seconds = std::max(outcome_->pause_seconds, report.pause_seconds);
   std::ranges::move(report.images, std::back_inserter(outcome_->images));

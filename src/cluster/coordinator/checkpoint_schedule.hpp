@@ -13,6 +13,7 @@ class CheckpointSchedule {
  public:
   struct Outcome {
     Checkpoint checkpoint;
+    ReplayPoint replay_point;
     std::vector<SavedImage> images;
     std::size_t min_copy_count = 0;  // 0: the checkpoint is not usable.
     double pause_seconds = 0.0;      // The longest of the owners'.
@@ -29,7 +30,16 @@ class CheckpointSchedule {
   // Returns a directive if a checkpoint is due and none is in progress.
   std::optional<TakeCheckpoint> poll_request(Clock::time_point now);
 
-  // Returns the outcome with the last owner's report.
+  // The next one is due at once.
+  void abandon_checkpoint();
+
+  // Whether the checkpoint in progress, if any, still lacks the image of `leaf`.
+  [[nodiscard]] bool awaits_image(std::uint32_t leaf) const;
+
+  // Whether `report` has another history than the earlier reports of its checkpoint.
+  [[nodiscard]] bool is_conflicting(const CheckpointSaved& report) const;
+
+  // Returns the outcome with the last owner's report. Ignores those of an abandoned checkpoint.
   std::optional<Outcome> add_report(CheckpointSaved report, Clock::time_point now);
 
  private:

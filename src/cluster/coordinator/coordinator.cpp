@@ -242,8 +242,7 @@ class Coordinator {
     }
     driver_->handle_tick(now);
     if (options_.handle_progress) {
-      const WorkerProgress& progress =
-          membership_.get_worker(driver_->get_plan().members.front().id).progress;
+      const WorkerProgress& progress = driver_->get_owner_worker(0).progress;
       options_.handle_progress({static_cast<std::uint32_t>(progress.step), progress.time,
                                 progress.open_write_count, progress.packets});
     }

@@ -16,10 +16,10 @@ namespace {
 
 constexpr std::uint32_t kMaxFruitlessEpochCount = 30;
 
-// Leaves move to late joiners or off slow owners if that shortens the slowest owner's expected time
-// to this share or less.
-constexpr double kRebalanceThreshold = 0.75;
-constexpr double kUrgentRebalanceThreshold = 0.55;  // Overrides the backoff.
+// Leaves move to late joiners or off slow owners if that should shorten a round to this share or
+// less.
+constexpr double kRebalanceThreshold = 0.8;
+constexpr double kUrgentRebalanceThreshold = 0.6;  // Overrides the backoff.
 constexpr std::uint32_t kMaxRebalanceBackoff = 255;
 
 // Both ends of a failed link, and its neighbors, report within two keepalive intervals.
@@ -33,7 +33,9 @@ EpochDriver::EpochDriver(RunDirectory& directory, Membership& membership, RunDem
       membership_(membership),
       planner_(membership, std::move(demand), directory.get_record().run_id, policy),
       checkpoints_(checkpoint_interval, directory.get_record().checkpoint.sequence),
-      injections_(directory) {}
+      injections_(directory),
+      replicas_(plan_, membership, planner_, std::bind_front(&EpochDriver::handle_takeover, this)) {
+}
 
 std::optional<Plan> EpochDriver::propose_plan(Clock::time_point now) const {
   return planner_.propose_plan(directory_.get_record().checkpoint, plan_, now);
@@ -62,24 +64,33 @@ void EpochDriver::adopt_plan(Plan plan, Clock::time_point now) {
   plan_.injected_faults = directory_.get_record().injected_faults;
   plan_.committed_step_count = directory_.get_writer().get_finished_step_count();
   is_running_ = true;
-  ranks_.clear();
-  for (std::uint32_t rank = 0; rank < plan_.members.size(); ++rank) {
-    ranks_[plan_.members[rank].id] = rank;
-  }
+  has_restore_failed_ = false;
   step_reports_.clear();
   stuck_reports_.clear();
   failed_links_.clear();
   checkpoints_.start_epoch(plan_, is_recovery, now);
   injections_.start_epoch();
+  directives_.start_epoch();
+  replicas_.start_epoch();
   log_event(fmt::format("epoch {} starts at {}: {}", ++epoch_count_,
-                        format_duration(plan_.checkpoint.time), describe_roles(plan_)));
+                        format_duration(plan_.checkpoint.time),
+                        describe_roles(plan_, membership_)));
+}
 
-  const auto message =
-      std::make_shared<const Bytes>(encode_message<Order>(StartEpoch{compress_value(plan_)}));
-  for (const WorkerRecord* worker : membership_.list_connected_workers()) {
-    membership_.get_worker(worker->description.id).progress = {.time = plan_.checkpoint.time};
-    worker->channel->send_shared_message(message);
+// To the user, an epoch is a period with fixed owners. The plan keeps its id and its connections.
+void EpochDriver::handle_takeover(const Replica& previous_owner) {
+  const auto leaf = std::ranges::find(plan_.leaf_owners, previous_owner.rank);
+  if (checkpoints_.awaits_image(static_cast<std::uint32_t>(leaf - plan_.leaf_owners.begin()))) {
+    checkpoints_.abandon_checkpoint();
   }
+  Picoseconds time = plan_.checkpoint.time;
+  for (const Replica& replica : plan_.replicas) {
+    time = std::max(time, replicas_.get_worker(replica.member).progress.time);
+  }
+  directory_.count_restart();
+  log_event(fmt::format("epoch {} starts at {} without a rollback: {}; {} owns rank {}",
+                        ++epoch_count_, format_duration(time), describe_roles(plan_, membership_),
+                        get_owner_worker(previous_owner.rank).format_name(), previous_owner.rank));
 }
 
 void EpochDriver::end_epoch() {
@@ -88,49 +99,74 @@ void EpochDriver::end_epoch() {
 }
 
 void EpochDriver::handle_tick(Clock::time_point now) {
-  if (!failed_links_.empty()) {
-    // No lost worker has explained the failures in the meantime.
-    if (now >= link_verdict_time_) {
-      log_event(fmt::format("{} link failures; the first: {}", failed_links_.size(),
-                            first_link_failure_));
-      for (const std::uint64_t id : membership_.quarantine_link_ends(failed_links_, now)) {
-        log_event(fmt::format("{} is quarantined", membership_.get_worker(id).format_name()));
-      }
-      end_epoch();
+  replicas_.update_suspicions();
+  if (!failed_links_.empty() || has_restore_failed_) {
+    if (now >= link_verdict_time_ || failed_links_.empty()) {
+      judge_failed_links(now);
     }
     return;
   }
-  if (const auto directive = injections_.poll_directive()) {
-    send_directive(*directive);
+  if (!directives_.poll_readiness()) {
+    return;
   }
-  // Before the first round, a request would wait for the set-up and count that as its own cost.
-  if (get_member(0).progress.round_count != 0) {
-    if (const auto directive = checkpoints_.poll_request(now)) {
-      send_directive(*directive);
+  if (const auto directive = injections_.poll_directive()) {
+    directives_.send_directive(*directive);
+    return;
+  }
+  // A request would wait for a set-up or a replay, and count that as its own cost.
+  if (get_owner_worker(0).progress.round_count == 0 || replicas_.is_recovering()) {
+    return;
+  }
+  if (auto directive = checkpoints_.poll_request(now)) {
+    for (std::uint32_t rank = 0; rank < plan_.routing.owner_count; ++rank) {
+      directive->saving_replicas.push_back(plan_.get_owner(rank).id);
     }
+    directives_.send_directive(*directive);
+  }
+}
+
+// No lost worker has explained the failures in the meantime.
+void EpochDriver::judge_failed_links(Clock::time_point now) {
+  if (!failed_links_.empty()) {
+    log_event(
+        fmt::format("{} link failures; the first: {}", failed_links_.size(), first_link_failure_));
+  }
+  const std::vector<std::uint64_t> ids =
+      membership_.quarantine_link_ends(std::exchange(failed_links_, {}), now);
+  for (const std::uint64_t id : ids) {
+    log_event(fmt::format("{} is quarantined", membership_.get_worker(id).format_name()));
+  }
+  if (has_restore_failed_ ||
+      !std::ranges::all_of(ids, [this](std::uint64_t id) { return replicas_.remove_worker(id); })) {
+    end_epoch();
   }
 }
 
 void EpochDriver::handle_worker_loss(std::uint64_t worker_id) {
-  const auto entry = ranks_.find(worker_id);
-  if (entry == ranks_.end()) {
-    return;
-  }
-  if (is_running_ && entry->second < plan_.routing.owner_count) {
+  std::erase_if(failed_links_, [worker_id](const WorkerPair& link) {
+    return link.first == worker_id || link.second == worker_id;
+  });
+  if (is_running_ && !replicas_.remove_worker(worker_id)) {
     end_epoch();
   }
-  ranks_.erase(entry);
 }
 
 void EpochDriver::handle_worker_join(Clock::time_point now) {
   checkpoints_until_rebalance_ = 0;
+  if (is_running_ && plan_.recovers_locally) {
+    for (const WorkerRecord* worker : membership_.list_connected_workers()) {
+      replicas_.add_worker(*worker);
+    }
+  }
   if (incomplete_checkpoint_.sequence != 0) {
     const std::optional<Plan> plan = planner_.propose_plan(incomplete_checkpoint_, plan_, now);
     if (plan && plan->checkpoint.sequence != 0) {
       directory_.commit_checkpoint(std::exchange(incomplete_checkpoint_, {}));
     }
   }
-  if (!is_running_ || directory_.get_record().checkpoint.time <= get_member(0).progress.time) {
+  const Checkpoint& checkpoint = directory_.get_record().checkpoint;
+  if (!is_running_ ||
+      checkpoint.time <= std::max(plan_.checkpoint.time, get_owner_worker(0).progress.time)) {
     return;
   }
   std::optional<Plan> plan = propose_plan(now);
@@ -139,51 +175,77 @@ void EpochDriver::handle_worker_join(Clock::time_point now) {
   }
 }
 
-void EpochDriver::send_directive(const Directive& directive) {
-  broadcast_order(ApplyDirective{encode_message(directive)}, 1);
-}
-
-void EpochDriver::broadcast_order(const Order& order, std::size_t end_rank) {
+void EpochDriver::send_to_members(const Order& order) {
   const auto message = std::make_shared<const Bytes>(encode_message(order));
-  for (std::uint32_t rank = 0; rank < end_rank; ++rank) {
-    if (const ChannelPointer& channel = get_member(rank).channel) {
+  for (const PlanMember& member : plan_.members) {
+    if (const ChannelPointer channel = membership_.get_channel(member.id)) {
       channel->send_shared_message(message);
     }
   }
 }
 
-WorkerRecord& EpochDriver::get_member(std::uint32_t rank) const {
-  SPRAY_CHECK(rank < plan_.members.size());
-  return membership_.get_worker(plan_.members[rank].id);
+WorkerRecord& EpochDriver::get_owner_worker(std::uint32_t rank) const {
+  return replicas_.get_worker(plan_.get_owner(rank).member);
 }
 
-void EpochDriver::handle_report(std::uint64_t worker_id, std::uint64_t epoch, ReportBody body) {
-  const auto entry = ranks_.find(worker_id);
-  if (is_running_ && epoch == plan_.epoch && entry != ranks_.end()) {
-    std::visit([this, rank = entry->second](auto& report) { handle_body(rank, std::move(report)); },
-               body);
+void EpochDriver::handle_report(std::uint64_t worker_id, std::uint64_t report_tag,
+                                ReportBody body) {
+  const std::optional<std::uint32_t> member = replicas_.find_reporter(worker_id, report_tag);
+  if (!is_running_ || !member) {
+    return;
+  }
+  if (const Replica* const replica = plan_.find_member_replica(*member)) {
+    // A copy, because a handler may change the plan.
+    std::visit(
+        [this, reporter = *replica](auto& report) { handle_body(reporter, std::move(report)); },
+        body);
+  } else if (const auto* const progress = std::get_if<WorkerProgress>(&body)) {
+    replicas_.get_worker(*member).progress = *progress;
   }
 }
 
-void EpochDriver::handle_body(std::uint32_t rank, const WorkerProgress& progress) {
-  get_member(rank).progress = progress;
+void EpochDriver::handle_body(const Replica& replica, const WorkerProgress& progress) {
+  replicas_.get_worker(replica.member).progress = progress;
+  if (replica.rank == 0) {
+    directives_.handle_progress(progress.round);
+  }
   if (progress.time > max_time_) {
     max_time_ = progress.time;
     fruitless_epoch_count_ = 0;
   }
 }
 
-void EpochDriver::handle_body(std::uint32_t rank, StepFinished report) {
-  handle_body(rank, report.progress);
+void EpochDriver::handle_body(const Replica& replica, StepFinished report) {
+  handle_body(replica, report.progress);
   const std::uint32_t step = report.step;
-  step_reports_[step].push_back(std::move(report));
-  if (step_reports_[step].size() == plan_.routing.owner_count) {
-    directory_.commit_step(std::move(step_reports_.extract(step).mapped()));
-    broadcast_order(StepsCommitted{step + 1}, plan_.routing.owner_count);
+  if (step < plan_.committed_step_count) {
+    return;
+  }
+  std::map<std::uint32_t, StepFinished>& reports = step_reports_[step];
+  if (!reports.empty() &&
+      reports.begin()->second.progress.history_checksum != report.progress.history_checksum) {
+    handle_body(replica, HistoryDiverged{report.progress.round});
+    return;
+  }
+  reports.emplace(replica.rank, std::move(report));
+  if (reports.size() == plan_.routing.owner_count) {
+    std::vector<StepFinished> rank_reports;
+    rank_reports.reserve(reports.size());
+    for (auto& [rank, rank_report] : reports) {
+      rank_reports.push_back(std::move(rank_report));
+    }
+    step_reports_.erase(step);
+    directory_.commit_step(std::move(rank_reports));
+    plan_.committed_step_count = step + 1;
+    replicas_.send_to_replicas(StepsCommitted{step + 1});
   }
 }
 
-void EpochDriver::handle_body(std::uint32_t /*rank*/, CheckpointSaved report) {
+void EpochDriver::handle_body(const Replica& replica, CheckpointSaved report) {
+  if (checkpoints_.is_conflicting(report)) {
+    handle_body(replica, HistoryDiverged{report.replay_point.round});
+    return;
+  }
   const Clock::time_point now = Clock::now();
   const auto outcome = checkpoints_.add_report(std::move(report), now);
   if (!outcome) {
@@ -193,24 +255,32 @@ void EpochDriver::handle_body(std::uint32_t /*rank*/, CheckpointSaved report) {
   if (outcome->min_copy_count == 0) {
     log_event(
         fmt::format("checkpoint {} failed: no disk took one of its images", checkpoint.sequence));
-    broadcast_order(RemoveImages{checkpoint.sequence, checkpoint.sequence + 1},
-                    plan_.members.size());
+    send_to_members(RemoveImages{checkpoint.sequence, checkpoint.sequence + 1});
     return;
   }
   for (const SavedImage& image : outcome->images) {
     for (const std::uint32_t holder : image.holders) {
-      membership_.record_image(get_member(holder).description.storage_id,
+      membership_.record_image(replicas_.get_worker(holder).description.storage_id,
                                {plan_.run_id, checkpoint.sequence, image.checksum});
     }
   }
   replace_checkpoint(checkpoint);
-  get_member(0).progress.time = std::max(get_member(0).progress.time, checkpoint.time);
+  plan_.checkpoint = checkpoint;
+  plan_.image_holders.assign(plan_.leaf_owners.size(), {});
+  plan_.replay_point = outcome->replay_point;
+  std::erase_if(plan_.directives, [this](const IssuedDirective& issued) {
+    return issued.round < plan_.replay_point.round;
+  });
+  plan_.injected_faults = directory_.get_record().injected_faults;
+  SPRAY_CHECK(plan_.replay_point.injected_fault_count <= plan_.injected_faults.size());
+  plan_.injected_faults.resize(plan_.replay_point.injected_fault_count);
   log_event(
       fmt::format("checkpoint {} at {}: paused for {:.2f} s, on disk after {:.2f} s, copies: {}",
                   checkpoint.sequence, format_duration(checkpoint.time), outcome->pause_seconds,
                   outcome->duration_seconds, outcome->min_copy_count));
-  if (!serves_clients_) {
-    rebalance_leaves(now);
+  measure_speeds();
+  if (serves_clients_ || !rebalance_leaves(now)) {
+    replicas_.handle_checkpoint();
   }
 }
 
@@ -224,102 +294,152 @@ void EpochDriver::replace_checkpoint(const Checkpoint& checkpoint) {
   directory_.commit_checkpoint(checkpoint);
   const std::uint64_t kept_sequence = incomplete_checkpoint_.sequence;
   if (kept_sequence != 0) {
-    broadcast_order(RemoveImages{kept_sequence + 1, checkpoint.sequence}, plan_.members.size());
+    send_to_members(RemoveImages{kept_sequence + 1, checkpoint.sequence});
   }
   const std::uint64_t first_sequence = kept_sequence != 0 ? kept_sequence : checkpoint.sequence;
   membership_.forget_images_before(first_sequence);
-  broadcast_order(RemoveImages{0, first_sequence}, plan_.members.size());
+  send_to_members(RemoveImages{0, first_sequence});
+}
+
+void EpochDriver::measure_speeds() {
+  const std::vector<double> speeds = planner_.measure_owner_speeds(plan_);
+  for (std::uint32_t rank = 0; rank < speeds.size(); ++rank) {
+    // Contention comes in bursts, so one good epoch does not outweigh a bad one.
+    std::optional<double>& speed = get_owner_worker(rank).measured_speed;
+    speed = std::min(speeds[rank], std::midpoint(speeds[rank], speed.value_or(speeds[rank])));
+  }
+  for (const PlanMember& member : plan_.members) {
+    WorkerRecord& worker = membership_.get_worker(member.id);
+    worker.description.steal_share = worker.progress.steal_share;
+  }
 }
 
 // Just after a checkpoint, a change of roles loses the least work. The backoff bounds the cost of
 // changes that do not help, as when one leaf is slow on every owner.
-void EpochDriver::rebalance_leaves(Clock::time_point now) {
-  const std::vector<double> speeds = planner_.measure_owner_speeds(plan_);
-  for (std::uint32_t rank = 0; rank < speeds.size(); ++rank) {
-    // Contention comes in bursts, so one good epoch does not outweigh a bad one.
-    std::optional<double>& speed = get_member(rank).measured_speed;
-    speed = std::min(speeds[rank], std::midpoint(speeds[rank], speed.value_or(speeds[rank])));
-  }
-  for (std::uint32_t rank = 0; rank < plan_.members.size(); ++rank) {
-    WorkerRecord& member = get_member(rank);
-    member.description.steal_share = member.progress.steal_share;
-  }
+bool EpochDriver::rebalance_leaves(Clock::time_point now) {
   const bool is_backing_off = checkpoints_until_rebalance_ != 0;
   checkpoints_until_rebalance_ -= is_backing_off ? 1 : 0;
   std::optional<Plan> plan = propose_plan(now);
   if (!plan || plan->checkpoint.sequence == 0) {
-    return;
+    return false;
   }
-  const double ratio = planner_.estimate_makespan(*plan) / planner_.estimate_makespan(plan_);
-  if (ratio <= (is_backing_off ? kUrgentRebalanceThreshold : kRebalanceThreshold)) {
-    log_event(fmt::format("changing roles: the slowest owner should need {:.0f}% of the time",
-                          100 * ratio));
-    checkpoints_until_rebalance_ = rebalance_backoff_;
-    rebalance_backoff_ = std::min(2 * rebalance_backoff_ + 1, kMaxRebalanceBackoff);
-    adopt_plan(std::move(*plan), now);
+  const double ratio = planner_.estimate_round_ratio(plan_, *plan);
+  if (ratio > (is_backing_off ? kUrgentRebalanceThreshold : kRebalanceThreshold)) {
+    return false;
+  }
+  log_event(fmt::format("changing roles: a round should need {:.0f}% of the time", 100 * ratio));
+  checkpoints_until_rebalance_ = rebalance_backoff_;
+  rebalance_backoff_ = std::min(2 * rebalance_backoff_ + 1, kMaxRebalanceBackoff);
+  adopt_plan(std::move(*plan), now);
+  return true;
+}
+
+void EpochDriver::handle_body(const Replica& /*replica*/, const FaultsInjected& report) {
+  if (report.earlier_fault_count == directory_.get_record().injected_faults.size()) {
+    incomplete_checkpoint_ = {};  // Its state lacks these faults.
+    injections_.commit_faults(report);
   }
 }
 
-void EpochDriver::handle_body(std::uint32_t /*rank*/, const FaultsInjected& report) {
-  incomplete_checkpoint_ = {};  // Its state lacks these faults.
-  injections_.commit_faults(report);
+void EpochDriver::handle_body(const Replica& replica, IssuedDirective report) {
+  if (!directives_.handle_report(replica, std::move(report))) {
+    end_epoch();
+  }
 }
 
-void EpochDriver::handle_body(std::uint32_t rank, const LinkFailed& report) {
-  const WorkerRecord& reporter = get_member(rank);
-  const WorkerRecord& peer = get_member(report.peer);
+void EpochDriver::handle_body(const Replica& replica, const PeerSilence& report) {
+  replicas_.handle_silence(replica, report);
+}
+
+void EpochDriver::handle_body(const Replica& replica, const ReplayFinished& report) {
+  handle_body(replica, report.progress);
+  replicas_.handle_finished_replay(replica);
+}
+
+void EpochDriver::handle_body(const Replica& replica, const ReplayFailed& report) {
+  log_event(fmt::format("{} cannot replay rank {}: {}",
+                        replicas_.get_worker(replica.member).format_name(), replica.rank,
+                        report.description));
+  if (!replicas_.is_replaceable(replica) || !replicas_.remove_replica(replica)) {
+    end_epoch();
+  }
+}
+
+void EpochDriver::handle_body(const Replica& /*replica*/, const HistoryDiverged& report) {
+  log_event(fmt::format("the replicas of a rank have diverged before round {}", report.round));
+  end_epoch();
+}
+
+void EpochDriver::handle_body(const Replica& replica, const LinkFailed& report) {
+  if (const Replica* const peer = plan_.find_replica(report.peer)) {
+    add_failed_link(replica.member, peer->member, report.description);
+    replicas_.handle_silence(replica, {report.peer, 1});
+  }
+}
+
+void EpochDriver::add_failed_link(std::uint32_t member, std::uint32_t peer_member,
+                                  const std::string& description) {
+  const WorkerRecord& reporter = replicas_.get_worker(member);
+  const WorkerRecord& peer = replicas_.get_worker(peer_member);
   if (failed_links_.empty()) {
-    first_link_failure_ = fmt::format("from {} to {}: {}", reporter.format_name(),
-                                      peer.format_name(), report.description);
+    first_link_failure_ =
+        fmt::format("from {} to {}: {}", reporter.format_name(), peer.format_name(), description);
     link_verdict_time_ =
-        Clock::now() + kLinkVerdictInKeepalives * plan_.members[rank].liveness.keepalive_interval;
+        Clock::now() + kLinkVerdictInKeepalives * plan_.members[member].liveness.keepalive_interval;
   }
   failed_links_.emplace(reporter.description.id, peer.description.id);
 }
 
 // The checkpoint stays recorded, because a holder that is lost or unreachable may return.
-void EpochDriver::handle_body(std::uint32_t rank, const RestoreFailed& report) {
+void EpochDriver::handle_body(const Replica& replica, const RestoreFailed& report) {
   SPRAY_CHECK(report.leaf < plan_.image_holders.size());
-  const WorkerRecord& reporter = get_member(rank);
+  if (replicas_.is_replaceable(replica)) {
+    handle_body(replica,
+                ReplayFailed{fmt::format("no holder sent the image of leaf {}", report.leaf)});
+    return;
+  }
+  const WorkerRecord& reporter = replicas_.get_worker(replica.member);
   const std::vector<std::uint32_t>& unreachable_holders = report.unreachable_holders;
   log_event(
       unreachable_holders.empty()
           ? fmt::format("{} found no intact image of leaf {}", reporter.format_name(), report.leaf)
           : fmt::format("{} cannot reach {} holders of the image of leaf {}",
                         reporter.format_name(), unreachable_holders.size(), report.leaf));
-  for (const std::uint32_t holder_rank : plan_.image_holders[report.leaf]) {
-    const WorkerRecord& holder = get_member(holder_rank);
-    const bool lacks_image = std::ranges::count(unreachable_holders, holder_rank) == 0;
+  for (const std::uint32_t member : plan_.image_holders[report.leaf]) {
+    const WorkerRecord& holder = replicas_.get_worker(member);
+    const bool lacks_image = std::ranges::count(unreachable_holders, member) == 0;
     // A quarantined worker is a member only if the run needs its memory. Another quarantine would
     // then lead to the same plan, and to the same failure.
     const bool is_link_required =
         std::max(reporter.quarantine_end, holder.quarantine_end) > Clock::now();
     if (lacks_image || is_link_required) {
       membership_.forget_image(holder.description.storage_id, plan_.get_image_id(report.leaf));
-    } else if (ranks_.contains(holder.description.id)) {  // A lost holder needs no quarantine.
-      handle_body(rank, LinkFailed{holder_rank, "no reply to a request for a checkpoint image"});
+    } else if (holder.channel) {  // A lost holder needs no quarantine.
+      add_failed_link(replica.member, member, "no reply to a request for a checkpoint image");
     }
   }
+  has_restore_failed_ = true;
   if (failed_links_.empty()) {  // Otherwise handle_tick ends the epoch.
     end_epoch();
   }
 }
 
-void EpochDriver::handle_body(std::uint32_t /*rank*/, const RunStuck& report) {
-  stuck_reports_.push_back(report);
+void EpochDriver::handle_body(const Replica& replica, const RunStuck& report) {
+  stuck_reports_.emplace(replica.rank, report);
   if (stuck_reports_.size() < plan_.routing.owner_count) {
     return;
   }
   std::vector<std::string> open_writes;
-  for (const RunStuck& stuck_report : stuck_reports_) {
+  for (const auto& [rank, stuck_report] : stuck_reports_) {
     std::ranges::copy(stuck_report.open_writes, std::back_inserter(open_writes));
   }
   open_writes.resize(std::min(open_writes.size(), engine::kMaxStuckWriteCount));
   throw RunError(engine::format_stuck_message(report.command, open_writes));
 }
 
-void EpochDriver::handle_body(std::uint32_t rank, const SimulationFailed& report) {
-  throw RunError(fmt::format("{}: {}", get_member(rank).format_name(), report.description));
+void EpochDriver::handle_body(const Replica& replica, const SimulationFailed& report) {
+  throw RunError(fmt::format("{}: {}", replicas_.get_worker(replica.member).format_name(),
+                             report.description));
 }
 
 }  // namespace spray::cluster

@@ -7,8 +7,10 @@
 #include <vector>
 
 #include "cluster/coordinator/checkpoint_schedule.hpp"
+#include "cluster/coordinator/directive_sequencer.hpp"
 #include "cluster/coordinator/injection_queue.hpp"
 #include "cluster/coordinator/planner.hpp"
+#include "cluster/coordinator/replica_set.hpp"
 #include "cluster/coordinator/run_directory.hpp"
 
 namespace spray::cluster {
@@ -23,6 +25,7 @@ class EpochDriver {
   [[nodiscard]] bool is_running() const { return is_running_; }
   // The current or last plan; it has no members before the first epoch.
   [[nodiscard]] const Plan& get_plan() const { return plan_; }
+  [[nodiscard]] WorkerRecord& get_owner_worker(std::uint32_t rank) const;
   [[nodiscard]] const Planner& get_planner() const { return planner_; }
   [[nodiscard]] InjectionQueue& get_injections() { return injections_; }
 
@@ -40,8 +43,8 @@ class EpochDriver {
   // Call often while an epoch runs.
   void handle_tick(Clock::time_point now);
 
-  // Ignores a report from another epoch. Throws RunError if the run cannot finish.
-  void handle_report(std::uint64_t worker_id, std::uint64_t epoch, ReportBody body);
+  // Ignores a report of an earlier role. Throws RunError if the run cannot finish.
+  void handle_report(std::uint64_t worker_id, std::uint64_t report_tag, ReportBody body);
 
   void handle_worker_loss(std::uint64_t worker_id);
   // Jumps ahead if the new worker completes a checkpoint that the epoch could not start from.
@@ -50,23 +53,32 @@ class EpochDriver {
  private:
   void adopt_plan(Plan plan, Clock::time_point now);
   void replace_checkpoint(const Checkpoint& checkpoint);
-  void rebalance_leaves(Clock::time_point now);
+  // Returns whether it has started an epoch.
+  bool rebalance_leaves(Clock::time_point now);
   void end_epoch();
-  void send_directive(const Directive& directive);
-  // To the members with a rank below `end_rank`.
-  void broadcast_order(const Order& order, std::size_t end_rank);
-  [[nodiscard]] WorkerRecord& get_member(std::uint32_t rank) const;
+  void measure_speeds();
+  void judge_failed_links(Clock::time_point now);
+  void add_failed_link(std::uint32_t member, std::uint32_t peer_member,
+                       const std::string& description);
+  void handle_takeover(const Replica& previous_owner);
+  void send_to_members(const Order& order);
   [[nodiscard]] std::optional<Plan> propose_plan(Clock::time_point now) const;
 
-  void handle_body(std::uint32_t rank, const WorkerProgress& progress);
-  void handle_body(std::uint32_t rank, StepFinished report);
-  void handle_body(std::uint32_t rank, CheckpointSaved report);
-  void handle_body(std::uint32_t rank, const FaultsInjected& report);
-  void handle_body(std::uint32_t rank, const LinkFailed& report);
-  void handle_body(std::uint32_t rank, const RestoreFailed& report);
-  void handle_body(std::uint32_t rank, const RunStuck& report);
-  void handle_body(std::uint32_t rank, const SimulationFailed& report);
-  void handle_body(std::uint32_t /*rank*/, const ClientReport& /*report*/) {}  // For ClientService.
+  void handle_body(const Replica& replica, const WorkerProgress& progress);
+  void handle_body(const Replica& replica, StepFinished report);
+  void handle_body(const Replica& replica, CheckpointSaved report);
+  void handle_body(const Replica& replica, const FaultsInjected& report);
+  void handle_body(const Replica& replica, const LinkFailed& report);
+  void handle_body(const Replica& replica, const RestoreFailed& report);
+  void handle_body(const Replica& replica, const RunStuck& report);
+  void handle_body(const Replica& replica, const SimulationFailed& report);
+  void handle_body(const Replica& replica, IssuedDirective report);
+  void handle_body(const Replica& replica, const PeerSilence& report);
+  void handle_body(const Replica& replica, const ReplayFinished& report);
+  void handle_body(const Replica& replica, const ReplayFailed& report);
+  void handle_body(const Replica& replica, const HistoryDiverged& report);
+  // For ClientService.
+  void handle_body(const Replica& /*replica*/, const ClientReport& /*report*/) {}
 
   RunDirectory& directory_;
   Membership& membership_;
@@ -83,14 +95,17 @@ class EpochDriver {
   Checkpoint incomplete_checkpoint_;
 
   Plan plan_;
+  ReplicaSet replicas_;
+  DirectiveSequencer directives_{plan_, replicas_};
   bool serves_clients_ = false;
   bool is_running_ = false;
-  std::map<std::uint64_t, std::uint32_t> ranks_;                     // By worker id.
-  std::map<std::uint32_t, std::vector<StepFinished>> step_reports_;  // By step.
-  std::vector<RunStuck> stuck_reports_;
-  std::set<WorkerPair> failed_links_;  // The reporter, then its peer.
+  std::map<std::uint32_t, std::map<std::uint32_t, StepFinished>>
+      step_reports_;                                 // By step and rank.
+  std::map<std::uint32_t, RunStuck> stuck_reports_;  // By rank.
+  std::set<WorkerPair> failed_links_;                // The reporter, then its peer.
   std::string first_link_failure_;
   Clock::time_point link_verdict_time_;
+  bool has_restore_failed_ = false;  // The verdict on the failed links ends the epoch.
 };
 
 }  // namespace spray::cluster

@@ -71,6 +71,12 @@ Liveness Membership::get_liveness(const WorkerRecord& worker) const {
           worker_timeout_ * compute_backoff_factor(worker.timeout_count)};
 }
 
+PlanMember Membership::make_plan_member(const WorkerRecord& worker) const {
+  const WorkerDescription& description = worker.description;
+  return {description.id, description.machine_id, description.storage_id, description.address,
+          get_liveness(worker)};
+}
+
 std::vector<std::uint64_t> Membership::quarantine_link_ends(std::set<WorkerPair> failed_links,
                                                             Clock::time_point now) {
   std::vector<std::uint64_t> quarantined_ids;

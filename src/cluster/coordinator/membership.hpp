@@ -51,6 +51,8 @@ class Membership {
   // evicted again and again.
   [[nodiscard]] Liveness get_liveness(const WorkerRecord& worker) const;
 
+  [[nodiscard]] PlanMember make_plan_member(const WorkerRecord& worker) const;
+
   // Quarantines few workers that together are an end of each of `failed_links`, each for twice as
   // long as the last time. Returns their ids.
   std::vector<std::uint64_t> quarantine_link_ends(std::set<WorkerPair> failed_links,

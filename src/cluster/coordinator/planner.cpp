@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <numeric>
 
 #include "cluster/channel/authentication.hpp"
 #include "engine/estimate.hpp"
@@ -31,6 +32,27 @@ constexpr double kCoordinatorSlowdownPerWorker = 0.002;
 
 // Once owners are measured, the benchmark has to promise clearly more for a spare to replace one.
 constexpr double kUnmeasuredSpeedFactor = 0.85;
+
+constexpr std::size_t kWorkersPerSpare = 64;
+constexpr double kMaxSpareSlowdown = 1.15;  // Of the slowest owner's computing.
+
+// Leaves `spare_count` workers without memory for leaves. They are of median speed or just above,
+// because every owner waits for a replay.
+std::vector<WorkerCapacity> reserve_spares(std::vector<WorkerCapacity> capacities,
+                                           std::size_t spare_count) {
+  std::vector<std::size_t> order(capacities.size());
+  std::iota(order.rbegin(), order.rend(), 0);
+  std::ranges::stable_sort(order, {},
+                           [&](std::size_t index) { return capacities[index].thread_speed; });
+  const double min_speed = capacities[order[(order.size() - spare_count) / 2]].thread_speed;
+  for (const std::size_t index : order) {
+    if (spare_count != 0 && capacities[index].thread_speed >= min_speed) {
+      capacities[index].memory_size = 0;
+      --spare_count;
+    }
+  }
+  return capacities;
+}
 
 double compute_median(std::vector<double> values) {
   const auto middle = values.begin() + std::ssize(values) / 2;
@@ -111,8 +133,9 @@ std::optional<Plan> Planner::propose_plan_for(const Workers& workers, const Chec
     return std::nullopt;
   }
   std::vector<std::uint32_t> previous_order;
-  for (const PlanMember& member : previous_plan.members) {
-    const auto worker = std::ranges::find(workers, &membership_.get_worker(member.id));
+  for (const std::uint32_t member : previous_plan.list_members_by_rank()) {
+    const auto worker =
+        std::ranges::find(workers, &membership_.get_worker(previous_plan.members[member].id));
     previous_order.push_back(
         worker == workers.end() ? kNoIndex : static_cast<std::uint32_t>(worker - workers.begin()));
   }
@@ -127,13 +150,10 @@ std::optional<Plan> Planner::propose_plan_for(const Workers& workers, const Chec
   for (std::size_t leaf = 0; leaf < holders.size(); ++leaf) {
     std::ranges::copy(holders[leaf], std::back_inserter(leaves[leaf].preferred_workers));
   }
-  const std::vector<WorkerCapacity> capacities = compute_capacities(workers);
-  std::optional<Assignment> assignment = assign_leaves(leaves, capacities);
+  const std::optional<Assignment> assignment =
+      assign_leaves_with_spares(leaves, compute_capacities(workers));
   if (!assignment) {
     return std::nullopt;
-  }
-  if (policy_.uses_all_workers) {
-    assign_leaves_to_idle_workers(leaves, capacities, assignment->leaf_workers);
   }
 
   const auto [order, owner_count] =
@@ -145,9 +165,10 @@ std::optional<Plan> Planner::propose_plan_for(const Workers& workers, const Chec
   std::vector<std::uint32_t> ranks(workers.size());
   for (const std::uint32_t index : order) {
     ranks[index] = static_cast<std::uint32_t>(plan.members.size());
-    const WorkerDescription& worker = workers[index]->description;
-    plan.members.push_back({worker.id, worker.machine_id, worker.storage_id, worker.address,
-                            membership_.get_liveness(*workers[index])});
+    plan.members.push_back(membership_.make_plan_member(*workers[index]));
+  }
+  for (std::uint32_t rank = 0; rank < owner_count; ++rank) {
+    plan.replicas.push_back({.id = rank, .rank = rank, .member = rank});
   }
   const auto convert_to_ranks = [&ranks](std::vector<std::uint32_t> indices) {
     std::ranges::transform(indices, indices.begin(), [&](auto index) { return ranks[index]; });
@@ -159,6 +180,31 @@ std::optional<Plan> Planner::propose_plan_for(const Workers& workers, const Chec
     plan.checkpoint = checkpoint;
   }
   return plan;
+}
+
+std::optional<Assignment> Planner::assign_leaves_with_spares(
+    std::span<const LeafDemand> leaves, const std::vector<WorkerCapacity>& capacities) const {
+  const auto assign_to = [&](const std::vector<WorkerCapacity>& workers) {
+    std::optional<Assignment> assignment = assign_leaves(leaves, workers);
+    if (assignment && policy_.uses_all_workers) {
+      assign_leaves_to_idle_workers(leaves, workers, assignment->leaf_workers);
+    }
+    return assignment;
+  };
+  std::optional<Assignment> full_assignment = assign_to(capacities);
+  const bool needs_spares =
+      !policy_.uses_all_workers && policy_.recovery_mode != RecoveryMode::kRollback;
+  std::size_t spare_count = std::min<std::size_t>(
+      policy_.spare_count.value_or(needs_spares ? capacities.size() / kWorkersPerSpare : 0),
+      capacities.size() - 1);
+  for (; full_assignment && spare_count != 0; spare_count /= 2) {
+    std::optional<Assignment> assignment = assign_to(reserve_spares(capacities, spare_count));
+    if (assignment && (policy_.spare_count ||
+                       assignment->makespan <= kMaxSpareSlowdown * full_assignment->makespan)) {
+      return assignment;
+    }
+  }
+  return full_assignment;
 }
 
 std::vector<WorkerCapacity> Planner::compute_capacities(const Workers& workers) const {
@@ -227,13 +273,45 @@ Planner::Workers Planner::list_members(const Plan& plan) const {
   return workers;
 }
 
+Planner::Workers Planner::list_workers_by_rank(const Plan& plan) const {
+  Workers workers;
+  for (const std::uint32_t member : plan.list_members_by_rank()) {
+    workers.push_back(&membership_.get_worker(plan.members[member].id));
+  }
+  return workers;
+}
+
+std::vector<LeafDemand> Planner::sum_rank_demands(const Plan& plan) const {
+  std::vector<LeafDemand> demands(plan.routing.owner_count, {0.0, 0, {}});
+  for (std::size_t leaf = 0; leaf < plan.leaf_owners.size(); ++leaf) {
+    demands[plan.leaf_owners[leaf]].load += demand_.leaves[leaf].load;
+    demands[plan.leaf_owners[leaf]].memory_size += demand_.leaves[leaf].memory_size;
+  }
+  return demands;
+}
+
 double Planner::estimate_makespan(const Plan& plan) const {
   return std::ranges::max(estimate_worker_times(
-      demand_.leaves, compute_capacities(list_members(plan)), plan.leaf_owners));
+      demand_.leaves, compute_capacities(list_workers_by_rank(plan)), plan.leaf_owners));
+}
+
+double Planner::estimate_round_ratio(const Plan& plan, const Plan& next_plan) const {
+  std::vector<double> busy_shares(plan.routing.owner_count, 1.0);
+  for (const Replica& replica : plan.replicas) {
+    const WorkerProgress& progress =
+        membership_.get_worker(plan.members[replica.member].id).progress;
+    if (progress.round_count != 0) {
+      busy_shares[replica.rank] = std::min(
+          busy_shares[replica.rank], (progress.compute_seconds + progress.packing_seconds) /
+                                         (progress.elapsed_seconds - progress.checkpoint_seconds));
+    }
+  }
+  const double busy_share = plan.routing.owner_count == 1 ? 1.0 : std::ranges::max(busy_shares);
+  return 1.0 - busy_share * (1.0 - estimate_makespan(next_plan) / estimate_makespan(plan));
 }
 
 std::vector<double> Planner::measure_owner_speeds(const Plan& plan) const {
-  const Workers workers = list_members(plan);
+  const Workers workers = list_workers_by_rank(plan);
   if (share_one_machine(workers)) {
     return {};
   }

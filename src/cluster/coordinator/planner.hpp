@@ -20,12 +20,24 @@ struct RunDemand {
 
 RunDemand estimate_run_demand(const engine::Model& model);
 
+// The response to the loss of an owner. Without a spare, every mode rolls back.
+enum class RecoveryMode : std::uint8_t {
+  kAuto,      // kReplicas if the cluster is large and has spares for most ranks, else kReplay.
+  kReplicas,  // As kReplay, and spares also run replicas of healthy owners.
+  kReplay,    // A spare replays the owner's leaves from the last checkpoint.
+  kRollback   // Every owner returns to the last checkpoint.
+};
+
 struct PlanPolicy {
   RoutingMode routing_mode = RoutingMode::kAuto;
   // Gives every worker a leaf while leaves remain. It gains no speed and is off by default, because
   // each round then waits for the slowest machine. Turn it on to put every machine under load, as
   // in an acceptance test. See journal/cluster-routing.md.
   bool uses_all_workers = false;
+  RecoveryMode recovery_mode = RecoveryMode::kAuto;
+  // Workers that get no leaves if the others have the memory. Unset: one in 64, if that costs
+  // little time.
+  std::optional<std::uint32_t> spare_count = std::nullopt;
 };
 
 // Chooses the roles of an epoch, as close to the previous epoch's as the load allows.
@@ -44,11 +56,23 @@ class Planner {
   // The expected time of the plan's slowest owner, in an arbitrary unit.
   [[nodiscard]] double estimate_makespan(const Plan& plan) const;
 
+  // The expected duration of a round under `next_plan`, relative to the measured one under `plan`.
+  // Only the computing of the owner that is slowest on average shrinks: not the exchange, nor the
+  // waits for owners that are slow in a few rounds.
+  [[nodiscard]] double estimate_round_ratio(const Plan& plan, const Plan& next_plan) const;
+
   // By rank, from the progress that the owners have reported; empty if one has reported none or
   // all share a machine.
   [[nodiscard]] std::vector<double> measure_owner_speeds(const Plan& plan) const;
 
   [[nodiscard]] std::uint64_t sum_leaf_memory_sizes() const;
+
+  [[nodiscard]] const PlanPolicy& get_policy() const { return policy_; }
+  [[nodiscard]] std::vector<WorkerCapacity> compute_member_capacities(const Plan& plan) const {
+    return compute_capacities(list_members(plan));
+  }
+  // The sums over the leaves of each rank.
+  [[nodiscard]] std::vector<LeafDemand> sum_rank_demands(const Plan& plan) const;
 
  private:
   using Workers = std::vector<const WorkerRecord*>;
@@ -58,7 +82,10 @@ class Planner {
                                                      const Checkpoint& checkpoint,
                                                      const Plan& previous_plan) const;
   [[nodiscard]] Workers list_members(const Plan& plan) const;
+  [[nodiscard]] Workers list_workers_by_rank(const Plan& plan) const;
   [[nodiscard]] std::vector<WorkerCapacity> compute_capacities(const Workers& workers) const;
+  [[nodiscard]] std::optional<Assignment> assign_leaves_with_spares(
+      std::span<const LeafDemand> leaves, const std::vector<WorkerCapacity>& capacities) const;
   // Indices into `workers`, by leaf; empty unless every leaf has a holder.
   [[nodiscard]] IndexLists find_image_holders(const Workers& workers,
                                               const Checkpoint& checkpoint) const;

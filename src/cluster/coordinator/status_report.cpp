@@ -56,13 +56,16 @@ std::string format_worker_table(const Membership& membership, const Plan& plan) 
       "speed address\n");
   WorkerProgress owner_total;
   for (const WorkerRecord* worker : membership.list_connected_workers()) {
-    const auto rank = static_cast<std::uint32_t>(
+    const auto member = static_cast<std::uint32_t>(
         std::ranges::find(plan.members, worker->description.id, &PlanMember::id) -
         plan.members.begin());
     std::string_view role = worker->quarantine_end > Clock::now() ? "quarantined" : "spare";
     const WorkerProgress& progress = worker->progress;
-    if (rank < plan.routing.owner_count) {
-      role = "owner";
+    const Replica* const replica = plan.find_member_replica(member);
+    if (replica != nullptr) {
+      role = plan.get_owner(replica->rank).id == replica->id ? "owner" : "replica";
+    }
+    if (role == "owner") {
       owner_total.elapsed_seconds += progress.elapsed_seconds;
       owner_total.compute_seconds += progress.compute_seconds;
       owner_total.packing_seconds += progress.packing_seconds;
@@ -71,7 +74,7 @@ std::string format_worker_table(const Membership& membership, const Plan& plan) 
     }
     text += fmt::format(
         "{:6} {:11} {:6} {} {:5.1f}% {:5.1f}s {:9.1f} {:9.1f} {:6.0f} {}, pid {}\n", worker->number,
-        role, std::ranges::count(plan.leaf_owners, rank),
+        role, replica == nullptr ? 0 : std::ranges::count(plan.leaf_owners, replica->rank),
         compute_time_shares(progress).format_columns(), 100 * progress.steal_share,
         progress.setup_seconds, static_cast<double>(progress.packed_size) / kMebibyte,
         static_cast<double>(progress.peak_rss_size) / kMebibyte, worker->description.thread_speed,
@@ -83,10 +86,19 @@ std::string format_worker_table(const Membership& membership, const Plan& plan) 
 
 }  // namespace
 
-std::string describe_roles(const Plan& plan) {
+std::string describe_roles(const Plan& plan, const Membership& membership) {
   const Routing& routing = plan.routing;
+  std::size_t spare_count = 0;
+  for (std::uint32_t member = 0; member < plan.members.size(); ++member) {
+    spare_count += membership.get_channel(plan.members[member].id) &&
+                           plan.find_member_replica(member) == nullptr
+                       ? 1
+                       : 0;
+  }
+  const std::size_t replica_count = plan.replicas.size() - routing.owner_count;
   return fmt::format(
-      "{} owners, {} spares, {}", routing.owner_count, plan.members.size() - routing.owner_count,
+      "{} owners, {}{} spares, {}", routing.owner_count,
+      replica_count == 0 ? "" : fmt::format("{} replicas, ", replica_count), spare_count,
       routing.get_hop_count() == 1
           ? "direct routing"
           : fmt::format("{} routing ({})", routing.get_hop_count() == 2 ? "grid" : "cube",
@@ -107,8 +119,9 @@ std::string format_status_report(std::string_view state, const RunDirectory& dir
                             convert_to_microseconds(record.checkpoint.time));
   text += fmt::format("workers: {}\n", membership.get_connected_count());
   if (!plan.members.empty()) {
-    text += fmt::format("roles: {}\n", describe_roles(plan));
-    text += format_progress_lines(membership.get_worker(plan.members.front().id).progress);
+    text += fmt::format("roles: {}\n", describe_roles(plan, membership));
+    text += format_progress_lines(
+        membership.get_worker(plan.members[plan.get_owner(0).member].id).progress);
   }
   return membership.get_connected_count() == 0 ? text
                                                : text + format_worker_table(membership, plan);

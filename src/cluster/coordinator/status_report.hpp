@@ -9,7 +9,7 @@
 namespace spray::cluster {
 
 // "512 owners, 4 spares, cube routing (8 x 8 x 8)".
-std::string describe_roles(const Plan& plan);
+std::string describe_roles(const Plan& plan, const Membership& membership);
 
 // The text of `spray status`. `plan` is the current or last one, and has no members before the
 // first epoch.

@@ -52,8 +52,7 @@ void DetourRouter::send_copy(const HopMessage& message) {
 }
 
 std::optional<Bytes> DetourRouter::route_inbound_message(std::uint32_t peer, Bytes message) {
-  HopHeader header;
-  ArchiveReader{message}(header);
+  const HopHeader header = read_hop_header(message);
   if (header.target == rank_) {
     return message;
   }

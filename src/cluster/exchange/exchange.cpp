@@ -21,14 +21,25 @@ std::shared_ptr<const Bytes> encode_hop(HopHeader header, RoundData& data) {
 
 }  // namespace
 
+HopHeader read_hop_header(ByteSpan message) {
+  HopHeader header;
+  ArchiveReader{message}(header);
+  return header;
+}
+
 void Exchange::Collection::add_data(std::uint32_t source, RoundData data) {
   sources.push_back(source);
   summaries.push_back(std::move(data.summary));
   std::ranges::move(data.parcels, std::back_inserter(parcels));
 }
 
-Exchange::Exchange(Routing routing, std::uint32_t rank, ExchangeHandlers handlers)
-    : routing_(std::move(routing)), rank_(rank), handlers_(std::move(handlers)) {
+Exchange::Exchange(Routing routing, std::uint32_t rank, ExchangeHandlers handlers,
+                   std::uint64_t first_round)
+    : routing_(std::move(routing)),
+      rank_(rank),
+      handlers_(std::move(handlers)),
+      submitted_count_(first_round),
+      round_(first_round) {
   for (std::uint32_t hop = 0; hop < routing_.get_hop_count(); ++hop) {
     hop_sources_.push_back(routing_.list_sources(rank_, hop));
   }
@@ -42,13 +53,10 @@ void Exchange::submit_round(RoundData data) {
 }
 
 void Exchange::handle_message(ByteSpan message) {
-  HopHeader header;
-  ArchiveReader{message}(header);
+  HopHeader header = read_hop_header(message);
   SPRAY_CHECK(header.target == rank_ && header.source != rank_);
   SPRAY_CHECK(header.hop < hop_sources_.size() &&
               std::ranges::binary_search(hop_sources_[header.hop], header.source));
-  // A source can be one round ahead, but no more: its round needed this owner's summary.
-  SPRAY_CHECK(header.round <= submitted_count_);
   const HopKey key{header.round, header.hop};
   if (key < HopKey{round_, hop_} ||
       std::ranges::count(collections_[key].sources, header.source) != 0) {
@@ -63,6 +71,8 @@ void Exchange::handle_message(ByteSpan message) {
     }
   }
   collections_[key].add_data(header.source, std::move(data));
+  collections_[key].received_size += message.size();
+  backlog_size_ += message.size();
   finish_complete_hops();
 }
 
@@ -91,6 +101,7 @@ void Exchange::finish_complete_hops() {
   // A collection lacks this owner's own share until the hop before it is complete.
   while (collections_[{round_, hop_}].sources.size() == hop_sources_[hop_].size()) {
     Collection collection = std::move(collections_.extract({round_, hop_}).mapped());
+    backlog_size_ -= collection.received_size;
     RoundData data{handlers_.merge_summaries(collection.summaries), std::move(collection.parcels)};
     if (++hop_ < routing_.get_hop_count()) {
       send_current_hop(std::move(data));

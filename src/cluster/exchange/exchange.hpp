@@ -41,6 +41,9 @@ struct HopHeader {
   std::uint32_t target = 0;
 };
 
+// Throws RunError if `message` is too short.
+HopHeader read_hop_header(ByteSpan message);
+
 struct HopMessage {
   std::uint32_t target = 0;
   std::shared_ptr<const Bytes> contents;
@@ -58,12 +61,18 @@ struct ExchangeHandlers {
 // all-reduce of summaries and a barrier, in the hops of a Routing.
 class Exchange {
  public:
-  Exchange(Routing routing, std::uint32_t rank, ExchangeHandlers handlers);
+  Exchange(Routing routing, std::uint32_t rank, ExchangeHandlers handlers,
+           std::uint64_t first_round = 0);
+
+  // The first round without a result.
+  [[nodiscard]] std::uint64_t get_round() const { return round_; }
+  // Bytes of the messages that wait for their hop. They add up while this replica lags.
+  [[nodiscard]] std::uint64_t get_backlog_size() const { return backlog_size_; }
 
   // Call first, and then once after each result.
   void submit_round(RoundData data);
 
-  // Throws RunError if `message` is malformed or not one that its source may send now.
+  // Throws RunError if `message` is malformed or not one that its source may send.
   void handle_message(ByteSpan message);
 
  private:
@@ -74,6 +83,7 @@ class Exchange {
     std::vector<std::uint32_t> sources;
     std::vector<Bytes> summaries;
     std::vector<Parcel> parcels;
+    std::uint64_t received_size = 0;
 
     void add_data(std::uint32_t source, RoundData data);
   };
@@ -85,10 +95,11 @@ class Exchange {
   std::uint32_t rank_;
   ExchangeHandlers handlers_;
   std::vector<std::vector<std::uint32_t>> hop_sources_;
-  std::uint64_t submitted_count_ = 0;
-  std::uint64_t round_ = 0;  // With hop_, the first hop that is not complete.
+  std::uint64_t submitted_count_;
+  std::uint64_t round_;  // With hop_, the first hop that is not complete.
   std::uint32_t hop_ = 0;
   std::map<HopKey, Collection> collections_;
+  std::uint64_t backlog_size_ = 0;
 };
 
 }  // namespace spray::cluster

@@ -59,6 +59,12 @@ struct ClientReply {
 
 struct TakeCheckpoint {
   std::uint64_t sequence = 0;
+  std::vector<std::uint32_t> saving_replicas;  // By rank. The others continue without a pause.
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(sequence, saving_replicas);
+  }
 };
 
 // Faults that would start before `min_start` or the fault horizon are delayed until both.
@@ -87,7 +93,7 @@ struct Welcome {
   }
 };
 
-// Ends the current epoch. A worker that is not a member of the plan waits for the next one.
+// Ends the current role. A worker that is not a member of the plan waits for the next one.
 struct StartEpoch {
   Bytes compressed_plan;
 
@@ -104,6 +110,21 @@ struct ApplyDirective {
   void visit_state(Archive& archive) {
     archive(directive);
   }
+};
+
+// Closes the links to the replica, and refuses new ones.
+struct RemoveReplica {
+  std::uint32_t replica = 0;
+};
+
+// The worker is lost or silent: for the rest of the epoch it is asked for images last.
+struct AvoidHolder {
+  std::uint64_t worker_id = 0;
+};
+
+// A checkpoint is recorded, so no new replica needs a message before `first_round`.
+struct TruncateLog {
+  std::uint64_t first_round = 0;
 };
 
 struct StepsCommitted {
@@ -162,17 +183,20 @@ struct ClientOrder {
 };
 
 using Order = std::variant<Welcome, StartEpoch, ApplyDirective, StepsCommitted, RemoveImages,
-                           EndRun, ClientOrder, AwaitRun, LeaveRun, RemoveRunImages>;
+                           EndRun, ClientOrder, AwaitRun, LeaveRun, RemoveRunImages, RemoveReplica,
+                           AvoidHolder, TruncateLog>;
 
-// ---- From a worker to the coordinator: the epoch, then a ReportBody.
+// ---- From a worker to the coordinator: Plan::get_report_tag, then a ReportBody.
 
-// Durations and counts cover the current epoch, from its first round.
+// Durations and counts cover the current role, from its first round.
 struct WorkerProgress {
   Picoseconds time{0};
   std::uint64_t step = 0;
   std::int64_t open_write_count = 0;
   fabric::PacketCounts packets{};  // Of the whole run.
   std::uint64_t round_count = 0;
+  std::uint64_t round = 0;              // The next one, counted from the start of the epoch.
+  std::uint64_t history_checksum = 0;   // Of the merged summaries of all rounds before `round`.
   std::uint64_t data_packet_count = 0;  // Delivered on all leaves.
   std::uint64_t packed_size = 0;        // Bytes of the parcels that this worker made.
   std::uint64_t peak_rss_size = 0;
@@ -213,7 +237,7 @@ struct StepFinished {
 struct SavedImage {
   std::uint32_t leaf = 0;
   std::uint64_t checksum = 0;
-  std::vector<std::uint32_t> holders;  // Ranks; empty if no disk took the image.
+  std::vector<std::uint32_t> holders;  // Members; empty if no disk took the image.
 
   template <typename Archive>
   void visit_state(Archive& archive) {
@@ -225,25 +249,27 @@ struct CheckpointSaved {
   Checkpoint checkpoint;  // Without image_checksums.
   std::vector<SavedImage> images;
   double pause_seconds = 0.0;  // For which the worker ran no round.
+  ReplayPoint replay_point{};
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(checkpoint, images, pause_seconds);
+    archive(checkpoint, images, pause_seconds, replay_point);
   }
 };
 
-// From rank 0, before any result or checkpoint that depends on `faults`.
+// From each replica of rank 0, before any result or checkpoint that depends on `faults`.
 struct FaultsInjected {
   std::vector<Fault> faults;
+  std::uint64_t earlier_fault_count = 0;  // Injected ones.
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(faults);
+    archive(faults, earlier_fault_count);
   }
 };
 
 struct LinkFailed {
-  std::uint32_t peer = 0;
+  std::uint32_t peer = 0;  // A replica id.
   std::string description;
 
   template <typename Archive>
@@ -252,9 +278,35 @@ struct LinkFailed {
   }
 };
 
+// A neighbor has sent nothing for an eighth of the timeout, or has sent something again.
+struct PeerSilence {
+  std::uint32_t peer = 0;  // A replica id.
+  std::uint32_t is_silent = 0;
+};
+
+// A replica that started during the epoch has reached the round of its neighbors.
+struct ReplayFinished {
+  WorkerProgress progress;
+};
+
+// The replica cannot get or hold the messages that it needs.
+struct ReplayFailed {
+  std::string description;
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(description);
+  }
+};
+
+// The ranks disagree about the rounds before `round`, so two replicas of a rank have differed.
+struct HistoryDiverged {
+  std::uint64_t round = 0;
+};
+
 struct RestoreFailed {
   std::uint32_t leaf = 0;
-  std::vector<std::uint32_t> unreachable_holders;  // Ranks. The other holders lack the image.
+  std::vector<std::uint32_t> unreachable_holders;  // Members. The other holders lack the image.
 
   template <typename Archive>
   void visit_state(Archive& archive) {
@@ -297,6 +349,7 @@ struct ClientReport {
 
 using ReportBody =
     std::variant<WorkerProgress, StepFinished, CheckpointSaved, FaultsInjected, LinkFailed,
-                 RestoreFailed, RunStuck, SimulationFailed, ClientReport>;
+                 RestoreFailed, RunStuck, SimulationFailed, ClientReport, IssuedDirective,
+                 PeerSilence, ReplayFinished, ReplayFailed, HistoryDiverged>;
 
 }  // namespace spray::cluster

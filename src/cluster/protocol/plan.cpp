@@ -4,15 +4,45 @@
 
 namespace spray::cluster {
 
-std::vector<std::uint32_t> Plan::list_replica_targets(std::uint32_t rank) const {
+const Replica* Plan::find_replica(std::uint32_t id) const {
+  const auto replica = std::ranges::find(replicas, id, &Replica::id);
+  return replica == replicas.end() ? nullptr : &*replica;
+}
+
+const Replica* Plan::find_member_replica(std::uint32_t member) const {
+  const auto replica = std::ranges::find(replicas, member, &Replica::member);
+  return replica == replicas.end() ? nullptr : &*replica;
+}
+
+const Replica& Plan::get_owner(std::uint32_t rank) const {
+  const auto replica = std::ranges::find(replicas, rank, &Replica::rank);
+  SPRAY_CHECK(replica != replicas.end());
+  return *replica;
+}
+
+std::vector<std::uint32_t> Plan::list_members_by_rank() const {
+  std::vector<std::uint32_t> order;
+  std::vector<bool> is_owner(members.size());
+  for (std::uint32_t rank = 0; rank < routing.owner_count; ++rank) {
+    is_owner[order.emplace_back(get_owner(rank).member)] = true;
+  }
+  for (std::uint32_t member = 0; member < members.size(); ++member) {
+    if (!is_owner[member]) {
+      order.push_back(member);
+    }
+  }
+  return order;
+}
+
+std::vector<std::uint32_t> Plan::list_copy_targets(std::uint32_t member) const {
   constexpr std::size_t kMaxTargetCount = 3;
   const auto member_count = static_cast<std::uint32_t>(members.size());
   const std::uint32_t idle_count = member_count - routing.owner_count;
   // A holder without leaves can take a leaf over with no transfer. Otherwise the holder is half the
   // ranks away, because machines that join together tend to fail together.
   const std::uint32_t first_target = 2 * idle_count >= routing.owner_count
-                                         ? routing.owner_count + rank % idle_count
-                                         : rank + member_count / 2;
+                                         ? routing.owner_count + member % idle_count
+                                         : member + member_count / 2;
   std::vector<std::uint32_t> targets;
   for (const bool allows_same_machine : {false, true}) {
     for (std::uint32_t offset = 0; offset < member_count; ++offset) {
@@ -20,9 +50,9 @@ std::vector<std::uint32_t> Plan::list_replica_targets(std::uint32_t rank) const 
       const auto shares_storage = [&](std::uint32_t other) {
         return members[other].storage_id == members[target].storage_id;
       };
-      if (targets.size() < kMaxTargetCount && !shares_storage(rank) &&
+      if (targets.size() < kMaxTargetCount && !shares_storage(member) &&
           std::ranges::none_of(targets, shares_storage) &&
-          (allows_same_machine || members[target].machine_id != members[rank].machine_id)) {
+          (allows_same_machine || members[target].machine_id != members[member].machine_id)) {
         targets.push_back(target);
       }
     }
@@ -30,14 +60,20 @@ std::vector<std::uint32_t> Plan::list_replica_targets(std::uint32_t rank) const 
   return targets;
 }
 
-Liveness Plan::get_link_liveness(std::uint32_t rank, std::uint32_t peer) const {
-  const Liveness& liveness = members[rank].liveness;
-  return {liveness.keepalive_interval,
-          std::max(liveness.timeout, members[peer].liveness.timeout) * 3 / 2};
+Liveness compute_link_liveness(const Liveness& own_liveness, const Liveness& peer_liveness) {
+  return {own_liveness.keepalive_interval,
+          std::max(own_liveness.timeout, peer_liveness.timeout) * 3 / 2};
+}
+
+void Plan::validate_roles() const {
+  routing.validate_shape(members.size());
+  for (const Replica& replica : replicas) {
+    SPRAY_CHECK(replica.rank < routing.owner_count && replica.member < members.size());
+  }
 }
 
 void Plan::validate_shape(std::uint32_t leaf_count) const {
-  routing.validate_shape(members.size());
+  validate_roles();
   SPRAY_CHECK(leaf_owners.size() == leaf_count);
   SPRAY_CHECK(std::ranges::max(leaf_owners) < routing.owner_count);
   const std::size_t image_count = checkpoint.sequence == 0 ? 0 : leaf_count;

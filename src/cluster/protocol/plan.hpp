@@ -57,38 +57,90 @@ struct PlanMember {
   }
 };
 
-// Who does what in one epoch: an attempt to run from a checkpoint to the end with fixed members.
+// One worker's execution of a rank. The replicas of a rank send the same messages, and the first
+// to arrive counts.
+struct Replica {
+  std::uint32_t id = 0;  // Unique in the epoch.
+  std::uint32_t rank = 0;
+  std::uint32_t member = 0;       // Indexes Plan::members.
+  std::uint64_t buffer_size = 0;  // Limit for its message log, and again for its snapshots.
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(id, rank, member, buffer_size);
+  }
+};
+
+// The position of a checkpoint in the epoch that took it.
+struct ReplayPoint {
+  std::uint64_t round = 0;  // The first one after the checkpoint.
+  std::uint64_t history_checksum = 0;
+  std::uint64_t injected_fault_count = 0;
+};
+
+// A directive that rank 0 has added to the summary of `round`.
+struct IssuedDirective {
+  std::uint64_t round = 0;
+  Bytes directive;
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(round, directive);
+  }
+};
+
+// Who does what in one epoch: an attempt to run from a checkpoint to the end with a fixed division
+// of the leaves among ranks. The replicas of a rank may change while it runs.
 struct Plan {
   std::uint64_t epoch = 0;  // Drawn at random, so unique across runs and coordinators.
+  // 0 at the start of the epoch. Each later revision gives one worker a new role.
+  std::uint32_t revision = 0;
   std::uint64_t run_id = 0;
-  std::vector<PlanMember> members;  // By rank: owners, then spares.
+  std::vector<PlanMember> members;  // The first owners by rank, then the others. Only grows.
+  std::vector<Replica> replicas;    // By id. A rank's first one is its owner.
   Routing routing;
   std::vector<std::uint32_t> leaf_owners;  // Ranks, by leaf.
   Checkpoint checkpoint;
-  std::vector<std::vector<std::uint32_t>> image_holders;  // Ranks, by leaf.
-  std::vector<Fault> injected_faults;
+  std::vector<std::vector<std::uint32_t>> image_holders;  // Members, by leaf.
+  ReplayPoint replay_point;
+  std::vector<IssuedDirective> directives;  // Since the checkpoint, in order.
+  std::vector<Fault> injected_faults;       // Without those of `directives`.
   std::uint32_t committed_step_count = 0;
   bool serves_clients = false;
+  bool recovers_locally = false;  // Replicas log their messages and report silent neighbors.
 
   [[nodiscard]] ImageId get_image_id(std::uint32_t leaf) const {
     return {run_id, checkpoint.sequence, checkpoint.image_checksums[leaf]};
   }
 
-  // The members that `rank` asks to store a copy of its images, best first.
-  [[nodiscard]] std::vector<std::uint32_t> list_replica_targets(std::uint32_t rank) const;
+  // Precedes each report, so that the coordinator can ignore those of a worker's earlier roles.
+  [[nodiscard]] std::uint64_t get_report_tag() const { return epoch + revision; }
 
-  // The liveness of a connection between two members. Its timeout is longer than the
-  // coordinator's, so that a lost worker is not reported as a failed link.
-  [[nodiscard]] Liveness get_link_liveness(std::uint32_t rank, std::uint32_t peer) const;
+  // These return null if there is none.
+  [[nodiscard]] const Replica* find_replica(std::uint32_t id) const;
+  [[nodiscard]] const Replica* find_member_replica(std::uint32_t member) const;
+
+  [[nodiscard]] const Replica& get_owner(std::uint32_t rank) const;
+  // The current owners by rank, then the other members.
+  [[nodiscard]] std::vector<std::uint32_t> list_members_by_rank() const;
+
+  // The members that `member` asks to store a copy of its images, best first.
+  [[nodiscard]] std::vector<std::uint32_t> list_copy_targets(std::uint32_t member) const;
 
   // Throws RunError if an index is out of range.
+  void validate_roles() const;
   void validate_shape(std::uint32_t leaf_count) const;
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(epoch, run_id, members, routing, leaf_owners, checkpoint, image_holders,
-            injected_faults, committed_step_count, serves_clients);
+    archive(epoch, revision, run_id, members, replicas, routing, leaf_owners, checkpoint,
+            image_holders, replay_point, directives, injected_faults, committed_step_count,
+            serves_clients, recovers_locally);
   }
 };
+
+// The liveness of a connection between two workers. Its timeout is longer than the coordinator's,
+// so that a lost worker is not reported as a failed link.
+Liveness compute_link_liveness(const Liveness& own_liveness, const Liveness& peer_liveness);
 
 }  // namespace spray::cluster

@@ -55,10 +55,11 @@ void ImageService::remove_images(std::uint64_t run_id, std::uint64_t first_seque
 }
 
 template <typename Reply>
-std::optional<Reply> ImageService::ask_peer(const Plan& plan, std::uint32_t rank,
+std::optional<Reply> ImageService::ask_peer(const Plan& plan, std::uint32_t member,
                                             std::uint32_t peer, Bytes request,
                                             const std::stop_token& stop_token) {
-  const Liveness liveness = plan.get_link_liveness(rank, peer);
+  const Liveness liveness =
+      compute_link_liveness(plan.members[member].liveness, plan.members[peer].liveness);
   const auto deadline = Clock::now() + kRequestDeadlineInTimeouts * liveness.timeout;
   try {
     Reply reply{};
@@ -67,13 +68,16 @@ std::optional<Reply> ImageService::ask_peer(const Plan& plan, std::uint32_t rank
                        reply);
     return reply;
   } catch (const RunError& error) {
-    const std::lock_guard lock(mutex_);
-    if (!stop_token.stop_requested() &&
-        std::exchange(failure_epochs_[plan.members[peer].id], plan.epoch) != plan.epoch) {
+    if (!stop_token.stop_requested() && avoid_holder(plan.epoch, plan.members[peer].id)) {
       log_event(fmt::format("cannot transfer a checkpoint image: {}", error.what()));
     }
     return std::nullopt;
   }
+}
+
+bool ImageService::avoid_holder(std::uint64_t epoch, std::uint64_t worker_id) {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(failure_epochs_[worker_id], epoch) != epoch;
 }
 
 std::vector<std::uint32_t> ImageService::order_peers(const Plan& plan,
@@ -85,16 +89,16 @@ std::vector<std::uint32_t> ImageService::order_peers(const Plan& plan,
   return peers;
 }
 
-std::vector<std::uint32_t> ImageService::replicate_image(const Plan& plan, std::uint32_t rank,
+std::vector<std::uint32_t> ImageService::replicate_image(const Plan& plan, std::uint32_t member,
                                                          const StoreImage& request,
                                                          const std::stop_token& stop_token) {
   std::vector<std::uint32_t> holders;
   if (store_.write_image(request.id, request.image)) {
-    holders.push_back(rank);
+    holders.push_back(member);
   }
-  for (const std::uint32_t target : order_peers(plan, plan.list_replica_targets(rank))) {
+  for (const std::uint32_t target : order_peers(plan, plan.list_copy_targets(member))) {
     if (holders.size() < kCopyCount && !stop_token.stop_requested() &&
-        ask_peer<std::uint8_t>(plan, rank, target, encode_message<PeerRequest>(request),
+        ask_peer<std::uint8_t>(plan, member, target, encode_message<PeerRequest>(request),
                                stop_token) == 1) {
       holders.push_back(target);
     }
@@ -102,33 +106,35 @@ std::vector<std::uint32_t> ImageService::replicate_image(const Plan& plan, std::
   return holders;
 }
 
-FetchResult ImageService::fetch_image(const Plan& plan, std::uint32_t rank, std::uint32_t leaf,
+FetchResult ImageService::fetch_image(const Plan& plan, std::uint32_t member, std::uint32_t leaf,
                                       const std::stop_token& stop_token) {
   FetchResult result{store_.read_image(plan.get_image_id(leaf)), {}};
   if (result.image.empty()) {
     ++fetch_count_;
-    result = fetch_remote_image(plan, rank, leaf, stop_token);
+    result = fetch_remote_image(plan, member, leaf, stop_token);
     --fetch_count_;
   }
   return result;
 }
 
-FetchResult ImageService::fetch_remote_image(const Plan& plan, std::uint32_t rank,
+FetchResult ImageService::fetch_remote_image(const Plan& plan, std::uint32_t member,
                                              std::uint32_t leaf,
                                              const std::stop_token& stop_token) {
   const Bytes request = encode_message<PeerRequest>(FetchImage{plan.get_image_id(leaf)});
   std::vector<std::uint32_t> holders = order_peers(plan, plan.image_holders[leaf]);
-  std::erase(holders, rank);
+  std::erase(holders, member);
   std::vector<std::uint32_t> unreachable_holders = holders;
   const auto start_time = Clock::now();
   do {
     std::vector<std::uint32_t> holders_to_retry;
     for (const std::uint32_t holder : holders) {
-      std::optional<Bytes> image = ask_peer<Bytes>(plan, rank, holder, request, stop_token);
+      std::optional<Bytes> image = ask_peer<Bytes>(plan, member, holder, request, stop_token);
       if (image && !image->empty()) {
         return {std::move(*image), {}};
       }
-      const Milliseconds timeout = plan.get_link_liveness(rank, holder).timeout;
+      const Milliseconds timeout =
+          compute_link_liveness(plan.members[member].liveness, plan.members[holder].liveness)
+              .timeout;
       if (image) {
         std::erase(unreachable_holders, holder);
       } else if (Clock::now() < start_time + kFetchRetryInTimeouts * timeout) {
@@ -137,7 +143,7 @@ FetchResult ImageService::fetch_remote_image(const Plan& plan, std::uint32_t ran
     }
     holders = std::move(holders_to_retry);
   } while (!holders.empty() &&
-           sleep_unless_stopped(stop_token, plan.members[rank].liveness.keepalive_interval));
+           sleep_unless_stopped(stop_token, plan.members[member].liveness.keepalive_interval));
   return {{}, std::move(unreachable_holders)};
 }
 

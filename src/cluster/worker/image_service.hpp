@@ -17,7 +17,7 @@ namespace spray::cluster {
 
 struct FetchResult {
   Bytes image;  // Empty if no holder returned an intact copy.
-  // If `image` is empty: the ranks of the holders that never replied, whose copies may be intact.
+  // If `image` is empty: the holders that never replied, whose copies may be intact.
   std::vector<std::uint32_t> unreachable_holders;
 };
 
@@ -34,14 +34,17 @@ class ImageService {
   void remove_images(std::uint64_t run_id, std::uint64_t first_sequence,
                      std::uint64_t end_sequence);
 
-  // Puts the image on two disks if it can, this worker's first. Returns the holders' ranks.
-  std::vector<std::uint32_t> replicate_image(const Plan& plan, std::uint32_t rank,
+  // Puts the image on two disks if it can, this worker's first. Returns the holders.
+  std::vector<std::uint32_t> replicate_image(const Plan& plan, std::uint32_t member,
                                              const StoreImage& request,
                                              const std::stop_token& stop_token);
 
   // Returns the first intact copy of the image of `leaf` in the plan's checkpoint.
-  FetchResult fetch_image(const Plan& plan, std::uint32_t rank, std::uint32_t leaf,
+  FetchResult fetch_image(const Plan& plan, std::uint32_t member, std::uint32_t leaf,
                           const std::stop_token& stop_token);
+
+  // Asks the worker last for the rest of `epoch`. Returns false if that was so already.
+  bool avoid_holder(std::uint64_t epoch, std::uint64_t worker_id);
 
   // Whether fetch_image waits for a peer.
   [[nodiscard]] bool is_fetching() const { return fetch_count_ != 0; }
@@ -49,14 +52,14 @@ class ImageService {
  private:
   // Returns nothing if the request fails.
   template <typename Reply>
-  std::optional<Reply> ask_peer(const Plan& plan, std::uint32_t rank, std::uint32_t peer,
+  std::optional<Reply> ask_peer(const Plan& plan, std::uint32_t member, std::uint32_t peer,
                                 Bytes request, const std::stop_token& stop_token);
 
   // Moves the peers that have failed a request in this epoch to the end. The loss of a spare does
   // not end an epoch, so every image would otherwise wait for its timeout.
   std::vector<std::uint32_t> order_peers(const Plan& plan, std::vector<std::uint32_t> peers);
 
-  FetchResult fetch_remote_image(const Plan& plan, std::uint32_t rank, std::uint32_t leaf,
+  FetchResult fetch_remote_image(const Plan& plan, std::uint32_t member, std::uint32_t leaf,
                                  const std::stop_token& stop_token);
 
   Network& network_;

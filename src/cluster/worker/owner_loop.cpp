@@ -16,10 +16,15 @@ struct RoundSummary {
   engine::RoundStatus status;
   ClientSummary clients;
   std::vector<Bytes> directives;  // From rank 0 alone, so the merge order does not affect them.
+  // These detect replicas of a rank that differ: their neighbors merge different summaries, and
+  // disagree about the history in the next round.
+  std::uint64_t emitted_count = 0;  // Elements of the batches for other ranks.
+  std::uint64_t min_history_checksum = UINT64_MAX;
+  std::uint64_t max_history_checksum = 0;
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(status, clients, directives);
+    archive(status, clients, directives, emitted_count, min_history_checksum, max_history_checksum);
   }
 };
 
@@ -69,6 +74,11 @@ Bytes merge_round_summaries(const std::vector<Bytes>& summaries) {
     merged.status.merge(summary.status);
     merged.clients.merge(summary.clients);
     std::ranges::move(summary.directives, std::back_inserter(merged.directives));
+    merged.emitted_count += summary.emitted_count;
+    merged.min_history_checksum =
+        std::min(merged.min_history_checksum, summary.min_history_checksum);
+    merged.max_history_checksum =
+        std::max(merged.max_history_checksum, summary.max_history_checksum);
   }
   return serialize_values(merged);
 }
@@ -79,14 +89,18 @@ OwnerLoop::OwnerLoop(const Scenario& scenario, OwnerContext& context, ImageServi
       plan_(*context.plan),
       images_(images),
       stop_token_(std::move(stop_token)),
-      leaves_(list_owned_leaves(plan_, context.rank)),
+      leaves_(list_owned_leaves(plan_, context.replica.rank)),
       model_(append_faults(scenario, plan_.injected_faults)),
       controller_(model_.scenario),
       decoders_{BatchDecoder(model_), BatchDecoder(model_)},
       partition_(model_, leaves_, context.thread_count),
       committed_step_count_(plan_.committed_step_count),
       outbound_parcels_(plan_.routing.owner_count),
-      parcel_mutexes_(plan_.routing.owner_count) {}
+      parcel_mutexes_(plan_.routing.owner_count),
+      progress_{.round = plan_.replay_point.round,
+                .history_checksum = plan_.replay_point.history_checksum},
+      injected_fault_count_(plan_.injected_faults.size()),
+      is_replaying_(plan_.revision != 0) {}
 
 void OwnerLoop::run_rounds() {
   plan_.validate_shape(model_.topology.get_leaf_count());
@@ -97,7 +111,7 @@ void OwnerLoop::run_rounds() {
   progress_.setup_seconds = get_seconds_since(std::exchange(start_time_, Clock::now()));
   if (plan_.serves_clients) {
     attached_nics_.emplace(partition_, controller_, context_.client_orders, plan_.epoch,
-                           context_.rank);
+                           context_.replica.rank);
   }
   while (!stop_token_.stop_requested()) {
     const engine::RoundCommand command =
@@ -122,7 +136,7 @@ bool OwnerLoop::restore_checkpoint() {
     }
     const std::uint32_t leaf = leaves_[index];
     const auto [image, unreachable_holders] =
-        images_.fetch_image(plan_, context_.rank, leaf, stop_token_);
+        images_.fetch_image(plan_, context_.replica.member, leaf, stop_token_);
     if (!image.empty()) {
       decode_image(plan_.get_image_id(leaf), image,
                    [&](ArchiveReader& archive) { partition_.restore_leaf(leaf, archive); });
@@ -150,7 +164,9 @@ bool OwnerLoop::run_round(const engine::RoundCommand& command) {
   if (attached_nics_) {
     summary.clients = attached_nics_->summarize_round();
   }
-  std::ranges::move(context_.directives.take_values(), std::back_inserter(summary.directives));
+  summary.directives = issue_directives();
+  summary.emitted_count = emitted_count_.exchange(0);
+  summary.min_history_checksum = summary.max_history_checksum = progress_.history_checksum;
   RoundData data{serialize_values(summary), {}};
   for (std::uint32_t rank = 0; rank < outbound_parcels_.size(); ++rank) {
     if (!outbound_parcels_[rank].empty()) {
@@ -163,14 +179,24 @@ bool OwnerLoop::run_round(const engine::RoundCommand& command) {
   if (!result) {
     return false;
   }
-  unpack_parcels(result->parcels);
   deserialize_values(result->summary, summary);
+  if (summary.min_history_checksum != summary.max_history_checksum) {
+    context_.send_report(HistoryDiverged{progress_.round});
+    return false;
+  }
+  progress_.history_checksum = compute_checksum(result->summary);
+  unpack_parcels(result->parcels);
   controller_.handle_status(summary.status);
   if (auto report = attached_nics_ ? attached_nics_->finish_round(summary.clients) : std::nullopt) {
     context_.send_report(std::move(*report));
   }
   ++progress_.round_count;
+  ++progress_.round;
   update_progress();
+  if (is_replaying_ && progress_.round >= context_.leading_round) {
+    is_replaying_ = false;
+    context_.send_report(ReplayFinished{progress_});
+  }
 
   // The step's results go first, so that a checkpoint never lies beyond uncommitted output.
   if (command.kind == engine::RoundKind::kEndStep && !report_step(command.step)) {
@@ -183,15 +209,42 @@ bool OwnerLoop::run_round(const engine::RoundCommand& command) {
   return true;
 }
 
+std::vector<Bytes> OwnerLoop::issue_directives() {
+  if (context_.replica.rank != 0) {
+    return {};
+  }
+  const auto issued = std::ranges::find(plan_.directives, progress_.round, &IssuedDirective::round);
+  if (issued != plan_.directives.end()) {
+    return {issued->directive};
+  }
+  const bool is_round_decided =
+      is_replaying_ || progress_.round < context_.leading_round ||
+      (!plan_.directives.empty() && progress_.round < plan_.directives.back().round);
+  if (is_round_decided) {
+    return {};
+  }
+  std::deque<Bytes> directives = context_.directives.take_values();
+  if (directives.empty()) {
+    return {};
+  }
+  SPRAY_CHECK(directives.size() == 1);
+  // Before the round's messages, so that a later replica of this rank can repeat the decision.
+  context_.send_report(IssuedDirective{progress_.round, directives.front()});
+  return {std::move(directives.front())};
+}
+
 void OwnerLoop::pack_batches(std::span<const engine::Batch> batches) {
   thread_local BatchEncoder encoder;
   const auto start_time = Clock::now();
+  std::uint64_t element_count = 0;
   for (const engine::Batch& batch : batches) {
+    element_count += batch.packets.size() + batch.loss_notices.size() + batch.messages.size();
     const ByteSpan bytes = encoder.encode_batch(model_, batch);
     const std::uint32_t rank = plan_.leaf_owners[batch.destination_leaf];
     const std::lock_guard lock(parcel_mutexes_[rank]);
     outbound_parcels_[rank].insert(outbound_parcels_[rank].end(), bytes.begin(), bytes.end());
   }
+  emitted_count_ += element_count;
   packing_ticks_ += (Clock::now() - start_time).count();
 }
 
@@ -204,7 +257,7 @@ void OwnerLoop::unpack_parcels(const std::vector<Parcel>& parcels) {
   }
   BatchDecoder& decoder = decoders_[progress_.round_count % decoders_.size()];
   for (const engine::Batch& batch : decoder.decode_batches(contents)) {
-    SPRAY_CHECK(plan_.leaf_owners[batch.destination_leaf] == context_.rank);
+    SPRAY_CHECK(plan_.leaf_owners[batch.destination_leaf] == context_.replica.rank);
     partition_.add_inbound(batch);
   }
   progress_.packing_seconds += get_seconds_since(start_time);
@@ -234,6 +287,10 @@ bool OwnerLoop::report_step(std::uint32_t step) {
 }
 
 void OwnerLoop::apply_directive(const TakeCheckpoint& directive) {
+  SPRAY_CHECK(directive.saving_replicas.size() == plan_.routing.owner_count);
+  if (directive.saving_replicas[context_.replica.rank] != context_.replica.id) {
+    return;
+  }
   const auto start_time = Clock::now();
   std::vector<StoreImage> requests(leaves_.size());
   run_in_parallel(leaves_.size(), context_.thread_count, [&](std::size_t index) {
@@ -248,22 +305,26 @@ void OwnerLoop::apply_directive(const TakeCheckpoint& directive) {
                        controller_.get_fault_horizon(),
                        serialize_values(controller_),
                        {}};
+  report.replay_point = {progress_.round, progress_.history_checksum, injected_fault_count_};
   report.pause_seconds = get_seconds_since(start_time);
   progress_.checkpoint_seconds += report.pause_seconds;
 
-  // The coordinator asks for one checkpoint at a time, so the previous thread has finished.
-  replication_thread_ = std::jthread([this, report = std::move(report),
-                                      requests = std::move(requests)](
-                                         const std::stop_token& stop_token) mutable {
-    for (std::size_t index = 0; index < requests.size() && !stop_token.stop_requested(); ++index) {
-      const StoreImage request = std::move(requests[index]);
-      report.images.push_back({leaves_[index], request.id.checksum,
-                               images_.replicate_image(plan_, context_.rank, request, stop_token)});
-    }
-    if (!stop_token.stop_requested()) {
-      context_.send_report(report);
-    }
-  });
+  // The coordinator asks for one checkpoint at a time, so the previous thread has finished,
+  // or its checkpoint is abandoned.
+  replication_thread_ =
+      std::jthread([this, report = std::move(report),
+                    requests = std::move(requests)](const std::stop_token& stop_token) mutable {
+        for (std::size_t index = 0; index < requests.size() && !stop_token.stop_requested();
+             ++index) {
+          const StoreImage request = std::move(requests[index]);
+          report.images.push_back(
+              {leaves_[index], request.id.checksum,
+               images_.replicate_image(plan_, context_.replica.member, request, stop_token)});
+        }
+        if (!stop_token.stop_requested()) {
+          context_.send_report(report);
+        }
+      });
 }
 
 void OwnerLoop::apply_directive(InjectFaults directive) {
@@ -275,9 +336,10 @@ void OwnerLoop::apply_directive(InjectFaults directive) {
     fault.end += fault.end == kNever ? Picoseconds{0} : delay;
     model_.add_fault(fault);
   }
-  if (context_.rank == 0) {
-    context_.send_report(FaultsInjected{directive.faults});
+  if (context_.replica.rank == 0) {
+    context_.send_report(FaultsInjected{directive.faults, injected_fault_count_});
   }
+  injected_fault_count_ += directive.faults.size();
 }
 
 void OwnerLoop::update_progress() {

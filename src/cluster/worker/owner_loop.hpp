@@ -21,11 +21,12 @@ namespace spray::cluster {
 // What an owner's simulation thread shares with the rest of its worker, for one epoch.
 struct OwnerContext {
   std::shared_ptr<const Plan> plan;
-  std::uint32_t rank = 0;
+  Replica replica;
   std::uint32_t thread_count = 1;
   std::function<void(ReportBody)> send_report;
   std::function<void(RoundData)> submit_round;
   std::function<void(const WorkerProgress&)> publish_progress;  // After each round.
+  std::atomic<std::uint64_t> leading_round = 0;                 // See MeshHandlers.
   Mailbox<RoundData> round_results;
   Mailbox<Bytes> directives;  // Rank 0 only.
   Mailbox<std::uint32_t> committed_step_counts;
@@ -35,7 +36,7 @@ struct OwnerContext {
 // The merge function for the summaries that an OwnerLoop submits.
 Bytes merge_round_summaries(const std::vector<Bytes>& summaries);
 
-// Simulates one owner's leaves for one epoch.
+// Simulates the leaves of one replica.
 class OwnerLoop {
  public:
   // `scenario` lacks the plan's injected faults.
@@ -52,6 +53,8 @@ class OwnerLoop {
   bool run_round(const engine::RoundCommand& command);
   bool report_step(std::uint32_t step);
 
+  // The directives that this replica adds to the summary of the current round.
+  std::vector<Bytes> issue_directives();
   void pack_batches(std::span<const engine::Batch> batches);
   void unpack_parcels(const std::vector<Parcel>& parcels);
   void apply_directive(const TakeCheckpoint& directive);
@@ -76,7 +79,11 @@ class OwnerLoop {
   std::vector<std::mutex> parcel_mutexes_;
   std::atomic<Clock::rep> packing_ticks_ = 0;  // Summed over the engine's threads.
 
+  std::atomic<std::uint64_t> emitted_count_ = 0;
+
   WorkerProgress progress_;
+  std::uint64_t injected_fault_count_;
+  bool is_replaying_;
   std::uint64_t initial_data_packet_count_ = 0;
   std::jthread replication_thread_;
 };

@@ -108,8 +108,8 @@ class Worker {
       join_coordinator();
     } else if (epoch_) {
       epoch_->report_progress();
-      timer_deadline_ = Clock::now() + (epoch_->get_rank() == 0 ? kLeaderReportInterval
-                                                                : keepalive_interval_ * 9 / 10);
+      timer_deadline_ = Clock::now() + (epoch_->runs_first_rank() ? kLeaderReportInterval
+                                                                  : keepalive_interval_ * 9 / 10);
     }
   }
 
@@ -204,7 +204,7 @@ class Worker {
     epoch_.reset();
     const auto plan = std::make_shared<Plan>();
     deserialize_values(decompress_bytes(order.compressed_plan), *plan);
-    plan->routing.validate_shape(plan->members.size());
+    plan->validate_roles();
     const auto member = std::ranges::find(plan->members, description_.id, &PlanMember::id);
     if (member == plan->members.end()) {
       return;
@@ -244,6 +244,9 @@ class Worker {
 
   void handle_order(ApplyDirective order) { forward_to_epoch(std::move(order)); }
   void handle_order(StepsCommitted order) { forward_to_epoch(order); }
+  void handle_order(RemoveReplica order) { forward_to_epoch(order); }
+  void handle_order(AvoidHolder order) { forward_to_epoch(order); }
+  void handle_order(TruncateLog order) { forward_to_epoch(order); }
 
   void handle_order(ClientOrder order) {
     if (epoch_) {

@@ -9,29 +9,48 @@ namespace spray::cluster {
 
 WorkerEpoch::WorkerEpoch(const WorkerServices& services, ChannelPointer coordinator,
                          std::shared_ptr<const Scenario> scenario, std::shared_ptr<const Plan> plan,
-                         std::uint32_t rank)
+                         std::uint32_t member)
     : services_(services),
-      send_to_coordinator_(
-          [coordinator = std::move(coordinator), epoch = plan->epoch](const ReportBody& body) {
-            coordinator->send_message(encode_message(body, epoch));
-          }),
+      send_to_coordinator_([coordinator = std::move(coordinator),
+                            tag = plan->get_report_tag()](const ReportBody& body) {
+        coordinator->send_message(encode_message(body, tag));
+      }),
       initial_socket_seconds_(services.network.get_cpu_seconds()) {
+  context_->plan = std::move(plan);
+  const Replica* const replica = context_->plan->find_member_replica(member);
+  if (replica == nullptr) {
+    if (context_->plan->members[member].machine_id != context_->plan->members[0].machine_id) {
+      probe_thread_ = std::jthread(std::bind_front(&WorkerEpoch::probe_machine, this));
+    }
+    return;
+  }
+  context_->replica = *replica;
+  context_->thread_count = services_.thread_count;
+  context_->send_report = [this](ReportBody body) { send_report(std::move(body)); };
+  context_->publish_progress = [this](const WorkerProgress& progress) {
+    const std::lock_guard lock(progress_mutex_);
+    progress_ = progress;
+  };
+  start_mesh();
+  start_watchdog();
+  simulation_thread_ =
+      std::jthread([this, scenario = std::move(scenario)](const std::stop_token& stop_token) {
+        simulate_leaves(*scenario, stop_token);
+      });
+}
+
+void WorkerEpoch::start_mesh() {
   // The mesh can outlive this object on the network thread, so its handlers do not refer to it.
   MeshHandlers handlers{
       merge_round_summaries,
       [context = context_](RoundData result) {
         context->round_results.push_value(std::move(result));
       },
-      [send = send_to_coordinator_](std::uint32_t peer, const std::string& description) {
-        send(LinkFailed{peer, description});
-      }};
-  mesh_ = std::make_shared<PeerMesh>(services_.network, plan, rank, std::move(handlers));
+      [context = context_](std::uint64_t round) { context->leading_round = round; },
+      send_to_coordinator_};
+  mesh_ = std::make_shared<PeerMesh>(services_.network, context_->plan, context_->replica,
+                                     std::move(handlers));
   services_.network.post_task([mesh = mesh_] { mesh->connect_links(); });
-
-  context_->plan = std::move(plan);
-  context_->rank = rank;
-  context_->thread_count = services_.thread_count;
-  context_->send_report = [this](ReportBody body) { send_report(std::move(body)); };
   context_->submit_round = [this](RoundData data) {
     if (context_->plan->routing.owner_count == 1) {  // Saves two thread wake-ups.
       context_->round_results.push_value(std::move(data));
@@ -46,24 +65,13 @@ WorkerEpoch::WorkerEpoch(const WorkerServices& services, ChannelPointer coordina
           }
         });
   };
-  context_->publish_progress = [this](const WorkerProgress& progress) {
-    const std::lock_guard lock(progress_mutex_);
-    progress_ = progress;
-  };
-  if (rank < context_->plan->routing.owner_count) {
-    start_watchdog();
-    simulation_thread_ =
-        std::jthread([this, scenario = std::move(scenario)](const std::stop_token& stop_token) {
-          simulate_leaves(*scenario, stop_token);
-        });
-  } else if (context_->plan->members[rank].machine_id != context_->plan->members[0].machine_id) {
-    probe_thread_ = std::jthread(std::bind_front(&WorkerEpoch::probe_machine, this));
-  }
 }
 
 WorkerEpoch::~WorkerEpoch() {
   is_stopping_ = true;
-  services_.network.post_task([mesh = mesh_] { mesh->close_links(); });
+  if (mesh_) {
+    services_.network.post_task([mesh = mesh_] { mesh->close_links(); });
+  }
 }
 
 void WorkerEpoch::simulate_leaves(const Scenario& scenario, const std::stop_token& stop_token) {
@@ -90,10 +98,10 @@ void WorkerEpoch::start_watchdog() {
   if (policy.handle_hang) {
     const Plan& plan = *context_->plan;
     const auto leaf_count =
-        static_cast<std::uint32_t>(std::ranges::count(plan.leaf_owners, get_rank()));
+        static_cast<std::uint32_t>(std::ranges::count(plan.leaf_owners, context_->replica.rank));
     watchdog_.emplace(
-        HangDetector(plan.members[get_rank()].liveness, leaf_count / services_.thread_count,
-                     policy.restart_count),
+        HangDetector(plan.members[context_->replica.member].liveness,
+                     leaf_count / services_.thread_count, policy.restart_count),
         [this] { return sample_activity(); }, policy.handle_hang);
   }
 }
@@ -121,6 +129,20 @@ void WorkerEpoch::handle_order(ClientOrder order) {
   }
 }
 
+void WorkerEpoch::handle_order(RemoveReplica order) {
+  SPRAY_CHECK(mesh_ != nullptr);
+  services_.network.post_task([mesh = mesh_, order] { mesh->remove_peer(order.replica); });
+}
+
+void WorkerEpoch::handle_order(AvoidHolder order) const {
+  services_.images.avoid_holder(context_->plan->epoch, order.worker_id);
+}
+
+void WorkerEpoch::handle_order(TruncateLog order) {
+  SPRAY_CHECK(mesh_ != nullptr);
+  services_.network.post_task([mesh = mesh_, order] { mesh->truncate_log(order.first_round); });
+}
+
 void WorkerEpoch::report_progress() {
   // Under the lock, so that this report cannot overtake a newer one in a StepFinished.
   const std::lock_guard lock(progress_mutex_);
@@ -133,7 +155,7 @@ void WorkerEpoch::report_progress() {
 void WorkerEpoch::send_report(ReportBody body) {
   auto* const step = std::get_if<StepFinished>(&body);
   if (auto* progress = step != nullptr ? &step->progress : std::get_if<WorkerProgress>(&body)) {
-    if (get_rank() < context_->plan->routing.owner_count) {
+    if (mesh_) {
       services_.steal_meter.add_sample();
     }
     progress->steal_share = services_.steal_meter.get_share();

@@ -24,26 +24,30 @@ struct WorkerServices {
   const HangPolicy& hang_policy;
 };
 
-// One worker's role in one epoch: owner or spare. Destruction stops it.
+// One worker's role in one epoch: replica or spare. Destruction stops it.
 class WorkerEpoch {
  public:
   WorkerEpoch(const WorkerServices& services, ChannelPointer coordinator,
               std::shared_ptr<const Scenario> scenario, std::shared_ptr<const Plan> plan,
-              std::uint32_t rank);
+              std::uint32_t member);
   WorkerEpoch(const WorkerEpoch&) = delete;
   WorkerEpoch& operator=(const WorkerEpoch&) = delete;
   ~WorkerEpoch();
 
-  // For use on the network thread.
+  // For use on the network thread. Null for a spare.
   [[nodiscard]] std::shared_ptr<PeerMesh> get_mesh() const { return mesh_; }
-  [[nodiscard]] std::uint32_t get_rank() const { return context_->rank; }
+  [[nodiscard]] bool runs_first_rank() const { return mesh_ && context_->replica.rank == 0; }
 
   void handle_order(ApplyDirective order);
   void handle_order(StepsCommitted order);
   void handle_order(ClientOrder order);  // Ignores one from an earlier epoch.
+  void handle_order(RemoveReplica order);
+  void handle_order(AvoidHolder order) const;
+  void handle_order(TruncateLog order);
   void report_progress();
 
  private:
+  void start_mesh();
   void simulate_leaves(const Scenario& scenario, const std::stop_token& stop_token);
   void probe_machine(const std::stop_token& stop_token) const;
   void start_watchdog();
