@@ -13,5 +13,7 @@ target_link_libraries(
 )
 target_link_options(spray PRIVATE ${SPRAY_STATIC_RUNTIME_OPTIONS})
 set_target_properties(spray PROPERTIES UNITY_BUILD ${SPRAY_UNITY_BUILD})
-spray_optimize_for_build_time(spray)
+# With -fno-lto, this object can supply one alias of a constructor and the libraries the other, which
+# crashes the link-time optimizer of GCC 12.
+target_compile_options(spray PRIVATE $<$<CONFIG:Release>:-O1>)
 target_compile_definitions(spray PRIVATE SPRAY_VERSION="${PROJECT_VERSION}")
