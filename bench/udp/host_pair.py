@@ -2,9 +2,17 @@
 
 import contextlib
 import os
+import shutil
 import subprocess
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
+
+
+def can_create_namespaces() -> bool:
+    if os.geteuid() != 0 or not all(map(shutil.which, ("ethtool", "ip", "nft", "unshare"))):
+        return False
+    command = ["unshare", "--net", "--mount", "nft", "list", "tables"]
+    return subprocess.run(command, check=False).returncode == 0
 
 
 @dataclass
@@ -21,6 +29,18 @@ class Host:
     def run_tool(self, command_line: str) -> str:
         command = ["ip", "netns", "exec", self.namespace, *command_line.split()]
         return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
+
+    def create_namespace(self) -> None:
+        subprocess.check_call(["ip", "netns", "add", self.namespace])
+        self.cleanup.callback(subprocess.check_call, ["ip", "netns", "delete", self.namespace])
+        self.run_tool("ip link set lo up")
+
+    def configure_link(self, plane: int, mtu: int, has_offload: bool) -> None:
+        link = f"plane{plane}"
+        self.run_tool(f"ip address add {self.get_address(plane)}/24 dev {link}")
+        self.run_tool(f"ip link set {link} mtu {mtu} up")
+        if not has_offload:
+            self.run_tool(f"ethtool -K {link} tso off tx-udp-segmentation off")
 
     def start_program(
         self, *command: str, variables: Mapping[str, str] | None = None
@@ -61,15 +81,10 @@ def create_host_pair(
             Host(f"spray-{os.getpid()}-{number}", number, plane_count, cleanup) for number in (1, 2)
         )
         for host in hosts:
-            subprocess.check_call(["ip", "netns", "add", host.namespace])
-            cleanup.callback(subprocess.check_call, ["ip", "netns", "delete", host.namespace])
-            host.run_tool("ip link set lo up")
+            host.create_namespace()
         for plane in range(plane_count):
             link = f"plane{plane}"
             first.run_tool(f"ip link add {link} type veth peer {link} netns {second.namespace}")
             for host in hosts:
-                host.run_tool(f"ip address add {host.get_address(plane)}/24 dev {link}")
-                host.run_tool(f"ip link set {link} mtu {mtu} up")
-                if not has_offload:
-                    host.run_tool(f"ethtool -K {link} tso off tx-udp-segmentation off")
+                host.configure_link(plane, mtu, has_offload)
         yield first, second

@@ -50,6 +50,13 @@ Name fetch_name(const std::string& node, const std::string& service) {
   return name;
 }
 
+// An fi_info's src_addr with a service stands for the endpoint that serves its name there.
+Name resolve_name(const void* bytes) {
+  const SourceAddress source = SourceAddress::import_address(bytes);
+  return source.service[0] == '\0' ? Name::import_name(bytes)
+                                   : fetch_name(source.node.data(), source.service.data());
+}
+
 }  // namespace
 
 bool export_name(const Name& name, void* output, std::size_t* size) {
@@ -90,7 +97,8 @@ int AddressVector::insert_names(fid_av* handle, const void* names, std::size_t c
   return run_operation([&] {
     std::vector<Name> imported_names;
     for (const auto* bytes = static_cast<const std::byte*>(names); imported_names.size() < count;) {
-      bytes += imported_names.emplace_back(Name::import_name(bytes)).get_size();
+      imported_names.push_back(resolve_name(bytes));
+      bytes += Name::import_name(bytes).get_size();
     }
     return convert_handle(handle).add_names(imported_names, addresses, flags, context);
   });

@@ -227,13 +227,16 @@ bool resolve_addresses(const char* node, const char* service, std::uint64_t flag
     set_address(&source, sizeof(source), info.src_addr, info.src_addrlen);
   }
   set_address(hints.src_addr, hints.src_addrlen, info.src_addr, info.src_addrlen);
-  if (has_node_or_service && (flags & FI_SOURCE) == 0) {
+  if (node != nullptr && service == nullptr && (flags & FI_SOURCE) == 0) {
+    resolve_numeric_address(node, "0");  // A node alone names no endpoint, but must exist.
+  }
+  if (service != nullptr && (flags & FI_SOURCE) == 0) {
     // The lookup opens a connection, which must not go to a port that is meant for another
     // provider.
     const bool is_selected =
         (hints.fabric_attr != nullptr && is_provider_name(hints.fabric_attr->prov_name)) ||
         is_provider_name(std::getenv("FI_PROVIDER"));
-    if (!is_selected || service == nullptr) {
+    if (!is_selected) {
       return false;
     }
     const NameLookup lookup = look_up_name(node, service);

@@ -84,6 +84,15 @@ SourceAddress SourceAddress::make_address(const char* node_text, const char* ser
   return result;
 }
 
+SourceAddress SourceAddress::import_address(const void* bytes) {
+  SourceAddress source;
+  if (std::memcmp(bytes, source.marker.data(), source.marker.size()) == 0) {
+    std::memcpy(&source, bytes, sizeof(source));
+    source.node.back() = source.service.back() = '\0';
+  }
+  return source;
+}
+
 NameServer::NameServer(const SourceAddress& source, const Name& name)
     : listener_(source.node[0] == '\0' ? kLoopbackHost : source.node.data(), source.service.data()),
       thread_(backend::start_library_thread("spray-names",

@@ -42,12 +42,15 @@ struct Name {
 // The src_addr of an fi_info. A name is random, so an application cannot choose one; it can choose
 // the local IP address, and a TCP port on which the endpoint gives its name to whoever connects.
 struct SourceAddress {
-  std::uint8_t version = 0;       // Distinguishes it from a Name.
-  std::array<char, 7> service{};  // A port number.
-  std::array<char, 48> node{};    // An IP address or an interface.
+  std::array<char, 4> marker = {'\0', 's', 'r', 'c'};  // Distinguishes it from a Name.
+  std::array<char, 6> service{};                       // A port number.
+  std::array<char, 46> node{};                         // An IP address or an interface.
 
   // Throws InputError if `node_text` or `service_text` cannot be resolved. Either may be null.
   static SourceAddress make_address(const char* node_text, const char* service_text);
+
+  // Returns the default if `bytes` are something else, such as a name.
+  static SourceAddress import_address(const void* bytes);
 };
 static_assert(sizeof(SourceAddress) == kShortNameSize);
 

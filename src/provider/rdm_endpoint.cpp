@@ -28,13 +28,10 @@ CompletionLevel select_level(std::uint64_t flags) {
 }
 
 SourceAddress read_source_address(const fi_info& info) {
-  SourceAddress source;
-  if (info.src_addr != nullptr && info.src_addrlen == sizeof(source)) {
-    std::memcpy(&source, info.src_addr, sizeof(source));
-    source.node.back() = source.service.back() = '\0';
-  }
   // A name as the source address asks for nothing that an endpoint can choose.
-  return source.version == 0 ? source : SourceAddress{};
+  return info.src_addr != nullptr && info.src_addrlen == sizeof(SourceAddress)
+             ? SourceAddress::import_address(info.src_addr)
+             : SourceAddress{};
 }
 
 }  // namespace

@@ -9,18 +9,11 @@ import unittest
 from collections.abc import Callable
 from pathlib import Path
 
-from host_pair import create_host_pair
+from host_pair import can_create_namespaces, create_host_pair
 
 BUILD_DIRECTORY = Path(os.environ["SPRAY_BUILD_DIRECTORY"])
 PROGRAM = str(BUILD_DIRECTORY / "bin" / "spray")
 TIMEOUT = 120
-
-
-def can_create_namespaces() -> bool:
-    if os.geteuid() != 0 or not all(map(shutil.which, ("ethtool", "ip", "nft", "unshare"))):
-        return False
-    command = ["unshare", "--net", "--mount", "nft", "list", "tables"]
-    return subprocess.run(command, check=False).returncode == 0
 
 
 @unittest.skipUnless(can_create_namespaces(), "needs root, namespaces, ethtool, ip and nft")

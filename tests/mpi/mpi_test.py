@@ -1,0 +1,124 @@
+"""Unmodified Open MPI on the provider, between network namespaces, while faults are injected."""
+
+import os
+import subprocess
+import tempfile
+import threading
+import unittest
+from collections.abc import Callable
+from pathlib import Path
+
+from host_pair import can_create_namespaces
+from mpi_job import TCP_PROVIDER, create_hosts, start_job
+
+BUILD_DIRECTORY = Path(os.environ["SPRAY_BUILD_DIRECTORY"])
+SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
+PROGRAM = str(BUILD_DIRECTORY / "bin" / "spray")
+TORCH_PYTHON = os.environ.get("SPRAY_TORCH_PYTHON", "")
+TIMEOUT = 300
+
+
+@unittest.skipUnless(can_create_namespaces(), "needs root, namespaces, ethtool, ip and nft")
+class MpiTestCase(unittest.TestCase):
+    def setUp(self) -> None:
+        self.hosts = self.enterContext(create_hosts(4, plane_count=4, has_offload=False))
+        self.cluster_address = f"{self.hosts[0].get_address()}:7000"
+        self.variables = {"SPRAY_TIMEOUT_MS": "30000", "SPRAY_TOKEN": "test-secret"}
+
+    def start_ranks(self, provider: str, *command: str) -> subprocess.Popen[str]:
+        command = ("--mca", "mpi_yield_when_idle", "1", *command)
+        job = start_job(self.hosts, provider, BUILD_DIRECTORY, command, self.variables)
+        watchdog = threading.Timer(TIMEOUT, job.terminate)
+        watchdog.start()
+        # Unlike SIGKILL, SIGTERM lets mpirun end its ranks.
+        for cleanup in (job.wait, job.terminate, watchdog.cancel):
+            self.addCleanup(cleanup)
+        return job
+
+    def wait_for_line(self, process: subprocess.Popen[str], prefix: str) -> str:
+        assert process.stdout is not None
+        lines = []
+        for line in process.stdout:
+            if line.startswith(prefix):
+                return line
+            lines.append(line)
+        self.fail(f"no line starts with {prefix!r}:\n{''.join(lines)}")
+
+    def wait_for_success(self, process: subprocess.Popen[str]) -> None:
+        output = process.communicate()[0]
+        self.assertEqual(process.returncode, 0, output)
+
+    def start_cluster(self) -> None:
+        cluster = self.hosts[0].start_program(
+            *(PROGRAM, "serve", str(SOURCE_DIRECTORY / "scenarios/serve.toml"), "--threads=1"),
+            *(f"--listen={self.cluster_address}", "--worker-timeout=60s"),
+            variables=self.variables,
+        )
+        self.addCleanup(cluster.wait)
+        self.addCleanup(cluster.terminate)
+        self.wait_for_line(cluster, "SPRAY_CLUSTER=")
+        self.variables["SPRAY_CLUSTER"] = self.cluster_address
+
+    def fail_simulated_plane(self) -> None:
+        fault = ("target=plane", "plane=3", "kind=down", "silent=true")
+        command = [PROGRAM, "inject", self.cluster_address, *fault]
+        self.wait_for_success(self.hosts[0].start_program(*command, variables=self.variables))
+        command = [PROGRAM, "status", self.cluster_address]
+        status = self.hosts[0].start_program(*command, variables=self.variables).communicate()[0]
+        self.assertIn(f"attached clients: {len(self.hosts)}\n", status)
+
+    def add_udp_loss(self) -> None:
+        for host in self.hosts:
+            host.add_filter_rule("meta l4proto udp numgen random mod 100 < 2 counter drop")
+
+    def fail_udp_plane(self) -> None:
+        for host in self.hosts:
+            host.add_filter_rule("iifname plane2 counter drop")
+
+    def check_every_rule_has_dropped(self) -> None:
+        for host in self.hosts:
+            self.assertNotIn("packets 0 ", host.run_tool("nft list table ip faults"))
+
+
+class SlowCollectiveTest(MpiTestCase):
+    def check_collectives(self, inject_fault: Callable[[], None]) -> None:
+        stop_file = Path(self.enterContext(tempfile.TemporaryDirectory())) / "stop"
+        job = self.start_ranks("spray", str(BUILD_DIRECTORY / "bin/mpi_check"), str(stop_file))
+        self.wait_for_line(job, "round 1 is correct")
+        inject_fault()
+        stop_file.touch()
+        self.wait_for_success(job)
+
+    def test_udp_with_loss_while_a_plane_fails(self) -> None:
+        self.add_udp_loss()
+        self.check_collectives(self.fail_udp_plane)
+        self.check_every_rule_has_dropped()
+
+    def test_simulated_cluster_while_a_plane_fails(self) -> None:
+        self.start_cluster()
+        self.check_collectives(self.fail_simulated_plane)
+
+
+@unittest.skipUnless(TORCH_PYTHON, "needs SPRAY_TORCH_PYTHON, an interpreter with torch and mpi4py")
+class SlowPyTorchTest(MpiTestCase):
+    def train_model(self, provider: str, inject_fault: Callable[[], None] = lambda: None) -> str:
+        """Returns the digest of the weights."""
+        script = str(SOURCE_DIRECTORY / "examples/pytorch_ddp.py")
+        job = self.start_ranks(provider, TORCH_PYTHON, script, "--steps=200")
+        self.wait_for_line(job, "step 10:")
+        inject_fault()
+        self.assertIsNone(job.poll())
+        digest = self.wait_for_line(job, "weights: ")
+        self.wait_for_success(job)
+        return digest
+
+    def test_udp_gives_the_weights_of_tcp(self) -> None:
+        self.add_udp_loss()
+        digest = self.train_model("spray", self.fail_udp_plane)
+        self.check_every_rule_has_dropped()
+        self.assertEqual(digest, self.train_model(TCP_PROVIDER))
+
+    def test_simulated_cluster_gives_the_weights_of_tcp(self) -> None:
+        self.start_cluster()
+        digest = self.train_model("spray", self.fail_simulated_plane)
+        self.assertEqual(digest, self.train_model(TCP_PROVIDER))
