@@ -10,6 +10,7 @@ target_link_libraries(
           spray_report
           spray_perf
           spray_serve
+          spray_sweep
 )
 target_link_options(spray PRIVATE ${SPRAY_STATIC_RUNTIME_OPTIONS})
 set_target_properties(spray PROPERTIES UNITY_BUILD ${SPRAY_UNITY_BUILD})

@@ -25,7 +25,7 @@ class StatusCommand : public Command {
 
 const CommandRegistration<StatusCommand> kStatusRegistration{
     {.name = "status",
-     .summary = "Show the progress and the workers of a run with workers",
+     .summary = "Show the progress and the workers of a run or a sweep with workers",
      .examples = "spray status results\nspray status head:7000 --token-file token"}};
 
 }  // namespace

@@ -5,96 +5,119 @@
 #include <thread>
 
 #include "base/error.hpp"
+#include "cli/cluster_options.hpp"
 #include "cli/interrupt.hpp"
 #include "cli/local_run.hpp"
 #include "cli/progress_bar.hpp"
 #include "cli/scenario_options.hpp"
-#include "cli/sweep_table.hpp"
+#include "cli/sweep_plan.hpp"
 #include "engine/estimate.hpp"
-#include "report/output_directory.hpp"
+#include "sweep/sweep_coordinator.hpp"
+#include "sweep/table.hpp"
 
 namespace spray::cli {
 namespace {
 
-constexpr std::string_view kTableFileName = "sweep.csv";
-constexpr std::string_view kRunPrefix = "run-";
-
-std::vector<std::filesystem::path> list_run_directories(const std::filesystem::path& directory) {
-  std::vector<std::filesystem::path> paths;
-  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
-    const std::string name = entry.path().filename();
-    if (entry.is_directory() && !entry.is_symlink() && name.starts_with(kRunPrefix) &&
-        name.find_first_not_of("0123456789", kRunPrefix.size()) == std::string::npos) {
-      paths.push_back(entry.path());
-    }
-  }
-  return paths;
-}
+constexpr std::uint32_t kMaxRunsPerWorker = 8;
 
 class SweepCommand : public Command {
  public:
   std::vector<Option> declare_options() override {
-    return scenario_options_.declare_options(
+    return cluster_options_.declare_options(scenario_options_.declare_options(
         {{"--seeds", &seed_list_, "LIST", "Seeds and ranges to run, such as 1-5,9"},
-         {"--output", &output_directory_, "DIR", "Directory for sweep.csv and each run's results",
-          true},
-         {"--overwrite", &overwrites_, "",
-          "Replace an earlier sweep's results in that directory"}});
+         {"--output", &output_directory_, "DIR",
+          "Directory for sweep.csv, sweep.html and each run's results", true},
+         {"--overwrite", &overwrites_, "", "Replace an earlier sweep's results in that directory"},
+         {"--group-size", &policy_.group_size, "N",
+          "Workers with which a run starts (default: as few as its memory allows)", false, 1},
+         {"--runs-per-worker", &policy_.runs_per_worker, "N",
+          "Runs that a worker serves at once (default: 2 if a run needs several machines, else 1)",
+          false, 1, kMaxRunsPerWorker}}));
   }
 
   ExitStatus execute() override {
     if (scenario_options_.seed && !seed_list_.empty()) {
       throw InputError("--seed and --seeds exclude each other");
     }
-    plan_ =
+    cluster::CoordinatorOptions options =
+        cluster_options_.make_coordinator_options(scenario_options_.thread_count, overwrites_);
+    sweep_.plan =
         plan_sweep(scenario_options_.overrides,
                    scenario_options_.seed ? std::to_string(*scenario_options_.seed) : seed_list_);
     scenario_text_ = scenario_options_.read_scenario_text();
-    const std::uint64_t run_memory_size = validate_points();
+    sweep_.load_scenario = [this](const sweep::SweepRun& run) {
+      return load_point(run.point_index, run.seed);
+    };
+    validate_points(options.is_self_contained());
     interrupt_flag_ = &install_interrupt_handler();
-    const report::OutputDirectory lock(output_directory_);
-    prepare_directory();
-    execute_runs(run_memory_size);
-    write_table_file();
-    fmt::print("{}", format_sweep_table(plan_, runs_));
-    for (const std::string& error : errors_) {
-      fmt::print(stderr, "spray: {}\n", error);
+    std::optional<std::string> stop_reason;
+    if (uses_workers()) {
+      stop_reason = execute_on_workers(std::move(options));
+    } else {
+      sweep::SweepDirectory directory(sweep_, output_directory_, options.open_mode,
+                                      scenario_options_.path);
+      directory.start_sweep();
+      execute_runs();
+      directory.write_tables();
     }
+    return print_results(stop_reason);
+  }
+
+ private:
+  // Unlike a run, a sweep resumes without workers too.
+  [[nodiscard]] bool uses_workers() const {
+    ClusterOptions options = cluster_options_;
+    options.resumes = false;
+    return options.uses_workers() || policy_.group_size || policy_.runs_per_worker;
+  }
+
+  [[nodiscard]] ExitStatus print_results(const std::optional<std::string>& stop_reason) const {
+    fmt::print("{}", format_sweep_table(sweep_));
     ExitStatus status = ExitStatus::kSuccess;
-    for (const SweepRun& run : runs_) {
-      if (!run.result) {
-        return ExitStatus::kRunFailed;
+    for (const sweep::SweepRun& run : sweep_.runs) {
+      if (!run.error.empty()) {
+        fmt::print(stderr, "spray: {}: {}\n", run.name, run.error);
       }
-      status = run.result->failed_write_count == 0 ? status : ExitStatus::kWriteFailed;
+      if (!run.result || run.result->failed_write_count != 0) {
+        status = std::max(status, run.result ? ExitStatus::kWriteFailed : ExitStatus::kRunFailed);
+      }
+    }
+    if (stop_reason && status == ExitStatus::kRunFailed) {
+      throw RunError(*stop_reason);
     }
     return status;
   }
 
- private:
   [[nodiscard]] Scenario load_point(std::size_t point_index,
                                     std::optional<std::uint64_t> seed) const {
     ScenarioOptions options = scenario_options_;
-    options.overrides = plan_.points[point_index].overrides;
+    options.overrides = sweep_.plan.points[point_index].overrides;
     options.seed = seed;
     return options.parse_scenario(scenario_text_);
   }
 
-  // Lists the runs, and returns the most memory that one of them needs.
-  std::uint64_t validate_points() {
-    const std::size_t run_count =
-        plan_.points.size() * std::max<std::size_t>(plan_.seeds.size(), 1);
-    std::uint64_t max_size = 0;
-    for (std::size_t index = 0; index < plan_.points.size(); ++index) {
+  // Lists the runs, and estimates what they need. `is_local`: this machine must hold each of them.
+  void validate_points(bool is_local) {
+    const sweep::SweepPlan& plan = sweep_.plan;
+    const std::size_t run_count = plan.points.size() * std::max<std::size_t>(plan.seeds.size(), 1);
+    for (std::size_t index = 0; index < plan.points.size(); ++index) {
       const engine::Model model(load_point(index, scenario_options_.seed));
-      max_size =
-          std::max(max_size, engine::estimate_memory_size(model, get_share_of_threads(run_count)));
-      check_memory_size(scenario_options_.path, max_size);
+      if (index == 0) {
+        print_warnings(model.scenario);
+      }
+      if (is_local) {
+        max_memory_size_ = std::max(
+            max_memory_size_, engine::estimate_memory_size(model, get_share_of_threads(run_count)));
+        check_memory_size(scenario_options_.path, max_memory_size_);
+      }
+      if (uses_workers()) {
+        shapes_.push_back(sweep::estimate_run_shape(model));
+      }
       for (const std::uint64_t seed :
-           plan_.seeds.empty() ? std::vector{model.scenario.seed} : plan_.seeds) {
-        runs_.push_back({fmt::format("{}{}", kRunPrefix, runs_.size()), index, seed});
+           plan.seeds.empty() ? std::vector{model.scenario.seed} : plan.seeds) {
+        sweep_.runs.push_back({sweep::format_run_name(sweep_.runs.size()), index, seed});
       }
     }
-    return max_size;
   }
 
   [[nodiscard]] std::uint32_t get_share_of_threads(std::size_t run_count) const {
@@ -102,69 +125,55 @@ class SweepCommand : public Command {
         std::max<std::size_t>(scenario_options_.get_thread_count() / run_count, 1));
   }
 
-  void write_table_file() const {
-    replace_file(output_directory_ / kTableFileName, format_sweep_csv(plan_, runs_));
+  void draw_progress(ProgressBar& bar, std::size_t ended_count) const {
+    bar.draw_line(static_cast<double>(ended_count) / static_cast<double>(sweep_.runs.size()),
+                  fmt::format("{} of {} runs", ended_count, sweep_.runs.size()));
   }
 
-  void prepare_directory() const {
+  std::optional<std::string> execute_on_workers(cluster::CoordinatorOptions options) {
+    options.output_directory = output_directory_;
+    options.interrupt_flag = interrupt_flag_;
+    policy_.uses_all_workers = cluster_options_.uses_all_workers;
+    ProgressBar bar;
+    return coordinate_sweep(sweep_, shapes_,
+                            {std::move(options), policy_, scenario_options_.path,
+                             [&](std::size_t ended_count) { draw_progress(bar, ended_count); }});
+  }
+
+  void execute_run(sweep::SweepRun& run, std::uint32_t thread_count) const {
+    const auto start_time = std::chrono::steady_clock::now();
+    const std::filesystem::path directory = output_directory_ / run.name;
     try {
-      const bool has_sweep = std::filesystem::exists(output_directory_ / kTableFileName);
-      if (has_sweep && !overwrites_) {
-        throw InputError(fmt::format(
-            "{} holds an earlier sweep's results; choose another --output, or add --overwrite",
-            output_directory_.string()));
-      }
-      const auto earlier_runs = has_sweep ? list_run_directories(output_directory_)
-                                          : std::vector<std::filesystem::path>{};
-      for (const std::filesystem::path& path : earlier_runs) {
-        if (std::filesystem::equivalent(
-                std::filesystem::absolute(scenario_options_.path).parent_path(), path)) {
-          throw InputError(fmt::format("--overwrite would remove {}; choose another --output",
-                                       scenario_options_.path.string()));
-        }
-      }
-      write_table_file();
-      for (const std::filesystem::path& path : earlier_runs) {
-        report::OutputDirectory(path).remove_run();
-        std::error_code has_user_files;
-        std::filesystem::remove(path, has_user_files);
-      }
-    } catch (const std::runtime_error& error) {
-      throw InputError(error.what());
+      const engine::Model model(sweep_.load_scenario(run));
+      run_locally(model, {directory, overwrites_ || cluster_options_.resumes, thread_count,
+                          start_time, interrupt_flag_});
+      run.result = sweep::read_run_result(directory);
+    } catch (const std::exception& error) {
+      run.error = error.what();
     }
   }
 
-  void execute_run(SweepRun& run, std::uint32_t thread_count) const {
-    const auto start_time = std::chrono::steady_clock::now();
-    const engine::Model model(load_point(run.point_index, run.seed));
-    const report::OutputWriter writer = run_locally(
-        model,
-        {output_directory_ / run.name, overwrites_, thread_count, start_time, interrupt_flag_});
-    run.result.emplace(writer.get_results());
-  }
-
   // Whole runs scale better than the threads of one run, so runs get the cores first.
-  void execute_runs(std::uint64_t run_memory_size) {
+  void execute_runs() {
+    std::vector<sweep::SweepRun*> runs;
+    for (sweep::SweepRun& run : sweep_.runs) {
+      if (!run.result) {
+        runs.push_back(&run);
+      }
+    }
     const std::size_t concurrency = std::clamp<std::size_t>(
-        std::min<std::size_t>(get_available_memory_size() / run_memory_size, runs_.size()), 1,
+        std::min<std::size_t>(get_available_memory_size() / max_memory_size_, runs.size()), 1,
         scenario_options_.get_thread_count());
     std::atomic<std::size_t> next_index = 0;
-    std::size_t finished_count = 0;
+    std::size_t ended_count = sweep_.runs.size() - runs.size();
     std::mutex mutex;
     ProgressBar bar;
     const auto execute_remaining_runs = [&] {
-      for (std::size_t index = next_index++; index < runs_.size() && !*interrupt_flag_;
+      for (std::size_t index = next_index++; index < runs.size() && !*interrupt_flag_;
            index = next_index++) {
-        try {
-          execute_run(runs_[index], get_share_of_threads(concurrency));
-        } catch (const std::exception& error) {
-          const std::lock_guard lock(mutex);
-          errors_.push_back(fmt::format("{}: {}", runs_[index].name, error.what()));
-        }
+        execute_run(*runs[index], get_share_of_threads(concurrency));
         const std::lock_guard lock(mutex);
-        ++finished_count;
-        bar.draw_line(static_cast<double>(finished_count) / static_cast<double>(runs_.size()),
-                      fmt::format("{} of {} runs", finished_count, runs_.size()));
+        draw_progress(bar, ++ended_count);
       }
     };
     std::vector<std::jthread> threads(concurrency);
@@ -179,16 +188,21 @@ class SweepCommand : public Command {
   std::filesystem::path output_directory_;
   bool overwrites_ = false;
   const std::atomic<bool>* interrupt_flag_ = nullptr;
-  SweepPlan plan_;
-  std::vector<SweepRun> runs_;
-  std::vector<std::string> errors_;
+  ClusterOptions cluster_options_;
+  sweep::SchedulerPolicy policy_;
+  sweep::Sweep sweep_;
+  std::vector<sweep::RunShape> shapes_;  // By point, for a sweep on workers.
+  std::uint64_t max_memory_size_ = 0;    // Of one run, for a sweep on this machine.
 };
 
 const CommandRegistration<SweepCommand> kSweepRegistration{
     {.name = "sweep",
      .summary = "Run a scenario over seeds and comma-separated --set values; print one table",
-     .examples = "spray sweep gray-ring.toml --output policies --seeds 1-5 \\\n"
-                 "    --set transport.path_selection=adaptive,reps,oblivious"}};
+     .examples =
+         "spray sweep gray-ring.toml --output policies --seeds 1-5 \\\n"
+         "    --set transport.path_selection=adaptive,reps,oblivious\n"
+         "spray sweep meridian.toml --output seeds --seeds 1-400 --set output.writes=0.001 \\\n"
+         "    --listen 0.0.0.0:7000 --expect-workers 1000"}};
 
 }  // namespace
 }  // namespace spray::cli

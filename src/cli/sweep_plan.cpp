@@ -12,6 +12,9 @@
 namespace spray::cli {
 namespace {
 
+using sweep::SweepPlan;
+using sweep::SweepPoint;
+
 void check_run_count(std::uint64_t run_count) {
   if (run_count > kMaxSweepRunCount) {
     throw InputError(

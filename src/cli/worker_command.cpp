@@ -69,7 +69,7 @@ class WorkerCommand : public Command {
 
 const CommandRegistration<WorkerCommand> kWorkerRegistration{
     {.name = "worker",
-     .summary = "Serve a run that `spray run --listen` coordinates",
+     .summary = "Serve `spray run --listen` or `spray sweep --listen`",
      .examples = "spray worker --join head:7000 --token-file token --state-dir /var/tmp/spray"}};
 
 }  // namespace

@@ -25,6 +25,8 @@ class RunFinished(Exception):
 class MachineCluster:
     """Machine i has the state directory state<i>, and the coordinator writes to out."""
 
+    command = "run"
+
     def __init__(
         self, network: MachineNetwork, directory: Path, worker_count: int, options: list[str]
     ) -> None:
@@ -45,7 +47,8 @@ class MachineCluster:
         address = f"{get_address(COORDINATOR)}:7000"
         arguments = ["worker", f"--join={address}", f"--state-dir=state{machine}", "--threads=1"]
         if machine == COORDINATOR:
-            arguments = ["run", "job.toml", "--output=out", f"--listen={address}", *self._options]
+            arguments = [self.command, "job.toml", "--output=out", f"--listen={address}"]
+            arguments += self._options
             self.earlier_log = self.get_log() if self.processes else ""
         ignore_file_size_signal = ("env", "--ignore-signal=XFSZ")
         launcher = (*self.network.get_launcher(machine), *ignore_file_size_signal)
@@ -62,8 +65,14 @@ class MachineCluster:
                 process.wait_for_exit()
                 self.start_process(machine, *(["--resume"] if machine == COORDINATOR else []))
 
+    def list_run_directories(self) -> list[Path]:
+        return [self.directory / "out"]
+
     def read_status(self) -> str:
-        command = [*self.network.get_launcher(COORDINATOR), PROGRAM, "status", "out"]
+        return "".join(map(self._read_run_status, self.list_run_directories()))
+
+    def _read_run_status(self, directory: Path) -> str:
+        command = [*self.network.get_launcher(COORDINATOR), PROGRAM, "status", str(directory)]
         status = SprayProcess(["sh", "-c", '"$@" >&2', "sh", *command], self.directory, SECRET)
         status.wait_for_exit()
         return status.log

@@ -163,3 +163,43 @@ class ReleasedResultsTest(StoredResultsTest):
 
 class ReleasedInterruptedRunTest(StoredInterruptedRunTest):
     fixture_directory = RELEASE_DIRECTORY
+
+
+class ReleasedSweepTest(FixtureTestCase):
+    fixture_directory = RELEASE_DIRECTORY
+    arguments = (
+        *("sweep", str(RELEASE_DIRECTORY / "results/scenario.toml"), "--output=out", "--seeds=1-2"),
+        *("--set=transport.path_selection=adaptive,oblivious", "--threads=1"),
+    )
+
+    def setUp(self) -> None:
+        super().setUp()
+        self.copy_fixture("sweep")
+
+    def check_resume(self, *options: str) -> None:
+        stored_rows = self.read_rows("out/sweep.csv")
+        stored_files = self.read_output_files()
+
+        self.run_spray(*self.arguments, "--resume", *options)
+
+        rows = self.read_rows("out/sweep.csv")
+        self.assertEqual(list(rows[0])[: len(stored_rows[0])], list(stored_rows[0]))
+        self.assertEqual(rows[:2], [{**row, "version": "0.1.0"} for row in stored_rows[:2]])
+        self.assertEqual([row["status"] for row in rows], ["ok"] * 4)
+        self.assertEqual(rows[2]["digest"], self.compute_digest("out/run-2/scenario.toml"))
+        self.assertEqual(self.read_file("out/run-2/writes.csv"), self.read_file("last/writes.csv"))
+        for path in self.directory.glob("out/run-[01]/*"):
+            self.assertEqual(path.read_bytes(), stored_files[path])
+
+    def test_resume_keeps_the_finished_runs_and_their_rows(self) -> None:
+        self.check_resume()
+
+    def test_workers_resume_it_too(self) -> None:
+        self.check_resume("--workers=2")
+
+    def test_only_overwrite_replaces_it(self) -> None:
+        self.assertIn("--overwrite", self.run_spray(*self.arguments, expected_status=2))
+
+        self.run_spray(*self.arguments, "--overwrite")
+
+        self.assertTrue((self.directory / "out/run-0/report.html").exists())

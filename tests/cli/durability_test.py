@@ -129,7 +129,7 @@ class DurabilityTest(CliTestCase):
 
     def test_a_sweep(self) -> None:
         self.assert_durable_at_exit(
-            "sweep", "job.toml", "--output=out", "--seeds=1-3", expected_file_count=19
+            "sweep", "job.toml", "--output=out", "--seeds=1-3", expected_file_count=20
         )
 
     def test_a_trace_and_a_starter_scenario(self) -> None:

@@ -1,17 +1,15 @@
-#include "cli/sweep_table.hpp"
+#include "sweep/table.hpp"
 
 #include <csv.h>
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <vector>
 
 #include "report/derived_metrics.hpp"
 
-namespace spray::cli {
+namespace spray::sweep {
 namespace {
-
-using Row = std::vector<std::string>;
 
 // A leading apostrophe keeps a spreadsheet from evaluating the user's text as a formula.
 std::string format_csv_text(std::string text) {
@@ -31,18 +29,18 @@ std::string format_csv_prefix(const Row& texts) {
   return prefix;
 }
 
-std::string format_csv_figures(const SweepResult& result) {
+std::string format_csv_figures(const RunResult& result) {
   const auto format_nanoseconds = [](Picoseconds time) {
     return time == kNever ? "" : std::to_string(time / std::chrono::nanoseconds{1});
   };
-  return fmt::format("{},{},{},{},{},{},{},{},{},{},{},{:016x}",
+  return fmt::format("{},{},{},{},{},{},{},{},{},{},{},{},{}",
                      result.failed_write_count == 0 ? "ok" : "writes_failed",
                      format_nanoseconds(result.slowest_time), format_nanoseconds(result.ideal_time),
                      format_nanoseconds(result.p99_step_time),
                      result.slowdown ? fmt::format("{:.6f}", *result.slowdown) : "",
-                     result.failed_write_count, result.counters.data_packets,
-                     result.counters.retransmitted_packets, result.trimmed_packet_count,
-                     result.lost_packet_count, result.counters.timeouts, result.digest);
+                     result.failed_write_count, result.data_packet_count,
+                     result.retransmitted_packet_count, result.trimmed_packet_count,
+                     result.lost_packet_count, result.timeout_count, result.digest, result.version);
 }
 
 Row summarize_runs(std::span<const SweepRun> runs) {
@@ -52,15 +50,15 @@ Row summarize_runs(std::span<const SweepRun> runs) {
   std::uint64_t max_lost_count = 0;
   double max_retransmitted_share = 0.0;
   for (const SweepRun& run : runs) {
-    if (const std::optional<SweepResult>& result = run.result) {
+    if (const std::optional<RunResult>& result = run.result) {
       slowest_times.push_back(result->slowest_time);
       max_slowdown = std::max(max_slowdown, result->slowdown);
       failed_write_count += result->failed_write_count;
       max_lost_count = std::max(max_lost_count, result->lost_packet_count);
-      max_retransmitted_share = std::max(
-          max_retransmitted_share,
-          static_cast<double>(result->counters.retransmitted_packets) /
-              static_cast<double>(std::max<std::uint64_t>(result->counters.data_packets, 1)));
+      max_retransmitted_share =
+          std::max(max_retransmitted_share,
+                   static_cast<double>(result->retransmitted_packet_count) /
+                       static_cast<double>(std::max<std::uint64_t>(result->data_packet_count, 1)));
     }
   }
   if (slowest_times.empty()) {
@@ -76,7 +74,8 @@ Row summarize_runs(std::span<const SweepRun> runs) {
           report::format_count(failed_write_count)};
 }
 
-// The first `text_column_count` columns are aligned left, the others right.
+}  // namespace
+
 std::string align_columns(const std::vector<Row>& rows, std::size_t text_column_count) {
   std::vector<std::size_t> widths(rows.front().size());
   for (const Row& row : rows) {
@@ -95,51 +94,38 @@ std::string align_columns(const std::vector<Row>& rows, std::size_t text_column_
   return text;
 }
 
-}  // namespace
-
-SweepResult::SweepResult(const report::RunResults& results)
-    : p99_step_time(results.collect_step_times().get_percentile(99).value_or(kNever)),
-      counters(results.totals.counters),
-      trimmed_packet_count(results.sum_ports().trimmed_packets),
-      lost_packet_count(results.sum_fault_losses()),
-      digest(results.totals.digest) {
-  const metrics::WriteTotals writes = results.sum_writes();
-  failed_write_count = writes.get_write_count() - writes.get_ok_count();
-  for (const report::StepResult& step : results.steps) {
-    if (step.slowest_time > slowest_time) {
-      slowest_time = step.slowest_time;
-      ideal_time = step.ideal.duration;
-    }
-    if (failed_write_count == 0) {
-      slowdown = std::max(slowdown, step.get_slowdown());
-    }
-  }
-}
-
-std::string format_sweep_csv(const SweepPlan& plan, std::span<const SweepRun> runs) {
+std::string format_sweep_csv(const Sweep& sweep) {
+  const SweepPlan& plan = sweep.plan;
   std::string text = fmt::format(
       "run,{}seed,status,slowest_ns,ideal_ns,p99_step_ns,slowdown,failed_writes,data_packets,"
-      "retransmitted_packets,trimmed_packets,lost_packets,timeouts,digest\n",
+      "retransmitted_packets,trimmed_packets,lost_packets,timeouts,digest,version\n",
       format_csv_prefix(plan.swept_keys));
-  for (const SweepRun& run : runs) {
+  for (const SweepRun& run : sweep.runs) {
     text += fmt::format("{},{}{},{}\n", run.name,
                         format_csv_prefix(plan.points[run.point_index].swept_values), run.seed,
-                        run.result ? format_csv_figures(*run.result) : "unfinished,,,,,,,,,,,");
+                        run.result ? format_csv_figures(*run.result) : "unfinished,,,,,,,,,,,,");
   }
   return text;
 }
 
-std::string format_sweep_table(const SweepPlan& plan, std::span<const SweepRun> runs) {
+std::string format_sweep_table(const Sweep& sweep) {
+  const SweepPlan& plan = sweep.plan;
   std::vector<Row> rows{plan.swept_keys};
   rows.front().insert(rows.front().end(), {"runs", "median slowest", "worst slowest", "slowdown",
                                            "retransmitted", "lost", "failed writes"});
-  const std::size_t seed_count = runs.size() / plan.points.size();
   for (std::size_t index = 0; index < plan.points.size(); ++index) {
     Row& row = rows.emplace_back(plan.points[index].swept_values);
-    const Row figures = summarize_runs(runs.subspan(index * seed_count, seed_count));
+    const Row figures = summarize_runs(sweep.get_point_runs(index));
     row.insert(row.end(), figures.begin(), figures.end());
   }
-  return align_columns(rows, plan.swept_keys.size());
+  std::string text = align_columns(rows, plan.swept_keys.size());
+  if (const std::set<std::string> versions = sweep.list_versions(); versions.size() > 1) {
+    text += fmt::format(
+        "These runs are of spray {}, whose transports may differ; --overwrite recomputes them "
+        "all.\n",
+        fmt::join(versions, " and "));
+  }
+  return text;
 }
 
-}  // namespace spray::cli
+}  // namespace spray::sweep

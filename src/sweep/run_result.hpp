@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/units.hpp"
+
+namespace spray::sweep {
+
+// The figures of a run that finished. Times are whole nanoseconds.
+struct RunResult {
+  Picoseconds slowest_time{0};  // Of the slowest step, as is `ideal_time`.
+  Picoseconds ideal_time{0};
+  Picoseconds p99_step_time = kNever;
+  std::optional<double> slowdown;         // The largest of any step; nothing if a write failed.
+  std::vector<Picoseconds> step_times;    // The slowest write of each step that had one.
+  double fault_free_ideal_seconds = 0.0;  // The sum over those steps.
+  std::uint64_t failed_step_count = 0;    // Steps with a failed write.
+  std::uint64_t failed_write_count = 0;
+  std::uint64_t data_packet_count = 0;
+  std::uint64_t retransmitted_packet_count = 0;
+  std::uint64_t trimmed_packet_count = 0;
+  std::uint64_t lost_packet_count = 0;
+  std::uint64_t timeout_count = 0;
+  std::string digest;
+  std::string version;  // Of the release that computed the run.
+};
+
+// Reads summary.json, of any release. Returns nothing unless it describes a finished run.
+std::optional<RunResult> read_run_result(const std::filesystem::path& run_directory);
+
+}  // namespace spray::sweep

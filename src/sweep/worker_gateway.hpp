@@ -1,0 +1,78 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "cluster/channel/mailbox.hpp"
+#include "cluster/channel/network.hpp"
+#include "cluster/protocol/control_messages.hpp"
+#include "sweep/active_run.hpp"
+#include "sweep/worker_pool.hpp"
+
+namespace spray::sweep {
+
+// All run on the thread that serves the gateway's task queue.
+struct GatewayHandlers {
+  // Returns the number of slots that the worker should open.
+  std::function<std::uint32_t(const cluster::JoinRequest&)> handle_join;
+  std::function<void(SlotId)> handle_loss;
+  std::function<std::string()> format_status;
+};
+
+// A sweep's listening socket and the connection of each slot. A connection serves at most one run:
+// the slot then connects again, so that no message of one run can reach the next.
+class WorkerGateway {
+ public:
+  // Throws InputError if `address` cannot be bound.
+  WorkerGateway(const cluster::Address& address, const std::string& secret,
+                cluster::Milliseconds worker_timeout, cluster::TaskQueue& tasks,
+                GatewayHandlers handlers);
+  WorkerGateway(const WorkerGateway&) = delete;
+  WorkerGateway& operator=(const WorkerGateway&) = delete;
+  ~WorkerGateway();
+
+  [[nodiscard]] const cluster::Address& get_address() const { return address_; }
+
+  // Returns false if the slot has yet to connect again after its last run.
+  bool lend_slot(SlotId id, ActiveRun& run, std::uint32_t share_count);
+
+  // Call for each slot of a run before that is destroyed.
+  void recall_slot(SlotId id);
+
+  // Dropped if the slot is between two connections.
+  void send_order(SlotId id, const cluster::Order& order) const;
+
+  // Makes every worker exit, also those that join later. `error` is empty after a success.
+  void dismiss_workers(const std::string& error);
+
+  // Loses the recalled slots that have not connected again in time.
+  void advance_time(cluster::Milliseconds tick);
+
+ private:
+  struct Slot {
+    cluster::JoinRequest request;
+    cluster::ChannelPointer connection;
+    std::shared_ptr<LeasedChannel> leased_channel;
+    ActiveRun* run = nullptr;
+  };
+
+  void accept_channel(const cluster::ChannelPointer& connection, const cluster::Bytes& message);
+  void add_slot(Slot slot);
+  void handle_close(SlotId id, const cluster::ChannelPointer& connection,
+                    cluster::CloseReason reason, const std::string& description);
+  void remove_slot(SlotId id, cluster::CloseReason reason, const std::string& description);
+
+  cluster::Liveness liveness_;
+  cluster::TaskQueue& tasks_;
+  GatewayHandlers handlers_;
+  cluster::Network network_;
+  cluster::Address address_;
+  std::map<SlotId, Slot> slots_;
+  std::map<SlotId, cluster::Milliseconds> recall_timeouts_;  // What remains of each.
+  std::optional<cluster::EndRun> dismissal_;
+};
+
+}  // namespace spray::sweep

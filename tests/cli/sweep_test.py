@@ -1,0 +1,175 @@
+"""`spray sweep` on workers, and its --resume."""
+
+import re
+import shutil
+import signal
+
+from cli_testing import SMALL_SCENARIO
+from cluster_testing import RESUMED_EPOCH
+from sweep_testing import SweepTestCase
+
+ENDLESS_SWEEP = ("--seeds=1-2", "--set=job.steps=100000", "--set=output.writes=false")
+
+
+class LocalWorkerSweepTest(SweepTestCase):
+    sweep_options: tuple[str, ...] = ("--seeds=1-3", "--set=fabric.trimming=true,false")
+
+    def setUp(self) -> None:
+        super().setUp()
+        self.write_file("job.toml", SMALL_SCENARIO + "\n[job]\nsteps = 2\n")
+
+    def run_sweep(self, *options: str, expected_status: int = 0) -> str:
+        arguments = ("sweep", "job.toml", "--output=out", "--threads=1", *self.sweep_options)
+        return self.run_spray(*arguments, *options, expected_status=expected_status)
+
+    def test_every_grouping_gives_the_files_of_one_process(self) -> None:
+        for options, expected_count in [((), 1), (("--group-size=2", "--runs-per-worker=2"), 2)]:
+            with self.subTest(options):
+                self.assertIn("3 of 3", self.run_sweep("--workers=3", "--overwrite", *options))
+
+                self.assert_equals_sweep_in_one_process()
+                self.assertEqual(self.read_summary("out/run-5")["run"]["workers"], expected_count)
+                self.assertIn("runs: 6 of 6 finished", self.run_spray("status", "out"))
+
+    def test_results_that_wait_on_disk_arrive_intact(self) -> None:
+        self.sweep_options = ("--seeds=1-2", "--set=traffic.size=64", "--set=traffic.writes=100")
+
+        self.run_sweep("--workers=2")
+
+        self.assert_equals_sweep_in_one_process()
+        self.assertEqual(list(self.directory.rglob("*.chunk")), [])
+
+    def test_resume_computes_only_the_missing_runs(self) -> None:
+        self.run_sweep("--workers=2")
+        for options in (["--workers=2"], []):
+            shutil.rmtree(self.directory / "out/run-1")
+            (self.directory / "out/run-4/summary.json").unlink()
+            expected_summaries = self.read_finished_summaries()
+
+            self.run_sweep("--resume", *options)
+
+            self.assertLess(expected_summaries.items(), self.read_finished_summaries().items())
+            self.assert_equals_sweep_in_one_process()
+
+    def test_resume_refuses_another_sweep(self) -> None:
+        self.assertIn("holds no sweep", self.run_sweep("--resume", expected_status=2))
+        self.run_sweep("--workers=1")
+        expected_table = self.read_file("out/sweep.csv")
+        for options, expected_message in [
+            ("--seeds=2-4 --set=fabric.trimming=true,false", "another scenario, seed"),
+            ("--seeds=1-3 --set=fabric.trimming=false,true", "another scenario, seed"),
+            ("--seeds=1-3", "give 3 runs"),
+        ]:
+            with self.subTest(options):
+                self.sweep_options = tuple(options.split())
+                message = self.run_sweep("--resume", "--workers=1", expected_status=2)
+                self.assertIn(expected_message, message)
+                self.assertEqual(self.read_file("out/sweep.csv"), expected_table)
+
+    def test_failed_writes_give_status_1_also_after_a_resume(self) -> None:
+        crash = '[[fault]]\ntarget = "host"\nkind = "crash"\nhost = 3\nat = "5us"\n'
+        self.write_file("job.toml", self.read_file("job.toml") + crash)
+
+        self.run_sweep("--workers=2", expected_status=1)
+        self.run_sweep("--workers=2", "--resume", expected_status=1)
+
+    def test_a_sweep_that_would_fill_the_disk_is_refused(self) -> None:
+        self.sweep_options = ("--seeds=1-90000", "--set=job.steps=100000", "--set=output.writes=1.0")
+
+        message = self.run_sweep("--workers=1", "--set=fabric.hosts=64", expected_status=2)
+
+        self.assertRegex(message, r"need about [\d.]+ PiB .* output\.writes")
+        self.assertEqual(list(self.directory.glob("out/*")), [])
+
+
+class SlowSweepFailureTest(SweepTestCase):
+    def test_workers_serve_run_after_run_and_leave_no_image(self) -> None:
+        coordinator = self.start_sweep(4, "--group-size=2", "--runs-per-worker=2")
+        workers = self.start_workers(4)
+
+        self.assert_undisturbed_sweep(coordinator)
+
+        self.assertIn("copies: 2", coordinator.log)
+        self.assertEqual([(worker.wait_for_exit(), worker.log) for worker in workers], [(0, "")] * 4)
+        self.assertEqual(list(self.directory.rglob("*.leaf")), [])
+
+    def test_status_shows_the_sweep_and_a_late_worker_takes_the_next_run(self) -> None:
+        self.sweep_options = ENDLESS_SWEEP
+        coordinator = self.start_sweep(1, "--use-all-workers")
+        self.assertIn("state: waiting for workers", self.query_status())
+        self.start_worker(0)
+        coordinator.wait_for_log("run-0: checkpoint")
+        self.assertIn("0 of 2 finished, 1 in progress, 1 queued", self.query_status())
+
+        self.start_worker(1)
+        coordinator.wait_for_log("run-1: checkpoint")
+        self.assertRegex(self.query_status(), r"\nrun-1 +running +2 +1 ")
+        self.assertIn(" owner ", self.run_spray("status", "out/run-1"))
+        for run in ("out", "out/run-1"):
+            fault = ("target=plane", "plane=0", "kind=down", "--token-file=token")
+            self.assertIn("no injected", self.run_spray("inject", run, *fault, expected_status=2))
+
+        self.start_worker(2)
+        coordinator.wait_for_log(RESUMED_EPOCH + ".* 2 owners")
+
+    def test_runs_continue_from_their_checkpoints_after_a_crash_and_an_interrupt(self) -> None:
+        self.sweep_options = ENDLESS_SWEEP
+        coordinator = self.start_sweep(4, "--group-size=2")
+        workers = self.start_workers(4)
+        for signal_number in (signal.SIGKILL, signal.SIGINT):
+            coordinator.wait_for_log("(?s)(?=.*run-0: checkpoint)(?=.*run-1: checkpoint)")
+            coordinator.send_signal(signal_number)
+            if coordinator.wait_for_exit() == 3:
+                self.assertIn("continue the sweep with --resume", coordinator.log)
+                self.assertEqual([worker.wait_for_exit() for worker in workers], [3] * 4)
+                self.start_workers(4)
+
+            coordinator = self.start_sweep(4, "--group-size=2", "--resume")
+
+            coordinator.wait_for_log(f"(?s)(?=.*0: {RESUMED_EPOCH})(?=.*1: {RESUMED_EPOCH})")
+            self.assertNotIn("starts at 0us", coordinator.log)
+
+    def test_a_killed_coordinator_repeats_no_finished_run(self) -> None:
+        coordinator = self.start_sweep(1)
+        self.start_worker(0)
+        coordinator.wait_for_log("run-0: finished")
+        coordinator.kill_process()
+        expected_summaries = self.read_finished_summaries()
+
+        self.assert_undisturbed_sweep(self.start_sweep(1, "--resume"))
+
+        self.assertIn(self.directory / "out/run-0/summary.json", expected_summaries)
+        self.assertLess(expected_summaries.items(), self.read_finished_summaries().items())
+
+    def test_the_survivor_finishes_the_runs_of_lost_workers(self) -> None:
+        coordinator = self.start_sweep(3, "--worker-timeout=1s")
+        workers = self.start_workers(3)
+        coordinator.wait_for_log("epoch 1 starts")
+
+        workers[0].kill_process()
+        workers[1].send_signal(signal.SIGSTOP)
+
+        self.assert_undisturbed_sweep(coordinator)
+        self.assertEqual(sorted(re.findall(r"run-(\d): finished", coordinator.log)), list("01234"))
+
+    def test_a_sweep_without_workers_stops_with_status_3(self) -> None:
+        self.sweep_options = ENDLESS_SWEEP
+        coordinator = self.start_sweep(1, "--worker-timeout=300ms")
+        worker = self.start_worker(0)
+        coordinator.wait_for_log("epoch 1 starts")
+
+        worker.kill_process()
+
+        self.assertEqual(coordinator.wait_for_exit(), 3)
+        self.assertRegex(coordinator.log, "(?s)run-0: queued again.*no worker .* --resume")
+
+    def test_a_full_disk_stops_the_sweep_and_it_resumes(self) -> None:
+        coordinator = self.start_sweep(2, max_file_blocks=1000)
+        workers = self.start_workers(2)
+        self.assertEqual([process.wait_for_exit() for process in (coordinator, *workers)], [3] * 3)
+        self.assertRegex(coordinator.log, "File too large; continue the sweep with --resume")
+
+        coordinator = self.start_sweep(2, "--resume")
+        self.start_workers(2)
+
+        self.assert_undisturbed_sweep(coordinator)
