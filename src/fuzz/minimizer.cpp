@@ -35,6 +35,10 @@ class Variants {
 void add_block_variants(const TrafficBlock& original, std::size_t index, Variants& variants) {
   const auto add_variant = [&](auto edit) { variants.add_block_variant(index, edit); };
   add_variant([](TrafficBlock& block) { block.start = block.jitter = Picoseconds{0}; });
+  add_variant([](TrafficBlock& block) { block.predecessors.clear(); });
+  add_variant([](TrafficBlock& block) { block.compute = {}; });
+  add_variant([](TrafficBlock& block) { block.window = 0; });
+  add_variant([](TrafficBlock& block) { block.priority = {}; });
   add_variant([](TrafficBlock& block) { block.skew = 0.0; });
   add_variant([](TrafficBlock& block) { block.overlaps = false; });
   add_variant([](TrafficBlock& block) { block.round_count = (block.round_count + 1) / 2; });
@@ -67,6 +71,16 @@ void add_block_variants(const TrafficBlock& original, std::size_t index, Variant
   }
 }
 
+void remove_block(std::vector<TrafficBlock>& blocks, std::uint32_t index) {
+  blocks.erase(blocks.begin() + index);
+  for (TrafficBlock& block : blocks) {
+    std::erase(block.predecessors, index);
+    for (std::uint32_t& predecessor : block.predecessors) {
+      predecessor -= predecessor > index ? 1 : 0;
+    }
+  }
+}
+
 void add_hardware_variants(Variants& variants) {
   const auto add_reset = [&](auto member) {
     variants.add_variant([&](Scenario& scenario) { scenario.hardware.*member = {}; });
@@ -86,8 +100,9 @@ std::vector<Scenario> list_variants(const Scenario& original) {
   }
   for (std::size_t index = 0; original.traffic.size() > 1 && index < original.traffic.size();
        ++index) {
-    variants.add_variant(
-        [&](Scenario& scenario) { scenario.traffic.erase(scenario.traffic.begin() + index); });
+    variants.add_variant([&](Scenario& scenario) {
+      remove_block(scenario.traffic, static_cast<std::uint32_t>(index));
+    });
   }
   variants.add_variant([](Scenario& scenario) {
     scenario.job.step_count = std::max(scenario.job.step_count - 1, 1U);

@@ -7,26 +7,13 @@
 #include <tuple>
 
 #include "base/error.hpp"
+#include "fuzz/posting_checker.hpp"
 #include "fuzz/reachability.hpp"
 #include "fuzz/run_limits.hpp"
 #include "workload/traffic_plan.hpp"
 
 namespace spray::fuzz {
 namespace {
-
-// Rows round their times down to this.
-constexpr Picoseconds kResolution = std::chrono::nanoseconds{1};
-
-void require_row(bool condition, const WriteRow& row, std::string_view problem) {
-  if (!condition) {
-    throw RunError(fmt::format(
-        "{}: step {}, NIC {} to NIC {}, connection {}, message {}, {} bytes, posted at {} ns, {} "
-        "at "
-        "{} ns",
-        problem, row.step, row.source, row.destination, row.connection, row.message, row.size,
-        row.post_time / kResolution, row.status, row.completion_time / kResolution));
-  }
-}
 
 class RecordChecker {
  public:
@@ -91,8 +78,8 @@ class RecordChecker {
       require_row(row.delivery_time <= row.completion_time, row,
                   "a write succeeded before its delivery");
       require_row(
-          !has_crash_within(row.destination, row.post_time + kResolution, row.placement_time), row,
-          "a write succeeded although its receiver crashed before the placement");
+          !has_crash_within(row.destination, row.post_time + kRowResolution, row.placement_time),
+          row, "a write succeeded although its receiver crashed before the placement");
     }
 
     // A transport that backs off may wait about as long again as the faults lasted.
@@ -132,12 +119,12 @@ class RecordChecker {
   void check_first_error(const WriteRow& row) const {
     if (row.status == "host_crashed") {
       require_row(
-          has_crash_within(row.source, row.completion_time, row.completion_time + kResolution), row,
-          "a write ended as host_crashed on a running host");
+          has_crash_within(row.source, row.completion_time, row.completion_time + kRowResolution),
+          row, "a write ended as host_crashed on a running host");
     } else if (row.status == "invalid_key") {
       require_row(
-          has_crash_within(row.destination, row.post_time, row.completion_time + kResolution), row,
-          "a valid key was rejected");
+          has_crash_within(row.destination, row.post_time, row.completion_time + kRowResolution),
+          row, "a valid key was rejected");
     } else {
       require_row(row.status == "timeout", row, "no fault explains the connection's first error");
       check_timeout(row);
@@ -146,7 +133,7 @@ class RecordChecker {
 
   void check_timeout(const WriteRow& row) const {
     const Picoseconds timeout = scenario_->transport.timeout;
-    require_row(row.completion_time + kResolution >= row.post_time + timeout, row,
+    require_row(row.completion_time + kRowResolution >= row.post_time + timeout, row,
                 "a write timed out early");
     // Congestion alone can delay every answer for a few round trips.
     constexpr std::int64_t kMinRoundTripCount = 100;
@@ -180,6 +167,7 @@ class RecordChecker {
 std::optional<std::string> check_record(const Scenario& scenario, const RunRecord& record) {
   try {
     RecordChecker(scenario).check_rows(record.writes);
+    check_post_times(scenario, record);
   } catch (const RunError& error) {
     return error.what();
   }

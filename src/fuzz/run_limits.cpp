@@ -55,8 +55,17 @@ Picoseconds compute_run_time_limit(const Scenario& scenario) {
   }
   const Picoseconds chain_link =
       scenario.transport.timeout + compute_completion_allowance(scenario);
-  return last_fault_change +
-         scenario.job.step_count * (scenario.job.step_period + kChainLength * chain_link);
+  const Topology topology(scenario.fabric);
+  const auto write_count =
+      static_cast<std::int64_t>(workload::TrafficPlan(scenario, topology).get_write_count());
+  Picoseconds step_limit = scenario.job.step_period + kChainLength * chain_link +
+                           write_count * scenario.hardware.post_interval.max;
+  for (const TrafficBlock& block : scenario.traffic) {
+    const std::int64_t window_chain_length =
+        block.window == 0 ? 0 : block.hosts.get_host_count() * block.write_count;
+    step_limit += block.compute.max + window_chain_length * chain_link;
+  }
+  return last_fault_change + scenario.job.step_count * step_limit;
 }
 
 std::uint64_t compute_packet_limit(const Scenario& scenario) {

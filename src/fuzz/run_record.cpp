@@ -4,6 +4,7 @@
 
 #include "base/error.hpp"
 #include "engine/simulation.hpp"
+#include "fuzz/posting_checker.hpp"
 #include "fuzz/run_limits.hpp"
 #include "scenario/quantity.hpp"
 #include "scenario/text.hpp"
@@ -39,6 +40,16 @@ WriteRow parse_write_row(const std::vector<std::string_view>& fields) {
 
 }  // namespace
 
+void require_row(bool condition, const WriteRow& row, std::string_view problem) {
+  if (!condition) {
+    throw RunError(fmt::format(
+        "{}: step {}, NIC {} to NIC {}, connection {}, message {}, {} bytes, posted at {} ns, {} "
+        "at {} ns",
+        problem, row.step, row.source, row.destination, row.connection, row.message, row.size,
+        row.post_time / kRowResolution, row.status, row.completion_time / kRowResolution));
+  }
+}
+
 std::vector<std::string_view> pop_csv_row(std::string_view& rows) {
   std::string_view line = pop_line(rows);
   std::vector<std::string_view> fields;
@@ -53,13 +64,21 @@ std::vector<std::string_view> pop_csv_row(std::string_view& rows) {
 
 RunRecord record_run(const Scenario& scenario) {
   RunRecord record;
-  const auto handle_result = [&](const metrics::ResultChunk& chunk) {
+  const engine::Model model(scenario);
+  metrics::ResultChunk step;
+  const auto handle_result = [&](metrics::ResultChunk chunk) {
     record.totals.merge(chunk.totals);
     for (const metrics::LeafRows& leaf_rows : chunk.rows) {
       record.throughput_rows += leaf_rows.throughput_rows;
       for (std::string_view rows = leaf_rows.write_rows; !rows.empty();) {
         record.writes.push_back(parse_write_row(pop_csv_row(rows)));
       }
+    }
+    step.merge(std::move(chunk));
+    if (step.leaf_count == model.topology.get_leaf_count()) {
+      check_ideal_times(scenario, step);
+      record.step_start_times.push_back(step.start_time);
+      step = {};
     }
   };
   const Picoseconds time_limit = compute_run_time_limit(scenario);
@@ -74,7 +93,7 @@ RunRecord record_run(const Scenario& scenario) {
                                  packet_limit, progress.time / std::chrono::nanoseconds{1}));
     }
   };
-  engine::run_simulation(engine::Model(scenario),
+  engine::run_simulation(model,
                          {.handle_result = handle_result, .handle_progress = handle_progress});
   return record;
 }

@@ -10,6 +10,9 @@
 
 namespace spray::fuzz {
 
+// Rows round their times down to this.
+inline constexpr Picoseconds kRowResolution = std::chrono::nanoseconds{1};
+
 // A row of writes.csv, parsed from its text. Times are whole nanoseconds; an empty one is kNever.
 struct WriteRow {
   std::uint32_t step = 0;
@@ -30,9 +33,13 @@ struct WriteRow {
   [[nodiscard]] bool is_ok() const { return status == "ok"; }
 };
 
+// Throws a RunError with `problem` and the row, unless `condition` holds.
+void require_row(bool condition, const WriteRow& row, std::string_view problem);
+
 // What a user sees of a run.
 struct RunRecord {
   std::vector<WriteRow> writes;
+  std::vector<Picoseconds> step_start_times;
   std::string throughput_rows;  // Those of the watched NICs.
   metrics::Totals totals;
 };

@@ -6,6 +6,7 @@
 #include "base/topology.hpp"
 #include "fuzz/fault_generator.hpp"
 #include "fuzz/hardware_generator.hpp"
+#include "fuzz/posting_generator.hpp"
 #include "fuzz/random_stream.hpp"
 #include "fuzz/run_limits.hpp"
 #include "workload/traffic_plan.hpp"
@@ -258,6 +259,7 @@ Scenario generate_basic_scenario(std::uint64_t seed) {
 Scenario generate_scenario(std::uint64_t seed) {
   Scenario scenario = generate_basic_scenario(seed);
   generate_hardware(scenario);
+  generate_posting_keys(scenario);
   return scenario;
 }
 

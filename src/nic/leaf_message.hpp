@@ -22,7 +22,9 @@ struct SenderHalf {
   std::uint32_t generation = 0;  // Earlier connections between the same two NICs.
   std::uint32_t message = 0;
   WriteOutcome outcome = WriteOutcome::kOk;
-  std::array<std::uint8_t, 3> padding{};
+  // By the post, the previous write to the same buffer had failed or its key had expired.
+  std::uint8_t follows_failed_overlap = 0;
+  std::array<std::uint8_t, 2> padding{};
 };
 
 // Bookkeeping that moves between leaves beside the packets: a completed write's sender half, or one

@@ -217,6 +217,24 @@ void SendLedger::complete_write(const PlannedWrite& write, WriteOutcome outcome,
   }
 }
 
+bool SendLedger::follows_failed_overlap(const PlannedWrite& write) const {
+  if (!leaf_->environment->plan.get_config(write.traffic_block).overlaps) {
+    return false;
+  }
+  for (std::uint32_t distance = 1; distance <= write.repetition; ++distance) {
+    const std::uint32_t index = write.outgoing_index - distance;
+    if (get_write(index).size != 0) {
+      const Write& earlier = writes_[index];
+      const Write& later = writes_[write.outgoing_index];
+      const workload::HostSchedule& hosts = leaf_->environment->host_schedule;
+      return earlier.generation != later.generation ||
+             hosts.get_restart_count(write.destination, earlier.post_time) !=
+                 hosts.get_restart_count(write.destination, later.post_time);
+    }
+  }
+  return false;
+}
+
 void SendLedger::emit_half(const PlannedWrite& write, WriteOutcome outcome, Picoseconds time) {
   const Write& entry = writes_[write.outgoing_index];
   const bool is_ok = outcome == WriteOutcome::kOk;
@@ -224,15 +242,17 @@ void SendLedger::emit_half(const PlannedWrite& write, WriteOutcome outcome, Pico
   leaf_->outbox.push_back(
       {.time = time,
        .leaf = leaf_->environment->topology->get_location(write.destination).leaf,
-       .half = {.post_time = entry.post_time,
-                .destination = write.destination,
-                .incoming_index = write.incoming_index,
-                .previous_index = entry.previous_index == kNoIndex
-                                      ? kNoIndex
-                                      : get_write(entry.previous_index).incoming_index,
-                .generation = entry.generation,
-                .message = entry.message,
-                .outcome = outcome}});
+       .half = {
+           .post_time = entry.post_time,
+           .destination = write.destination,
+           .incoming_index = write.incoming_index,
+           .previous_index = entry.previous_index == kNoIndex
+                                 ? kNoIndex
+                                 : get_write(entry.previous_index).incoming_index,
+           .generation = entry.generation,
+           .message = entry.message,
+           .outcome = outcome,
+           .follows_failed_overlap = static_cast<std::uint8_t>(follows_failed_overlap(write))}});
   Connection& connection = connections_[entry.peer_index];
   if (!is_ok && connection.generation == entry.generation) {
     close_connection(connection);

@@ -102,6 +102,7 @@ class SendLedger {
   static void close_connection(Connection& connection);
   void number_message(std::uint32_t outgoing_index, Picoseconds post_time);
   void complete_write(const workload::PlannedWrite& write, WriteOutcome outcome, Picoseconds now);
+  [[nodiscard]] bool follows_failed_overlap(const workload::PlannedWrite& write) const;
   // Ends `write`, and its connection too unless it succeeded.
   void emit_half(const workload::PlannedWrite& write, WriteOutcome outcome, Picoseconds time);
   void activate_trigger(std::uint32_t traffic_block, std::uint32_t trigger, Picoseconds now);

@@ -144,19 +144,23 @@ class BasicSimulatedNic {
   // Posts the writes that are due, runs timers, and fills `stripe` if there is one to send now.
   [[nodiscard]] bool poll_stripe(Picoseconds now, transport::Stripe& stripe) {
     const bool is_running = update_host_state(now);
-    if (now >= ledger_.get_next_post_time()) [[unlikely]] {
-      post_due_writes(now);
-    }
-    if (!is_running) [[unlikely]] {
-      return false;
-    }
-    const bool has_stripe =
-        client_ == nullptr ? endpoint_.poll_stripe(now, stripe) : poll_shared_ports(now, stripe);
-    drain_completions(now);
-    if (!has_stripe) {
-      drain_path_events();
-    }
-    return has_stripe;
+    // A write that a timer fails can release the next write of its window.
+    do {
+      if (now >= ledger_.get_next_post_time()) [[unlikely]] {
+        post_due_writes(now);
+      }
+      if (!is_running) [[unlikely]] {
+        return false;
+      }
+      const bool has_stripe =
+          client_ == nullptr ? endpoint_.poll_stripe(now, stripe) : poll_shared_ports(now, stripe);
+      drain_completions(now);
+      if (has_stripe) {
+        return true;
+      }
+    } while (now >= ledger_.get_next_post_time());
+    drain_path_events();
+    return false;
   }
 
   // The labels of the members of `stripe`, which the latest poll_stripe returned. Null if all have

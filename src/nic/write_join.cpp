@@ -15,6 +15,9 @@ void check_write(const Environment& environment, const SenderHalf& sender,
   const ReceiverHalf& receiver = memory.get_halves()[sender.incoming_index];
   require((receiver.flags & ReceiverHalf::kJoined) == 0, "it completed twice");
   require(record.first_placement_time >= record.post_time, "it was placed before it was posted");
+  require(
+      (receiver.flags & ReceiverHalf::kOvertookOverlap) == 0 || sender.follows_failed_overlap != 0,
+      workload::kOverlapViolation);
   if (record.outcome == WriteOutcome::kOk) {
     require(record.placement_time != kNever, "it succeeded before all its bytes were placed");
     require(record.delivery_time != kNever, "it succeeded before the receiver's completion");

@@ -38,7 +38,15 @@ void SimulatedMemory::record_boundary_placement(std::uint32_t index, std::uint64
   }
   if (!half.has_placement()) {
     if (size != 0 && !is_range_settled(index)) {
-      throw_violation(index, "it was placed before an earlier write to the same range", now);
+      // If the writes are not posted together, only the sender knows whether the earlier one
+      // failed.
+      const std::uint32_t traffic_block =
+          plan_->get_incoming_write(step_, nic_, index).traffic_block;
+      if (scenario_->hardware.post_interval.is_zero() &&
+          plan_->get_config(traffic_block).window == 0) {
+        throw_violation(index, kOverlapViolation, now);
+      }
+      half.flags |= ReceiverHalf::kOvertookOverlap;
     }
     half.first_placement_time = now;
     half.last_placement_time = now;

@@ -21,6 +21,8 @@ struct alignas(64) ReceiverHalf {
   // A write into this buffer failed, and none has succeeded since, so its packets may still arrive.
   static constexpr std::uint8_t kAfterFailure = 2;
   static constexpr std::uint8_t kOverlapsPrevious = 4;  // Uses the buffer of the previous index.
+  // Its first bytes were placed while an earlier write to the same buffer was incomplete.
+  static constexpr std::uint8_t kOvertookOverlap = 8;
 
   [[nodiscard]] bool has_placement() const { return first_placement_time != kNever; }
   [[nodiscard]] bool is_placed() const { return has_placement() && missing_size == 0; }
@@ -38,6 +40,9 @@ struct alignas(64) ReceiverHalf {
   std::uint32_t flags = 0;
 };
 static_assert(sizeof(ReceiverHalf) == 64);
+
+inline constexpr std::string_view kOverlapViolation =
+    "it was placed before an earlier write to the same range";
 
 // What a placed packet held.
 struct Payload {

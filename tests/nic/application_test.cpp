@@ -245,6 +245,14 @@ TEST(ApplicationTest, FailedWriteLeavesTheWindow) {
               ElementsAre(kHostCrashed, kHostCrashed, kHostCrashed));
 }
 
+TEST(ApplicationTest, OverlappingWriteCanFollowAFailedOne) {
+  const auto records = run_scenario(make_scenario(R"(
+    traffic = [{ pattern = "all-to-all", hosts = "0-1", size = 1, writes = 2, overlap = true, window = 1 }]
+    fault = [{ target = "host", kind = "crash", host = 1, duration = "1us" }])"));
+  EXPECT_THAT(get_column(select_writes(records, 0), &WriteRecord::outcome),
+              ElementsAre(kInvalidKey, kOk));
+}
+
 TEST(ApplicationTest, BlockStartsAfterItsPredecessorsAndItsComputeTime) {
   const auto records = run_scenario(make_scenario(R"(
     job = { steps = 2, step_period = "1ms" }
