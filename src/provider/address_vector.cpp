@@ -81,14 +81,21 @@ int AddressVector::open_vector(fid_domain* domain, fi_av_attr* attributes, fid_a
 
 AddressVector::AddressVector(Domain& domain, void* context)
     : Object(FI_CLASS_AV, context), domain_(domain) {
-  static fi_ops_av operations = {.size = sizeof(fi_ops_av),
-                                 .insert = insert_names,
-                                 .insertsvc = insert_service,
-                                 .insertsym = insert_services,
-                                 .remove = remove_names,
-                                 .lookup = copy_name,
-                                 .straddr = format_name,
-                                 .av_set = kUnsupported};
+  static fi_ops_av operations = {
+    .size = sizeof(fi_ops_av),
+    .insert = insert_names,
+    .insertsvc = insert_service,
+    .insertsym = insert_services,
+    .remove = remove_names,
+    .lookup = copy_name,
+    .straddr = format_name,
+    .av_set = kUnsupported,
+#if SPRAY_HAS_LIBFABRIC_1_20
+    .insert_auth_key = kUnsupported,
+    .lookup_auth_key = kUnsupported,
+    .set_user_id = kUnsupported,
+#endif
+  };
   ops = &operations;
 }
 

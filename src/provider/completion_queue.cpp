@@ -118,7 +118,7 @@ ssize_t CompletionQueue::read_error(fid_cq* handle, fi_cq_err_entry* output,
   // Version 1.20 appended src_addr, for which an older application has no space.
   constexpr std::size_t kOldSize = offsetof(fi_cq_err_entry, err_data_size) + sizeof(std::size_t);
   std::memcpy(output, &queue.entries_.front(), kOldSize);
-#if FI_VERSION_GE(FI_VERSION(FI_MAJOR_VERSION, FI_MINOR_VERSION), FI_VERSION(1, 20))
+#if SPRAY_HAS_LIBFABRIC_1_20
   if (FI_VERSION_GE(queue.domain_->get_api_version(), FI_VERSION(1, 20))) {
     output->src_addr = FI_ADDR_NOTAVAIL;
   }

@@ -7,6 +7,8 @@
 #include <cstddef>
 #include <type_traits>
 
+#define SPRAY_HAS_LIBFABRIC_1_20 (FI_MAJOR_VERSION > 1 || FI_MINOR_VERSION >= 20)
+
 // What all of the provider's libfabric objects share.
 namespace spray::provider {
 

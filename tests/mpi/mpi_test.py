@@ -31,8 +31,9 @@ class MpiTestCase(unittest.TestCase):
         watchdog = threading.Timer(TIMEOUT, job.terminate)
         watchdog.start()
         # Unlike SIGKILL, SIGTERM lets mpirun end its ranks.
-        for cleanup in (job.wait, job.terminate, watchdog.cancel):
-            self.addCleanup(cleanup)
+        self.addCleanup(job.wait)
+        self.addCleanup(job.terminate)
+        self.addCleanup(watchdog.cancel)
         return job
 
     def wait_for_line(self, process: subprocess.Popen[str], prefix: str) -> str:

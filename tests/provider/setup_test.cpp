@@ -104,13 +104,14 @@ TEST(ProviderSetupTest, InsertsServerByHostNameAndService) {
 
 TEST(ProviderSetupTest, KeepsTheBasicRegistrationModeOfAnApplicationWithoutRma) {
   const InfoPointer hints = make_hints();
-  hints->domain_attr->mr_mode = FI_MR_BASIC;
+  constexpr int kBasicMode = 1;  // libfabric 2 deprecates the name FI_MR_BASIC.
+  hints->domain_attr->mr_mode = kBasicMode;
   EXPECT_EQ(find_info(*hints), nullptr);
 
   hints->caps = FI_MSG;
   const InfoPointer info = find_info(*hints);
   ASSERT_NE(info, nullptr);
-  EXPECT_EQ(info->domain_attr->mr_mode, FI_MR_BASIC);
+  EXPECT_EQ(info->domain_attr->mr_mode, kBasicMode);
 }
 
 TEST(ProviderSetupTest, KeepsObjectsThatAreInUseOpen) {
