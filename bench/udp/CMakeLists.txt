@@ -1,0 +1,3 @@
+add_executable(udp_incast udp_incast.cpp)
+target_link_libraries(udp_incast PRIVATE spray::spray spray_socket)
+spray_optimize_for_build_time(udp_incast)
