@@ -34,6 +34,7 @@ struct SharedState {
   spray_address address;
   spray_key key;
   sockaddr_in tcp_address;
+  std::uint64_t ack_count;
   std::atomic<std::uint32_t> ready_count;
   std::atomic<std::uint64_t> failure_count;
   std::atomic<std::uint64_t> data_packet_count;
@@ -80,9 +81,9 @@ class Incast {
     }
     fmt::print("MB/s; {} failures", state_->failure_count.load());
     if (!uses_tcp_) {
-      fmt::print("; senders: {} data, {} retransmitted and {} control packets",
+      fmt::print("; senders: {} data, {} retransmitted and {} control packets; {} ACKs",
                  state_->data_packet_count.load(), state_->retransmission_count.load(),
-                 state_->control_packet_count.load());
+                 state_->control_packet_count.load(), state_->ack_count);
     }
     fmt::print("\n");
     return state_->failure_count == 0;
@@ -164,6 +165,7 @@ class Incast {
         count += endpoint.poll_completions(completions, std::chrono::seconds{1}).size();
       }
     });
+    state_->ack_count = endpoint.get_counters().control_packets;
   }
 
   void run_tcp_sender(std::uint32_t index) {

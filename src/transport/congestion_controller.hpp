@@ -50,6 +50,8 @@ class CongestionController {
     }
   }
 
+  HostWindow& get_host_window(WindowHandle window) { return host_windows_.at(window.index); }
+
   [[nodiscard]] bool has_overload_since(WindowHandle window, Picoseconds time) const {
     if (window.index == kNoIndex || !host_windows_.empty()) {
       return false;

@@ -57,6 +57,17 @@ class Endpoint {
   // runs below the profile's link rate; the endpoint paces itself at that rate.
   void handle_port_backlog(std::uint32_t plane, Picoseconds idle_time);
 
+  // For a driver's flow control on a host network: no data is sent to `peer` while `packet_limit`
+  // packets are in flight. Requires an earlier post to `peer`.
+  void limit_window(NicId peer, std::uint32_t packet_limit) {
+    sender_.limit_window(peer, packet_limit);
+    update_deadline();
+  }
+  // Whether `source` is known to have posted a write that is not yet placed here.
+  [[nodiscard]] bool has_incomplete_write(NicId source) const {
+    return receiver_.has_incomplete_write(source);
+  }
+
   // Runs expired timers, and fills `stripe` if there is one to send now. Every byte of `stripe` is
   // then defined. After it returns false, get_next_deadline() is later than `now`.
   [[nodiscard]] bool poll_stripe(Picoseconds now, Stripe& stripe);

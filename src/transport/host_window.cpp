@@ -12,6 +12,9 @@ constexpr float kUnmeasured = std::numeric_limits<float>::max();
 constexpr float kMinSize = 2 * kMaxStripeSize;
 constexpr float kInitialSize = 8 * kMaxStripeSize;
 
+// Just below the most that one system call sends on a plane.
+constexpr float kSendSize = 60'000;
+
 // Three times the loss of a gray link.
 constexpr float kToleratedLossShare = 0.06F;
 constexpr std::uint32_t kMinSampleCount = 128;
@@ -33,28 +36,40 @@ void HostWindow::handle_feedback(const Profile& profile, const CongestionFeedbac
   sample_count_ += feedback.arrived_count + feedback.dropped_count;
   lost_count_ += feedback.dropped_count;
   marked_count_ += feedback.is_marked ? feedback.arrived_count : 0;
+  // An ACK clock would break the window into ever smaller sends, and a host pays for each send.
+  const auto in_flight = static_cast<float>(feedback.in_flight_count);
+  if (in_flight - static_cast<float>(feedback.arrived_count) < size_ - burst_size_ ||
+      feedback.dropped_count != 0) {
+    deferred_size_ = 0;
+  } else if (in_flight >= size_) {
+    deferred_size_ = burst_size_;
+  }
   if (feedback.arrived_count == 0) {
     return;
   }
   shortest_round_trip_ = std::min(shortest_round_trip_, feedback.queueing_delay);
+  const auto sender_count =
+      static_cast<float>(std::clamp(feedback.sender_count, 1U, kMaxSenderCount));
   if (feedback.send_time >= round_start_time_) {
-    finish_round(profile);
+    finish_round(profile, sender_count);
     round_start_time_ = now;
     shortest_round_trip_ = kUnmeasured;
     peak_in_flight_ = 0;
   }
   // All senders share the receiver's socket buffers, which are taken to be as large as the local
   // ones.
-  const auto sender_count = static_cast<float>(std::max(feedback.sender_count, 1U));
   size_ = std::min(size_, std::max(profile.max_window / sender_count, 1.0F));
+  burst_size_ = std::min(burst_size_, size_ / 2);
+  deferred_size_ = std::min(deferred_size_, burst_size_);
 }
 
-void HostWindow::finish_round(const Profile& profile) {
+void HostWindow::finish_round(const Profile& profile, float sender_count) {
   // A delay that persists at the smallest window is not this connection's queue: the route changed.
   base_round_trip_ =
       size_ <= kMinSize ? shortest_round_trip_ : std::min(base_round_trip_, shortest_round_trip_);
-  const float target_round_trip =
-      base_round_trip_ + std::max(convert_to_float(profile.target_delay), base_round_trip_ / 4);
+  // The queue must hold a burst of each sender.
+  const float target_delay = convert_to_float(profile.target_delay) * (sender_count + 1) / 2;
+  const float target_round_trip = base_round_trip_ + std::max(target_delay, base_round_trip_ / 4);
   // Half of the correction, since its effect shows a round later.
   float change = std::min((target_round_trip / shortest_round_trip_ - 1) / 2, max_growth_);
   max_growth_ = std::min(max_growth_ * kGrowthRecovery, 1.0F);
@@ -72,6 +87,10 @@ void HostWindow::finish_round(const Profile& profile) {
   // One packet more equalizes competing windows. A window that is not used does not grow.
   const float size_limit = std::max(size_, 2 * static_cast<float>(peak_in_flight_));
   size_ = std::min({std::max(size_ * (1 + change) + 1, kMinSize), size_limit, profile.max_window});
+  // As in TCP's TSO autosizing, the bottleneck drains a burst in a bounded time.
+  burst_size_ = std::min(size_ * target_delay / 2 / shortest_round_trip_,
+                         kSendSize * static_cast<float>(profile.stripe_size) /
+                             static_cast<float>(profile.config.mtu + kHeaderSize));
 }
 
 }  // namespace spray::transport

@@ -11,14 +11,18 @@ namespace spray::transport {
 // only above a share that a faulty link would not explain (journal/udp-congestion-control.md).
 class HostWindow {
  public:
+  // The driver of a receiver with more senders admits about this many at a time.
+  static constexpr std::uint32_t kMaxSenderCount = 8;
+
   HostWindow() = default;
   explicit HostWindow(const Profile& profile);
 
   // Packets that may be sent as one stripe with `in_flight_count` outstanding; 0 if none.
   [[nodiscard]] std::uint32_t get_burst_limit(const Profile& profile,
                                               std::uint32_t in_flight_count) const {
-    return static_cast<float>(in_flight_count) < size_
-               ? std::min(profile.stripe_size, static_cast<std::uint32_t>(size_))
+    return static_cast<float>(in_flight_count) < size_ - deferred_size_ &&
+                   in_flight_count < packet_limit_
+               ? std::min({profile.stripe_size, static_cast<std::uint32_t>(size_), packet_limit_})
                : 0;
   }
 
@@ -30,14 +34,20 @@ class HostWindow {
     lost_count_ -= std::min(lost_count_, packet_count);
   }
 
+  // Flow control: a bound on the packets in flight that does not change the window.
+  void set_packet_limit(std::uint32_t packet_limit) { packet_limit_ = packet_limit; }
+
   [[nodiscard]] float get_size() const { return size_; }
 
  private:
-  void finish_round(const Profile& profile);
+  void finish_round(const Profile& profile, float sender_count);
 
   Picoseconds round_start_time_{0};
   float size_ = 0;
-  float max_growth_ = 1;  // Share of `size_` in one round.
+  std::uint32_t packet_limit_ = UINT32_MAX;
+  float burst_size_ = 0;
+  float deferred_size_ = 0;  // `burst_size_` from when the window is full until that much is free.
+  float max_growth_ = 1;     // Share of `size_` in one round.
   float base_round_trip_ = 0;
   float shortest_round_trip_ = 0;     // In this round.
   std::uint32_t peak_in_flight_ = 0;  // In this round.

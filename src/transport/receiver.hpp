@@ -65,6 +65,10 @@ class Receiver {
   void prefetch_state(PrefetchLevel level, std::uint32_t stripe_count) const;
   void prefetch_connection(PrefetchLevel level, NicId source) const;
   [[nodiscard]] bool is_placed(const PacketHeader& header, std::uint32_t member_index) const;
+  [[nodiscard]] bool has_incomplete_write(NicId source) const {
+    const Connection* connection = connections_.find(source);
+    return connection != nullptr && connection->has_incomplete_write();
+  }
   [[nodiscard]] std::size_t get_memory_size() const;
 
   template <typename Archive>

@@ -152,6 +152,12 @@ void Sender::fail_connection(NicContext& nic, std::uint32_t connection_index, Wr
   wake_transmission();
 }
 
+void Sender::limit_window(NicId peer, std::uint32_t packet_limit) {
+  const std::uint32_t index = *connection_indices_.find(peer);
+  congestion_.get_host_window(connections_[index].window).set_packet_limit(packet_limit);
+  schedule_connection(index);
+}
+
 double Sender::get_window(const Profile& profile, NicId peer) const {
   const std::uint32_t* index = connection_indices_.find(peer);
   return index == nullptr ? 0 : congestion_.get_window_size(profile, connections_[*index].window);

@@ -27,6 +27,7 @@ class Sender {
         unused_incarnation_(first_incarnation) {}
 
   void reserve_connections(std::uint32_t count);
+  void limit_window(NicId peer, std::uint32_t packet_limit);
   std::uint32_t post_write(NicContext& nic, const WriteRequest& request, Picoseconds now);
 
   [[nodiscard]] bool poll_data(NicContext& nic, const PathHealth& health, Picoseconds now,

@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "transport/packet.hpp"
+
 namespace spray::udp {
 
 BatchReceiver::BatchReceiver(const PlaneSockets& sockets)
@@ -16,12 +18,13 @@ BatchReceiver::BatchReceiver(const PlaneSockets& sockets)
   }
   for (std::size_t index = 0; index < kMessageCount; ++index) {
     MessageBuffer& buffer = (*buffers_)[index];
-    buffer.vector = {buffer.data.data(), buffer.data.size()};
-    msghdr& header = messages_[index].msg_hdr;
-    header.msg_iov = &buffer.vector;
+    MessageControl& control = controls_[index];
+    control.vector = {buffer.data.data(), buffer.data.size()};
+    msghdr& header = headers_[index].msg_hdr;
+    header.msg_iov = &control.vector;
     header.msg_iovlen = 1;
-    header.msg_control = buffer.control.data();
-    header.msg_controllen = buffer.control.size();
+    header.msg_control = control.bytes.data();
+    header.msg_controllen = control.bytes.size();
   }
 }
 
@@ -36,29 +39,60 @@ PlaneMask BatchReceiver::poll_planes() const {
   return planes;
 }
 
-std::span<const ReceivedDatagram> BatchReceiver::receive_batch(std::uint32_t plane) {
-  datagrams_.clear();
-  // An error on a datagram socket is transient, and equivalent to an empty queue.
-  const int message_count = recvmmsg(sockets_.get_socket(plane, 0), messages_.data(),
-                                     static_cast<unsigned>(message_limit_), 0, nullptr);
-  std::size_t largest_size = 1;
-  for (int index = 0; index < message_count; ++index) {
-    largest_size = std::max<std::size_t>(largest_size, messages_[index].msg_len);
-    split_message(messages_[index]);
-    messages_[index].msg_hdr.msg_controllen = sizeof(MessageBuffer::control);
+std::span<const ReceivedDatagram> BatchReceiver::receive_batch(PlaneMask& planes,
+                                                               std::size_t sender_count) {
+  messages_.clear();
+  // With one sender, a batch from one plane keeps the bytes in the cache until they are placed.
+  for (; planes != 0 && (messages_.empty() || sender_count > 1); planes &= planes - 1) {
+    // Without offload a message is one datagram, and a call takes many.
+    const bool is_interleaved =
+        sender_count > 1 && largest_size_ > kDatagramHeaderSize + sockets_.get_address().mtu;
+    const std::size_t max_count =
+        std::min(std::max<std::size_t>(sender_count, 1) *
+                     std::max<std::size_t>(kMaxDatagramSize / largest_size_, 1),
+                 kMessageCount / (is_interleaved ? backend::kMaxUdpPlaneCount : 2));
+    if (messages_.size() + max_count > kMessageCount) {
+      break;
+    }
+    receive_messages(std::countr_zero(planes), max_count);
   }
-  // About one offloaded message from each plane in turn keeps the bytes in the cache until they are
-  // placed, and brings the members of a stripe together.
-  message_limit_ = std::clamp<std::size_t>(kMaxDatagramSize / largest_size, 1, kMessageCount);
+  // One ACK serves a stripe only if its members are handled together.
+  std::ranges::sort(messages_, {}, &Message::sort_key);
+  datagrams_.clear();
+  for (const Message& message : messages_) {
+    std::span remainder = message.content.bytes;
+    do {
+      const std::size_t size = std::min(message.segment_size, remainder.size());
+      datagrams_.emplace_back(message.content).bytes = remainder.first(size);
+      remainder = remainder.subspan(size);
+    } while (!remainder.empty());
+  }
   return datagrams_;
 }
 
-void BatchReceiver::split_message(mmsghdr& message) {
-  msghdr& header = message.msg_hdr;
-  std::size_t segment_size = message.msg_len;
+void BatchReceiver::receive_messages(std::uint32_t plane, std::size_t max_count) {
+  const std::span headers = std::span(headers_).subspan(messages_.size());
+  // An error on a datagram socket is transient, and equivalent to an empty queue.
+  const int count = recvmmsg(sockets_.get_socket(plane, 0), headers.data(),
+                             static_cast<unsigned>(max_count), 0, nullptr);
+  if (count <= 0) {
+    return;
+  }
+  largest_size_ = 1;
+  for (mmsghdr& header : headers.first(count)) {
+    largest_size_ = std::max<std::size_t>(largest_size_, header.msg_len);
+    add_message(header, plane);
+    header.msg_hdr.msg_controllen = sizeof(MessageControl::bytes);
+  }
+}
+
+void BatchReceiver::add_message(mmsghdr& header, std::uint32_t plane) {
+  const std::span bytes(static_cast<const std::byte*>(header.msg_hdr.msg_iov->iov_base),
+                        header.msg_len);
+  std::size_t segment_size = bytes.size();
   bool has_congestion_mark = false;
-  for (cmsghdr* control = CMSG_FIRSTHDR(&header); control != nullptr;
-       control = CMSG_NXTHDR(&header, control)) {
+  for (cmsghdr* control = CMSG_FIRSTHDR(&header.msg_hdr); control != nullptr;
+       control = CMSG_NXTHDR(&header.msg_hdr, control)) {
     if (control->cmsg_level == SOL_UDP) {
       int value = 0;
       std::memcpy(&value, CMSG_DATA(control), sizeof(value));
@@ -68,12 +102,19 @@ void BatchReceiver::split_message(mmsghdr& message) {
       has_congestion_mark = IPTOS_ECN(*CMSG_DATA(control)) == IPTOS_ECN_CE;
     }
   }
-  std::span remainder(static_cast<const std::byte*>(header.msg_iov->iov_base), message.msg_len);
-  do {
-    const std::size_t size = std::min(segment_size, remainder.size());
-    datagrams_.push_back({remainder.first(size), has_congestion_mark});
-    remainder = remainder.subspan(size);
-  } while (!remainder.empty());
+  // These fields are not verified yet, and decide only the order. An introduction or a notice comes
+  // first, and a query does not overtake the offloaded data of its source.
+  Identity source = 0;
+  std::uint32_t sequence = UINT32_MAX;
+  if (bytes.size() >= kDatagramHeaderSize) {
+    std::memcpy(&source, &bytes[offsetof(Envelope, source)], sizeof(source));
+    if (bytes.size() >= kDatagramHeaderSize + sockets_.get_address().mtu) {
+      std::memcpy(&sequence, &bytes[sizeof(Envelope) + offsetof(transport::PacketHeader, sequence)],
+                  sizeof(sequence));
+    }
+  }
+  messages_.push_back(
+      {{bytes, plane, has_congestion_mark}, segment_size, {source, sequence, messages_.size()}});
 }
 
 }  // namespace spray::udp

@@ -10,50 +10,48 @@
 
 #include "base/error.hpp"
 #include "transport/wire_format.hpp"
+#include "udp/fragments.hpp"
 
 namespace spray::udp {
 
-BatchSender::BatchSender(const PlaneSockets& sockets)
+BatchSender::BatchSender(const PlaneSockets& sockets, PathMtuDiscovery& path_mtu)
     : sockets_(sockets),
+      path_mtu_(path_mtu),
       mtu_(sockets.get_address().mtu),
       local_address_(encode_address(sockets.get_address())) {
-  // Each datagram needs at most two messages and three vectors, with an introduction.
-  messages_.reserve(2 * kMaxSegmentCount);
-  vectors_.reserve(3 * kMaxSegmentCount);
-  controls_.reserve(kMaxSegmentCount);
-  introductions_.reserve(kMaxSegmentCount);
   for (Plane& plane : planes_) {
-    plane.appended_headers.reserve(kMaxSegmentCount);
+    plane.appended_headers.reserve(kMaxDatagramSize / kDatagramHeaderSize);
   }
 }
 
-void BatchSender::add_stripe(const transport::Stripe& stripe, const Peer& peer) {
+void BatchSender::add_stripe(const transport::Stripe& stripe, Peer& peer) {
   SPRAY_CHECK(!is_full_);
+  transport::PacketHeader header = stripe.header;
+  header.source = header.destination = 0;  // See DatagramKind.
   std::uint32_t member_index = 0;
   for (PlaneMask mask = stripe.header.plane_mask; mask != 0; mask &= mask - 1, ++member_index) {
     Plane& plane = planes_.at(std::countr_zero(mask));
     const std::span payload(reinterpret_cast<const std::byte*>(stripe.source_address +
                                                                std::uint64_t{member_index} * mtu_),
                             transport::get_payload_size(stripe.header, member_index, mtu_));
-    transport::encode_header(stripe.header, member_index, payload,
+    transport::encode_header(header, member_index, payload,
                              add_packet(plane, stripe.header, peer, payload));
     const std::size_t size = kDatagramHeaderSize + payload.size();
     plane.size += size;
-    is_full_ |= plane.size + size > kMaxDatagramSize ||
-                plane.datagrams.size() + plane.appended_headers.size() == kMaxSegmentCount;
+    is_full_ |= plane.size + size > kMaxDatagramSize || plane.datagrams.size() == kMaxSegmentCount;
   }
 }
 
 BatchSender::HeaderBytes& BatchSender::add_packet(Plane& plane,
-                                                  const transport::PacketHeader& header,
-                                                  const Peer& peer,
+                                                  const transport::PacketHeader& header, Peer& peer,
                                                   std::span<const std::byte> payload) {
   const std::uint32_t port_index = header.label % sockets_.get_ports_per_plane();
   const bool is_control = !transport::is_data_class(header);
   if (std::exchange(plane.ends_with_control, is_control) && is_control) {
     Datagram& last = plane.datagrams.back();
     const std::size_t size = last.payload.size() + kHeaderSize;
-    if (last.peer == &peer && last.port_index == port_index && size <= mtu_) {
+    if (last.peer == &peer && last.port_index == port_index &&
+        size <= std::min(mtu_, kMaxAppendedSize)) {
       HeaderBytes& bytes = plane.appended_headers.emplace_back();
       last.payload = std::as_bytes(std::span(plane.appended_headers)).last(size);
       return bytes;
@@ -63,40 +61,85 @@ BatchSender::HeaderBytes& BatchSender::add_packet(Plane& plane,
   return plane.datagrams.emplace_back(Datagram{&peer, port_index, payload, envelope, {}}).header;
 }
 
-PlaneMask BatchSender::send_batch() {
-  PlaneMask blocked_planes = 0;
+PlaneMask BatchSender::send_batch(Picoseconds now) {
+  now_ = now;
   for (std::uint32_t plane = 0; plane < planes_.size(); ++plane) {
     std::vector<Datagram>& datagrams = planes_[plane].datagrams;
-    // Offload needs runs of one size to one peer, and the last packet of each write is short.
-    const auto get_sort_key = [](const Datagram& datagram) {
-      return std::tuple{datagram.port_index, datagram.envelope.destination,
-                        ~datagram.payload.size()};
-    };
-    if (!std::ranges::is_sorted(datagrams, {}, get_sort_key)) {
-      std::ranges::stable_sort(datagrams, {}, get_sort_key);
+    for (int attempt = 0; attempt < 2 && !datagrams.empty(); ++attempt) {
+      fragment_datagrams(plane);
+      send_plane(plane);
+      datagrams = refused_datagrams_;
+      refused_datagrams_.clear();
     }
-    for (auto first = datagrams.begin(); first != datagrams.end();) {
-      const auto last = std::ranges::upper_bound(first, datagrams.end(), first->port_index, {},
-                                                 &Datagram::port_index);
-      if (!send_datagrams(plane, {first, last})) {
-        blocked_planes |= PlaneMask{1} << plane;
-      }
-      first = last;
-    }
+    error_count_ += datagrams.size();
     datagrams.clear();
     planes_[plane].appended_headers.clear();
     planes_[plane].ends_with_control = false;
     planes_[plane].size = 0;
   }
   is_full_ = false;
-  return blocked_planes;
+  return std::exchange(blocked_planes_, 0);
 }
 
-bool BatchSender::send_datagrams(std::uint32_t plane, std::span<Datagram> datagrams) {
-  messages_.clear();
-  vectors_.clear();
-  controls_.clear();
-  introductions_.clear();
+void BatchSender::fragment_datagrams(std::uint32_t plane) {
+  std::vector<Datagram>& datagrams = planes_[plane].datagrams;
+  std::vector<Datagram> fragments;
+  const Peer* previous_peer = nullptr;
+  std::uint32_t max_size = 0;
+  std::erase_if(datagrams, [&](const Datagram& datagram) {
+    if (std::exchange(previous_peer, datagram.peer) != datagram.peer) {
+      max_size = path_mtu_.find_max_payload_size(*datagram.peer, plane, now_);
+    }
+    const auto size = static_cast<std::uint32_t>(datagram.payload.size());
+    if (size <= max_size) {
+      return false;
+    }
+    // The path has narrowed again. The transport repeats the packet.
+    if (static_cast<DatagramKind>(datagram.header[0]) == DatagramKind::kFragment) {
+      ++error_count_;
+      return true;
+    }
+    const auto count = static_cast<std::uint16_t>((size - 1) / max_size + 1);
+    for (std::uint32_t index = 0; index < count; ++index) {
+      const FragmentFields fields{DatagramKind::kFragment, static_cast<std::uint8_t>(index), count,
+                                  size};
+      Datagram& fragment = fragments.emplace_back(datagram);
+      fragment.payload = datagram.payload.subspan(fields.get_offset(), fields.get_size());
+      std::memcpy(fragment.header.data(), &fields, sizeof(fields));
+    }
+    return true;
+  });
+  datagrams.insert(datagrams.end(), fragments.begin(), fragments.end());
+}
+
+void BatchSender::send_plane(std::uint32_t plane) {
+  std::vector<Datagram>& datagrams = planes_[plane].datagrams;
+  // Offload needs runs of one size to one peer, and the last packet of each write is short.
+  const auto get_sort_key = [](const Datagram& datagram) {
+    return std::tuple{datagram.port_index, datagram.envelope.destination, ~datagram.payload.size()};
+  };
+  if (!std::ranges::is_sorted(datagrams, {}, get_sort_key)) {
+    std::ranges::stable_sort(datagrams, {}, get_sort_key);
+  }
+  for (auto first = datagrams.begin(); first != datagrams.end();) {
+    const auto last = std::ranges::upper_bound(first, datagrams.end(), first->port_index, {},
+                                               &Datagram::port_index);
+    send_datagrams(plane, {first, last});
+    first = last;
+  }
+}
+
+void BatchSender::send_datagrams(std::uint32_t plane, std::span<Datagram> datagrams) {
+  // Each datagram needs at most two messages and three vectors, with an introduction.
+  const auto reset_array = [&](auto& array, std::size_t count_per_datagram) {
+    array.clear();
+    array.reserve(count_per_datagram * datagrams.size());
+  };
+  reset_array(messages_, 2);
+  reset_array(message_datagrams_, 2);
+  reset_array(vectors_, 3);
+  reset_array(controls_, 1);
+  reset_array(introductions_, 1);
   const int socket = sockets_.get_socket(plane, datagrams.front().port_index);
   for (const Peer* previous_peer = nullptr; !datagrams.empty();) {
     const Peer& peer = *datagrams.front().peer;
@@ -104,35 +147,54 @@ bool BatchSender::send_datagrams(std::uint32_t plane, std::span<Datagram> datagr
       introductions_.push_back({{.destination = peer.identity, .source = 0}, local_address_});
       vectors_.push_back({&introductions_.back(), sizeof(Introduction)});
       add_message(peer.plane_addresses[plane], 1);
+      message_datagrams_.emplace_back();
     }
-    datagrams = datagrams.subspan(add_segmented_message(plane, datagrams));
+    const std::size_t count = add_segmented_message(plane, datagrams);
+    message_datagrams_.emplace_back(datagrams.first(count));
+    datagrams = datagrams.subspan(count);
   }
 
-  bool has_space = true;
-  for (std::span remainder(messages_); !remainder.empty();) {
-    int sent_count = sendmmsg(socket, remainder.data(), static_cast<unsigned>(remainder.size()), 0);
+  for (std::size_t index = 0; index < messages_.size();) {
+    const int sent_count =
+        sendmmsg(socket, &messages_[index], static_cast<unsigned>(messages_.size() - index), 0);
     if (sent_count < 0) {
-      const msghdr& message = remainder.front().msg_hdr;
-      has_space &= errno != EAGAIN && errno != ENOBUFS;
-      // The device has no checksum offload, or the route's MTU is below the interface's.
-      if (message.msg_control != nullptr &&
-          (errno == EIO || errno == EINVAL || errno == EMSGSIZE)) {
-        planes_[plane].has_segmentation_offload = false;
-      }
-      error_count_ += message.msg_iovlen / 2;
-      sent_count = 1;
+      handle_send_error(plane, message_datagrams_[index], errno);
     }
-    remainder = remainder.subspan(sent_count);
+    index += std::max(sent_count, 1);
   }
-  return has_space;
+}
+
+void BatchSender::handle_send_error(std::uint32_t plane, std::span<const Datagram> datagrams,
+                                    int error) {
+  // Older kernels return EINVAL for segments that exceed the MTU.
+  bool exceeds_mtu = !datagrams.empty() && (error == EMSGSIZE || error == EINVAL);
+  if (exceeds_mtu) {
+    Peer& peer = *datagrams.front().peer;
+    path_mtu_.read_route_mtu(peer, plane, now_);
+    exceeds_mtu = error == EMSGSIZE ||
+                  datagrams.front().payload.size() > peer.path_mtus[plane].route_payload_size;
+  }
+  // The device has no checksum offload, or the route encrypts.
+  const bool lacks_offload =
+      !exceeds_mtu && datagrams.size() > 1 && (error == EIO || error == EINVAL);
+  if (lacks_offload) {
+    planes_[plane].offload_retry_time = now_ + std::chrono::milliseconds{100};
+  }
+  if (exceeds_mtu || lacks_offload) {
+    refused_datagrams_.insert(refused_datagrams_.end(), datagrams.begin(), datagrams.end());
+    return;
+  }
+  error_count_ += datagrams.size();
+  blocked_planes_ |= error == EAGAIN || error == ENOBUFS ? PlaneMask{1} << plane : 0;
 }
 
 std::size_t BatchSender::add_segmented_message(std::uint32_t plane, std::span<Datagram> datagrams) {
   const Datagram& first = datagrams.front();
   const std::size_t segment_size = kDatagramHeaderSize + first.payload.size();
-  const std::size_t max_count = planes_[plane].has_segmentation_offload
-                                    ? std::min(datagrams.size(), kMaxDatagramSize / segment_size)
-                                    : 1;
+  const std::size_t max_count =
+      now_ >= planes_[plane].offload_retry_time
+          ? std::min({datagrams.size(), kMaxDatagramSize / segment_size, kMaxSegmentCount})
+          : 1;
   std::size_t count = 0;
   for (Datagram& datagram : datagrams.first(max_count)) {
     if (datagram.peer != first.peer || datagram.payload.size() > first.payload.size()) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "transport/packet.hpp"
+#include "udp/path_mtu.hpp"
 #include "udp/peer_table.hpp"
 #include "udp/plane_sockets.hpp"
 
@@ -17,18 +18,18 @@ namespace spray::udp {
 // one peer share a datagram.
 class BatchSender {
  public:
-  // `sockets` must outlive the sender.
-  explicit BatchSender(const PlaneSockets& sockets);
+  // The arguments must outlive the sender.
+  BatchSender(const PlaneSockets& sockets, PathMtuDiscovery& path_mtu);
 
   // Adds every member of `stripe`. `peer` and the payload must stay valid until send_batch.
-  void add_stripe(const transport::Stripe& stripe, const Peer& peer);
+  void add_stripe(const transport::Stripe& stripe, Peer& peer);
 
   // Whether another stripe would make a plane's batch longer than one offloaded message.
   [[nodiscard]] bool is_full() const { return is_full_; }
 
   // Sends and empties the batch, and returns the planes whose socket buffer was full. A packet that
   // the kernel refuses is dropped, and the transport recovers it like any other loss.
-  PlaneMask send_batch();
+  PlaneMask send_batch(Picoseconds now);
 
   [[nodiscard]] std::uint64_t get_error_count() const { return error_count_; }
 
@@ -36,10 +37,14 @@ class BatchSender {
   // The limit of segments in one message, on every kernel that has UDP_SEGMENT.
   static constexpr std::size_t kMaxSegmentCount = 64;
 
+  // With this much after its first packet, a datagram of control packets passes the least MTU of
+  // IPv6. A receiver sees no losses, so it could not discover a black hole.
+  static constexpr std::uint32_t kMaxAppendedSize = 18 * kHeaderSize;
+
   using HeaderBytes = std::array<std::byte, kHeaderSize>;
 
   struct Datagram {
-    const Peer* peer;
+    Peer* peer;
     std::uint32_t port_index;
     std::span<const std::byte> payload;  // After a control packet: further control packets.
     Envelope envelope;
@@ -51,7 +56,7 @@ class BatchSender {
     std::vector<HeaderBytes> appended_headers;  // Never reallocated: payloads point into it.
     bool ends_with_control = false;             // The last of `datagrams` has control packets.
     std::size_t size = 0;
-    bool has_segmentation_offload = true;
+    Picoseconds offload_retry_time{0};  // No segmentation offload before this.
   };
 
   struct alignas(cmsghdr) ControlBuffer {
@@ -59,20 +64,32 @@ class BatchSender {
   };
 
   // Returns the space for the header of a packet, in the plane's last datagram or in a new one.
-  HeaderBytes& add_packet(Plane& plane, const transport::PacketHeader& header, const Peer& peer,
+  HeaderBytes& add_packet(Plane& plane, const transport::PacketHeader& header, Peer& peer,
                           std::span<const std::byte> payload);
-  // Sends `datagrams`, which share a socket. Returns false if that socket's buffer was full.
-  bool send_datagrams(std::uint32_t plane, std::span<Datagram> datagrams);
+  // Replaces each datagram that exceeds its path's MTU by fragments.
+  void fragment_datagrams(std::uint32_t plane);
+  void send_plane(std::uint32_t plane);
+  // Sends `datagrams`, which share a socket.
+  void send_datagrams(std::uint32_t plane, std::span<Datagram> datagrams);
+  // `datagrams` formed one message. Adds them to `refused_datagrams_` if another form may succeed.
+  void handle_send_error(std::uint32_t plane, std::span<const Datagram> datagrams, int error);
   // Adds one message with a prefix of `datagrams`, and returns the length of that prefix.
   std::size_t add_segmented_message(std::uint32_t plane, std::span<Datagram> datagrams);
   msghdr& add_message(const SocketAddress& destination, std::size_t vector_count);
 
   const PlaneSockets& sockets_;
+  PathMtuDiscovery& path_mtu_;
   const std::uint32_t mtu_;
   const spray_address local_address_;
   std::array<Plane, backend::kMaxUdpPlaneCount> planes_;
   bool is_full_ = false;
   std::uint64_t error_count_ = 0;
+
+  // The state of one send_batch.
+  Picoseconds now_{0};
+  PlaneMask blocked_planes_ = 0;
+  std::vector<Datagram> refused_datagrams_;
+  std::vector<std::span<const Datagram>> message_datagrams_;  // Of each of `messages_`.
 
   // The arguments of one sendmmsg. Their capacity is reserved, so pointers into them stay valid.
   std::vector<mmsghdr> messages_;

@@ -1,5 +1,9 @@
 #include "udp/datagram.hpp"
 
+#include <netinet/ip.h>
+#include <netinet/ip6.h>
+#include <netinet/udp.h>
+
 #include "backend/backend.hpp"
 #include "transport/checksum.hpp"
 
@@ -7,7 +11,7 @@ namespace spray::udp {
 namespace {
 
 // Covers the address and the layout of datagrams.
-constexpr std::uint8_t kFormatVersion = 3;
+constexpr std::uint8_t kFormatVersion = 4;
 
 struct EncodedAddress {
   backend::AddressKind kind = backend::AddressKind::kUdp;
@@ -23,6 +27,15 @@ std::uint64_t compute_checksum(const EncodedAddress& encoded) {
 }
 
 }  // namespace
+
+std::uint32_t Notice::compute_checksum() const {
+  return transport::compute_checksum(this, offsetof(Notice, checksum));
+}
+
+std::uint32_t get_packet_overhead(const IpAddress& address) {
+  return static_cast<std::uint32_t>((is_ipv4(address) ? sizeof(iphdr) : sizeof(ip6_hdr)) +
+                                    sizeof(udphdr) + kDatagramHeaderSize);
+}
 
 spray_address encode_address(const EndpointAddress& address) {
   EncodedAddress encoded{.content = address};

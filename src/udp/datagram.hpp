@@ -32,10 +32,41 @@ struct Introduction {
   spray_address source_address;
 };
 
+// The byte after the envelope, unless that is an introduction's. A packet starts with its NIC ids,
+// which are 0 on the wire.
+enum class DatagramKind : std::uint8_t {
+  kPackets,
+  kFragment,
+  // The remaining kinds are notices.
+  kPause,  // For `value` milliseconds; see FlowCommand.
+  kAdmission,
+  kMtuProbe,       // Padded to the size of a datagram with `value` bytes of payload.
+  kMtuProbeReply,  // Repeats `number` and `value`.
+};
+
+// A message between two drivers, which the transport does not see.
+struct Notice {
+  Envelope envelope;
+  DatagramKind kind;
+  std::array<std::uint8_t, 3> reserved;
+  std::uint32_t number;  // Counts pauses and admissions, or rounds of probes; shows a late notice.
+  std::uint32_t value;
+  std::uint32_t checksum;  // Of the preceding bytes.
+
+  [[nodiscard]] std::uint32_t compute_checksum() const;
+  [[nodiscard]] std::size_t get_datagram_size() const {
+    return kind == DatagramKind::kMtuProbe ? sizeof(Envelope) + kHeaderSize + value
+                                           : sizeof(Notice);
+  }
+};
+
 inline constexpr std::uint32_t kDatagramHeaderSize = sizeof(Envelope) + kHeaderSize;
 
 // Limit of one send or receive, with or without segmentation offload: an IPv4 datagram's payload.
 inline constexpr std::uint32_t kMaxDatagramSize = 65'507;
+
+// The bytes of an IP packet from `address` that precede a data packet's payload.
+std::uint32_t get_packet_overhead(const IpAddress& address);
 
 // The content of a spray_address.
 struct EndpointAddress {

@@ -40,9 +40,11 @@ Driver::Driver(const backend::Options& options)
     : sockets_(options, backend::draw_secret<Identity>()),
       peers_(sockets_.get_address()),
       receiver_(sockets_),
-      sender_(sockets_),
+      path_mtu_(sockets_),
+      sender_(sockets_, path_mtu_),
       profile_(make_profile(options, sockets_)),
       endpoint_(profile_, kLocalNicId),
+      flow_control_(sockets_, peers_, endpoint_, profile_.config),
       wall_time_(std::chrono::steady_clock::now()),
       clock_(wall_time_, kDefaultNetwork.max_scheduling_delay) {}
 
@@ -78,6 +80,7 @@ void Driver::post_writes(std::span<const spray_write> writes) {
       completions_.push_back(backend::make_failed_completion(write, SPRAY_WRITE_FLUSHED));
     } else {
       endpoint_.post_write(backend::convert_write(write), clock_.get_time());
+      flow_control_.get_window_limiter().record_post(write.peer, wall_time_);
     }
   }
   send_batch();
@@ -95,12 +98,13 @@ bool Driver::make_progress() {
   // Receiving comes first, so that no timer expires on an acknowledgement that has arrived.
   advance_clock();
   const PlaneMask readable_planes = receiver_.poll_planes();
-  for (PlaneMask mask = readable_planes; mask != 0; mask &= mask - 1) {
-    const std::uint32_t plane = std::countr_zero(mask);
-    for (const ReceivedDatagram& datagram : receiver_.receive_batch(plane)) {
-      handle_datagram(datagram, plane);
+  for (PlaneMask planes = readable_planes; planes != 0;) {
+    for (const ReceivedDatagram& datagram :
+         receiver_.receive_batch(planes, flow_control_.get_admitted_count())) {
+      handle_datagram(datagram);
     }
   }
+  flow_control_.finish_round(clock_.get_time());
   return send_batch() || readable_planes != 0;
 }
 
@@ -119,11 +123,11 @@ void Driver::check_peer(spray_peer peer) const {
 
 void Driver::advance_clock() {
   wall_time_ = std::chrono::steady_clock::now();
-  clock_.advance_time(wall_time_, endpoint_.get_next_deadline());
+  clock_.advance_time(wall_time_, get_protocol_deadline());
 }
 
-void Driver::handle_datagram(const ReceivedDatagram& datagram, std::uint32_t plane) {
-  if (datagram.bytes.size() < kDatagramHeaderSize) {
+void Driver::handle_datagram(const ReceivedDatagram& datagram) {
+  if (datagram.bytes.size() < sizeof(Notice)) {
     ++malformed_count_;
     return;
   }
@@ -131,12 +135,47 @@ void Driver::handle_datagram(const ReceivedDatagram& datagram, std::uint32_t pla
   std::memcpy(&envelope, datagram.bytes.data(), sizeof(envelope));
   const bool is_for_endpoint = envelope.destination == sockets_.get_address().identity;
   const std::optional<NicId> source = peers_.find_peer(envelope.source);
-  if (is_for_endpoint && source) {
-    handle_packets(*source, datagram, plane);
-  } else if (is_for_endpoint && envelope.source == 0) {
+  const auto kind = static_cast<DatagramKind>(datagram.bytes[sizeof(Envelope)]);
+  if (is_for_endpoint && envelope.source == 0) {
     handle_introduction(datagram.bytes);
-  } else {
+  } else if (!is_for_endpoint || !source) {
     ++stray_count_;
+  } else if (kind > DatagramKind::kFragment) {
+    handle_notice(*source, datagram);
+  } else if (datagram.bytes.size() < kDatagramHeaderSize) {
+    ++malformed_count_;
+  } else if (kind == DatagramKind::kFragment) {
+    handle_fragment(*source, datagram);
+  } else {
+    handle_packets(*source, datagram);
+  }
+}
+
+void Driver::handle_notice(NicId source, const ReceivedDatagram& datagram) {
+  Notice notice{};
+  std::memcpy(&notice, datagram.bytes.data(), sizeof(notice));
+  Peer& peer = peers_.get_peer(source);
+  if (notice.checksum != notice.compute_checksum() || notice.kind > DatagramKind::kMtuProbeReply ||
+      datagram.bytes.size() != notice.get_datagram_size()) {
+    ++malformed_count_;
+  } else if (notice.kind == DatagramKind::kMtuProbe) {
+    sockets_.send_notice(peer, datagram.plane, DatagramKind::kMtuProbeReply, notice.number,
+                         notice.value);
+  } else if (notice.kind == DatagramKind::kMtuProbeReply) {
+    path_mtu_.handle_probe_reply(peer, datagram.plane, notice);
+  } else {
+    flow_control_.handle_notice(source, notice, clock_.get_time());
+  }
+}
+
+void Driver::handle_fragment(NicId source, ReceivedDatagram datagram) {
+  if (!Reassembler::is_valid_fragment(datagram.bytes)) {
+    ++malformed_count_;
+    return;
+  }
+  datagram.bytes = reassembler_.add_fragment(datagram.bytes);
+  if (!datagram.bytes.empty()) {
+    handle_packets(source, datagram);
   }
 }
 
@@ -157,7 +196,7 @@ void Driver::handle_introduction(std::span<const std::byte> bytes) {
   }
 }
 
-void Driver::handle_packets(NicId source, const ReceivedDatagram& datagram, std::uint32_t plane) {
+void Driver::handle_packets(NicId source, const ReceivedDatagram& datagram) {
   const EndpointAddress& local_address = sockets_.get_address();
   for (auto bytes = datagram.bytes.subspan(sizeof(Envelope)); !bytes.empty();) {
     std::optional<transport::DecodedPacket> packet;
@@ -166,7 +205,7 @@ void Driver::handle_packets(NicId source, const ReceivedDatagram& datagram, std:
                                         local_address.mtu);
     }
     if (!packet || packet->header.plane_mask >> local_address.plane_count != 0 ||
-        packet->member.plane != plane) {
+        packet->member.plane != datagram.plane) {
       ++malformed_count_;
       return;
     }
@@ -194,6 +233,9 @@ void Driver::handle_packet(const transport::DecodedPacket& packet,
         !endpoint_.is_placed(header, member.index)) {
       return;
     }
+    flow_control_.record_data(header.source, member.plane, kDatagramHeaderSize + payload.size());
+  } else if (header.kind == transport::PacketKind::kAck && header.ack.arrived != 0) {
+    flow_control_.get_window_limiter().record_acknowledgement(header.source);
   }
   const auto placement = endpoint_.handle_packet(header, member, clock_.get_time());
   if (placement && placement->size != 0) {
@@ -209,12 +251,12 @@ bool Driver::send_batch() {
   while (!sender_.is_full() && endpoint_.get_next_deadline() <= now &&
          endpoint_.poll_stripe(now, stripe)) {
     if (!is_closing_ || !transport::is_data_class(stripe.header)) {
-      sender_.add_stripe(stripe, peers_.get_peer(stripe.header.destination));
+      add_stripe(stripe);
     }
     has_sent = true;
   }
   if (has_sent) {
-    for (PlaneMask mask = sender_.send_batch(); mask != 0; mask &= mask - 1) {
+    for (PlaneMask mask = sender_.send_batch(now); mask != 0; mask &= mask - 1) {
       endpoint_.handle_port_backlog(std::countr_zero(mask), now + kBacklogDelay);
     }
   }
@@ -223,10 +265,34 @@ bool Driver::send_batch() {
   return has_sent;
 }
 
+void Driver::add_stripe(transport::Stripe& stripe) {
+  const Picoseconds now = clock_.get_time();
+  transport::PacketHeader& header = stripe.header;
+  Peer& peer = peers_.get_peer(header.destination);
+  // The ACKs of one round take the route of the first, which makes them one send.
+  if (header.kind == transport::PacketKind::kAck && header.ack.arrived != 0 &&
+      std::has_single_bit(header.plane_mask)) {
+    if (std::exchange(peer.ack_time, now) != now) {
+      peer.ack_planes = header.plane_mask;
+      peer.ack_label = header.label;
+    }
+    header.plane_mask = peer.ack_planes;
+    header.label = peer.ack_label;
+  }
+  const std::uint64_t retransmission_count = endpoint_.get_counters().retransmitted_packets;
+  if (std::exchange(retransmission_count_, retransmission_count) != retransmission_count) {
+    path_mtu_.record_loss(peer, transport::get_payload_size(header, 0, profile_.config.mtu), now);
+  }
+  sender_.add_stripe(stripe, peer);
+}
+
 void Driver::collect_completions() {
   while (const std::optional<transport::Completion> completion = endpoint_.poll_completion()) {
     if (completion->status != transport::WriteStatus::kOk) {
       peers_.get_peer(completion->peer).is_in_error_state = true;
+    }
+    if (completion->kind == transport::CompletionKind::kSend) {
+      flow_control_.get_window_limiter().record_completion(completion->peer, wall_time_);
     }
     completions_.push_back(backend::convert_completion(*completion));
   }

@@ -8,6 +8,8 @@
 #include "transport/wire_format.hpp"
 #include "udp/batch_receiver.hpp"
 #include "udp/batch_sender.hpp"
+#include "udp/flow_control.hpp"
+#include "udp/fragments.hpp"
 #include "udp/peer_table.hpp"
 #include "udp/plane_sockets.hpp"
 #include "udp/protocol_clock.hpp"
@@ -36,7 +38,7 @@ class Driver {
 
   // make_progress is due at this time, or earlier if one of get_poll_descriptors() is readable.
   [[nodiscard]] WallTime get_next_deadline() const {
-    return clock_.convert_to_wall_time(endpoint_.get_next_deadline());
+    return clock_.convert_to_wall_time(get_protocol_deadline());
   }
   [[nodiscard]] std::span<const pollfd> get_poll_descriptors() const {
     return receiver_.get_poll_descriptors();
@@ -53,25 +55,35 @@ class Driver {
 
  private:
   void check_peer(spray_peer peer) const;
+  [[nodiscard]] Picoseconds get_protocol_deadline() const {
+    return std::min(endpoint_.get_next_deadline(), flow_control_.get_next_deadline());
+  }
   void advance_clock();
-  void handle_datagram(const ReceivedDatagram& datagram, std::uint32_t plane);
+  void handle_datagram(const ReceivedDatagram& datagram);
   void handle_introduction(std::span<const std::byte> bytes);
-  void handle_packets(NicId source, const ReceivedDatagram& datagram, std::uint32_t plane);
+  void handle_notice(NicId source, const ReceivedDatagram& datagram);
+  void handle_fragment(NicId source, ReceivedDatagram datagram);
+  void handle_packets(NicId source, const ReceivedDatagram& datagram);
   void handle_packet(const transport::DecodedPacket& packet, std::span<const std::byte> payload);
   bool send_batch();
+  void add_stripe(transport::Stripe& stripe);
   void collect_completions();
 
   PlaneSockets sockets_;
   PeerTable peers_;
   BatchReceiver receiver_;
+  Reassembler reassembler_;
+  PathMtuDiscovery path_mtu_;
   BatchSender sender_;
   transport::Profile profile_;
   transport::Endpoint endpoint_;
+  FlowControl flow_control_;
   WallTime wall_time_;
   ProtocolClock clock_;
   std::deque<spray_completion> completions_;
   WallTime last_data_time_ = WallTime::min();
   bool is_closing_ = false;
+  std::uint64_t retransmission_count_ = 0;  // The endpoint's, at the latest stripe.
   std::uint64_t stray_count_ = 0;
   std::uint64_t malformed_count_ = 0;
 };

@@ -11,11 +11,39 @@ namespace spray::udp {
 // The transport's id of the local endpoint. Peers count from 1.
 inline constexpr NicId kLocalNicId = 0;
 
+// What PathMtuDiscovery knows of one plane's path to a peer. Sizes are those of payloads.
+struct PathMtu {
+  static constexpr std::uint32_t kUnlimited = UINT32_MAX;
+
+  std::uint32_t route_payload_size = kUnlimited;
+  std::uint32_t probed_payload_size = kUnlimited;  // Limited only by a black hole.
+  std::uint32_t largest_reply_size = 0;            // In the current series of probe rounds.
+  std::uint32_t round_number = 0;
+  std::uint8_t failed_round_count = 0;
+  Picoseconds next_check_time{0};
+
+  [[nodiscard]] std::uint32_t get_max_payload_size() const {
+    return std::min(route_payload_size, probed_payload_size);
+  }
+};
+
 struct Peer {
   Identity identity = 0;
   std::array<SocketAddress, backend::kMaxUdpPlaneCount> plane_addresses;
   bool needs_introduction = true;  // No datagram has arrived from the peer.
   bool is_in_error_state = false;
+  std::uint32_t sent_notice_number = 0;  // Of the latest pause or admission in each direction.
+  std::uint32_t received_notice_number = 0;
+  // Of the peer's data in the latest round of receive calls that had any.
+  PlaneMask data_planes = 0;
+  std::uint64_t data_size = 0;  // 0 once flow control has counted it.
+  // The route of the ACKs that were sent at `ack_time`.
+  Picoseconds ack_time = kNever;
+  PlaneMask ack_planes = 0;
+  std::uint16_t ack_label = 0;
+  std::array<PathMtu, backend::kMaxUdpPlaneCount> path_mtus;
+  Picoseconds next_mtu_probe_time{0};
+  Picoseconds mtu_probe_interval{0};
 };
 
 // Assigns the transport's NIC ids to identities. A restarted process is a new peer.

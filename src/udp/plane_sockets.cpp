@@ -2,10 +2,10 @@
 
 #include <fmt/core.h>
 #include <netinet/ip.h>
-#include <netinet/ip6.h>
 #include <netinet/udp.h>
 
 #include <algorithm>
+#include <cstring>
 
 #include "base/error.hpp"
 #include "transport/config.hpp"
@@ -23,9 +23,7 @@ std::uint32_t choose_mtu(const std::vector<LocalInterface>& interfaces,
                          std::uint32_t requested_mtu) {
   std::uint32_t mtu = requested_mtu != 0 ? requested_mtu : kMaxDefaultMtu;
   for (const LocalInterface& interface : interfaces) {
-    const auto overhead =
-        static_cast<std::uint32_t>((is_ipv4(interface.address) ? sizeof(iphdr) : sizeof(ip6_hdr)) +
-                                   sizeof(udphdr) + kDatagramHeaderSize);
+    const std::uint32_t overhead = get_packet_overhead(interface.address);
     const std::uint32_t minimum = std::max(requested_mtu, transport::kMinMtu);
     if (interface.mtu < minimum + overhead) {
       throw InputError(fmt::format(
@@ -41,10 +39,10 @@ bool set_socket_option(const FileDescriptor& socket, int level, int name, int va
   return setsockopt(socket.get_value(), level, name, &value, sizeof(value)) == 0;
 }
 
-std::uint32_t get_socket_option(int socket, int name) {
+std::uint32_t get_socket_option(int socket, int level, int name) {
   int value = 0;
   socklen_t size = sizeof(value);
-  check_system_call(getsockopt(socket, SOL_SOCKET, name, &value, &size), "getsockopt");
+  check_system_call(getsockopt(socket, level, name, &value, &size), "getsockopt");
   return value;
 }
 
@@ -56,6 +54,10 @@ FileDescriptor open_socket(const IpAddress& ip_address, std::uint16_t port, bool
       "socket");
   const int ip_level = has_ipv4 ? IPPROTO_IP : IPPROTO_IPV6;
   set_socket_option(result, ip_level, has_ipv4 ? IP_TOS : IPV6_TCLASS, IPTOS_ECN_ECT0);
+  // The kernel refuses what it would have to fragment.
+  static_assert(IP_PMTUDISC_DO == IPV6_PMTUDISC_DO);
+  set_socket_option(result, ip_level, has_ipv4 ? IP_MTU_DISCOVER : IPV6_MTU_DISCOVER,
+                    IP_PMTUDISC_DO);
   set_socket_option(result, SOL_SOCKET, SO_SNDBUF, kRequestedBufferSize);
   set_socket_option(result, SOL_SOCKET, SO_RCVBUF, is_receiver ? kRequestedBufferSize : 0);
   if (is_receiver) {
@@ -126,7 +128,34 @@ PlaneSockets::PlaneSockets(const backend::Options& options, Identity identity)
 std::uint32_t PlaneSockets::get_buffer_size() const {
   // The kernel reports twice the requested size; the other half is for its bookkeeping.
   const int socket = get_socket(0, 0);
-  return std::min(get_socket_option(socket, SO_RCVBUF), get_socket_option(socket, SO_SNDBUF)) / 2;
+  return std::min(get_socket_option(socket, SOL_SOCKET, SO_RCVBUF),
+                  get_socket_option(socket, SOL_SOCKET, SO_SNDBUF)) /
+         2;
+}
+
+std::optional<std::uint32_t> PlaneSockets::find_route_mtu(std::uint32_t plane,
+                                                          const SocketAddress& destination) const
+    try {
+  // Only a connected socket has a route.
+  const IpAddress& ip_address = address_.ip_addresses[plane];
+  const FileDescriptor socket = open_socket(ip_address, 0, false);
+  check_system_call(connect(socket.get_value(), destination.get_data(), destination.get_size()),
+                    "connect");
+  return is_ipv4(ip_address) ? get_socket_option(socket.get_value(), IPPROTO_IP, IP_MTU)
+                             : get_socket_option(socket.get_value(), IPPROTO_IPV6, IPV6_MTU);
+} catch (const std::system_error&) {
+  return std::nullopt;
+}
+
+void PlaneSockets::send_notice(const Peer& peer, std::uint32_t plane, DatagramKind kind,
+                               std::uint32_t number, std::uint32_t value) const {
+  Notice notice{{peer.identity, address_.identity}, kind, {}, number, value, 0};
+  notice.checksum = notice.compute_checksum();
+  std::vector<std::byte> bytes(notice.get_datagram_size());
+  std::memcpy(bytes.data(), &notice, sizeof(notice));
+  const SocketAddress& destination = peer.plane_addresses[plane];
+  sendto(get_socket(plane, number % ports_per_plane_), bytes.data(), bytes.size(), 0,
+         destination.get_data(), destination.get_size());
 }
 
 }  // namespace spray::udp

@@ -4,7 +4,7 @@
 
 #include "backend/options.hpp"
 #include "socket/file_descriptor.hpp"
-#include "udp/datagram.hpp"
+#include "udp/peer_table.hpp"
 
 namespace spray::udp {
 
@@ -24,6 +24,14 @@ class PlaneSockets {
 
   // Bytes of datagrams that one plane's socket buffers hold.
   [[nodiscard]] std::uint32_t get_buffer_size() const;
+
+  // The kernel's path MTU from `plane` to `destination`, if it has a route.
+  [[nodiscard]] std::optional<std::uint32_t> find_route_mtu(std::uint32_t plane,
+                                                            const SocketAddress& destination) const;
+
+  // Sends a Notice at once. One that the kernel refuses is lost like any other.
+  void send_notice(const Peer& peer, std::uint32_t plane, DatagramKind kind, std::uint32_t number,
+                   std::uint32_t value) const;
 
  private:
   std::uint32_t ports_per_plane_;

@@ -36,6 +36,19 @@ std::optional<IpAddress> parse_ip_address(const std::string& text) {
   return std::nullopt;
 }
 
+// Requires the family AF_INET or AF_INET6.
+IpAddress read_ip_address(const sockaddr* socket_address) {
+  IpAddress address = kIpv4Prefix;
+  if (socket_address->sa_family == AF_INET) {
+    const in_addr& ipv4 = reinterpret_cast<const sockaddr_in*>(socket_address)->sin_addr;
+    std::memcpy(&address[kIpv4Offset], &ipv4, sizeof(ipv4));
+  } else {
+    const in6_addr& ipv6 = reinterpret_cast<const sockaddr_in6*>(socket_address)->sin6_addr;
+    std::memcpy(address.data(), &ipv6, sizeof(ipv6));
+  }
+  return address;
+}
+
 // IPv4 addresses come first.
 std::vector<InterfaceAddress> list_interface_addresses() {
   ifaddrs* head = nullptr;
@@ -44,17 +57,11 @@ std::vector<InterfaceAddress> list_interface_addresses() {
   std::vector<InterfaceAddress> result;
   for (const ifaddrs* entry = head; entry != nullptr; entry = entry->ifa_next) {
     const int family = entry->ifa_addr == nullptr ? AF_UNSPEC : entry->ifa_addr->sa_family;
-    IpAddress address = kIpv4Prefix;
-    if (family == AF_INET) {
-      const in_addr& ipv4 = reinterpret_cast<const sockaddr_in*>(entry->ifa_addr)->sin_addr;
-      std::memcpy(&address[kIpv4Offset], &ipv4, sizeof(ipv4));
-      result.push_back({entry->ifa_name, address});
-    } else if (family == AF_INET6) {
-      const in6_addr& ipv6 = reinterpret_cast<const sockaddr_in6*>(entry->ifa_addr)->sin6_addr;
-      std::memcpy(address.data(), &ipv6, sizeof(ipv6));
-      if (!IN6_IS_ADDR_LINKLOCAL(&ipv6)) {
-        result.push_back({entry->ifa_name, address});
-      }
+    if (family == AF_INET ||
+        (family == AF_INET6 &&
+         !IN6_IS_ADDR_LINKLOCAL(
+             &reinterpret_cast<const sockaddr_in6*>(entry->ifa_addr)->sin6_addr))) {
+      result.push_back({entry->ifa_name, read_ip_address(entry->ifa_addr)});
     }
   }
   std::stable_partition(result.begin(), result.end(),
@@ -114,6 +121,8 @@ SocketAddress::SocketAddress(const IpAddress& address, std::uint16_t port) {
   }
   storage_.sin6_port = htons(port);
 }
+
+IpAddress SocketAddress::get_ip_address() const { return read_ip_address(get_data()); }
 
 SocketAddress SocketAddress::get_bound_address(int socket) {
   SocketAddress result;

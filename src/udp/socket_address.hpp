@@ -32,6 +32,7 @@ class SocketAddress {
   [[nodiscard]] socklen_t get_size() const {
     return storage_.sin6_family == AF_INET ? sizeof(sockaddr_in) : sizeof(sockaddr_in6);
   }
+  [[nodiscard]] IpAddress get_ip_address() const;
   // The port has the same offset in both families.
   [[nodiscard]] std::uint16_t get_port() const { return ntohs(storage_.sin6_port); }
 

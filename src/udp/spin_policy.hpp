@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <utility>
 
 #include "udp/protocol_clock.hpp"
 
@@ -17,13 +18,23 @@ class SpinPolicy {
   static constexpr std::chrono::microseconds kMaxYieldTime{500};
   static constexpr std::chrono::milliseconds kContentionTime{50};
 
+  // After this many waits in a row that spinning could not have bridged, threads sleep at once
+  // until a wait is short again. Hundreds of waiting senders would starve their receiver.
+  static constexpr int kMaxLongWaitCount = 2;
+
   // The driver has sent or received.
-  void record_activity() { idle_start_.reset(); }
+  void record_activity(WallTime now) {
+    if (const std::optional<WallTime> start = std::exchange(idle_start_, std::nullopt)) {
+      long_wait_count_ =
+          now - *start < 2 * kSpinTime ? 0 : std::min(long_wait_count_ + 1, kMaxLongWaitCount);
+    }
+  }
 
   // The driver has found nothing to do. Returns whether to poll again.
   [[nodiscard]] bool record_idle_poll(WallTime now) {
     idle_start_ = idle_start_.value_or(now);
-    return now >= contention_end_ && now - *idle_start_ < kSpinTime;
+    return long_wait_count_ < kMaxLongWaitCount && now >= contention_end_ &&
+           now - *idle_start_ < kSpinTime;
   }
 
   void record_yield(WallTime start, WallTime end) {
@@ -34,6 +45,7 @@ class SpinPolicy {
 
  private:
   std::optional<WallTime> idle_start_;
+  int long_wait_count_ = 0;
   WallTime contention_end_ = WallTime::min();
 };
 

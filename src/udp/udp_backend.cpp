@@ -92,7 +92,7 @@ class UdpBackend final : public backend::Backend {
     }
     const auto lock = lock_driver();
     check_failure();
-    spin_policy_.record_activity();
+    spin_policy_.record_activity(Clock::now());
     driver_.post_writes(writes);
     notify_sleepers();
   }
@@ -103,12 +103,13 @@ class UdpBackend final : public backend::Backend {
       std::optional<PollingScope> polling(polling_end_);
       auto lock = lock_driver();
       check_failure();
+      const WallTime start_time = Clock::now();
       const bool is_active = driver_.has_completion() || driver_.make_progress();
       const std::size_t count = driver_.take_completions(completions);
       const WallTime now = Clock::now();
       notify_sleepers();
       if (is_active) {
-        spin_policy_.record_activity();
+        spin_policy_.record_activity(start_time);
       }
       if (count != 0 || now >= deadline) {
         return count;
@@ -211,7 +212,7 @@ class UdpBackend final : public backend::Backend {
     const bool has_progressed = driver_.make_progress();
     notify_sleepers();
     if (has_progressed) {
-      spin_policy_.record_activity();
+      spin_policy_.record_activity(now);
     } else if (spin_policy_.record_idle_poll(now)) {
       yield_processor(lock, now);
     } else {

@@ -1,6 +1,7 @@
 """Real programs between two network namespaces, with four planes of MTU 1500."""
 
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -18,8 +19,11 @@ TIMEOUT = 120
 
 @unittest.skipUnless(can_create_namespaces(), "needs root, namespaces, ethtool, ip and nft")
 class NamespaceTestCase(unittest.TestCase):
+    has_offload = False
+
     def setUp(self) -> None:
-        self.client, self.server = self.enterContext(create_host_pair(4, has_offload=False))
+        hosts = create_host_pair(4, has_offload=self.has_offload)
+        self.client, self.server = self.enterContext(hosts)
 
     def wait_until(self, is_done: Callable[[], bool]) -> None:
         deadline = time.monotonic() + TIMEOUT
@@ -80,6 +84,41 @@ class PlaneFaultTest(NamespaceTestCase):
 
     def test_link_down(self) -> None:
         self.check_transfer(lambda: self.client.run_tool("ip link set plane3 down"))
+
+
+class PathMtuTest(NamespaceTestCase):
+    has_offload = True
+
+    def set_route_mtu(self, mtu: int) -> None:
+        for plane in range(4):
+            route = f"{self.server.get_address(plane)} dev plane{plane} mtu {mtu}"
+            self.client.run_tool(f"ip route replace {route}")
+
+    def wait_for_datagrams(self, name: str, condition: str) -> None:
+        self.server.add_filter_rule(f"udp dport 7500 {condition} counter comment {name}")
+        pattern = re.compile(rf'packets [1-9]\d* bytes \d+ comment "{name}"')
+        self.wait_until(lambda: bool(pattern.search(self.server.run_tool("nft list ruleset"))))
+
+    def test_narrow_route_is_named_and_gets_no_ip_fragments(self) -> None:
+        self.set_route_mtu(1280)
+        server_process = self.start_perf_server()
+        client_process = self.start_perf_client("--size=1000001", "--iterations=20", "--verify")
+
+        output = self.wait_for_exit(client_process)
+
+        self.wait_for_exit(server_process)
+        self.assertEqual(output.count("has an MTU of 1280"), 1)
+        self.assertRegex(self.client.run_tool("nstat -asz IpFragCreates"), r"IpFragCreates +0 ")
+
+    def test_offload_returns_after_a_dip(self) -> None:
+        self.start_perf_server()
+        self.start_perf_client("--size=1MiB", "--duration=100s")
+        self.wait_for_traffic(0)
+        kind = "@th,192,8"  # The byte after the UDP header and the envelope.
+        self.set_route_mtu(1280)
+        self.wait_for_datagrams("fragments", f"{kind} 1")
+        self.set_route_mtu(1500)
+        self.wait_for_datagrams("offloaded", f"{kind} 0 meta length > 10000")
 
 
 class ReceiverKillTest(NamespaceTestCase):

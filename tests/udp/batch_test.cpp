@@ -20,7 +20,7 @@ class ControlBatchTest : public ::testing::Test {
     return backend::resolve_options(options);
   }
 
-  void add_probes(const Peer& peer, int count, std::uint16_t label = 0) {
+  void add_probes(Peer& peer, int count, std::uint16_t label = 0) {
     transport::Stripe stripe{};
     stripe.header.kind = transport::PacketKind::kProbe;
     stripe.header.plane_mask = 1;
@@ -30,7 +30,7 @@ class ControlBatchTest : public ::testing::Test {
     }
   }
 
-  const Peer& add_socket_peer(Identity identity) {
+  Peer& add_socket_peer(Identity identity) {
     EndpointAddress address = sockets.get_address();
     address.identity = identity;
     address.ports[0] = SocketAddress::get_bound_address(socket.get_descriptor()).get_port();
@@ -51,31 +51,32 @@ class ControlBatchTest : public ::testing::Test {
 
   PlaneSockets sockets{make_options(), 1};
   PeerTable peers{sockets.get_address()};
-  BatchSender sender{sockets};
+  PathMtuDiscovery path_mtu{sockets};
+  BatchSender sender{sockets, path_mtu};
   LoopbackSocket socket;
 };
 
 TEST_F(ControlBatchTest, FillsDatagramsUpToTheSizeOfADataPacket) {
   add_probes(add_socket_peer(2), 12);
-  sender.send_batch();
+  sender.send_batch({});
   EXPECT_THAT(receive_packet_counts(3), ElementsAre(5, 5, 2));
 }
 
 TEST_F(ControlBatchTest, StartsADatagramForAnotherPeerPortOrBatch) {
-  const Peer& second_peer = add_socket_peer(3);
+  Peer& second_peer = add_socket_peer(3);
   add_probes(add_socket_peer(2), 2);
   add_probes(second_peer, 1);
   add_probes(second_peer, 3, /*label=*/1);
-  sender.send_batch();
+  sender.send_batch({});
   add_probes(second_peer, 1, /*label=*/1);
-  sender.send_batch();
+  sender.send_batch({});
   EXPECT_THAT(receive_packet_counts(4), ElementsAre(2, 1, 3, 1));
 }
 
 TEST_F(ControlBatchTest, ADriverAnswersEveryPacketOfADatagram) {
   Driver driver(make_options());
   add_probes(peers.get_peer(peers.add_peer(decode_address(driver.get_address()).value())), 12);
-  sender.send_batch();
+  sender.send_batch({});
 
   pollfd descriptor = driver.get_poll_descriptors().front();
   while (driver.get_counters().control_packets < 12 && poll(&descriptor, 1, 10'000) == 1) {

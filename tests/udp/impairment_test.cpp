@@ -83,7 +83,9 @@ class ImpairmentTest : public testing::Test {
 
 TEST_F(ImpairmentTest, RecoversFromLossOnEveryPlane) {
   set_filters(make_random_filter(10, [](Datagram& datagram, auto) { drop_datagram(datagram); }));
+  testing::internal::CaptureStderr();
   transfer_memory();
+  EXPECT_EQ(testing::internal::GetCapturedStderr(), "");  // No MTU black hole is reported.
   EXPECT_GT(sender_.endpoint.get_counters().retransmitted_packets, 0);
 }
 
@@ -113,6 +115,28 @@ TEST_F(ImpairmentTest, RetiresCutPlaneAndUsesItAgainAfterRepair) {
     transfer_memory(seed);
   }
   EXPECT_GT(plane_packet_count, 0);
+  set_filters([](Datagram&) {});
+}
+
+TEST_F(ImpairmentTest, NamesAndCrossesAnMtuBlackHoleUntilItsRepair) {
+  set_filters(
+      [](Datagram& datagram) { datagram.copy_count = datagram.bytes.size() > 1300 ? 0 : 1; });
+  testing::internal::CaptureStderr();
+  transfer_memory();
+  EXPECT_THAT(testing::internal::GetCapturedStderr(),
+              testing::HasSubstr("is an MTU black hole: it drops IP packets of 1500 bytes"));
+
+  std::atomic<PlaneMask> full_size_planes = 0;
+  forward_relay_.set_filter([&](const Datagram& datagram) {
+    if (datagram.bytes.size() > 1300 &&
+        static_cast<DatagramKind>(datagram.bytes[sizeof(Envelope)]) == DatagramKind::kPackets) {
+      full_size_planes |= 1U << datagram.plane;
+    }
+  });
+  for (std::uint64_t seed = 2; seed < 300 && full_size_planes != 0xff; ++seed) {
+    transfer_memory(seed);
+  }
+  EXPECT_EQ(full_size_planes, 0xff);
   set_filters([](Datagram&) {});
 }
 

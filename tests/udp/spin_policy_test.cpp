@@ -22,8 +22,21 @@ TEST(SpinPolicyTest, SleepsAtOnceWhileProcessorIsContended) {
   policy.record_yield({}, now);
 
   EXPECT_FALSE(policy.record_idle_poll(now));
-  policy.record_activity();
+  policy.record_activity(now);
   EXPECT_TRUE(policy.record_idle_poll(now + SpinPolicy::kContentionTime));
+}
+
+TEST(SpinPolicyTest, SleepsAtOnceAfterLongWaitsUntilAWaitIsShort) {
+  SpinPolicy policy;
+  WallTime now{};
+  for (int count = 0; count < SpinPolicy::kMaxLongWaitCount; ++count) {
+    EXPECT_TRUE(policy.record_idle_poll(now));
+    policy.record_activity(now += 5ms);
+  }
+
+  EXPECT_FALSE(policy.record_idle_poll(now));
+  policy.record_activity(now += 50us);
+  EXPECT_TRUE(policy.record_idle_poll(now));
 }
 
 }  // namespace

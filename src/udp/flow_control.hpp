@@ -1,0 +1,42 @@
+#pragma once
+
+#include "udp/admission_queue.hpp"
+#include "udp/peer_table.hpp"
+#include "udp/plane_sockets.hpp"
+#include "udp/window_limiter.hpp"
+
+namespace spray::udp {
+
+// Joins an endpoint's AdmissionQueue to the WindowLimiters of its peers, by notices.
+class FlowControl {
+ public:
+  // The arguments must outlive this object.
+  FlowControl(const PlaneSockets& sockets, PeerTable& peers, transport::Endpoint& endpoint,
+              const transport::TransportConfig& config);
+
+  void record_data(NicId source, std::uint32_t plane, std::size_t size);
+  void handle_notice(NicId source, const Notice& notice, Picoseconds now);
+
+  // Pauses and admits senders. Follows each round of receive calls, and precedes its ACKs.
+  void finish_round(Picoseconds now);
+
+  [[nodiscard]] Picoseconds get_next_deadline() const {
+    return std::min(admission_queue_.get_next_deadline(), window_limiter_.get_next_deadline());
+  }
+  [[nodiscard]] std::size_t get_admitted_count() const {
+    return admission_queue_.get_admitted_count();
+  }
+  [[nodiscard]] WindowLimiter& get_window_limiter() { return window_limiter_; }
+
+ private:
+  void send_command(const FlowCommand& command);
+
+  const PlaneSockets& sockets_;
+  PeerTable& peers_;
+  const transport::Endpoint& endpoint_;
+  AdmissionQueue admission_queue_;
+  WindowLimiter window_limiter_;
+  std::vector<NicId> data_sources_;  // Of this round.
+};
+
+}  // namespace spray::udp

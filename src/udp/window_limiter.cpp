@@ -1,0 +1,82 @@
+#include "udp/window_limiter.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace spray::udp {
+namespace {
+
+constexpr std::uint32_t kNoPacketLimit = UINT32_MAX;
+
+// Twice TCP's initial window, after half of the idle time at which TCP returns to that.
+constexpr std::uint32_t kStartWindowSize = 32 << 10;
+constexpr std::chrono::milliseconds kRestartIdleTime{100};
+
+}  // namespace
+
+WindowLimiter::WindowLimiter(transport::Endpoint& endpoint,
+                             const transport::TransportConfig& config)
+    : endpoint_(endpoint),
+      start_packet_count_((kStartWindowSize - 1) / config.mtu + 1),
+      // A paused connection has no timer that would notice the receiver's death.
+      max_pause_time_(config.timeout / 4) {}
+
+void WindowLimiter::record_post(NicId peer, WallTime now) {
+  connections_.resize(std::max<std::size_t>(connections_.size(), peer + 1));
+  Connection& connection = connections_[peer];
+  if (connection.write_count++ == 0 && now >= connection.restart_time) {
+    set_state(peer, State::kStarting, start_packet_count_);
+  }
+}
+
+void WindowLimiter::record_completion(NicId peer, WallTime now) {
+  Connection& connection = connections_[peer];
+  if (--connection.write_count == 0) {
+    connection.restart_time =
+        std::exchange(connection.was_paused, false) ? now : now + kRestartIdleTime;
+    if (connection.state != State::kOpen) {
+      set_state(peer, State::kOpen, kNoPacketLimit);
+    }
+  }
+}
+
+void WindowLimiter::record_acknowledgement(NicId peer) {
+  if (peer < connections_.size() && connections_[peer].state == State::kStarting) {
+    set_state(peer, State::kOpen, kNoPacketLimit);
+  }
+}
+
+void WindowLimiter::handle_command(const FlowCommand& command, Picoseconds now) {
+  const NicId peer = command.peer;
+  if (peer >= connections_.size() || connections_[peer].write_count == 0) {
+    return;
+  }
+  Connection& connection = connections_[peer];
+  connection.was_paused = true;
+  if (command.is_admitted) {
+    set_state(peer, State::kOpen, kNoPacketLimit);
+  } else if (command.pause_time == Picoseconds{0}) {
+    set_state(peer, State::kStarting, start_packet_count_);
+  } else {
+    set_state(peer, State::kPaused, 0);
+    connection.pause_end_time = now + std::min(command.pause_time, max_pause_time_);
+    pauses_.emplace(connection.pause_end_time, peer);
+  }
+}
+
+// One packet asks the receiver for another pause or an admission.
+void WindowLimiter::end_expired_pauses(Picoseconds now) {
+  while (get_next_deadline() <= now) {
+    set_state(pauses_.begin()->second, State::kStarting, 1);
+  }
+}
+
+void WindowLimiter::set_state(NicId peer, State state, std::uint32_t packet_limit) {
+  Connection& connection = connections_[peer];
+  if (std::exchange(connection.state, state) == State::kPaused) {
+    pauses_.erase({connection.pause_end_time, peer});
+  }
+  endpoint_.limit_window(peer, packet_limit);
+}
+
+}  // namespace spray::udp

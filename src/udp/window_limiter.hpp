@@ -1,0 +1,51 @@
+#pragma once
+
+#include <set>
+#include <vector>
+
+#include "transport/endpoint.hpp"
+#include "udp/admission_queue.hpp"
+#include "udp/protocol_clock.hpp"
+
+namespace spray::udp {
+
+// The sender's half of flow control; see AdmissionQueue. A connection that may be one of thousands
+// starts with a small window, so that its receiver can pause it before the socket buffers overflow.
+class WindowLimiter {
+ public:
+  // `endpoint` must outlive the limiter.
+  WindowLimiter(transport::Endpoint& endpoint, const transport::TransportConfig& config);
+
+  // Follows each Endpoint::post_write. The protocol's clock does not count idle time.
+  void record_post(NicId peer, WallTime now);
+  void record_completion(NicId peer, WallTime now);
+  // `peer` has reported that data arrived. A pause would have come first.
+  void record_acknowledgement(NicId peer);
+  void handle_command(const FlowCommand& command, Picoseconds now);
+
+  void end_expired_pauses(Picoseconds now);
+  [[nodiscard]] Picoseconds get_next_deadline() const {
+    return pauses_.empty() ? kNever : pauses_.begin()->first;
+  }
+
+ private:
+  enum class State : std::uint8_t { kOpen, kStarting, kPaused };
+
+  struct Connection {
+    State state = State::kOpen;
+    std::uint32_t write_count = 0;  // Outstanding.
+    WallTime restart_time;          // From then on, a post on the idle connection starts small.
+    Picoseconds pause_end_time{0};
+    bool was_paused = false;  // Since it was last idle.
+  };
+
+  void set_state(NicId peer, State state, std::uint32_t packet_limit);
+
+  transport::Endpoint& endpoint_;
+  std::uint32_t start_packet_count_;
+  Picoseconds max_pause_time_;
+  std::vector<Connection> connections_;             // By peer.
+  std::set<std::pair<Picoseconds, NicId>> pauses_;  // By end time.
+};
+
+}  // namespace spray::udp

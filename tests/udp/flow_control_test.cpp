@@ -1,0 +1,132 @@
+#include <gmock/gmock.h>
+
+#include <atomic>
+
+#include "support/api_host.hpp"
+#include "udp/relay.hpp"
+#include "udp/window_limiter.hpp"
+
+namespace spray::udp {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::FieldsAre;
+using testing::IsEmpty;
+
+auto is_pause(NicId peer) { return FieldsAre(peer, false, testing::Gt(0ms)); }
+auto is_admission(NicId peer) { return FieldsAre(peer, true, 0ms); }
+
+// Peers 1 and 2 have the two slots, and peers 3 and 4 wait.
+class AdmissionQueueTest : public testing::Test {
+ protected:
+  static constexpr std::uint64_t kQuantumSize = 1000;
+
+  AdmissionQueueTest() {
+    for (NicId peer = 1; peer <= 4; ++peer) {
+      queue_.record_data(peer, 1, true, 0ms);
+    }
+    EXPECT_THAT(finish_round(false, 0ms), ElementsAre(is_pause(3), is_pause(4)));
+  }
+
+  std::vector<FlowCommand> finish_round(bool is_idle, Picoseconds now) {
+    queue_.admit_senders(is_idle, now);
+    return queue_.take_commands();
+  }
+
+  AdmissionQueue queue_{2, kQuantumSize};
+};
+
+TEST_F(AdmissionQueueTest, RotatesAfterAQuantumOrTheLastWrite) {
+  queue_.record_data(1, kQuantumSize, true, 1ms);
+  EXPECT_THAT(finish_round(false, 1ms), ElementsAre(is_pause(1), is_admission(3)));
+  queue_.record_data(2, 1, false, 1ms);
+  queue_.record_data(3, 1, false, 1ms);
+  EXPECT_THAT(finish_round(false, 1ms), ElementsAre(is_admission(4), is_admission(1)));
+
+  queue_.record_data(1, 10 * kQuantumSize, true, 1s);
+  EXPECT_THAT(finish_round(false, 1s), IsEmpty());
+  EXPECT_EQ(queue_.get_next_deadline(), kNever);
+}
+
+TEST_F(AdmissionQueueTest, DeadSendersLoseTheirSlots) {
+  EXPECT_THAT(finish_round(false, 1s), ElementsAre(is_admission(3), is_admission(4)));
+}
+
+TEST_F(AdmissionQueueTest, OnlyAnIdleReceiverAdmitsBeyondItsSlots) {
+  const Picoseconds deadline = queue_.get_next_deadline();
+  EXPECT_THAT(finish_round(false, deadline), IsEmpty());
+  EXPECT_THAT(finish_round(true, deadline), ElementsAre(is_admission(3)));
+}
+
+TEST_F(AdmissionQueueTest, EndsThePauseOfASenderWhoseWritesHaveArrived) {
+  queue_.record_data(3, 1, false, 1ms);
+  queue_.record_data(1, 1, false, 1ms);
+  EXPECT_THAT(finish_round(false, 1ms), ElementsAre(FieldsAre(3, false, 0ms), is_admission(4)));
+}
+
+TEST(WindowLimiterTest, AnExpiredPauseSendsOnePacketAndAnAdmissionTheWindow) {
+  const transport::Profile profile({.mtu = 1392, .timeout = 4s},
+                                   transport::HostNetwork{.plane_count = 8}, 1);
+  transport::Endpoint endpoint(profile, 0);
+  WindowLimiter limiter(endpoint, profile.config);
+  const auto count_packets_until = [&](Picoseconds now) {
+    limiter.end_expired_pauses(now);
+    for (transport::Stripe stripe{}; endpoint.poll_stripe(now, stripe);) {
+    }
+    return endpoint.get_counters().data_packets;
+  };
+  endpoint.post_write({.destination = 1, .size = 1 << 20}, 0ms);
+  limiter.record_post(1, {});
+  limiter.handle_command({1, false, 1h}, 0ms);
+
+  EXPECT_EQ(count_packets_until(999ms), 0);
+  EXPECT_EQ(count_packets_until(1s), 1);
+  limiter.handle_command({1, true, 0ms}, 1s);
+  EXPECT_GE(count_packets_until(1s), 64);
+}
+
+TEST(IncastTest, CompletesWhenNoticesAreLostOrLate) {
+  constexpr std::size_t kSenderCount = 20;
+  constexpr std::size_t kWriteSize = 200'000;
+  spray_options options{};
+  options.plane_count = 2;
+  options.ports_per_plane = 1;
+  options.mtu = 1392;
+  options.timeout_ms = 60'000;
+  const std::vector source = test::generate_bytes(kSenderCount * kWriteSize, 1);
+  test::Host receiver(source.size(), options);
+  std::atomic<std::uint64_t> notice_count = 0;
+  std::atomic<bool> is_posting = true;
+  std::deque<test::Host> senders;
+  std::deque<Relay> relays;
+  for (std::size_t offset = 0; offset < source.size(); offset += kWriteSize) {
+    test::Host& sender = senders.emplace_back(0, options);
+    Relay& relay = relays.emplace_back(sender.endpoint.get_address());
+    // No ACK passes before the last post, so that the writes overlap in time.
+    relay.set_filter([&](Relay::Datagram& datagram) {
+      const auto kind = static_cast<DatagramKind>(datagram.bytes[sizeof(Envelope)]);
+      if (kind == DatagramKind::kPause || kind == DatagramKind::kAdmission) {
+        const std::uint64_t draw = mix_bits(++notice_count);
+        datagram.copy_count = reduce_to_range(draw, 3);
+        datagram.delay = 1ms * (draw % 4);
+      } else if (is_posting) {
+        datagram.copy_count = 0;
+      }
+    });
+    receiver.endpoint.connect_peer(relay.get_address());
+    sender.endpoint.post_write(test::make_write(sender.connect_to(receiver),
+                                                receiver.region.get_key(), offset,
+                                                std::span(source).subspan(offset, kWriteSize)));
+  }
+  is_posting = false;
+
+  for (test::Host& sender : senders) {
+    EXPECT_THAT(sender.wait_for_statuses(1), ElementsAre(SPRAY_WRITE_OK));
+  }
+  receiver.wait_for_completions(kSenderCount);
+  EXPECT_TRUE(receiver.memory == source);
+}
+
+}  // namespace
+}  // namespace spray::udp
