@@ -31,25 +31,27 @@ class Network:
     has_offload: bool
     loss_percent: int
     sizes: tuple[int, ...]
+    batch_size: int = 1  # Writes in a call, for spray perf and TCP. fi_rma_bw posts one.
 
 
 ALL_SIZES = (64, 1024, 16_384, 262_144, MEBIBYTE, 8 * MEBIBYTE, 64 * MEBIBYTE)
 LARGE_SIZES = (MEBIBYTE, 64 * MEBIBYTE)
 NETWORKS = (
     Network("MTU 1500", 1500, True, 0, ALL_SIZES),
+    Network("MTU 1500, 256 writes in a call", 1500, True, 0, ALL_SIZES[:3], 256),
     Network("MTU 9000", 9000, True, 0, LARGE_SIZES),
     Network("MTU 1500, no offload", 1500, False, 0, LARGE_SIZES),
     Network("MTU 1500, no offload, 2% loss on every link", 1500, False, 2, LARGE_SIZES),
 )
 
 
-def run_perf(client: Host, server: Host, build: Path, test: str, size: int) -> list[float]:
+def run_perf(client: Host, server: Host, build: Path, size: int, *arguments: str) -> list[float]:
     """Returns the row of `spray perf`."""
     program = str(build / "bin" / "spray")
     address = f"{server.get_address()}:{PERF_PORT}"
     server_process = server.start_program(program, "perf", "--listen", address)
     options = ("--connect", address, f"--size={size}", "--duration=500ms", "--tcp")
-    process = client.start_program(program, "perf", test, *options)
+    process = client.start_program(program, "perf", *arguments, *options)
     output = process.communicate()[0]
     if process.returncode != 0 or server_process.wait() != 0:
         raise RuntimeError(output)
@@ -94,13 +96,16 @@ def format_ratio(dividends: list[float], divisors: list[float]) -> str:
     return f"{statistics.median(dividends) / divisor:.2f}" if divisor else "-"
 
 
-def print_bandwidth_row(client: Host, server: Host, build: Path, size: int, run_count: int) -> None:
+def print_bandwidth_row(
+    client: Host, server: Host, build: Path, size: int, batch_size: int, run_count: int
+) -> None:
     rates: dict[str, list[float]] = defaultdict(list)
+    runs_fabtests = batch_size == 1 and shutil.which("fi_rma_bw")
     for _ in range(run_count):
-        row = run_perf(client, server, build, "bandwidth", size)
+        row = run_perf(client, server, build, size, "bandwidth", f"--batch={batch_size}")
         rates["perf"].append(row[3])
         rates["tcp"].append(row[5])
-        for provider in ("spray", "udp;ofi_rxd") if shutil.which("fi_rma_bw") else ():
+        for provider in ("spray", "udp;ofi_rxd") if runs_fabtests else ():
             rates[provider].append(run_fabtests(client, server, build, provider, size))
     cells = [format_cell(rates[name]) for name in ("perf", "spray", "tcp", "udp;ofi_rxd")]
     cells += [format_ratio(rates["perf"], rates[name]) for name in ("tcp", "udp;ofi_rxd")]
@@ -120,8 +125,8 @@ def print_network(network: Network, build: Path, run_count: int) -> None:
             client.drop_packets(plane, network.loss_percent)
             server.drop_packets(plane, network.loss_percent)
         for size in network.sizes:
-            print_bandwidth_row(client, server, build, size, run_count)
-        rows = [run_perf(client, server, build, "latency", 64) for _ in range(run_count)]
+            print_bandwidth_row(client, server, build, size, network.batch_size, run_count)
+        rows = [run_perf(client, server, build, 64, "latency") for _ in range(run_count)]
     median, p99, tcp_median, tcp_p99 = (
         statistics.median(row[column] for row in rows) for column in (4, 7, 9, 10)
     )

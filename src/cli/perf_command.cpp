@@ -32,9 +32,15 @@ class PerfCommand : public Command {
          .help = "Writes for each size, in place of --duration",
          .min = 1},
         {.name = "--depth",
-         .target = &depth_,
+         .target = &posting_.depth,
          .value_name = "N",
          .help = "Most outstanding writes of the bandwidth test (default: 512)",
+         .min = 1,
+         .max = perf::kMaxDepth},
+        {.name = "--batch",
+         .target = &posting_.batch_size,
+         .value_name = "N",
+         .help = "Most writes in one call, for libspray and TCP alike (default: 256)",
          .min = 1,
          .max = perf::kMaxDepth},
         {"--verify", &verifies_bytes_, "", "Check every byte of the bandwidth test"},
@@ -84,7 +90,7 @@ class PerfCommand : public Command {
     }
     const auto duration = std::chrono::ceil<std::chrono::nanoseconds>(
         parse_option_value("--duration", duration_, parse_duration));
-    return {make_sizes(), {duration, iteration_count_}, depth_, verifies_bytes_, compares_tcp_};
+    return {make_sizes(), {duration, iteration_count_}, posting_, verifies_bytes_, compares_tcp_};
   }
 
   [[nodiscard]] std::vector<std::uint64_t> make_sizes() const {
@@ -145,7 +151,7 @@ class PerfCommand : public Command {
   std::vector<std::string> sizes_;
   std::string duration_ = "500ms";
   std::optional<std::uint64_t> iteration_count_;
-  std::uint32_t depth_ = 512;
+  perf::Posting posting_{.depth = 512, .batch_size = 256};
   bool verifies_bytes_ = false;
   bool compares_tcp_ = false;
   std::string local_addresses_;

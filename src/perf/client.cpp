@@ -58,7 +58,8 @@ bool send_tcp_message(Session& session, const Countdown& countdown, std::uint64_
   return is_last;
 }
 
-Bandwidth stream_writes(Session& session, const Step& step, const Countdown& countdown) {
+Bandwidth stream_writes(Session& session, const Step& step, std::uint32_t batch_size,
+                        const Countdown& countdown) {
   const bool is_verified = step.kind == StepKind::kVerifiedBandwidth;
   BandwidthMeter meter(session.get_endpoint().get_time(), kPeakWindowCount * step.slot_count);
   std::uint64_t posted_count = 0;
@@ -77,7 +78,10 @@ Bandwidth stream_writes(Session& session, const Step& step, const Countdown& cou
       }
       writes.push_back(session.make_write(posted_count, is_verified));
     }
-    session.post_writes(writes);
+    for (std::size_t index = 0; index < count; index += batch_size) {
+      session.post_writes(
+          std::span(writes).subspan(index, std::min<std::size_t>(batch_size, count - index)));
+    }
     const std::span completions = session.wait_for_completions();
     const std::uint64_t send_count =
         std::ranges::count(completions, SPRAY_COMPLETION_SEND, &spray_completion::kind);
@@ -87,14 +91,19 @@ Bandwidth stream_writes(Session& session, const Step& step, const Countdown& cou
   }
 }
 
-// The socket buffer hides when a message arrives, so there is no peak rate.
-Bandwidth stream_tcp_messages(Session& session, const Countdown& countdown) {
+// A message holds `batch_size` writes. The socket buffer hides when a message arrives, so there is
+// no peak rate.
+Bandwidth stream_tcp_messages(Session& session, std::uint32_t batch_size, Limit limit) {
+  if (limit.iteration_count) {
+    limit.iteration_count = (*limit.iteration_count - 1) / batch_size + 1;
+  }
+  const Countdown countdown(limit);
   BandwidthMeter meter(Clock::now().time_since_epoch(), UINT64_MAX);
   std::uint64_t count = 0;
   while (!send_tcp_message(session, countdown, count++)) {
   }
   end_step(session, true);
-  meter.record_writes(count, Clock::now().time_since_epoch());
+  meter.record_writes(count * batch_size, Clock::now().time_since_epoch());
   return meter.compute_bandwidth();
 }
 
@@ -117,15 +126,18 @@ bool exchange_tcp_messages(Session& session, const Countdown& countdown, std::ui
 }  // namespace
 
 Bandwidth measure_bandwidth(Session& session, StepKind kind, std::uint64_t size,
-                            std::uint32_t depth, const Limit& limit) {
-  const auto slot_count = static_cast<std::uint32_t>(
-      std::min<std::uint64_t>(depth, std::max<std::uint64_t>(kSlotMemorySize / size, 2)));
+                            const Posting& posting, const Limit& limit) {
+  const auto cached_slot_count = static_cast<std::uint32_t>(kSlotMemorySize / size);
+  const std::uint32_t slot_count = std::min(posting.depth, std::max(cached_slot_count, 2U));
+  const std::uint32_t batch_size =
+      std::min({posting.batch_size, slot_count, std::max(cached_slot_count, 1U)});
+  if (kind == StepKind::kTcpBandwidth) {
+    begin_step(session, {kind, slot_count / batch_size, size * batch_size});
+    return stream_tcp_messages(session, batch_size, limit);
+  }
   const Step step{kind, slot_count, size};
   begin_step(session, step);
-  if (kind == StepKind::kTcpBandwidth) {
-    return stream_tcp_messages(session, Countdown(limit));
-  }
-  const Bandwidth bandwidth = stream_writes(session, step, Countdown(limit));
+  const Bandwidth bandwidth = stream_writes(session, step, batch_size, Countdown(limit));
   end_step(session, false);
   return bandwidth;
 }

@@ -13,9 +13,15 @@ struct Limit {
   std::optional<std::uint64_t> iteration_count;  // Takes precedence.
 };
 
-// `kind` is one of the three bandwidth steps. At most `depth` writes are outstanding.
+// How a bandwidth test posts its writes.
+struct Posting {
+  std::uint32_t depth;       // Most outstanding writes. TCP's are limited by its socket buffers.
+  std::uint32_t batch_size;  // Most writes in one call, of libspray and of TCP alike.
+};
+
+// `kind` is one of the three bandwidth steps.
 Bandwidth measure_bandwidth(Session& session, StepKind kind, std::uint64_t size,
-                            std::uint32_t depth, const Limit& limit);
+                            const Posting& posting, const Limit& limit);
 
 // `kind` is one of the two latency steps.
 Latency measure_latency(Session& session, StepKind kind, std::uint64_t size, const Limit& limit);

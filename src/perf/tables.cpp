@@ -33,13 +33,13 @@ void print_bandwidth_table(Session& session, const TableOptions& options, std::F
       options.verifies_bytes ? StepKind::kVerifiedBandwidth : StepKind::kBandwidth;
   print_table(session, options, output, heading, [&](std::uint64_t size) {
     const double mebibytes = static_cast<double>(size) / kMebibyte;
-    const Bandwidth result = measure_bandwidth(session, kind, size, options.depth, options.limit);
+    const Bandwidth result = measure_bandwidth(session, kind, size, options.posting, options.limit);
     std::string row = fmt::format(" {:<11} {:<11} {:>18.2f} {:>21.2f} {:>15.6f}", size,
                                   result.write_count, result.peak_rate * mebibytes,
                                   result.average_rate * mebibytes, result.average_rate / 1e6);
     if (options.compares_tcp) {
       const Bandwidth tcp =
-          measure_bandwidth(session, StepKind::kTcpBandwidth, size, options.depth, options.limit);
+          measure_bandwidth(session, StepKind::kTcpBandwidth, size, options.posting, options.limit);
       row += fmt::format(" {:>22.2f} {:>11.2f}", tcp.average_rate * mebibytes,
                          result.average_rate / tcp.average_rate);
     }

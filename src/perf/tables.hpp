@@ -9,7 +9,7 @@ namespace spray::perf {
 struct TableOptions {
   std::vector<std::uint64_t> sizes;
   Limit limit;
-  std::uint32_t depth = 0;      // Bandwidth only.
+  Posting posting{};            // Bandwidth only.
   bool verifies_bytes = false;  // Bandwidth only.
   bool compares_tcp = false;
 };

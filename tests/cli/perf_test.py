@@ -1,6 +1,10 @@
 """spray perf, with both ends in one process on loopback."""
 
-from cli_testing import CliTestCase
+import shutil
+import subprocess
+import unittest
+
+from cli_testing import PROGRAM, CliTestCase
 
 
 def parse_rows(output: str) -> list[list[str]]:
@@ -17,6 +21,16 @@ class PerfTest(CliTestCase):
         _, _, peak, average, _, tcp_average, _ = map(float, rows[1])
         self.assertGreaterEqual(peak, average)
         self.assertGreater(min(average, tcp_average), 0)
+
+    @unittest.skipUnless(shutil.which("strace"), "needs strace")
+    def test_tcp_sends_the_batches_of_libspray(self) -> None:
+        for options, batch_size in ((), 256), (("--batch=8",), 8), (("--depth=4",), 4):
+            command = [PROGRAM, "perf", "--size=1000", "--iterations=512", "--tcp", *options]
+            tracer = ["strace", "--trace=sendto", f"--output={self.directory / 'calls'}"]
+            subprocess.run([*tracer, *command], capture_output=True, check=False)
+
+            call_count = self.read_file("calls").count(f", {batch_size * 1000}, MSG_NOSIGNAL")
+            self.assertEqual(call_count, 512 // batch_size)
 
     def test_verifies_reused_slots(self) -> None:
         output = self.run_spray("perf", "--size=70001", "--iterations=100", "--depth=3", "--verify")
