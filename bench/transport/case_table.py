@@ -163,7 +163,8 @@ def main() -> None:
         return [runs[key] for key in keys]
 
     def measure_runs(row: Row, futures: list[PendingRun]) -> list[float]:
-        return [row.measure(run) if run else math.inf for run in map(Future.result, futures)]
+        summaries = [future.result() for future in futures]
+        return [row.measure(summary) if summary else math.inf for summary in summaries]
 
     reference_program = options.reference_program or options.program
     submitted_rows = [

@@ -27,7 +27,7 @@ report::OutputWriter run_locally(const engine::Model& model, const LocalRunOptio
   const auto write_summary = [&](report::RunStatus status) {
     const std::chrono::duration<double> elapsed =
         std::chrono::steady_clock::now() - options.start_time;
-    writer.write_summary(status, {.wall_seconds = elapsed.count()});
+    writer.write_summary(status, {.wall_seconds = elapsed.count()}, options.control);
   };
   engine::RunOutcome outcome{};
   try {

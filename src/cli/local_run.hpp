@@ -23,6 +23,7 @@ struct LocalRunOptions {
   std::chrono::steady_clock::time_point start_time;  // run.wall_seconds counts from here.
   const std::atomic<bool>* interrupt_flag;
   std::function<void(const engine::Progress&)> handle_progress{};
+  const report::ControlResults* control = nullptr;
 };
 
 // Simulates `model` in this process. Throws InputError if the output directory is refused. Writes

@@ -5,10 +5,16 @@
 #include "cli/local_run.hpp"
 #include "cli/progress_bar.hpp"
 #include "cli/scenario_options.hpp"
+#include "cluster/channel/authentication.hpp"
 #include "engine/estimate.hpp"
 
 namespace spray::cli {
 namespace {
+
+using cluster::OpenMode;
+
+// Holds the control run until the run itself has finished.
+constexpr const char* kControlDirectoryName = ".spray-control";
 
 // Returns the progress callback that draws on `bar`.
 auto make_progress_handler(const engine::Model& model, ProgressBar& bar) {
@@ -24,54 +30,111 @@ auto make_progress_handler(const engine::Model& model, ProgressBar& bar) {
   };
 }
 
-ExitStatus print_results(const std::string& result_table, std::uint64_t failed_write_count) {
-  fmt::print("{}", result_table);
-  return failed_write_count == 0 ? ExitStatus::kSuccess : ExitStatus::kWriteFailed;
-}
-
 class RunCommand : public Command {
  public:
   std::vector<Option> declare_options() override {
     return cluster_options_.declare_options(scenario_options_.declare_options(
         {{"--output", &output_directory_, "DIR", "Directory for the results", true},
-         {"--overwrite", &overwrites_, "", "Replace an earlier run's results in that directory"}}));
+         {"--overwrite", &overwrites_, "", "Replace an earlier run's results in that directory"},
+         {"--control", &runs_control_, "",
+          "Also run without the faults, to show their cost and settle P3"}}));
   }
 
   ExitStatus execute() override {
-    const auto start_time = std::chrono::steady_clock::now();
+    start_time_ = std::chrono::steady_clock::now();
     const engine::Model model(scenario_options_.load_scenario());
     if (cluster_options_.uses_workers()) {
-      const cluster::CoordinatorResult result = run_on_workers(model);
-      return print_results(result.result_table, result.failed_write_count);
+      coordinator_options_ =
+          cluster_options_.make_coordinator_options(scenario_options_.thread_count, overwrites_);
     }
-    const std::uint32_t thread_count = scenario_options_.get_thread_count();
-    check_memory_size(scenario_options_.path, engine::estimate_memory_size(model, thread_count));
-    const report::OutputWriter writer = [&] {
-      ProgressBar bar;
-      return run_locally(model, {output_directory_, overwrites_, thread_count, start_time,
-                                 &install_interrupt_handler(), make_progress_handler(model, bar)});
-    }();
-    return print_results(writer.format_result_table(), writer.get_failed_write_count());
+    if (!coordinator_options_ || coordinator_options_->is_self_contained()) {
+      check_memory_size(
+          scenario_options_.path,
+          engine::estimate_memory_size(
+              model, coordinator_options_ ? 1 : scenario_options_.get_thread_count()));
+    }
+    OpenMode mode = coordinator_options_ ? coordinator_options_->open_mode
+                    : overwrites_        ? OpenMode::kOverwrite
+                                         : OpenMode::kCreate;
+    if (runs_control_) {
+      control_ = run_control(model.scenario, mode);
+      mode = mode == OpenMode::kResume ? mode : OpenMode::kOverwrite;
+      start_time_ = std::chrono::steady_clock::now();
+    }
+    const cluster::CoordinatorResult result = run_model(model, output_directory_, mode);
+    if (runs_control_) {
+      std::filesystem::remove_all(output_directory_ / kControlDirectoryName);
+    }
+    fmt::print("{}", result.result_table);
+    return result.failed_write_count == 0 ? ExitStatus::kSuccess : ExitStatus::kWriteFailed;
   }
 
  private:
-  [[nodiscard]] cluster::CoordinatorResult run_on_workers(const engine::Model& model) const {
-    cluster::CoordinatorOptions options =
-        cluster_options_.make_coordinator_options(scenario_options_.thread_count, overwrites_);
-    if (options.local_worker_count == options.expected_worker_count) {
-      check_memory_size(scenario_options_.path, engine::estimate_memory_size(model, 1));
+  // The control runs first, so that a finished summary.json always has its results. Returns nothing
+  // if the run has finished already.
+  std::optional<report::ControlResults> run_control(const Scenario& scenario, OpenMode mode) {
+    if (mode == OpenMode::kResume) {
+      if (!cluster::contains_run(output_directory_)) {
+        return std::nullopt;  // The run itself is refused.
+      }
+      cluster::identify_run(scenario, output_directory_);
     }
+    const report::OutputDirectory directory(output_directory_);
+    if (mode != OpenMode::kResume) {
+      directory.start_run(scenario, mode == OpenMode::kOverwrite);
+    } else if (directory.read_finished_failure_count()) {
+      return std::nullopt;
+    }
+    // The control of other faults, or of another build, is never resumed.
+    const std::filesystem::path control_directory =
+        output_directory_ / kControlDirectoryName /
+        fmt::format("{:016x}",
+                    cluster::compute_scenario_checksum(scenario) ^ cluster::get_build_id());
+    const bool resumes = mode == OpenMode::kResume && cluster::contains_run(control_directory);
+    try {
+      run_model(engine::Model(report::make_control_scenario(scenario)), control_directory,
+                resumes ? OpenMode::kResume : OpenMode::kOverwrite);
+    } catch (const RunError& error) {
+      throw RunError(fmt::format("the control run, which comes first: {}", error.what()));
+    }
+    return report::read_control_results(control_directory);
+  }
+
+  cluster::CoordinatorResult run_model(const engine::Model& model,
+                                       const std::filesystem::path& directory, OpenMode mode) {
     ProgressBar bar;
-    options.output_directory = output_directory_;
+    const report::ControlResults* const control = control_ ? &*control_ : nullptr;
+    if (!coordinator_options_) {
+      const report::OutputWriter writer = run_locally(
+          model,
+          {directory, mode == OpenMode::kOverwrite, scenario_options_.get_thread_count(),
+           start_time_, &install_interrupt_handler(), make_progress_handler(model, bar), control});
+      return {writer.get_failed_write_count(), writer.format_result_table(), {}};
+    }
+    cluster::CoordinatorOptions options = *coordinator_options_;
+    options.output_directory = directory;
+    options.open_mode = mode;
     options.handle_progress = make_progress_handler(model, bar);
     options.interrupt_flag = &install_interrupt_handler();
-    return cluster::run_coordinator(model, options);
+    options.is_control = directory != output_directory_;
+    options.control = control;
+    cluster::CoordinatorResult result = cluster::run_coordinator(model, options);
+    if (coordinator_options_->listen_address) {
+      // The workers join the next run at the same port, even if --listen asked for any.
+      coordinator_options_->listen_address->port = result.address.port;
+    }
+    return result;
   }
 
   ScenarioOptions scenario_options_;
   ClusterOptions cluster_options_;
   std::filesystem::path output_directory_;
   bool overwrites_ = false;
+  bool runs_control_ = false;
+
+  std::chrono::steady_clock::time_point start_time_;
+  std::optional<cluster::CoordinatorOptions> coordinator_options_;  // Set if the run has workers.
+  std::optional<report::ControlResults> control_;
 };
 
 const CommandRegistration<RunCommand> kRunRegistration{
@@ -80,6 +143,7 @@ const CommandRegistration<RunCommand> kRunRegistration{
      .examples =
          "spray run step.toml --output results\n"
          "spray run step.toml --output small --seed 2 --set fabric.hosts=64\n"
+         "spray run failover.toml --output results --control\n"
          "spray run meridian.toml --output results --listen 0.0.0.0:7000 --expect-workers 512"}};
 
 }  // namespace

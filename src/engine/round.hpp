@@ -4,6 +4,7 @@
 #include <span>
 
 #include "fabric/packet.hpp"
+#include "metrics/drain_sample.hpp"
 #include "nic/leaf_message.hpp"
 
 // A run is a sequence of rounds. In each, every leaf takes the batches of the previous round,
@@ -24,6 +25,7 @@ struct RoundCommand {
   RoundKind kind;
   std::uint32_t step;
   Picoseconds time;
+  metrics::DrainSample drain_sample{};  // Of the merged status of the previous round.
 };
 
 // The state of a set of leaves after a round. Trivially copyable, without padding. The default
@@ -35,6 +37,7 @@ struct RoundStatus {
   std::int64_t open_count = 0;  // Only the sum over all leaves is meaningful.
   std::int64_t blocked_count = 0;
   fabric::PacketCounts packets;
+  metrics::DrainSample drain_sample{};
 
   void merge(const RoundStatus& other);
 };

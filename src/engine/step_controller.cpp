@@ -20,6 +20,12 @@ StepController::StepController(const Scenario& scenario)
 }
 
 RoundCommand StepController::plan_round(Picoseconds time_limit) {
+  RoundCommand command = select_round(time_limit);
+  command.drain_sample = state_.status.drain_sample;
+  return command;
+}
+
+RoundCommand StepController::select_round(Picoseconds time_limit) {
   const RoundStatus& status = state_.status;
   if (state_.phase == Phase::kBeforeStep && state_.step != scenario_->job.step_count) {
     state_.phase = Phase::kInStep;

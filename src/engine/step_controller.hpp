@@ -47,6 +47,7 @@ class StepController {
   };
 
   [[nodiscard]] Picoseconds get_window_start(Picoseconds time) const;
+  [[nodiscard]] RoundCommand select_round(Picoseconds time_limit);
   [[nodiscard]] RoundCommand plan_window(Picoseconds window_start, Picoseconds time_limit);
 
   const Scenario* scenario_;

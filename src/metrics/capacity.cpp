@@ -33,6 +33,18 @@ bool is_active(const Fault& fault, FaultDirection direction, Picoseconds time) {
   return reduces_capacity(fault, direction) && fabric::is_in_effect(fault, time);
 }
 
+// The ports of `nic`, limited to its equal share of its leaf's fabric links.
+PlaneCapacities compute_fabric_access(const Topology& topology, const FaultList& faults, NicId nic,
+                                      FaultDirection direction, Picoseconds time) {
+  const std::uint32_t leaf = topology.get_location(nic).leaf;
+  const auto nic_count = std::min<std::size_t>(topology.get_leaf_nics(leaf).size(),
+                                               topology.get_config().nics_per_leaf);
+  PlaneCapacities capacities = compute_port_capacities(topology, faults, nic, direction, time);
+  limit_capacities(capacities, compute_leaf_capacities(topology, faults, leaf, direction, time),
+                   1.0 / static_cast<double>(nic_count));
+  return capacities;
+}
+
 }  // namespace
 
 bool reduces_capacity(const Fault& fault, FaultDirection direction) {
@@ -103,6 +115,26 @@ PlaneCapacities compute_leaf_capacities(const Topology& topology, const FaultLis
     capacities[link.first] = std::max(0.0, capacities[link.first] - deficit);
   }
   return capacities;
+}
+
+PlaneCapacities compute_connection_capacities(const Topology& topology, const FaultList& faults,
+                                              NicId source, NicId destination, Picoseconds time) {
+  const auto compute_end =
+      topology.get_location(source).leaf == topology.get_location(destination).leaf
+          ? compute_port_capacities
+          : compute_fabric_access;
+  PlaneCapacities capacities = compute_end(topology, faults, source, FaultDirection::kUp, time);
+  limit_capacities(capacities,
+                   compute_end(topology, faults, destination, FaultDirection::kDown, time));
+  return capacities;
+}
+
+PlaneMask find_dead_planes(const PlaneCapacities& capacities) {
+  PlaneMask planes = 0;
+  for (std::uint32_t plane = 0; plane < kMaxPlaneCount; ++plane) {
+    planes |= PlaneMask{capacities[plane] > 0.0 ? 0U : 1U} << plane;
+  }
+  return planes;
 }
 
 void limit_capacities(PlaneCapacities& capacities, const PlaneCapacities& limits, double scale) {

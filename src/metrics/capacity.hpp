@@ -25,6 +25,13 @@ PlaneCapacities compute_leaf_capacities(const Topology& topology, const FaultLis
                                         std::uint32_t leaf, FaultDirection direction,
                                         Picoseconds time);
 
+// The least of the ports at both ends and, between leaves, of one NIC's equal share of each leaf's
+// fabric links.
+PlaneCapacities compute_connection_capacities(const Topology& topology, const FaultList& faults,
+                                              NicId source, NicId destination, Picoseconds time);
+
+PlaneMask find_dead_planes(const PlaneCapacities& capacities);
+
 // Lowers each plane of `capacities` to `scale` times that of `limits`.
 void limit_capacities(PlaneCapacities& capacities, const PlaneCapacities& limits,
                       double scale = 1.0);

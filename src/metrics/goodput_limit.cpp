@@ -9,18 +9,6 @@
 namespace spray::metrics {
 namespace {
 
-// The ports of `nic`, limited to its equal share of its leaf's fabric links.
-PlaneCapacities compute_fabric_access(const Topology& topology, const FaultList& faults, NicId nic,
-                                      FaultDirection direction, Picoseconds time) {
-  const std::uint32_t leaf = topology.get_location(nic).leaf;
-  const auto nic_count = std::min<std::size_t>(topology.get_leaf_nics(leaf).size(),
-                                               topology.get_config().nics_per_leaf);
-  PlaneCapacities capacities = compute_port_capacities(topology, faults, nic, direction, time);
-  limit_capacities(capacities, compute_leaf_capacities(topology, faults, leaf, direction, time),
-                   1.0 / static_cast<double>(nic_count));
-  return capacities;
-}
-
 // All of one NIC's writes to a receiver in the step.
 struct Sender {
   NicId nic;
@@ -29,7 +17,7 @@ struct Sender {
 };
 
 std::vector<Sender> list_senders(const workload::TrafficPlan& plan, std::uint32_t step,
-                                 NicId receiver, const DeliveredWrites& delivered) {
+                                 NicId receiver, const IndexSet& delivered) {
   std::vector<Sender> senders;
   FlatMap<std::uint32_t> positions;
   positions.reserve(plan.get_incoming_count(receiver));
@@ -59,7 +47,7 @@ GoodputLimit::GoodputLimit(const LeafContext& context)
                     (context.scenario->transport.mtu + kHeaderSize)) {}
 
 bool GoodputLimit::is_reached(double size, const Interval& interval, const FaultList& faults,
-                              const DeliveredWrites& delivered) {
+                              const IndexSet& delivered) {
   if (segments_.empty() || interval.step != step_ ||
       context_.scenario->faults.size() != fault_count_) {
     step_ = interval.step;
@@ -81,7 +69,7 @@ bool GoodputLimit::is_reached(double size, const Interval& interval, const Fault
 }
 
 double GoodputLimit::compute_allowed_size(const Interval& interval, const FaultList& faults,
-                                          const DeliveredWrites& delivered) {
+                                          const IndexSet& delivered) {
   const Picoseconds begin = interval.begin;
   const Picoseconds end = interval.end;
   const NicId nic = context_.get_nics()[interval.nic_index];
@@ -108,7 +96,7 @@ double GoodputLimit::compute_allowed_size(const Interval& interval, const FaultL
 }
 
 double GoodputLimit::compute_capacity(NicId receiver, const FaultList& faults, Picoseconds time,
-                                      const DeliveredWrites& delivered) const {
+                                      const IndexSet& delivered) const {
   const Topology& topology = *context_.topology;
   FaultList active_faults;
   FaultList local_faults;  // Those that do not affect every leaf alike.
@@ -121,14 +109,8 @@ double GoodputLimit::compute_capacity(NicId receiver, const FaultList& faults, P
     }
   }
   const auto compute_connection = [&](NicId sender) {
-    const auto compute_end = topology.get_location(sender).leaf == context_.leaf
-                                 ? compute_port_capacities
-                                 : compute_fabric_access;
-    PlaneCapacities capacities =
-        compute_end(topology, active_faults, sender, FaultDirection::kUp, time);
-    limit_capacities(capacities,
-                     compute_end(topology, active_faults, receiver, FaultDirection::kDown, time));
-    return sum_capacities(capacities);
+    return sum_capacities(
+        compute_connection_capacities(topology, active_faults, sender, receiver, time));
   };
 
   // Senders on other full leaves without a local fault all have the same capacity.

@@ -3,8 +3,8 @@
 #include <cstdint>
 #include <vector>
 
-#include "metrics/delivered_writes.hpp"
 #include "metrics/fault_scope.hpp"
+#include "metrics/index_set.hpp"
 #include "metrics/leaf_context.hpp"
 
 namespace spray::metrics {
@@ -37,7 +37,7 @@ class GoodputLimit {
   // Whether at most `size` payload bytes are allowed in `interval`. `faults` must include those
   // that overlap [begin, end + kLookahead). `delivered` is empty, or the NIC's set at the end.
   [[nodiscard]] bool is_reached(double size, const Interval& interval, const FaultList& faults,
-                                const DeliveredWrites& delivered);
+                                const IndexSet& delivered);
 
  private:
   // The capacity in [begin, end), after `delivered_count` deliveries.
@@ -49,9 +49,9 @@ class GoodputLimit {
   };
 
   double compute_allowed_size(const Interval& interval, const FaultList& faults,
-                              const DeliveredWrites& delivered);
+                              const IndexSet& delivered);
   [[nodiscard]] double compute_capacity(NicId receiver, const FaultList& faults, Picoseconds time,
-                                        const DeliveredWrites& delivered) const;
+                                        const IndexSet& delivered) const;
 
   LeafContext context_;
   double port_count_;

@@ -38,11 +38,17 @@ LeafRecorder::LeafRecorder(const Scenario& scenario, const Topology& topology,
       progress_(context_.get_nics().size()),
       endpoints_(progress_.size()),
       throughput_(context_),
-      recovery_(context_) {}
+      recovery_(context_),
+      pace_(context_),
+      incasts_(context_) {}
 
 void LeafRecorder::begin_step(std::uint32_t step, Picoseconds start_time) {
   chunk_.step = step;
   chunk_.start_time = start_time;
+  pace_.begin_step(step, start_time);
+  for (std::size_t index = 0; index < progress_.size(); ++index) {
+    progress_[index].is_incast_receiver = incasts_.is_receiver(context_.get_nics()[index]) ? 1 : 0;
+  }
 }
 
 ResultChunk LeafRecorder::end_step(Picoseconds next_start_time) {
@@ -57,6 +63,8 @@ ResultChunk LeafRecorder::end_step(Picoseconds next_start_time) {
   attach_evidence(chunk_.totals.longest_writes);
   attach_evidence(chunk_.totals.last_writes);
   losses_ = {};
+  pace_.end_step(chunk_.totals);
+  incasts_.end_step(chunk_.start_time, next_start_time, chunk_.totals);
 
   LeafRows rows{context_.leaf, sampled_writes_.size(), format_write_rows(sampled_writes_), {}};
   sampled_writes_ = std::vector<WriteRecord>();
@@ -96,6 +104,9 @@ void LeafRecorder::record_write(const WriteRecord& record) {
   add_write(totals.blocks[record.traffic_block], record, chunk_.start_time);
   if (!context_.plan->get_config(record.traffic_block).predecessors.empty()) {
     add_post({record.destination, record.traffic_block, /*is_outgoing=*/0}, record.post_time);
+  }
+  if (incasts_.is_receiver(record.destination)) {
+    incasts_.record_write(record);
   }
   if (sampler_.is_sampled(record)) {
     sampled_writes_.push_back(record);
@@ -189,15 +200,22 @@ void LeafRecorder::record_fault_crossing(std::uint32_t fault_index, NicId source
 
 void LeafRecorder::advance_time(std::uint32_t nic_index, Picoseconds time) {
   NicProgress& progress = progress_[nic_index];
+  pace_.advance_time(nic_index, time);
   progress.next_boundary =
       std::min(throughput_.advance_time(nic_index, time, progress.placed_size, chunk_),
                recovery_.advance_time(nic_index, time, progress.placed_size, chunk_));
 }
 
-void LeafRecorder::record_repair(std::uint32_t nic_index, const transport::PacketHeader& header,
-                                 std::uint32_t member_index, Picoseconds time) {
-  if (losses_.repair_loss(header, member_index, time, chunk_.totals.loss_repair_times)) {
-    --progress_[nic_index].missing_count;
+void LeafRecorder::record_watched_placement(std::uint32_t nic_index,
+                                            const transport::PacketHeader& header,
+                                            std::uint32_t member_index, Picoseconds time) {
+  NicProgress& progress = progress_[nic_index];
+  if (progress.missing_count != 0 &&
+      losses_.repair_loss(header, member_index, time, chunk_.totals.loss_repair_times)) {
+    --progress.missing_count;
+  }
+  if (progress.is_incast_receiver != 0) {
+    incasts_.record_placement(header, time);
   }
 }
 

@@ -4,8 +4,10 @@
 #include <vector>
 
 #include "metrics/ideal_time.hpp"
+#include "metrics/incast_tracker.hpp"
 #include "metrics/leaf_context.hpp"
 #include "metrics/loss_tracker.hpp"
+#include "metrics/pace_tracker.hpp"
 #include "metrics/recovery_tracker.hpp"
 #include "metrics/result_chunk.hpp"
 #include "metrics/throughput_tracker.hpp"
@@ -34,6 +36,10 @@ class LeafRecorder {
   // starts, or would start; no placement so far may be later.
   [[nodiscard]] ResultChunk end_step(Picoseconds next_start_time);
 
+  // Takes the windows, the posts, the transmissions and the drain samples.
+  [[nodiscard]] PaceTracker& get_pace_tracker() { return pace_; }
+  [[nodiscard]] const PaceTracker& get_pace_tracker() const { return pace_; }
+
   // Takes the first placement of member `member_index` of `header`, with `size` payload bytes.
   void record_placement(std::uint32_t nic_index, const transport::PacketHeader& header,
                         std::uint32_t member_index, std::uint32_t size, Picoseconds time) {
@@ -41,9 +47,10 @@ class LeafRecorder {
     if (time >= progress.next_boundary) [[unlikely]] {
       advance_time(nic_index, time);
     }
-    if (progress.missing_count != 0) [[unlikely]] {
-      record_repair(nic_index, header, member_index, time);
+    if (progress.missing_count != 0 || progress.is_incast_receiver != 0) [[unlikely]] {
+      record_watched_placement(nic_index, header, member_index, time);
     }
+    pace_.record_placement(nic_index, header.source, size + kHeaderSize);
     progress.placed_size += size;
     progress.last_placement_time = time;
   }
@@ -57,6 +64,7 @@ class LeafRecorder {
     prefetch_line(&progress_[nic_index]);
     throughput_.prefetch_bin(nic_index);
     recovery_.prefetch_receiver(nic_index);
+    pace_.prefetch_nic(nic_index);
   }
   // The same for the placements of the stripe with `header`, once that has been loaded.
   void prefetch_placement(std::uint32_t nic_index, const transport::PacketHeader& header) const {
@@ -90,7 +98,7 @@ class LeafRecorder {
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(chunk_, progress_, endpoints_, sampled_writes_, first_posts_, throughput_, recovery_,
-            losses_);
+            pace_, incasts_, losses_);
   }
 
  private:
@@ -99,7 +107,8 @@ class LeafRecorder {
     Picoseconds next_boundary{0};  // Of an output bin or a recovery slot.
     Picoseconds last_placement_time{0};
     std::uint64_t placed_size = 0;
-    std::uint32_t missing_count = 0;
+    std::uint32_t missing_count : 31 = 0;
+    std::uint32_t is_incast_receiver : 1 = 0;
     std::uint32_t trimmed_count = 0;
   };
 
@@ -109,8 +118,8 @@ class LeafRecorder {
   };
 
   void advance_time(std::uint32_t nic_index, Picoseconds time);
-  void record_repair(std::uint32_t nic_index, const transport::PacketHeader& header,
-                     std::uint32_t member_index, Picoseconds time);
+  void record_watched_placement(std::uint32_t nic_index, const transport::PacketHeader& header,
+                                std::uint32_t member_index, Picoseconds time);
   void add_post(const SegmentKey& segment, Picoseconds time);
   void attach_evidence(std::vector<SlowWrite>& writes) const;
 
@@ -125,6 +134,8 @@ class LeafRecorder {
   FirstPostTable first_posts_;
   ThroughputTracker throughput_;
   RecoveryTracker recovery_;
+  PaceTracker pace_;
+  IncastTracker incasts_;
   LossTracker losses_;
 };
 

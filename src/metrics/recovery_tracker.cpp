@@ -38,7 +38,7 @@ std::uint64_t compute_released_size(const workload::TrafficPlan& plan, std::uint
 
 RecoveryTracker::RecoveryTracker(const LeafContext& context)
     : context_(context),
-      fault_selector_(context.scenario->faults),
+      fault_selector_(context.scenario->get_judged_faults()),
       goodput_limit_(context),
       receivers_(context.get_nics().size()) {}
 
@@ -137,7 +137,7 @@ void RecoveryTracker::end_judging(std::uint32_t nic_index, Picoseconds time,
                                   const FaultList& faults, ResultChunk& chunk) {
   commit_windows(nic_index, faults, chunk);
   Receiver& receiver = receivers_[nic_index];
-  const std::vector<Fault>& all_faults = context_.scenario->faults;
+  const std::vector<Fault>& all_faults = context_.scenario->get_judged_faults();
   std::erase_if(receiver.judged_faults, [&](std::uint32_t index) {
     return time == kNever || all_faults[index].end < time;
   });
@@ -155,7 +155,7 @@ void RecoveryTracker::commit_windows(std::uint32_t nic_index, const FaultList& f
         std::exchange(has_passed ? receiver.passed_window_end : receiver.failed_window_end, kUnset);
     const Picoseconds start_time = end_time - kWindow;
     for (const std::uint32_t fault_index : receiver.judged_faults) {
-      const Fault& fault = context_.scenario->faults[fault_index];
+      const Fault& fault = context_.scenario->get_judged_faults()[fault_index];
       if (start_time < fault.start) {
         continue;
       }
@@ -178,7 +178,7 @@ void RecoveryTracker::judge_empty_windows(Window last_window, const FaultList& f
   const Picoseconds judged_time = (receiver.next_slot + kWindowSlotCount) * kSlot;
   std::vector<Picoseconds> end_times{last_window.end_time};
   for (const std::uint32_t fault_index : receiver.judged_faults) {
-    const Picoseconds fault_end = context_.scenario->faults[fault_index].end;
+    const Picoseconds fault_end = context_.scenario->get_judged_faults()[fault_index].end;
     if (fault_end > judged_time && fault_end < last_window.end_time) {
       end_times.push_back(fault_end / kSlot * kSlot);
     }
@@ -192,13 +192,14 @@ void RecoveryTracker::judge_empty_windows(Window last_window, const FaultList& f
 }
 
 bool RecoveryTracker::is_saturated(const Window& window, const FaultList& faults,
-                                   std::uint32_t step, const DeliveredWrites& delivered) {
+                                   std::uint32_t step, const IndexSet& delivered) {
   const auto size = static_cast<double>(window.size);
+  const FaultList no_faults;
   return size >= kRequiredShare * goodput_limit_.get_line_size(kWindow) ||
          goodput_limit_.is_reached(
              size / kRequiredShare,
-             {step, window.nic_index, window.end_time - kWindow, window.end_time}, faults,
-             delivered);
+             {step, window.nic_index, window.end_time - kWindow, window.end_time},
+             context_.scenario->is_control() ? no_faults : faults, delivered);
 }
 
 // Whether a window's worth of bytes was unsent at the window's start. Those of one one-way delay

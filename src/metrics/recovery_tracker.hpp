@@ -56,7 +56,7 @@ class RecoveryTracker {
     Picoseconds failed_window_end = kUnset;
     // The step's placed bytes at the last boundaries, modulo 2^32, by slot modulo the array's size.
     std::array<std::uint32_t, kWindowSlotCount> history{};
-    DeliveredWrites delivered_writes;
+    IndexSet delivered_writes;
 
     template <typename Archive>
     void visit_state(Archive& archive) {
@@ -80,7 +80,7 @@ class RecoveryTracker {
   void commit_windows(std::uint32_t nic_index, const FaultList& faults, ResultChunk& chunk);
   void judge_empty_windows(Window last_window, const FaultList& faults, ResultChunk& chunk);
   [[nodiscard]] bool is_saturated(const Window& window, const FaultList& faults, std::uint32_t step,
-                                  const DeliveredWrites& delivered);
+                                  const IndexSet& delivered);
   [[nodiscard]] bool has_backlog(const Window& window, const ResultChunk& chunk);
 
   LeafContext context_;

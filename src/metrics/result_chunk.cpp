@@ -76,6 +76,25 @@ void Recovery::merge(const Recovery& other) {
   }
 }
 
+void PaceScore::merge(const PaceScore& other) {
+  if (std::tie(other.score, other.start_time, other.nic) < std::tie(score, start_time, nic)) {
+    *this = other;
+  }
+}
+
+void DurationRatio::merge(const DurationRatio& other) {
+  if (std::tuple(other.get_ratio(), other.duration, other.reference, index) >
+      std::tuple(get_ratio(), duration, reference, other.index)) {
+    *this = other;
+  }
+}
+
+void IncastTotals::merge(const IncastTotals& other) {
+  update_maximum(max_stall, other.max_stall);
+  worst_stall.merge(other.worst_stall);
+  worst_tail.merge(other.worst_tail);
+}
+
 void FaultTotals::merge(const FaultTotals& other) {
   lost_packets += other.lost_packets;
   update_maximum(last_loss_time, other.last_loss_time);
@@ -111,6 +130,8 @@ void Totals::merge(const Totals& other) {
   transport_memory_size += other.transport_memory_size;
   blocks.merge(other.blocks);
   faults.merge(other.faults);
+  pace_scores.merge(other.pace_scores);
+  incasts.merge(other.incasts);
   ports.merge(other.ports);
   links.merge(other.links);
   loss_repair_times.merge(other.loss_repair_times);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
+#include <limits>
 #include <string>
 #include <vector>
 
@@ -110,6 +111,40 @@ struct Recovery {
   void merge(const Recovery& other);
 };
 
+// The window with the least ratio of placed to owed bytes.
+struct PaceScore {
+  double score = std::numeric_limits<double>::infinity();
+  Picoseconds start_time = kNever;
+  Picoseconds end_time = kNever;
+  std::uint64_t nic = 0;
+
+  [[nodiscard]] bool is_judged() const { return start_time != kNever; }
+  void merge(const PaceScore& other);
+};
+
+// The duration with the largest ratio to its reference.
+struct DurationRatio {
+  Picoseconds duration = kUnset;
+  Picoseconds reference{1};
+  std::uint64_t index = 0;
+
+  [[nodiscard]] double get_ratio() const {
+    return static_cast<double>(duration.count()) / static_cast<double>(reference.count());
+  }
+  void merge(const DurationRatio& other);
+};
+
+// What an incast block shows about promise 4. In a stall, a connection with posted bytes places
+// none.
+struct IncastTotals {
+  Picoseconds max_stall = kUnset;
+  DurationRatio worst_stall;  // Over its limit. The index is the sender.
+  DurationRatio
+      worst_tail;  // The p99 completion time over that of equal shares. The index is the step.
+
+  void merge(const IncastTotals& other);
+};
+
 struct FaultTotals {
   static constexpr Picoseconds kBaselineDuration = std::chrono::microseconds{40};
   static constexpr Picoseconds kReuseBin = std::chrono::microseconds{10};
@@ -174,6 +209,8 @@ struct Totals {
   std::uint64_t transport_memory_size = 0;
   KeyedTable<std::uint32_t, WriteTotals> blocks;
   KeyedTable<std::uint32_t, FaultTotals> faults;
+  KeyedTable<std::int64_t, PaceScore> pace_scores;  // By the failures' start, in picoseconds.
+  KeyedTable<std::uint32_t, IncastTotals> incasts;  // By traffic block.
   KeyedTable<PortGroup, PortTotals> ports;
   HashedTable<LinkId, LinkTotals> links;
   Histogram loss_repair_times;
@@ -184,8 +221,8 @@ struct Totals {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(digest, counters, transport_memory_size, blocks, faults, ports, links,
-            loss_repair_times, longest_writes, last_writes);
+    archive(digest, counters, transport_memory_size, blocks, faults, pace_scores, incasts, ports,
+            links, loss_repair_times, longest_writes, last_writes);
   }
 };
 

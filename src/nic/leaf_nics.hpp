@@ -32,6 +32,8 @@ class BasicLeafNics {
     nics_.reserve(ids.size());
     for (const NicId id : ids) {
       nics_.emplace_back(*state_, recorder, id);
+      recorder.get_pace_tracker().attach_memory(get_nic_count() - 1,
+                                                nics_.back().get_memory().get_halves());
     }
   }
 
@@ -62,9 +64,9 @@ class BasicLeafNics {
   // Takes every message of one time window for this leaf, in any order, once the NICs have run to
   // the window's end. Reorders `messages`. Returns whether a NIC's deadline changed.
   bool handle_messages(std::span<LeafMessage> messages) {
-    const auto activations = std::ranges::partition(
+    const auto events = std::ranges::partition(
         messages, [](const LeafMessage& message) { return message.trigger_id == kNoTrigger; });
-    const std::span<const LeafMessage> halves(messages.begin(), activations.begin());
+    const std::span<const LeafMessage> halves(messages.begin(), events.begin());
     const auto get_memory = [&](const LeafMessage& message) -> workload::SimulatedMemory& {
       return nics_[state_->environment->topology->get_location(message.half.destination).index]
           .get_memory();
@@ -75,11 +77,19 @@ class BasicLeafNics {
       get_memory(later).prefetch_buffer(workload::get_buffer_address(later.half.incoming_index));
       recorder_->record_write(join_write(*state_, halves[index], get_memory(halves[index])));
     }
-    std::ranges::sort(activations, {}, &LeafMessage::time);
-    for (const LeafMessage& activation : activations) {
-      handle_activation(activation);
+    std::ranges::sort(events, {}, &LeafMessage::time);
+    bool has_activation = false;
+    for (const LeafMessage& event : events) {
+      if (event.trigger_id == kPostNotice) {
+        recorder_->get_pace_tracker().record_post_notice(
+            state_->environment->topology->get_location(event.half.destination).index,
+            event.half.incoming_index, event.time);
+      } else {
+        handle_activation(event);
+        has_activation = true;
+      }
     }
-    return !activations.empty();
+    return has_activation;
   }
 
   // Ends the blocked writes that were never released. Adds to the outbox.

@@ -152,8 +152,13 @@ class BasicSimulatedNic {
       if (!is_running) [[unlikely]] {
         return false;
       }
+      const std::uint64_t sent_count = endpoint_.get_counters().data_packets;
       const bool has_stripe =
           client_ == nullptr ? endpoint_.poll_stripe(now, stripe) : poll_shared_ports(now, stripe);
+      if (const std::uint64_t new_count = endpoint_.get_counters().data_packets - sent_count;
+          new_count != 0) {
+        record_first_transmission(stripe.header, static_cast<std::uint32_t>(new_count));
+      }
       drain_completions(now);
       if (has_stripe) {
         return true;
@@ -257,6 +262,14 @@ class BasicSimulatedNic {
     return client_->poll_shared_ports(endpoint_, now, stripe);
   }
 
+  void record_first_transmission(const transport::PacketHeader& header,
+                                 std::uint32_t member_count) {
+    recorder_->get_pace_tracker().record_transmission(
+        index_, header.destination,
+        member_count * kHeaderSize + (member_count - 1) * get_mtu() +
+            transport::get_payload_size(header, member_count - 1, get_mtu()));
+  }
+
   void start_endpoint(Picoseconds now) {
     if (memory_.get_region_size() != 0) {
       SPRAY_CHECK(endpoint_.register_region(environment_->host_schedule.get_memory_key(id_, now), 0,
@@ -304,6 +317,9 @@ class BasicSimulatedNic {
       if (host_state_ == workload::HostState::kCrashed) {
         ledger_.record_post(write, std::nullopt, now);
       } else {
+        if (recorder_->get_pace_tracker().record_post(index_, write, now)) {
+          ledger_.emit_post_notice(write, now);
+        }
         ledger_.record_post(write, endpoint_.post_write(ledger_.make_request(write, now), now),
                             now);
         drain_completions(now);

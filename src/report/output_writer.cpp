@@ -184,14 +184,15 @@ void OutputWriter::add_step(const std::function<metrics::ResultChunk(std::uint32
   state.finish_step(step_chunk, row_count);
 }
 
-void OutputWriter::write_summary(RunStatus status, const RunCost& cost) {
+void OutputWriter::write_summary(RunStatus status, const RunCost& cost,
+                                 const ControlResults* control) {
   const auto start_time = std::chrono::steady_clock::now();
   Implementation& state = *implementation_;
   for (const RowFile* file : state.row_files) {
     file->sync_committed_rows();
   }
   const workload::TrafficPlan plan(*state.scenario, state.topology);
-  RunSummary summary{*state.scenario, state.topology, plan, state.results, status, cost};
+  RunSummary summary{*state.scenario, state.topology, plan, state.results, status, cost, control};
   replace_file(state.output_directory / kReportName, format_html_report(summary));
 
   summary.cost.wall_seconds +=

@@ -8,6 +8,7 @@
 
 #include "base/archive.hpp"
 #include "metrics/result_chunk.hpp"
+#include "report/control_results.hpp"
 #include "report/run_results.hpp"
 #include "scenario/scenario.hpp"
 
@@ -45,7 +46,8 @@ class OutputWriter {
 
   // Writes summary.json and report.html for the finished steps, adding its own duration to `cost`.
   // Returns once every file is on disk; summary.json gets there last.
-  void write_summary(RunStatus status, const RunCost& cost);
+  void write_summary(RunStatus status, const RunCost& cost,
+                     const ControlResults* control = nullptr);
 
   [[nodiscard]] const RunResults& get_results() const;
   [[nodiscard]] std::uint32_t get_finished_step_count() const;

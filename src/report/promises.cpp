@@ -3,14 +3,15 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <array>
+#include <cmath>
 
-#include "metrics/ideal_time.hpp"
 #include "report/derived_metrics.hpp"
+#include "report/failover_verdict.hpp"
 
 namespace spray::report {
 namespace {
 
-constexpr Picoseconds kMaxRecoveryTime = std::chrono::microseconds{200};
 constexpr double kMaxIncastRatio = 3.0;
 
 // The simulated memory checks P1 and P2 on every write, and a violation ends the run.
@@ -25,100 +26,50 @@ PromiseResult judge_self_check(const RunSummary& summary, PromiseResult result) 
   return result;
 }
 
-// A NIC with one port has no path around its link, its leaf or its plane.
-bool has_other_path(const Fault& fault, const FabricConfig& fabric) {
-  if (fault.target == FaultTarget::kNic || fault.target == FaultTarget::kHost) {
-    return false;
-  }
-  const bool is_in_fabric =
-      fault.target == FaultTarget::kFabricLink || fault.target == FaultTarget::kSpine;
-  return (fabric.nic_ports == NicPorts::kAllPlanes && fabric.plane_count > 1) ||
-         (is_in_fabric && fabric.spine_count > 1);
-}
-
-PromiseResult judge_failover(const RunSummary& summary) {
-  PromiseResult result{"P3",
-                       "A link, switch or plane failure causes no error, and goodput is back to "
-                       "85% of the surviving capacity within 200 us.",
-                       Verdict::kNotTested, "No link, switch or plane went down under traffic."};
-  const RunResults& results = summary.results;
-  std::size_t failure_count = 0;
-  bool has_fatal_fault = false;
-  metrics::Recovery worst_recovery;
-  for (std::uint32_t index = 0; index < summary.scenario.faults.size(); ++index) {
-    const Fault& fault = summary.scenario.faults[index];
-    const metrics::FaultTotals& totals = results.totals.faults.get_value(index);
-    if (!has_other_path(fault, summary.scenario.fabric)) {
-      has_fatal_fault = true;
-    } else if (fault.kind == FaultKind::kDown &&
-               (totals.lost_packets != 0 || totals.recovery.duration != metrics::kUnset)) {
-      ++failure_count;
-      worst_recovery.merge(totals.isolated_recovery);
-    }
-  }
-  if (failure_count == 0) {
-    return result;
-  }
-  const metrics::WriteTotals writes = results.sum_writes();
-  if (writes.get_ok_count() != writes.get_write_count()) {
-    const bool is_one_failure = !has_fatal_fault && summary.scenario.faults.size() == 1;
-    result.verdict = is_one_failure ? Verdict::kBroken : Verdict::kNotTested;
-    result.evidence = fmt::format(
-        "{} writes failed{}.", format_count(writes.get_write_count() - writes.get_ok_count()),
-        is_one_failure ? "" : ", under more faults than the promise covers");
-  } else if (worst_recovery.duration == metrics::kUnset) {
-    result.evidence =
-        "No write failed, but no affected NIC was saturated before and after a failure.";
-  } else {
-    result.verdict =
-        worst_recovery.duration <= kMaxRecoveryTime ? Verdict::kHeld : Verdict::kBroken;
-    const std::string recovery_text =
-        worst_recovery.duration == Picoseconds{0}
-            ? "No receiver fell below 85% in any 20 us"
-            : fmt::format("The longest recovery took {} (NIC {})",
-                          format_time(worst_recovery.duration), worst_recovery.nic);
-    result.evidence = fmt::format(
-        "No write failed. {}{}.", recovery_text,
-        summary.scenario.faults.size() > 1 ? ", judging each failure until the next fault" : "");
-  }
-  return result;
-}
-
 PromiseResult judge_incast(const RunSummary& summary) {
   PromiseResult result{"P4",
                        "Under incast every flow makes progress, and p99 completion is within 3x "
                        "the ideal fair-share time.",
                        Verdict::kNotTested, "The run has no incast."};
-  double worst_ratio = 0.0;
+  double worst_severity = 0.0;  // Above 1 if the promise is broken.
   for (const auto& [index, writes] : summary.results.totals.blocks) {
     const TrafficBlock& block = summary.scenario.traffic[index];
     if (block.pattern != TrafficPattern::kIncast) {
       continue;
     }
     if (writes.get_ok_count() != writes.get_write_count()) {
-      result.verdict = summary.scenario.faults.empty() ? Verdict::kBroken : Verdict::kNotTested;
-      result.evidence = fmt::format("Writes to NIC {} failed.", block.receiver);
-      return result;
+      // Under faults this hides a block that held, but not one that broke the promise.
+      if (summary.scenario.faults.empty() || worst_severity <= 1.0) {
+        result.verdict = summary.scenario.faults.empty() ? Verdict::kBroken : Verdict::kNotTested;
+        result.evidence = fmt::format("Writes to NIC {} failed.", block.receiver);
+        worst_severity = summary.scenario.faults.empty() ? HUGE_VAL : 1.0;
+      }
+      continue;
     }
-    const Picoseconds ideal = compute_nic_bound(summary, summary.results.slowest_step.step,
-                                                metrics::ResourceKind::kNicInbound, block.receiver)
-                                  .duration -
-                              block.start;
-    const Picoseconds tail = *writes.completion_times.get_percentile(99);
-    const double ratio = static_cast<double>(tail.count()) / static_cast<double>(ideal.count());
-    if (ratio > worst_ratio) {
-      worst_ratio = ratio;
-      result.verdict = ratio <= kMaxIncastRatio ? Verdict::kHeld : Verdict::kBroken;
-      result.evidence = fmt::format(
-          "{}-to-1: p99 is {}, {:.2f}x the fair-share time. No flow waited over {} for bytes.",
-          block.sender_count, format_time(tail), ratio,
-          format_time(std::max(writes.max_first_wait, writes.max_gap)));
+    const auto& [max_stall, stall, tail] = summary.results.totals.incasts.get_value(index);
+    const double severity = std::max(tail.get_ratio() / kMaxIncastRatio, stall.get_ratio());
+    if (severity > worst_severity) {
+      worst_severity = severity;
+      result.verdict = severity <= 1.0 ? Verdict::kHeld : Verdict::kBroken;
+      result.evidence =
+          fmt::format("{}-to-1: p99 is {}, {:.2f}x the fair-share time.", block.sender_count,
+                      format_time(tail.duration), tail.get_ratio());
+      if (stall.duration != metrics::kUnset) {
+        result.evidence += fmt::format(
+            " The worst stall of a connection took {} (from NIC {}), against a limit of {}.",
+            format_time(stall.duration), stall.index, format_time(stall.reference));
+      }
     }
   }
   return result;
 }
 
 }  // namespace
+
+std::string_view get_verdict_name(Verdict verdict) {
+  constexpr std::array kNames{"held", "broken", "not_tested", "inconclusive"};
+  return kNames.at(static_cast<std::size_t>(verdict));
+}
 
 std::vector<PromiseResult> judge_promises(const RunSummary& summary) {
   const std::string ok_count = format_count(summary.results.sum_writes().get_ok_count());

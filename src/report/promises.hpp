@@ -9,7 +9,10 @@
 
 namespace spray::report {
 
-enum class Verdict : std::uint8_t { kHeld, kBroken, kNotTested };
+enum class Verdict : std::uint8_t { kHeld, kBroken, kNotTested, kInconclusive };
+
+// As in summary.json.
+std::string_view get_verdict_name(Verdict verdict);
 
 struct PromiseResult {
   std::string_view name;

@@ -6,6 +6,7 @@
 
 #include "report/block_times.hpp"
 #include "report/derived_metrics.hpp"
+#include "report/promises.hpp"
 #include "scenario/writer.hpp"
 
 namespace spray::report {
@@ -51,6 +52,33 @@ std::string format_faults(const std::vector<Fault>& faults, const metrics::Total
   return text + '\n';
 }
 
+std::string format_control(const RunResults& results, const ControlResults& control) {
+  Picoseconds time{0};
+  Picoseconds control_time{0};
+  for (std::size_t step = 0; step < results.steps.size(); ++step) {
+    time += std::chrono::floor<std::chrono::nanoseconds>(
+        std::max(results.steps[step].slowest_time, {}));
+    control_time += std::max(control.slowest_times.at(step), {});
+  }
+  return fmt::format("control  {} without the faults{}, which {} {} ({:+.1f}%)\n",
+                     format_time(control_time), results.steps.size() > 1 ? " in all steps" : "",
+                     time >= control_time ? "cost" : "saved",
+                     format_time(std::chrono::abs(time - control_time)),
+                     100.0 * (time - control_time) / std::max(control_time, Picoseconds{1}));
+}
+
+// P1 and P2 end the run if they are broken, and one run cannot test P5.
+std::string format_verdicts(const RunSummary& summary) {
+  std::string text;
+  for (const PromiseResult& promise : judge_promises(summary)) {
+    if ((promise.name == "P3" || promise.name == "P4") && promise.verdict != Verdict::kNotTested) {
+      text += fmt::format("{:8} {}{}\n", promise.name, get_verdict_name(promise.verdict),
+                          promise.verdict == Verdict::kHeld ? "" : ". " + promise.evidence);
+    }
+  }
+  return text;
+}
+
 }  // namespace
 
 std::string format_result_table(const RunSummary& summary) {
@@ -76,6 +104,10 @@ std::string format_result_table(const RunSummary& summary) {
                   format_count(counters.data_packets), format_count(counters.retransmitted_packets),
                   format_count(ports.trimmed_packets),
                   format_count(ports.dropped_data_packets + results.sum_fault_losses()));
+  if (summary.control != nullptr) {
+    text += format_control(results, *summary.control);
+  }
+  text += format_verdicts(summary);
   text += fmt::format("run      {:.2f} s, {:.2f} million data packets/s, peak RSS {} MiB\n",
                       summary.cost.wall_seconds,
                       static_cast<double>(counters.data_packets) / summary.cost.wall_seconds / 1e6,

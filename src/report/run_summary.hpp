@@ -20,6 +20,7 @@ struct RunSummary {
   const RunResults& results;
   RunStatus status;
   RunCost cost;
+  const ControlResults* control = nullptr;  // Null if none was run.
 };
 
 }  // namespace spray::report

@@ -9,6 +9,7 @@
 #include "metrics/write_rows.hpp"
 #include "report/block_times.hpp"
 #include "report/derived_metrics.hpp"
+#include "report/failover_verdict.hpp"
 #include "report/promises.hpp"
 #include "scenario/names.hpp"
 #include "scenario/writer.hpp"
@@ -17,7 +18,6 @@ namespace spray::report {
 namespace {
 
 constexpr std::array kStatusNames{"finished", "interrupted", "failed"};
-constexpr std::array kVerdictNames{"held", "broken", "not_tested"};
 constexpr std::array kTierNames{"leaf_uplink", "spine", "leaf_downlink"};
 constexpr std::array kResourceNames{"nic_outbound",     "nic_inbound", "leaf_uplinks",
                                     "leaf_downlinks",   "connection",  "ring_chain",
@@ -87,12 +87,22 @@ Json make_paths(const metrics::Totals& totals) {
           {"restorations", sum.restoration_count}};
 }
 
+Json make_pace(const metrics::PaceScore& pace) {
+  if (!pace.is_judged()) {
+    return nullptr;
+  }
+  return {{"score", pace.score},
+          {"nic", pace.nic},
+          {"start_ns", make_time_json(pace.start_time)},
+          {"end_ns", make_time_json(pace.end_time)}};
+}
+
 Json make_promises(const RunSummary& summary) {
   Json promises = Json::array();
   for (const PromiseResult& promise : judge_promises(summary)) {
     promises.push_back({{"name", promise.name},
                         {"statement", promise.statement},
-                        {"verdict", kVerdictNames.at(static_cast<std::size_t>(promise.verdict))},
+                        {"verdict", get_verdict_name(promise.verdict)},
                         {"evidence", promise.evidence}});
   }
   return promises;
@@ -142,13 +152,15 @@ Json make_block_json(const RunSummary& summary, std::uint32_t block_index) {
           {"ideal_duration_ns", make_time_json(time.ideal_duration)},
           {"slowdown", time.slowdown ? Json(*time.slowdown) : Json()},
           {"writes", make_writes(writes)},
+          {"max_stall_ns",
+           make_time_json(summary.results.totals.incasts.get_value(block_index).max_stall)},
           {"collective", bandwidth ? Json(bandwidth->collective) : Json()},
           {"algbw_bytes_per_second", bandwidth ? Json(bandwidth->algorithm_bandwidth) : Json()},
           {"busbw_bytes_per_second", bandwidth ? Json(bandwidth->bus_bandwidth) : Json()}};
 }
 
 Json make_fault_json(const RunSummary& summary, std::uint32_t fault_index) {
-  const Fault& fault = summary.scenario.faults[fault_index];
+  const Fault& fault = summary.scenario.get_judged_faults()[fault_index];
   const metrics::FaultTotals& totals = summary.results.totals.faults.get_value(fault_index);
   const bool is_judged = totals.recovery.duration != metrics::kUnset;
   return {{"description", describe_fault(fault)},
@@ -159,6 +171,7 @@ Json make_fault_json(const RunSummary& summary, std::uint32_t fault_index) {
           {"recovery_ns", make_time_json(totals.recovery.duration)},
           {"worst_nic", is_judged ? Json(totals.recovery.nic) : Json()},
           {"isolated_recovery_ns", make_time_json(totals.isolated_recovery.duration)},
+          {"pace", make_pace(get_pace_score(summary, fault_index))},
           {"reuse_ns", make_time_json(compute_reuse_time(totals))},
           {"departure_ns", make_percentiles(compute_departure_times(totals))}};
 }
@@ -197,13 +210,16 @@ std::string format_summary_json(const RunSummary& summary) {
                      {"workers", summary.cost.worker_count},
                      {"restarts", summary.cost.restart_count},
                      {"peak_rss_bytes", summary.cost.peak_rss_size}};
-  for (const StepResult& step : summary.results.steps) {
-    document["steps"].push_back(make_step_json(step));
+  for (std::uint32_t index = 0; index < summary.results.steps.size(); ++index) {
+    Json& step = document["steps"].emplace_back(make_step_json(summary.results.steps[index]));
+    step["control_slowest_ns"] = summary.control != nullptr
+                                     ? make_time_json(summary.control->slowest_times.at(index))
+                                     : Json();
   }
   for (std::uint32_t index = 0; index < summary.scenario.traffic.size(); ++index) {
     document["traffic"].push_back(make_block_json(summary, index));
   }
-  for (std::uint32_t index = 0; index < summary.scenario.faults.size(); ++index) {
+  for (std::uint32_t index = 0; index < summary.scenario.get_judged_faults().size(); ++index) {
     document["faults"].push_back(make_fault_json(summary, index));
   }
   return document.dump(2) + '\n';

@@ -145,13 +145,20 @@ struct Scenario {
   std::vector<TrafficBlock> traffic;
   std::vector<Fault> faults;
   OutputConfig output;
+  // Not in scenario files. A control run has no `faults`, and is judged at the times of these.
+  std::vector<Fault> control_faults;
+
+  [[nodiscard]] bool is_control() const { return !control_faults.empty(); }
+  [[nodiscard]] const std::vector<Fault>& get_judged_faults() const {
+    return is_control() ? control_faults : faults;
+  }
 
   bool operator==(const Scenario&) const = default;
 
   // The archive includes padding bytes: to identify a scenario, hash format_scenario's text.
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(seed, fabric, hardware, transport, job, traffic, faults, output);
+    archive(seed, fabric, hardware, transport, job, traffic, faults, output, control_faults);
   }
 };
 

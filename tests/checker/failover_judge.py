@@ -1,33 +1,21 @@
-"""Computes the recovery time of one lasting `down` fault from a run's CSV files, without spray.
+"""Judges P3 for one step from its CSV files, without spray, as docs/outputs.md defines it.
 
-It follows docs/outputs.md, for one step of equal writes with every NIC watched in bins of 1 us.
-It is stricter in one respect: a sender is expected to give the capacity of its finished
-connections to its unfinished ones.
+Every NIC must be watched in bins of 1 us. The recovery time is that of one lasting `down` fault.
+It is stricter than spray's in one respect: a sender is expected to give the capacity of its
+finished connections to its unfinished ones.
 """
 
-import csv
 import functools
 import itertools
-import re
 import tomllib
 from collections import defaultdict
 from pathlib import Path
+from typing import NamedTuple
 
-WINDOW_US = 20
+from pace_judge import measure_pace
+from run_files import HEADER_SIZE, PROMISED_RECOVERY_US, WINDOW_US, parse_quantity, read_rows
+
 REQUIRED_SHARE = 0.85
-HEADER_SIZE = 64
-UNIT_FACTORS = {"ns": 1e-3, "us": 1.0, "Gbps": 125.0}  # To microseconds, and to bytes in one.
-
-
-def parse_quantity(text: str) -> float:
-    match = re.fullmatch(r"([\d.]+)(\w+)", text)
-    assert match, text
-    return float(match[1]) * UNIT_FACTORS[match[2]]
-
-
-def read_rows(path: Path) -> list[dict[str, str]]:
-    with path.open() as file:
-        return list(csv.DictReader(file))
 
 
 class FailoverJudge:
@@ -122,3 +110,41 @@ class FailoverJudge:
         """The worst affected receiver's time, or None if none was saturated before the fault."""
         times = map(self._measure_receiver, filter(self._is_affected, self._placed_sizes))
         return max((time for time in times if time is not None), default=None)
+
+
+class TestResults(NamedTuple):
+    """None if the test judged no window."""
+
+    recovery_us: int | None
+    pace_score: float | None
+
+    def fails_recovery(self) -> bool:
+        return self.recovery_us is not None and self.recovery_us > PROMISED_RECOVERY_US
+
+    def get_score(self) -> float:
+        return 1.0 if self.pace_score is None else self.pace_score
+
+
+def run_tests(directory: Path, control_directory: Path | None = None) -> TestResults:
+    """For a scenario with one fault. The parameters are those of FailoverJudge."""
+    [fault] = tomllib.loads((directory / "scenario.toml").read_text())["fault"]
+    is_down = fault["kind"] == "down"
+    return TestResults(
+        FailoverJudge(directory, control_directory).measure_recovery() if is_down else None,
+        measure_pace(directory, control_directory)[0],
+    )
+
+
+def decide_verdict(run: TestResults, control: TestResults | None) -> str:
+    """For a run in which no write failed."""
+    if run == (None, None):
+        return "not_tested"
+    fails_pace = run.get_score() < REQUIRED_SHARE
+    if control is None:
+        return "inconclusive" if run.fails_recovery() or fails_pace else "held"
+    if run.fails_recovery() and not control.fails_recovery():
+        return "broken"
+    if not fails_pace:
+        return "held"
+    is_control_alike = run.get_score() / REQUIRED_SHARE >= control.get_score() < REQUIRED_SHARE
+    return "inconclusive" if is_control_alike else "broken"

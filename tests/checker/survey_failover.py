@@ -11,14 +11,15 @@ import random
 import statistics
 import subprocess
 import tempfile
+from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
 
-from failover_judge import FailoverJudge
+from failover_judge import TestResults, decide_verdict, run_tests
+from run_files import PROMISED_RECOVERY_US
 
 BUSY_TIME_US = 500
-PROMISED_RECOVERY_US = 200
 
 
 class Scenario(NamedTuple):
@@ -70,32 +71,32 @@ class Outcome(NamedTuple):
     seed: int
     class_name: str
     verdict: str  # Of summary.json.
-    recovery_us: int | None  # By FailoverJudge.
-    control_recovery_us: int | None  # The same without the failure.
+    tests: TestResults  # From the CSV files.
+    control_tests: TestResults  # The same without the failure.
     failed_write_count: int
     slowdown: float
 
 
-def run_scenario(program: str, text: str, directory: Path) -> None:
+def run_scenario(program: str, text: str, directory: Path, *options: str) -> None:
     directory.mkdir()
     (directory / "job.toml").write_text(text)
     command = ["run", f"{directory}/job.toml", f"--output={directory}", "--threads=1"]
-    subprocess.run([program, *command], capture_output=True)
+    subprocess.run([program, *command, *options], capture_output=True)
 
 
 def run_seed(program: str, seed: int) -> Outcome:
     scenario = draw_scenario(seed)
     with tempfile.TemporaryDirectory() as parent:
         directory, control_directory = Path(parent, "fault"), Path(parent, "control")
-        run_scenario(program, scenario.healthy_text + scenario.fault_text, directory)
+        run_scenario(program, scenario.healthy_text + scenario.fault_text, directory, "--control")
         run_scenario(program, scenario.healthy_text, control_directory)
         summary = json.loads((directory / "summary.json").read_text())
         return Outcome(
             seed,
             scenario.class_name,
             next(entry["verdict"] for entry in summary["promises"] if entry["name"] == "P3"),
-            FailoverJudge(directory).measure_recovery(),
-            FailoverJudge(directory, control_directory).measure_recovery(),
+            run_tests(directory),
+            run_tests(directory, control_directory),
             summary["writes"]["failed"],
             summary["steps"][0]["slowdown"] or float("inf"),
         )
@@ -106,12 +107,18 @@ def format_misses(recovery_times_us: list[int | None]) -> str:
     return f"{sum(time > PROMISED_RECOVERY_US for time in times)} of {len(times)}"
 
 
+def format_verdicts(verdicts: list[str]) -> str:
+    return ", ".join(f"{count} {name}" for name, count in sorted(Counter(verdicts).items()))
+
+
 def print_misses(title: str, outcomes: list[Outcome]) -> None:
-    verdicts = [outcome.verdict for outcome in outcomes if outcome.verdict != "not_tested"]
+    verdicts = [decide_verdict(outcome.tests, outcome.control_tests) for outcome in outcomes]
     print(
-        f"{title}: missed in {verdicts.count('broken')} of {len(verdicts)} by summary.json,",
-        f"in {format_misses([outcome.recovery_us for outcome in outcomes])} by the CSV files,",
-        f"in {format_misses([outcome.control_recovery_us for outcome in outcomes])} controls",
+        f"{title}: the recovery time is missed",
+        f"in {format_misses([outcome.tests.recovery_us for outcome in outcomes])} runs and",
+        f"in {format_misses([outcome.control_tests.recovery_us for outcome in outcomes])} controls",
+        f"\n  by summary.json:  {format_verdicts([outcome.verdict for outcome in outcomes])}",
+        f"\n  by the CSV files: {format_verdicts(verdicts)}",
     )
 
 

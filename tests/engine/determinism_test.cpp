@@ -201,6 +201,45 @@ TEST(DeterminismTest, LeavesMoveBetweenPartitionsAtAnyRound) {
   check_random_scenarios(3'000'000, 100, check);
 }
 
+TEST(DeterminismTest, PaceScoresSurviveMovesAndInjections) {
+  check_random_scenarios(5'000'000, 4, [](const Scenario& random_scenario) {
+    // Sparse traffic leaves some leaves idle, and the delay idles the whole fabric.
+    Scenario scenario = parse_scenario(R"(
+      fabric = { hosts = 12, nics_per_host = 1, nics_per_leaf = 2, planes = 2, link_rate = "50G" }
+      traffic = [
+        { pattern = "ring", size = ["500kB", "2MB"], rounds = 16, hosts = "0-5" },
+        { pattern = "incast", size = ["1MB", "4MB"], senders = 3, receiver = 11, jitter = "700us" },
+      ]
+      fault = [
+        { target = "leaf", plane = 0, kind = "flap", at = "50us", period = "300us", down_time = "90us" },
+        { target = "nic-link", plane = 0, kind = "down", at = "501us" },
+        { target = "plane", kind = "delay", at = "501us", duration = "50us", extra_delay = "300us", count = 2 },
+        { target = "spine", plane = 0, kind = "down", at = "950us", duration = "400us" },
+      ])",
+                                       {"seed=" + std::to_string(random_scenario.seed)});
+    const RunSummary expected = run_staged(scenario);
+    EXPECT_GE(expected.totals.pace_scores.size(), 2);
+
+    const std::vector<Fault> faults = std::exchange(scenario.faults, {});
+    PartitionedRun run(scenario, 2);
+    auto fault = faults.begin();
+    for (std::uint64_t round = 1; run.run_round(); ++round) {
+      const Picoseconds next_time = std::max(run.get_controller().get_fault_horizon(),
+                                             run.get_controller().get_status().next_event_time);
+      for (; fault != faults.end() && fault->start - std::chrono::microseconds{30} < next_time;
+           ++fault) {
+        run.get_model().add_fault(*fault);
+      }
+      if (hash_values(scenario.seed, round) % 4 == 0) {
+        run.move_leaves(1 + static_cast<std::uint32_t>(round % 3));
+      }
+    }
+    metrics::Totals totals = expected.totals;
+    totals.pace_scores = run.get_summary().totals.pace_scores;
+    EXPECT_TRUE(serialize_totals(totals) == serialize_totals(expected.totals));
+  });
+}
+
 TEST(DeterminismTest, InjectedFaultsEqualScenarioFaults) {
   check_random_scenarios(4'000'000, 100, [](Scenario scenario) {
     std::vector<Fault> pending_faults;

@@ -22,6 +22,11 @@ struct RecordList {
 
   void record_write(const WriteRecord& record) { records.push_back(record); }
   void record_first_post(const auto&... /*arguments*/) {}
+  RecordList& get_pace_tracker() { return *this; }
+  void attach_memory(const auto&... /*arguments*/) {}
+  bool record_post(const auto&... /*arguments*/) { return false; }
+  void record_post_notice(const auto&... /*arguments*/) {}
+  void record_transmission(const auto&... /*arguments*/) {}
   void record_placement(const auto&... /*arguments*/) {}
   void record_delivery(const auto&... /*arguments*/) {}
   void record_missing_packet(const auto&... /*arguments*/) {}

@@ -21,7 +21,9 @@ class OutputWriterTest : public testing::Test {
  protected:
   // The chunks of two steps on two leaves, in that order.
   [[nodiscard]] std::vector<ResultChunk> make_chunks(Picoseconds write_duration = 700us) const {
-    std::vector<metrics::LeafRecorder> recorders{model.make_recorder(0), model.make_recorder(1)};
+    std::vector<metrics::LeafRecorder> recorders;
+    recorders.push_back(model.make_recorder(0));
+    recorders.push_back(model.make_recorder(1));
     std::vector<ResultChunk> chunks;
     for (std::uint32_t step = 0; step < 2; ++step) {
       for (NicId nic = 0; nic < 4; ++nic) {

@@ -59,7 +59,8 @@ class Coordinator {
     if (const auto failure_count = directory_->get_earlier_failure_count()) {
       return {*failure_count,
               fmt::format("The run in {} has finished already; its results are unchanged.\n",
-                          options_.output_directory.string())};
+                          options_.output_directory.string()),
+              address_};
     }
     try {
       start_accepting_workers();
@@ -88,7 +89,7 @@ class Coordinator {
     dismiss_workers("");
     directory_->remove_local_images();
     const report::OutputWriter& writer = directory_->get_writer();
-    return {writer.get_failed_write_count(), writer.format_result_table()};
+    return {writer.get_failed_write_count(), writer.format_result_table(), address_};
   }
 
  private:
@@ -197,6 +198,11 @@ class Coordinator {
       send_client_reply(channel, ReplyKind::kInputError, kSweepInjectionError);
       return;
     }
+    if (options_.is_control) {
+      send_client_reply(channel, ReplyKind::kRunError,
+                        "the control run takes no fault; inject it once that run has finished");
+      return;
+    }
     driver_->get_injections().add_request(channel, std::move(request));
   }
 
@@ -301,7 +307,8 @@ class Coordinator {
   }
 
   void write_results(report::RunStatus status, const std::string& status_text) {
-    directory_->write_summary(status, static_cast<std::uint32_t>(max_worker_count_));
+    directory_->write_summary(status, static_cast<std::uint32_t>(max_worker_count_),
+                              options_.control);
     write_final_status(options_.output_directory, status_text);
   }
 
@@ -315,9 +322,15 @@ class Coordinator {
       return;
     }
     local_workers_.stop_workers();
-    const auto message = std::make_shared<const Bytes>(encode_message<Order>(EndRun{error}));
-    for (const WorkerRecord* worker : membership_.list_connected_workers()) {
-      worker->channel->send_shared_message(message);
+    const std::vector<Order> orders =
+        options_.is_control && error.empty()
+            ? std::vector<Order>{RemoveRunImages{directory_->get_record().run_id}, LeaveRun{}}
+            : std::vector<Order>{EndRun{error}};
+    for (const Order& order : orders) {
+      const auto message = std::make_shared<const Bytes>(encode_message<Order>(order));
+      for (const WorkerRecord* worker : membership_.list_connected_workers()) {
+        worker->channel->send_shared_message(message);
+      }
     }
     const Clock::time_point deadline = Clock::now() + options_.worker_timeout / 2;
     while (membership_.get_connected_count() != 0 && Clock::now() < deadline) {

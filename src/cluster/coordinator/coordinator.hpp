@@ -38,6 +38,9 @@ struct CoordinatorOptions {
   // Optional. Supplies every worker, and takes them back at the end. The run then waits for enough
   // workers until it is interrupted.
   WorkerGroup* worker_group = nullptr;
+  // A control run refuses injected faults, and its workers join again once it has finished.
+  bool is_control = false;
+  const report::ControlResults* control = nullptr;  // Optional: the results of that run.
 
   [[nodiscard]] bool is_self_contained() const {
     return local_worker_count >= expected_worker_count;
@@ -53,6 +56,7 @@ void start_local_workers(const CoordinatorOptions& options, const Address& addre
 struct CoordinatorResult {
   std::uint64_t failed_write_count;
   std::string result_table;
+  Address address;  // At which the coordinator listened.
 };
 
 // Runs `model` on workers and writes every output file. Throws InputError before any work, and

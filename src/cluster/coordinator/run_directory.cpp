@@ -21,14 +21,6 @@ fs::path get_record_path(const fs::path& output_directory) {
   return get_cluster_directory(output_directory) / "record";
 }
 
-std::uint64_t compute_scenario_checksum(const Scenario& scenario) {
-  std::string text;
-  for (const ScenarioFile& file : format_scenario_files(scenario)) {
-    text += file.contents;
-  }
-  return compute_checksum(std::as_bytes(std::span(text)));
-}
-
 fs::path require_run(const fs::path& output_directory) {
   if (!contains_run(output_directory)) {
     throw InputError(fmt::format("cannot resume in output directory {}: it holds no run",
@@ -84,6 +76,14 @@ Scenario match_initial_scenario(const Scenario& scenario, const fs::path& output
 }
 
 }  // namespace
+
+std::uint64_t compute_scenario_checksum(const Scenario& scenario) {
+  std::string text;
+  for (const ScenarioFile& file : format_scenario_files(scenario)) {
+    text += file.contents;
+  }
+  return compute_checksum(std::as_bytes(std::span(text)));
+}
 
 fs::path get_cluster_directory(const fs::path& output_directory) {
   return output_directory / report::kClusterDirectoryName;
@@ -254,13 +254,15 @@ void RunDirectory::commit_faults(const std::vector<Fault>& faults) {
   replace_file(directory_.get_path() / kResolvedScenarioName, format_scenario(scenario_));
 }
 
-void RunDirectory::write_summary(report::RunStatus status, std::uint32_t worker_count) {
+void RunDirectory::write_summary(report::RunStatus status, std::uint32_t worker_count,
+                                 const report::ControlResults* control) {
   // After a failure the writer may hold part of a step, so the last record stays the valid one.
   if (status == report::RunStatus::kInterrupted) {
     save_record();
   }
   writer_->write_summary(
-      status, {get_wall_seconds(), worker_count, record_.restart_count, record_.peak_rss_size});
+      status, {get_wall_seconds(), worker_count, record_.restart_count, record_.peak_rss_size},
+      control);
   if (status == report::RunStatus::kFinished) {
     commit_checkpoint({});
   }

@@ -20,6 +20,9 @@ std::filesystem::path get_cluster_directory(const std::filesystem::path& output_
 // Its subdirectory for the images of local workers and for spooled results.
 std::filesystem::path get_local_state_directory(const std::filesystem::path& output_directory);
 
+// Of the files that save `scenario`.
+std::uint64_t compute_scenario_checksum(const Scenario& scenario);
+
 // Whether a run has started in `output_directory`, so that OpenMode::kResume applies.
 bool contains_run(const std::filesystem::path& output_directory);
 
@@ -67,7 +70,8 @@ class RunDirectory {
   // These return when the record is on disk.
   void commit_checkpoint(Checkpoint checkpoint);
   void commit_faults(const std::vector<Fault>& faults);
-  void write_summary(report::RunStatus status, std::uint32_t worker_count);
+  void write_summary(report::RunStatus status, std::uint32_t worker_count,
+                     const report::ControlResults* control = nullptr);
 
  private:
   void start_run(bool overwrites);

@@ -5,8 +5,8 @@
 
 namespace spray::metrics {
 
-// The set of one NIC's incoming writes that it has received in the step, by incoming index.
-class DeliveredWrites {
+// A set of one NIC's incoming writes, by incoming index. Each is inserted at most once.
+class IndexSet {
  public:
   void insert(std::uint32_t index) {
     if (index / 64 >= words_.size()) {

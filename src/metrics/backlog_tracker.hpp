@@ -1,0 +1,139 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <map>
+#include <vector>
+
+#include "base/flat_map.hpp"
+#include "base/prefetch.hpp"
+#include "metrics/failure_period.hpp"
+#include "metrics/surviving_capacity.hpp"
+
+namespace spray::metrics {
+
+// Counts the wire bytes that the NICs of one leaf have yet to send and, during a failure period,
+// to receive. Computes how long the surviving capacity needs for them.
+class BacklogTracker {
+ public:
+  // A receiver's senders differ in capacity by whether they are on its leaf (bit 0), and whether a
+  // failure of the period covers their own link or leaf (bit 1).
+  static constexpr std::size_t kSenderClassCount = 4;
+  using ClassSizes = std::array<std::int64_t, kSenderClassCount>;
+
+  explicit BacklogTracker(const LeafContext& context);
+  BacklogTracker(BacklogTracker&&) = default;
+  BacklogTracker& operator=(BacklogTracker&&) = default;
+
+  // Sets every incoming backlog to 0. `faults` has those that reduce capacity, here and below.
+  void begin_period(const FailurePeriod& period, const FaultList& faults);
+  // Restores what visit_state omits; a no-op otherwise.
+  void restore_period(const FaultList& faults);
+  void end_step();
+
+  // `size` is positive for a post, and negative for a first transmission.
+  void add_outgoing_size(std::uint32_t nic_index, NicId destination, std::int64_t size) {
+    NicBacklog& nic = nics_[nic_index];
+    const std::size_t locality = is_local(destination) ? 1 : 0;
+    nic.unsent_sizes[locality] += size;
+    nic.recent_sizes[locality] += std::max<std::int64_t>(-size, 0);
+  }
+
+  // `size` is positive for a post, and negative for a placement. Returns the class of `source`.
+  std::size_t add_incoming_size(std::uint32_t nic_index, NicId source, std::int64_t size) {
+    const std::uint32_t bit = source >> filter_shift_;
+    const std::size_t sender_class = (source_filter_[bit / 64] >> bit % 64 & 1) != 0
+                                         ? classify_backlog(nic_index, source, size)
+                                         : 0;
+    nics_[nic_index].unplaced_sizes[sender_class] += size;
+    return sender_class;
+  }
+
+  [[nodiscard]] std::size_t get_sender_class(NicId source) const;
+  [[nodiscard]] const ClassSizes& get_unplaced_sizes(std::uint32_t nic_index) const {
+    return nics_[nic_index].unplaced_sizes;
+  }
+
+  // The result is valid until begin_period.
+  SurvivingCapacity& get_capacity(const FaultList& faults, Picoseconds time);
+
+  // The largest backlog over the capacity at `time`; kNever if a backlog has no capacity. Bytes
+  // that were sent since the previous call are in flight, and count once more.
+  Picoseconds sample_drain_time(const FaultList& faults, Picoseconds time);
+
+  void prefetch_nic(std::uint32_t nic_index) const { prefetch_line(&nics_[nic_index]); }
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(nics_, source_filter_, period_start_, failed_planes_, covered_leaves_, covered_nics_,
+            partial_backlogs_, partial_indexes_);
+    period_capacity_ = nullptr;
+    rated_capacity_ = nullptr;
+  }
+
+ private:
+  struct alignas(64) NicBacklog {
+    ClassSizes unplaced_sizes{};
+    // To other leaves, and to the NIC's own.
+    std::array<std::int64_t, 2> unsent_sizes{};
+    std::array<std::int64_t, 2> recent_sizes{};
+  };
+
+  // Picoseconds per byte.
+  struct NicByteTimes {
+    double inbound;
+    double outbound;
+    double remote_outbound;  // Without the failed planes in which the leaf has no uplink.
+  };
+
+  // The backlog of one resource on the connections that have lost `plane`.
+  struct PartialBacklog {
+    std::int64_t size;
+    double byte_time;  // Without `plane`.
+    std::uint32_t index;
+    std::uint16_t kind;  // A ResourceKind.
+    std::uint16_t plane;
+  };
+
+  static constexpr std::uint32_t kFilterBitCount = 2048;
+
+  [[nodiscard]] bool is_local(NicId nic) const {
+    return nic - first_nic_ <= nic_span_ &&
+           context_.topology->get_location(nic).leaf == context_.leaf;
+  }
+  void add_to_filter(NicId source);
+  void add_failure(const Fault& failure);
+  // Updates the partial backlogs, and returns the class of `source`.
+  std::size_t classify_backlog(std::uint32_t nic_index, NicId source, std::int64_t size);
+  void add_partial_backlog(ResourceKind kind, std::uint32_t index, std::uint32_t plane,
+                           std::int64_t size);
+  void update_byte_times(const SurvivingCapacity& capacity);
+
+  LeafContext context_;
+  NicId first_nic_;
+  std::uint32_t nic_span_;
+  std::uint32_t filter_shift_;
+  std::vector<NicBacklog> nics_;
+  // A source whose bit is clear has class 0, and no connection that lost a failed plane.
+  std::array<std::uint64_t, kFilterBitCount / 64> source_filter_{};
+
+  Picoseconds period_start_ = kNever;
+  PlaneMask failed_planes_ = 0;                // Those that only some connections can lose.
+  std::vector<std::uint32_t> covered_leaves_;  // Sorted.
+  std::vector<NicId> covered_nics_;            // Sorted.
+  // A sender's part is complete here unless the sender itself has lost the plane, and its own leaf
+  // then has the whole backlog over the same capacity.
+  std::vector<PartialBacklog> partial_backlogs_;
+  FlatMap<std::uint32_t> partial_indexes_;
+
+  // By the last start or end of a fault.
+  std::map<Picoseconds, SurvivingCapacity> capacities_;
+  SurvivingCapacity* period_capacity_ = nullptr;       // At period_start_.
+  const SurvivingCapacity* rated_capacity_ = nullptr;  // Of the byte times.
+  std::size_t rated_partial_count_ = 0;
+  std::vector<NicByteTimes> nic_byte_times_;
+  double uplink_byte_time_ = 0.0;
+  double downlink_byte_time_ = 0.0;
+};
+
+}  // namespace spray::metrics

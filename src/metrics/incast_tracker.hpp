@@ -1,0 +1,69 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "metrics/index_set.hpp"
+#include "metrics/leaf_context.hpp"
+#include "metrics/result_chunk.hpp"
+#include "transport/packet.hpp"
+
+namespace spray::metrics {
+
+// Measures promise 4 at the receivers of incast blocks on one leaf, as docs/outputs.md defines it.
+class IncastTracker {
+ public:
+  explicit IncastTracker(const LeafContext& context);
+
+  [[nodiscard]] bool is_receiver(NicId nic) const { return receivers_.contains(nic); }
+
+  // These take every first placement and every write whose destination is_receiver.
+  void record_placement(const transport::PacketHeader& header, Picoseconds time);
+  void record_write(const WriteRecord& record) {
+    receivers_[record.destination].connections[record.source].writes.push_back(record);
+  }
+
+  void end_step(Picoseconds start_time, Picoseconds next_start_time, Totals& totals);
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(receivers_);
+  }
+
+  // The time between two consecutive placements on a connection.
+  struct Gap {
+    Picoseconds start{0};
+    Picoseconds end{0};
+
+    [[nodiscard]] Picoseconds get_duration() const { return end - start; }
+  };
+
+  struct Connection {
+    Picoseconds last_placement_time = kUnset;
+    Gap longest_gap;  // Of those that end in a write that had a placement before them.
+    // Those that end in a write's first placement: the connection may have been idle.
+    std::vector<Gap> leading_gaps;
+    std::vector<WriteRecord> writes;
+
+    template <typename Archive>
+    void visit_state(Archive& archive) {
+      archive(last_placement_time, longest_gap, leading_gaps, writes);
+    }
+  };
+
+  struct Receiver {
+    IndexSet started_writes;
+    HashedTable<NicId, Connection> connections;  // By source.
+
+    template <typename Archive>
+    void visit_state(Archive& archive) {
+      archive(started_writes, connections);
+    }
+  };
+
+ private:
+  LeafContext context_;
+  KeyedTable<NicId, Receiver> receivers_;
+};
+
+}  // namespace spray::metrics

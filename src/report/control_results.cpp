@@ -1,0 +1,41 @@
+#include "report/control_results.hpp"
+
+#include <fstream>
+#include <nlohmann/json.hpp>
+#include <utility>
+
+#include "report/output_directory.hpp"
+#include "report/summary_json.hpp"
+
+namespace spray::report {
+namespace {
+
+Picoseconds parse_time_json(const Json& time) {
+  return time.is_null() ? metrics::kUnset : std::chrono::nanoseconds{time.get<std::int64_t>()};
+}
+
+}  // namespace
+
+Scenario make_control_scenario(Scenario scenario) {
+  scenario.control_faults = std::exchange(scenario.faults, {});
+  scenario.output = {};
+  scenario.output.write_share = 0.0;
+  return scenario;
+}
+
+ControlResults read_control_results(const std::filesystem::path& output_directory) {
+  const Json summary = Json::parse(std::ifstream(output_directory / kSummaryName));
+  ControlResults results;
+  for (const Json& step : summary.at("steps")) {
+    results.slowest_times.push_back(parse_time_json(step.at("slowest_ns")));
+  }
+  for (const Json& fault : summary.at("faults")) {
+    const Json& pace = fault.at("pace");
+    results.faults.push_back(
+        {parse_time_json(fault.at("isolated_recovery_ns")),
+         pace.is_null() ? std::nullopt : std::optional(pace.at("score").get<double>())});
+  }
+  return results;
+}
+
+}  // namespace spray::report

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <vector>
+
+#include "scenario/scenario.hpp"
+
+namespace spray::report {
+
+// `scenario` without its faults and its rows, to be judged at the times of those faults.
+Scenario make_control_scenario(Scenario scenario);
+
+// What a run is compared with. A time that was not measured is metrics::kUnset.
+struct ControlResults {
+  struct FaultResult {
+    Picoseconds isolated_recovery_time;
+    std::optional<double> pace_score;
+  };
+
+  std::vector<Picoseconds> slowest_times;  // By step.
+  std::vector<FaultResult> faults;
+};
+
+// Reads the summary.json of a finished run of make_control_scenario.
+ControlResults read_control_results(const std::filesystem::path& output_directory);
+
+}  // namespace spray::report

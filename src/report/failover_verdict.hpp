@@ -1,0 +1,14 @@
+#pragma once
+
+#include "report/promises.hpp"
+
+namespace spray::report {
+
+// The pace score of Scenario::get_judged_faults()[`fault_index`]. It is not judged if promise 3
+// does not cover the fault, or if a write failed, whose bytes stay in every backlog.
+metrics::PaceScore get_pace_score(const RunSummary& summary, std::uint32_t fault_index);
+
+// The verdict on promise 3, as docs/outputs.md defines it.
+PromiseResult judge_failover(const RunSummary& summary);
+
+}  // namespace spray::report

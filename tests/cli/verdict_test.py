@@ -1,0 +1,135 @@
+"""The verdicts on P3 and P4, and `spray run --control`."""
+
+from cli_testing import CliTestCase
+from cluster_testing import ClusterTestCase
+
+FAILOVER = """
+[fabric]
+hosts = 16
+nics_per_host = 1
+nics_per_leaf = 4
+planes = 2
+[[traffic]]
+pattern = "ring"
+size = "12MB"
+[[fault]]
+target = "plane"
+plane = 0
+kind = "down"
+at = "100us"
+"""
+# The other plane keeps its capacity, but delivers nothing for 300 us, whatever the transport does.
+PLANTED_STALL = """
+[[fault]]
+target = "plane"
+plane = 1
+kind = "delay"
+extra_delay = "300us"
+at = "100us"
+duration = "300us"
+"""
+
+# A single path uses one of the receiver's eight ports.
+SLOW_INCAST = """
+[fabric]
+hosts = 4
+[transport]
+path_selection = "single-path"
+[[traffic]]
+pattern = "incast"
+senders = 1
+size = "4MB"
+"""
+
+
+class VerdictTest(CliTestCase):
+    def judge_promise(self, name: str, scenario: str, *options: str) -> tuple[str, str]:
+        """Returns the verdict and its evidence."""
+        self.write_file("verdict.toml", scenario)
+        self.compute_digest("verdict.toml", *options)
+        promises = {promise["name"]: promise for promise in self.read_summary("last")["promises"]}
+        return promises[name]["verdict"], promises[name]["evidence"]
+
+    def test_timely_retirement_holds_without_a_control(self) -> None:
+        self.assertEqual(self.judge_promise("P3", FAILOVER)[0], "held")
+        self.assertIsNone(self.read_summary("last")["steps"][0]["control_slowest_ns"])
+
+    def test_control_settles_a_stall(self) -> None:
+        verdict, evidence = self.judge_promise("P3", FAILOVER + PLANTED_STALL)
+        self.assertEqual(verdict, "inconclusive")
+        self.assertRegex(evidence, r"NIC \d+, from .* spray run scenario.toml --control")
+        verdict, _ = self.judge_promise("P3", FAILOVER + PLANTED_STALL, "--control")
+        self.assertEqual(verdict, "broken")
+
+    def test_dip_that_the_control_shares_is_not_broken(self) -> None:
+        options = [
+            "--set=transport.path_selection=single-path",
+            "--set=traffic.0.hosts=0-1",
+            "--control",
+            "--set=fault.0={target='nic-link', nic=15, kind='down', at='100us'}",
+        ]
+        self.assertEqual(self.judge_promise("P3", FAILOVER, *options)[0], "inconclusive")
+
+    def test_flap_is_judged(self) -> None:
+        flap = FAILOVER.replace('"down"', '"flap"\nperiod = "100us"\ndown_time = "50us"')
+        self.assertEqual(self.judge_promise("P3", flap + PLANTED_STALL)[0], "inconclusive")
+        self.assertEqual(self.judge_promise("P3", flap + PLANTED_STALL, "--control")[0], "broken")
+
+    def test_control_is_the_run_without_faults_and_changes_nothing_else(self) -> None:
+        steps = "--set=job.steps=2"
+        digest = self.compute_digest("job.toml", steps)
+        self.compute_digest("job.toml", steps, "--set=fault=[]")
+        output = self.run_spray("run", "job.toml", steps, "--control", "--output=out")
+
+        summary = self.read_summary("out")
+        self.assertEqual(summary["digest"], digest)
+        self.assertEqual(
+            [step["control_slowest_ns"] for step in summary["steps"]],
+            [step["slowest_ns"] for step in self.read_summary("last")["steps"]],
+        )
+        self.assertRegex(output, r"control .* without the faults in all steps, which \w+ [\d.,]+ us")
+        self.assertCountEqual(
+            [path.name for path in (self.directory / "out").iterdir()],
+            [path.name for path in (self.directory / "last").iterdir()],
+        )
+        error = self.run_spray("run", "job.toml", "--control", "--output=out", expected_status=2)
+        self.assertIn("holds an earlier run", error)
+
+    def test_later_traffic_does_not_mask_a_slow_incast(self) -> None:
+        result = self.judge_promise("P4", SLOW_INCAST)
+        self.assertEqual(result[0], "broken")
+        late_ring = "--set=traffic.1={pattern='ring', size=1, start='100ms'}"
+        verdict, evidence = self.judge_promise("P4", SLOW_INCAST, late_ring)
+        self.assertEqual(verdict, "broken")
+        self.assertEqual(evidence.partition(" The worst")[0], result[1].partition(" The worst")[0])
+
+    def test_stalled_connection_breaks_an_incast_that_ends_in_time(self) -> None:
+        options = ["--set=transport.path_selection=adaptive", "--set=traffic.0.size=400MB"]
+        self.assertEqual(self.judge_promise("P4", SLOW_INCAST, *options)[0], "held")
+        stall = "{target='nic', nic=0, kind='delay', extra_delay='2ms', at='1ms', duration='2ms'}"
+        options.append(f"--set=fault.0={stall}")
+        verdict, evidence = self.judge_promise("P4", SLOW_INCAST, *options)
+        self.assertEqual(verdict, "broken")
+        self.assertRegex(evidence, r" [12]\.\d\dx the fair-share time")
+        self.assertGreater(self.read_summary("last")["traffic"][0]["max_stall_ns"], 1_900_000)
+
+
+class ControlOnWorkersTest(ClusterTestCase):
+    def test_workers_run_the_control_and_a_resume_keeps_it(self) -> None:
+        self.write_file("job.toml", FAILOVER + PLANTED_STALL + "[job]\nsteps = 8\n")
+        coordinator = self.start_coordinator(2, "--control")
+        inject = ("inject", self.address, "--token-file=token", "target=spine", "kind=down")
+        self.assertIn("control run", self.run_spray(*inject, expected_status=3))
+        workers = self.start_workers(2)
+        coordinator.wait_for_log("listening at")
+        coordinator.kill_process()
+        coordinator = self.start_coordinator(2, "--control", "--resume")
+
+        for process in [coordinator, *workers]:
+            self.assertEqual(process.wait_for_exit(), 0, process.log)
+        self.assertEqual(coordinator.log.count("listening at"), 1)
+        self.compute_digest("job.toml", "--control")
+        summary, expected_summary = self.read_summary("out"), self.read_summary("last")
+        del summary["run"], expected_summary["run"]
+        self.assertEqual(summary, expected_summary)
+        self.assertEqual(summary["promises"][2]["verdict"], "broken")

@@ -1,0 +1,110 @@
+#include <gtest/gtest.h>
+
+#include "metrics/metrics_testing.hpp"
+
+namespace spray::metrics {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Block 0 is an incast to NIC 0, and block 1 other traffic.
+class IncastTrackerTest : public testing::Test {
+ protected:
+  void create_tracker(std::vector<std::string> overrides = {}) {
+    overrides.insert(overrides.end(), {"traffic.0={pattern='incast', senders=3, size=1}",
+                                       "traffic.1={pattern='ring', size=1}"});
+    model_ = std::make_unique<test::MeasuredScenario>(test::kSmallRing, overrides);
+    tracker_ = std::make_unique<IncastTracker>(
+        LeafContext{&model_->scenario, &model_->topology, &model_->plan, 0});
+  }
+
+  // The write takes 416 us alone. Writes of one source must be added in time order.
+  void add_write(NicId source, Picoseconds post_time, const std::vector<Picoseconds>& placements,
+                 std::uint32_t traffic_block = 0) {
+    transport::PacketHeader header{};
+    header.source = source;
+    header.data.immediate = write_count_;
+    for (const Picoseconds time : placements) {
+      tracker_->record_placement(header, time);
+    }
+    WriteRecord record =
+        test::make_ring_write(0, 0, post_time, placements.back() + 4us - post_time);
+    record.traffic_block = traffic_block;
+    record.source = source;
+    record.connection = source;
+    record.message = write_count_++;
+    record.size = 40'960'000;
+    tracker_->record_write(record);
+  }
+
+  IncastTotals end_step() {
+    Totals totals;
+    tracker_->end_step(0ms, 300ms, totals);
+    return totals.incasts.get_value(0);
+  }
+
+ private:
+  std::unique_ptr<test::MeasuredScenario> model_;
+  std::unique_ptr<IncastTracker> tracker_;
+  std::uint32_t write_count_ = 0;
+};
+
+TEST_F(IncastTrackerTest, FairShareTimeCountsOtherTrafficOnlyWhileItCompetes) {
+  create_tracker();
+  for (const auto& [other_post_time, expected_us] :
+       {std::pair(100'000us, 840), std::pair(416us, 1048), std::pair(0us, 1256)}) {
+    add_write(1, 0us, {900us});
+    add_write(2, 0us, {996us});
+    add_write(3, other_post_time, {other_post_time + 2ms}, /*traffic_block=*/1);
+    const DurationRatio tail = end_step().worst_tail;
+    EXPECT_EQ(tail.duration, 1ms);
+    EXPECT_NEAR(test::to_microseconds(tail.reference), expected_us, 0.01);
+  }
+}
+
+TEST_F(IncastTrackerTest, FairShareTimeExcludesTheWaitForALatePost) {
+  create_tracker();
+  add_write(1, 0ms, {2ms});
+  add_write(2, 50ms, {52ms});
+  EXPECT_NEAR(test::to_microseconds(end_step().worst_tail.reference), 424, 0.01);
+}
+
+TEST_F(IncastTrackerTest, FairShareTimeFollowsTheSurvivingCapacity) {
+  create_tracker({"fault.0={target='plane', kind='down', duration='80us'}"});
+  add_write(1, 0ms, {2ms});
+  EXPECT_NEAR(test::to_microseconds(end_step().worst_tail.reference), 434, 0.01);
+}
+
+TEST_F(IncastTrackerTest, StallCountsOnlyTheTimeWithPostedBytes) {
+  create_tracker();
+  // The second write waits 1.5 ms behind the first, and the third is posted on an idle connection.
+  add_write(1, 0us, {10us, 700us, 1400us});
+  add_write(1, 0us, {1500us});
+  add_write(1, 9ms, {9100us});
+  EXPECT_EQ(end_step().max_stall, 700us);
+
+  add_write(1, 0us, {10us});
+  add_write(1, 0us, {1510us});
+  add_write(2, 1ms, {2200us});
+  const DurationRatio stall = end_step().worst_stall;
+  EXPECT_EQ(stall.duration, 1500us);
+  EXPECT_EQ(stall.reference, 1ms);
+  EXPECT_EQ(stall.index, 1);
+}
+
+TEST_F(IncastTrackerTest, StallLimitIsFortyPacketsAtTheEqualShareOnSlowLinks) {
+  create_tracker({"fabric.link_rate=100Mbps"});
+  add_write(1, 0ms, {1ms, 4ms});
+  add_write(2, 0ms, {2ms});
+  EXPECT_NEAR(test::to_microseconds(end_step().worst_stall.reference), 2 * 40 * 41.6, 0.01);
+}
+
+TEST_F(IncastTrackerTest, IgnoresTheStallOfAPausedSender) {
+  create_tracker({"fault.0={target='host', host=1, kind='pause', at='1ms', duration='5ms'}"});
+  add_write(1, 0ms, {900us, 6100us});
+  add_write(2, 0ms, {300us});
+  EXPECT_EQ(end_step().max_stall, 300us);
+}
+
+}  // namespace
+}  // namespace spray::metrics
