@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
 #include "transport/packet.hpp"
 
@@ -28,13 +29,15 @@ BatchReceiver::BatchReceiver(const PlaneSockets& sockets)
   }
 }
 
-PlaneMask BatchReceiver::poll_planes() const {
+PlaneMask BatchReceiver::poll_planes() {
+  round_end_time_.reset();
   std::array<pollfd, backend::kMaxUdpPlaneCount> descriptors{};
   std::ranges::copy(poll_descriptors_, descriptors.begin());
   poll(descriptors.data(), poll_descriptors_.size(), 0);
   PlaneMask planes = 0;
   for (std::uint32_t plane = 0; plane < poll_descriptors_.size(); ++plane) {
     planes |= descriptors[plane].revents != 0 ? PlaneMask{1} << plane : 0;
+    planes_[plane].round_size = 0;
   }
   return planes;
 }
@@ -43,19 +46,11 @@ std::span<const ReceivedDatagram> BatchReceiver::receive_batch(PlaneMask& planes
                                                                std::size_t sender_count) {
   messages_.clear();
   // With one sender, a batch from one plane keeps the bytes in the cache until they are placed.
-  for (; planes != 0 && (messages_.empty() || sender_count > 1); planes &= planes - 1) {
-    // Without offload a message is one datagram, and a call takes many.
-    const bool is_interleaved =
-        sender_count > 1 && largest_size_ > kDatagramHeaderSize + sockets_.get_address().mtu;
-    const std::size_t max_count =
-        std::min(std::max<std::size_t>(sender_count, 1) *
-                     std::max<std::size_t>(kMaxDatagramSize / largest_size_, 1),
-                 kMessageCount / (is_interleaved ? backend::kMaxUdpPlaneCount : 2));
-    if (messages_.size() + max_count > kMessageCount) {
-      break;
+  do {
+    if (receive_plane(std::countr_zero(planes), sender_count)) {
+      planes &= planes - 1;
     }
-    receive_messages(std::countr_zero(planes), max_count);
-  }
+  } while (planes != 0 && sender_count > 1 && messages_.size() < kMessageCount);
   // One ACK serves a stripe only if its members are handled together.
   std::ranges::sort(messages_, {}, &Message::sort_key);
   datagrams_.clear();
@@ -70,20 +65,51 @@ std::span<const ReceivedDatagram> BatchReceiver::receive_batch(PlaneMask& planes
   return datagrams_;
 }
 
-void BatchReceiver::receive_messages(std::uint32_t plane, std::size_t max_count) {
+// The first plane of a round gives about one send of each sender, and the others are read up to the
+// same arrival time. By message counts they would drift apart, which splits ACKs and looks like
+// loss.
+bool BatchReceiver::receive_plane(std::uint32_t plane, std::size_t sender_count) {
+  Plane& state = planes_[plane];
+  const auto is_ahead = [&] { return round_end_time_ && state.arrival_time >= *round_end_time_; };
+  if (is_ahead()) {
+    state.arrival_time = {};  // The real-time clock can step back, so no plane is skipped twice.
+    return true;
+  }
+  const std::size_t send_count = std::clamp<std::size_t>(sender_count, 1, kMaxSendCount);
+  const std::size_t max_size = send_count * kSendSize * (round_end_time_ ? kCatchUpFactor : 1);
+  while (state.round_size < max_size && !is_ahead()) {
+    if (messages_.size() == kMessageCount) {
+      return false;
+    }
+    if (!receive_messages(plane)) {
+      break;
+    }
+  }
+  if (!round_end_time_ && state.arrival_time.count() != 0) {
+    round_end_time_ = state.arrival_time;
+  }
+  return true;
+}
+
+bool BatchReceiver::receive_messages(std::uint32_t plane) {
+  // Without offload a message is one datagram, and a call takes many. After only a few small
+  // messages, that could take megabytes and put this plane far ahead.
+  Plane& state = planes_[plane];
+  const std::size_t max_count =
+      std::min(std::clamp<std::size_t>(state.small_message_count / 4, 1, kMessageCount / 2),
+               kMessageCount - messages_.size());
   const std::span headers = std::span(headers_).subspan(messages_.size());
   // An error on a datagram socket is transient, and equivalent to an empty queue.
   const int count = recvmmsg(sockets_.get_socket(plane, 0), headers.data(),
                              static_cast<unsigned>(max_count), 0, nullptr);
-  if (count <= 0) {
-    return;
-  }
-  largest_size_ = 1;
-  for (mmsghdr& header : headers.first(count)) {
-    largest_size_ = std::max<std::size_t>(largest_size_, header.msg_len);
+  for (mmsghdr& header : headers.first(std::max(count, 0))) {
+    state.small_message_count =
+        header.msg_len <= kSmallMessageSize ? state.small_message_count + 1 : 0;
+    state.round_size += std::max<std::size_t>(header.msg_len, kSmallMessageSize);
     add_message(header, plane);
     header.msg_hdr.msg_controllen = sizeof(MessageControl::bytes);
   }
+  return std::cmp_equal(count, max_count);
 }
 
 void BatchReceiver::add_message(mmsghdr& header, std::uint32_t plane) {
@@ -97,6 +123,11 @@ void BatchReceiver::add_message(mmsghdr& header, std::uint32_t plane) {
       int value = 0;
       std::memcpy(&value, CMSG_DATA(control), sizeof(value));
       segment_size = value;
+    } else if (control->cmsg_level == SOL_SOCKET) {
+      timespec time{};
+      std::memcpy(&time, CMSG_DATA(control), sizeof(time));
+      planes_[plane].arrival_time =
+          std::chrono::seconds{time.tv_sec} + std::chrono::nanoseconds{time.tv_nsec};
     } else {
       // IP_TOS is one byte and IPV6_TCLASS is a little-endian int.
       has_congestion_mark = IPTOS_ECN(*CMSG_DATA(control)) == IPTOS_ECN_CE;

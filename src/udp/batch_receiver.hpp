@@ -4,7 +4,9 @@
 #include <sys/socket.h>
 
 #include <array>
+#include <chrono>
 #include <memory>
+#include <optional>
 #include <span>
 #include <tuple>
 #include <vector>
@@ -29,8 +31,9 @@ class BatchReceiver {
   // wake-up callback for every datagram, also while nobody waits.
   [[nodiscard]] std::span<const pollfd> get_poll_descriptors() const { return poll_descriptors_; }
 
-  // Returns the planes that have a datagram, without blocking.
-  [[nodiscard]] PlaneMask poll_planes() const;
+  // Starts a round of receive_batch calls. Returns the planes that have a datagram, without
+  // blocking.
+  [[nodiscard]] PlaneMask poll_planes();
 
   // Reads one batch without blocking, from as many of `planes` as its buffers allow, and removes
   // those from `planes`. It takes about 64 KB from a plane for each of `sender_count` senders,
@@ -40,10 +43,23 @@ class BatchReceiver {
 
  private:
   static constexpr std::size_t kMessageCount = 64;
+  static constexpr std::size_t kSmallMessageSize = 1500;
+  // A round takes this much for each of up to kMaxSendCount senders, and more from a plane that
+  // lags.
+  static constexpr std::size_t kSendSize = 48'000;
+  static constexpr std::size_t kMaxSendCount = 6;
+  static constexpr std::size_t kCatchUpFactor = 4;
+
+  struct Plane {
+    std::chrono::nanoseconds arrival_time{0};  // Of the latest message.
+    std::size_t round_size = 0;                // Bytes read in this round.
+    std::size_t small_message_count = 0;       // In a row.
+  };
 
   struct MessageControl {
     iovec vector;
-    alignas(cmsghdr) std::array<std::byte, 2 * CMSG_SPACE(sizeof(int))> bytes;
+    alignas(cmsghdr)
+        std::array<std::byte, 2 * CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timespec))> bytes;
   };
 
   struct MessageBuffer {
@@ -59,7 +75,10 @@ class BatchReceiver {
     std::tuple<Identity, std::uint32_t, std::size_t> sort_key;
   };
 
-  void receive_messages(std::uint32_t plane, std::size_t max_count);
+  // Returns false if the buffers are full before the plane's part of the round is read.
+  bool receive_plane(std::uint32_t plane, std::size_t sender_count);
+  // One system call. Returns whether another call could read more.
+  bool receive_messages(std::uint32_t plane);
   void add_message(mmsghdr& header, std::uint32_t plane);
 
   const PlaneSockets& sockets_;
@@ -67,9 +86,11 @@ class BatchReceiver {
   std::unique_ptr<std::array<MessageBuffer, kMessageCount>> buffers_;
   std::array<MessageControl, kMessageCount> controls_{};
   std::array<mmsghdr, kMessageCount> headers_{};
+  std::array<Plane, backend::kMaxUdpPlaneCount> planes_;
+  // The arrival time of the last message that the round took from its first plane.
+  std::optional<std::chrono::nanoseconds> round_end_time_;
   std::vector<Message> messages_;
   std::vector<ReceivedDatagram> datagrams_;
-  std::size_t largest_size_ = kMaxDatagramSize;  // Of the messages of the latest call that had any.
 };
 
 }  // namespace spray::udp

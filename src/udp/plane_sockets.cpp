@@ -63,6 +63,7 @@ FileDescriptor open_socket(const IpAddress& ip_address, std::uint16_t port, bool
   if (is_receiver) {
     set_socket_option(result, ip_level, has_ipv4 ? IP_RECVTOS : IPV6_RECVTCLASS, 1);
     set_socket_option(result, SOL_UDP, UDP_GRO, 1);
+    set_socket_option(result, SOL_SOCKET, SO_TIMESTAMPNS, 1);
   }
   const SocketAddress address(ip_address, port);
   const std::string operation =
