@@ -106,6 +106,12 @@ bool ActiveRun::poll_workers(const cluster::RunState& state,
   return is_complete;
 }
 
+// At a run's usual 50 ticks a second, the wake-ups of 1,000 runs would take a whole core.
+cluster::Milliseconds ActiveRun::get_min_tick_interval() const {
+  constexpr std::size_t kTotalTicksPerMillisecond = 2;
+  return cluster::Milliseconds(services_.active_run_count / kTotalTicksPerMillisecond);
+}
+
 // The workers keep their images until the results are on disk, so they need not wait for that.
 void ActiveRun::schedule_output(std::uint64_t result_size, bool is_last_step,
                                 const std::function<void()>& write_step) {

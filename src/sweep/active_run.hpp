@@ -44,6 +44,7 @@ struct RunOutcome {
 struct RunServices {
   ConcurrencyLimit& model_limit;
   ConcurrencyLimit& output_limit;
+  const std::atomic<std::size_t>& active_run_count;
   std::function<Scenario()> load_scenario;
   std::function<void()> handle_release;        // Once, before handle_end.
   std::function<void(RunOutcome)> handle_end;  // The thread's last action.
@@ -75,6 +76,7 @@ class ActiveRun final : private cluster::WorkerGroup {
 
   bool poll_workers(const cluster::RunState& state,
                     const cluster::Network::AcceptHandler& accept_channel) override;
+  [[nodiscard]] cluster::Milliseconds get_min_tick_interval() const override;
   void schedule_output(std::uint64_t result_size, bool is_last_step,
                        const std::function<void()>& write_step) override;
   void release_workers() override;

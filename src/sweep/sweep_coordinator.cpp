@@ -23,6 +23,9 @@ using cluster::StartDecision;
 
 constexpr Milliseconds kTickInterval{20};
 
+// A run polls for its workers, which it gets once the tick's other runs have started.
+constexpr int kMaxStartsPerTick = 16;
+
 // How long a run keeps too few workers, in case the lost ones return.
 constexpr int kStarvationLimitInTimeouts = 5;
 
@@ -138,6 +141,7 @@ class SweepCoordinator {
     } else if (std::exchange(needs_assignment_, false)) {
       assign_workers();
     }
+    active_run_count_ = runs_.size();
     write_tables_if_due();
     options_.handle_progress(sweep_.runs.size() - count_remaining_runs());
   }
@@ -207,6 +211,7 @@ class SweepCoordinator {
 
   void assign_workers() {
     lacks_disk_space_ = false;
+    tick_start_count_ = 0;
     for (const SlotId id :
          scheduler_.assign_workers(std::bind_front(&SweepCoordinator::start_run, this))) {
       runs_.at(pool_.get_lease(id)->run).awaited_slots.insert(id);
@@ -237,6 +242,10 @@ class SweepCoordinator {
 
   // Returns false if the coordinator cannot take another run yet.
   bool start_run(RunIndex index) {
+    if (++tick_start_count_ > kMaxStartsPerTick) {
+      needs_assignment_ = true;
+      return false;
+    }
     const SweepRun& run = sweep_.runs[index];
     lacks_disk_space_ = sum_reserved_sizes() + disk_budget_.get_run_size(run.point_index) +
                             disk_budget_.get_margin_size() >
@@ -255,7 +264,10 @@ class SweepCoordinator {
     options.listen_address.reset();
     options.expected_worker_count = options.local_worker_count = 0;
     RunServices services{
-        model_limit_, output_limit_, [this, run] { return sweep_.load_scenario(run); },
+        model_limit_,
+        output_limit_,
+        active_run_count_,
+        [this, run] { return sweep_.load_scenario(run); },
         [this, index] { tasks_.push_value([this, index] { handle_release(index); }); },
         [this, index](RunOutcome outcome) {
           tasks_.push_value([this, index, outcome = std::move(outcome)]() mutable {
@@ -433,6 +445,7 @@ class SweepCoordinator {
   cluster::LocalWorkers local_workers_;
   ConcurrencyLimit model_limit_{get_usable_core_count()};
   ConcurrencyLimit output_limit_{get_usable_core_count() + 1};  // One more may wait for the disk.
+  std::atomic<std::size_t> active_run_count_ = 0;
   RateMeter rate_meter_;
   std::map<std::uint64_t, RunIndex> run_indices_;  // By run id.
 
@@ -442,6 +455,7 @@ class SweepCoordinator {
   Milliseconds slot_wait_time_{0};
   std::size_t released_count_ = 0;  // Of `runs_`: those that only have their output left.
   std::size_t max_output_backlog_ = kMinOutputBacklog;
+  int tick_start_count_ = 0;
   bool needs_assignment_ = false;
   bool has_unwritten_results_ = false;
   bool lacks_disk_space_ = false;

@@ -6,6 +6,7 @@ import shutil
 import subprocess
 import unittest
 from collections import Counter
+from pathlib import Path
 
 from cli_testing import SCENARIO_DIRECTORY, CliTestCase
 
@@ -23,21 +24,24 @@ BROWSER_OPTIONS = [
 ]
 
 
+def render_page(test: CliTestCase, path: Path) -> str:
+    """Returns the DOM of `path` after its scripts ran, without those scripts."""
+    profile = f"--user-data-dir={test.directory / 'profile'}"
+    result = subprocess.run(
+        [str(BROWSER), *BROWSER_OPTIONS, profile, "--dump-dom", path.as_uri()],
+        capture_output=True,
+        text=True,
+        check=True,
+    )
+    # A script error and a blocked request both print to the console.
+    test.assertNotIn(":CONSOLE", result.stderr)
+    return result.stdout.partition("<script")[0]
+
+
 @unittest.skipUnless(BROWSER, "needs chromium on PATH")
 class ReportTest(CliTestCase):
     def render_report(self) -> str:
-        """Returns the DOM of last/report.html after its scripts ran, without those scripts."""
-        profile = f"--user-data-dir={self.directory / 'profile'}"
-        page = (self.directory / "last" / "report.html").as_uri()
-        result = subprocess.run(
-            [str(BROWSER), *BROWSER_OPTIONS, profile, "--dump-dom", page],
-            capture_output=True,
-            text=True,
-            check=True,
-        )
-        # A script error and a blocked request both print to the console.
-        self.assertNotIn(":CONSOLE", result.stderr)
-        return result.stdout.partition("<script")[0]
+        return render_page(self, self.directory / "last/report.html")
 
     def test_report_names_the_gray_link(self) -> None:
         scenario = str(SCENARIO_DIRECTORY / "gray-ring.toml")

@@ -1,11 +1,15 @@
 """`spray sweep` on workers, and its --resume."""
 
+import html
 import re
 import shutil
 import signal
+import unittest
+from statistics import mean, median
 
-from cli_testing import SMALL_SCENARIO
+from cli_testing import SMALL_SCENARIO, CliTestCase
 from cluster_testing import RESUMED_EPOCH
+from report_test import BROWSER, render_page
 from sweep_testing import SweepTestCase
 
 ENDLESS_SWEEP = ("--seeds=1-2", "--set=job.steps=100000", "--set=output.writes=false")
@@ -41,12 +45,12 @@ class LocalWorkerSweepTest(SweepTestCase):
 
     def test_resume_computes_only_the_missing_runs(self) -> None:
         self.run_sweep("--workers=2")
-        for options in (["--workers=2"], []):
+        for options in ("--resume --workers=2", "--resume"):
             shutil.rmtree(self.directory / "out/run-1")
             (self.directory / "out/run-4/summary.json").unlink()
             expected_summaries = self.read_finished_summaries()
 
-            self.run_sweep("--resume", *options)
+            self.run_sweep(*options.split())
 
             self.assertLess(expected_summaries.items(), self.read_finished_summaries().items())
             self.assert_equals_sweep_in_one_process()
@@ -173,3 +177,27 @@ class SlowSweepFailureTest(SweepTestCase):
         self.start_workers(2)
 
         self.assert_undisturbed_sweep(coordinator)
+
+
+@unittest.skipUnless(BROWSER, "needs chromium on PATH")
+class SweepPageTest(CliTestCase):
+    def test_the_page_pools_the_steps_of_each_combination(self) -> None:
+        names = ["<b>x.csv", "y.csv"]
+        for index, name in enumerate(names):
+            self.write_file(name, f"src,dst,bytes,start_ns\n0,9,{300_000 << index},0\n")
+        options = ["traffic.pattern=list", "traffic.size=", "traffic.jitter=20us", "job.steps=3"]
+        options.append(f"traffic.file={','.join(names)}")
+        arguments = ("sweep", "job.toml", "--output=out", "--seeds=1-3", "--threads=2")
+        self.run_spray(*arguments, *(f"--set={option}" for option in options))
+
+        page = render_page(self, self.directory / "out/sweep.html")
+
+        self.assertEqual(page.count("<canvas"), 2)
+        for index, row in enumerate(re.findall("<tr>(<td.*?)</tr>", page)):
+            summaries = [self.read_summary(f"out/run-{3 * index + seed}") for seed in range(3)]
+            times = [step["slowest_ns"] / 1e3 for summary in summaries for step in summary["steps"]]
+            cells = re.findall("<td[^>]*>(.*?)</td>", row)
+            self.assertEqual(cells[:3], [html.escape(names.pop(0)), "3", "9"])
+            for column, expected in [(3, mean(times)), (4, median(times)), (7, max(times))]:
+                self.assertAlmostEqual(float(cells[column].split()[0]), expected, delta=0.051)
+        self.assertEqual(names, [])

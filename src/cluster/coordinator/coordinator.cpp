@@ -262,6 +262,10 @@ class Coordinator {
     for (const auto& task : tasks_.take_values()) {  // Those workers join before an epoch starts.
       task();
     }
+    if (driver_->is_running()) {
+      next_tick_time_ =
+          std::max(next_tick_time_, Clock::now() + options_.worker_group->get_min_tick_interval());
+    }
   }
 
   void start_epoch_if_ready(Clock::time_point now) {

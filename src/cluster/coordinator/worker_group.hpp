@@ -29,6 +29,9 @@ class WorkerGroup {
   virtual bool poll_workers(const RunState& state,
                             const Network::AcceptHandler& accept_channel) = 0;
 
+  // Between two ticks while an epoch runs. It grows with the number of runs in the process.
+  [[nodiscard]] virtual Milliseconds get_min_tick_interval() const = 0;
+
   // Calls `write_step`, which writes `result_size` bytes of compressed results to the output files,
   // once the other runs leave the CPU time for it. The run needs no worker after `is_last_step`.
   virtual void schedule_output(std::uint64_t result_size, bool is_last_step,
