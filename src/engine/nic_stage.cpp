@@ -69,7 +69,8 @@ void NicStage::run_block(std::size_t block_index, Picoseconds begin, Picoseconds
     return;
   }
   // A trickle of packets touches less state than the prefetcher would load.
-  const bool is_prefetched = arrivals.size() >= kMinPrefetchedArrivalCount;
+  const bool is_prefetched =
+      arrivals.size() + block.held.get_packets().size() >= kMinPrefetchedArrivalCount;
   prefetch_pages(arrivals);
   prefetch_pages(block.held.get_packets());
   const fabric::Network& network = *links_->network;
@@ -170,8 +171,11 @@ inline Picoseconds NicStage::get_wake_time(const nic::SimulatedNic& nic,
   nic::SimulatedNic& nic = nics_->get_nic(index);
   const SignalState& signal = signals_[index];
   Picoseconds wake_time = std::max(wake_times_[index], begin);
-  // Before this time a plain packet needs nothing but its placement.
-  Picoseconds limit = std::min(wake_time, signal.next_change_time);
+  // The flags, with kEcn added, of the packets that need nothing but their placement. There are
+  // none if the interval has a link signal or a host transition.
+  const unsigned plain_flags = signal.next_change_time >= end && nic.is_running_until(end)
+                                   ? PacketFlags::kFullSize | PacketFlags::kEcn
+                                   : 0;
   links_->counts.delivered += task.arrival_count;
   links_->counts.delivered_data += task.arrival_count;
   for (const Packet& packet : task.get_arrivals()) {
@@ -179,10 +183,9 @@ inline Picoseconds NicStage::get_wake_time(const nic::SimulatedNic& nic,
     const Picoseconds now = fabric::get_key_time(packet.key, end);
     if (wake_time < now) {
       wake_time = run_timers(index, wake_time, now, workspace);
-      limit = std::min(wake_time, signal.next_change_time);
     }
     auto result = transport::PlainResult::kRefused;
-    if (now < limit && (packet.flags & ~PacketFlags::kEcn) == PacketFlags::kFullSize) [[likely]] {
+    if ((packet.flags | unsigned{PacketFlags::kEcn}) == plain_flags) [[likely]] {
       const transport::Stripe& stripe = links_->stripes.get_stripe(packet.stripe);
       result = nic.try_place_member(stripe, fabric::get_member(stripe.header, packet), now);
       if (result == transport::PlainResult::kPlaced) [[likely]] {
@@ -193,7 +196,6 @@ inline Picoseconds NicStage::get_wake_time(const nic::SimulatedNic& nic,
       deliver_packet(nic, index, packet, now);
     }
     wake_time = std::max(get_wake_time(nic, signal), now);
-    limit = std::min(wake_time, signal.next_change_time);
   }
   wake_times_[index] = run_timers(index, wake_time, end, workspace);
 }

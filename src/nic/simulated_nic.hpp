@@ -64,13 +64,14 @@ class BasicSimulatedNic {
                    now);
   }
 
-  // A shortcut of handle_packet for an intact synthetic payload of one MTU, which arrives before
-  // get_next_deadline().
+  // Whether the host is running, and has no transition before `time`.
+  [[nodiscard]] bool is_running_until(Picoseconds time) const {
+    return host_state_ == workload::HostState::kRunning && host_deadline_ >= time;
+  }
+
+  // A shortcut of handle_packet on a running host, for an intact synthetic payload of one MTU.
   [[nodiscard, gnu::always_inline]] transport::PlainResult try_place_member(
       const transport::Stripe& stripe, transport::Member member, Picoseconds now) {
-    if (host_state_ != workload::HostState::kRunning) [[unlikely]] {
-      return transport::PlainResult::kRefused;
-    }
     transport::Placement placement{.address = 0, .size = get_mtu()};
     const transport::PlainResult result =
         endpoint_.try_place_member(stripe.header, member, now, placement.address);
