@@ -1,4 +1,6 @@
 spray_add_library(transport spray_base spray::xxhash)
+file(GLOB subdirectory_sources CONFIGURE_DEPENDS */*.cpp)
+target_sources(spray_transport PRIVATE ${subdirectory_sources})
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
   set_source_files_properties(checksum_avx2.cpp PROPERTIES COMPILE_OPTIONS -mavx2)
 endif()

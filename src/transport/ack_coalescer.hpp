@@ -30,7 +30,9 @@ struct alignas(64) PendingAck {
   MemberMask marked;
   MemberMask trimmed;
   MemberMask corrupt;
-  std::uint8_t status;
+  std::uint8_t status : 4;
+  std::uint8_t last_member : 4;  // Set once none is awaited.
+  std::uint8_t first_plane;      // Of the first member to arrive.
 
   // At most one call for each `member_index`.
   void add_arrival_offset(const Profile& profile, std::uint32_t member_index, Picoseconds now) {
@@ -40,6 +42,22 @@ struct alignas(64) PendingAck {
                << (8 * member_index);
     }
     arrival_offsets += offset;
+  }
+
+  // The members that an earlier ACK has covered.
+  [[nodiscard]] MemberMask get_earlier_members() const {
+    return static_cast<MemberMask>(make_member_mask(count_bits(stripe_planes)) &
+                                   ~(awaited | arrived | trimmed | corrupt));
+  }
+
+  // The route of a late member would delay the ACK as much.
+  void avoid_late_planes(const Profile& profile, Picoseconds now) {
+    const MemberMask earlier_members = get_earlier_members();
+    if (count_bits(earlier_members) >= count_bits(arrived) && arrived != 0) {
+      return_planes = get_member_planes(stripe_planes, earlier_members);
+    } else if (awaited == 0 && now - open_time > profile.ack_delay) {
+      return_planes = PlaneMask{1} << first_plane;
+    }
   }
 
   // Requires `arrived` != 0.

@@ -18,7 +18,7 @@ std::optional<Value> poll_queue(RingQueue<Value>& queue) {
 }  // namespace
 
 Endpoint::Endpoint(const Profile& profile, NicId id)
-    : receiver_(profile), health_(id), sender_(profile, 0), nic_(profile, id) {}
+    : receiver_(profile), health_(profile, id), sender_(profile, 0), nic_(profile, id) {}
 
 bool Endpoint::register_region(MemoryKey key, std::uint64_t base_address, std::uint64_t size,
                                RegionLifetime lifetime) {
@@ -72,8 +72,11 @@ SPRAY_FLATTEN void Endpoint::handle_control_packet(const PacketHeader& header, M
   }
 }
 
-void Endpoint::handle_link_signal(std::uint32_t plane, bool is_up, Picoseconds /*now*/) {
+void Endpoint::handle_link_signal(std::uint32_t plane, bool is_up, Picoseconds now) {
   const PlaneMask plane_bit = (PlaneMask{1} << plane) & nic_.location.plane_mask;
+  if (((is_up ? ~nic_.up_planes : nic_.up_planes) & plane_bit) != 0) {
+    health_.handle_link_signal(nic_, plane, is_up, now);
+  }
   nic_.up_planes = is_up ? nic_.up_planes | plane_bit : nic_.up_planes & ~plane_bit;
   sender_.wake_ports();
   update_deadline();

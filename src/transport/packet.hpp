@@ -93,8 +93,9 @@ struct AckFields {
   MemberMask marked;            // Of `arrived`: with an ECN mark.
   MemberMask trimmed;
   MemberMask corrupt;
-  std::uint8_t status;      // WriteStatus; any but kOk rejects the stripe's write.
-  std::uint8_t trim_share;  // Of the recent packets from all senders, in 1/255.
+  std::uint8_t status : 4;       // WriteStatus; any but kOk rejects the stripe's write.
+  std::uint8_t last_member : 4;  // The index of the latest one to arrive.
+  std::uint8_t trim_share;       // Of the recent packets from all senders, in 1/255.
   std::uint8_t mark_share;
   // With Profile::balances_labels no link is retired, and `retired_links` holds ArrivalOffsets.
   PathAdvertisement advertisement;
@@ -118,6 +119,11 @@ struct ProbeFields {
   // The reply to a poll; see NeighborMonitor.
   PlaneMask delivered_planes;
   float load;
+
+  // Of a reply that arrives at `now`.
+  [[nodiscard]] Picoseconds compute_rtt(Picoseconds now) const {
+    return now - std::clamp(Picoseconds{send_time_ps}, Picoseconds{0}, now);
+  }
 };
 
 // Of a loss report or a link verdict.

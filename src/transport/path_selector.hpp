@@ -1,8 +1,8 @@
 #pragma once
 
-#include "transport/detour_limiter.hpp"
-#include "transport/label_cache.hpp"
-#include "transport/path_health.hpp"
+#include "transport/path/detour_limiter.hpp"
+#include "transport/path/label_cache.hpp"
+#include "transport/path/path_health.hpp"
 
 namespace spray::transport {
 

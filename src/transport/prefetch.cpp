@@ -43,7 +43,7 @@ void Receiver::prefetch_state(PrefetchLevel level, std::uint32_t stripe_count) c
 }
 
 void Sender::prefetch_state(PrefetchLevel level, std::uint32_t turn_count) const {
-  loss_detector_.prefetch_state(level, turn_count);
+  recovery_.get_stripes().prefetch_state(level, turn_count);
   if (level == PrefetchLevel::kQueues) {
     scheduler_.prefetch_order(turn_count);
     prefetch_elements(paced_connections_.get_first_entries(kPrefetchedHeapSize));
@@ -72,10 +72,10 @@ void Sender::prefetch_state(PrefetchLevel level, std::uint32_t turn_count) const
 }
 
 void Sender::prefetch_ack_state(PrefetchLevel level, std::uint32_t stripe_id) const {
-  if (stripe_id >= loss_detector_.get_id_bound()) {
+  if (stripe_id >= recovery_.get_stripes().get_id_bound()) {
     return;
   }
-  const SentStripe& stripe = loss_detector_.get_stripe(stripe_id);
+  const SentStripe& stripe = recovery_.get_stripes()[stripe_id];
   if (level == PrefetchLevel::kRecords) {
     prefetch_object(stripe);
     label_balancer_.prefetch_stripe(stripe_id);
@@ -92,7 +92,7 @@ void Sender::prefetch_ack_state(PrefetchLevel level, std::uint32_t stripe_id) co
   }
 }
 
-void LossDetector::prefetch_state(PrefetchLevel level, std::uint32_t turn_count) const {
+void SentStripes::prefetch_state(PrefetchLevel level, std::uint32_t turn_count) const {
   if (level == PrefetchLevel::kQueues) {
     send_order_.prefetch_slots(0, send_order_.get_size() + turn_count);
     stripes_.prefetch_free_list();

@@ -50,8 +50,6 @@ Profile::Profile(const TransportConfig& transport_config, const Topology& fabric
   arrival_offset_shift = static_cast<std::uint32_t>(
       std::bit_width(static_cast<std::uint64_t>((ack_delay + max_extra_ack_delay).count()) >> 8));
   reorder_margin = 2 * ack_delay;
-  // Only a source route makes the members of a stripe meet the same traffic.
-  initial_skew = is_source_routed ? Picoseconds{0} : drain_time;
   loss_deadline = round_trip + 3 * drain_time + ack_delay + 4 * packet_time;
   timeout_threshold = 6 * fabric.get_unloaded_round_trip();
 
@@ -59,11 +57,9 @@ Profile::Profile(const TransportConfig& transport_config, const Topology& fabric
   derive_common_constants();
 
   balances_planes = retires_planes && port_count > 1;
-  if (balances_planes && config.congestion_control == CongestionControl::kAdaptive) {
-    min_extra_delay = (loss_deadline - round_trip) / 2;
-    max_extra_delay = std::min(packet_time * sequence_range / port_count - round_trip - drain_time,
-                               config.timeout / 8);
-  }
+  weighs_delays = retires_planes;
+  max_excess_delay =
+      std::min(packet_time * sequence_range / port_count - round_trip, config.timeout / 8);
   balance_packet_count = static_cast<std::uint32_t>(
       std::clamp(packet_rate * convert_to_float(round_trip + target_delay),
                  16.0F * static_cast<float>(port_count), 0x1p15F));
@@ -169,13 +165,9 @@ void Profile::derive_common_constants() {
   plane_probe_interval = round_trip;
   hold_down_time = 256 * round_trip;
   const std::uint32_t route_count = port_count * label_count;
-  // The fewer routes there are, the more a wrong verdict on one of them costs.
-  // Without trimming, a full queue often causes one.
-  lossy_route_hold_time =
-      std::min(hold_down_time, route_count * round_trip / (has_trimming ? 1 : 16));
+  // Without trimming, a full queue often looks like a lossy link.
+  link_hold_rtt_count = std::clamp(route_count / (has_trimming ? 1 : 16), 1U, 256U);
   detour_gain = divide(label_count * packet_time, 8 * round_trip);
-  max_lossy_route_count = std::clamp(route_count / 64, 2U, 16U);
-  max_retired_route_count = std::clamp(route_count, 8U, 256U);
 }
 
 NicLocation Profile::get_location(NicId nic) const {

@@ -69,6 +69,7 @@ struct Profile {
   bool recycles_labels = false;
   bool balances_labels = false;  // Each member of a data stripe has its own entropy label.
   bool balances_planes = false;
+  bool weighs_delays = false;  // A late packet counts against its route.
   bool paces_uplinks = false;  // The leaves are oversubscribed.
   bool balances_uplinks = false;
   bool reports_arrival_offsets = false;  // For either `balances_labels` or `balances_uplinks`.
@@ -84,9 +85,8 @@ struct Profile {
   Picoseconds ack_delay{};            // Wait for the rest of a stripe, if the planes are in step.
   Picoseconds max_extra_ack_delay{};  // Added to it while their queues differ.
   Picoseconds reorder_margin{};       // Added to the longest delays seen, before a member is lost.
-  Picoseconds initial_skew{};       // Assumed difference between the delays of a stripe's members.
-  Picoseconds loss_deadline{};      // No packet that is still queued can be acknowledged later.
-  Picoseconds timeout_threshold{};  // Later loss detections count in Counters::timeouts.
+  Picoseconds loss_deadline{};        // No packet that is still queued can be acknowledged later.
+  Picoseconds timeout_threshold{};    // Later loss detections count in Counters::timeouts.
   std::uint32_t arrival_offset_shift = 0;  // The longest ACK delay fits in ArrivalOffsets.
   std::uint32_t sequence_range = 0;  // Unacknowledged packets of a connection; a power of two.
 
@@ -116,15 +116,11 @@ struct Profile {
 
   // Path health.
   Picoseconds probe_interval{};
-  Picoseconds plane_probe_interval{};  // Shorter, since a retired plane costs more than a route.
-  Picoseconds hold_down_time{};        // Evidence of a fault counts for this long.
-  Picoseconds lossy_route_hold_time{};
+  Picoseconds plane_probe_interval{};     // Shorter, since a retired plane costs more than a route.
+  Picoseconds hold_down_time{};           // Evidence of a fault counts for this long.
+  std::uint32_t link_hold_rtt_count = 0;  // The first hold-down of a link, in round trips.
   float detour_gain = 0;  // Rise of the share of detours with each slot of a retired spine.
-  std::uint32_t max_lossy_route_count = 0;
-  std::uint32_t max_retired_route_count = 0;
-  // The range of a plane's extra round-trip delay in which it counts as delayed, and stays usable.
-  Picoseconds min_extra_delay = kNever;
-  Picoseconds max_extra_delay{};
+  Picoseconds max_excess_delay{};  // A route with more would exhaust the sequence range.
 
  private:
   void derive_common_constants();

@@ -389,6 +389,7 @@ void Receiver::send_ack(NicContext& nic, const PathHealth& health, const Pending
       .trimmed = ack.trimmed,
       .corrupt = ack.corrupt,
       .status = ack.status,
+      .last_member = ack.last_member,
       .trim_share = encode_share(trim_share_ >= kOverloadTrimShare
                                      ? trim_share_
                                      : std::min(trim_share_, round_trim_share_)),
@@ -446,8 +447,7 @@ SPRAY_FLATTEN [[gnu::noinline]] void Receiver::close_ack(NicContext& nic, const 
                                 nic.profile->get_location(ack.source).leaf == nic.location.leaf;
     const MemberMask marked = is_comparable && compares_marks ? ack.marked : MemberMask{0};
     const PlaneMask arrived_planes = get_member_planes(ack.stripe_planes, ack.arrived);
-    const bool is_split = (ack.awaited | ack.arrived | ack.trimmed | ack.corrupt) !=
-                          make_member_mask(count_bits(ack.stripe_planes));
+    const bool is_split = ack.get_earlier_members() != 0;
     plane_balancer_.record_report(*nic.profile,
                                   {.arrived = arrived_planes,
                                    .marked = get_member_planes(ack.stripe_planes, marked),
@@ -456,6 +456,9 @@ SPRAY_FLATTEN [[gnu::noinline]] void Receiver::close_ack(NicContext& nic, const 
                                    .is_noisy = !is_comparable,
                                    .offered = is_split ? 0 : ack.stripe_planes,
                                    .has_mark = ack.marked != 0});
+  }
+  if (nic.profile->balances_planes && ack.status == static_cast<std::uint8_t>(WriteStatus::kOk)) {
+    ack.avoid_late_planes(*nic.profile, now);
   }
   send_ack(nic, health, ack, count_bits(ack.stripe_planes), now);
   acks_.close(ack);

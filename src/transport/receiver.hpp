@@ -6,8 +6,8 @@
 #include "transport/ack_coalescer.hpp"
 #include "transport/active_senders.hpp"
 #include "transport/nic_context.hpp"
-#include "transport/path_health.hpp"
-#include "transport/plane_balancer.hpp"
+#include "transport/path/path_health.hpp"
+#include "transport/path/plane_balancer.hpp"
 #include "transport/prefetch_level.hpp"
 #include "transport/rejection_table.hpp"
 #include "transport/sequence_tracker.hpp"
@@ -211,6 +211,7 @@ class Receiver {
   if (ack->awaited != 0) [[likely]] {
     return PlainResult::kPlaced;
   }
+  ack->last_member = member.index & 0xfU;
   close_ack(nic, health, *ack, now);
   return PlainResult::kAcknowledged;
 }
@@ -246,9 +247,11 @@ class Receiver {
     ack->marked |= (member.marks & PacketMarks::kEcn) != 0 ? member_bit : MemberMask{0};
     is_new = place_packet(nic, *connection, *ack, header, member.index, placement);
   }
+  ack->first_plane = ack->return_planes == 0 ? member.plane : ack->first_plane;
   ack->return_planes |= PlaneMask{1} << member.plane;
   ack->awaited &= static_cast<MemberMask>(~member_bit);
   if (ack->awaited == 0) {
+    ack->last_member = member.index & 0xfU;
     close_ack(nic, health, *ack, now);
   }
   return is_new;
@@ -271,7 +274,7 @@ class Receiver {
   if (region == nullptr || !region->contains_write(data) || has_rejections_) [[unlikely]] {
     if (const WriteStatus status = validate_write(*nic.profile, header, sequence);
         status != WriteStatus::kOk) {
-      ack.status = static_cast<std::uint8_t>(status);
+      ack.status = static_cast<std::uint8_t>(status) & 0xfU;
       ++nic.counters.rejected_packets;
       return false;
     }

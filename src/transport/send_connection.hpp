@@ -1,10 +1,21 @@
 #pragma once
 
 #include "transport/congestion_controller.hpp"
-#include "transport/path_health.hpp"
+#include "transport/path/peer_paths.hpp"
+#include "transport/recovery/connection_liveness.hpp"
 #include "transport/write_queue.hpp"
 
 namespace spray::transport {
+
+// A connection's part of LossRecovery.
+struct PacketsInFlight {
+  std::uint32_t first_lost_stripe = kNoIndex;  // The list of those with members to retransmit.
+  std::uint32_t last_lost_stripe = kNoIndex;
+  std::uint16_t packet_count = 0;
+  std::uint16_t delayed_count = 0;  // Of those, the overdue ones on routes with an excess delay.
+
+  [[nodiscard]] bool has_lost_packets() const { return first_lost_stripe != kNoIndex; }
+};
 
 // The sender's state of one connection: two cache lines.
 struct alignas(64) SendConnection {
@@ -12,33 +23,19 @@ struct alignas(64) SendConnection {
   std::uint32_t incarnation = 0;
   PeerPaths paths;
 
-  std::uint64_t schedule_key = 0;
   float backlog = 0;  // Wire bytes that were never sent.
+  std::uint64_t schedule_key = 0;
   WindowHandle window;
 
-  Picoseconds last_answer_time{0};
-  Picoseconds last_progress_time{0};
-  std::uint32_t first_repair = kNoIndex;  // Stripes with lost members.
-  std::uint32_t last_repair = kNoIndex;
+  PacketsInFlight flight;
+  [[no_unique_address]] ConnectionLiveness liveness;
+  std::uint8_t next_plane = 0;
   // The backlog at the latest post. The connection's share of the NIC is proportional to it, so
   // that writes posted together finish together and every receiver's load is even.
   CompactNumber weight{};
-  std::uint16_t in_flight_count = 0;
   std::int8_t turn_slot_count = 0;  // Used of the current turn; negative if the last ended early.
-  std::uint8_t next_plane = 0;
-  bool is_scheduled : 1 = false;  // In the scheduler, or waiting to enter it.
+  bool is_scheduled : 1 = false;    // In the scheduler, or waiting to enter it.
   bool is_in_repair_queue : 1 = false;
-  bool is_silent : 1 = false;  // The peer has stopped answering: only probes are sent.
-  bool has_silence_timer : 1 = false;
-  bool is_probing_with_data : 1 = false;        // The silence was suspended without an answer.
-  std::uint8_t unanswered_query_count : 3 = 0;  // About short stripes, since the last answer.
-  std::uint8_t fast_probe_count = 0;            // Probes that may still be sent without backoff.
-
-  void record_answer(Picoseconds now) {
-    last_answer_time = now;
-    is_probing_with_data = false;
-    unanswered_query_count = 0;
-  }
 
   // Wire bytes of the writes that were posted after `write`.
   [[nodiscard]] CompactNumber estimate_later_size(const QueuedWrite& write) const {
@@ -56,9 +53,8 @@ struct alignas(64) SendConnection {
   // window of one packet would wait a loss deadline for each.
   [[nodiscard]] std::uint32_t count_window_packets() const {
     constexpr std::uint32_t kFlapAllowance = 3;
-    return fast_probe_count == 0
-               ? in_flight_count
-               : std::max<std::uint32_t>(in_flight_count, kFlapAllowance) - kFlapAllowance;
+    const std::uint32_t count = flight.packet_count - flight.delayed_count;
+    return liveness.is_flapping() ? std::max(count, kFlapAllowance) - kFlapAllowance : count;
   }
 
   // Returns true if `slot_count` more packet slots finish a turn of `turn_size`: one slot of each

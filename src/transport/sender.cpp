@@ -31,8 +31,7 @@ std::uint32_t Sender::post_write(NicContext& nic, const WriteRequest& request, P
   const std::uint32_t index = open_connection(nic, request.destination);
   SendConnection& connection = connections_[index];
   if (connection.writes.is_empty()) {
-    connection.last_answer_time = now;
-    connection.last_progress_time = now;
+    connection.liveness.restart_timeouts(now);
   }
   const std::uint32_t packet_count = profile.count_packets(request.size);
   add_backlog(nic, connection, request.size + std::uint64_t{packet_count} * kHeaderSize);
@@ -127,16 +126,7 @@ void Sender::complete_writes(NicContext& nic, std::uint32_t connection_index) {
 
 void Sender::fail_connection(NicContext& nic, std::uint32_t connection_index, WriteStatus status) {
   SendConnection& connection = connections_[connection_index];
-  for (std::uint32_t stripe_id = 0; stripe_id < loss_detector_.get_id_bound(); ++stripe_id) {
-    SentStripe& stripe = loss_detector_.get_stripe(stripe_id);
-    if (stripe.connection_index == connection_index &&
-        (stripe.get_unresolved_members() != 0 || stripe.is_in_repair_list)) {
-      resolve_members(stripe, make_member_mask(kMaxStripeSize));
-      stripe.suspected = 0;
-      stripe.is_in_repair_list = false;
-      loss_detector_.release_stripe(stripe_id);
-    }
-  }
+  recovery_.remove_stripes(connection, connection_index);
   while (!connection.writes.is_empty()) {
     report_completion(nic, connection, connection.writes.pop_oldest(writes_), status);
     // A timeout is every write's own error; a rejection is only the first one's.
@@ -144,8 +134,7 @@ void Sender::fail_connection(NicContext& nic, std::uint32_t connection_index, Wr
   }
   connection.writes = WriteQueue(nic.profile->config.initial_sequence);
   clear_backlog(nic, connection);
-  connection.first_repair = kNoIndex;
-  connection.is_silent = false;
+  connection.liveness.state = ConnectionLiveness::State::kActive;
   connection.paths.has_verified_route = false;
   ++connection.incarnation;
   unused_incarnation_ = std::max(unused_incarnation_, connection.incarnation + 1);
@@ -166,8 +155,8 @@ double Sender::get_window(const Profile& profile, NicId peer) const {
 std::size_t Sender::get_memory_size() const {
   return connections_.get_memory_size() + writes_.get_memory_size() + scheduler_.get_memory_size() +
          repair_queue_.get_memory_size() + paced_connections_.get_memory_size() +
-         posted_writes_.get_memory_size() + loss_detector_.get_memory_size() +
-         silence_timers_.get_memory_size() + path_selector_.get_memory_size() +
+         posted_writes_.get_memory_size() + recovery_.get_stripes().get_memory_size() +
+         prober_.get_memory_size() + path_selector_.get_memory_size() +
          label_balancer_.get_memory_size() + uplink_balancer_.get_memory_size() +
          timetable_.get_memory_size() + congestion_.get_memory_size() +
          connection_indices_.get_memory_size();

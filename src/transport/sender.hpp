@@ -1,13 +1,14 @@
 #pragma once
 
 #include "base/flat_map.hpp"
-#include "transport/data_pause.hpp"
-#include "transport/label_balancer.hpp"
-#include "transport/loss_detector.hpp"
 #include "transport/neighbor_monitor.hpp"
+#include "transport/path/label_balancer.hpp"
 #include "transport/path_selector.hpp"
 #include "transport/post_batch.hpp"
 #include "transport/prefetch_level.hpp"
+#include "transport/recovery/data_pause.hpp"
+#include "transport/recovery/loss_recovery.hpp"
+#include "transport/recovery/silence_prober.hpp"
 #include "transport/scheduler.hpp"
 #include "transport/send_connection.hpp"
 #include "transport/uplink_balancer.hpp"
@@ -17,12 +18,11 @@ namespace spray::transport {
 
 // The sending half of an endpoint. sender.cpp has the life cycle of writes and connections,
 // sender_transmit.cpp the choice of what to send, sender_feedback.cpp ACKs, sender_timers.cpp
-// what happens when they do not come, sender_uplinks.cpp what an oversubscribed leaf adds, and
-// sender_delayed_planes.cpp what a plane with extra delay adds.
+// what happens when they do not come, and sender_uplinks.cpp what an oversubscribed leaf adds.
 class Sender {
  public:
   Sender(const Profile& profile, std::uint32_t first_incarnation)
-      : loss_detector_(profile),
+      : recovery_(profile),
         first_incarnation_(first_incarnation),
         unused_incarnation_(first_incarnation) {}
 
@@ -47,13 +47,13 @@ class Sender {
                                             Picoseconds now);
   // Takes evidence that data may be locking control packets out of a port.
   void request_data_pause(const Profile& profile, Picoseconds now) {
-    data_pause_.request_pause(profile, loss_detector_.get_loss_deadline(profile), now);
+    data_pause_.request_pause(profile, recovery_.get_rtt_estimator().get_loss_timeout(profile),
+                              now);
   }
   [[gnu::noinline]] void handle_poll(NicContext& nic, const PacketHeader& header, Picoseconds now);
   [[gnu::noinline]] void run_timers(NicContext& nic, PathHealth& health, Picoseconds now);
   [[nodiscard]] Picoseconds get_next_timer_time() const {
-    return std::min(loss_detector_.get_next_deadline(),
-                    silence_timers_.is_empty() ? kNever : silence_timers_.get_top().key);
+    return std::min(recovery_.get_stripes().get_next_deadline(), prober_.get_next_deadline());
   }
 
   // Requires Profile::balances_uplinks.
@@ -72,8 +72,7 @@ class Sender {
   void visit_state(Archive& archive) {
     archive(next_send_time_, port_ready_time_, virtual_time_, weight_sum_, posted_weight_sum_,
             has_latin_square_, has_stale_keys_, congestion_, connections_, writes_, scheduler_,
-            repair_queue_, paced_connections_, posted_writes_, loss_detector_, silence_timers_,
-            next_stalled_query_time_, silence_end_time_, data_pause_, fault_evidence_end_time_,
+            repair_queue_, paced_connections_, posted_writes_, recovery_, prober_, data_pause_,
             path_selector_, label_balancer_, uplink_balancer_, timetable_, neighbors_,
             connection_indices_, local_backlog_, remote_backlog_, first_incarnation_,
             unused_incarnation_);
@@ -132,10 +131,11 @@ class Sender {
                      const SentStripe* repair, bool uses_turn, PortPacer::ReadyPorts ready,
                      Picoseconds now);
 
+  [[nodiscard]] Picoseconds estimate_slack(const Profile& profile,
+                                           std::uint32_t connection_index) const;
   void take_new_packets(NicContext& nic, SentStripe& sent);
   void record_transmission(const NicContext& nic, SendConnection& connection,
                            const PacketHeader& header, bool is_new, Picoseconds now);
-  SentStripe* find_repair(SendConnection& connection);
   void emit_stripe(NicContext& nic, const SentStripe& sent, Stripe& stripe);
 
   // sender_feedback.cpp
@@ -145,14 +145,6 @@ class Sender {
                                        MemberOutcomes outcomes, const CongestionFeedback& feedback);
   void handle_congestion(NicContext& nic, const PathHealth& health, std::uint32_t connection_index,
                          CongestionFeedback feedback, Picoseconds now);
-  [[gnu::noinline]] void exonerate_members(NicContext& nic, PathHealth& health,
-                                           const AckFields& ack, Picoseconds now);
-  void resolve_members(SentStripe& stripe, MemberMask members);
-  void mark_lost(NicContext& nic, std::uint32_t stripe_id, MemberMask members, Picoseconds now);
-  [[gnu::noinline]] void blame_paths(NicContext& nic, PathHealth& health, const SentStripe& stripe,
-                                     MemberMask members, Picoseconds now);
-  void release_if_resolved(std::uint32_t stripe_id);
-  void repair_cumulative_sequence(std::uint32_t connection_index, Picoseconds now);
 
   // sender_uplinks.cpp
   [[nodiscard]] static bool is_uplink_paced(const NicContext& nic,
@@ -179,38 +171,15 @@ class Sender {
                                          const PacketHeader& header, MemberOutcomes outcomes,
                                          const CongestionFeedback& feedback, Picoseconds now);
 
-  // sender_delayed_planes.cpp
-  [[nodiscard]] Picoseconds estimate_remaining_time(const Profile& profile,
-                                                    const SendConnection& connection) const;
-  [[gnu::noinline]] Picoseconds admit_delayed_plane(const NicContext& nic, const PathHealth& health,
-                                                    const SendConnection& connection,
-                                                    std::uint32_t plane, Picoseconds round_trip,
-                                                    Picoseconds now);
-  [[gnu::noinline]] Picoseconds handle_delayed_members(NicContext& nic, const PathHealth& health,
-                                                       const SentStripe& stripe, MemberMask arrived,
-                                                       Picoseconds round_trip, Picoseconds now);
-
   // sender_timers.cpp
-  static void record_progress(const Profile& profile, SendConnection& connection, Picoseconds now);
-  [[nodiscard]] bool has_lockout_evidence(const Profile& profile, const SendConnection& connection,
-                                          Picoseconds now) const;
-  [[nodiscard]] bool has_overflow_evidence(const SentStripe& stripe) const;
-  [[nodiscard]] bool is_lost_to_overflow(const Profile& profile, const SentStripe& stripe,
-                                         Picoseconds now) const;
-  [[nodiscard]] bool is_repeat_worthwhile(const NicContext& nic, const PathHealth& health,
-                                          const SentStripe& stripe, Picoseconds now) const;
+  [[nodiscard]] LossRecovery::Load get_load(const NicContext& nic, const PathHealth& health,
+                                            const SentStripe& stripe);
+  void handle_stripe_timeout(NicContext& nic, PathHealth& health, std::uint32_t stripe_id,
+                             Picoseconds now);
   void send_query(NicContext& nic, const PathHealth& health, std::uint32_t stripe_id,
-                  Picoseconds now);
-  void declare_loss(NicContext& nic, PathHealth& health, std::uint32_t stripe_id, Picoseconds now);
-  void confirm_host_loss(NicContext& nic, PathHealth& health, std::uint32_t stripe_id,
-                         Picoseconds now);
-  [[nodiscard]] Picoseconds find_next_probe_time(NicContext& nic, const SendConnection& connection,
-                                                 Picoseconds now) const;
-  [[nodiscard]] std::uint32_t count_probe_planes(const Profile& profile,
-                                                 const SendConnection& connection,
-                                                 Picoseconds now) const;
-  void begin_silence(NicContext& nic, std::uint32_t connection_index, Picoseconds now);
+                  std::uint32_t plane_count);
   void probe_silent_peer(NicContext& nic, std::uint32_t connection_index, Picoseconds now);
+  bool pause_on_lockout(const Profile& profile, const SendConnection& connection, Picoseconds now);
 
   Picoseconds next_send_time_ = kNever;
   Picoseconds port_ready_time_{0};  // No usable port takes data earlier.
@@ -228,13 +197,9 @@ class Sender {
   RingQueue<std::uint32_t> repair_queue_;  // Connections with lost packets go first.
   IndexHeap<Picoseconds> paced_connections_;
   FlatArray<PostedWrite> posted_writes_;  // Since the last poll.
-  LossDetector loss_detector_;
-  IndexHeap<Picoseconds> silence_timers_;
-  Picoseconds next_stalled_query_time_{0};
-  Picoseconds silence_end_time_{0};  // The latest probe reply of a silent peer.
+  LossRecovery recovery_;
+  SilenceProber prober_;
   DataPause data_pause_;
-
-  Picoseconds fault_evidence_end_time_{0};  // A path has lately lost a packet.
   PathSelector path_selector_;
   LabelBalancer label_balancer_;
   UplinkBalancer uplink_balancer_;

@@ -34,23 +34,6 @@ PlaneMask take_planes(SendConnection& connection, PlaneMask planes, std::uint32_
              : PortPacer::take_in_rotation(planes, max_count, connection.next_plane);
 }
 
-// Gives `sent` the first lost packets of `repair`, one for each of its planes.
-void take_lost_packets(NicContext& nic, SendConnection& connection, SentStripe& repair,
-                       SentStripe& sent) {
-  // The peer had nothing to answer while the repair waited for its turn.
-  if (connection.in_flight_count == 0 && !connection.is_probing_with_data &&
-      connection.last_answer_time > repair.send_time) {
-    connection.last_answer_time = sent.send_time;
-  }
-  const std::uint32_t first_member = find_lowest_bit(repair.lost);
-  const std::uint32_t packet_count = count_bits(sent.planes);
-  sent.write_index = repair.write_index;
-  sent.sequence = repair.sequence + first_member;
-  repair.lost &= static_cast<MemberMask>(~(make_member_mask(packet_count) << first_member));
-  nic.counters.retransmitted_packets += packet_count;
-  sent.deadline_jitter = LossDetector::draw_deadline_jitter(nic);
-}
-
 }  // namespace
 
 bool Sender::poll_data(NicContext& nic, const PathHealth& health, Picoseconds now, Stripe& stripe) {
@@ -102,7 +85,7 @@ bool Sender::poll_data(NicContext& nic, const PathHealth& health, Picoseconds no
 
 void Sender::schedule_connection(std::uint32_t connection_index) {
   SendConnection& connection = connections_[connection_index];
-  const bool has_repairs = connection.first_repair != kNoIndex;
+  const bool has_repairs = connection.flight.has_lost_packets();
   if (has_repairs && !connection.is_in_repair_queue) {
     connection.is_in_repair_queue = true;
     repair_queue_.append() = connection_index;
@@ -157,7 +140,7 @@ bool Sender::poll_repairs(NicContext& nic, const PathHealth& health, SendOpportu
   while (!repair_queue_.is_empty()) {
     const std::uint32_t index = repair_queue_[0];
     SendConnection& connection = connections_[index];
-    const Turn turn = find_repair(connection) == nullptr
+    const Turn turn = recovery_.find_lost_stripe(connection) == nullptr
                           ? Turn::kBlocked
                           : take_turn(nic, health, index, opportunity, stripe);
     if (turn == Turn::kSent || turn == Turn::kWaiting) {
@@ -236,26 +219,30 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
                                Stripe& stripe) {
   const Profile& profile = *nic.profile;
   SendConnection& connection = connections_[connection_index];
-  SentStripe* repair = connection.first_repair == kNoIndex ? nullptr : find_repair(connection);
+  SentStripe* repair =
+      connection.flight.has_lost_packets() ? recovery_.find_lost_stripe(connection) : nullptr;
 
-  const SendLimit limit = congestion_.get_limit(
-      profile, connection.window,
-      loss_detector_.get_delayed_planes().discount_packets(connection.count_window_packets()),
-      opportunity.now);
+  const SendLimit limit = congestion_.get_limit(profile, connection.window,
+                                                connection.count_window_packets(), opportunity.now);
   const UplinkPacer& uplink_pacer = congestion_.get_uplink_pacer();
   const bool has_timetable = is_in_timetable(profile, connection_index);
   const bool is_paced = is_uplink_paced(nic, connection) && !has_timetable;
   const std::uint32_t max_count =
       std::min(count_next_packets(profile, connection, writes_, repair), limit.packet_count);
-  if (max_count == 0 || connection.is_silent) {
+  if (max_count == 0 || connection.liveness.is_silent()) {
     return Turn::kBlocked;
   }
   if (limit.time > opportunity.now) {
     return Turn::kPaced;
   }
-  if (!loss_detector_.can_add_stripe(repair != nullptr) ||
+  if (!recovery_.get_stripes().can_add_stripe(repair != nullptr) ||
       (is_paced && uplink_pacer.get_next_send_time() > opportunity.now)) {
     return Turn::kWaiting;
+  }
+  if (health.needs_slack(connection.paths)) [[unlikely]] {
+    const bool is_urgent = repair != nullptr && !repair->has_congestion;
+    health.prepare_stripe(nic, connection.paths,
+                          is_urgent ? Picoseconds{0} : estimate_slack(profile, connection_index));
   }
   PortPacer::ReadyPorts ready = opportunity.ready;
   const PlaneMask peer_planes =
@@ -296,7 +283,7 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
   if (repair == nullptr) {
     take_new_packets(nic, sent);
   } else {
-    take_lost_packets(nic, connection, *repair, sent);
+    LossRecovery::take_lost_packets(nic, connection, *repair, sent);
   }
   sent.outstanding = make_member_mask(packet_count);
   if (profile.paces_uplinks) {
@@ -304,11 +291,9 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
   }
   emit_stripe(nic, sent, stripe);
   record_transmission(nic, connection, stripe.header, repair == nullptr, opportunity.now);
-  if (repair != nullptr && (!uses_turn || is_turn_finished) && find_repair(connection) != nullptr) {
+  if (repair != nullptr && (!uses_turn || is_turn_finished) &&
+      recovery_.find_lost_stripe(connection) != nullptr) {
     schedule_connection(connection_index);
-  }
-  if (connection.paths.retired_planes != 0) {
-    PathHealth::probe_peer_planes(nic, connection.paths, opportunity.now);
   }
   return is_turn_finished ? Turn::kFinished : Turn::kSent;
 }
@@ -334,8 +319,8 @@ Route Sender::select_route(NicContext& nic, const PathHealth& health,
   SendConnection& connection = connections_[connection_index];
   if (repair != nullptr && !repair->has_congestion) {
     // A plane that has just lost a packet is the last choice for a retransmission.
-    ready.planes = select_nonempty(ready.planes & ~connection.paths.loss_runs.get_suspect_planes(),
-                                   ready.planes);
+    ready.planes = select_nonempty(
+        ready.planes & ~connection.paths.symptom_runs.get_suspect_planes(), ready.planes);
     // Each repeat of a whole stripe would otherwise put the same member on a lossy plane.
     // A busy NIC keeps its ports in step instead.
     if (profile.balances_planes && is_draining()) {
@@ -374,7 +359,7 @@ Route Sender::select_route(NicContext& nic, const PathHealth& health,
     request.planned_spine = timetable_.get_spine(connection_index);
     request.is_congested = true;
     // A repair on another spine would leave a standing queue there, so only a stall justifies it.
-    if (now - connection.last_progress_time < 2 * profile.loss_deadline) {
+    if (connection.liveness.get_stall_time(now) < 2 * profile.loss_deadline) {
       request.lost_spine = kNoIndex;
     }
   }
@@ -409,8 +394,7 @@ void Sender::take_new_packets(NicContext& nic, SentStripe& sent) {
   sent.write_index = connection.writes.get_current_index();
   sent.sequence = connection.writes.get_next_sequence();
   if (!connection.writes.has_unacknowledged_packets()) {
-    connection.last_answer_time = sent.send_time;
-    connection.last_progress_time = sent.send_time;
+    connection.liveness.restart_timeouts(sent.send_time);
   }
 
   connection.writes.record_transmission(writes_, count_bits(sent.planes));
@@ -424,8 +408,6 @@ void Sender::record_transmission(const NicContext& nic, SendConnection& connecti
   const std::uint32_t mtu = profile.config.mtu;
   const auto wire_size = static_cast<float>(packet_count * (mtu + kHeaderSize) - mtu +
                                             get_payload_size(header, packet_count - 1, mtu));
-  connection.in_flight_count =
-      static_cast<std::uint16_t>(connection.in_flight_count + packet_count);
   congestion_.record_transmission(profile, connection.window, packet_count, wire_size, now);
   if (!connection.writes.has_unsent_packets()) {
     clear_backlog(nic, connection);
@@ -435,27 +417,27 @@ void Sender::record_transmission(const NicContext& nic, SendConnection& connecti
   }
 }
 
-SentStripe* Sender::find_repair(SendConnection& connection) {
-  while (connection.first_repair != kNoIndex) {
-    const std::uint32_t stripe_id = connection.first_repair;
-    SentStripe& stripe = loss_detector_.get_stripe(stripe_id);
-    stripe.lost &=
-        static_cast<MemberMask>(~connection.writes.find_acknowledged_members(stripe.sequence));
-    if (stripe.lost != 0) {
-      return &stripe;
-    }
-    connection.first_repair = stripe.next_repair;
-    stripe.is_in_repair_list = false;
-    release_if_resolved(stripe_id);
-  }
-  return nullptr;
+// The time by which the connection's next packets can be late without delaying it. They must arrive
+// before its backlog ends, or its current write if the next one waits for that.
+Picoseconds Sender::estimate_slack(const Profile& profile, std::uint32_t connection_index) const {
+  const SendConnection& connection = connections_[connection_index];
+  const float weight = connection.weight.decode();
+  const float packet_rate =
+      std::min(profile.packet_rate * weight / std::max(static_cast<float>(weight_sum_), weight),
+               congestion_.get_window_size(profile, connection.window) /
+                   convert_to_float(profile.round_trip + profile.target_delay));
+  const float packet_count =
+      std::min(connection.backlog / static_cast<float>(profile.config.mtu + kHeaderSize),
+               static_cast<float>(connection.writes.count_packets_before_overlap(writes_)));
+  return convert_to_duration(
+      std::min(packet_count / packet_rate, convert_to_float(profile.config.timeout)));
 }
 
 void Sender::emit_stripe(NicContext& nic, const SentStripe& sent, Stripe& stripe) {
   const Profile& profile = *nic.profile;
-  const SendConnection& connection = connections_[sent.connection_index];
+  SendConnection& connection = connections_[sent.connection_index];
   const QueuedWrite& write = writes_[sent.write_index];
-  const std::uint32_t stripe_id = loss_detector_.add_stripe(sent);
+  const std::uint32_t stripe_id = recovery_.add_stripe(connection, sent);
   if (profile.balances_labels) {
     if (connection.paths.has_verified_route || connection.paths.leaf == nic.location.leaf) {
       label_balancer_.assign_stripe_label(stripe_id, sent);
@@ -465,7 +447,7 @@ void Sender::emit_stripe(NicContext& nic, const SentStripe& sent, Stripe& stripe
   }
   const std::uint32_t packet_index = sent.sequence - write.first_sequence;
   const std::uint32_t generation =
-      loss_detector_.get_stripe(stripe_id).generation & HeaderFlags::kGenerationMask;
+      recovery_.get_stripes()[stripe_id].generation & HeaderFlags::kGenerationMask;
   stripe.source_address = write.source_address + std::uint64_t{packet_index} * profile.config.mtu;
   stripe.header = {.source = nic.id,
                    .destination = connection.paths.peer,

@@ -80,7 +80,7 @@ void Sender::record_paced_slots(const NicContext& nic, const SendConnection& con
 void Sender::balance_uplinks(NicContext& nic, const PathHealth& health, const PacketHeader& header,
                              MemberOutcomes outcomes, const CongestionFeedback& feedback,
                              Picoseconds now) {
-  const SentStripe& stripe = loss_detector_.get_stripe(header.ack.stripe_id);
+  const SentStripe& stripe = recovery_.get_stripes()[header.ack.stripe_id];
   const PeerPaths& paths = connections_[stripe.connection_index].paths;
   neighbors_.record_deliveries(
       get_member_planes(stripe.planes, outcomes.arrived | outcomes.trimmed));

@@ -47,7 +47,7 @@ bool has_valid_fields(const PacketHeader& header, std::uint32_t member_index, st
              get_write_offset(header, member_count - 1, mtu) <
                  std::max<std::uint64_t>(header.data.write_size, 1);
     case PacketKind::kAck:
-      return header.ack.sender_count != 0 &&
+      return header.ack.sender_count != 0 && header.ack.last_member < kMaxStripeSize &&
              header.ack.status <= static_cast<std::uint8_t>(WriteStatus::kOutOfBounds);
     case PacketKind::kQuery:
       return header.query.member_count <= kMaxStripeSize;

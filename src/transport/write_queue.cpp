@@ -13,6 +13,12 @@ bool continues_run(const QueuedWrite& previous, const QueuedWrite& write) {
          (is_repeat || previous.remote_offset + previous.size <= write.remote_offset);
 }
 
+bool has_overlap(const QueuedWrite& first, const QueuedWrite& second) {
+  return first.key == second.key &&
+         std::max(first.remote_offset, second.remote_offset) <
+             std::min(first.remote_offset + first.size, second.remote_offset + second.size);
+}
+
 }  // namespace
 
 std::uint32_t WriteQueue::push(WritePool& pool, const WriteRequest& request,
@@ -75,6 +81,16 @@ void WriteQueue::start_write(WritePool& pool, std::uint32_t previous_index, std:
   }
 }
 
+std::uint32_t WriteQueue::count_packets_before_overlap(const WritePool& pool) const {
+  if (current_ == kNoIndex || pool[current_].next == kNoIndex) {
+    return kNoIndex;
+  }
+  const QueuedWrite& write = pool[current_];
+  return has_overlap(write, pool[write.next]) && !continues_run(write, pool[write.next])
+             ? write.get_end_sequence() - next_sequence_
+             : kNoIndex;
+}
+
 bool WriteQueue::overlaps_earlier_write(const WritePool& pool) const {
   const QueuedWrite& write = pool[current_];
   if (next_sequence_ != write.first_sequence) {
@@ -82,10 +98,7 @@ bool WriteQueue::overlaps_earlier_write(const WritePool& pool) const {
   }
   for (std::uint32_t index = oldest_;
        compute_distance(pool[index].first_sequence, run_sequence_) > 0; index = pool[index].next) {
-    const QueuedWrite& earlier = pool[index];
-    if (earlier.key == write.key &&
-        std::max(earlier.remote_offset, write.remote_offset) <
-            std::min(earlier.remote_offset + earlier.size, write.remote_offset + write.size)) {
+    if (has_overlap(pool[index], write)) {
       return true;
     }
   }

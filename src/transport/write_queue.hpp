@@ -62,6 +62,9 @@ class WriteQueue {
                : pool[current_].get_end_sequence() - next_sequence_;
   }
 
+  // The unsent packets of the current write if the next one overlaps it, and otherwise kNoIndex.
+  [[nodiscard]] std::uint32_t count_packets_before_overlap(const WritePool& pool) const;
+
   void record_transmission(WritePool& pool, std::uint32_t packet_count) {
     next_sequence_ += packet_count;
     if (next_sequence_ == pool[current_].get_end_sequence()) {

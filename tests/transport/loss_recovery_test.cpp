@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include <set>
 #include <utility>
 
 #include "transport/test_network.hpp"
@@ -58,27 +57,6 @@ TEST(LossRecoveryTest, RepeatOfAWholeStripeMovesItsFirstMemberToAnotherPlane) {
 
   EXPECT_THAT(network.get_statuses(kSender), ElementsAre(WriteStatus::kOk));
   EXPECT_THAT(planes, ElementsAre(0, 1));
-}
-
-TEST(LossRecoveryTest, LastStripesOfANicShortenItsTimers) {
-  const TestNetwork network;
-  const Profile& profile = network.get_profile();
-  const auto find_first_query_time = [&](bool is_draining) {
-    LossDetector detector(profile);
-    SentStripe stripe;
-    stripe.outstanding = 1;
-    for (const Picoseconds round_trip : {40us, 10us, 10us, 10us, 10us, 10us}) {
-      const std::uint32_t stripe_id = detector.add_stripe(stripe);
-      detector.record_round_trip(profile, detector.get_stripe(stripe_id),
-                                 convert_to_float(round_trip), 0, is_draining);
-      detector.get_stripe(stripe_id).outstanding = 0;
-      detector.release_stripe(stripe_id);
-    }
-    detector.add_stripe(stripe);
-    return detector.get_next_deadline();
-  };
-  EXPECT_GT(find_first_query_time(false), 40us);
-  EXPECT_LT(find_first_query_time(true), 16us);
 }
 
 TEST(LossRecoveryTest, ReorderingWithinTheQueueBoundIsNotLoss) {
@@ -314,27 +292,6 @@ TEST(LossRecoveryTest, EveryPolicySurvivesHeavyLoss) {
       EXPECT_TRUE(network.is_range_copied(kSender, kReceiver, 0, kMebibyte));
     }
   }
-}
-
-TEST(LossRecoveryTest, RetransmissionsHaveNoFixedPeriodWithoutTrimming) {
-  const Topology topology({.host_count = 8, .trimming = false});
-  const Profile profile(TransportConfig{}, topology, 1);
-  NicContext nic(profile, kSender);
-  std::set<Picoseconds> loss_times;
-  for (int index = 0; index < 100; ++index) {
-    LossDetector detector(profile);
-    detector.add_stripe(
-        {.outstanding = 1, .deadline_jitter = LossDetector::draw_deadline_jitter(nic)});
-    Picoseconds now{0};
-    for (std::optional<LossDetector::Expiry> expiry;
-         !expiry || expiry->action != LossDetector::Action::kDeclareLoss;) {
-      now = detector.get_next_deadline();
-      expiry = detector.poll_expiry(profile, now);
-    }
-    loss_times.insert(now);
-  }
-  EXPECT_GE(loss_times.size(), 8);
-  EXPECT_LE(*loss_times.rbegin(), profile.loss_deadline * 17 / 16);
 }
 
 }  // namespace

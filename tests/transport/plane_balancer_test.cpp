@@ -1,4 +1,4 @@
-#include "transport/plane_balancer.hpp"
+#include "transport/path/plane_balancer.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "transport/link_arbiter.hpp"
+#include "transport/path/link_arbiter.hpp"
 
 namespace spray::transport {
 
@@ -31,6 +31,17 @@ bool LinkArbiter::record_report(const Profile& profile, const LinkFields& report
   }
   reports_.push_back({report, now});
   return false;
+}
+
+bool LinkArbiter::is_route_at_fault(const Profile& profile, const LinkFields& report,
+                                    Picoseconds now) const {
+  constexpr std::ptrdiff_t kMinOtherReportCount = 3;
+  return std::ranges::count_if(reports_, [&](const Report& other) {
+           return other.link.plane == report.plane && other.link.spine == report.spine &&
+                  other.link.far_leaf == report.far_leaf &&
+                  other.link.near_nic != report.near_nic &&
+                  now - other.time > profile.probe_interval;
+         }) >= kMinOtherReportCount;
 }
 
 }  // namespace spray::transport

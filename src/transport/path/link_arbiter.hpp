@@ -18,6 +18,10 @@ class LinkArbiter {
   // Returns true if `report` and an earlier one show that the link is at fault.
   [[nodiscard]] bool record_report(const Profile& profile, const LinkFields& report,
                                    Picoseconds now);
+  // Whether so many reports share both links with `report` that no other route is likely to tell
+  // them apart, and the far leaf's arbiter has had time to act. The route is then retired instead.
+  [[nodiscard]] bool is_route_at_fault(const Profile& profile, const LinkFields& report,
+                                       Picoseconds now) const;
 
   [[nodiscard]] std::size_t get_memory_size() const { return reports_.get_memory_size(); }
 

@@ -1,4 +1,4 @@
-#include "transport/label_queue.hpp"
+#include "transport/path/label_queue.hpp"
 
 #include "transport/congestion_feedback.hpp"
 

@@ -1,4 +1,4 @@
-#include "transport/label_balancer.hpp"
+#include "transport/path/label_balancer.hpp"
 
 #include <cmath>
 #include <utility>

@@ -2,8 +2,8 @@
 
 #include "base/prefetch.hpp"
 #include "transport/arrival_offsets.hpp"
-#include "transport/label_queue.hpp"
-#include "transport/loss_detector.hpp"
+#include "transport/path/label_queue.hpp"
+#include "transport/recovery/sent_stripes.hpp"
 
 namespace spray::transport {
 

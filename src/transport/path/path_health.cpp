@@ -1,0 +1,452 @@
+#include "transport/path/path_health.hpp"
+
+#include <utility>
+
+#include "transport/congestion_feedback.hpp"
+
+namespace spray::transport {
+namespace {
+
+// Symptoms on this many routes of a plane implicate the port that they share.
+constexpr std::uint32_t kPortSymptomCount = 3;
+
+// The probes of retired components take at most one header slot of a port in this many.
+constexpr std::int64_t kHeaderSlotsPerRouteProbe = 128;
+
+}  // namespace
+
+template <typename Visitor>
+void PathHealth::visit_ports(const NicContext& nic, NicId peer, Visitor visit) const {
+  for (const NicId node : {nic.id, peer}) {
+    std::ranges::for_each(table_.find_planes(Component::make_port(node)), visit);
+  }
+}
+
+template <typename Visitor>
+void PathHealth::visit_links(const NicContext& nic, std::uint32_t leaf, std::uint32_t label,
+                             Visitor visit) const {
+  if (leaf != nic.location.leaf && nic.profile->retires_links) {
+    for (const std::uint32_t node : {nic.location.leaf, leaf}) {
+      std::ranges::for_each(table_.find_planes(Component::make_link(node, label)), visit);
+    }
+  }
+}
+
+void PathHealth::prepare_stripe(NicContext& nic, PeerPaths& paths, Picoseconds slack) const {
+  paths.slack = CompactNumber::encode(convert_to_float(slack));
+  paths.weight_threshold =
+      nic.draw_below(RouteWeight::kFullWeight) & (RouteWeight::kFullWeight - 1U);
+  paths.has_port_entries = false;
+  const Picoseconds min_rtt = get_min_rtt(*nic.profile);
+  const std::uint32_t port_count = nic.profile->port_count;
+  PlaneMask retired_planes = 0;
+  PlaneMask late_planes = 0;
+  visit_ports(nic, paths.peer, [&](const Entry& entry) {
+    const PlaneMask plane_bit = entry.component.get_plane_bit();
+    if (!entry.component.is_local(nic) && !entry.weight.is_healthy()) {
+      paths.has_port_entries = true;
+      retired_planes |= entry.weight.is_retired() ? plane_bit : 0;
+    }
+    // Without this port, the others need longer for the rest.
+    if (entry.weight.get_penalty(min_rtt) / port_count * (port_count - 1) > slack) {
+      late_planes |= plane_bit;
+    }
+  });
+  // A penalty that most planes have is no reason to avoid one.
+  const PlaneMask planes =
+      get_usable_planes(nic) & ~(retired_planes | paths.advertisement.retired_planes);
+  paths.avoided_planes =
+      retired_planes |
+      (2 * count_bits(planes & late_planes) <= count_bits(planes) ? late_planes : 0);
+}
+
+PlaneMask PathHealth::find_avoided_links(const NicContext& nic, const PeerPaths& paths,
+                                         std::uint32_t label) const {
+  PlaneMask planes = 0;
+  visit_links(nic, paths.leaf, label, [&](const Entry& entry) {
+    if (entry.weight.get_weight() <= paths.weight_threshold ||
+        convert_to_float(entry.weight.get_excess_delay()) > paths.slack.decode()) {
+      planes |= entry.component.get_plane_bit();
+    }
+  });
+  return planes;
+}
+
+Picoseconds PathHealth::find_excess_delay(const NicContext& nic, const PeerPaths& paths,
+                                          PlaneMask planes, std::uint32_t label) const {
+  Picoseconds delay{0};
+  const auto include_entry = [&](const Entry& entry) {
+    if ((planes & entry.component.get_plane_bit()) != 0) {
+      delay = std::max(delay, entry.weight.get_excess_delay());
+    }
+  };
+  visit_ports(nic, paths.peer, include_entry);
+  visit_links(nic, paths.leaf, label, include_entry);
+  return delay;
+}
+
+RouteWeight::Scale PathHealth::get_scale(const Profile& profile, Component component) const {
+  return {.min_rtt = get_min_rtt(profile),
+          .sibling_count = component.is_port() ? profile.port_count : profile.link_hold_rtt_count,
+          .max_excess_delay = profile.max_excess_delay};
+}
+
+template <typename Update>
+void PathHealth::update_weight(NicContext& nic, Component component, NicId probe_target,
+                               Picoseconds now, Update update) {
+  table_.update_entry(nic, component, now, [&](Entry& entry) {
+    entry.probe_target = probe_target;
+    update(entry.weight, get_scale(*nic.profile, component));
+    next_timer_time_ = std::min(next_timer_time_, entry.weight.get_due_time());
+  });
+}
+
+std::optional<Component> PathHealth::extend_runs(const NicContext& nic, PeerPaths& paths,
+                                                 std::uint32_t plane) {
+  const Profile& profile = *nic.profile;
+  if (profile.port_count == 1) {
+    return std::nullopt;
+  }
+  // Entropy labels keep hashing to a bad link, so short runs happen by chance.
+  const std::uint32_t length =
+      profile.balances_labels ? SymptomRuns::kMaxLength : kPortSymptomCount;
+  if (std::exchange(last_symptom_leaf_, paths.leaf) != paths.leaf &&
+      symptom_runs_.record_symptom(plane) >= length) {
+    return Component::make_port(nic.id, plane);
+  }
+  if (paths.symptom_runs.record_symptom(plane) >= std::min(length, profile.label_count)) {
+    paths.has_port_entries = true;
+    return Component::make_port(paths.peer, plane);
+  }
+  return std::nullopt;
+}
+
+// Returns whether the losses on different routes through `port` show that it is lossy.
+bool PathHealth::count_port_loss(NicContext& nic, Component port, std::uint32_t leaf,
+                                 std::uint32_t label, Picoseconds now) {
+  const Profile& profile = *nic.profile;
+  bool is_lossy = false;
+  bool was_healthy = false;
+  table_.update_entry(nic, port, now, [&](Entry& entry) {
+    const bool is_new_leaf = entry.last_loss_leaf != static_cast<std::uint8_t>(leaf);
+    if (entry.loss_count == 0 ||
+        (entry.last_loss_label != label && (is_new_leaf || !port.is_local(nic)))) {
+      entry.loss_count = std::min<std::uint8_t>(entry.loss_count + 1, kPortSymptomCount);
+      entry.last_loss_label = static_cast<std::uint16_t>(label);
+      entry.last_loss_leaf = static_cast<std::uint8_t>(leaf);
+    }
+    is_lossy = entry.loss_count == kPortSymptomCount;
+    was_healthy = entry.weight.is_healthy();
+    entry.weight.retain_until(now + profile.hold_down_time);
+    if (is_lossy) {
+      entry.weight.record_sporadic_loss(get_scale(profile, port), now);
+    }
+    next_timer_time_ = std::min(next_timer_time_, entry.weight.get_due_time());
+  });
+  if (is_lossy && was_healthy) {
+    forget_links(nic, port.get_plane(), std::nullopt, now);
+  }
+  return is_lossy;
+}
+
+// A port's symptoms explain those of the links in its `plane`. Links that answer no probe are
+// explained only by a dead port on `dead_leaf`, which is the NIC's own leaf or theirs.
+void PathHealth::forget_links(NicContext& nic, std::uint32_t plane,
+                              std::optional<std::uint32_t> dead_leaf, Picoseconds now) {
+  table_.update_entries(nic, now, [&](const Entry& entry) {
+    const Component link = entry.component;
+    const bool is_explained = dead_leaf
+                                  ? *dead_leaf == nic.location.leaf || *dead_leaf == link.get_node()
+                                  : entry.weight.get_state() != RouteWeight::State::kDown;
+    return link.is_port() || link.get_plane() != plane || !is_explained;
+  });
+}
+
+void PathHealth::record_loss(NicContext& nic, PeerPaths& paths, const SentRoute& route,
+                             bool is_certain, Picoseconds now) {
+  const Profile& profile = *nic.profile;
+  const PlaneMask plane_bit = PlaneMask{1} << route.plane;
+  PlaneMask explained_planes = ~nic.up_planes | paths.advertisement.retired_planes |
+                               find_advertised_links(paths, route.label);
+  // So does an outage that has ended since.
+  const auto include_entry = [&](const Entry& entry) {
+    if (entry.weight.is_retired() || route.send_time < entry.weight.get_change_time()) {
+      explained_planes |= entry.component.get_plane_bit();
+    }
+  };
+  visit_ports(nic, paths.peer, include_entry);
+  visit_links(nic, paths.leaf, route.label, include_entry);
+  if (!profile.retires_planes || (explained_planes & plane_bit) != 0) {
+    return;
+  }
+  // The losses of a run count once towards a lossy port, since they may be the start of an outage.
+  const bool starts_local_run = (symptom_runs_.get_suspect_planes() & plane_bit) == 0;
+  const bool starts_peer_run = (paths.symptom_runs.get_suspect_planes() & plane_bit) == 0;
+  bool is_port_lossy = find_penalized_port(nic, paths, route.plane).has_value();
+  if (const std::optional<Component> port = extend_runs(nic, paths, route.plane)) {
+    update_weight(nic, *port, paths.peer, now,
+                  [&](RouteWeight& weight, const auto&) { weight.record_failure(true, now); });
+    forget_links(nic, route.plane, port->is_local(nic) ? nic.location.leaf : paths.leaf, now);
+    paths.avoided_planes |= plane_bit;
+    return;
+  }
+  if (profile.balances_planes) {
+    if (starts_local_run) {
+      is_port_lossy |= count_port_loss(nic, Component::make_port(nic.id, route.plane), paths.leaf,
+                                       route.label, now);
+    }
+    if (starts_peer_run && count_port_loss(nic, Component::make_port(paths.peer, route.plane),
+                                           paths.leaf, route.label, now)) {
+      is_port_lossy = paths.has_port_entries = true;
+    }
+  }
+  if (profile.retires_links && paths.leaf != nic.location.leaf) {
+    update_weight(nic, Component::make_link(paths.leaf, route.label, route.plane), paths.peer, now,
+                  [&](RouteWeight& weight, const auto&) {
+                    weight.record_failure(is_certain && !is_port_lossy, now);
+                  });
+  }
+}
+
+void PathHealth::cancel_loss(NicContext& nic, const PeerPaths& paths, const SentRoute& route,
+                             Picoseconds now) {
+  const Component link = Component::make_link(paths.leaf, route.label, route.plane);
+  if (nic.profile->retires_links && !link.is_local(nic) && !table_.get_weight(link).is_healthy()) {
+    update_weight(nic, link, paths.peer, now, [&](RouteWeight& weight, const auto& scale) {
+      weight.cancel_failure(scale, now);
+    });
+  }
+}
+
+std::optional<Component> PathHealth::find_penalized_port(const NicContext& nic,
+                                                         const PeerPaths& paths,
+                                                         std::uint32_t plane) const {
+  for (const NicId node : {paths.peer, nic.id}) {
+    const Component port = Component::make_port(node, plane);
+    if (!table_.get_weight(port).is_healthy()) {
+      return port;
+    }
+  }
+  return std::nullopt;
+}
+
+void PathHealth::record_delay(NicContext& nic, PeerPaths& paths, const SentRoute& route,
+                              Picoseconds excess_delay, Picoseconds tolerance, Picoseconds now) {
+  std::optional<Component> port = find_penalized_port(nic, paths, route.plane);
+  if (!port) {
+    port = extend_runs(nic, paths, route.plane);
+    if (port) {
+      forget_links(nic, route.plane, std::nullopt, now);
+    }
+  }
+  if (port) {
+    update_weight(nic, *port, paths.peer, now, [&](RouteWeight& weight, const auto& scale) {
+      weight.record_delay(scale, excess_delay, now);
+    });
+  } else if (nic.profile->retires_links && paths.leaf != nic.location.leaf) {
+    update_weight(nic, Component::make_link(paths.leaf, route.label, route.plane), paths.peer, now,
+                  [&](RouteWeight& weight, const auto& scale) {
+                    const bool has_grown = weight.has_penalty() &&
+                                           excess_delay > weight.get_excess_delay() + tolerance;
+                    if (!weight.is_retired()) {
+                      weight.record_delay(scale, excess_delay, now);
+                    }
+                    if (has_grown) {
+                      weight.record_overload(scale, route.send_time, now);
+                    }
+                  });
+  }
+}
+
+// One trim is chance at full load. On a link that is known to be late, it is not.
+void PathHealth::record_trim(NicContext& nic, const PeerPaths& paths, const SentRoute& route,
+                             Picoseconds now) {
+  const Component link = Component::make_link(paths.leaf, route.label, route.plane);
+  if (nic.profile->retires_links && table_.get_weight(link).has_penalty()) {
+    update_weight(nic, link, paths.peer, now, [&](RouteWeight& weight, const auto& scale) {
+      weight.record_overload(scale, route.send_time, now);
+    });
+  }
+}
+
+void PathHealth::report_loss(NicContext& nic, const PeerPaths& paths, const SentRoute& route,
+                             Picoseconds now) {
+  const auto is_retired = [&](std::uint32_t leaf) {
+    return table_.get_weight(Component::make_link(leaf, route.label, route.plane)).is_retired();
+  };
+  // A loss that a wider component explains by now needs no report, and a second one within a round
+  // trip is rarely a second faulty link.
+  if (!nic.profile->retires_links || !is_retired(paths.leaf) || is_retired(nic.location.leaf) ||
+      now < next_report_time_) {
+    return;
+  }
+  next_report_time_ = now + nic.profile->round_trip;
+  const auto send_report = [&](std::uint32_t near_leaf, NicId near_nic, std::uint32_t far_leaf) {
+    const NicId arbiter =
+        LinkArbiter::find_arbiter(*nic.profile->topology, near_leaf, route.plane, route.label);
+    send_link_packet(nic, PacketKind::kLossReport, arbiter,
+                     {route.plane, route.label, near_nic, far_leaf});
+  };
+  send_report(nic.location.leaf, nic.id, paths.leaf);
+  send_report(paths.leaf, paths.peer, nic.location.leaf);
+}
+
+void PathHealth::send_link_packet(NicContext& nic, PacketKind kind, NicId destination,
+                                  const LinkFields& link) const {
+  const PlaneMask usable_planes = get_usable_planes(nic);
+  const PlaneMask planes =
+      select_nonempty(usable_planes & ~(PlaneMask{1} << link.plane), usable_planes);
+  const std::uint32_t spine_count = nic.profile->label_count;
+  const std::uint32_t other_spine =
+      (link.spine + 1 + nic.draw_below(spine_count - 1)) % spine_count;
+  nic.queue_control_packet(kind, destination, nic.ports.take_in_rotation(planes, 1), other_spine)
+      .link = link;
+}
+
+void PathHealth::handle_link_packet(NicContext& nic, const PacketHeader& header, Picoseconds now) {
+  const Profile& profile = *nic.profile;
+  LinkFields fields = header.link;
+  if (!profile.retires_links || fields.plane >= profile.plane_count ||
+      fields.spine >= profile.label_count ||
+      fields.far_leaf >= profile.topology->get_leaf_count()) {
+    ++nic.counters.rejected_packets;
+    return;
+  }
+  if (header.kind == PacketKind::kLossReport) {
+    if (arbiter_.record_report(profile, fields, now)) {
+      fields.far_leaf = nic.location.leaf;
+    } else if (!arbiter_.is_route_at_fault(profile, fields, now)) {
+      return;
+    }
+  }
+  const Component port = Component::make_port(nic.id, fields.plane);
+  const Component local_link = Component::make_link(nic.location.leaf, fields.spine, fields.plane);
+  const Component link = Component::make_link(fields.far_leaf, fields.spine, fields.plane);
+  for (const Component component : {port, local_link, link}) {
+    if (table_.get_weight(component).get_state() != RouteWeight::State::kInUse) {
+      return;
+    }
+  }
+  if (header.kind == PacketKind::kLossReport) {
+    for (const NicId neighbor : profile.topology->get_leaf_nics(nic.location.leaf)) {
+      if (neighbor != nic.id &&
+          (profile.get_location(neighbor).plane_mask & port.get_plane_bit()) != 0) {
+        send_link_packet(nic, PacketKind::kLinkVerdict, neighbor, fields);
+      }
+    }
+  }
+  // Several lossy links of one switch are rather a lossy port or switch.
+  const auto lossy_count = std::ranges::count_if(table_.get_entries(), [&](const Entry& entry) {
+    return entry.component.get_plane() == fields.plane &&
+           entry.component.get_node() == fields.far_leaf &&
+           entry.weight.get_state() == RouteWeight::State::kHeld;
+  });
+  const NicId target =
+      LinkArbiter::find_arbiter(*profile.topology, fields.far_leaf, fields.plane, fields.spine);
+  update_weight(nic, link, target, now, [&](RouteWeight& weight, const auto&) {
+    weight.record_failure(lossy_count < kPortSymptomCount, now);
+  });
+}
+
+void PathHealth::handle_link_signal(NicContext& nic, std::uint32_t plane, bool is_up,
+                                    Picoseconds now) {
+  if (nic.profile->balances_planes) {
+    update_weight(nic, Component::make_port(nic.id, plane), nic.id, now,
+                  [&](RouteWeight& weight, const auto& scale) {
+                    is_up ? weight.record_answer(scale, false, now)
+                          : weight.record_failure(true, now);
+                  });
+  }
+}
+
+void PathHealth::handle_probe_reply(NicContext& nic, PeerPaths* paths, const PacketHeader& header,
+                                    std::uint32_t plane, bool was_silent, Picoseconds now) {
+  const Profile& profile = *nic.profile;
+  const Picoseconds rtt = header.probe.compute_rtt(now);
+  const std::uint32_t leaf = profile.get_location(header.source).leaf;
+  // Of one direction. Unequal cables explain a small one.
+  const Picoseconds excess_delay = (rtt - get_min_rtt(profile)) / 2;
+  const bool is_delayed = profile.has_control_priority && 2 * excess_delay > get_min_rtt(profile);
+  const auto record_answer = [&](Component component) {
+    const RouteWeight earlier = table_.get_weight(component);
+    if (!earlier.is_probed() && !(was_silent && earlier.is_retired())) {
+      return;
+    }
+    update_weight(nic, component, header.source, now, [&](RouteWeight& weight, const auto& scale) {
+      if (was_silent) {
+        weight.cancel_failure(scale, now);
+      } else if (is_delayed && component.is_port()) {
+        weight.record_delay(scale, excess_delay, now);
+      } else {
+        // Probes cannot show that a rare loss has ended, nor tell a long link from a slow one.
+        weight.record_answer(
+            scale, !component.is_port() && (is_delayed || !weight.has_lost_initial_probes()), now);
+      }
+    });
+  };
+  record_answer(Component::make_port(nic.id, plane));
+  record_answer(Component::make_port(header.source, plane));
+  if (profile.retires_links && leaf != nic.location.leaf) {
+    record_answer(Component::make_link(nic.location.leaf, header.label, plane));
+    record_answer(Component::make_link(leaf, header.label, plane));
+  }
+  if (paths != nullptr) {
+    min_rtt_.handle_probe_reply(nic, paths->rtt, header, now);
+    record_deliveries(nic, *paths, PlaneMask{1} << plane);
+  }
+  // Probes have priority, and on a degraded link they can be the queue that makes them slow.
+  if (rtt > profile.loss_deadline && profile.has_control_priority) {
+    next_timer_time_ = std::max(next_timer_time_, now + 4 * rtt);
+  }
+}
+
+void PathHealth::send_probe(NicContext& nic, const Entry& entry, Picoseconds now) const {
+  const Component component = entry.component;
+  NicId target = entry.probe_target;
+  if (component.is_local(nic)) {
+    // A peer on the same leaf would not show that the leaf's uplinks work.
+    target = remote_peer_ != nic.id || !component.is_port() ? remote_peer_ : recent_peer_;
+  } else if (!component.is_port() && !entry.weight.needs_initial_probe() &&
+             nic.draw_below(2) == 0) {
+    // The fault may be the target's own port.
+    target = LinkArbiter::find_arbiter(*nic.profile->topology, component.get_node(),
+                                       component.get_plane(), nic.draw_below(kNoIndex));
+  }
+  if (target != nic.id && (nic.up_planes & component.get_plane_bit()) != 0) {
+    nic.queue_probe(target, component.get_plane_bit(),
+                    component.is_port() ? nic.draw_label() : component.get_spine(), now);
+  }
+}
+
+void PathHealth::run_timers(NicContext& nic, NicId sender, Picoseconds now) {
+  const Profile& profile = *nic.profile;
+  if (sender != nic.id) {
+    recent_peer_ = sender;
+    remote_peer_ = profile.get_location(sender).leaf != nic.location.leaf ? sender : remote_peer_;
+  }
+  const Picoseconds min_interval =
+      kHeaderSlotsPerRouteProbe * profile.header_time *
+      std::ranges::count_if(table_.get_entries(), &RouteWeight::is_probed, &Entry::weight);
+  Picoseconds next_time = kNever;
+  table_.update_entries(nic, now, [&](Entry& entry) {
+    RouteWeight& weight = entry.weight;
+    if (weight.get_due_time() <= now && weight.is_probed()) {
+      send_probe(nic, entry, now);
+      // A retired port costs more than a retired link.
+      const Picoseconds interval =
+          entry.component.is_port() ? profile.plane_probe_interval : profile.probe_interval;
+      weight.record_probe(now + (weight.needs_initial_probe() && !entry.component.is_port()
+                                     ? get_min_rtt(profile)
+                                     : std::max(interval, min_interval)));
+    } else if (weight.get_due_time() <= now &&
+               !weight.expire(get_scale(profile, entry.component), now)) {
+      return false;
+    }
+    next_time = std::min(next_time, weight.get_due_time());
+    return true;
+  });
+  // The table is scanned a few times in each interval, however many entries are probed.
+  next_timer_time_ = std::max(next_time, now + min_interval / 16);
+}
+
+}  // namespace spray::transport

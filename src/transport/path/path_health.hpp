@@ -1,0 +1,193 @@
+#pragma once
+
+#include <optional>
+
+#include "transport/path/component_table.hpp"
+#include "transport/path/link_arbiter.hpp"
+#include "transport/path/peer_paths.hpp"
+
+namespace spray::transport {
+
+// One data packet's route to a peer.
+struct SentRoute {
+  std::uint32_t plane;
+  std::uint32_t label;
+  Picoseconds send_time;
+};
+
+// Decides which routes a NIC uses. It attributes each lost, late or trimmed packet to the narrowest
+// component that explains the symptoms so far, whose RouteWeight then responds. Probes are sent
+// only beside other traffic, so an idle NIC has no timer.
+class PathHealth {
+ public:
+  PathHealth(const Profile& profile, NicId nic)
+      : recent_peer_(nic), remote_peer_(nic), min_rtt_(profile) {}
+
+  // Never empty: when every port is retired, the weights carry no information.
+  [[nodiscard]] PlaneMask get_usable_planes(const NicContext& nic) const {
+    return select_nonempty(nic.up_planes & ~table_.get_summary().advertisement.retired_planes,
+                           select_nonempty(nic.up_planes, nic.location.plane_mask));
+  }
+
+  // Whether the peer's next stripe needs a call of prepare_stripe.
+  [[nodiscard]] bool needs_slack(const PeerPaths& paths) const {
+    return paths.has_port_entries || paths.avoided_planes != 0 || has_penalties();
+  }
+  // Sets the routes that the next two functions allow to a stripe that can be `slack` late.
+  [[gnu::noinline]] void prepare_stripe(NicContext& nic, PeerPaths& paths, Picoseconds slack) const;
+  // The subset of `planes` that reaches the peer. Never empty if `planes` is not.
+  [[nodiscard]] static PlaneMask get_usable_planes(const PeerPaths& paths, PlaneMask planes) {
+    return select_nonempty(planes & ~(paths.avoided_planes | paths.advertisement.retired_planes),
+                           planes);
+  }
+  // The planes in which this NIC or the peer rules out the route with `label`.
+  [[nodiscard]] PlaneMask find_retired_routes(const NicContext& nic, const PeerPaths& paths,
+                                              std::uint32_t label) const {
+    if (paths.leaf == nic.location.leaf) {
+      return 0;
+    }
+    PlaneMask planes = table_.may_have_link(label) ? find_avoided_links(nic, paths, label) : 0;
+    if (paths.advertisement.retired_links[0] != kNoLink) {
+      planes |= find_advertised_links(paths, label);
+    }
+    return planes;
+  }
+
+  // The longest excess delay that is known of the routes with `label` in `planes`.
+  [[nodiscard, gnu::noinline]] Picoseconds find_excess_delay(const NicContext& nic,
+                                                             const PeerPaths& paths,
+                                                             PlaneMask planes,
+                                                             std::uint32_t label) const;
+  [[nodiscard]] bool has_penalties() const { return table_.get_summary().penalty_count != 0; }
+  [[nodiscard]] std::size_t get_retired_route_count() const {
+    return table_.get_summary().retired_link_count;
+  }
+
+  [[nodiscard]] PlaneMask get_advertised_planes(const NicContext& nic) const {
+    return table_.get_summary().advertisement.retired_planes |
+           (nic.profile->retires_planes ? nic.location.plane_mask & ~nic.up_planes : 0);
+  }
+  [[nodiscard]] PathAdvertisement get_advertisement(const NicContext& nic) const {
+    return {get_advertised_planes(nic), table_.get_summary().advertisement.retired_links};
+  }
+
+  // In picoseconds. See MinRttEstimator.
+  [[nodiscard]] float get_min_rtt(const NicContext& nic, const PeerPaths& paths) const {
+    return min_rtt_.get_min_rtt(paths.rtt, paths.leaf == nic.location.leaf);
+  }
+  // Between leaves; at least the profile's.
+  [[nodiscard]] Picoseconds get_min_rtt(const Profile& profile) const {
+    return std::max(profile.round_trip,
+                    Picoseconds{static_cast<std::int64_t>(min_rtt_.get_mean_min_rtt(false))});
+  }
+
+  // Most members of a stripe reached the peer with this mean `rtt`, in picoseconds.
+  void record_rtt(NicContext& nic, PeerPaths& paths, float rtt, Picoseconds now) {
+    const bool is_same_leaf = paths.leaf == nic.location.leaf;
+    if (min_rtt_.count_sample(paths.rtt, is_same_leaf, rtt)) [[unlikely]] {
+      const PlaneMask planes = get_usable_planes(paths, get_usable_planes(nic));
+      min_rtt_.start_measurement(nic, paths.rtt, {paths.peer, is_same_leaf, planes, rtt}, now);
+    }
+  }
+  // Packets on `planes` reached the peer in time.
+  void record_deliveries(const NicContext& nic, PeerPaths& paths, PlaneMask planes) {
+    paths.symptom_runs.record_deliveries(planes);
+    symptom_runs_.record_deliveries(planes);
+    recent_peer_ = paths.peer;
+    remote_peer_ = paths.leaf != nic.location.leaf ? paths.peer : remote_peer_;
+  }
+  // A packet was lost. Unless it `is_certain` that no full queue dropped it, its link stays in use
+  // until it loses probes too.
+  void record_loss(NicContext& nic, PeerPaths& paths, const SentRoute& route, bool is_certain,
+                   Picoseconds now);
+  // The packet of an earlier record_loss was delivered.
+  void cancel_loss(NicContext& nic, const PeerPaths& paths, const SentRoute& route,
+                   Picoseconds now);
+  // It was not: tells the arbiters of the route that it retired.
+  void report_loss(NicContext& nic, const PeerPaths& paths, const SentRoute& route,
+                   Picoseconds now);
+  // A packet arrived `excess_delay` after its siblings, of which chance explains `tolerance`.
+  void record_delay(NicContext& nic, PeerPaths& paths, const SentRoute& route,
+                    Picoseconds excess_delay, Picoseconds tolerance, Picoseconds now);
+  // A packet was trimmed before the last hop.
+  void record_trim(NicContext& nic, const PeerPaths& paths, const SentRoute& route,
+                   Picoseconds now);
+
+  void handle_link_signal(NicContext& nic, std::uint32_t plane, bool is_up, Picoseconds now);
+  // `paths` is null if there is no connection to the source of the reply. If that peer
+  // `was_silent`, the route may be the only one, and its hold-downs end.
+  void handle_probe_reply(NicContext& nic, PeerPaths* paths, const PacketHeader& header,
+                          std::uint32_t plane, bool was_silent, Picoseconds now);
+  // Takes a loss report or a link notice.
+  [[gnu::noinline]] void handle_link_packet(NicContext& nic, const PacketHeader& header,
+                                            Picoseconds now);
+
+  [[nodiscard]] bool has_due_timer(Picoseconds now) const { return next_timer_time_ <= now; }
+  // `sender` has just sent data to this NIC, or is this NIC.
+  [[gnu::noinline]] void run_timers(NicContext& nic, NicId sender, Picoseconds now);
+
+  void prefetch_routes() const { table_.prefetch_entries(); }
+  [[nodiscard]] std::size_t get_memory_size() const {
+    return table_.get_memory_size() + arbiter_.get_memory_size();
+  }
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(next_timer_time_, symptom_runs_, recent_peer_, remote_peer_, last_symptom_leaf_, table_,
+            min_rtt_, next_report_time_, arbiter_);
+  }
+
+ private:
+  using Entry = ComponentTable::Entry;
+
+  [[nodiscard]] static PlaneMask find_advertised_links(const PeerPaths& paths,
+                                                       std::uint32_t label) {
+    PlaneMask planes = 0;
+    for (const LinkCode link : paths.advertisement.retired_links) {
+      if (link != kNoLink && (link & kLinkSpineMask) == (label & kLinkSpineMask)) {
+        planes |= PlaneMask{1} << (link >> kLinkSpineBits);
+      }
+    }
+    return planes;
+  }
+  // These two call `visit` with the entries, of all planes, at both ends of the route to a peer.
+  template <typename Visitor>
+  void visit_ports(const NicContext& nic, NicId peer, Visitor visit) const;
+  template <typename Visitor>
+  void visit_links(const NicContext& nic, std::uint32_t leaf, std::uint32_t label,
+                   Visitor visit) const;
+  [[nodiscard, gnu::noinline]] PlaneMask find_avoided_links(const NicContext& nic,
+                                                            const PeerPaths& paths,
+                                                            std::uint32_t label) const;
+
+  [[nodiscard]] RouteWeight::Scale get_scale(const Profile& profile, Component component) const;
+  // Calls `update` with the weight of `component` and its scale.
+  template <typename Update>
+  void update_weight(NicContext& nic, Component component, NicId probe_target, Picoseconds now,
+                     Update update);
+  [[nodiscard]] std::optional<Component> find_penalized_port(const NicContext& nic,
+                                                             const PeerPaths& paths,
+                                                             std::uint32_t plane) const;
+  // Counts a symptom in `plane`, and returns the port that a run of them implicates.
+  std::optional<Component> extend_runs(const NicContext& nic, PeerPaths& paths,
+                                       std::uint32_t plane);
+  bool count_port_loss(NicContext& nic, Component port, std::uint32_t leaf, std::uint32_t label,
+                       Picoseconds now);
+  void forget_links(NicContext& nic, std::uint32_t plane, std::optional<std::uint32_t> dead_leaf,
+                    Picoseconds now);
+  void send_probe(NicContext& nic, const Entry& entry, Picoseconds now) const;
+  void send_link_packet(NicContext& nic, PacketKind kind, NicId destination,
+                        const LinkFields& link) const;
+
+  Picoseconds next_timer_time_ = kNever;
+  SymptomRuns symptom_runs_;  // Counts only those to a different leaf than the one before.
+  NicId recent_peer_;         // Probe targets that answered lately; this NIC if there is none.
+  NicId remote_peer_;
+  std::uint32_t last_symptom_leaf_ = kNoIndex;
+  ComponentTable table_;
+  MinRttEstimator min_rtt_;
+  Picoseconds next_report_time_{0};
+  LinkArbiter arbiter_;
+};
+
+}  // namespace spray::transport

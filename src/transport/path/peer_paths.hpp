@@ -1,0 +1,56 @@
+#pragma once
+
+#include "transport/recovery/min_rtt_estimator.hpp"
+
+namespace spray::transport {
+
+// For each plane, a three-bit count of its consecutive packets that were lost or late. It is stored
+// as one mask a bit.
+class SymptomRuns {
+ public:
+  static constexpr std::uint32_t kMaxLength = 7;
+
+  void record_deliveries(PlaneMask planes) {
+    for (PlaneMask& bit : bits_) {
+      bit &= ~planes;
+    }
+  }
+
+  // Returns the length of the plane's run, which stops at kMaxLength.
+  [[nodiscard]] std::uint32_t record_symptom(std::uint32_t plane) {
+    std::uint32_t length = 0;
+    for (std::uint32_t index = 0; index < bits_.size(); ++index) {
+      length |= ((bits_[index] >> plane) & 1) << index;
+    }
+    const std::uint32_t next_length = std::min(length + 1, kMaxLength);
+    for (std::uint32_t index = 0; index < bits_.size(); ++index) {
+      bits_[index] ^= (((length ^ next_length) >> index) & 1) << plane;
+    }
+    return next_length;
+  }
+
+  [[nodiscard]] PlaneMask get_suspect_planes() const { return bits_[0] | bits_[1] | bits_[2]; }
+
+ private:
+  std::array<PlaneMask, 3> bits_{};
+};
+
+// What a sender knows of the paths to one peer.
+struct PeerPaths {
+  NicId peer = 0;
+  std::uint32_t leaf = 0;
+  PlaneMask avoided_planes = 0;  // By the next stripe, for the state of either end's ports.
+  PathAdvertisement advertisement = kEmptyAdvertisement;  // From the peer's latest ACK.
+  SymptomRuns symptom_runs;
+  PeerRtt rtt;
+  // Picoseconds by which the next stripe can be late without delaying the connection.
+  CompactNumber slack{};
+  // The route of the probe that ended a silence. It carries everything until data gets through.
+  std::uint16_t verified_label = 0;
+  std::uint8_t verified_plane = 0;
+  bool has_verified_route : 1 = false;
+  bool has_port_entries : 1 = false;      // In the ComponentTable.
+  std::uint8_t weight_threshold : 4 = 0;  // The next stripe takes only routes with a higher weight.
+};
+
+}  // namespace spray::transport

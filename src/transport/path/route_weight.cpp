@@ -1,0 +1,121 @@
+#include "transport/path/route_weight.hpp"
+
+namespace spray::transport {
+namespace {
+
+// Each relapse multiplies the hold time by four, up to this many round trips.
+constexpr std::int64_t kMaxHoldRttCount = 4096;
+constexpr std::uint8_t kMaxFailureCount = 8;
+// The excess delay forgets a peak within about this many samples.
+constexpr float kDelayDecay = 1.0F / 64;
+
+}  // namespace
+
+// A failure delays a write by about a round trip and the penalty. Doing without one of n like
+// components costs the same in n times that.
+Picoseconds RouteWeight::compute_hold_time(const Scale& scale, std::uint32_t level) const {
+  const Picoseconds max_time = kMaxHoldRttCount * scale.min_rtt;
+  const Picoseconds break_even_time =
+      std::min((scale.min_rtt + get_penalty(scale.min_rtt)) * scale.sibling_count, max_time);
+  return std::min(break_even_time, max_time / (1 << 2 * level)) * (1 << 2 * level);
+}
+
+void RouteWeight::count_failure() {
+  failure_count_ = std::min<std::uint8_t>(failure_count_ + 1, kMaxFailureCount);
+}
+
+void RouteWeight::resume_use(const Scale& scale, Picoseconds now) {
+  if (is_retired()) {
+    change_time_ = now;
+  }
+  state_ = State::kInUse;
+  due_time_ = now + compute_hold_time(scale, failure_count_);
+}
+
+void RouteWeight::hold_down(const Scale& scale, Picoseconds now) {
+  failure_count_ = std::max<std::uint8_t>(failure_count_, 2);
+  state_ = State::kHeld;
+  due_time_ = now + compute_hold_time(scale, failure_count_ - 2U);
+}
+
+void RouteWeight::record_failure(bool is_certain, Picoseconds now) {
+  if (state_ == State::kInUse) {
+    count_failure();
+    state_ = is_certain ? State::kDown : State::kSuspect;
+    probe_count_ = 0;
+    due_time_ = now;
+  }
+}
+
+void RouteWeight::cancel_failure(const Scale& scale, Picoseconds now) {
+  if (state_ != State::kInUse) {
+    failure_count_ = 0;
+    resume_use(scale, now);
+  }
+}
+
+void RouteWeight::record_probe(Picoseconds due_time) {
+  due_time_ = due_time;
+  if (probe_count_ <= kInitialProbeCount && ++probe_count_ > kInitialProbeCount) {
+    state_ = State::kDown;
+  }
+}
+
+void RouteWeight::record_answer(const Scale& scale, bool is_still_faulty, Picoseconds now) {
+  if (state_ == State::kSuspect) {
+    cancel_failure(scale, now);
+  } else if (state_ == State::kDown) {
+    if (failure_count_ > 1 || is_still_faulty) {
+      hold_down(scale, now);
+    } else {
+      resume_use(scale, now);
+    }
+  }
+}
+
+void RouteWeight::record_sporadic_loss(const Scale& scale, Picoseconds now) {
+  if (state_ == State::kInUse) {
+    is_lossy_ = true;
+    due_time_ = now + compute_hold_time(scale, failure_count_ + 1U);
+  }
+}
+
+void RouteWeight::record_delay(const Scale& scale, Picoseconds excess_delay, Picoseconds now) {
+  const auto sample =
+      static_cast<float>(std::min(excess_delay, 2 * scale.max_excess_delay).count());
+  excess_delay_ = std::max(sample, excess_delay_ + kDelayDecay * (sample - excess_delay_));
+  if (excess_delay > scale.max_excess_delay) {
+    hold_down(scale, now);
+  } else if (weight_ != 0) {
+    cancel_failure(scale, now);
+    due_time_ = now + compute_hold_time(scale, failure_count_ + 1U);
+  }
+}
+
+void RouteWeight::record_overload(const Scale& scale, Picoseconds send_time, Picoseconds now) {
+  if (state_ == State::kInUse && send_time >= change_time_) {
+    change_time_ = now;
+    // One of many like components adds too little capacity to be worth further losses.
+    weight_ = static_cast<std::uint8_t>(weight_ / (2 + scale.sibling_count / kFullWeight));
+    if (weight_ == 0) {
+      hold_down(scale, now);
+    }
+  }
+}
+
+bool RouteWeight::expire(const Scale& scale, Picoseconds now) {
+  if (is_healthy()) {
+    return false;
+  }
+  // A penalty that returns is a relapse too.
+  if (state_ == State::kInUse) {
+    count_failure();
+    excess_delay_ = 0;
+    is_lossy_ = false;
+  }
+  weight_ = kFullWeight;
+  resume_use(scale, now);
+  return true;
+}
+
+}  // namespace spray::transport

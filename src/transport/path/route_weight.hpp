@@ -1,0 +1,95 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "base/units.hpp"
+
+namespace spray::transport {
+
+// The health of one component of a route: a NIC's port or a fabric link. It has two outputs. The
+// weight is the share of its slots that the component may carry. The penalty is the time by which
+// it can delay a packet, so that only packets with more slack than that take it.
+class RouteWeight {
+ public:
+  static constexpr std::uint8_t kFullWeight = 16;
+  // Probes sent a round trip apart. If none is answered, the component is down rather than lossy.
+  static constexpr std::uint8_t kInitialProbeCount = 2;
+
+  enum class State : std::uint8_t {
+    kInUse,
+    kSuspect,  // In use, and probed after a loss that may have another cause.
+    kDown,     // Retired, and probed.
+    kHeld,     // Retired until its hold-down ends.
+  };
+
+  // What scales the times of one component.
+  struct Scale {
+    Picoseconds min_rtt;
+    std::uint32_t sibling_count;   // Like components that share the NIC's traffic with it.
+    Picoseconds max_excess_delay;  // A component with more would stall a connection.
+  };
+
+  // A packet was lost. Unless the loss `is_certain` to be the component's, it is only probed.
+  void record_failure(bool is_certain, Picoseconds now);
+  // The packet of the latest failure was delivered after all.
+  void cancel_failure(const Scale& scale, Picoseconds now);
+  // A probe has been sent; the next is due at `due_time`.
+  void record_probe(Picoseconds due_time);
+  // A probe was answered, or the link signal is back. The component stays retired for a hold-down
+  // if it has relapsed, or if it `is_still_faulty`.
+  void record_answer(const Scale& scale, bool is_still_faulty, Picoseconds now);
+  // The component loses some packets, and stays in use for those with the slack to be sent again.
+  void record_sporadic_loss(const Scale& scale, Picoseconds now);
+  // A packet arrived `excess_delay` later than by other routes.
+  void record_delay(const Scale& scale, Picoseconds excess_delay, Picoseconds now);
+  // The component's queue grew, or overflowed, with a packet of `send_time`. Lowers the weight,
+  // once in a round trip.
+  void record_overload(const Scale& scale, Picoseconds send_time, Picoseconds now);
+  // Ends a hold-down or a penalty. Returns false if nothing is left to remember.
+  [[nodiscard]] bool expire(const Scale& scale, Picoseconds now);
+  // Keeps a component without a penalty from expiring before `time`.
+  void retain_until(Picoseconds time) {
+    due_time_ = is_healthy() ? std::max(due_time_, time) : due_time_;
+  }
+
+  [[nodiscard]] State get_state() const { return state_; }
+  [[nodiscard]] bool is_retired() const { return state_ == State::kDown || state_ == State::kHeld; }
+  [[nodiscard]] bool is_probed() const {
+    return state_ == State::kSuspect || state_ == State::kDown;
+  }
+  [[nodiscard]] bool has_penalty() const { return is_lossy_ || excess_delay_ != 0; }
+  [[nodiscard]] bool is_healthy() const { return state_ == State::kInUse && !has_penalty(); }
+  [[nodiscard]] bool needs_initial_probe() const { return probe_count_ < kInitialProbeCount; }
+  [[nodiscard]] bool has_lost_initial_probes() const { return probe_count_ > kInitialProbeCount; }
+  // From 0 to kFullWeight.
+  [[nodiscard]] std::uint32_t get_weight() const { return is_retired() ? 0 : weight_; }
+  [[nodiscard]] Picoseconds get_excess_delay() const {
+    return Picoseconds{static_cast<std::int64_t>(excess_delay_)};
+  }
+  // A loss is detected and repaired within two round trips.
+  [[nodiscard]] Picoseconds get_penalty(Picoseconds min_rtt) const {
+    return get_excess_delay() + (is_lossy_ ? 2 : 0) * min_rtt;
+  }
+  // The outcome of an earlier packet says nothing about the present state.
+  [[nodiscard]] Picoseconds get_change_time() const { return change_time_; }
+  // Of the next probe, or of expire().
+  [[nodiscard]] Picoseconds get_due_time() const { return due_time_; }
+
+ private:
+  [[nodiscard]] Picoseconds compute_hold_time(const Scale& scale, std::uint32_t level) const;
+  void count_failure();
+  void resume_use(const Scale& scale, Picoseconds now);
+  void hold_down(const Scale& scale, Picoseconds now);
+
+  Picoseconds change_time_{0};
+  Picoseconds due_time_{0};
+  float excess_delay_ = 0;  // A decaying maximum, in picoseconds.
+  State state_ : 2 = State::kInUse;
+  bool is_lossy_ : 1 = false;
+  std::uint8_t weight_ = kFullWeight;
+  std::uint8_t failure_count_ = 0;  // Since the component was last healthy for a hold time.
+  std::uint8_t probe_count_ = 0;
+};
+
+}  // namespace spray::transport

@@ -1,0 +1,326 @@
+#include "transport/recovery/loss_recovery.hpp"
+
+namespace spray::transport {
+namespace {
+
+// Calls `visit` with the SentRoute of each of `members`.
+template <typename Visitor>
+void visit_routes(const SentStripe& stripe, MemberMask members, Visitor visit) {
+  visit_members(stripe.planes, members, [&](std::uint32_t /*index*/, std::uint32_t plane) {
+    visit(SentRoute{plane, stripe.label, stripe.send_time});
+  });
+}
+
+// A slightly overloaded queue drops packets periodically, and at a fixed interval every
+// retransmission of one packet could meet such a drop.
+std::uint8_t draw_timer_jitter(NicContext& nic) {
+  const Profile& profile = *nic.profile;
+  if (profile.has_trimming || profile.topology == nullptr) {
+    return 0;
+  }
+  constexpr std::int64_t kMaxJitter = 16;
+  const std::int64_t max_jitter =
+      std::min(profile.loss_deadline / kMaxJitter / profile.packet_time, kMaxJitter);
+  return static_cast<std::uint8_t>(nic.draw_below(static_cast<std::uint32_t>(max_jitter) + 1));
+}
+
+}  // namespace
+
+SentStripe* LossRecovery::find_lost_stripe(SendConnection& connection) {
+  while (connection.flight.has_lost_packets()) {
+    const std::uint32_t stripe_id = connection.flight.first_lost_stripe;
+    SentStripe& stripe = stripes_[stripe_id];
+    stripe.lost &=
+        static_cast<MemberMask>(~connection.writes.find_acknowledged_members(stripe.sequence));
+    if (stripe.lost != 0) {
+      return &stripe;
+    }
+    connection.flight.first_lost_stripe = stripe.next_lost_stripe;
+    stripe.is_in_lost_list = false;
+    release_if_resolved(stripe_id);
+  }
+  return nullptr;
+}
+
+void LossRecovery::take_lost_packets(NicContext& nic, SendConnection& connection,
+                                     SentStripe& lost_stripe, SentStripe& sent) {
+  // The peer had nothing to answer while the retransmission waited for its turn.
+  ConnectionLiveness& liveness = connection.liveness;
+  if (connection.flight.packet_count == 0 && liveness.state == ConnectionLiveness::State::kActive &&
+      liveness.last_answer_time > lost_stripe.send_time) {
+    liveness.last_answer_time = sent.send_time;
+  }
+  const std::uint32_t first_member = find_lowest_bit(lost_stripe.lost);
+  const std::uint32_t packet_count = count_bits(sent.planes);
+  sent.write_index = lost_stripe.write_index;
+  sent.sequence = lost_stripe.sequence + first_member;
+  sent.timer_jitter = draw_timer_jitter(nic);
+  lost_stripe.lost &= static_cast<MemberMask>(~(make_member_mask(packet_count) << first_member));
+  nic.counters.retransmitted_packets += packet_count;
+}
+
+void LossRecovery::remove_stripes(SendConnection& connection, std::uint32_t connection_index) {
+  for (std::uint32_t stripe_id = 0; stripe_id < stripes_.get_id_bound(); ++stripe_id) {
+    SentStripe& stripe = stripes_[stripe_id];
+    if (stripe.connection_index == connection_index &&
+        (stripe.get_unresolved_members() != 0 || stripe.is_in_lost_list)) {
+      stripe.outstanding = stripe.lost = stripe.suspected = 0;
+      stripe.is_in_lost_list = false;
+      stripes_.release_stripe(stripe_id);
+    }
+  }
+  connection.flight = {};
+}
+
+// Only the cumulative sequence completes a write. It stalls although every packet was acknowledged
+// if the receiver restarted, or if ACKs were reordered. The first packet that it lacks is then
+// treated as outstanding, so that the stripe's timer queries the receiver.
+void LossRecovery::track_cumulative_sequence(SendConnection& connection,
+                                             std::uint32_t connection_index, Picoseconds now) {
+  if (connection.flight.packet_count != 0 || !connection.writes.has_unacknowledged_packets() ||
+      find_lost_stripe(connection) != nullptr || !stripes_.can_add_stripe(true)) {
+    return;
+  }
+  SentStripe stripe;
+  stripe.send_time = now;
+  stripe.connection_index = connection_index;
+  stripe.write_index = connection.writes.get_oldest_index();
+  stripe.sequence = connection.writes.get_acknowledged_sequence();
+  stripe.planes = 1;
+  stripe.outstanding = 1;
+  stripe.has_congestion = true;  // No route has lost it.
+  add_stripe(connection, stripe);
+}
+
+LossRecovery::AckResult LossRecovery::measure_ack(const Context& context,
+                                                  const PacketHeader& header,
+                                                  bool has_nic_backlog) {
+  const auto& [nic, health, connection, now] = context;
+  const AckFields& ack = header.ack;
+  SentStripe& stripe = stripes_[ack.stripe_id];
+  PeerPaths& paths = connection.paths;
+  // Duplicates of this ACK, or of a member, count once.
+  const auto arrived = static_cast<MemberMask>(ack.arrived & stripe.get_unresolved_members());
+  const auto trimmed = static_cast<MemberMask>(ack.trimmed & stripe.outstanding & ~arrived);
+  const auto corrupt = static_cast<MemberMask>(ack.corrupt & stripe.outstanding & ~arrived);
+  const Picoseconds hold_time = std::chrono::nanoseconds{
+      static_cast<std::uint32_t>(std::min(ack.hold_time_ns.decode(), 0x1p31F))};
+  AckResult result = {.outcomes = {arrived, trimmed, corrupt}, .arrival_time = now - hold_time};
+  if (stripe.suspected != 0) [[unlikely]] {
+    cancel_losses(context, stripe, ack);
+  }
+  const MemberMask late = arrived != 0 ? record_rtt(context, ack, has_nic_backlog, result) : 0;
+  result.min_rtt = health.get_min_rtt(nic, paths);
+  health.record_deliveries(nic, paths,
+                           get_member_planes(stripe.planes, (arrived | trimmed) & ~late));
+  if (trimmed != 0 && health.has_penalties() &&
+      (header.flags & HeaderFlags::kTrimmedAtLastHop) == 0) [[unlikely]] {
+    visit_routes(stripe, trimmed, [&](const SentRoute& route) {
+      context.health.record_trim(context.nic, paths, route, context.now);
+    });
+  }
+  return result;
+}
+
+// Sets the queueing delay of `result`, and returns the members that were late. Their delay is a
+// property of their routes, and must reach neither the timers nor the congestion control.
+MemberMask LossRecovery::record_rtt(const Context& context, const AckFields& ack,
+                                    bool has_nic_backlog, AckResult& result) {
+  const auto& [nic, health, connection, now] = context;
+  const Profile& profile = *nic.profile;
+  SentStripe& stripe = stripes_[ack.stripe_id];
+  const MemberMask arrived = result.outcomes.arrived;
+  const std::uint32_t arrived_count = count_bits(arrived);
+  const bool is_majority = 2 * arrived_count > count_bits(stripe.planes);
+  float rtt = std::max(convert_to_float(result.arrival_time - stripe.send_time), 1.0F);
+  // The member that completes a stripe is acknowledged at once, unless the receiver is paused.
+  float skew = 0;
+  if (profile.topology == nullptr) {
+    // A long pause of a host must not stretch the timers of later losses up to the timeout.
+    rtt = std::min(rtt, convert_to_float(profile.config.timeout / 16));
+  } else if ((stripe.outstanding & ~(arrived | result.outcomes.trimmed)) == 0) {
+    skew = convert_to_float(
+        std::min(now - result.arrival_time, profile.ack_delay + profile.max_extra_ack_delay));
+  }
+
+  // The slowest members, and their delay beyond that of their siblings.
+  MemberMask slowest = arrived;
+  float excess_delay = 0;
+  if (stripe.first_rtt != 0) {
+    slowest = is_majority ? MemberMask{0} : arrived;
+    excess_delay = skew += rtt - stripe.first_rtt;
+  } else if (arrived_count > 1) {
+    slowest &= static_cast<MemberMask>(1U << ack.last_member);
+    excess_delay = skew + skew / static_cast<float>(arrived_count - 1);
+  } else if (profile.port_count > 1 && rtt > convert_to_float(rtt_.get_loss_timeout(profile))) {
+    excess_delay = (rtt - health.get_min_rtt(nic, connection.paths)) / 2;
+  }
+  const float tolerance = rtt_.get_skew_tolerance(convert_to_float(health.get_min_rtt(profile)));
+  const bool is_late = excess_delay > tolerance && profile.weighs_delays;
+  if (is_late) [[unlikely]] {
+    attribute_delay(context, stripe, slowest, excess_delay, tolerance);
+  }
+  if (is_late || (arrived_count == 1 && health.has_penalties())) [[unlikely]] {
+    const float route_delay = convert_to_float(health.find_excess_delay(
+        nic, connection.paths, get_member_planes(stripe.planes, slowest), stripe.label));
+    skew = std::max(skew - route_delay, 0.0F);
+    // Without a timely sibling, the ACK has returned on the same route.
+    // A delay that one queue can explain is left to the congestion control.
+    if (slowest == arrived && route_delay > convert_to_float(profile.drain_time)) {
+      rtt = std::max(
+          rtt - 2 * route_delay,
+          std::min(rtt, std::max(stripe.first_rtt, health.get_min_rtt(nic, connection.paths))));
+    }
+  }
+
+  if (stripe.first_rtt == 0) {
+    stripe.first_rtt = rtt;
+    if (is_majority) {
+      health.record_rtt(nic, connection.paths, rtt, now);
+    }
+  }
+  const float min_rtt = health.get_min_rtt(nic, connection.paths);
+  result.queueing_delay = std::max(rtt - min_rtt, 0.0F);
+  // Short timers risk needless retransmissions. Without trimming, a full queue can look like a
+  // fault.
+  const bool is_draining = !has_nic_backlog && profile.has_trimming && has_recent_fault(now);
+  rtt_.record_sample(
+      {.first_rtt = stripe.first_rtt,
+       .skew = skew,
+       .queueing_delay = std::max(stripe.first_rtt - min_rtt, 0.0F),
+       .remaining_count = is_draining ? stripes_.get_count() : RttEstimator::kPeakSampleCount});
+  stripes_.set_expiry_age(rtt_.get_query_timeout());
+  return is_late ? slowest : MemberMask{0};
+}
+
+MemberMask LossRecovery::apply_ack(const Context& context, const AckFields& ack,
+                                   const AckResult& result) {
+  const Profile& profile = *context.nic.profile;
+  SendConnection& connection = context.connection;
+  SentStripe& stripe = stripes_[ack.stripe_id];
+  const auto [arrived, trimmed, corrupt] = result.outcomes;
+  // Without trimming, a sibling that waited in a nearly full queue shows that it may have
+  // overflowed.
+  stripe.has_congestion = stripe.has_congestion || trimmed != 0 ||
+                          (!profile.has_trimming && (ack.marked & arrived) != 0 &&
+                           result.queueing_delay > convert_to_float(profile.drain_time * 3 / 4));
+  resolve_members(connection, stripe,
+                  ack.placed | connection.writes.find_acknowledged_members(stripe.sequence));
+  const MemberMask unplaced = stripe.outstanding | stripe.lost;
+  if (ack.status != static_cast<std::uint8_t>(WriteStatus::kOk)) {
+    resolve_members(connection, stripe, unplaced);
+  }
+  if (const MemberMask refused = (trimmed | corrupt) & stripe.outstanding; refused != 0) {
+    if (corrupt != 0) {
+      attribute_losses(context, stripe, corrupt, 0);
+      report_losses(context, stripe, corrupt);
+    }
+    mark_lost(context, ack.stripe_id, refused);
+  }
+  if (stripe.outstanding == 0) {
+    release_if_resolved(ack.stripe_id);
+  } else if (profile.has_trimming && stripe.has_congestion) {
+    stripe.has_sibling = false;  // A trimmed sibling skipped the queue that the others wait in.
+  } else if (count_bits(ack.placed) >= count_bits(stripe.outstanding) ||
+             !profile.has_control_priority) {
+    // A minority would prove nothing: one plane with shorter queues is the likelier cause.
+    stripe.has_sibling = true;
+    const Picoseconds timeout =
+        rtt_.get_reorder_timeout(result.arrival_time - stripe.send_time) + profile.reorder_margin;
+    // A host that has just resumed reports a stripe as it works through its backlog, at any age.
+    stripes_.set_timer(
+        ack.stripe_id,
+        stripe.send_time + (profile.topology == nullptr
+                                ? timeout
+                                : std::min(timeout, rtt_.get_loss_timeout(profile))));
+  }
+  return unplaced;
+}
+
+void LossRecovery::resolve_members(SendConnection& connection, SentStripe& stripe,
+                                   MemberMask members) {
+  const std::uint32_t count = count_bits(stripe.outstanding & members);
+  PacketsInFlight& flight = connection.flight;
+  flight.packet_count = static_cast<std::uint16_t>(flight.packet_count - count);
+  if (stripe.is_delayed) [[unlikely]] {
+    flight.delayed_count = static_cast<std::uint16_t>(flight.delayed_count - count);
+  }
+  stripe.outstanding &= static_cast<MemberMask>(~members);
+  stripe.lost &= static_cast<MemberMask>(~members);
+}
+
+void LossRecovery::release_if_resolved(std::uint32_t stripe_id) {
+  const SentStripe& stripe = stripes_[stripe_id];
+  if (stripe.get_unresolved_members() == 0 && !stripe.is_in_lost_list) {
+    stripes_.release_stripe(stripe_id);
+  }
+}
+
+void LossRecovery::mark_lost(const Context& context, std::uint32_t stripe_id, MemberMask members) {
+  SentStripe& stripe = stripes_[stripe_id];
+  PacketsInFlight& flight = context.connection.flight;
+  if (context.now - stripe.send_time > context.nic.profile->timeout_threshold) {
+    context.nic.counters.timeouts += count_bits(members);
+  }
+  resolve_members(context.connection, stripe, members);
+  stripe.lost |= members;
+  stripe.has_lost_member = true;
+  if (!stripe.is_in_lost_list) {
+    stripe.is_in_lost_list = true;
+    stripe.next_lost_stripe = kNoIndex;
+    (flight.has_lost_packets() ? stripes_[flight.last_lost_stripe].next_lost_stripe
+                               : flight.first_lost_stripe) = stripe_id;
+    flight.last_lost_stripe = stripe_id;
+  }
+}
+
+void LossRecovery::attribute_losses(const Context& context, const SentStripe& stripe,
+                                    MemberMask members, PlaneMask queued_planes) {
+  visit_routes(stripe, members, [&](const SentRoute& route) {
+    context.health.record_loss(context.nic, context.connection.paths, route,
+                               ((queued_planes >> route.plane) & 1) == 0, context.now);
+    fault_end_time_ = context.now + context.nic.profile->hold_down_time;
+  });
+}
+
+void LossRecovery::report_losses(const Context& context, const SentStripe& stripe,
+                                 MemberMask members) {
+  visit_routes(stripe, members, [&](const SentRoute& route) {
+    context.health.report_loss(context.nic, context.connection.paths, route, context.now);
+  });
+}
+
+void LossRecovery::cancel_losses(const Context& context, SentStripe& stripe, const AckFields& ack) {
+  // A query overtakes the retransmission, so what its reply shows placed came by the original
+  // route.
+  const bool is_query_reply = (ack.arrived | ack.trimmed | ack.corrupt) == 0;
+  const auto delivered = static_cast<MemberMask>(
+      stripe.suspected & (is_query_reply ? ack.placed : ack.arrived | ack.trimmed));
+  if (delivered == 0) {
+    return;
+  }
+  const PeerPaths& paths = context.connection.paths;
+  stripe.suspected ^= delivered;
+  context.nic.record_route_observation({paths.peer, get_member_planes(stripe.planes, delivered),
+                                        stripe.label, RouteObservation::Kind::kSpuriousLoss});
+  if (stripe.is_attributed) {
+    visit_routes(stripe, delivered, [&](const SentRoute& route) {
+      context.health.cancel_loss(context.nic, paths, route, context.now);
+    });
+  }
+}
+
+void LossRecovery::attribute_delay(const Context& context, const SentStripe& stripe,
+                                   MemberMask members, float excess_delay, float tolerance) {
+  visit_routes(stripe, members, [&](const SentRoute& route) {
+    context.health.record_delay(context.nic, context.connection.paths, route,
+                                convert_to_duration(excess_delay), convert_to_duration(tolerance),
+                                context.now);
+    context.nic.record_route_observation(
+        {context.connection.paths.peer, PlaneMask{1} << route.plane, stripe.label,
+         RouteObservation::Kind::kLate,
+         static_cast<std::uint32_t>(std::min(excess_delay / 1000, 0x1p31F))});
+  });
+}
+
+}  // namespace spray::transport

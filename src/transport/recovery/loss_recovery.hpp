@@ -1,0 +1,136 @@
+#pragma once
+
+#include "transport/arrival_offsets.hpp"
+#include "transport/path/path_health.hpp"
+#include "transport/recovery/rtt_estimator.hpp"
+#include "transport/recovery/sent_stripes.hpp"
+#include "transport/send_connection.hpp"
+
+namespace spray::transport {
+
+// Decides when an outstanding packet is lost, and keeps the lost ones for retransmission. Never
+// from a sequence gap: only from a NACK, from the arrival of packets that met the same queues, or
+// from the bound on the queueing delay. It reports the symptoms that congestion does not explain to
+// PathHealth. loss_recovery.cpp has the bookkeeping and the ACKs, and loss_timers.cpp the timers.
+class LossRecovery {
+ public:
+  // The connection of the stripe at hand, and what the rest of the sender knows about it.
+  struct Context {
+    NicContext& nic;
+    PathHealth& health;
+    SendConnection& connection;
+    Picoseconds now;
+  };
+  struct Load {
+    bool is_nic_idle = false;             // No connection can send.
+    bool is_receiver_overloaded = false;  // Since the stripe was sent.
+    PlaneMask queued_planes = 0;          // Their queues may have overflowed with no other sign.
+  };
+
+  // What one ACK is the first to report. Times are in picoseconds.
+  struct AckResult {
+    MemberOutcomes outcomes;
+    Picoseconds arrival_time;  // Of the ACK, without its hold time.
+    float min_rtt = 0;
+    float queueing_delay = 0;
+  };
+
+  // What the sender must do about an expired timer.
+  struct TimeoutResult {
+    MemberMask lost = 0;
+    bool is_congestion_loss = false;
+    bool is_route_loss = false;
+    std::uint8_t query_plane_count = 0;  // 0 if no query is due.
+    bool begins_silence = false;
+    bool has_timed_out = false;
+  };
+
+  explicit LossRecovery(const Profile& profile)
+      : rtt_(profile), stripes_(rtt_.get_query_timeout()) {}
+
+  [[nodiscard]] const SentStripes& get_stripes() const { return stripes_; }
+  [[nodiscard]] const RttEstimator& get_rtt_estimator() const { return rtt_; }
+  // These two are those of RttEstimator.
+  void back_off(const Profile& profile, Picoseconds now) {
+    rtt_.back_off(profile, now);
+    stripes_.set_expiry_age(rtt_.get_query_timeout());
+  }
+  void record_slow_route(const Profile& profile, Picoseconds rtt) {
+    rtt_.record_slow_route(profile, rtt);
+    stripes_.set_expiry_age(rtt_.get_query_timeout());
+  }
+
+  // Records `stripe`, starts its timer and returns its id.
+  std::uint32_t add_stripe(SendConnection& connection, const SentStripe& stripe) {
+    connection.flight.packet_count =
+        static_cast<std::uint16_t>(connection.flight.packet_count + count_bits(stripe.outstanding));
+    return stripes_.add_stripe(stripe);
+  }
+  // The connection's oldest stripe with a member to retransmit, or null.
+  SentStripe* find_lost_stripe(SendConnection& connection);
+  // Gives `sent` the first lost packets of `lost_stripe`, one for each of its planes.
+  static void take_lost_packets(NicContext& nic, SendConnection& connection,
+                                SentStripe& lost_stripe, SentStripe& sent);
+  void remove_stripes(SendConnection& connection, std::uint32_t connection_index);
+  // Call after each change of the packets in flight.
+  void track_cumulative_sequence(SendConnection& connection, std::uint32_t connection_index,
+                                 Picoseconds now);
+
+  // An ACK of a known stripe takes these two calls. Between them the stripe is still unchanged.
+  [[nodiscard]] AckResult measure_ack(const Context& context, const PacketHeader& header,
+                                      bool has_nic_backlog);
+  // Returns the members that the receiver has not placed.
+  MemberMask apply_ack(const Context& context, const AckFields& ack, const AckResult& result);
+
+  [[nodiscard]] std::optional<std::uint32_t> poll_expired_stripe(Picoseconds now) {
+    return stripes_.poll_expired_stripe(now);
+  }
+  [[nodiscard]] TimeoutResult handle_timeout(const Context& context, std::uint32_t stripe_id,
+                                             const Load& load);
+
+  // Whether a route has lately lost a packet.
+  [[nodiscard]] bool has_recent_fault(Picoseconds now) const { return now < fault_end_time_; }
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(rtt_, stripes_, fault_end_time_, next_stalled_query_time_);
+  }
+
+ private:
+  // loss_recovery.cpp
+  MemberMask record_rtt(const Context& context, const AckFields& ack, bool has_nic_backlog,
+                        AckResult& result);
+  static void resolve_members(SendConnection& connection, SentStripe& stripe, MemberMask members);
+  void release_if_resolved(std::uint32_t stripe_id);
+  void mark_lost(const Context& context, std::uint32_t stripe_id, MemberMask members);
+  [[gnu::noinline]] void attribute_losses(const Context& context, const SentStripe& stripe,
+                                          MemberMask members, PlaneMask queued_planes);
+  [[gnu::noinline]] static void report_losses(const Context& context, const SentStripe& stripe,
+                                              MemberMask members);
+  [[gnu::noinline]] static void cancel_losses(const Context& context, SentStripe& stripe,
+                                              const AckFields& ack);
+  [[gnu::noinline]] static void attribute_delay(const Context& context, const SentStripe& stripe,
+                                                MemberMask members, float excess_delay,
+                                                float tolerance);
+
+  // loss_timers.cpp
+  void confirm_losses(const Context& context, SentStripe& stripe, const Load& load);
+  [[nodiscard]] bool await_delayed_routes(const Context& context, std::uint32_t stripe_id);
+  TimeoutResult handle_overdue_stripe(const Context& context, std::uint32_t stripe_id,
+                                      const Load& load);
+  TimeoutResult handle_lost_stripe(const Context& context, std::uint32_t stripe_id,
+                                   const Load& load);
+  TimeoutResult handle_host_timeout(const Context& context, std::uint32_t stripe_id,
+                                    bool is_past_timeout);
+  [[nodiscard]] std::uint8_t admit_query(const Context& context, const SentStripe& stripe,
+                                         const Load& load);
+  void suspect_members(const Context& context, std::uint32_t stripe_id);
+  MemberMask declare_lost(const Context& context, std::uint32_t stripe_id);
+
+  RttEstimator rtt_;
+  SentStripes stripes_;
+  Picoseconds fault_end_time_{0};
+  Picoseconds next_stalled_query_time_{0};
+};
+
+}  // namespace spray::transport

@@ -1,0 +1,234 @@
+#include <utility>
+
+#include "transport/recovery/loss_recovery.hpp"
+
+namespace spray::transport {
+namespace {
+
+constexpr std::uint8_t kMaxQueryCount = 2;
+
+// Queries about short stripes that a connection sends between two answers of its peer.
+constexpr std::uint8_t kMaxUnansweredQueryCount = 4;
+
+bool has_overflow_evidence(const SentStripe& stripe, const LossRecovery::Load& load) {
+  return stripe.has_congestion || load.is_receiver_overloaded;
+}
+
+}  // namespace
+
+LossRecovery::TimeoutResult LossRecovery::handle_timeout(const Context& context,
+                                                         std::uint32_t stripe_id,
+                                                         const Load& load) {
+  const auto& [nic, health, connection, now] = context;
+  const Profile& profile = *nic.profile;
+  SentStripe& stripe = stripes_[stripe_id];
+  if (stripe.outstanding == 0) {
+    confirm_losses(context, stripe, load);
+  } else if (health.has_penalties() && await_delayed_routes(context, stripe_id)) {
+    return {};
+  }
+  resolve_members(connection, stripe, connection.writes.find_acknowledged_members(stripe.sequence));
+  if (stripe.outstanding == 0) {
+    release_if_resolved(stripe_id);
+    return {};
+  }
+  // A stripe that was never queried is asked about first, even past the loss timeout: the endpoint
+  // itself may have been paused.
+  const Picoseconds age = now - stripe.send_time - stripe.timer_jitter * profile.packet_time;
+  const bool is_past_timeout =
+      stripe.due_time != kNever && (stripe.has_sibling || age >= rtt_.get_loss_timeout(profile));
+  if (stripe.due_time != kNever && connection.liveness.has_progress_timeout(profile, now) &&
+      (is_past_timeout || stripe.query_count > 1)) {
+    return {.has_timed_out = true};
+  }
+  if (profile.topology == nullptr) {
+    return handle_host_timeout(context, stripe_id, is_past_timeout);
+  }
+  return is_past_timeout ? handle_lost_stripe(context, stripe_id, load)
+                         : handle_overdue_stripe(context, stripe_id, load);
+}
+
+// The suspected members of `stripe` have not turned up.
+void LossRecovery::confirm_losses(const Context& context, SentStripe& stripe, const Load& load) {
+  if (!stripe.is_attributed && !has_overflow_evidence(stripe, load) &&
+      context.connection.liveness.last_progress_time > stripe.send_time) {
+    attribute_losses(context, stripe, stripe.suspected, load.queued_planes);
+  }
+  report_losses(context, stripe, std::exchange(stripe.suspected, 0));
+}
+
+// Returns true if the stripe gets more time. It does even if the cumulative sequence covers it,
+// since its own ACK measures the delay. That may return on the delayed route too.
+bool LossRecovery::await_delayed_routes(const Context& context, std::uint32_t stripe_id) {
+  SentStripe& stripe = stripes_[stripe_id];
+  const Picoseconds excess_delay = context.health.find_excess_delay(
+      context.nic, context.connection.paths, get_member_planes(stripe.planes, stripe.outstanding),
+      stripe.label);
+  const Picoseconds due_time = stripe.send_time + rtt_.get_query_timeout() + 2 * excess_delay;
+  if (excess_delay.count() == 0 || context.now >= due_time) {
+    return false;
+  }
+  if (!stripe.is_delayed) {
+    stripe.is_delayed = true;
+    std::uint16_t& count = context.connection.flight.delayed_count;
+    count = static_cast<std::uint16_t>(count + count_bits(stripe.outstanding));
+  }
+  stripes_.set_timer(stripe_id, due_time);
+  return true;
+}
+
+// The stripe is queried twice, and reassessed once a round trip until its loss timeout.
+LossRecovery::TimeoutResult LossRecovery::handle_overdue_stripe(const Context& context,
+                                                                std::uint32_t stripe_id,
+                                                                const Load& load) {
+  const auto& [nic, health, connection, now] = context;
+  const Profile& profile = *nic.profile;
+  const ConnectionLiveness& liveness = connection.liveness;
+  SentStripe& stripe = stripes_[stripe_id];
+  const Picoseconds jitter = stripe.timer_jitter * profile.packet_time;
+  const Picoseconds reply_timeout = health.get_min_rtt(profile) + rtt_.get_ack_margin();
+  stripes_.set_timer(stripe_id,
+                     stripe.query_count == 0
+                         ? now + reply_timeout + jitter
+                         : std::min(now + reply_timeout,
+                                    stripe.send_time + rtt_.get_loss_timeout(profile) + jitter));
+  const bool is_query_due = stripe.query_count < kMaxQueryCount;
+  if (is_query_due) {
+    ++stripe.query_count;
+  }
+  const bool is_reported_missing =
+      stripe.query_count > 1 && liveness.last_answer_time > stripe.send_time;
+  const bool has_overflow = has_overflow_evidence(stripe, load);
+  // The loss timeout allows for three full queues. The one that overflowed drains in a third of
+  // that, and its link would then idle. With trimming, retransmissions keep it busy.
+  if (!profile.has_trimming && is_reported_missing && has_overflow &&
+      now - stripe.send_time >=
+          std::max(rtt_.get_query_timeout(), reply_timeout + profile.drain_time)) {
+    return handle_lost_stripe(context, stripe_id, load);
+  }
+  TimeoutResult result;
+  result.query_plane_count = is_query_due ? admit_query(context, stripe, load) : 0;
+  // An early retransmission costs an idle NIC nothing, and each delay is its slowest write's.
+  const bool has_fault = has_recent_fault(now) || health.get_retired_route_count() != 0;
+  if (profile.retires_planes && load.is_nic_idle &&
+      liveness.get_stall_time(now) <= profile.loss_deadline &&
+      (has_fault || (stripe.query_count > 1 && !has_overflow))) {
+    // Under light load every loss ends here. A single packet's ACK takes the same route, so the
+    // loss of either counts against it.
+    if (count_bits(stripe.planes) == 1) {
+      suspect_members(context, stripe_id);
+    }
+    result.lost = declare_lost(context, stripe_id);
+  }
+  return result;
+}
+
+LossRecovery::TimeoutResult LossRecovery::handle_lost_stripe(const Context& context,
+                                                             std::uint32_t stripe_id,
+                                                             const Load& load) {
+  const Profile& profile = *context.nic.profile;
+  const ConnectionLiveness& liveness = context.connection.liveness;
+  SentStripe& stripe = stripes_[stripe_id];
+  const bool is_stalled = liveness.is_stalled(profile, context.now);
+  const bool is_whole_stripe = count_bits(stripe.outstanding) > 1 &&
+                               stripe.outstanding == make_member_mask(count_bits(stripe.planes));
+  TimeoutResult result;
+  if (liveness.last_answer_time <= stripe.send_time) {
+    result.begins_silence = true;
+  } else if (has_overflow_evidence(stripe, load) || (is_whole_stripe && !profile.has_trimming)) {
+    stripe.has_congestion = result.is_congestion_loss = true;
+  } else if (!is_stalled) {
+    // A stall says nothing about one route, and reports and route probes could prolong it.
+    attribute_losses(context, stripe, stripe.outstanding, load.queued_planes);
+    result.is_route_loss = true;
+    if (stripe.has_sibling) {
+      // It may be only their ACK that was lost.
+      result.query_plane_count = admit_query(context, stripe, load);
+      stripe.is_attributed = true;
+      suspect_members(context, stripe_id);
+    } else {
+      report_losses(context, stripe, stripe.outstanding);
+    }
+  }
+  // Retransmissions that keep failing back off like probes, although the peer answers.
+  if (is_stalled && (!stripe.has_congestion ||
+                     liveness.get_stall_time(context.now) > profile.config.timeout / 4)) {
+    result.begins_silence = true;
+  }
+  result.lost = declare_lost(context, stripe_id);
+  return result;
+}
+
+// A host's delay has no bound, since the peer may not be running. A packet is therefore lost only
+// if the peer has reported it missing, and either was asked or has been answering since.
+LossRecovery::TimeoutResult LossRecovery::handle_host_timeout(const Context& context,
+                                                              std::uint32_t stripe_id,
+                                                              bool is_past_timeout) {
+  const Profile& profile = *context.nic.profile;
+  const Picoseconds now = context.now;
+  SentStripe& stripe = stripes_[stripe_id];
+  const Picoseconds silent_time = now - context.connection.liveness.last_answer_time;
+  if (stripe.has_sibling && (stripe.query_count != 0 || silent_time < profile.ack_delay)) {
+    attribute_losses(context, stripe, stripe.outstanding, 0);
+    return {.lost = declare_lost(context, stripe_id), .is_congestion_loss = true};
+  }
+  // A query has no priority here, and the profile's round trip is only nominal.
+  const Picoseconds loss_timeout = rtt_.get_loss_timeout(profile);
+  const Picoseconds reply_time = now + rtt_.get_query_timeout();
+  const Picoseconds loss_time = (is_past_timeout ? now : stripe.send_time) + loss_timeout;
+  const bool repeats_soon =
+      !is_past_timeout && stripe.query_count == 0 && reply_time + profile.round_trip <= loss_time;
+  stripes_.set_timer(stripe_id, repeats_soon ? reply_time : std::max(reply_time, loss_time));
+  stripe.has_sibling = false;
+  stripe.query_count = std::min<std::uint8_t>(stripe.query_count + 1, kMaxQueryCount);
+  // Silence suppresses queries, so after an answer it waits until every timer has expired once.
+  return {.query_plane_count = admit_query(context, stripe, {}),
+          .begins_silence = is_past_timeout && silent_time >= 2 * loss_timeout};
+}
+
+// Returns the number of planes on which to query the peer about `stripe`. Queries have priority, so
+// they are bounded: they could be what keeps the data from arriving.
+std::uint8_t LossRecovery::admit_query(const Context& context, const SentStripe& stripe,
+                                       const Load& load) {
+  const Profile& profile = *context.nic.profile;
+  ConnectionLiveness& liveness = context.connection.liveness;
+  // A window of short writes has hundreds of stripes.
+  const bool is_short_stripe =
+      profile.has_control_priority && count_bits(stripe.planes) < profile.stripe_size;
+  if (liveness.is_silent() || load.is_receiver_overloaded ||
+      (is_short_stripe && liveness.unanswered_query_count == kMaxUnansweredQueryCount)) {
+    return 0;
+  }
+  if (profile.has_control_priority &&
+      liveness.get_stall_time(context.now) > profile.loss_deadline) {
+    if (context.now < next_stalled_query_time_) {
+      return 0;
+    }
+    next_stalled_query_time_ =
+        context.now + std::max(profile.round_trip, liveness.get_backoff(context.now));
+  }
+  if (is_short_stripe) {
+    ++liveness.unanswered_query_count;
+  }
+  // Two planes, since a fault that loses ACKs loses queries too; all, if the peer may be cut off.
+  return stripe.query_count > 1 && liveness.last_answer_time <= stripe.send_time ? kMaxStripeSize
+                                                                                 : 2;
+}
+
+// The outstanding members are about to be declared lost, and have two more round trips to turn up.
+void LossRecovery::suspect_members(const Context& context, std::uint32_t stripe_id) {
+  stripes_[stripe_id].suspected = stripes_[stripe_id].outstanding;
+  stripes_.set_timer(stripe_id, context.now + 2 * context.health.get_min_rtt(*context.nic.profile));
+}
+
+MemberMask LossRecovery::declare_lost(const Context& context, std::uint32_t stripe_id) {
+  const SentStripe& stripe = stripes_[stripe_id];
+  const MemberMask members = stripe.outstanding;
+  context.nic.record_route_observation({context.connection.paths.peer,
+                                        get_member_planes(stripe.planes, members), stripe.label,
+                                        RouteObservation::Kind::kLost});
+  mark_lost(context, stripe_id, members);
+  return members;
+}
+
+}  // namespace spray::transport

@@ -1,0 +1,56 @@
+#include "transport/recovery/rtt_estimator.hpp"
+
+namespace spray::transport {
+namespace {
+
+void update_peak(float& peak, float sample, float decay) {
+  peak = std::max(sample, peak + decay * (sample - peak));
+}
+
+// The queue that can build before samples show it. A deep buffer does not fill that quickly.
+float compute_initial_queueing_delay(const Profile& profile) {
+  return convert_to_float(std::min(profile.drain_time, 4 * profile.round_trip));
+}
+
+}  // namespace
+
+RttEstimator::RttEstimator(const Profile& profile)
+    : ack_margin_(profile.ack_delay + profile.reorder_margin / 2),
+      peak_rtt_(convert_to_float(profile.round_trip) + compute_initial_queueing_delay(profile) / 2),
+      // Only a source route makes the members of a stripe meet the same traffic.
+      peak_skew_(profile.config.path_label == PathLabel::kEntropy && profile.topology != nullptr
+                     ? compute_initial_queueing_delay(profile)
+                     : 0),
+      max_skew_step_(profile.retires_links ? compute_initial_queueing_delay(profile) / 2
+                                           : convert_to_float(kNever)) {}
+
+void RttEstimator::record_sample(const Sample& sample) {
+  constexpr float kMaxSkewGrowth = 1.05F;
+  constexpr float kSmoothingGain = 0.125F;
+  // One slow link must not hide behind the skew that it causes. A frequent skew counts in steps.
+  const float skew = std::min(sample.skew, std::max(max_skew_step_, kMaxSkewGrowth * peak_skew_));
+  // The queues drain at the end of a step, when few samples are left to show it.
+  const float decay = 2 * sample.remaining_count >= kPeakSampleCount
+                          ? 1.0F / kPeakSampleCount
+                          : 0.5F / static_cast<float>(sample.remaining_count);
+  update_peak(peak_rtt_, sample.first_rtt + skew, decay);
+  // The constants keep the values from decaying into the slow subnormal range.
+  update_peak(peak_skew_, std::max(skew, 1.0F), decay);
+  smoothed_queueing_delay_ +=
+      kSmoothingGain * (sample.queueing_delay + 1 - smoothed_queueing_delay_);
+}
+
+void RttEstimator::record_slow_route(const Profile& profile, Picoseconds rtt) {
+  // The reply to a long-delayed duplicate must not stretch the timers past the timeout.
+  peak_rtt_ = std::max(peak_rtt_, convert_to_float(std::min(rtt, profile.config.timeout / 8)));
+}
+
+void RttEstimator::back_off(const Profile& profile, Picoseconds now) {
+  if (now >= next_backoff_time_) {
+    const Picoseconds timeout = get_loss_timeout(profile);
+    next_backoff_time_ = now + timeout;
+    record_slow_route(profile, timeout);
+  }
+}
+
+}  // namespace spray::transport

@@ -1,0 +1,61 @@
+#pragma once
+
+#include "transport/congestion_feedback.hpp"
+#include "transport/profile.hpp"
+
+namespace spray::transport {
+
+// Follows the round trips of one NIC's data, and derives its loss timers from them. Queues are
+// bounded, so the timers use decaying maxima rather than a mean and a deviation. Samples are in
+// picoseconds.
+class RttEstimator {
+ public:
+  struct Sample {
+    float first_rtt;  // The mean of the members that a stripe's first ACK reported.
+    float skew;       // From there to its latest member.
+    float queueing_delay;
+    // Samples that are still to come; only a small count matters.
+    std::uint32_t remaining_count = kPeakSampleCount;
+  };
+  // A maximum forgets its excess over the samples within about this many of them.
+  static constexpr std::uint32_t kPeakSampleCount = 256;
+
+  explicit RttEstimator(const Profile& profile);
+
+  void record_sample(const Sample& sample);
+  // Raises the loss timeout above `rtt`, which was not measured on a stripe.
+  void record_slow_route(const Profile& profile, Picoseconds rtt);
+  // An ACK came after its stripe was declared lost. Acts once in a loss timeout.
+  void back_off(const Profile& profile, Picoseconds now);
+
+  // The age at which a stripe without an ACK is queried.
+  [[nodiscard]] Picoseconds get_query_timeout() const {
+    return convert_to_duration(peak_rtt_) + ack_margin_;
+  }
+  // Added to a round trip, for the receiver's ACK delay.
+  [[nodiscard]] Picoseconds get_ack_margin() const { return ack_margin_; }
+  // The age at which no packet can still be on its way.
+  [[nodiscard]] Picoseconds get_loss_timeout(const Profile& profile) const {
+    // Longer round trips than the queues allow come from a delay fault or a loaded host.
+    return std::max(profile.loss_deadline, convert_to_duration(1.25F * peak_rtt_) + ack_margin_);
+  }
+  // The age at which a member is lost, if its siblings had `sibling_rtt`.
+  [[nodiscard]] Picoseconds get_reorder_timeout(Picoseconds sibling_rtt) const {
+    return std::max(sibling_rtt + convert_to_duration(2 * peak_skew_),
+                    convert_to_duration(peak_rtt_));
+  }
+  // The skew between siblings that unequal cables and queues explain.
+  [[nodiscard]] float get_skew_tolerance(float min_rtt) const {
+    return min_rtt / 4 + 2 * smoothed_queueing_delay_;
+  }
+
+ private:
+  Picoseconds ack_margin_;
+  Picoseconds next_backoff_time_{0};
+  float peak_rtt_;
+  float peak_skew_;
+  float max_skew_step_;
+  float smoothed_queueing_delay_ = 0;
+};
+
+}  // namespace spray::transport

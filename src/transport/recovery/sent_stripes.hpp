@@ -1,0 +1,94 @@
+#pragma once
+
+#include <optional>
+
+#include "base/flat_array.hpp"
+#include "transport/bits.hpp"
+#include "transport/prefetch_level.hpp"
+
+namespace spray::transport {
+
+// A stripe with a member whose fate is open. Its index in SentStripes is the stripe id.
+struct alignas(64) SentStripe {
+  Picoseconds send_time{0};
+  Picoseconds due_time = kNever;  // Of its own timer; kNever while it is not late.
+  std::uint32_t connection_index = 0;
+  std::uint32_t write_index = 0;
+  std::uint32_t sequence = 0;
+  PlaneMask planes = 0;
+  std::uint32_t next_lost_stripe = kNoIndex;  // In the connection's list.
+  float first_rtt = 0;                        // Of the members that arrived first; 0 until then.
+  std::uint16_t label = 0;
+  std::uint16_t generation = 0;
+  MemberMask outstanding = 0;
+  MemberMask lost = 0;       // Waiting for retransmission.
+  MemberMask suspected = 0;  // Declared lost before the loss timeout; they may still arrive.
+  std::uint8_t query_count = 0;
+  std::uint8_t timer_jitter = 0;  // Packet times by which its loss is declared later.
+  bool is_in_lost_list : 1 = false;
+  bool has_sibling : 1 = false;     // Most members are placed, so the others' delay is predictable.
+  bool has_congestion : 1 = false;  // A full queue explains a missing member.
+  bool has_lost_member : 1 = false;
+  bool is_attributed : 1 = false;  // PathHealth knows of the loss of `suspected`.
+  bool is_delayed : 1 = false;     // `outstanding` waits for routes with a known excess delay.
+
+  [[nodiscard]] MemberMask get_unresolved_members() const { return outstanding | lost | suspected; }
+};
+
+// The sent stripes of one NIC and their timers. Until a stripe gets a timer of its own, it expires
+// at a common age, so the stripes that are not late need no heap.
+class SentStripes {
+ public:
+  explicit SentStripes(Picoseconds expiry_age) : expiry_age_(expiry_age) {}
+
+  // Stripe ids have 16 bits. Half of them are left for retransmissions, which split stripes.
+  [[nodiscard]] bool can_add_stripe(bool is_retransmission) const {
+    return get_count() < (is_retransmission ? 0x10000 : 0x8000);
+  }
+  // Returns the id of `stripe`.
+  std::uint32_t add_stripe(const SentStripe& stripe);
+  // Requires that the stripe has no unresolved member.
+  void release_stripe(std::uint32_t stripe_id);
+
+  SentStripe& operator[](std::uint32_t stripe_id) { return stripes_[stripe_id]; }
+  const SentStripe& operator[](std::uint32_t stripe_id) const { return stripes_[stripe_id]; }
+  // Every id is below this; released stripes have no unresolved member.
+  [[nodiscard]] std::uint32_t get_id_bound() const { return stripes_.get_slot_count(); }
+  [[nodiscard]] std::uint32_t get_count() const {
+    return static_cast<std::uint32_t>(stripes_.get_live_count());
+  }
+
+  // Takes effect with the next release or expiry.
+  void set_expiry_age(Picoseconds age) { expiry_age_ = age; }
+  void set_timer(std::uint32_t stripe_id, Picoseconds due_time);
+  // Returns a stripe whose timer has expired. The caller must resolve it or set its timer.
+  [[nodiscard]] std::optional<std::uint32_t> poll_expired_stripe(Picoseconds now);
+  [[nodiscard]] Picoseconds get_next_deadline() const { return next_deadline_; }
+
+  void prefetch_state(PrefetchLevel level, std::uint32_t turn_count) const;
+  [[nodiscard]] std::size_t get_memory_size() const {
+    return stripes_.get_memory_size() + send_order_.get_memory_size() + timers_.get_memory_size();
+  }
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(next_deadline_, expiry_age_, stripes_, send_order_, timers_);
+  }
+
+ private:
+  struct StripeReference {
+    std::uint16_t stripe_id;
+    std::uint16_t generation;
+  };
+
+  // Drops the references and timers that no longer apply.
+  void update_deadline();
+
+  Picoseconds next_deadline_ = kNever;
+  Picoseconds expiry_age_;
+  Pool<SentStripe> stripes_;
+  RingQueue<StripeReference> send_order_;
+  IndexHeap<Picoseconds> timers_;
+};
+
+}  // namespace spray::transport

@@ -1,0 +1,112 @@
+#include "transport/recovery/silence_prober.hpp"
+
+namespace spray::transport {
+namespace {
+
+// Probes in one timeout at least, for a path that loses most of them.
+constexpr std::int64_t kMinProbeCount = 128;
+
+// Probes that saturate a link displace their own replies. Those of a NIC's `silent_count`
+// connections therefore take a small part of its share of the uplinks, which may be degraded.
+// The few with little `remaining_time` until their timeout exceed that part.
+Picoseconds compute_min_probe_interval(const Profile& profile, std::size_t silent_count,
+                                       Picoseconds remaining_time) {
+  constexpr std::int64_t kHeaderSlotsPerProbe = 32;
+  constexpr std::int64_t kMinRemainingProbeCount = 14;
+  const Picoseconds header_slot_time =
+      profile.slot_time / (profile.packet_time / profile.header_time);
+  return std::max(profile.probe_interval / 4, std::min(kHeaderSlotsPerProbe * header_slot_time *
+                                                           static_cast<std::int64_t>(silent_count),
+                                                       remaining_time / kMinRemainingProbeCount));
+}
+
+// Uniform between a half and one and a half of `mean_interval`.
+Picoseconds draw_interval(NicContext& nic, Picoseconds mean_interval) {
+  constexpr std::uint32_t kStepCount = 256;
+  return mean_interval / 2 + mean_interval / kStepCount * nic.draw_below(kStepCount);
+}
+
+}  // namespace
+
+// The interval is random, so that it cannot lock on to a flapping link. It shrinks again before the
+// timeout, so that a peer that is back by then is heard.
+Picoseconds SilenceProber::draw_probe_time(NicContext& nic, const ConnectionLiveness& liveness,
+                                           Picoseconds now) const {
+  const Profile& profile = *nic.profile;
+  const Picoseconds timeout = profile.config.timeout;
+  const Picoseconds remaining_time =
+      std::max(liveness.last_answer_time + timeout - now, Picoseconds{0});
+  const Picoseconds backoff = liveness.is_flapping() ? Picoseconds{0} : liveness.get_backoff(now);
+  const Picoseconds interval =
+      std::max(std::min({backoff, timeout / kMinProbeCount, remaining_time / 2}),
+               compute_min_probe_interval(profile, timers_.get_size() + 1, remaining_time));
+  const Picoseconds probe_time = now + std::min(draw_interval(nic, interval), remaining_time);
+  if (!profile.has_control_priority ||
+      liveness.get_stall_time(liveness.last_answer_time) <= timeout) {
+    return probe_time;
+  }
+  // The peer answers but receives no data. Probes have priority, and kMinProbeCount from each of
+  // many senders can saturate its link, so each answer suspends them.
+  return std::max(probe_time, liveness.last_answer_time + draw_interval(nic, timeout / 8));
+}
+
+// If many peers are silent and none has returned lately, they likely share one fault. Their probes
+// then cover the planes together, and the first reply widens them again.
+std::uint32_t SilenceProber::count_probe_planes(const Profile& profile,
+                                                const ConnectionLiveness& liveness,
+                                                Picoseconds now) const {
+  if (!profile.has_control_priority || now - silence_end_time_ < 2 * liveness.get_backoff(now)) {
+    return kMaxStripeSize;
+  }
+  const auto silent_count = static_cast<std::uint32_t>(timers_.get_size());
+  return std::clamp(2 * kMaxStripeSize / std::max(silent_count, 1U), 2U, kMaxStripeSize);
+}
+
+void SilenceProber::begin_silence(NicContext& nic, ConnectionLiveness& liveness,
+                                  std::uint32_t connection_index, Picoseconds now) {
+  liveness.state = ConnectionLiveness::State::kSilent;
+  if (!liveness.has_probe_timer) {
+    liveness.has_probe_timer = true;
+    const bool is_first_attempt = liveness.get_stall_time(now) <= 2 * nic.profile->loss_deadline;
+    timers_.push(is_first_attempt ? now : draw_probe_time(nic, liveness, now), connection_index);
+  }
+}
+
+SilenceProber::Outcome SilenceProber::handle_timeout(NicContext& nic, SendConnection& connection,
+                                                     std::uint32_t connection_index,
+                                                     Picoseconds loss_timeout, Picoseconds now) {
+  using State = ConnectionLiveness::State;
+  ConnectionLiveness& liveness = connection.liveness;
+  // Data that was to replace a probe can wait for its turn at a busy NIC until the timeout.
+  if (liveness.state == State::kDataProbe && connection.flight.packet_count == 0) {
+    liveness.state = State::kSilent;
+  }
+  if (connection.writes.is_empty()) {
+    liveness.state = State::kActive;
+  }
+  const Picoseconds silent_time = now - liveness.last_answer_time;
+  if (!liveness.is_silent() || silent_time >= nic.profile->config.timeout) {
+    liveness.has_probe_timer = false;
+    return liveness.is_silent() ? Outcome::kTimeout : Outcome::kNone;
+  }
+  // Data that always follows a probe's reply can always miss the up time of a flapping link. So if
+  // the path flaps, or the peer has answered for most of the stall, the data is sometimes the
+  // probe. No probe is sent until its loss timeout, so half of the timeout is left to probes.
+  constexpr std::uint32_t kProbesPerDataProbe = 4;
+  const bool may_flap =
+      liveness.is_flapping() || (connection.paths.has_verified_route &&
+                                 silent_time < liveness.get_stall_time(liveness.last_answer_time));
+  if (liveness.is_flapping()) {
+    --liveness.fast_probe_count;
+  }
+  if (may_flap && silent_time + loss_timeout <= nic.profile->config.timeout / 2 &&
+      nic.draw_below(kProbesPerDataProbe) == 0) {
+    liveness.state = State::kDataProbe;
+    timers_.push(now + loss_timeout, connection_index);
+    return Outcome::kDataProbe;
+  }
+  timers_.push(draw_probe_time(nic, liveness, now), connection_index);
+  return Outcome::kProbe;
+}
+
+}  // namespace spray::transport

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <optional>
+
+#include "transport/send_connection.hpp"
+
+namespace spray::transport {
+
+// Probes the peers of one NIC that have stopped answering, until they answer or time out.
+class SilenceProber {
+ public:
+  enum class Outcome : std::uint8_t {
+    kNone,       // The connection is active again, or has no write.
+    kProbe,      // A probe is due.
+    kDataProbe,  // The connection may send data in the place of a probe.
+    kTimeout,
+  };
+
+  void begin_silence(NicContext& nic, ConnectionLiveness& liveness, std::uint32_t connection_index,
+                     Picoseconds now);
+  // A silent peer has answered.
+  void end_silence(Picoseconds now) { silence_end_time_ = now; }
+
+  [[nodiscard]] Picoseconds get_next_deadline() const {
+    return timers_.is_empty() ? kNever : timers_.get_top().key;
+  }
+  // Returns the index of a connection for which handle_timeout must be called.
+  [[nodiscard]] std::optional<std::uint32_t> poll_expired_connection(Picoseconds now) {
+    return get_next_deadline() <= now ? std::optional(timers_.pop().index) : std::nullopt;
+  }
+  [[nodiscard]] Outcome handle_timeout(NicContext& nic, SendConnection& connection,
+                                       std::uint32_t connection_index, Picoseconds loss_timeout,
+                                       Picoseconds now);
+  // The planes on which the next probe goes out.
+  [[nodiscard]] std::uint32_t count_probe_planes(const Profile& profile,
+                                                 const ConnectionLiveness& liveness,
+                                                 Picoseconds now) const;
+
+  [[nodiscard]] std::size_t get_memory_size() const { return timers_.get_memory_size(); }
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(timers_, silence_end_time_);
+  }
+
+ private:
+  [[nodiscard]] Picoseconds draw_probe_time(NicContext& nic, const ConnectionLiveness& liveness,
+                                            Picoseconds now) const;
+
+  IndexHeap<Picoseconds> timers_;
+  Picoseconds silence_end_time_{0};
+};
+
+}  // namespace spray::transport
