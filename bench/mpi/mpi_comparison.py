@@ -19,8 +19,14 @@ from mpi_job import TCP_PROVIDER, create_hosts, start_job
 PROVIDERS = ("spray", TCP_PROVIDER)
 TESTS = ("latency", "bandwidth", "all-to-all", "all-reduce")
 SIZES = (8, 1024, 65_536, 1 << 20, 8 << 20, 64 << 20)
-# Whether the links have segmentation offload, and their loss in percent.
-NETWORKS = {"offload": (True, 0), "no-offload": (False, 0), "loss": (False, 1)}
+# Whether the links have segmentation offload, and their loss in percent. With offload, a loss takes
+# all the packets of one send.
+NETWORKS = {
+    "offload": (True, 0),
+    "burst-loss": (True, 1),
+    "no-offload": (False, 0),
+    "loss": (False, 1),
+}
 
 
 def measure_times(

@@ -68,6 +68,8 @@ Options resolve_options(const spray_options& options) {
       .mtu = resolve_integer({"mtu", "SPRAY_MTU", transport::kMinMtu, kMaxUdpMtu}, options.mtu, 0),
       .timeout = std::chrono::milliseconds{resolve_integer(
           {"timeout_ms", "SPRAY_TIMEOUT_MS", 100, kMaxTimeoutMs}, options.timeout_ms, 5000)},
+      .send_thread_count =
+          resolve_integer({"send_threads", "SPRAY_SEND_THREADS", 1, kMaxUdpPlaneCount}, 0, 1),
   };
 }
 

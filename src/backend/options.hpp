@@ -21,6 +21,7 @@ struct Options {
   std::uint32_t port = 0;  // 0: the kernel chooses.
   std::uint32_t mtu = 0;   // 0: derived from the interfaces.
   std::chrono::milliseconds timeout{0};
+  std::uint32_t send_thread_count = 1;
 };
 
 // Throws InputError if a field of `options` or an environment variable is invalid.

@@ -14,11 +14,13 @@
 
 namespace spray::udp {
 
-BatchSender::BatchSender(const PlaneSockets& sockets, PathMtuDiscovery& path_mtu)
+BatchSender::BatchSender(const PlaneSockets& sockets, PathMtuDiscovery& path_mtu,
+                         std::uint32_t thread_count)
     : sockets_(sockets),
       path_mtu_(path_mtu),
       mtu_(sockets.get_address().mtu),
-      local_address_(encode_address(sockets.get_address())) {
+      local_address_(encode_address(sockets.get_address())),
+      threads_(thread_count) {
   for (Plane& plane : planes_) {
     plane.appended_headers.reserve(kMaxDatagramSize / kDatagramHeaderSize);
   }
@@ -34,8 +36,13 @@ void BatchSender::add_stripe(const transport::Stripe& stripe, Peer& peer) {
     const std::span payload(reinterpret_cast<const std::byte*>(stripe.source_address +
                                                                std::uint64_t{member_index} * mtu_),
                             transport::get_payload_size(stripe.header, member_index, mtu_));
-    transport::encode_header(header, member_index, payload,
-                             add_packet(plane, stripe.header, peer, payload));
+    HeaderBytes& bytes = add_packet(plane, stripe.header, peer, payload);
+    if (payload.empty()) {
+      transport::encode_header(header, member_index, payload, bytes);
+    } else {
+      std::memcpy(bytes.data(), &header, sizeof(header));
+      plane.datagrams.back().unencoded_member_index = member_index;
+    }
     const std::size_t size = kDatagramHeaderSize + payload.size();
     plane.size += size;
     is_full_ |= plane.size + size > kMaxDatagramSize || plane.datagrams.size() == kMaxSegmentCount;
@@ -61,24 +68,49 @@ BatchSender::HeaderBytes& BatchSender::add_packet(Plane& plane,
   return plane.datagrams.emplace_back(Datagram{&peer, port_index, payload, envelope, {}}).header;
 }
 
+void BatchSender::Datagram::encode_header() {
+  if (const auto member_index = std::exchange(unencoded_member_index, std::nullopt)) {
+    transport::PacketHeader fields{};
+    std::memcpy(&fields, header.data(), sizeof(fields));
+    transport::encode_header(fields, *member_index, payload, header);
+  }
+}
+
 PlaneMask BatchSender::send_batch(Picoseconds now) {
   now_ = now;
-  for (std::uint32_t plane = 0; plane < planes_.size(); ++plane) {
-    std::vector<Datagram>& datagrams = planes_[plane].datagrams;
-    for (int attempt = 0; attempt < 2 && !datagrams.empty(); ++attempt) {
-      fragment_datagrams(plane);
-      send_plane(plane);
-      datagrams = refused_datagrams_;
-      refused_datagrams_.clear();
-    }
-    error_count_ += datagrams.size();
-    datagrams.clear();
-    planes_[plane].appended_headers.clear();
-    planes_[plane].ends_with_control = false;
-    planes_[plane].size = 0;
+  // The second call sends what the kernel has refused, in another form.
+  send_planes();
+  send_planes();
+  for (Plane& plane : planes_) {
+    error_count_ += plane.datagrams.size();
+    plane.datagrams.clear();
+    plane.appended_headers.clear();
+    plane.ends_with_control = false;
   }
   is_full_ = false;
   return std::exchange(blocked_planes_, 0);
+}
+
+void BatchSender::send_planes() {
+  const std::uint32_t plane_count = sockets_.get_address().plane_count;
+  std::size_t size = 0;
+  for (std::uint32_t plane = 0; plane < plane_count; ++plane) {
+    fragment_datagrams(plane);
+    size += std::exchange(planes_[plane].size, 0);
+  }
+  if (size >= kMinParallelSize) {
+    threads_.run_tasks(plane_count, [this](std::uint32_t plane) { send_plane(plane); });
+  }
+  for (std::uint32_t plane = 0; plane < plane_count; ++plane) {
+    if (size < kMinParallelSize) {
+      send_plane(plane);
+    }
+    for (const SendError& error : std::exchange(planes_[plane].errors, {})) {
+      handle_send_error(plane, error.datagrams, error.number);
+    }
+    planes_[plane].datagrams = refused_datagrams_;
+    refused_datagrams_.clear();
+  }
 }
 
 void BatchSender::fragment_datagrams(std::uint32_t plane) {
@@ -94,8 +126,10 @@ void BatchSender::fragment_datagrams(std::uint32_t plane) {
     if (size <= max_size) {
       return false;
     }
+    Datagram encoded = datagram;
+    encoded.encode_header();
     // The path has narrowed again. The transport repeats the packet.
-    if (static_cast<DatagramKind>(datagram.header[0]) == DatagramKind::kFragment) {
+    if (static_cast<DatagramKind>(encoded.header[0]) == DatagramKind::kFragment) {
       ++error_count_;
       return true;
     }
@@ -103,7 +137,7 @@ void BatchSender::fragment_datagrams(std::uint32_t plane) {
     for (std::uint32_t index = 0; index < count; ++index) {
       const FragmentFields fields{DatagramKind::kFragment, static_cast<std::uint8_t>(index), count,
                                   size};
-      Datagram& fragment = fragments.emplace_back(datagram);
+      Datagram& fragment = fragments.emplace_back(encoded);
       fragment.payload = datagram.payload.subspan(fields.get_offset(), fields.get_size());
       std::memcpy(fragment.header.data(), &fields, sizeof(fields));
     }
@@ -114,6 +148,7 @@ void BatchSender::fragment_datagrams(std::uint32_t plane) {
 
 void BatchSender::send_plane(std::uint32_t plane) {
   std::vector<Datagram>& datagrams = planes_[plane].datagrams;
+  std::ranges::for_each(datagrams, &Datagram::encode_header);
   // Offload needs runs of one size to one peer, and the last packet of each write is short.
   const auto get_sort_key = [](const Datagram& datagram) {
     return std::tuple{datagram.port_index, datagram.envelope.destination, ~datagram.payload.size()};
@@ -130,35 +165,36 @@ void BatchSender::send_plane(std::uint32_t plane) {
 }
 
 void BatchSender::send_datagrams(std::uint32_t plane, std::span<Datagram> datagrams) {
+  SendCall& call = planes_[plane].call;
   // Each datagram needs at most two messages and three vectors, with an introduction.
   const auto reset_array = [&](auto& array, std::size_t count_per_datagram) {
     array.clear();
     array.reserve(count_per_datagram * datagrams.size());
   };
-  reset_array(messages_, 2);
-  reset_array(message_datagrams_, 2);
-  reset_array(vectors_, 3);
-  reset_array(controls_, 1);
-  reset_array(introductions_, 1);
+  reset_array(call.messages, 2);
+  reset_array(call.message_datagrams, 2);
+  reset_array(call.vectors, 3);
+  reset_array(call.controls, 1);
+  reset_array(call.introductions, 1);
   const int socket = sockets_.get_socket(plane, datagrams.front().port_index);
   for (const Peer* previous_peer = nullptr; !datagrams.empty();) {
     const Peer& peer = *datagrams.front().peer;
     if (&peer != std::exchange(previous_peer, &peer) && peer.needs_introduction) {
-      introductions_.push_back({{.destination = peer.identity, .source = 0}, local_address_});
-      vectors_.push_back({&introductions_.back(), sizeof(Introduction)});
-      add_message(peer.plane_addresses[plane], 1);
-      message_datagrams_.emplace_back();
+      call.introductions.push_back({{.destination = peer.identity, .source = 0}, local_address_});
+      call.vectors.push_back({&call.introductions.back(), sizeof(Introduction)});
+      call.add_message(peer.plane_addresses[plane], 1);
+      call.message_datagrams.emplace_back();
     }
     const std::size_t count = add_segmented_message(plane, datagrams);
-    message_datagrams_.emplace_back(datagrams.first(count));
+    call.message_datagrams.emplace_back(datagrams.first(count));
     datagrams = datagrams.subspan(count);
   }
 
-  for (std::size_t index = 0; index < messages_.size();) {
-    const int sent_count =
-        sendmmsg(socket, &messages_[index], static_cast<unsigned>(messages_.size() - index), 0);
+  for (std::size_t index = 0; index < call.messages.size();) {
+    const int sent_count = sendmmsg(socket, &call.messages[index],
+                                    static_cast<unsigned>(call.messages.size() - index), 0);
     if (sent_count < 0) {
-      handle_send_error(plane, message_datagrams_[index], errno);
+      planes_[plane].errors.push_back({call.message_datagrams[index], errno});
     }
     index += std::max(sent_count, 1);
   }
@@ -189,6 +225,7 @@ void BatchSender::handle_send_error(std::uint32_t plane, std::span<const Datagra
 }
 
 std::size_t BatchSender::add_segmented_message(std::uint32_t plane, std::span<Datagram> datagrams) {
+  SendCall& call = planes_[plane].call;
   const Datagram& first = datagrams.front();
   const std::size_t segment_size = kDatagramHeaderSize + first.payload.size();
   const std::size_t max_count =
@@ -201,16 +238,17 @@ std::size_t BatchSender::add_segmented_message(std::uint32_t plane, std::span<Da
       break;
     }
     static_assert(offsetof(Datagram, header) == offsetof(Datagram, envelope) + sizeof(Envelope));
-    vectors_.push_back({&datagram.envelope, kDatagramHeaderSize});
-    vectors_.push_back({const_cast<std::byte*>(datagram.payload.data()), datagram.payload.size()});
+    call.vectors.push_back({&datagram.envelope, kDatagramHeaderSize});
+    call.vectors.push_back(
+        {const_cast<std::byte*>(datagram.payload.data()), datagram.payload.size()});
     ++count;
     if (datagram.payload.size() < first.payload.size()) {
       break;  // Only the last segment may be short.
     }
   }
-  msghdr& message = add_message(first.peer->plane_addresses[plane], 2 * count);
+  msghdr& message = call.add_message(first.peer->plane_addresses[plane], 2 * count);
   if (count > 1) {
-    message.msg_control = &controls_.emplace_back();
+    message.msg_control = &call.controls.emplace_back();
     message.msg_controllen = sizeof(ControlBuffer);
     cmsghdr* control = CMSG_FIRSTHDR(&message);
     control->cmsg_level = SOL_UDP;
@@ -222,11 +260,12 @@ std::size_t BatchSender::add_segmented_message(std::uint32_t plane, std::span<Da
   return count;
 }
 
-msghdr& BatchSender::add_message(const SocketAddress& destination, std::size_t vector_count) {
-  msghdr& message = messages_.emplace_back().msg_hdr;
+msghdr& BatchSender::SendCall::add_message(const SocketAddress& destination,
+                                           std::size_t vector_count) {
+  msghdr& message = messages.emplace_back().msg_hdr;
   message.msg_name = const_cast<sockaddr*>(destination.get_data());
   message.msg_namelen = destination.get_size();
-  message.msg_iov = &vectors_[vectors_.size() - vector_count];
+  message.msg_iov = &vectors[vectors.size() - vector_count];
   message.msg_iovlen = vector_count;
   return message;
 }

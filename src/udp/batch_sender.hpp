@@ -10,6 +10,7 @@
 #include "udp/path_mtu.hpp"
 #include "udp/peer_table.hpp"
 #include "udp/plane_sockets.hpp"
+#include "udp/send_threads.hpp"
 
 namespace spray::udp {
 
@@ -18,8 +19,8 @@ namespace spray::udp {
 // one peer share a datagram.
 class BatchSender {
  public:
-  // The arguments must outlive the sender.
-  BatchSender(const PlaneSockets& sockets, PathMtuDiscovery& path_mtu);
+  // The references must outlive the sender. `thread_count` threads share a large batch.
+  BatchSender(const PlaneSockets& sockets, PathMtuDiscovery& path_mtu, std::uint32_t thread_count);
 
   // Adds every member of `stripe`. `peer` and the payload must stay valid until send_batch.
   void add_stripe(const transport::Stripe& stripe, Peer& peer);
@@ -41,6 +42,9 @@ class BatchSender {
   // IPv6. A receiver sees no losses, so it could not discover a black hole.
   static constexpr std::uint32_t kMaxAppendedSize = 18 * kHeaderSize;
 
+  // A smaller batch has left before a helper thread has woken up.
+  static constexpr std::size_t kMinParallelSize = 128 << 10;
+
   using HeaderBytes = std::array<std::byte, kHeaderSize>;
 
   struct Datagram {
@@ -49,18 +53,41 @@ class BatchSender {
     std::span<const std::byte> payload;  // After a control packet: further control packets.
     Envelope envelope;
     HeaderBytes header;  // Follows `envelope`, in one iovec.
+    // If set, `header` is still a PacketHeader: the sending thread computes the checksums.
+    std::optional<std::uint32_t> unencoded_member_index = std::nullopt;
+
+    void encode_header();
   };
 
-  struct Plane {
+  struct alignas(cmsghdr) ControlBuffer {
+    std::array<std::byte, CMSG_SPACE(sizeof(std::uint16_t))> bytes;
+  };
+
+  // A message that the kernel refused.
+  struct SendError {
+    std::span<const Datagram> datagrams;
+    int number;
+  };
+
+  // The arguments of one sendmmsg. Their capacity is reserved, so pointers into them stay valid.
+  struct SendCall {
+    std::vector<mmsghdr> messages;
+    std::vector<std::span<const Datagram>> message_datagrams;  // Of each of `messages`.
+    std::vector<iovec> vectors;
+    std::vector<ControlBuffer> controls;
+    std::vector<Introduction> introductions;
+
+    msghdr& add_message(const SocketAddress& destination, std::size_t vector_count);
+  };
+
+  struct alignas(64) Plane {
     std::vector<Datagram> datagrams;
     std::vector<HeaderBytes> appended_headers;  // Never reallocated: payloads point into it.
     bool ends_with_control = false;             // The last of `datagrams` has control packets.
     std::size_t size = 0;
     Picoseconds offload_retry_time{0};  // No segmentation offload before this.
-  };
-
-  struct alignas(cmsghdr) ControlBuffer {
-    std::array<std::byte, CMSG_SPACE(sizeof(std::uint16_t))> bytes;
+    SendCall call;
+    std::vector<SendError> errors;
   };
 
   // Returns the space for the header of a packet, in the plane's last datagram or in a new one.
@@ -68,6 +95,8 @@ class BatchSender {
                           std::span<const std::byte> payload);
   // Replaces each datagram that exceeds its path's MTU by fragments.
   void fragment_datagrams(std::uint32_t plane);
+  void send_planes();
+  // Changes only that plane's state, so that several threads can call it.
   void send_plane(std::uint32_t plane);
   // Sends `datagrams`, which share a socket.
   void send_datagrams(std::uint32_t plane, std::span<Datagram> datagrams);
@@ -75,7 +104,6 @@ class BatchSender {
   void handle_send_error(std::uint32_t plane, std::span<const Datagram> datagrams, int error);
   // Adds one message with a prefix of `datagrams`, and returns the length of that prefix.
   std::size_t add_segmented_message(std::uint32_t plane, std::span<Datagram> datagrams);
-  msghdr& add_message(const SocketAddress& destination, std::size_t vector_count);
 
   const PlaneSockets& sockets_;
   PathMtuDiscovery& path_mtu_;
@@ -89,13 +117,8 @@ class BatchSender {
   Picoseconds now_{0};
   PlaneMask blocked_planes_ = 0;
   std::vector<Datagram> refused_datagrams_;
-  std::vector<std::span<const Datagram>> message_datagrams_;  // Of each of `messages_`.
 
-  // The arguments of one sendmmsg. Their capacity is reserved, so pointers into them stay valid.
-  std::vector<mmsghdr> messages_;
-  std::vector<iovec> vectors_;
-  std::vector<ControlBuffer> controls_;
-  std::vector<Introduction> introductions_;
+  SendThreads threads_;
 };
 
 }  // namespace spray::udp

@@ -41,7 +41,7 @@ Driver::Driver(const backend::Options& options)
       peers_(sockets_.get_address()),
       receiver_(sockets_),
       path_mtu_(sockets_),
-      sender_(sockets_, path_mtu_),
+      sender_(sockets_, path_mtu_, options.send_thread_count),
       profile_(make_profile(options, sockets_)),
       endpoint_(profile_, kLocalNicId),
       flow_control_(sockets_, peers_, endpoint_, profile_.config),
