@@ -52,7 +52,7 @@ class ControlBatchTest : public ::testing::Test {
   PlaneSockets sockets{make_options(), 1};
   PeerTable peers{sockets.get_address()};
   PathMtuDiscovery path_mtu{sockets};
-  BatchSender sender{sockets, path_mtu};
+  BatchSender sender{sockets, path_mtu, 1};
   LoopbackSocket socket;
 };
 
