@@ -18,8 +18,6 @@
 namespace spray::cli {
 namespace {
 
-constexpr std::uint32_t kMaxRunsPerWorker = 8;
-
 class SweepCommand : public Command {
  public:
   std::vector<Option> declare_options() override {
@@ -29,10 +27,7 @@ class SweepCommand : public Command {
           "Directory for sweep.csv, sweep.html and each run's results", true},
          {"--overwrite", &overwrites_, "", "Replace an earlier sweep's results in that directory"},
          {"--group-size", &policy_.group_size, "N",
-          "Workers with which a run starts (default: as few as its memory allows)", false, 1},
-         {"--runs-per-worker", &policy_.runs_per_worker, "N",
-          "Runs that a worker serves at once (default: 2 if a run needs several machines, else 1)",
-          false, 1, kMaxRunsPerWorker}}));
+          "Workers with which a run starts (default: as few as its memory allows)", false, 1}}));
   }
 
   ExitStatus execute() override {
@@ -68,7 +63,7 @@ class SweepCommand : public Command {
   [[nodiscard]] bool uses_workers() const {
     ClusterOptions options = cluster_options_;
     options.resumes = false;
-    return options.uses_workers() || policy_.group_size || policy_.runs_per_worker;
+    return options.uses_workers() || policy_.group_size;
   }
 
   [[nodiscard]] ExitStatus print_results(const std::optional<std::string>& stop_reason) const {

@@ -14,9 +14,6 @@ namespace {
 constexpr double kMinHeadroom = 1.25;
 constexpr double kPreferredHeadroom = 1.5;
 
-// The owners of a run wait for each other about half of the time, which a second run fills.
-constexpr std::uint32_t kDefaultShareCount = 2;
-
 // With fewer, a round's exchange takes longer than its computing, and more workers gain nothing.
 constexpr std::uint32_t kMinNicsPerThread = 256;
 
@@ -51,7 +48,6 @@ Scheduler::Scheduler(const Sweep& sweep, std::span<const RunShape> shapes, Worke
   for (RunIndex run = 0; run < sweep.runs.size(); ++run) {
     if (!sweep.runs[run].result) {
       queue_.insert(make_queue_key(run));
-      max_leaf_memory_size_ = std::max(max_leaf_memory_size_, get_shape(run).leaf_memory_size);
     }
   }
 }
@@ -73,29 +69,22 @@ std::uint32_t Scheduler::get_useful_thread_count(RunIndex run) const {
              : std::clamp(shape.nic_count / kMinNicsPerThread, 1U, shape.leaf_count);
 }
 
-std::uint32_t Scheduler::choose_slot_count(const cluster::WorkerDescription& worker) const {
-  const bool holds_every_run = kMinHeadroom * static_cast<double>(max_leaf_memory_size_) <=
-                               static_cast<double>(worker.memory_size);
-  return policy_.runs_per_worker.value_or(holds_every_run ? 1 : kDefaultShareCount);
-}
-
-std::uint64_t Scheduler::get_usable_size(RunIndex run, const PoolWorker& worker,
-                                         std::uint32_t share_count) const {
+std::uint64_t Scheduler::get_usable_size(RunIndex run, const PoolWorker& worker) const {
   const RunShape& shape = get_shape(run);
-  const std::uint64_t size = pool_.get_memory_size(worker) / share_count;
+  const std::uint64_t size = pool_.get_memory_size(worker);
   return size - std::min(size, shape.process_memory_size +
                                    worker.description.thread_count * shape.thread_memory_size);
 }
 
 std::size_t Scheduler::count_required_workers(RunIndex run, const Workers& workers,
-                                              std::uint32_t share_count, double headroom) const {
+                                              double headroom) const {
   const auto insufficient = insufficient_sizes_.find(run);
   const std::uint64_t required_size = std::max(
       static_cast<std::uint64_t>(headroom * static_cast<double>(get_shape(run).leaf_memory_size)),
       insufficient == insufficient_sizes_.end() ? 0 : insufficient->second + 1);
   std::uint64_t size = 0;
   for (std::size_t index = 0; index < workers.size(); ++index) {
-    size += get_usable_size(run, *workers[index], share_count);
+    size += get_usable_size(run, *workers[index]);
     if (size >= required_size) {
       return index + 1;
     }
@@ -103,13 +92,12 @@ std::size_t Scheduler::count_required_workers(RunIndex run, const Workers& worke
   return 0;
 }
 
-Scheduler::GroupSizes Scheduler::compute_group_sizes(RunIndex run, const Workers& workers,
-                                                     std::uint32_t share_count) const {
-  if (count_required_workers(run, workers, share_count, 1.0) == 0) {
+Scheduler::GroupSizes Scheduler::compute_group_sizes(RunIndex run, const Workers& workers) const {
+  if (count_required_workers(run, workers, 1.0) == 0) {
     return {};
   }
   const auto compute_size = [&](double headroom) {
-    const std::size_t count = count_required_workers(run, workers, share_count, headroom);
+    const std::size_t count = count_required_workers(run, workers, headroom);
     // A group keeps its headroom through the loss of one worker.
     const std::size_t size = count == 0 ? workers.size() : count + (count > 1 ? 1 : 0);
     return std::min(std::max<std::size_t>(size, policy_.group_size.value_or(1)), workers.size());
@@ -119,48 +107,12 @@ Scheduler::GroupSizes Scheduler::compute_group_sizes(RunIndex run, const Workers
           policy_.group_size || min_size == 1 ? min_size : compute_size(kPreferredHeadroom)};
 }
 
-std::uint32_t Scheduler::choose_share_count(RunIndex run) const {
-  const Workers& workers = pool_.list_workers();
-  if (insufficient_sizes_.contains(run) && groups_.empty()) {
-    return 1;  // Its largest leaf may need more than a share.
-  }
-  if (!policy_.runs_per_worker && count_required_workers(run, workers, 1, kMinHeadroom) == 1) {
-    return 1;
-  }
-  const std::size_t slots_per_worker =
-      (pool_.get_slot_count() + workers.size() / 2) / workers.size();
-  auto share_count =
-      static_cast<std::uint32_t>(std::min(slots_per_worker, queue_.size() + groups_.size()));
-  for (; share_count > 1; --share_count) {
-    const std::size_t count = count_required_workers(run, workers, share_count, kMinHeadroom);
-    if (count != 0 && count <= get_shape(run).leaf_count) {
-      break;
-    }
-  }
-  return share_count;
-}
-
-Scheduler::Workers Scheduler::list_candidates(RunIndex run, std::uint32_t share_count) const {
-  std::map<std::size_t, Workers> workers_by_load;
-  for (const PoolWorker* worker : pool_.list_workers()) {
-    if (worker->count_free_slots(share_count) != 0 && !worker->serves_run(run)) {
-      workers_by_load[worker->count_leases()].push_back(worker);
-    }
-  }
-  Workers candidates;
-  for (const auto& [load, workers] : workers_by_load) {
-    candidates.insert(candidates.end(), workers.begin(), workers.end());
-  }
-  return candidates;
-}
-
 void Scheduler::lease_worker(const PoolWorker& worker, RunIndex run) {
-  Group& group = groups_.at(run);
-  group.lacks_memory = false;
-  leased_slots_.push_back(pool_.lease_slot(worker, {run, group.share_count}));
+  groups_.at(run).lacks_memory = false;
+  pool_.lease_worker(leased_ids_.emplace_back(worker.description.id), run);
 }
 
-std::vector<SlotId> Scheduler::assign_workers(const std::function<bool(RunIndex)>& start_run) {
+std::vector<WorkerId> Scheduler::assign_workers(const std::function<bool(RunIndex)>& start_run) {
   if (pool_.get_worker_count() != 0) {
     return_image_holders();
     replace_lost_workers();
@@ -168,21 +120,17 @@ std::vector<SlotId> Scheduler::assign_workers(const std::function<bool(RunIndex)
       grow_groups();
     }
   }
-  return std::exchange(leased_slots_, {});
+  return std::exchange(leased_ids_, {});
 }
 
 // A worker that comes back may hold the only copy of an image of its run's last checkpoint.
 void Scheduler::return_image_holders() {
-  for (const PoolWorker* worker : pool_.list_workers()) {
-    if (worker->count_leases() == worker->slots.size()) {
-      continue;
-    }
+  for (const PoolWorker* worker : pool_.list_idle_workers()) {
     const auto shares_disk = [worker](const PoolWorker* member) {
       return member->description.storage_id == worker->description.storage_id;
     };
     for (const RunIndex run : worker->image_runs) {
-      const auto group = groups_.find(run);
-      if (group != groups_.end() && worker->count_free_slots(group->second.share_count) != 0 &&
+      if (!worker->run && groups_.contains(run) &&
           std::ranges::none_of(pool_.list_members(run), shares_disk)) {
         lease_worker(*worker, run);
       }
@@ -196,7 +144,7 @@ void Scheduler::replace_lost_workers() {
     const std::size_t missing_count =
         std::max(group.min_size, size + (group.lacks_memory ? 1 : 0)) - size;
     if (missing_count != 0) {
-      const Workers candidates = list_candidates(run, group.share_count);
+      const Workers candidates = pool_.list_idle_workers();
       for (std::size_t index = 0; index < std::min(missing_count, candidates.size()); ++index) {
         lease_worker(*candidates[index], run);
       }
@@ -208,10 +156,8 @@ Scheduler::StartOutcome Scheduler::start_queued_runs(
     const std::function<bool(RunIndex)>& start_run) {
   // A run with a checkpoint goes first, before another run takes the holders of its images.
   std::set<RunIndex> resumed_runs;
-  for (const PoolWorker* worker : pool_.list_workers()) {
-    if (worker->count_leases() != worker->slots.size()) {
-      resumed_runs.insert(worker->image_runs.begin(), worker->image_runs.end());
-    }
+  for (const PoolWorker* worker : pool_.list_idle_workers()) {
+    resumed_runs.insert(worker->image_runs.begin(), worker->image_runs.end());
   }
   for (const RunIndex run : resumed_runs) {
     if (queue_.contains(make_queue_key(run))) {
@@ -238,9 +184,8 @@ Scheduler::StartOutcome Scheduler::start_queued_runs(
 
 Scheduler::StartOutcome Scheduler::start_group(RunIndex run,
                                                const std::function<bool(RunIndex)>& start_run) {
-  const std::uint32_t share_count = choose_share_count(run);
-  Workers workers = list_candidates(run, share_count);
-  const std::size_t candidate_count = workers.size();
+  Workers workers = pool_.list_idle_workers();
+  const std::size_t idle_count = workers.size();
   const auto holds_no_other_run = [&](const PoolWorker* worker) {
     return std::ranges::none_of(worker->image_runs, [&](RunIndex other_run) {
       return other_run != run && queue_.contains(make_queue_key(other_run));
@@ -249,36 +194,29 @@ Scheduler::StartOutcome Scheduler::start_group(RunIndex run,
   std::ranges::stable_partition(workers, holds_no_other_run);
   const std::size_t holder_count = prefer_image_holders(run, workers);
 
-  // The busy workers follow, so that a size beyond the candidates means waiting for them.
-  std::size_t free_slot_count = 0;
-  for (const PoolWorker* worker : pool_.list_workers()) {
-    const std::size_t count = worker->count_free_slots(share_count);
-    free_slot_count += count;
-    if (count == 0) {
-      workers.push_back(worker);
-    }
-  }
-  const GroupSizes sizes = compute_group_sizes(run, workers, share_count);
+  // The busy workers follow, so that a size beyond the idle ones means waiting for them.
+  std::ranges::copy_if(pool_.list_workers(), std::back_inserter(workers),
+                       [](const PoolWorker* worker) { return worker->run.has_value(); });
+  const GroupSizes sizes = compute_group_sizes(run, workers);
   if (sizes.min == 0) {
     return StartOutcome::kTooLarge;
   }
-  if (sizes.min > candidate_count) {
+  if (sizes.min > idle_count) {
     return StartOutcome::kAwaitsWorkers;
   }
   if (!start_run(run)) {
     return StartOutcome::kRefused;
   }
 
-  // The free slots are divided evenly among the runs that they can start, so none is left over.
+  // The idle workers are divided evenly among the runs that they can start, so none is left over.
   const std::size_t group_count =
-      std::max<std::size_t>(1, std::min({(free_slot_count + sizes.preferred / 2) / sizes.preferred,
-                                         free_slot_count / sizes.min, queue_.size()}));
-  const std::size_t max_size =
-      policy_.group_size ? sizes.min : std::min(free_slot_count / group_count, candidate_count);
+      std::max<std::size_t>(1, std::min({(idle_count + sizes.preferred / 2) / sizes.preferred,
+                                         idle_count / sizes.min, queue_.size()}));
+  const std::size_t max_size = policy_.group_size ? sizes.min : idle_count / group_count;
   queue_.erase(make_queue_key(run));
-  groups_[run] = {.share_count = share_count, .min_size = sizes.min};
+  groups_[run] = {.min_size = sizes.min};
   std::uint32_t thread_count = 0;
-  for (std::size_t index = 0; index < candidate_count; ++index) {
+  for (std::size_t index = 0; index < idle_count; ++index) {
     const bool is_useful = index < max_size && thread_count < get_useful_thread_count(run) &&
                            holds_no_other_run(workers[index]);
     if (index >= std::max(sizes.min, holder_count) && !is_useful) {
@@ -292,9 +230,7 @@ Scheduler::StartOutcome Scheduler::start_group(RunIndex run,
 
 // Each idle worker goes to the run that would finish last.
 void Scheduler::grow_groups() {
-  Workers idle_workers;
-  std::ranges::copy_if(pool_.list_workers(), std::back_inserter(idle_workers),
-                       [](const PoolWorker* worker) { return worker->count_leases() == 0; });
+  const Workers idle_workers = pool_.list_idle_workers();
   // A run moves leaves only to save a quarter of its time. Fewer workers than that takes are of
   // more use in the next run that starts.
   if (idle_workers.empty() ||
@@ -329,14 +265,14 @@ void Scheduler::update_run(RunIndex run, double finished_share, bool lacks_memor
   }
 }
 
-std::vector<SlotId> Scheduler::release_run(RunIndex run) {
+Scheduler::Workers Scheduler::release_run(RunIndex run) {
   if (const Group group = groups_.extract(run).mapped(); group.lacks_memory) {
     std::uint64_t& size = insufficient_sizes_[run] = 0;
     for (const PoolWorker* worker : pool_.list_members(run)) {
-      size += get_usable_size(run, *worker, group.share_count);
+      size += get_usable_size(run, *worker);
     }
   }
-  return pool_.release_slots(run);
+  return pool_.release_workers(run);
 }
 
 }  // namespace spray::sweep

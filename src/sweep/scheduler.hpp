@@ -17,8 +17,6 @@ namespace spray::sweep {
 struct SchedulerPolicy {
   // The workers with which a run starts, if they have the memory. Unset: as few as that allows.
   std::optional<std::uint32_t> group_size;
-  // The runs that a worker serves at once. Unset: two of those that need several workers, else one.
-  std::optional<std::uint32_t> runs_per_worker;
   bool uses_all_workers = false;  // A run may grow to a thread a leaf, however small its leaves.
 };
 
@@ -33,18 +31,15 @@ class Scheduler {
   Scheduler(const Sweep& sweep, std::span<const RunShape> shapes, WorkerPool& pool,
             SchedulerPolicy policy);
 
-  // The slots that a joining worker should open.
-  [[nodiscard]] std::uint32_t choose_slot_count(const cluster::WorkerDescription& worker) const;
-
-  // Leases free slots of the pool, and returns them. Calls `start_run` for each queued run that
+  // Leases idle workers of the pool, and returns them. Calls `start_run` for each queued run that
   // can have workers; if it returns false, that run and the later ones stay queued.
-  std::vector<SlotId> assign_workers(const std::function<bool(RunIndex)>& start_run);
+  std::vector<WorkerId> assign_workers(const std::function<bool(RunIndex)>& start_run);
 
   // `lacks_memory`: the run cannot place its leaves on the workers that it has.
   void update_run(RunIndex run, double finished_share, bool lacks_memory);
 
-  // The run needs no workers any more. Returns the slots that it had.
-  std::vector<SlotId> release_run(RunIndex run);
+  // The run needs no workers any more. Returns the workers that it had.
+  WorkerPool::Workers release_run(RunIndex run);
 
   // Queues a released run again. If it lacked memory, it next gets more than it had.
   void requeue_run(RunIndex run) { queue_.insert(make_queue_key(run)); }
@@ -52,13 +47,12 @@ class Scheduler {
   [[nodiscard]] std::size_t get_queued_count() const { return queue_.size(); }
 
  private:
-  using Workers = std::vector<const PoolWorker*>;
+  using Workers = WorkerPool::Workers;
   // The larger combinations go first, so that small runs fill the gaps at the end. Within a size
   // class the seed decides, so that the results of an interrupted sweep cover each combination.
   using QueueKey = std::tuple<int, std::size_t, RunIndex>;
 
   struct Group {
-    std::uint32_t share_count = 1;
     std::size_t min_size = 1;  // Lost workers are replaced up to this.
     double finished_share = 0.0;
     bool lacks_memory = false;
@@ -74,17 +68,11 @@ class Scheduler {
   [[nodiscard]] const RunShape& get_shape(RunIndex run) const;
   [[nodiscard]] QueueKey make_queue_key(RunIndex run) const;
   [[nodiscard]] std::uint32_t get_useful_thread_count(RunIndex run) const;
-  [[nodiscard]] std::uint64_t get_usable_size(RunIndex run, const PoolWorker& worker,
-                                              std::uint32_t share_count) const;
+  [[nodiscard]] std::uint64_t get_usable_size(RunIndex run, const PoolWorker& worker) const;
   // How many of the first `workers` hold `headroom` times the leaves of `run`; 0 if all do not.
   [[nodiscard]] std::size_t count_required_workers(RunIndex run, const Workers& workers,
-                                                   std::uint32_t share_count,
                                                    double headroom) const;
-  [[nodiscard]] GroupSizes compute_group_sizes(RunIndex run, const Workers& workers,
-                                               std::uint32_t share_count) const;
-  [[nodiscard]] std::uint32_t choose_share_count(RunIndex run) const;
-  // The workers that can join `run`, the least loaded first.
-  [[nodiscard]] Workers list_candidates(RunIndex run, std::uint32_t share_count) const;
+  [[nodiscard]] GroupSizes compute_group_sizes(RunIndex run, const Workers& workers) const;
 
   void lease_worker(const PoolWorker& worker, RunIndex run);
   void return_image_holders();
@@ -97,11 +85,10 @@ class Scheduler {
   std::span<const RunShape> shapes_;
   WorkerPool& pool_;
   SchedulerPolicy policy_;
-  std::uint64_t max_leaf_memory_size_ = 0;
   std::set<QueueKey> queue_;
   std::map<RunIndex, Group> groups_;
   std::map<RunIndex, std::uint64_t> insufficient_sizes_;  // Memory that could not hold a run.
-  std::vector<SlotId> leased_slots_;                      // By the current call of assign_workers.
+  std::vector<WorkerId> leased_ids_;                      // By the current call of assign_workers.
 };
 
 }  // namespace spray::sweep

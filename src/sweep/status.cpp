@@ -70,7 +70,7 @@ std::string format_sweep_status(const SweepStatus& status, const Sweep& sweep,
                   sweep.runs.size(), active_count,
                   sweep.runs.size() - finished_count - active_count - failed_count, failed_count);
   text += fmt::format("workers: {}, {} of them idle\n", pool.get_worker_count(),
-                      std::ranges::count(pool.list_workers(), 0U, &PoolWorker::count_leases));
+                      pool.list_idle_workers().size());
   text += fmt::format("rate: {}\n", rate_meter.format_rates());
   text += fmt::format("disk: {} free, about {} needed\n", format_bytes(status.available_disk_size),
                       format_bytes(status.required_disk_size));

@@ -99,7 +99,7 @@ class SweepCoordinator {
     Clock::time_point start_time = Clock::now();
     // Unset until the first report of a resumed run, whose earlier work is not this process's.
     std::optional<double> finished_share;
-    std::set<SlotId> awaited_slots;  // Leased, but not yet connected.
+    std::set<WorkerId> awaited_workers;  // Leased, but not yet connected.
     Milliseconds starved_time{0};
     std::size_t released_worker_count = 0;
     bool is_released = false;
@@ -146,8 +146,8 @@ class SweepCoordinator {
     options_.handle_progress(sweep_.runs.size() - count_remaining_runs());
   }
 
-  std::uint32_t handle_join(const cluster::JoinRequest& request) {
-    const SlotId id = request.worker.id;
+  void handle_join(const cluster::JoinRequest& request) {
+    const WorkerId id = request.worker.id;
     std::set<RunIndex> image_runs;
     for (const cluster::ImageId& image : request.stored_images) {
       if (const auto entry = run_indices_.find(image.run_id); entry != run_indices_.end()) {
@@ -161,23 +161,19 @@ class SweepCoordinator {
       }
       return run.result.has_value();
     });
-    const std::size_t known_slot_count = pool_.get_slot_count();
-    pool_.add_slot(request.worker, std::move(image_runs));
-    const std::uint32_t slot_count = scheduler_.choose_slot_count(request.worker);
-    if (pool_.get_slot_count() != known_slot_count) {
+    const std::size_t known_count = pool_.get_worker_count();
+    pool_.add_worker(request.worker, std::move(image_runs));
+    if (pool_.get_worker_count() != known_count) {
       start_policy_.handle_join();
-      // Its further slots join within a few round trips, and the first runs should count on them.
-      slot_wait_time_ = slot_count > 1 ? options_.cluster.worker_timeout / 8 : slot_wait_time_;
     }
     needs_assignment_ = true;
-    return slot_count;
   }
 
-  void handle_loss(SlotId id) {
-    if (const std::optional<Lease> lease = pool_.get_lease(id)) {
-      runs_.at(lease->run).awaited_slots.erase(id);
+  void handle_loss(WorkerId id) {
+    if (const std::optional<RunIndex> index = pool_.get_run(id)) {
+      runs_.at(*index).awaited_workers.erase(id);
     }
-    pool_.remove_slot(id);
+    pool_.remove_worker(id);
     needs_assignment_ = true;
   }
 
@@ -185,9 +181,7 @@ class SweepCoordinator {
   void start_first_runs() {
     const std::size_t worker_count = pool_.get_worker_count();
     const std::size_t running_count = local_workers_.count_running_workers();
-    slot_wait_time_ -= std::min(slot_wait_time_, kTickInterval);
-    const bool is_complete = slot_wait_time_ == Milliseconds{0} &&
-                             worker_count >= (options_.cluster.is_self_contained()
+    const bool is_complete = worker_count >= (options_.cluster.is_self_contained()
                                                   ? running_count
                                                   : options_.cluster.expected_worker_count);
     const StartDecision decision = start_policy_.advance_time(kTickInterval, is_complete);
@@ -212,17 +206,16 @@ class SweepCoordinator {
   void assign_workers() {
     lacks_disk_space_ = false;
     tick_start_count_ = 0;
-    for (const SlotId id :
+    for (const WorkerId id :
          scheduler_.assign_workers(std::bind_front(&SweepCoordinator::start_run, this))) {
-      runs_.at(pool_.get_lease(id)->run).awaited_slots.insert(id);
+      runs_.at(*pool_.get_run(id)).awaited_workers.insert(id);
     }
     for (auto& [index, entry] : runs_) {
       ActiveRun& run = *entry.run;
-      run.set_group_complete(entry.awaited_slots.empty());
-      std::erase_if(entry.awaited_slots, [&](SlotId id) {
-        return gateway_.lend_slot(id, run, pool_.get_lease(id)->share_count);
-      });
-      run.set_group_complete(entry.awaited_slots.empty());
+      run.set_group_complete(entry.awaited_workers.empty());
+      std::erase_if(entry.awaited_workers,
+                    [&](WorkerId id) { return gateway_.lend_worker(id, run); });
+      run.set_group_complete(entry.awaited_workers.empty());
     }
   }
 
@@ -317,10 +310,10 @@ class SweepCoordinator {
     RunEntry& entry = runs_.at(index);
     record_run_id(index, entry.run->get_snapshot().state.run_id);
     entry.is_released = true;
-    entry.awaited_slots.clear();
+    entry.awaited_workers.clear();
     ++released_count_;
-    for (const SlotId id : scheduler_.release_run(index)) {
-      gateway_.recall_slot(id);
+    for (const PoolWorker* worker : scheduler_.release_run(index)) {
+      gateway_.recall_worker(worker->description.id);
       ++entry.released_worker_count;
     }
     needs_assignment_ = true;
@@ -337,8 +330,8 @@ class SweepCoordinator {
       has_unwritten_results_ = true;
       record_progress(index, entry, 1.0);
       disk_budget_.record_finished_run(run.point_index, outcome.directory_size);
-      for (const SlotId id : pool_.forget_images(index)) {
-        gateway_.send_order(id, cluster::RemoveRunImages{*run.run_id});
+      for (const PoolWorker* worker : pool_.forget_images(index)) {
+        gateway_.send_order(worker->description.id, cluster::RemoveRunImages{*run.run_id});
       }
       log_event(fmt::format("{}: finished in {:.1f} s on {} workers; {} runs remain", run.name,
                             get_seconds_since(entry.start_time), entry.released_worker_count,
@@ -393,7 +386,7 @@ class SweepCoordinator {
     }
     gateway_.dismiss_workers(is_complete ? "" : stop_reason_.value_or("a run of the sweep failed"));
     const Clock::time_point deadline = Clock::now() + options_.cluster.worker_timeout;
-    while (options_.cluster.listen_address && pool_.get_slot_count() != 0 &&
+    while (options_.cluster.listen_address && pool_.get_worker_count() != 0 &&
            Clock::now() < deadline) {
       if (const auto task = tasks_.wait_for_value({}, deadline)) {
         (*task)();
@@ -452,7 +445,6 @@ class SweepCoordinator {
   Clock::time_point next_tick_time_;
   Clock::time_point next_table_time_;
   std::optional<Clock::time_point> first_start_time_;
-  Milliseconds slot_wait_time_{0};
   std::size_t released_count_ = 0;  // Of `runs_`: those that only have their output left.
   std::size_t max_output_backlog_ = kMinOutputBacklog;
   int tick_start_count_ = 0;

@@ -57,89 +57,88 @@ void WorkerGateway::accept_channel(const ChannelPointer& connection,
   });
   connection->set_handlers(
       {std::bind_front(&LeasedChannel::deliver_message, leased_channel), queue_close});
-  tasks_.push_value([this, slot = Slot{std::move(*join), connection, leased_channel}]() mutable {
-    add_slot(std::move(slot));
-  });
+  tasks_.push_value(
+      [this, worker = ConnectedWorker{std::move(*join), connection, leased_channel}]() mutable {
+        add_worker(std::move(worker));
+      });
 }
 
-void WorkerGateway::add_slot(Slot slot) {
+void WorkerGateway::add_worker(ConnectedWorker worker) {
   // The runs' coordinators need memory that was still free when the worker measured it.
   constexpr std::uint64_t kCoordinatorMemorySize = std::uint64_t{1} << 30;
   static const std::uint64_t machine_id = cluster::get_machine_id();
-  cluster::WorkerDescription& worker = slot.request.worker;
-  if (worker.machine_id == machine_id) {
-    worker.memory_size -= std::min(kCoordinatorMemorySize, worker.memory_size / 2);
+  cluster::WorkerDescription& description = worker.request.worker;
+  if (description.machine_id == machine_id) {
+    description.memory_size -= std::min(kCoordinatorMemorySize, description.memory_size / 2);
   }
-  const SlotId id = worker.id;
+  const WorkerId id = description.id;
   if (recall_timeouts_.erase(id) != 0) {
-    slots_.at(id).connection->close();
-  } else if (slots_.contains(id)) {
-    remove_slot(id, CloseReason::kTimeout, "it has connected again");
+    workers_.at(id).connection->close();
+  } else if (workers_.contains(id)) {
+    remove_worker(id, CloseReason::kTimeout, "it has connected again");
   }
-  const Slot& added_slot = slots_[id] = std::move(slot);
-  added_slot.connection->set_liveness(liveness_);
-  const std::uint32_t slot_count = handlers_.handle_join(added_slot.request);
+  const ConnectedWorker& added_worker = workers_[id] = std::move(worker);
+  added_worker.connection->set_liveness(liveness_);
+  handlers_.handle_join(added_worker.request);
   if (dismissal_) {
     send_order(id, *dismissal_);
   } else {
-    send_order(
-        id, cluster::AwaitRun{{liveness_.keepalive_interval, 2 * liveness_.timeout}, slot_count});
+    send_order(id, cluster::AwaitRun{{liveness_.keepalive_interval, 2 * liveness_.timeout}});
   }
 }
 
-void WorkerGateway::handle_close(SlotId id, const ChannelPointer& connection, CloseReason reason,
+void WorkerGateway::handle_close(WorkerId id, const ChannelPointer& connection, CloseReason reason,
                                  const std::string& description) {
-  const auto slot = slots_.find(id);
+  const auto worker = workers_.find(id);
   const bool is_expected = recall_timeouts_.contains(id) && reason != CloseReason::kTimeout;
-  if (slot != slots_.end() && slot->second.connection == connection && !is_expected) {
-    remove_slot(id, reason, description);
+  if (worker != workers_.end() && worker->second.connection == connection && !is_expected) {
+    remove_worker(id, reason, description);
   }
 }
 
-void WorkerGateway::remove_slot(SlotId id, CloseReason reason, const std::string& description) {
-  const Slot slot = std::move(slots_.extract(id).mapped());
+void WorkerGateway::remove_worker(WorkerId id, CloseReason reason, const std::string& description) {
+  const ConnectedWorker worker = std::move(workers_.extract(id).mapped());
   recall_timeouts_.erase(id);
-  slot.connection->close();
-  if (slot.run != nullptr) {
-    slot.run->remove_worker(slot.leased_channel, reason, description);
+  worker.connection->close();
+  if (worker.run != nullptr) {
+    worker.run->remove_worker(worker.leased_channel, reason, description);
   } else if (!dismissal_) {
     cluster::log_event(fmt::format("an idle worker ({}, pid {}) is lost: {}",
-                                   cluster::format_address({slot.connection->get_remote_host(),
-                                                            slot.request.worker.address.port}),
-                                   slot.request.worker.process_id, description));
+                                   cluster::format_address({worker.connection->get_remote_host(),
+                                                            worker.request.worker.address.port}),
+                                   worker.request.worker.process_id, description));
   }
   handlers_.handle_loss(id);
 }
 
-bool WorkerGateway::lend_slot(SlotId id, ActiveRun& run, std::uint32_t share_count) {
+bool WorkerGateway::lend_worker(WorkerId id, ActiveRun& run) {
   if (recall_timeouts_.contains(id)) {
     return false;
   }
-  Slot& slot = slots_.at(id);
-  SPRAY_CHECK(slot.run == nullptr);
-  slot.run = &run;
-  slot.request.worker.memory_size /= share_count;
-  run.add_worker(slot.leased_channel, slot.request);
+  ConnectedWorker& worker = workers_.at(id);
+  SPRAY_CHECK(worker.run == nullptr);
+  worker.run = &run;
+  run.add_worker(worker.leased_channel, worker.request);
   return true;
 }
 
-void WorkerGateway::recall_slot(SlotId id) {
-  if (std::exchange(slots_.at(id).run, nullptr) != nullptr) {
+void WorkerGateway::recall_worker(WorkerId id) {
+  if (std::exchange(workers_.at(id).run, nullptr) != nullptr) {
     send_order(id, cluster::LeaveRun{});
     // It first frees its leaves, and may have to finish a round.
     recall_timeouts_[id] = 2 * liveness_.timeout;
   }
 }
 
-void WorkerGateway::send_order(SlotId id, const cluster::Order& order) const {
+void WorkerGateway::send_order(WorkerId id, const cluster::Order& order) const {
   if (!recall_timeouts_.contains(id)) {
-    slots_.at(id).connection->send_message(cluster::encode_message(order));
+    workers_.at(id).connection->send_message(cluster::encode_message(order));
   }
 }
 
 void WorkerGateway::dismiss_workers(const std::string& error) {
   dismissal_ = cluster::EndRun{error};
-  for (const auto& [id, slot] : slots_) {
+  for (const auto& [id, worker] : workers_) {
     send_order(id, *dismissal_);
   }
 }
@@ -149,7 +148,7 @@ void WorkerGateway::advance_time(cluster::Milliseconds tick) {
     auto& [id, timeout] = *entry++;
     timeout -= tick;
     if (timeout <= cluster::Milliseconds{0}) {
-      remove_slot(id, CloseReason::kTimeout, "it has not joined again after its last run");
+      remove_worker(id, CloseReason::kTimeout, "it has not joined again after its last run");
     }
   }
 }

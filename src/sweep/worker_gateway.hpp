@@ -16,14 +16,13 @@ namespace spray::sweep {
 
 // All run on the thread that serves the gateway's task queue.
 struct GatewayHandlers {
-  // Returns the number of slots that the worker should open.
-  std::function<std::uint32_t(const cluster::JoinRequest&)> handle_join;
-  std::function<void(SlotId)> handle_loss;
+  std::function<void(const cluster::JoinRequest&)> handle_join;
+  std::function<void(WorkerId)> handle_loss;
   std::function<std::string()> format_status;
 };
 
-// A sweep's listening socket and the connection of each slot. A connection serves at most one run:
-// the slot then connects again, so that no message of one run can reach the next.
+// A sweep's listening socket and the connection of each worker. A connection serves at most one
+// run: the worker then connects again, so that no message of one run can reach the next.
 class WorkerGateway {
  public:
   // Throws InputError if `address` cannot be bound.
@@ -36,23 +35,23 @@ class WorkerGateway {
 
   [[nodiscard]] const cluster::Address& get_address() const { return address_; }
 
-  // Returns false if the slot has yet to connect again after its last run.
-  bool lend_slot(SlotId id, ActiveRun& run, std::uint32_t share_count);
+  // Returns false if the worker has yet to connect again after its last run.
+  bool lend_worker(WorkerId id, ActiveRun& run);
 
-  // Call for each slot of a run before that is destroyed.
-  void recall_slot(SlotId id);
+  // Call for each worker of a run before that is destroyed.
+  void recall_worker(WorkerId id);
 
-  // Dropped if the slot is between two connections.
-  void send_order(SlotId id, const cluster::Order& order) const;
+  // Dropped if the worker is between two connections.
+  void send_order(WorkerId id, const cluster::Order& order) const;
 
   // Makes every worker exit, also those that join later. `error` is empty after a success.
   void dismiss_workers(const std::string& error);
 
-  // Loses the recalled slots that have not connected again in time.
+  // Loses the recalled workers that have not connected again in time.
   void advance_time(cluster::Milliseconds tick);
 
  private:
-  struct Slot {
+  struct ConnectedWorker {
     cluster::JoinRequest request;
     cluster::ChannelPointer connection;
     std::shared_ptr<LeasedChannel> leased_channel;
@@ -60,18 +59,18 @@ class WorkerGateway {
   };
 
   void accept_channel(const cluster::ChannelPointer& connection, const cluster::Bytes& message);
-  void add_slot(Slot slot);
-  void handle_close(SlotId id, const cluster::ChannelPointer& connection,
+  void add_worker(ConnectedWorker worker);
+  void handle_close(WorkerId id, const cluster::ChannelPointer& connection,
                     cluster::CloseReason reason, const std::string& description);
-  void remove_slot(SlotId id, cluster::CloseReason reason, const std::string& description);
+  void remove_worker(WorkerId id, cluster::CloseReason reason, const std::string& description);
 
   cluster::Liveness liveness_;
   cluster::TaskQueue& tasks_;
   GatewayHandlers handlers_;
   cluster::Network network_;
   cluster::Address address_;
-  std::map<SlotId, Slot> slots_;
-  std::map<SlotId, cluster::Milliseconds> recall_timeouts_;  // What remains of each.
+  std::map<WorkerId, ConnectedWorker> workers_;
+  std::map<WorkerId, cluster::Milliseconds> recall_timeouts_;  // What remains of each.
   std::optional<cluster::EndRun> dismissal_;
 };
 

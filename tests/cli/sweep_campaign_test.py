@@ -1,4 +1,4 @@
-"""The failures of cluster_campaign_test.py, in a sweep whose runs share and exchange machines.
+"""The failures of cluster_campaign_test.py, in a sweep whose runs exchange machines.
 
 CAMPAIGN_SEED and CAMPAIGN_WORKERS select another campaign; journal/sweep-scheduling.md has results.
 """
@@ -38,7 +38,6 @@ class SlowSweepCampaignTest(SweepTestCase):
         self.write_file("job.toml", scenario)
         options = [*self.sweep_options, "--group-size=4", "--checkpoint-interval=100ms"]
         options += [f"--worker-timeout={WORKER_TIMEOUT_SECONDS:.2f}s"]
-        options += [f"--runs-per-worker={self.generator.choice((1, 2, 2))}"]
         options += ["--use-all-workers"] if self.generator.random() < 0.5 else []
         cluster = SweepCluster(self.network, self.directory, WORKER_COUNT, options)
         self.addCleanup(cluster.kill_processes)

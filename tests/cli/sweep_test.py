@@ -5,10 +5,12 @@ import re
 import shutil
 import signal
 import unittest
+from pathlib import Path
 from statistics import mean, median
 
-from cli_testing import SMALL_SCENARIO, CliTestCase
-from cluster_testing import RESUMED_EPOCH
+from cli_testing import PROGRAM, SMALL_SCENARIO, CliTestCase
+from cluster_testing import RESUMED_EPOCH, SECRET, SprayProcess
+from machine_network import can_create_namespaces
 from report_test import BROWSER, render_page
 from sweep_testing import SweepTestCase
 
@@ -27,9 +29,9 @@ class LocalWorkerSweepTest(SweepTestCase):
         return self.run_spray(*arguments, *options, expected_status=expected_status)
 
     def test_every_grouping_gives_the_files_of_one_process(self) -> None:
-        for options, expected_count in [((), 1), (("--group-size=2", "--runs-per-worker=2"), 2)]:
-            with self.subTest(options):
-                self.assertIn("3 of 3", self.run_sweep("--workers=3", "--overwrite", *options))
+        for option, expected_count in [("--routing=auto", 1), ("--group-size=2", 2)]:
+            with self.subTest(option):
+                self.assertIn("3 of 3", self.run_sweep("--workers=3", "--overwrite", option))
 
                 self.assert_equals_sweep_in_one_process()
                 self.assertEqual(self.read_summary("out/run-5")["run"]["workers"], expected_count)
@@ -88,7 +90,7 @@ class LocalWorkerSweepTest(SweepTestCase):
 
 class SlowSweepFailureTest(SweepTestCase):
     def test_workers_serve_run_after_run_and_leave_no_image(self) -> None:
-        coordinator = self.start_sweep(4, "--group-size=2", "--runs-per-worker=2")
+        coordinator = self.start_sweep(4, "--group-size=2")
         workers = self.start_workers(4)
 
         self.assert_undisturbed_sweep(coordinator)
@@ -166,6 +168,22 @@ class SlowSweepFailureTest(SweepTestCase):
 
         self.assertEqual(coordinator.wait_for_exit(), 3)
         self.assertRegex(coordinator.log, "(?s)run-0: queued again.*no worker .* --resume")
+
+    @unittest.skipUnless(can_create_namespaces(), "needs root and namespaces")
+    def test_no_run_starts_once_another_program_has_taken_the_disk(self) -> None:
+        script = 'mkdir disk && mount -t tmpfs -o size=64m tmpfs disk && exec "$@"'
+        command = ["unshare", "--mount", "sh", "-c", script, "sh", PROGRAM, "sweep", "job.toml"]
+        command += ["--output=disk/out", f"--listen={self.address}", "--expect-workers=1"]
+        coordinator = SprayProcess(command, self.directory, SECRET)
+        self.addCleanup(coordinator.kill_process)
+        coordinator.wait_for_log("listening at")
+
+        Path(f"/proc/{coordinator.process.pid}/cwd/disk/filler").write_bytes(bytes(40 << 20))
+        self.start_worker(0)
+
+        self.assertEqual(coordinator.wait_for_exit(), 3)
+        self.assertRegex(coordinator.log, r"spray: .* need about .* but 23\.\d MiB is free.*--resume")
+        self.assertNotIn("epoch", coordinator.log)
 
     def test_a_full_disk_stops_the_sweep_and_it_resumes(self) -> None:
         coordinator = self.start_sweep(2, max_file_blocks=1000)

@@ -32,8 +32,9 @@ class SweepTestCase(ClusterTestCase):
         return {path: text for path, text in texts.items() if '"status": "finished"' in text}
 
     def assert_equals_sweep_in_one_process(self) -> None:
-        options = (*self.sweep_options, "--overwrite", "--threads=2")
-        self.run_spray("sweep", "job.toml", "--output=expected", *options)
+        if not (self.directory / "expected").exists():
+            options = (*self.sweep_options, "--threads=2")
+            self.run_spray("sweep", "job.toml", "--output=expected", *options)
         names = ["sweep.csv", "sweep.html"]
         for run in (row["run"] for row in self.read_rows("expected/sweep.csv")):
             summaries = [self.read_summary(f"{parent}/{run}") for parent in ("out", "expected")]

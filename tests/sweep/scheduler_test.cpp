@@ -36,28 +36,18 @@ class SchedulerTest : public testing::Test {
     scheduler_.emplace(sweep_, shapes_, pool_, policy);
   }
 
-  // The slots of machine m have the ids 10 m, 10 m + 1 and so on.
   void add_worker(std::uint64_t machine, const std::set<RunIndex>& image_runs = {},
                   double speed = 1.0) {
     cluster::WorkerDescription worker;
-    worker.machine_id = worker.storage_id = machine;
+    worker.id = worker.machine_id = worker.storage_id = machine;
     worker.memory_size = 4 * kGibibyte;
     worker.thread_speed = speed;
-    for (std::uint32_t slot = 0; slot < scheduler_->choose_slot_count(worker); ++slot) {
-      worker.id = 10 * machine + slot;
-      pool_.add_slot(worker, image_runs);
-    }
+    pool_.add_worker(worker, image_runs);
   }
 
   void add_workers(std::uint64_t count) {
     for (const std::uint64_t end = next_machine_ + count; next_machine_ < end; ++next_machine_) {
       add_worker(next_machine_);
-    }
-  }
-
-  void remove_worker(const PoolWorker* worker) {
-    for (const auto slots = worker->slots; const auto& [id, lease] : slots) {
-      pool_.remove_slot(id);
     }
   }
 
@@ -78,10 +68,6 @@ class SchedulerTest : public testing::Test {
     return runs;
   }
 
-  [[nodiscard]] std::size_t count_workers_with_leases(std::size_t lease_count) const {
-    return std::ranges::count(pool_.list_workers(), lease_count, &PoolWorker::count_leases);
-  }
-
   Sweep sweep_;
   std::vector<RunShape> shapes_;
   WorkerPool pool_;
@@ -89,32 +75,32 @@ class SchedulerTest : public testing::Test {
   std::uint64_t next_machine_ = 0;
 };
 
-TEST_F(SchedulerTest, GivesEveryWorkerTwoLargeRunsInSmallGroups) {
+TEST_F(SchedulerTest, DividesAllWorkersIntoSmallGroups) {
   queue_runs({kLargeShape}, 400);
   add_workers(1000);
 
-  EXPECT_THAT(list_group_sizes(assign_workers()), AllOf(SizeIs(71), Each(AllOf(Ge(28), Le(29)))));
-  EXPECT_EQ(count_workers_with_leases(2), 1000);
+  EXPECT_THAT(list_group_sizes(assign_workers()), AllOf(SizeIs(67), Each(AllOf(Ge(14), Le(15)))));
+  EXPECT_EQ(pool_.list_idle_workers().size(), 0);
 }
 
-TEST_F(SchedulerTest, GivesEachSmallRunOneWholeWorker) {
+TEST_F(SchedulerTest, GivesEachSmallRunOneWorker) {
   queue_runs({kSmallShape}, 5);
   add_workers(3);
   EXPECT_THAT(list_group_sizes(assign_workers()), ElementsAre(1, 1, 1));
 
   add_workers(20);
   EXPECT_THAT(assign_workers(), ElementsAre(3, 4));
-  EXPECT_EQ(count_workers_with_leases(0), 18);
+  EXPECT_EQ(pool_.list_idle_workers().size(), 18);
 }
 
 TEST_F(SchedulerTest, DividesAllWorkersAmongFewRuns) {
   queue_runs({kLargeShape}, 4);
   add_workers(256);
 
-  EXPECT_THAT(list_group_sizes(assign_workers()), ElementsAre(128, 128, 128, 128));
+  EXPECT_THAT(list_group_sizes(assign_workers()), ElementsAre(64, 64, 64, 64));
 }
 
-TEST_F(SchedulerTest, SharesNoWorkerIfHalfTheMemoryIsTooLittle) {
+TEST_F(SchedulerTest, StartsWithoutHeadroomIfAllWorkersHaveNone) {
   queue_runs({kLargeShape}, 4);
   add_workers(10);
 
@@ -122,7 +108,7 @@ TEST_F(SchedulerTest, SharesNoWorkerIfHalfTheMemoryIsTooLittle) {
 }
 
 TEST_F(SchedulerTest, RaisesAGroupSizeThatLacksTheMemory) {
-  queue_runs({kLargeShape, kSmallShape}, 1, {.group_size = 3, .runs_per_worker = 1});
+  queue_runs({kLargeShape, kSmallShape}, 1, {.group_size = 3});
   add_workers(13);
 
   EXPECT_THAT(list_group_sizes(assign_workers()), ElementsAre(10, 3));
@@ -149,7 +135,7 @@ TEST_F(SchedulerTest, SkipsRunsThatAllWorkersCannotHoldUntilMoreJoin) {
 }
 
 TEST_F(SchedulerTest, GroupsMachinesOfSimilarSpeed) {
-  queue_runs({kSmallShape}, 2, {.group_size = 3, .runs_per_worker = 1});
+  queue_runs({kSmallShape}, 2, {.group_size = 3});
   for (std::uint64_t machine = 0; machine < 6; ++machine) {
     add_worker(machine, {}, machine % 2 == 0 ? 1.0 : 2.0);
   }
@@ -161,7 +147,7 @@ TEST_F(SchedulerTest, GroupsMachinesOfSimilarSpeed) {
 }
 
 TEST_F(SchedulerTest, GivesFreedWorkersToTheRunWithMostWorkLeft) {
-  queue_runs({kLargeShape}, 3, {.group_size = {}, .runs_per_worker = 1});
+  queue_runs({kLargeShape}, 3);
   add_workers(48);
   assign_workers();
   scheduler_->update_run(1, 0.9, false);
@@ -178,34 +164,34 @@ TEST_F(SchedulerTest, ReplacesALostWorkerBeforeItStartsARun) {
   add_workers(2);
   assign_workers();
 
-  remove_worker(pool_.list_members(1).front());
+  pool_.remove_worker(pool_.list_members(1).front()->description.id);
   scheduler_->release_run(0);
 
   EXPECT_THAT(assign_workers(), IsEmpty());
   EXPECT_THAT(pool_.list_members(1), SizeIs(1));
 }
 
-TEST_F(SchedulerTest, ReturnsARestartedWorkerToTheRunsOfItsImages) {
+TEST_F(SchedulerTest, ReturnsARestartedWorkerToTheRunOfItsImages) {
   queue_runs({kLargeShape}, 100);
-  add_workers(112);
+  add_workers(120);
   assign_workers();
 
-  add_worker(500, {3, 6});
+  add_worker(500, {3});
   assign_workers();
 
-  EXPECT_THAT(list_group_sizes({2, 3, 6}), ElementsAre(28, 29, 29));
+  EXPECT_THAT(list_group_sizes({2, 3}), ElementsAre(15, 16));
 }
 
 TEST_F(SchedulerTest, ResumesEachRunOnTheHoldersOfItsImages) {
   queue_runs({kLargeShape}, 100);
-  for (std::uint64_t machine = 0; machine < 90; ++machine) {
-    add_worker(machine, {50 + machine % 3, machine < 25 ? 60U : 61U});
+  for (std::uint64_t machine = 0; machine < 59; ++machine) {
+    add_worker(machine, {machine < 39 ? 50 + machine % 3 : 60});
   }
 
-  EXPECT_THAT(assign_workers(), ElementsAre(50, 51, 52, 60, 61));
+  EXPECT_THAT(assign_workers(), ElementsAre(50, 51, 52, 60));
   for (const PoolWorker* worker : pool_.list_workers()) {
     for (const RunIndex run : worker->image_runs) {
-      EXPECT_TRUE(worker->serves_run(run));
+      EXPECT_EQ(worker->run, run);
     }
   }
 }
@@ -224,7 +210,7 @@ TEST_F(SchedulerTest, RestartsARunThatLackedMemoryOnlyWithMore) {
 }
 
 TEST_F(SchedulerTest, KeepsTheWorkersOfARefusedRunFree) {
-  queue_runs({kLargeShape}, 4, {.group_size = {}, .runs_per_worker = 1});
+  queue_runs({kLargeShape}, 4);
   add_workers(60);
 
   EXPECT_THAT(scheduler_->assign_workers([](RunIndex run) { return run == 0; }), SizeIs(15));

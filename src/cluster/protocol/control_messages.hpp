@@ -149,7 +149,6 @@ struct EndRun {
 // From a sweep, in answer to every JoinRequest. A Welcome follows when a run needs the worker.
 struct AwaitRun {
   Liveness liveness;
-  std::uint64_t slot_count = 1;  // The process joins this many times, to serve that many runs.
 };
 
 // From a sweep: the worker keeps its images, closes the connection and joins again.

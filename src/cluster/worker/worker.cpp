@@ -35,13 +35,10 @@ Address choose_listen_address(const WorkerOptions& options) {
       Address{is_local ? "127.0.0.1" : (is_ipv6 ? "::" : "0.0.0.0"), 0});
 }
 
-// One slot of a worker process: it serves one run at a time.
 class Worker {
  public:
-  // A further slot takes the memory size and the speed that `first_slot` has measured.
-  explicit Worker(const WorkerOptions& options, const WorkerDescription* first_slot = nullptr)
+  explicit Worker(const WorkerOptions& options)
       : options_(options),
-        is_first_slot_(first_slot == nullptr),
         network_(make_credentials(options.secret)),
         images_(network_, choose_state_directory(options)) {
     description_.id = generate_id();
@@ -50,11 +47,7 @@ class Worker {
     description_.process_id = static_cast<std::uint32_t>(getpid());
     description_.thread_count = options.thread_count;
     description_.memory_size = get_available_memory_size();
-    if (first_slot != nullptr) {
-      description_.memory_size = first_slot->memory_size;
-      description_.thread_speed = first_slot->thread_speed;
-      description_.steal_share = first_slot->steal_share;
-    } else if (!is_loopback_host(options.coordinator_address.host)) {
+    if (!is_loopback_host(options.coordinator_address.host)) {
       description_.thread_speed = measure_thread_speed(kBenchmarkDuration);
       steal_meter_.add_sample();
       description_.steal_share = steal_meter_.get_share();
@@ -75,11 +68,11 @@ class Worker {
     network_.stop_thread();
   }
 
-  void serve_run(const std::stop_token& stop_token = {}) {
-    while (!is_finished_ && !stop_token.stop_requested()) {
+  void serve_run() {
+    while (!is_finished_) {
       if (Clock::now() >= timer_deadline_) {
         handle_timer();
-      } else if (const auto task = tasks_.wait_for_value(stop_token, timer_deadline_)) {
+      } else if (const auto task = tasks_.wait_for_value({}, timer_deadline_)) {
         (*task)();
       }
     }
@@ -174,18 +167,6 @@ class Worker {
   void handle_order(const AwaitRun& order) {
     is_accepted_ = true;
     coordinator_->set_liveness(order.liveness);
-    // Each slot listens on a port of its own.
-    const bool can_add_slots = is_first_slot_ && choose_listen_address(options_).port == 0;
-    while (can_add_slots && slot_threads_.size() + 1 < order.slot_count) {
-      slot_threads_.emplace_back([this,
-                                  first_slot = description_](const std::stop_token& stop_token) {
-        try {
-          Worker(options_, &first_slot).serve_run(stop_token);
-        } catch (const std::exception&) {
-          tasks_.push_value([error = std::current_exception()] { std::rethrow_exception(error); });
-        }
-      });
-    }
   }
 
   void handle_order(RemoveRunImages order) { images_.remove_images(order.run_id, 0, UINT64_MAX); }
@@ -261,7 +242,6 @@ class Worker {
   }
 
   const WorkerOptions& options_;
-  bool is_first_slot_;
   TaskQueue tasks_;
   Network network_;
   ImageService images_;
@@ -281,7 +261,6 @@ class Worker {
   Milliseconds keepalive_interval_{0};
   std::unique_ptr<WorkerEpoch> epoch_;
   bool is_finished_ = false;
-  std::vector<std::jthread> slot_threads_;
 };
 
 }  // namespace
