@@ -47,11 +47,23 @@ hosts = 16
 #step_period = "300ms"
 
 [[traffic]]                       # Any number of these; all are posted in every step.
-pattern = "all-to-all"            # Or "ring", "permutation", "incast", "list".
+name = "dispatch"                 # Optional.
+pattern = "all-to-all"            # Or "ring", "permutation", "incast", "list", or a collective.
 size = "1MiB"                     # Or a log-uniform range, ["1MiB", "64MiB"].
+#hosts = "all"                    # Or ranges, "0-3,8-11".
 #group_size = 0                   # Hosts in a group; 0 is all.
 #placement = "contiguous"         # Or "strided", "random".
 #jitter = "0us"
+#after = []                       # Names of blocks that a NIC finishes before it starts this one.
+#compute = "0us"                  # Then it waits this long, or a draw from ["200us", "400us"].
+#window = 0                       # Writes that a NIC keeps open; 0 is all.
+#priority = "normal"              # Or "high".
+
+# A second block could be:
+#   [[traffic]]
+#   pattern = "all-reduce"        # Or "all-gather", "reduce-scatter".
+#   size = "16MiB"                # Of a collective: each NIC's whole buffer.
+#   after = "dispatch"
 
 [[fault]]                         # Any number of these. The link is drawn from the seed.
 target = "fabric-link"            # Or "nic-link", "nic", "leaf", "spine", "plane", "host".

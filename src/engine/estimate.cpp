@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "metrics/chain_recorder.hpp"
 #include "metrics/write_rows.hpp"
 
 namespace spray::engine {
@@ -25,7 +26,7 @@ constexpr std::uint64_t kLeafBaseSize = 16 << 10;
 constexpr std::uint64_t kThreadBaseSize = 3 << 19;  // Most heaps have a partly used huge page.
 constexpr std::uint64_t kProcessBaseSize = 8 << 20;
 constexpr std::uint64_t kModelBytesPerNic = 32;
-constexpr std::uint64_t kModelBytesPerNicAndBlock = 32;
+constexpr std::uint64_t kModelBytesPerNicAndBlock = 60;  // The output has its own plan.
 
 // The packets that the NICs of `leaf` send and receive in `duration`, at most.
 double estimate_packet_count(const Model& model, std::uint32_t leaf, Picoseconds duration) {
@@ -84,7 +85,13 @@ std::uint64_t estimate_leaf_memory_size(const Model& model, std::uint32_t leaf) 
       static_cast<double>(
           plan.compute_incoming_load(model.topology.get_leaf_nics(leaf)).write_count) *
       metrics::compute_write_share(model.scenario, plan);
-  return kLeafBaseSize + static_cast<std::uint64_t>(kBytesPerRow * row_count) +
+  // The vector of records grows by doubling.
+  const std::uint64_t chain_size = metrics::has_critical_path(plan)
+                                       ? plan.get_awaited_write_count() * 3 / 2 *
+                                             sizeof(metrics::ChainRecord) /
+                                             model.topology.get_leaf_count()
+                                       : 0;
+  return kLeafBaseSize + chain_size + static_cast<std::uint64_t>(kBytesPerRow * row_count) +
          nic::estimate_memory_size(model.environment, model.topology.get_leaf_nics(leaf)) +
          static_cast<std::uint64_t>(
              kBytesPerPort * port_count + estimate_hardware_memory_size(model, leaf) +

@@ -51,7 +51,7 @@ Leaf::Leaf(const Model& model, std::uint32_t leaf)
     : model_(&model),
       window_duration_(get_window_duration(model.scenario.fabric)),
       horizon_offsets_(),
-      recorder_(model.scenario, model.topology, model.environment.plan,
+      recorder_(model.scenario, model.network, model.environment.plan,
                 model.environment.bounds_cache, leaf),
       nics_(model.environment, leaf, recorder_),
       links_(model.network, leaf),

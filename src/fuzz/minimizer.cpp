@@ -22,7 +22,13 @@ class Variants {
 
   template <typename Edit>
   void add_block_variant(std::size_t index, Edit edit) {
-    add_variant([&](Scenario& scenario) { edit(scenario.traffic[index]); });
+    add_variant([&](Scenario& scenario) {
+      TrafficBlock& block = scenario.traffic[index];
+      edit(block);
+      if (block.is_collective()) {
+        block.round_count = block.count_collective_rounds(block.get_full_group_size());
+      }
+    });
   }
 
   std::vector<Scenario> take_variants() { return std::move(variants_); }

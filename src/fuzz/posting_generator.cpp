@@ -17,6 +17,29 @@ void remove_random_hosts(RandomStream& random, TrafficBlock& block) {
   block.hosts = HostSet(hosts);
 }
 
+// Keeps the block's bytes about the same.
+void convert_to_collective(RandomStream& random, TrafficBlock& block) {
+  using enum TrafficPattern;
+  block.pattern = random.draw_element({kAllReduce, kAllGather, kReduceScatter});
+  block.min_size = block.max_size = block.max_size * block.write_count * block.round_count;
+  block.write_count = 1;
+  block.overlaps = false;
+  block.round_count = block.count_collective_rounds(block.get_full_group_size());
+}
+
+void generate_groups(RandomStream& random, TrafficBlock& block) {
+  remove_random_hosts(random, block);
+  if (block.placement == HostPlacement::kStrided) {
+    block.stride = random.draw_index(4);
+  }
+  if (block.is_ring()) {
+    block.is_reversed = random.draw_boolean(0.3);
+    if (random.draw_boolean(0.4)) {
+      convert_to_collective(random, block);
+    }
+  }
+}
+
 }  // namespace
 
 void generate_posting_keys(Scenario& scenario) {
@@ -48,7 +71,7 @@ void generate_posting_keys(Scenario& scenario) {
       block.window = random.draw_element({0U, 1U, 1U, 2U, 5U});
     }
     if (block.pattern != TrafficPattern::kIncast && block.pattern != TrafficPattern::kList) {
-      remove_random_hosts(random, block);
+      generate_groups(random, block);
     }
     if (random.draw_boolean(0.3)) {
       block.priority = transport::Priority::kHigh;

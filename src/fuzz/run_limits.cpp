@@ -63,7 +63,9 @@ Picoseconds compute_run_time_limit(const Scenario& scenario) {
   for (const TrafficBlock& block : scenario.traffic) {
     const std::int64_t window_chain_length =
         block.window == 0 ? 0 : block.hosts.get_host_count() * block.write_count;
-    step_limit += block.compute.max + window_chain_length * chain_link;
+    step_limit +=
+        block.compute.max +
+        (window_chain_length + (block.is_collective() ? block.round_count : 0)) * chain_link;
   }
   return last_fault_change + scenario.job.step_count * step_limit;
 }

@@ -8,8 +8,8 @@ namespace spray::metrics {
 namespace {
 
 // The links of `fault` between a NIC at `end` and the top switch of a path, in `direction`.
-int count_covered_links(const Fault& fault, const PathEnd& end, FaultDirection direction,
-                        bool is_local) {
+int count_end_links(const Fault& fault, const PathEnd& end, FaultDirection direction,
+                    bool is_local) {
   if (fault.direction != FaultDirection::kBoth && fault.direction != direction) {
     return 0;
   }
@@ -30,6 +30,12 @@ int count_covered_links(const Fault& fault, const PathEnd& end, FaultDirection d
 
 }  // namespace
 
+int count_covered_links(const Fault& fault, const PathEnd& source, const PathEnd& destination,
+                        bool is_local) {
+  return count_end_links(fault, source, FaultDirection::kUp, is_local) +
+         count_end_links(fault, destination, FaultDirection::kDown, is_local);
+}
+
 AddedDelay::AddedDelay(const Topology& topology, const FaultList& delay_faults,
                        const PathEnd& source, const PathEnd& destination, bool is_local)
     : spine_count_(topology.get_config().spine_count),
@@ -38,14 +44,9 @@ AddedDelay::AddedDelay(const Topology& topology, const FaultList& delay_faults,
     planes_ = topology.get_location(*nic).plane_mask;
   }
   for (const Fault* fault : delay_faults) {
-    const int link_count =
-        count_covered_links(*fault, source, FaultDirection::kUp, is_local) +
-        count_covered_links(*fault, destination, FaultDirection::kDown, is_local);
-    if (link_count != 0) {
-      terms_.push_back({.fault = fault,
-                        .delay = link_count * fault->extra_delay,
-                        .is_on_one_spine = fault->target == FaultTarget::kSpine ||
-                                           fault->target == FaultTarget::kFabricLink});
+    if (const int link_count = count_covered_links(*fault, source, destination, is_local);
+        link_count != 0) {
+      terms_.push_back({fault, link_count * fault->extra_delay});
     }
   }
   std::ranges::stable_sort(terms_, std::greater{},
@@ -58,10 +59,9 @@ AddedDelay::PlaneDelay AddedDelay::compute_plane_delay(std::uint32_t plane, Pico
   std::set<std::uint32_t> delayed_spines;
   for (const Term& term : terms_) {
     const Fault& fault = *term.fault;
-    if ((fault.target == FaultTarget::kNic || fault.plane == plane) && fault.start <= send_time &&
-        fault.end > arrival_time) {
+    if (covers_plane(fault, plane) && fault.start <= send_time && fault.end > arrival_time) {
       terms.push_back(term);
-      if (term.is_on_one_spine) {
+      if (is_on_one_spine(fault)) {
         delayed_spines.insert(fault.spine);
       }
     }
@@ -74,7 +74,7 @@ AddedDelay::PlaneDelay AddedDelay::compute_plane_delay(std::uint32_t plane, Pico
     Picoseconds delay{0};
     for (const Term& term : terms) {
       // A packet can wait for the end of a fault.
-      if (!term.is_on_one_spine || term.fault->spine == spine) {
+      if (!is_on_one_spine(*term.fault) || term.fault->spine == spine) {
         delay = std::max(delay, std::min(delay + term.delay, term.fault->end - arrival_time));
         result.start_time = std::max(result.start_time, term.fault->start);
       }

@@ -14,6 +14,21 @@ struct PathEnd {
   std::optional<NicId> nic;
 };
 
+inline PathEnd make_path_end(const Topology& topology, NicId nic) {
+  return {topology.get_location(nic).leaf, nic};
+}
+
+// These require a fault whose target is not a host.
+inline bool covers_plane(const Fault& fault, std::uint32_t plane) {
+  return fault.target == FaultTarget::kNic || fault.plane == plane;
+}
+inline bool is_on_one_spine(const Fault& fault) {
+  return fault.target == FaultTarget::kSpine || fault.target == FaultTarget::kFabricLink;
+}
+// The links that `fault` covers on a path through its plane and its spine.
+int count_covered_links(const Fault& fault, const PathEnd& source, const PathEnd& destination,
+                        bool is_local);
+
 // The least latency that `delay` faults add to every path from one end to another. Times are
 // counted from the start of the run.
 class AddedDelay {
@@ -38,7 +53,6 @@ class AddedDelay {
   struct Term {
     const Fault* fault;
     Picoseconds delay;
-    bool is_on_one_spine;
   };
 
   struct PlaneDelay {

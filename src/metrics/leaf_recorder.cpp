@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "fabric/network.hpp"
 #include "metrics/counter_fields.hpp"
 
 namespace spray::metrics {
@@ -28,15 +29,16 @@ void add_write(WriteTotals& totals, const WriteRecord& record, Picoseconds step_
 
 }  // namespace
 
-LeafRecorder::LeafRecorder(const Scenario& scenario, const Topology& topology,
+LeafRecorder::LeafRecorder(const Scenario& scenario, const fabric::Network& network,
                            const workload::TrafficPlan& plan,
                            const PropagatedBoundsCache& bounds_cache, std::uint32_t leaf)
-    : context_{&scenario, &topology, &plan, leaf},
+    : context_{&scenario, &network.topology, &plan, leaf},
       bounds_cache_(&bounds_cache),
       sampler_(scenario, plan),
       fault_selector_(scenario.faults),
       progress_(context_.get_nics().size()),
       endpoints_(progress_.size()),
+      chains_(context_, network),
       throughput_(context_),
       recovery_(context_),
       pace_(context_),
@@ -66,7 +68,11 @@ ResultChunk LeafRecorder::end_step(Picoseconds next_start_time) {
   pace_.end_step(chunk_.totals);
   incasts_.end_step(chunk_.start_time, next_start_time, chunk_.totals);
 
-  LeafRows rows{context_.leaf, sampled_writes_.size(), format_write_rows(sampled_writes_), {}};
+  LeafRows rows{context_.leaf,
+                sampled_writes_.size(),
+                format_write_rows(sampled_writes_),
+                {},
+                chains_.end_step()};
   sampled_writes_ = std::vector<WriteRecord>();
   for (std::uint32_t nic_index = 0; nic_index < progress_.size(); ++nic_index) {
     const NicProgress progress = std::exchange(progress_[nic_index], {});
@@ -108,6 +114,7 @@ void LeafRecorder::record_write(const WriteRecord& record) {
   if (incasts_.is_receiver(record.destination)) {
     incasts_.record_write(record);
   }
+  chains_.record_write(record);
   if (sampler_.is_sampled(record)) {
     sampled_writes_.push_back(record);
   }
@@ -210,8 +217,11 @@ void LeafRecorder::record_watched_placement(std::uint32_t nic_index,
                                             const transport::PacketHeader& header,
                                             std::uint32_t member_index, Picoseconds time) {
   NicProgress& progress = progress_[nic_index];
-  if (progress.missing_count != 0 &&
-      losses_.repair_loss(header, member_index, time, chunk_.totals.loss_repair_times)) {
+  if (const auto delay =
+          progress.missing_count == 0
+              ? std::nullopt
+              : losses_.repair_loss(header, member_index, time, chunk_.totals.loss_repair_times)) {
+    chains_.record_fault_delay(header, *delay, time);
     --progress.missing_count;
   }
   if (progress.is_incast_receiver != 0) {

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "metrics/chain_recorder.hpp"
 #include "metrics/ideal_time.hpp"
 #include "metrics/incast_tracker.hpp"
 #include "metrics/leaf_context.hpp"
@@ -25,7 +26,7 @@ class LeafRecorder {
  public:
   // The arguments must outlive the recorder. Faults that start in the future may be appended to
   // `scenario` between calls.
-  LeafRecorder(const Scenario& scenario, const Topology& topology,
+  LeafRecorder(const Scenario& scenario, const fabric::Network& network,
                const workload::TrafficPlan& plan, const PropagatedBoundsCache& bounds_cache,
                std::uint32_t leaf);
 
@@ -76,6 +77,16 @@ class LeafRecorder {
   void record_delivery(std::uint32_t nic_index, std::uint32_t incoming_index) {
     recovery_.record_delivery(nic_index, incoming_index);
   }
+  // Takes, after its placement, the data packet that lets its receiver complete a write.
+  void record_final_packet(const transport::PacketHeader& header, transport::Member member,
+                           Picoseconds time) {
+    chains_.record_final_packet(header, member, chunk_.start_time, time);
+  }
+  // Takes a data packet that was trimmed, rejected or already placed.
+  void record_unplaced_packet(const transport::PacketHeader& header, transport::Member member,
+                              Picoseconds time) {
+    chains_.record_unplaced_packet(header, member, chunk_.start_time, time);
+  }
   // Takes the arrival of a trimmed header.
   void record_trimmed_header(std::uint32_t nic_index) { ++progress_[nic_index].trimmed_count; }
   // Takes each write once, at its destination's leaf.
@@ -97,8 +108,8 @@ class LeafRecorder {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(chunk_, progress_, endpoints_, sampled_writes_, first_posts_, throughput_, recovery_,
-            pace_, incasts_, losses_);
+    archive(chunk_, progress_, endpoints_, sampled_writes_, first_posts_, chains_, throughput_,
+            recovery_, pace_, incasts_, losses_);
   }
 
  private:
@@ -132,6 +143,7 @@ class LeafRecorder {
   std::vector<EndpointTotals> endpoints_;
   std::vector<WriteRecord> sampled_writes_;
   FirstPostTable first_posts_;
+  ChainRecorder chains_;
   ThroughputTracker throughput_;
   RecoveryTracker recovery_;
   PaceTracker pace_;

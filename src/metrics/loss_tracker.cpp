@@ -15,7 +15,8 @@ constexpr std::size_t kFilterSize = 1 << 15;
 bool LossTracker::add_loss(const transport::PacketHeader& header, std::uint32_t member_index,
                            std::uint32_t fault_index, Picoseconds loss_time) {
   const Loss loss{loss_time, fault_index};
-  const auto [entry, is_new] = missing_packets_.try_emplace(make_key(header, member_index), loss);
+  const auto [entry, is_new] =
+      missing_packets_.try_emplace(make_packet_key(header, member_index), loss);
   entry->second = std::min(entry->second, loss);
   if (is_new) {
     filter_counts_.resize(kFilterSize);
@@ -24,16 +25,17 @@ bool LossTracker::add_loss(const transport::PacketHeader& header, std::uint32_t 
   return is_new;
 }
 
-bool LossTracker::repair_loss(const transport::PacketHeader& header, std::uint32_t member_index,
-                              Picoseconds time, Histogram& repair_times) {
-  const PacketKey packet = make_key(header, member_index);
+std::optional<FaultDelay> LossTracker::repair_loss(const transport::PacketHeader& header,
+                                                   std::uint32_t member_index, Picoseconds time,
+                                                   Histogram& repair_times) {
+  const PacketKey packet = make_packet_key(header, member_index);
   std::uint16_t& filter_count = filter_counts_[get_filter_index(packet)];
   if (filter_count == 0) {
-    return false;
+    return std::nullopt;
   }
   const auto entry = missing_packets_.extract(packet);
   if (!entry) {
-    return false;
+    return std::nullopt;
   }
   --filter_count;
   const Picoseconds duration = std::max(Picoseconds{0}, time - entry.mapped().time);
@@ -44,7 +46,7 @@ bool LossTracker::repair_loss(const transport::PacketHeader& header, std::uint32
   WriteLosses& losses = write_losses_[first_packet];
   losses = {losses.lost_packets + 1, static_cast<std::uint32_t>(entry.mapped().fault_index), time,
             duration};
-  return true;
+  return FaultDelay{duration, entry.mapped().fault_index};
 }
 
 WriteLosses LossTracker::get_write_losses(const WriteRecord& record) const {

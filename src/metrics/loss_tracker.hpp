@@ -1,9 +1,11 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "base/prefetch.hpp"
+#include "metrics/packet_key.hpp"
 #include "metrics/result_chunk.hpp"
 #include "transport/packet.hpp"
 
@@ -16,14 +18,15 @@ class LossTracker {
   bool add_loss(const transport::PacketHeader& header, std::uint32_t member_index,
                 std::uint32_t fault_index, Picoseconds loss_time);
 
-  // If the packet is missing, adds its repair time to `repair_times` and returns true.
+  // If the packet is missing, adds its repair time to `repair_times` and returns it.
   // Requires an earlier add_loss.
-  bool repair_loss(const transport::PacketHeader& header, std::uint32_t member_index,
-                   Picoseconds time, Histogram& repair_times);
+  std::optional<FaultDelay> repair_loss(const transport::PacketHeader& header,
+                                        std::uint32_t member_index, Picoseconds time,
+                                        Histogram& repair_times);
 
   // Starts loading what repair_loss reads first. Requires an earlier add_loss.
   void prefetch_filter(const transport::PacketHeader& header) const {
-    prefetch_line(&filter_counts_[get_filter_index(make_key(header, 0))]);
+    prefetch_line(&filter_counts_[get_filter_index(make_packet_key(header, 0))]);
   }
 
   // Scans the losses of the whole step.
@@ -35,25 +38,12 @@ class LossTracker {
   }
 
  private:
-  struct PacketKey {
-    NicId destination;
-    NicId source;
-    std::uint32_t incarnation;
-    std::uint32_t sequence;
-
-    auto operator<=>(const PacketKey&) const = default;
-  };
-
   struct Loss {
     Picoseconds time;
     std::uint64_t fault_index;
 
     auto operator<=>(const Loss&) const = default;
   };
-
-  static PacketKey make_key(const transport::PacketHeader& header, std::uint32_t member_index) {
-    return {header.destination, header.source, header.incarnation, header.sequence + member_index};
-  }
 
   static std::size_t get_filter_index(const PacketKey& packet);
 

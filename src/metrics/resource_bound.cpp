@@ -11,20 +11,18 @@ namespace {
 
 // What is known of the sources and of the destinations of the bytes that cross `resource`.
 std::pair<PathEnd, PathEnd> get_path_ends(const Topology& topology, const Resource& resource) {
-  const auto make_nic_end = [&](NicId nic) {
-    return PathEnd{topology.get_location(nic).leaf, nic};
-  };
   switch (resource.kind) {
     case ResourceKind::kNicOutbound:
-      return {make_nic_end(resource.index), {}};
+      return {make_path_end(topology, resource.index), {}};
     case ResourceKind::kNicInbound:
-      return {{}, make_nic_end(resource.index)};
+      return {{}, make_path_end(topology, resource.index)};
     case ResourceKind::kLeafUplinks:
       return {{resource.index, std::nullopt}, {}};
     case ResourceKind::kLeafDownlinks:
       return {{}, {resource.index, std::nullopt}};
     default:
-      return {make_nic_end(resource.index), make_nic_end(resource.destination)};
+      return {make_path_end(topology, resource.index),
+              make_path_end(topology, resource.destination)};
   }
 }
 

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "metrics/chain_record.hpp"
 #include "metrics/histogram.hpp"
 #include "metrics/keyed_table.hpp"
 #include "metrics/link_id.hpp"
@@ -259,16 +260,17 @@ struct BlockIdeal {
   }
 };
 
-// The CSV rows of one leaf, formatted by its owner.
+// The CSV rows of one leaf, formatted by its owner, and its records for the critical path.
 struct LeafRows {
   std::uint32_t leaf = 0;
   std::uint64_t write_row_count = 0;
   std::string write_rows;
   std::string throughput_rows;
+  std::vector<ChainRecord> chain_records;
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(leaf, write_row_count, write_rows, throughput_rows);
+    archive(leaf, write_row_count, write_rows, throughput_rows, chain_records);
   }
 };
 

@@ -127,9 +127,13 @@ void StepBounds::make_incoming_demands(std::span<const PlannedWrite> writes, Pic
 StepBounds::RingEnd StepBounds::follow_ring(const PlannedWrite& first_write,
                                             Picoseconds start) const {
   const TrafficBlock& block = plan_->get_config(first_write.traffic_block);
+  const std::uint32_t round_count = plan_->get_round_count(first_write);
+  // The chunks of a collective differ by at most 1 byte.
+  const std::uint64_t min_size =
+      block.is_collective() ? std::max<std::uint64_t>(first_write.size, 1) - 1 : block.min_size;
   const Picoseconds min_round_time =
       block.write_count *
-      compute_serialization_time(*scenario_, *topology_, first_write.source, block.min_size);
+      compute_serialization_time(*scenario_, *topology_, first_write.source, min_size);
   for (PlannedWrite write = first_write;; write = plan_->get_next_round_write(step_, write)) {
     const Picoseconds release_time = get_release_time(write);
     Picoseconds post_time = std::max(start, release_time);
@@ -157,7 +161,7 @@ StepBounds::RingEnd StepBounds::follow_ring(const PlannedWrite& first_write,
                                                       get_data_latency(*scenario_, round.is_local));
     times.merge({backlog_delivery,
                  add_saturating(backlog_delivery, get_ack_latency(*scenario_, round.is_local))});
-    if (write.round + 1 == block.round_count) {
+    if (write.round + 1 == round_count) {
       return {write.source, write.destination, times};
     }
     start = times.delivery;

@@ -33,6 +33,8 @@ struct WriteRecord {
   Picoseconds completion_time;
   Picoseconds max_gap;
   WriteOutcome outcome;
+  bool ends_block = false;  // It was the last of a block with successors on one of its NICs.
+  std::uint32_t incoming_index = 0;
 };
 
 }  // namespace spray

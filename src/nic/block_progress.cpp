@@ -37,6 +37,7 @@ std::vector<BlockProgress::Segment> BlockProgress::count_finished_write(std::uin
       --states_[get_index(plan_->get_segment(nic_, traffic_block))].unfinished_write_count != 0) {
     return ready_segments;
   }
+  states_[get_index(plan_->get_segment(nic_, traffic_block))].end_time = now;
   for (const std::uint32_t successor : plan_->get_successors(traffic_block)) {
     const Segment* segment = plan_->find_segment(nic_, successor);
     if (segment != nullptr && --states_[get_index(*segment)].unfinished_predecessor_count == 0) {

@@ -40,6 +40,9 @@ std::uint64_t estimate_memory_size(const Environment& environment, std::span<con
     size += outgoing.connection_count *
             transport::LabelBalancer::get_connection_size(environment.profile);
   }
+  for (const NicId nic : nics) {
+    size += BlockProgress::estimate_memory_size(environment.plan, nic);
+  }
   if (environment.scenario->job.payload == PayloadMode::kBytes) {
     size += incoming.write_count * sizeof(workload::PagedBuffer);
     // A fault makes stripes of odd sizes, after which every second connection has an open page.

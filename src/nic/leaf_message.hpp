@@ -26,7 +26,8 @@ struct SenderHalf {
   WriteOutcome outcome = WriteOutcome::kOk;
   // By the post, the previous write to the same buffer had failed or its key had expired.
   std::uint8_t follows_failed_overlap = 0;
-  std::array<std::uint8_t, 2> padding{};
+  std::uint8_t ends_block = 0;  // As in WriteRecord, on the sender.
+  std::array<std::uint8_t, 1> padding{};
 };
 
 // Bookkeeping that moves between leaves beside the packets: a completed write's sender half, one

@@ -67,15 +67,18 @@ class BasicLeafNics {
     const auto events = std::ranges::partition(
         messages, [](const LeafMessage& message) { return message.trigger_id == kNoTrigger; });
     const std::span<const LeafMessage> halves(messages.begin(), events.begin());
-    const auto get_memory = [&](const LeafMessage& message) -> workload::SimulatedMemory& {
-      return nics_[state_->environment->topology->get_location(message.half.destination).index]
-          .get_memory();
+    const auto get_receiver = [&](const LeafMessage& message) -> Nic& {
+      return nics_[state_->environment->topology->get_location(message.half.destination).index];
     };
     for (std::size_t index = 0; index < halves.size(); ++index) {
       constexpr std::size_t kPrefetchDistance = 8;
       const LeafMessage& later = halves[std::min(index + kPrefetchDistance, halves.size() - 1)];
-      get_memory(later).prefetch_buffer(workload::get_buffer_address(later.half.incoming_index));
-      recorder_->record_write(join_write(*state_, halves[index], get_memory(halves[index])));
+      get_receiver(later).get_memory().prefetch_buffer(
+          workload::get_buffer_address(later.half.incoming_index));
+      Nic& receiver = get_receiver(halves[index]);
+      recorder_->record_write(join_write(*state_, halves[index],
+                                         receiver.get_ledger().get_block_progress(),
+                                         receiver.get_memory()));
     }
     std::ranges::sort(events, {}, &LeafMessage::time);
     bool has_activation = false;

@@ -212,15 +212,14 @@ void SendLedger::handle_send_completion(const transport::Completion& completion,
 void SendLedger::complete_write(const PlannedWrite& write, WriteOutcome outcome, Picoseconds now) {
   --leaf_->progress.open_count;
   leaf_->progress.last_completion_time = std::max(leaf_->progress.last_completion_time, now);
+  if (outcome == WriteOutcome::kOk) {
+    count_finished_write(write.traffic_block, now);
+  }
   emit_half(write, outcome, now);
   if (const auto next_index = block_progress_.advance_window(write.traffic_block)) {
     release_write(*next_index, now);
   }
-  if (outcome != WriteOutcome::kOk) {
-    return;
-  }
-  count_finished_write(write.traffic_block, now);
-  if (write.row != nullptr) {
+  if (outcome == WriteOutcome::kOk && write.row != nullptr) {
     activate_trigger(write.traffic_block, write.row->send_done_trigger, now);
   }
 }
@@ -250,17 +249,18 @@ void SendLedger::emit_half(const PlannedWrite& write, WriteOutcome outcome, Pico
   leaf_->outbox.push_back(
       {.time = time,
        .leaf = leaf_->environment->topology->get_location(write.destination).leaf,
-       .half = {
-           .post_time = entry.post_time,
-           .destination = write.destination,
-           .incoming_index = write.incoming_index,
-           .previous_index = entry.previous_index == kNoIndex
-                                 ? kNoIndex
-                                 : get_write(entry.previous_index).incoming_index,
-           .generation = entry.generation,
-           .message = entry.message,
-           .outcome = outcome,
-           .follows_failed_overlap = static_cast<std::uint8_t>(follows_failed_overlap(write))}});
+       .half = {.post_time = entry.post_time,
+                .destination = write.destination,
+                .incoming_index = write.incoming_index,
+                .previous_index = entry.previous_index == kNoIndex
+                                      ? kNoIndex
+                                      : get_write(entry.previous_index).incoming_index,
+                .generation = entry.generation,
+                .message = entry.message,
+                .outcome = outcome,
+                .follows_failed_overlap = static_cast<std::uint8_t>(follows_failed_overlap(write)),
+                .ends_block = static_cast<std::uint8_t>(
+                    block_progress_.has_ended_at(write.traffic_block, time))}});
   Connection& connection = connections_[entry.peer_index];
   if (!is_ok && connection.generation == entry.generation) {
     close_connection(connection);
@@ -276,7 +276,8 @@ void SendLedger::handle_delivery(std::uint32_t incoming_index, Picoseconds now) 
     activate_trigger(write.traffic_block, write.row->receive_done_trigger, now);
   }
   // A round's writes share a connection, so the delivery of the last implies that of the others.
-  if (write.round + 1 < block.round_count && write.repetition + 1 == block.write_count) {
+  if (write.round + 1 < environment.plan.get_round_count(write) &&
+      write.repetition + 1 == block.write_count) {
     const std::uint32_t first_index =
         environment.plan.get_next_round_write(leaf_->step, write).outgoing_index;
     for (std::uint32_t repetition = 0; repetition < block.write_count; ++repetition) {

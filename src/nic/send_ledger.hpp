@@ -29,6 +29,8 @@ class SendLedger {
     return static_cast<std::uint32_t>(connections_.size());
   }
 
+  [[nodiscard]] const BlockProgress& get_block_progress() const { return block_progress_; }
+
   // Schedules the writes of the leaf's current step.
   void start_step();
 

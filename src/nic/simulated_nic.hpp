@@ -348,7 +348,12 @@ class BasicSimulatedNic {
       SPRAY_CHECK((member.marks & transport::PacketMarks::kTrimmed) == 0);
       if (memory_.place_payload(*placement, payload, now)) [[likely]] {
         recorder_->record_placement(index_, header, member.index, placement->size, now);
+        if (endpoint_.has_completion()) [[unlikely]] {
+          recorder_->record_final_packet(header, member, now);
+        }
       }
+    } else if (header.kind == transport::PacketKind::kData) [[unlikely]] {
+      recorder_->record_unplaced_packet(header, member, now);
     }
     drain_completions(now);
   }

@@ -38,7 +38,7 @@ void check_write(const Environment& environment, const SenderHalf& sender,
 }  // namespace
 
 WriteRecord join_write(const LeafState& leaf, const LeafMessage& message,
-                       workload::SimulatedMemory& memory) {
+                       const BlockProgress& block_progress, workload::SimulatedMemory& memory) {
   const Environment& environment = *leaf.environment;
   const SenderHalf& sender = message.half;
   const ReceiverHalf& receiver = memory.get_halves()[sender.incoming_index];
@@ -63,7 +63,10 @@ WriteRecord join_write(const LeafState& leaf, const LeafMessage& message,
       .delivery_time = omit_if_late(receiver.delivery_time),
       .completion_time = message.time,
       .max_gap = placement_time == kNever ? kNever : receiver.max_gap,
-      .outcome = sender.outcome};
+      .outcome = sender.outcome,
+      .ends_block = sender.ends_block != 0 ||
+                    block_progress.has_ended_at(write.traffic_block, receiver.delivery_time),
+      .incoming_index = sender.incoming_index};
   check_write(environment, sender, record, memory);
   memory.close_write(sender.incoming_index, sender.outcome == WriteOutcome::kOk);
   return record;

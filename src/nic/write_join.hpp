@@ -1,6 +1,7 @@
 #pragma once
 
 #include "metrics/write_record.hpp"
+#include "nic/block_progress.hpp"
 #include "nic/leaf_state.hpp"
 #include "workload/simulated_memory.hpp"
 
@@ -13,6 +14,6 @@ namespace spray::nic {
 // The record of a failed write omits what reached the receiver after the completion, so it does not
 // depend on when the halves meet.
 WriteRecord join_write(const LeafState& leaf, const LeafMessage& message,
-                       workload::SimulatedMemory& memory);
+                       const BlockProgress& block_progress, workload::SimulatedMemory& memory);
 
 }  // namespace spray::nic

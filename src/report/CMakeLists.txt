@@ -18,6 +18,7 @@ read_page_part(MATRIX_SCRIPT ${third_party}/chartjs-chart-matrix/chartjs-chart-m
 read_page_part(PAGE_STYLE ${CMAKE_CURRENT_SOURCE_DIR}/page/style.css)
 read_page_part(FORMAT_SCRIPT ${CMAKE_CURRENT_SOURCE_DIR}/page/format.js)
 read_page_part(CHARTS_SCRIPT ${CMAKE_CURRENT_SOURCE_DIR}/page/charts.js)
+read_page_part(CRITICAL_PATH_SCRIPT ${CMAKE_CURRENT_SOURCE_DIR}/page/critical_path.js)
 read_page_part(FINDINGS_SCRIPT ${CMAKE_CURRENT_SOURCE_DIR}/page/findings.js)
 read_page_part(SECTIONS_SCRIPT ${CMAKE_CURRENT_SOURCE_DIR}/page/sections.js)
 read_page_part(page_template ${CMAKE_CURRENT_SOURCE_DIR}/page/report.html)

@@ -47,8 +47,7 @@ struct Collective {
 
 Collective classify_block(const TrafficBlock& block, std::uint32_t nics_per_host) {
   const std::uint32_t host_count = block.hosts.get_host_count();
-  const std::uint32_t rank_count =
-      block.group_size == 0 ? host_count : std::min(block.group_size, host_count);
+  const std::uint32_t rank_count = block.get_full_group_size();
   const double nic_count = static_cast<double>(host_count) * nics_per_host;
   const double peer_share = (rank_count - 1.0) / rank_count;
   switch (block.pattern) {
@@ -58,6 +57,12 @@ Collective classify_block(const TrafficBlock& block, std::uint32_t nics_per_host
       return {"gather", 1.0, block.sender_count / (block.sender_count + 1.0)};
     case TrafficPattern::kList:
       return {"sendrecv", static_cast<double>(count_list_senders(block)), 1.0};
+    case TrafficPattern::kAllReduce:
+      return {"all_reduce", nic_count, 2 * peer_share};
+    case TrafficPattern::kAllGather:
+      return {"all_gather", nic_count, peer_share};
+    case TrafficPattern::kReduceScatter:
+      return {"reduce_scatter", nic_count, peer_share};
     case TrafficPattern::kRing:
       if (block.round_count == 2 * (rank_count - 1)) {
         return {"all_reduce", nic_count, 2 * peer_share};

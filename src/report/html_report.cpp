@@ -7,6 +7,8 @@
 #include <vector>
 
 #include "metrics/fault_scope.hpp"
+#include "report/block_times.hpp"
+#include "report/critical_path_output.hpp"
 #include "report/derived_metrics.hpp"
 #include "report/link_groups.hpp"
 #include "report/summary_json.hpp"
@@ -98,9 +100,7 @@ Json make_distribution(const metrics::Histogram& histogram) {
 Json make_traffic(const RunSummary& summary) {
   Json blocks = Json::array();
   const auto& totals = summary.results.totals.blocks;
-  for (const std::uint32_t index : select_largest_indices(
-           summary.scenario.traffic.size(), kMaxBlockCount,
-           [&](std::uint32_t block) { return totals.get_value(block).slowest_time.count(); })) {
+  for (const std::uint32_t index : select_slowest_blocks(summary, kMaxBlockCount)) {
     blocks.push_back(make_block_json(summary, index));
     blocks.back()["index"] = index;
     blocks.back()["distribution"] = make_distribution(totals.get_value(index).completion_times);
@@ -251,6 +251,7 @@ std::string format_html_report(const RunSummary& summary) {
   data["slowest_step"] = summary.results.slowest_step.step;
   data["steps"] = make_steps(summary.results);
   data["step_details"] = make_step_details(summary);
+  data["critical_path"] = make_critical_path_page_data(summary);
   data["traffic"] = make_traffic(summary);
   data["faults"] = make_faults(summary);
   data["maps"] = make_maps(summary);

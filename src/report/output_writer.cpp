@@ -74,6 +74,7 @@ struct OutputWriter::Implementation {
       : scenario(&run_scenario),
         output_directory(std::move(directory)),
         topology(run_scenario.fabric),
+        plan(run_scenario, topology),
         throughput_file(output_directory / kThroughputName, "time_ns,nic,bytes\n") {
     if (scenario->output.write_share != 0.0) {
       row_files.push_back(
@@ -105,6 +106,8 @@ struct OutputWriter::Implementation {
 
     std::sort(chunk.rows.begin(), chunk.rows.end(),
               [](const auto& left, const auto& right) { return left.leaf < right.leaf; });
+    metrics::CriticalPath critical_path =
+        metrics::trace_critical_path(*scenario, topology, plan, chunk);
     for (std::uint32_t leaf = 0; leaf < topology.get_leaf_count(); ++leaf) {
       metrics::LeafRows rows = std::move(chunk.rows.at(leaf));
       SPRAY_CHECK(rows.leaf == leaf);
@@ -116,6 +119,7 @@ struct OutputWriter::Implementation {
       file->commit_rows();
     }
     results.add_step(chunk, scenario->traffic.size());
+    results.steps.back().critical_path = std::move(critical_path);
     check_last_step();
   }
 
@@ -139,6 +143,7 @@ struct OutputWriter::Implementation {
   const Scenario* scenario;
   std::filesystem::path output_directory;
   Topology topology;
+  workload::TrafficPlan plan;
   RowFile throughput_file;
   std::optional<RowFile> writes_file;
   std::vector<RowFile*> row_files{&throughput_file};
@@ -191,8 +196,8 @@ void OutputWriter::write_summary(RunStatus status, const RunCost& cost,
   for (const RowFile* file : state.row_files) {
     file->sync_committed_rows();
   }
-  const workload::TrafficPlan plan(*state.scenario, state.topology);
-  RunSummary summary{*state.scenario, state.topology, plan, state.results, status, cost, control};
+  RunSummary summary{*state.scenario, state.topology, state.plan, state.results,
+                     status,          cost,           control};
   replace_file(state.output_directory / kReportName, format_html_report(summary));
 
   summary.cost.wall_seconds +=

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "metrics/critical_path.hpp"
 #include "metrics/result_chunk.hpp"
 
 namespace spray::report {
@@ -16,6 +17,7 @@ struct StepResult {
   std::uint64_t failed_write_count = 0;
   std::vector<Picoseconds> block_slowest_times;   // By traffic block.
   std::vector<metrics::BlockIdeal> block_ideals;  // By traffic block.
+  metrics::CriticalPath critical_path{};
 
   // Nothing if a write failed or the step had none.
   [[nodiscard]] std::optional<double> get_slowdown() const;
@@ -23,7 +25,7 @@ struct StepResult {
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(start_time, slowest_time, ideal, fault_free_ideal, failed_write_count,
-            block_slowest_times, block_ideals);
+            block_slowest_times, block_ideals, critical_path);
   }
 };
 

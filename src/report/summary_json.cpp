@@ -8,6 +8,7 @@
 #include "metrics/counter_fields.hpp"
 #include "metrics/write_rows.hpp"
 #include "report/block_times.hpp"
+#include "report/critical_path_output.hpp"
 #include "report/derived_metrics.hpp"
 #include "report/failover_verdict.hpp"
 #include "report/promises.hpp"
@@ -212,6 +213,7 @@ std::string format_summary_json(const RunSummary& summary) {
                      {"peak_rss_bytes", summary.cost.peak_rss_size}};
   for (std::uint32_t index = 0; index < summary.results.steps.size(); ++index) {
     Json& step = document["steps"].emplace_back(make_step_json(summary.results.steps[index]));
+    step["critical_path"] = make_critical_path_json(summary.results.steps[index].critical_path);
     step["control_slowest_ns"] = summary.control != nullptr
                                      ? make_time_json(summary.control->slowest_times.at(index))
                                      : Json();

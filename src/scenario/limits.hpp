@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
@@ -32,5 +33,9 @@ inline constexpr std::size_t kMaxScenarioFileSize = std::size_t{64} << 20;
 inline constexpr std::size_t kMaxListFileSize = std::size_t{2} << 30;
 inline constexpr std::size_t kMaxListRowSize = std::size_t{256} << 10;
 inline constexpr std::size_t kMaxListRowCount = 50'000'000;
+
+constexpr std::size_t get_max_block_count(std::uint32_t nic_count) {
+  return std::min(kMaxTrafficBlockCount, kMaxBlockNicCount / nic_count);
+}
 
 }  // namespace spray

@@ -34,7 +34,8 @@ template <>
 inline constexpr auto kEnumNames<PayloadMode> = make_names("synthetic", "bytes");
 template <>
 inline constexpr auto kEnumNames<TrafficPattern> = make_names("all-to-all", "ring", "permutation",
-                                                              "incast", "list");
+                                                              "incast", "list", "all-reduce",
+                                                              "all-gather", "reduce-scatter");
 template <>
 inline constexpr auto kEnumNames<HostPlacement> = make_names("contiguous", "strided", "random");
 template <>

@@ -147,8 +147,7 @@ Scenario parse_root(const DocumentNode& document, const std::filesystem::path& d
     scenario.output = parse_output(*output, scenario.fabric);
   }
   const Topology topology(scenario.fabric);
-  const std::size_t max_block_count =
-      std::min(kMaxTrafficBlockCount, kMaxBlockNicCount / scenario.fabric.get_nic_count());
+  const std::size_t max_block_count = get_max_block_count(scenario.fabric.get_nic_count());
   scenario.traffic =
       parse_traffic(read_blocks(root, "traffic", max_block_count), topology, directory);
   FaultParser fault_parser(scenario, topology);

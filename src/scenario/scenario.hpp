@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <compare>
 #include <cstdint>
 #include <optional>
@@ -26,7 +27,16 @@ struct JobConfig {
   bool operator==(const JobConfig&) const = default;
 };
 
-enum class TrafficPattern : std::uint8_t { kAllToAll, kRing, kPermutation, kIncast, kList };
+enum class TrafficPattern : std::uint8_t {
+  kAllToAll,
+  kRing,
+  kPermutation,
+  kIncast,
+  kList,
+  kAllReduce,
+  kAllGather,
+  kReduceScatter
+};
 enum class HostPlacement : std::uint8_t { kContiguous, kStrided, kRandom };
 
 inline constexpr std::uint32_t kNoTrigger = UINT32_MAX;
@@ -50,15 +60,17 @@ struct ListedWrite {
 struct TrafficBlock {
   std::string name;  // Can be empty.
   TrafficPattern pattern = TrafficPattern::kAllToAll;
-  std::uint64_t min_size = 0;  // Log-uniform up to max_size.
+  std::uint64_t min_size = 0;  // Log-uniform up to max_size. Of a collective: one NIC's buffer.
   std::uint64_t max_size = 0;
   HostSet hosts;
   std::uint32_t group_size = 0;  // 0: one group.
   HostPlacement placement = HostPlacement::kContiguous;
+  std::uint32_t stride = 0;  // Between the hosts of a strided group; 0: the number of groups.
+  bool is_reversed = false;  // A ring writes to the previous host.
   double skew = 0.0;
   std::uint32_t write_count = 1;
-  bool overlaps = false;  // The `write_count` writes of a connection target one buffer.
-  std::uint32_t round_count = 1;
+  bool overlaps = false;          // The `write_count` writes of a connection target one buffer.
+  std::uint32_t round_count = 1;  // Of a collective: in its largest group.
   Picoseconds start{0};
   Picoseconds jitter{0};
   std::vector<std::uint32_t> predecessors;  // The ascending indexes of the blocks in `after`.
@@ -70,6 +82,19 @@ struct TrafficBlock {
   std::uint32_t trigger_count = 0;         // Trigger indices in listed_writes are below this.
   std::vector<ListedWrite> listed_writes;  // Sorted, so the file's row order has no effect.
 
+  [[nodiscard]] bool is_collective() const { return pattern >= TrafficPattern::kAllReduce; }
+  [[nodiscard]] bool is_ring() const { return pattern == TrafficPattern::kRing || is_collective(); }
+  [[nodiscard]] bool has_groups() const {
+    return pattern == TrafficPattern::kAllToAll || is_ring();
+  }
+  // Hosts in each group but the last.
+  [[nodiscard]] std::uint32_t get_full_group_size() const {
+    return std::min(group_size == 0 ? UINT32_MAX : group_size, hosts.get_host_count());
+  }
+  // Of a collective in a group of `host_count` hosts.
+  [[nodiscard]] std::uint32_t count_collective_rounds(std::uint32_t host_count) const {
+    return (pattern == TrafficPattern::kAllReduce ? 2 : 1) * (host_count - 1);
+  }
   // Whether writes of the block wait for other writes of it.
   [[nodiscard]] bool has_internal_dependencies() const {
     return round_count > 1 || window != 0 || trigger_count != 0;
@@ -79,9 +104,9 @@ struct TrafficBlock {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(name, pattern, min_size, max_size, hosts, group_size, placement, skew, write_count,
-            overlaps, round_count, start, jitter, predecessors, compute, window, priority,
-            sender_count, receiver, trigger_count, listed_writes);
+    archive(name, pattern, min_size, max_size, hosts, group_size, placement, stride, is_reversed,
+            skew, write_count, overlaps, round_count, start, jitter, predecessors, compute, window,
+            priority, sender_count, receiver, trigger_count, listed_writes);
   }
 };
 

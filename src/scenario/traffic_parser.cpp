@@ -23,7 +23,7 @@ using enum TrafficPattern;
 constexpr auto kTrafficKeys =
     make_names("pattern", "size", "hosts", "group_size", "placement", "skew", "writes", "overlap",
                "rounds", "start", "jitter", "senders", "receiver", "file", "format", "start_unit",
-               "name", "after", "compute", "window", "priority");
+               "name", "after", "compute", "window", "priority", "stride", "reverse");
 
 std::string parse_block_name(const TableReader& table) {
   const std::optional<ValueReader> value = table.find_value("name");
@@ -88,21 +88,26 @@ void check_applicable_keys(const TableReader& table, const FabricConfig& fabric,
       table.throw_error(key, fmt::format("does not apply to pattern {}", get_enum_name(pattern)));
     }
   };
-  const bool has_groups = pattern == kAllToAll || pattern == kRing;
+  const bool has_groups = block.has_groups();
+  const bool has_repetitions = pattern != kList && !block.is_collective();
   require("group_size", has_groups || block.group_size == defaults.group_size);
   require("placement", has_groups || block.placement == defaults.placement);
+  require("reverse", block.is_ring() || !block.is_reversed);
   require("skew", pattern == kAllToAll || block.skew == defaults.skew);
   require("window", pattern == kAllToAll || block.window == defaults.window);
   require("rounds", pattern == kRing || block.round_count == defaults.round_count);
   require("senders", pattern == kIncast || block.sender_count == defaults.sender_count);
   require("receiver", pattern == kIncast || block.receiver == defaults.receiver);
-  require("writes", pattern != kList || block.write_count == defaults.write_count);
-  require("overlap", pattern != kList || !block.overlaps);
+  require("writes", has_repetitions || block.write_count == defaults.write_count);
+  require("overlap", has_repetitions || !block.overlaps);
   require("hosts", pattern != kList || block.hosts.get_host_count() == fabric.host_count);
   require("size", pattern != kList);
   require("file", pattern == kList);
   require("format", pattern == kList);
   require("start_unit", pattern == kList);
+  if (block.stride != 0 && block.placement != HostPlacement::kStrided) {
+    table.throw_error("stride", "applies only to placement strided");
+  }
 }
 
 void parse_size_range(const TableReader& table, TrafficBlock& block) {
@@ -113,6 +118,20 @@ void parse_size_range(const TableReader& table, TrafficBlock& block) {
   if (block.min_size == 0 && block.max_size != 0) {
     value.throw_error("a log-uniform range must start at 1 byte or more");
   }
+}
+
+void parse_collective(const TableReader& table, TrafficBlock& block) {
+  const std::uint32_t group_size = block.get_full_group_size();
+  const std::uint32_t last_group_size = block.hosts.get_host_count() % group_size;
+  block.round_count = std::max(1U, block.count_collective_rounds(group_size));
+  if (block.round_count > kMaxRepeatCount) {
+    table.throw_error("group_size",
+                      fmt::format("a group of {} hosts needs more than the limit of {} rounds",
+                                  group_size, kMaxRepeatCount));
+  }
+  const std::uint32_t min_chunk_count = last_group_size > 1 ? last_group_size : group_size;
+  block.min_size = block.max_size =
+      table.require_value("size").read_size(0, min_chunk_count * transport::kMaxWriteSize);
 }
 
 void check_sender_count(const TableReader& table, const Topology& topology,
@@ -171,6 +190,8 @@ TrafficBlock parse_traffic_block(const TableReader& table, const Topology& topol
   block.hosts = parse_hosts(table, fabric);
   table.read_integer("group_size", block.group_size, 0, kMaxNicCount);
   table.read_enum("placement", block.placement);
+  table.read_integer("stride", block.stride, 0, kMaxNicCount);
+  table.read_boolean("reverse", block.is_reversed);
   if (const auto skew = table.find_value("skew")) {
     block.skew = skew->read_number(0.0, kMaxSkew);
   }
@@ -191,7 +212,11 @@ TrafficBlock parse_traffic_block(const TableReader& table, const Topology& topol
     load_list_file(table, topology, directory, block);
     return block;
   }
-  parse_size_range(table, block);
+  if (block.is_collective()) {
+    parse_collective(table, block);
+  } else {
+    parse_size_range(table, block);
+  }
   if (block.pattern == kIncast) {
     check_sender_count(table, topology, block);
   } else if (block.hosts.get_host_count() < 2) {

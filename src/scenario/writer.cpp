@@ -129,7 +129,7 @@ void write_generated_pattern(TomlWriter& writer, const TrafficBlock& block) {
   writer.write_string("hosts", block.hosts.format_ranges());
   writer.write_literal("writes", block.write_count);
   writer.write_literal("overlap", block.overlaps);
-  if (block.pattern == TrafficPattern::kAllToAll || block.pattern == TrafficPattern::kRing) {
+  if (block.has_groups()) {
     writer.write_literal("group_size", block.group_size);
     writer.write_enum("placement", block.placement);
   }
@@ -145,7 +145,13 @@ void write_generated_pattern(TomlWriter& writer, const TrafficBlock& block) {
 
 // Omits the defaults, so that the text, which identifies a stored run, equals that of the releases
 // without these keys.
-void write_posting_keys(TomlWriter& writer, const Scenario& scenario, const TrafficBlock& block) {
+void write_optional_keys(TomlWriter& writer, const Scenario& scenario, const TrafficBlock& block) {
+  if (block.stride != 0) {
+    writer.write_literal("stride", block.stride);
+  }
+  if (block.is_reversed) {
+    writer.write_literal("reverse", true);
+  }
   if (!block.predecessors.empty()) {
     std::vector<std::string> names;
     names.reserve(block.predecessors.size());
@@ -183,7 +189,7 @@ void write_traffic(TomlWriter& writer, const Scenario& scenario, std::size_t blo
   }
   writer.write_duration("start", block.start);
   writer.write_duration("jitter", block.jitter);
-  write_posting_keys(writer, scenario, block);
+  write_optional_keys(writer, scenario, block);
 }
 
 void write_fault(TomlWriter& writer, const Fault& fault) {

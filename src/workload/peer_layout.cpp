@@ -33,11 +33,19 @@ std::vector<std::uint32_t> order_hosts(const TrafficBlock& block, std::uint32_t 
   } else if (block.placement == HostPlacement::kStrided) {
     const std::vector<std::uint32_t> sorted_hosts = hosts;
     auto host = sorted_hosts.begin();
-    for (std::uint32_t rank = 0; rank < group_size; ++rank) {
-      for (std::uint32_t position = rank; position < host_count; position += group_size) {
-        hosts[position] = *host++;
+    const std::uint64_t span_size =
+        block.stride == 0 ? host_count : std::uint64_t{block.stride} * group_size;
+    for (std::uint64_t begin = 0; begin < host_count; begin += span_size) {
+      const std::uint64_t end = std::min<std::uint64_t>(begin + span_size, host_count);
+      for (std::uint32_t rank = 0; rank < group_size; ++rank) {
+        for (std::uint64_t position = begin + rank; position < end; position += group_size) {
+          hosts[position] = *host++;
+        }
       }
     }
+  }
+  for (std::uint32_t begin = 0; block.is_reversed && begin < host_count; begin += group_size) {
+    std::ranges::reverse(std::span(hosts).subspan(begin, std::min(group_size, host_count - begin)));
   }
   return hosts;
 }
@@ -111,14 +119,15 @@ std::vector<PeerEdge> draw_incast(const TrafficBlock& block, const Topology& top
 }  // namespace
 
 PeerLayout::PeerLayout(const TrafficBlock& block, const Topology& topology, std::uint64_t seed)
-    : is_ring_(block.pattern == TrafficPattern::kRing),
-      nics_per_host_(topology.get_config().nics_per_host) {
+    : is_ring_(block.is_ring()), nics_per_host_(topology.get_config().nics_per_host) {
   std::vector<PeerEdge> edges;
   switch (block.pattern) {
     case TrafficPattern::kAllToAll:
     case TrafficPattern::kRing:
-      group_size_ = block.hosts.get_host_count();
-      group_size_ = block.group_size == 0 ? group_size_ : std::min(block.group_size, group_size_);
+    case TrafficPattern::kAllReduce:
+    case TrafficPattern::kAllGather:
+    case TrafficPattern::kReduceScatter:
+      group_size_ = block.get_full_group_size();
       hosts_ = order_hosts(block, group_size_, seed);
       for (const std::uint32_t host : hosts_) {
         for (std::uint32_t index = 0; index < nics_per_host_; ++index) {

@@ -68,11 +68,20 @@ TrafficPlan::TrafficPlan(const Scenario& scenario, const Topology& topology)
                        .sizes = std::move(sizes),
                        .jitter_seed = hash_values(seed, DrawPurpose::kJitter),
                        .compute_seed = hash_values(seed, DrawPurpose::kCompute),
-                       .writes_per_edge = static_cast<std::uint32_t>(writes_per_edge)});
+                       .writes_per_edge = block.is_collective()
+                                              ? 0
+                                              : static_cast<std::uint32_t>(writes_per_edge)});
   }
   index_segments(scenario.fabric.get_nic_count());
   for (NicId nic = 0; nic < scenario.fabric.get_nic_count(); ++nic) {
     write_count_ += get_outgoing_count(nic);
+  }
+  for (const Segment& segment : segments_) {
+    if (get_config(segment.traffic_block).has_internal_dependencies()) {
+      awaited_write_count_ += segment.outgoing_end - segment.outgoing_begin;
+    } else if (!successors_[segment.traffic_block].empty()) {
+      ++awaited_write_count_;
+    }
   }
 }
 
@@ -97,7 +106,7 @@ void TrafficPlan::index_segments(std::uint32_t nic_count) {
       const Segment previous = index == segment_offsets_[nic] ? Segment{} : segments_[index - 1];
       const auto compute_end = [&](std::uint32_t begin, EdgeDirection direction) {
         return add_write_count(begin, block.layout.get_edge_count(member, direction),
-                               block.writes_per_edge, nic);
+                               get_writes_per_edge(block_index, member), nic);
       };
       segments_[index] = {
           .traffic_block = block_index,
@@ -175,6 +184,25 @@ PlannedWrite TrafficPlan::get_incoming_write(std::uint32_t step, NicId nic,
                         incoming_index - segment.incoming_begin);
 }
 
+std::uint32_t TrafficPlan::get_writes_per_edge(std::uint32_t traffic_block,
+                                               std::uint32_t member) const {
+  const Block& block = blocks_[traffic_block];
+  if (block.writes_per_edge != 0) {
+    return block.writes_per_edge;
+  }
+  return get_config(traffic_block)
+      .count_collective_rounds(
+          block.layout.get_group(member / scenario_->fabric.nics_per_host).size);
+}
+
+std::uint32_t TrafficPlan::get_round_count(const PlannedWrite& write) const {
+  const TrafficBlock& config = get_config(write.traffic_block);
+  return config.is_collective()
+             ? get_writes_per_edge(write.traffic_block,
+                                   get_segment(write.destination, write.traffic_block).member)
+             : config.round_count;
+}
+
 PlannedWrite TrafficPlan::get_next_round_write(std::uint32_t step,
                                                const PlannedWrite& received) const {
   return describe_write(
@@ -197,9 +225,9 @@ PlannedWrite TrafficPlan::describe_write(std::uint32_t step, const Segment& segm
   const std::uint32_t block_index = segment.traffic_block;
   const TrafficBlock& config = scenario_->traffic[block_index];
   const Block& block = blocks_[block_index];
-  const PeerEdge edge =
-      block.layout.get_edge(segment.member, direction, index / block.writes_per_edge);
-  const std::uint32_t ordinal = index % block.writes_per_edge;
+  const std::uint32_t writes_per_edge = get_writes_per_edge(block_index, segment.member);
+  const PeerEdge edge = block.layout.get_edge(segment.member, direction, index / writes_per_edge);
+  const std::uint32_t ordinal = index % writes_per_edge;
   const bool is_list = config.pattern == TrafficPattern::kList;
 
   Picoseconds start = config.start + edge.start;
@@ -223,9 +251,9 @@ PlannedWrite TrafficPlan::describe_write(std::uint32_t step, const Segment& segm
       .round = ordinal / config.write_count,
       .repetition = ordinal % config.write_count,
       .outgoing_index = get_end_segment(edge.source, EdgeDirection::kOutgoing).outgoing_begin +
-                        edge.outgoing_index * block.writes_per_edge + ordinal,
+                        edge.outgoing_index * writes_per_edge + ordinal,
       .incoming_index = get_end_segment(edge.destination, EdgeDirection::kIncoming).incoming_begin +
-                        edge.incoming_index * block.writes_per_edge + ordinal,
+                        edge.incoming_index * writes_per_edge + ordinal,
       .row = config.trigger_count == 0 ? nullptr : &config.listed_writes[edge.position]};
 }
 
@@ -234,8 +262,15 @@ TrafficLoad TrafficPlan::compute_load(const Segment& segment, EdgeDirection dire
   const Block& block = blocks_[segment.traffic_block];
   const std::uint32_t mtu = scenario_->transport.mtu;
   const std::uint32_t edge_count = block.layout.get_edge_count(segment.member, direction);
-  TrafficLoad load{.write_count = std::uint64_t{edge_count} * block.writes_per_edge,
+  const std::uint32_t writes_per_edge = get_writes_per_edge(segment.traffic_block, segment.member);
+  TrafficLoad load{.write_count = std::uint64_t{edge_count} * writes_per_edge,
                    .connection_count = edge_count};
+  if (config.is_collective() && edge_count != 0) {
+    const std::uint64_t chunk_size = describe_write(0, segment, direction, 0).size;
+    load.payload_bytes = static_cast<double>(load.write_count * chunk_size);
+    load.packet_count = static_cast<double>(load.write_count * count_packets(chunk_size, mtu));
+    return load;
+  }
   if (config.pattern != TrafficPattern::kList) {
     const auto write_count = static_cast<double>(load.write_count);
     load.payload_bytes = write_count * block.sizes.get_mean_size();
@@ -246,8 +281,8 @@ TrafficLoad TrafficPlan::compute_load(const Segment& segment, EdgeDirection dire
   PeerEdge previous;
   for (std::uint32_t index = 0; index < edge_count; ++index) {
     const PeerEdge edge = block.layout.get_edge(segment.member, direction, index);
-    load.payload_bytes += static_cast<double>(edge.size) * block.writes_per_edge;
-    load.packet_count += static_cast<double>(count_packets(edge.size, mtu)) * block.writes_per_edge;
+    load.payload_bytes += static_cast<double>(edge.size) * writes_per_edge;
+    load.packet_count += static_cast<double>(count_packets(edge.size, mtu)) * writes_per_edge;
     if (previous.source == edge.source && previous.destination == edge.destination) {
       --load.connection_count;
     }

@@ -73,6 +73,9 @@ class TrafficPlan {
 
   // Of one step.
   [[nodiscard]] std::uint64_t get_write_count() const { return write_count_; }
+  // Of those, the writes that can release another: all in a block with internal dependencies, and
+  // each NIC's last in any other block with a successor.
+  [[nodiscard]] std::uint64_t get_awaited_write_count() const { return awaited_write_count_; }
   [[nodiscard]] std::uint32_t get_outgoing_count(NicId nic) const;
   [[nodiscard]] std::uint32_t get_incoming_count(NicId nic) const;
 
@@ -81,6 +84,9 @@ class TrafficPlan {
                                                 std::uint32_t outgoing_index) const;
   [[nodiscard]] PlannedWrite get_incoming_write(std::uint32_t step, NicId nic,
                                                 std::uint32_t incoming_index) const;
+
+  // Of the ring that `write` belongs to; 1 for any other pattern.
+  [[nodiscard]] std::uint32_t get_round_count(const PlannedWrite& write) const;
 
   // The first write of the ring round after `received`, at the NIC that received it. Requires that
   // the ring has such a round.
@@ -141,11 +147,13 @@ class TrafficPlan {
     WriteSizes sizes;
     std::uint64_t jitter_seed;
     std::uint64_t compute_seed;
-    std::uint32_t writes_per_edge;
+    std::uint32_t writes_per_edge;  // 0 for a collective, where it depends on the group.
     // Whether all members have the same first indexes, so that no peer's segment has to be read.
     bool is_aligned = true;
   };
 
+  [[nodiscard]] std::uint32_t get_writes_per_edge(std::uint32_t traffic_block,
+                                                  std::uint32_t member) const;
   [[nodiscard]] PlannedWrite describe_write(std::uint32_t step, const Segment& segment,
                                             EdgeDirection direction, std::uint32_t index) const;
   [[nodiscard]] TrafficLoad compute_load(const Segment& segment, EdgeDirection direction) const;
@@ -155,6 +163,7 @@ class TrafficPlan {
 
   const Scenario* scenario_;
   std::uint64_t write_count_ = 0;
+  std::uint64_t awaited_write_count_ = 0;
   bool has_block_progress_ = false;
   std::vector<Block> blocks_;
   std::vector<std::vector<std::uint32_t>> successors_;  // By traffic block.

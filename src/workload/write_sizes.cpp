@@ -43,7 +43,10 @@ std::uint32_t permute_index(std::uint32_t index, std::uint32_t count, std::uint6
 }  // namespace
 
 WriteSizes::WriteSizes(const TrafficBlock& block, const PeerLayout& layout, std::uint64_t seed)
-    : seed_(seed), min_size_(block.min_size), max_size_(block.max_size) {
+    : is_collective_(block.is_collective()),
+      seed_(seed),
+      min_size_(block.min_size),
+      max_size_(block.max_size) {
   if (min_size_ != max_size_) {
     min_size_ = std::max<std::uint64_t>(min_size_, 1);
     log_ratio_ = compute_log(static_cast<double>(max_size_) / static_cast<double>(min_size_));
@@ -57,6 +60,13 @@ WriteSizes::WriteSizes(const TrafficBlock& block, const PeerLayout& layout, std:
 
 std::uint64_t WriteSizes::draw_size(std::uint32_t step, const PeerLayout& layout,
                                     const PeerEdge& edge, std::uint32_t ordinal) const {
+  if (is_collective_) {
+    // A NIC forwards the chunk that it received in the previous round.
+    const HostGroup group = layout.get_group(edge.position);
+    const std::uint32_t chunk =
+        (edge.position - group.begin + 2 * group.size - ordinal) % group.size;
+    return min_size_ / group.size + (chunk < min_size_ % group.size ? 1 : 0);
+  }
   if (is_fixed()) {
     return min_size_;
   }

@@ -14,10 +14,12 @@ class WriteSizes {
  public:
   WriteSizes(const TrafficBlock& block, const PeerLayout& layout, std::uint64_t seed);
 
-  // The size of write `ordinal` of `edge`.
+  // The size of write `ordinal` of `edge`. A collective sends one chunk of its buffer in each
+  // round.
   [[nodiscard]] std::uint64_t draw_size(std::uint32_t step, const PeerLayout& layout,
                                         const PeerEdge& edge, std::uint32_t ordinal) const;
 
+  // These require a block that is not a collective.
   [[nodiscard]] double get_mean_size() const;
   [[nodiscard]] double compute_mean_packet_count(std::uint32_t mtu) const;
 
@@ -26,6 +28,7 @@ class WriteSizes {
     return min_size_ == max_size_ && full_group_weights_.empty();
   }
 
+  bool is_collective_;
   std::uint64_t seed_;
   std::uint64_t min_size_;
   std::uint64_t max_size_;

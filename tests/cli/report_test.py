@@ -52,6 +52,21 @@ class ReportTest(CliTestCase):
         self.assertGreaterEqual(page.count("<canvas"), 5)
         self.assertEqual(len(re.findall('class="badge (?:held|broken|not_tested)"', page)), 5)
 
+    def test_report_names_the_slow_link_on_the_critical_path(self) -> None:
+        self.write_file(
+            "slow.toml",
+            """fabric = { hosts = 8, nics_per_leaf = 8 }
+traffic = [{ name = "<i>grads</i>", pattern = "all-reduce", size = "8MB" }]
+fault = [{ target = "nic-link", kind = "degrade", rate = "50Gbps", nic = 9, plane = 6 }]
+""",
+        )
+        self.compute_digest("slow.toml")
+        page = self.render_report()
+
+        self.assertIn("<strong>Fault 0: degrade to 50Gbps on nic-link (nic 9, plane 6).", page)
+        self.assertIn("Critical path of step 0", page)
+        self.assertIn("0: &lt;i&gt;grads&lt;/i&gt;", page)
+
     def test_report_names_the_hot_receiver(self) -> None:
         scenario = str(SCENARIO_DIRECTORY / "moe.toml")
         sizes = '--set=traffic.0.size=["100kB", "800kB"]'

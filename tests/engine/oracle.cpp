@@ -104,7 +104,7 @@ struct CounterUpdate {
 
 struct OracleLeaf {
   OracleLeaf(const Model& model, std::uint32_t leaf)
-      : recorder(model.scenario, model.topology, model.environment.plan,
+      : recorder(model.scenario, model.network, model.environment.plan,
                  model.environment.bounds_cache, leaf),
         nics(model.environment, leaf, recorder) {}
 

@@ -40,7 +40,7 @@ TEST(ScenarioGeneratorTest, CoversEveryPatternFaultAndPolicy) {
       targets.insert(fault.target);
     }
   }
-  EXPECT_EQ(patterns.size(), 5);
+  EXPECT_EQ(patterns.size(), 8);
   EXPECT_EQ(kinds.size(), 9);
   EXPECT_EQ(targets.size(), 7);
   EXPECT_EQ(policies.size(), 4);

@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "fabric/network.hpp"
 #include "metrics/leaf_recorder.hpp"
 #include "scenario/parser.hpp"
 
@@ -16,16 +17,20 @@ struct MeasuredScenario {
   explicit MeasuredScenario(std::string_view text, const std::vector<std::string>& overrides = {})
       : MeasuredScenario(parse_scenario(text, overrides)) {}
   explicit MeasuredScenario(Scenario parsed_scenario)
-      : scenario(std::move(parsed_scenario)), topology(scenario.fabric), plan(scenario, topology) {}
+      : scenario(std::move(parsed_scenario)),
+        topology(scenario.fabric),
+        network(scenario, topology, {}),
+        plan(scenario, topology) {}
 
   [[nodiscard]] metrics::LeafRecorder make_recorder(std::uint32_t leaf) const {
-    metrics::LeafRecorder recorder(scenario, topology, plan, bounds_cache, leaf);
+    metrics::LeafRecorder recorder(scenario, network, plan, bounds_cache, leaf);
     recorder.begin_step(0, Picoseconds{0});
     return recorder;
   }
 
   Scenario scenario;
   Topology topology;
+  fabric::Network network;
   workload::TrafficPlan plan;
   metrics::PropagatedBoundsCache bounds_cache;
 };

@@ -199,7 +199,7 @@ function drawDistribution(container, blocks) {
   const datasets = blocks
     .filter((block) => block.distribution.length > 0)
     .map((block, index) => ({
-      label: `${block.index}: ${block.pattern}`,
+      label: `${block.index}: ${block.name ?? block.pattern}`,
       data: [[block.distribution[0][0], 0], ...block.distribution].map(([time, count]) => ({
         x: time / 1e3,
         y: (100 * count) / block.writes.ok,

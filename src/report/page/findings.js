@@ -26,7 +26,7 @@ function findBottleneck() {
     return null;
   }
   const faultText =
-    ideal > faultFree ? `, lost capacity adds ${formatTime(ideal - faultFree)}` : "";
+    ideal > faultFree ? `, faults add ${formatTime(ideal - faultFree)}` : "";
   return [
     `Bottleneck: ${bottleneck.description}.`,
     `The load needs ${formatTime(faultFree)}${faultText}, and the step took ` +
@@ -103,6 +103,8 @@ function showFindings() {
   const findings = [
     findErrors(),
     findBottleneck(),
+    ...findCriticalPath(),
+    findSlowBlock(),
     findLastWrite(),
     ...findLossyLinks(),
     ...receiverSteps.map(findHotReceiver),

@@ -266,20 +266,24 @@ function showTraffic() {
     createTable(
       data.traffic,
       [
-        ["Block", (block) => `${block.index}: ${block.pattern}`, true],
+        ["Block", (block) => `${block.index}: ${block.name ?? block.pattern}`, true],
         ["Writes", (block) => formatNumber(block.writes.posted)],
         ["Failed", (block) => formatNumber(block.writes.failed)],
         ["Payload", (block) => formatSize(block.writes.ok_bytes)],
         ["p50", (block) => formatTime(block.writes.completion_ns.p50)],
         ["p99", (block) => formatTime(block.writes.completion_ns.p99)],
-        ["Slowest write", (block) => formatTime(block.slowest_ns)],
+        ["From", (block) => formatTime(block.start_ns)],
+        ["Until", (block) => formatTime(block.slowest_ns)],
+        ["Duration", (block) => formatTime(block.duration_ns)],
+        ["Ideal alone", (block) => formatTime(block.ideal_duration_ns)],
+        ["Slowdown", (block) => formatNumber(block.slowdown, 3)],
         ["algbw", (block) => formatBandwidth(block.algbw_bytes_per_second)],
         ["busbw", (block) => formatBandwidth(block.busbw_bytes_per_second)],
         ["As in nccl-tests'", (block) => block.collective ?? ABSENT],
       ],
       "The scenario has no traffic.",
     ),
-    describeOmission(data.traffic.length, setup.block_count, "blocks that ended last"),
+    describeOmission(data.traffic.length, setup.block_count, "blocks furthest over their ideal"),
   );
 }
 
@@ -318,6 +322,7 @@ if (slowestStep) {
   showFigures();
   showFindings();
   showPromises();
+  showCriticalPath();
   showStepDetails();
   showTimeCharts();
   showWrites();

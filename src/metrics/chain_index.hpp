@@ -1,0 +1,63 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <tuple>
+#include <vector>
+
+#include "base/topology.hpp"
+#include "metrics/result_chunk.hpp"
+#include "workload/traffic_plan.hpp"
+
+namespace spray::metrics {
+
+// The delivery or the sender completion of a write.
+struct WriteEvent {
+  workload::PlannedWrite write;
+  ChainRecord record;
+  bool is_completion;
+  Picoseconds transit_time{0};  // Until the NIC that waits for the event observes it.
+
+  [[nodiscard]] Picoseconds get_time() const {
+    return is_completion ? record.completion_time : record.delivery_time;
+  }
+  [[nodiscard]] Picoseconds get_observed_time() const { return get_time() + transit_time; }
+};
+
+// Finds, in the chain records of a step with no failed write, the events that a write waited for.
+class ChainIndex {
+ public:
+  // The arguments must outlive the index. `chunk` has its rows in leaf order.
+  ChainIndex(const Topology& topology, const workload::TrafficPlan& plan, const ResultChunk& chunk)
+      : topology_(&topology), plan_(&plan), chunk_(&chunk) {}
+
+  // Nothing if `write` has no record.
+  [[nodiscard]] std::optional<WriteEvent> find_event(const workload::PlannedWrite& write,
+                                                     bool is_completion) const;
+  // The last event, on the source of `write`, of the predecessors of its block.
+  [[nodiscard]] std::optional<WriteEvent> find_predecessor_event(
+      const workload::PlannedWrite& write) const;
+  // The event in the same block that released `write`: by a ring round, the window or a trigger.
+  [[nodiscard]] std::optional<WriteEvent> find_release_event(const workload::PlannedWrite& write);
+
+ private:
+  using EventList = std::vector<WriteEvent>;
+
+  // The events of a segment at its own NIC.
+  [[nodiscard]] EventList list_events(const workload::TrafficPlan::Segment& segment,
+                                      workload::EdgeDirection direction) const;
+  // The activations of the start trigger of `write`, as its source observes them.
+  [[nodiscard]] EventList list_activations(const workload::PlannedWrite& write);
+
+  const Topology* topology_;
+  const workload::TrafficPlan* plan_;
+  const ResultChunk* chunk_;
+  std::map<std::uint32_t, std::vector<EventList>> activations_;  // By block, then by trigger.
+  // The latest list of release events, in the order of observation, and its block, NIC and trigger.
+  // The trigger is kNoTrigger for a window.
+  EventList releases_;
+  std::tuple<std::uint32_t, NicId, std::uint32_t> releases_key_;
+};
+
+}  // namespace spray::metrics

@@ -1,0 +1,128 @@
+#include <gmock/gmock.h>
+
+#include "engine/simulation.hpp"
+#include "fuzz/scenario_generator.hpp"
+#include "metrics/chain_recorder.hpp"
+#include "report/block_times.hpp"
+#include "report/report_testing.hpp"
+#include "scenario/parser.hpp"
+
+namespace spray::report {
+namespace {
+
+using namespace std::chrono_literals;
+using metrics::PathTimes;
+
+RunResults compute_results(const engine::Model& model) {
+  const test::TemporaryDirectory directory;
+  OutputWriter writer(model.scenario, directory.get_path());
+  engine::run_simulation(
+      model,
+      {.handle_result = [&](metrics::ResultChunk chunk) { writer.add_chunk(std::move(chunk)); },
+       .handle_progress = {}});
+  return writer.get_results();
+}
+
+// One NIC on each of four leaves.
+RunResults run_traffic(const std::string& text) {
+  return compute_results(engine::Model(parse_scenario(
+      "fabric = { hosts = 4, nics_per_host = 1, nics_per_leaf = 1, spines = 4 }\n" + text)));
+}
+
+Picoseconds sum_path_times(const metrics::CriticalPath& path) {
+  Picoseconds sum{0};
+  for (const metrics::PathBlock& block : path.blocks) {
+    const auto& [start_delay, compute, posting, wire, latency, queueing, faults] = block.times;
+    for (const Picoseconds time :
+         {start_delay, compute, posting, wire, latency, queueing, faults}) {
+      EXPECT_GE(time, 0ns);
+      sum += time;
+    }
+  }
+  return sum;
+}
+
+TEST(CriticalPathTest, FollowsTheSlowerPredecessor) {
+  const RunResults results = run_traffic(R"(traffic = [
+    { name = "short", pattern = "ring", size = 1 },
+    { name = "long", pattern = "all-to-all", size = "1MiB", start = "20us", compute = "100us" },
+    { after = ["short", "long"], pattern = "all-gather", size = "4MiB", compute = "30us" }])");
+  const metrics::CriticalPath& path = results.steps.at(0).critical_path;
+
+  ASSERT_EQ(path.blocks.size(), 2);
+  EXPECT_EQ(path.blocks[0].traffic_block, 1);
+  EXPECT_EQ(path.blocks[0].times.start_delay, 20us);
+  EXPECT_EQ(path.blocks[0].times.compute, 100us);
+  EXPECT_EQ(path.blocks[1].times.compute, 30us);
+  EXPECT_EQ(path.blocks[1].write_count, 3);
+  for (const metrics::PathBlock& block : path.blocks) {
+    EXPECT_EQ(block.times.wire, 3 * 256 * Picoseconds{41'600});
+  }
+  // Three hops with three store-and-forward delays each, and the last ACK.
+  EXPECT_NEAR(static_cast<double>(path.blocks[1].times.latency.count()), 4 * 4e6 + 9 * 332'800, 10);
+  EXPECT_EQ(sum_path_times(path), results.steps[0].slowest_time);
+
+  // The last block is measured from its own start.
+  const BlockTime time = compute_block_time(results, 2);
+  EXPECT_GT(time.ideal.start_time, 180us);
+  EXPECT_THAT(time.ideal_duration, testing::AllOf(testing::Gt(50us), testing::Le(time.duration)));
+}
+
+// Oblivious spraying never avoids a link, so the results do not depend on the path policy.
+metrics::CriticalPath run_ring_with_fault(const std::string& fault, const std::string& path_label) {
+  return run_traffic("transport = { path_selection = 'oblivious', path_label = '" + path_label +
+                     R"(' }
+    traffic = [{ pattern = "ring", hosts = "0-2", size = "1MiB", rounds = 12 }]
+    fault = [{ target = "fabric-link", leaf = 3, kind = "degrade", rate = "1Gbps" },
+             { target = "fabric-link", leaf = 1, plane = 2, spine = 3, )" +
+                     fault + " }]")
+      .steps.at(0)
+      .critical_path;
+}
+
+TEST(CriticalPathTest, ChargesTheFaultThatDelayedTheLastPacket) {
+  for (const std::string path_label : {"source-route", "entropy"}) {
+    for (const std::string fault :
+         {"kind = 'degrade', rate = '1Gbps'", "kind = 'delay', extra_delay = '8us'",
+          "kind = 'drop', probability = 0.5"}) {
+      const metrics::CriticalPath path = run_ring_with_fault(fault, path_label);
+      ASSERT_EQ(path.faults.size(), 1) << path_label << ", " << fault;
+      EXPECT_EQ(path.faults[0].fault_index, 1);
+      EXPECT_GT(path.faults[0].duration, path.blocks.at(0).times.queueing)
+          << path_label << ", " << fault;
+    }
+  }
+}
+
+TEST(CriticalPathTest, ChargesLostCapacityToItsFault) {
+  const PathTimes times = run_traffic(R"(traffic = [{ pattern = "all-gather", size = "28MiB" }]
+    fault = [{ target = "plane", kind = "down" }])")
+                              .steps.at(0)
+                              .critical_path.blocks.at(0)
+                              .times;
+  EXPECT_GE(times.faults, times.wire / 7 - 1ns);
+}
+
+TEST(CriticalPathTest, AccountsForTheWholeStepInRandomScenarios) {
+  std::uint32_t path_count = 0;
+  for (std::uint64_t seed = 1; seed <= 200; ++seed) {
+    SCOPED_TRACE(seed);
+    const engine::Model model(fuzz::generate_scenario(seed));
+    const bool posts_immediately =
+        model.scenario.hardware.post_interval.is_zero() &&
+        std::ranges::count(model.scenario.faults, FaultKind::kPause, &Fault::kind) == 0;
+    for (const StepResult& step : compute_results(model).steps) {
+      const bool has_path =
+          metrics::has_critical_path(model.environment.plan) && step.failed_write_count == 0;
+      EXPECT_EQ(sum_path_times(step.critical_path), has_path ? step.slowest_time : 0ns);
+      path_count += has_path ? 1 : 0;
+      for (const metrics::PathBlock& block : step.critical_path.blocks) {
+        EXPECT_TRUE(!posts_immediately || block.times.posting == 0ns);
+      }
+    }
+  }
+  EXPECT_GT(path_count, 50);
+}
+
+}  // namespace
+}  // namespace spray::report
