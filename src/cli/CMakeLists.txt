@@ -4,6 +4,7 @@ add_executable(spray ${sources})
 target_link_libraries(
   spray
   PRIVATE spray::cli11
+          spray_aicb
           spray_cluster
           spray_engine
           spray_fuzz

@@ -1,0 +1,2 @@
+spray_add_library(aicb spray_scenario)
+spray_optimize_for_build_time(spray_aicb)

@@ -1,0 +1,1 @@
+spray_add_test(aicb spray_aicb spray_workload)

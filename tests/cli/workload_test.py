@@ -1,0 +1,76 @@
+"""Imported workloads and dependent traffic, from the command line."""
+
+from cli_testing import CliTestCase
+
+WORKLOAD = """\ufeffHYBRID_TRANSFORMER_FWD_IN_BCKWD model_parallel_NPU_group: 8 checkpoints: 0\r
+2\r
+gradients\t-1\t1000\tALLGATHER\t4000000\t2000\tNONE\t0\t1\tREDUCESCATTER\t1000001\t0\r
+attention\t-1\t50000\tALLREDUCE\t2000000\t60000\tALLREDUCE\t2000000\t70000\tNONE\t0\t0\r
+"""
+
+MATRIX_SCENARIO = """fabric = { hosts = 4, nics_per_host = 1, nics_per_leaf = 1 }
+traffic = [{ pattern = "list", file = "writes.cm", format = "htsim", start_unit = "us" }]
+"""
+
+
+class ImportTest(CliTestCase):
+    def test_an_imported_workload_runs_with_the_expected_bytes(self) -> None:
+        self.write_file("model.txt", WORKLOAD)
+        self.run_spray("import", "aicb", "model.txt", "--gpus=32", "--output=model.toml")
+        self.compute_digest("model.toml")
+
+        summary = self.read_summary("last")
+        # Each of 8 data-parallel groups passes every byte over 3 hops.
+        self.assertEqual(summary["writes"]["ok_bytes"], 8 * 3 * 1_000_001)
+        self.assertEqual(summary["steps"][0]["critical_path"]["compute_ns"], 183_001)
+        self.assertEqual(summary["traffic"][0]["collective"], "reduce_scatter")
+
+    def test_bad_input_leaves_every_file_unchanged(self) -> None:
+        self.write_file("model.txt", WORKLOAD)
+        expected_files = {path: path.read_bytes() for path in self.directory.iterdir()}
+        for expected_text, options in {
+            "pass --gpus N": ["--output=new.toml"],
+            "pass --overwrite": ["--gpus=32", "--output=job.toml"],
+            "it is the workload file": ["--gpus=32", "--output=model.txt", "--overwrite"],
+            "rows 1-2": ["--gpus=32", "--output=new.toml", "--rows=7-9"],
+        }.items():
+            message = self.run_spray("import", "aicb", "model.txt", *options, expected_status=2)
+            self.assertIn(expected_text, message)
+        actual_files = {path: path.read_bytes() for path in self.directory.iterdir()}
+        self.assertEqual(actual_files, expected_files)
+
+
+class TriggerTest(CliTestCase):
+    def run_chains(self, chains: list[list[tuple[int, int]]], done_key: str) -> None:
+        """Runs 8 MB writes between the NICs of each pair, each triggered by the previous one."""
+        rows: list[str] = []
+        triggers: list[str] = []
+        for chain in chains:
+            for index, (source, destination) in enumerate(chain):
+                start = f"trigger {len(triggers)}" if index > 0 else "start 0"
+                rows.append(f"{source}->{destination} id {len(rows) + 1} {start} size 8000000")
+                if index + 1 < len(chain):
+                    triggers.append(f"trigger id {len(triggers) + 1} oneshot")
+                    rows[-1] += f" {done_key} {len(triggers)}"
+        header = ["Nodes 4", f"Connections {len(rows)}", f"Triggers {len(triggers)}"]
+        self.write_file("writes.cm", "\n".join(header + rows + triggers))
+        self.write_file("matrix.toml", MATRIX_SCENARIO)
+        self.compute_digest("matrix.toml")
+
+    def test_an_idle_chain_is_close_to_its_ideal_time(self) -> None:
+        self.run_chains([[(0, 1)] * 10], "send_done_trigger")
+
+        step = self.read_summary("last")["steps"][0]
+        self.assertAlmostEqual(step["ideal_ns"], 10 * 90_534, delta=10)
+        self.assertLess(step["slowdown"], 1.2)
+
+    def test_a_ring_takes_the_same_time_as_a_matrix_and_built_in(self) -> None:
+        chains = [[((nic + hop) % 4, (nic + hop + 1) % 4) for hop in range(6)] for nic in range(4)]
+        self.run_chains(chains, "recv_done_trigger")
+        actual = self.read_summary("last")["steps"][0]
+
+        self.compute_digest("matrix.toml", '--set=traffic.0={pattern="all-reduce", size="32MB"}')
+
+        expected = self.read_summary("last")["steps"][0]
+        for key in ("slowest_ns", "ideal_ns"):
+            self.assertEqual(actual[key], expected[key])
