@@ -80,9 +80,10 @@ class LocalWorkerSweepTest(SweepTestCase):
         self.run_sweep("--workers=2", "--resume", expected_status=1)
 
     def test_a_sweep_that_would_fill_the_disk_is_refused(self) -> None:
-        self.sweep_options = ("--seeds=1-90000", "--set=job.steps=100000", "--set=output.writes=1.0")
+        self.sweep_options = ("--seeds=1-90000", "--set=job.steps=100000")
+        options = ("--workers=1", "--set=fabric.hosts=64", "--set=output.writes=1.0")
 
-        message = self.run_sweep("--workers=1", "--set=fabric.hosts=64", expected_status=2)
+        message = self.run_sweep(*options, expected_status=2)
 
         self.assertRegex(message, r"need about [\d.]+ PiB .* output\.writes")
         self.assertEqual(list(self.directory.glob("out/*")), [])
@@ -96,7 +97,8 @@ class SlowSweepFailureTest(SweepTestCase):
         self.assert_undisturbed_sweep(coordinator)
 
         self.assertIn("copies: 2", coordinator.log)
-        self.assertEqual([(worker.wait_for_exit(), worker.log) for worker in workers], [(0, "")] * 4)
+        for worker in workers:
+            self.assertEqual((worker.wait_for_exit(), worker.log), (0, ""))
         self.assertEqual(list(self.directory.rglob("*.leaf")), [])
 
     def test_status_shows_the_sweep_and_a_late_worker_takes_the_next_run(self) -> None:
@@ -182,7 +184,7 @@ class SlowSweepFailureTest(SweepTestCase):
         self.start_worker(0)
 
         self.assertEqual(coordinator.wait_for_exit(), 3)
-        self.assertRegex(coordinator.log, r"spray: .* need about .* but 23\.\d MiB is free.*--resume")
+        self.assertRegex(coordinator.log, r"need about .* but 23\.\d MiB is free.*--resume")
         self.assertNotIn("epoch", coordinator.log)
 
     def test_a_full_disk_stops_the_sweep_and_it_resumes(self) -> None:

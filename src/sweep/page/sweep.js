@@ -17,7 +17,7 @@ function showSweepSetup() {
   setContent("setup", `${formatCount(sweep.combination_count, "combination")}${keys} × ${seeds}`);
   const warnings = [
     sweep.finished_run_count < sweep.run_count &&
-      `${formatNumber(sweep.finished_run_count)} of ${formatCount(sweep.run_count, "run")} have finished.`,
+      `Finished runs: ${sweep.finished_run_count} of ${sweep.run_count}.`,
     sweep.versions.length > 1 &&
       `These runs are of spray ${sweep.versions.join(" and ")}, whose transports may differ.`,
     sweep.combinations.length < sweep.combination_count &&
@@ -58,10 +58,11 @@ function makeStepTimeAxis(combinations) {
 
 function drawStepDistribution(container, combinations, showsTail) {
   const formatPercent = (percent) => `${Number(percent.toPrecision(3))}%`;
+  const isRound = (value) => /^[125]e/.test(value.toExponential());
   const tailAxis = makeAxis("steps that took at least this long", {
     type: "logarithmic",
     max: 100,
-    ticks: {callback: (value) => (/^[125]e/.test(value.toExponential()) ? formatPercent(value) : null)},
+    ticks: {callback: (value) => (isRound(value) ? formatPercent(value) : null)},
   });
   const cumulativeAxis = makeAxis("steps that took at most this long", {
     min: 0,
@@ -88,7 +89,8 @@ function drawStepDistribution(container, combinations, showsTail) {
 // One plot has as many combinations as there are colours.
 function showStepDistribution(container) {
   const pageSize = SERIES_COLORS.length;
-  const pages = Array.from({length: Math.ceil(measuredCombinations.length / pageSize)}, (_, index) =>
+  const pageCount = Math.ceil(measuredCombinations.length / pageSize);
+  const pages = Array.from({length: pageCount}, (_, index) =>
     measuredCombinations.slice(index * pageSize, (index + 1) * pageSize),
   );
   const selection = {pageIndex: 0, showsTail: false};
@@ -96,7 +98,9 @@ function showStepDistribution(container) {
     Object.assign(selection, change);
     drawStepDistribution(container, pages[selection.pageIndex], selection.showsTail);
   };
-  const labels = pages.map((page, index) => `${index * pageSize + 1}–${index * pageSize + page.length}`);
+  const labels = pages.map(
+    (page, index) => `${index * pageSize + 1}–${index * pageSize + page.length}`,
+  );
   setSelector("series-selector", labels, 0, (pageIndex) => updateSelection({pageIndex}));
   setSelector("view-selector", ["cumulative", "tail"], 0, (index) =>
     updateSelection({showsTail: index === 1}),
@@ -152,10 +156,14 @@ function createRunLink({name, seed}) {
 }
 
 function showCombinationTable() {
-  const makeTimeColumn = (heading, key) => [heading, (row) => formatTime(row.step_ns?.[key] ?? null)];
+  const makeTimeColumn = (heading, key) => [
+    heading,
+    (row) => formatTime(row.step_ns?.[key] ?? null),
+  ];
   const makeRatioColumn = (heading, getDivisor) => [
     heading,
-    ({step_ns}) => (step_ns && getDivisor(step_ns) ? formatNumber(step_ns.mean / getDivisor(step_ns), 3) : ABSENT),
+    ({step_ns}) =>
+      step_ns && getDivisor(step_ns) ? formatNumber(step_ns.mean / getDivisor(step_ns), 3) : ABSENT,
   ];
   const columns = [
     ...sweep.keys.map((key, index) => [key, (row) => row.values[index], true]),
