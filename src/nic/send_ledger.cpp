@@ -140,7 +140,8 @@ transport::WriteRequest SendLedger::make_request(const PlannedWrite& write, Pico
           .context = write.outgoing_index,
           .immediate = write.incoming_index,
           .has_immediate = true,
-          .priority = block.priority};
+          .priority = block.priority,
+          .all_to_all = environment.plan.get_all_to_all_hint(write)};
 }
 
 void SendLedger::close_connection(Connection& connection) {

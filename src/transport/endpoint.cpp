@@ -28,7 +28,7 @@ bool Endpoint::register_region(MemoryKey key, std::uint64_t base_address, std::u
 bool Endpoint::revoke_region(MemoryKey key) { return receiver_.revoke_region(key); }
 
 void Endpoint::reserve_connections(std::uint32_t send_count, std::uint32_t receive_count) {
-  sender_.reserve_connections(send_count);
+  sender_.reserve_connections(*nic_.profile, send_count);
   receiver_.reserve_connections(receive_count);
 }
 
@@ -42,12 +42,6 @@ std::uint32_t Endpoint::post_write(const WriteRequest& request, Picoseconds now)
 
 SPRAY_FLATTEN void Endpoint::handle_control_packet(const PacketHeader& header, Member member,
                                                    Picoseconds now) {
-  if (nic_.profile->balances_uplinks &&
-      (header.kind == PacketKind::kProbe || header.kind == PacketKind::kProbeReply) &&
-      header.probe.poll_kind != PollKind::kNone) {
-    sender_.handle_poll(nic_, header, now);
-    return;
-  }
   switch (header.kind) {
     case PacketKind::kAck:
       sender_.handle_ack(nic_, health_, header, now);
@@ -64,8 +58,8 @@ SPRAY_FLATTEN void Endpoint::handle_control_packet(const PacketHeader& header, M
     case PacketKind::kProbeReply:
       sender_.handle_probe_reply(nic_, health_, header, member.plane, now);
       break;
-    case PacketKind::kBacklogReport:
-      leaf_horizons_.handle_packet(nic_, header, now);
+    case PacketKind::kLeafDemand:
+      leaf_arbiter_.handle_packet(nic_, header, now);
       break;
     default:
       health_.handle_link_packet(nic_, header, now);
@@ -94,8 +88,13 @@ SPRAY_FLATTEN bool Endpoint::run_due_events(Picoseconds now, Stripe& stripe) {
   if (sender_.get_next_timer_time() <= now) {
     sender_.run_timers(nic_, health_, now);
   }
-  if (profile.balances_uplinks && leaf_horizons_.is_report_due(now)) {
-    report_backlogs(now);
+  if (profile.paces_uplinks && leaf_arbiter_.is_report_due(profile, sender_.has_leaf_demand(),
+                                                           receiver_.has_leaf_demand(), now)) {
+    report_leaf_demands(now);
+  }
+
+  if (leaf_arbiter_.get_reply_time() <= now) {
+    leaf_arbiter_.send_replies(nic_, now);
   }
 
   bool has_stripe = false;
@@ -134,12 +133,10 @@ SPRAY_FLATTEN bool Endpoint::run_due_events(Picoseconds now, Stripe& stripe) {
   return has_stripe;
 }
 
-// A NIC without a backlog is silent, or reports and replies could sustain each other.
-void Endpoint::report_backlogs(Picoseconds now) {
-  const BacklogFields backlogs = {sender_.get_backlog(), receiver_.get_backlog()};
-  if (backlogs.outgoing.remote_size + backlogs.incoming.remote_size > 0) {
-    leaf_horizons_.send_report(nic_, backlogs, health_.get_usable_planes(nic_), now);
-  }
+void Endpoint::report_leaf_demands(Picoseconds now) {
+  leaf_arbiter_.send_report(
+      nic_, {sender_.take_leaf_demand(*nic_.profile), receiver_.take_leaf_demand(nic_)},
+      health_.get_usable_planes(nic_), now);
 }
 
 std::optional<Completion> Endpoint::poll_completion() { return poll_queue(nic_.completions); }
@@ -167,7 +164,7 @@ double Endpoint::get_window(NicId peer) const { return sender_.get_window(*nic_.
 
 std::size_t Endpoint::get_memory_size() const {
   return sizeof(*this) + receiver_.get_memory_size() + health_.get_memory_size() +
-         sender_.get_memory_size() + nic_.get_memory_size() + leaf_horizons_.get_memory_size();
+         sender_.get_memory_size() + nic_.get_memory_size() + leaf_arbiter_.get_memory_size();
 }
 
 }  // namespace spray::transport

@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "base/archive.hpp"
-#include "transport/leaf_horizons.hpp"
+#include "transport/congestion/leaf_arbiter.hpp"
 #include "transport/packet.hpp"
 #include "transport/profile.hpp"
 #include "transport/receiver.hpp"
@@ -108,7 +108,7 @@ class Endpoint {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(next_deadline_, receiver_, health_, sender_, nic_, leaf_horizons_);
+    archive(next_deadline_, receiver_, health_, sender_, nic_, leaf_arbiter_);
   }
 
  private:
@@ -118,7 +118,7 @@ class Endpoint {
                                                Picoseconds now);
   // Returns whether it has filled `stripe`.
   bool run_due_events(Picoseconds now, Stripe& stripe);
-  void report_backlogs(Picoseconds now);
+  [[gnu::noinline]] void report_leaf_demands(Picoseconds now);
   void update_deadline();
 
   Picoseconds next_deadline_ = kNever;
@@ -126,7 +126,7 @@ class Endpoint {
   PathHealth health_;
   Sender sender_;
   NicContext nic_;
-  LeafHorizons leaf_horizons_;
+  LeafArbiter leaf_arbiter_;
 };
 
 [[gnu::always_inline]] inline std::optional<Placement> Endpoint::handle_packet(
@@ -173,10 +173,11 @@ inline bool Endpoint::poll_stripe(Picoseconds now, Stripe& stripe) {
 }
 
 [[gnu::always_inline]] inline void Endpoint::update_deadline() {
-  next_deadline_ = !nic_.control_packets.is_empty()
-                       ? Picoseconds{0}
-                       : std::min({receiver_.get_next_deadline(*nic_.profile),
-                                   sender_.get_next_timer_time(), sender_.get_next_send_time()});
+  next_deadline_ =
+      !nic_.control_packets.is_empty()
+          ? Picoseconds{0}
+          : std::min({receiver_.get_next_deadline(*nic_.profile), sender_.get_next_timer_time(),
+                      sender_.get_next_send_time(), leaf_arbiter_.get_reply_time()});
 }
 
 }  // namespace spray::transport

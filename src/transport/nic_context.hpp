@@ -9,12 +9,6 @@
 
 namespace spray::transport {
 
-// The ends of the horizons of LeafHorizons. In the past if the leaf's NICs have equal shares.
-struct LeafDeadlines {
-  Picoseconds outgoing{0};
-  Picoseconds incoming{0};
-};
-
 // What the mechanisms of one endpoint share: its identity, its ports and its output queues.
 struct NicContext {
   NicContext(const Profile& shared_profile, NicId nic)
@@ -22,7 +16,8 @@ struct NicContext {
         id(nic),
         location(shared_profile.get_location(nic)),
         up_planes(location.plane_mask),
-        random_state(hash_values(shared_profile.seed, nic)) {}
+        random_state(hash_values(shared_profile.seed, nic)),
+        leaf_shares{shared_profile.equal_uplink_share, 1, 0} {}
 
   // Queues a control packet on each of `planes`, and returns its header for the remaining fields.
   PacketHeader& queue_control_packet(PacketKind kind, NicId destination, PlaneMask planes,
@@ -43,10 +38,7 @@ struct NicContext {
   PacketHeader& queue_probe(NicId destination, PlaneMask planes, std::uint32_t label,
                             Picoseconds now) {
     PacketHeader& header = queue_control_packet(PacketKind::kProbe, destination, planes, label);
-    header.probe = {.send_time_ps = now.count(),
-                    .poll_kind = PollKind::kNone,
-                    .delivered_planes = 0,
-                    .load = 0};
+    header.probe = {.send_time_ps = now.count()};
     return header;
   }
 
@@ -84,7 +76,7 @@ struct NicContext {
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(up_planes, random_state, control_packets, completions, path_events, counters, ports,
-            leaf_deadlines, route_observations);
+            leaf_shares, route_observations);
   }
 
   const Profile* profile;
@@ -98,7 +90,7 @@ struct NicContext {
   RingQueue<RouteObservation> route_observations;
   Counters counters;
   PortPacer ports;
-  LeafDeadlines leaf_deadlines;
+  ShareFields leaf_shares;  // From the LeafArbiter.
 };
 
 }  // namespace spray::transport

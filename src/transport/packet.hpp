@@ -27,13 +27,13 @@ using MemoryKey = std::uint32_t;
 
 enum class PacketKind : std::uint8_t {
   kData,
-  kAck,            // The state of one stripe: also the NACK, and the reply to a query.
-  kQuery,          // Asks for an ACK of a stripe that is overdue.
-  kProbe,          // Tests a route. Needs no connection.
-  kProbeReply,     // Returns on the probe's route.
-  kLossReport,     // To the arbiter of a fabric link: a packet was lost on a route through it.
-  kLinkVerdict,    // From the arbiter to the NICs of its leaf: retire the link.
-  kBacklogReport,  // To the arbiter of an oversubscribed leaf, or its reply.
+  kAck,          // The state of one stripe: also the NACK, and the reply to a query.
+  kQuery,        // Asks for an ACK of a stripe that is overdue.
+  kProbe,        // Tests a route. Needs no connection.
+  kProbeReply,   // Returns on the probe's route.
+  kLossReport,   // To the arbiter of a fabric link: a packet was lost on a route through it.
+  kLinkVerdict,  // From the arbiter to the NICs of its leaf: retire the link.
+  kLeafDemand,   // To the arbiter of an oversubscribed leaf, or its reply.
 };
 
 // Bits of PacketHeader::flags.
@@ -47,7 +47,11 @@ struct HeaderFlags {
   // Probe reply: `incarnation` and `sequence` are the receiver's, as in an ACK.
   static constexpr std::uint8_t kHasCumulativeSequence = 0x80;
   static constexpr std::uint8_t kRequestsPause = 0x80;  // Probe of a silent peer: see DataPause.
-  static constexpr std::uint8_t kHasHorizons = 0x80;    // Backlog report: the reply.
+  static constexpr std::uint8_t kHasShares = 0x80;      // Leaf demand: the reply.
+  static constexpr std::uint8_t kIsRateLimited = 0x20;  // Data: the sender has used up its grant.
+  static constexpr std::uint8_t kHasIdleSlot =
+      0x80;  // Data: retired routes took part of the grant.
+  static constexpr std::uint8_t kHasHighPriority = 0x40;  // Data and query.
 };
 
 // A link between a spine and a leaf that the context implies: the plane in the upper 5 bits and
@@ -73,8 +77,8 @@ struct DataFields {
 
   std::uint64_t remote_offset;  // Of the write's first byte, in the region of `key`.
   std::uint64_t write_size : 48;
-  std::uint64_t later_size_bits : 16;  // Of a CompactNumber, as in QueryFields.
-  std::uint32_t packet_index;          // Of member 0, in the write.
+  std::uint64_t weight_bits : 16;  // Of a CompactNumber, as in QueryFields.
+  std::uint32_t packet_index;      // Of member 0, in the write.
   MemoryKey key;
   std::uint32_t immediate;
   std::uint16_t unacknowledged_count;  // `sequence` minus the sender's cumulative sequence.
@@ -86,17 +90,17 @@ struct AckFields {
   std::uint32_t stripe_sequence;
   std::uint16_t stripe_id;
   std::uint16_t sender_count;   // Connections with an incomplete write at the receiver.
-  CompactNumber share_divisor;  // The receiver's rate over this connection's fair share.
+  CompactNumber share_divisor;  // The line rate over the rate that this connection is granted.
   CompactNumber hold_time_ns;   // From the mean arrival time of the `arrived` members to this ACK.
   MemberMask placed;            // Now or earlier.
   MemberMask arrived;           // Arrived whole since the stripe's previous ACK.
   MemberMask marked;            // Of `arrived`: with an ECN mark.
   MemberMask trimmed;
   MemberMask corrupt;
-  std::uint8_t status : 4;       // WriteStatus; any but kOk rejects the stripe's write.
-  std::uint8_t last_member : 4;  // The index of the latest one to arrive.
-  std::uint8_t trim_share;       // Of the recent packets from all senders, in 1/255.
-  std::uint8_t mark_share;
+  std::uint8_t status : 4;        // WriteStatus; any but kOk rejects the stripe's write.
+  std::uint8_t last_member : 4;   // The index of the latest one to arrive.
+  std::uint8_t trim_share;        // Of the recent packets from all senders, in 1/255.
+  std::uint8_t leaf_plane_count;  // ShareFields::plane_count of the receiver.
   // With Profile::balances_labels no link is retired, and `retired_links` holds ArrivalOffsets.
   PathAdvertisement advertisement;
 };
@@ -107,18 +111,13 @@ struct QueryFields {
   std::uint16_t unacknowledged_count;
   std::uint16_t stripe_id;
   std::uint32_t member_count;
-  CompactNumber later_size;  // Wire bytes of the writes behind that one; 1 if there is none.
+  // The connection's wire bytes at its latest post. Its lowest bit is set if a write follows that
+  // one. With no other bit, the sender releases its share.
+  CompactNumber weight;
 };
-
-// A probe that is a poll asks for the state of a NIC, and says nothing about a path.
-enum class PollKind : std::uint32_t { kNone, kLoad, kPlanes };  // NOLINT(performance-enum-size)
 
 struct ProbeFields {
   std::int64_t send_time_ps;  // On the prober's clock; echoed in the reply.
-  PollKind poll_kind;
-  // The reply to a poll; see NeighborMonitor.
-  PlaneMask delivered_planes;
-  float load;
 
   // Of a reply that arrives at `now`.
   [[nodiscard]] Picoseconds compute_rtt(Picoseconds now) const {
@@ -134,22 +133,26 @@ struct LinkFields {
   std::uint32_t far_leaf;  // Report: the leaf at the route's other end.
 };
 
-// Wire bytes that a NIC has yet to send, or to receive.
-struct NicBacklog {
-  float total_size;
-  float remote_size;  // Of its peers on other leaves.
+// What a NIC asks of its leaf's fabric links in one direction.
+struct LeafDemand {
+  float weight;      // Wire bytes to or from other leaves; 0 if there are none.
+  float rate;        // The part of its line rate that it can use.
+  PlaneMask planes;  // That have delivered since its last report.
 };
 
-struct BacklogFields {
-  NicBacklog outgoing;
-  NicBacklog incoming;
+struct DemandFields {
+  LeafDemand outgoing;
+  LeafDemand incoming;
 };
 
-// The times in which a leaf's fabric links can carry the backlogs of all its NICs; 0 if they
-// share the links equally.
-struct HorizonFields {
-  std::int64_t outgoing_ps;
-  std::int64_t incoming_ps;
+// The parts of each of the leaf's working planes, in ports, that a NIC may send to other leaves,
+// and receive from them.
+struct ShareFields {
+  float outgoing;
+  float incoming;
+  std::uint32_t plane_count;  // That work on the leaf; 0 without an arbiter.
+
+  [[nodiscard]] bool is_granted() const { return plane_count != 0; }
 };
 
 // The header that the members of a stripe share. Member m travels on the plane of the m-th lowest
@@ -170,8 +173,8 @@ struct PacketHeader {
     QueryFields query;
     ProbeFields probe;
     LinkFields link;
-    BacklogFields backlogs;
-    HorizonFields horizons;
+    DemandFields demands;
+    ShareFields shares;
   };
 };
 static_assert(sizeof(PacketHeader) == 56);

@@ -22,7 +22,6 @@ struct Route {
   std::uint32_t label;
   PlaneMask idle_planes = 0;     // Ports that skip this slot.
   PlaneMask skipped_planes = 0;  // Ports that skip this label, and are free for the next stripe.
-  bool uses_rotation = false;    // The label is that of RouteRequest::paced_stripe_count.
 };
 
 // Chooses the label and the planes of each data stripe, by the configured policy.

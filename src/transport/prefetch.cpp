@@ -45,19 +45,18 @@ void Receiver::prefetch_state(PrefetchLevel level, std::uint32_t stripe_count) c
 void Sender::prefetch_state(PrefetchLevel level, std::uint32_t turn_count) const {
   recovery_.get_stripes().prefetch_state(level, turn_count);
   if (level == PrefetchLevel::kQueues) {
-    scheduler_.prefetch_order(turn_count);
-    prefetch_elements(paced_connections_.get_first_entries(kPrefetchedHeapSize));
-    uplink_balancer_.prefetch_tables();
+    scheduler_.prefetch_queues(turn_count);
     return;
   }
   const auto prefetch_turn = [&](std::uint32_t index) {
     const SendConnection& connection = connections_[index];
     if (level == PrefetchLevel::kRecords) {
       prefetch_object(connection);
+      scheduler_.prefetch_connection(index);
+      congestion_.prefetch_window(index);
       path_selector_.prefetch_labels(index);
       label_balancer_.prefetch_connection(index);
     } else {
-      congestion_.prefetch_window(connection.window);
       if (connection.writes.has_unsent_packets()) {
         prefetch_object(writes_[connection.writes.get_current_index()]);
       }
@@ -65,9 +64,6 @@ void Sender::prefetch_state(PrefetchLevel level, std::uint32_t turn_count) const
   };
   if (level != PrefetchLevel::kWindows) {
     scheduler_.visit_next_connections(turn_count, prefetch_turn);
-    for (const auto& entry : paced_connections_.get_first_entries(turn_count / 2)) {
-      prefetch_turn(entry.index);
-    }
   }
 }
 
@@ -81,11 +77,12 @@ void Sender::prefetch_ack_state(PrefetchLevel level, std::uint32_t stripe_id) co
     label_balancer_.prefetch_stripe(stripe_id);
   } else if (level == PrefetchLevel::kDependents) {
     prefetch_object(connections_[stripe.connection_index]);
+    scheduler_.prefetch_connection(stripe.connection_index);
+    congestion_.prefetch_window(stripe.connection_index);
     path_selector_.prefetch_labels(stripe.connection_index);
     label_balancer_.prefetch_connection(stripe.connection_index);
   } else if (level == PrefetchLevel::kWindows) {
     const SendConnection& connection = connections_[stripe.connection_index];
-    congestion_.prefetch_window(connection.window);
     if (stripe.write_index != connection.writes.get_current_index()) {
       writes_.prefetch_value(stripe.write_index);  // The ACK may complete it.
     }

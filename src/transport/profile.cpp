@@ -64,27 +64,16 @@ Profile::Profile(const TransportConfig& transport_config, const Topology& fabric
       std::clamp(packet_rate * convert_to_float(round_trip + target_delay),
                  16.0F * static_cast<float>(port_count), 0x1p15F));
 
-  if (fabric.spine_count < fabric.nics_per_leaf &&
-      config.congestion_control == CongestionControl::kAdaptive) {
+  nic_count = fabric.get_nic_count();
+  grants_rates = config.congestion_control == CongestionControl::kAdaptive;
+  if (grants_rates && fabric.spine_count < fabric.nics_per_leaf) {
     slot_time = packet_time * fabric.nics_per_leaf / fabric.spine_count;
     paces_uplinks = true;
     balances_uplinks = retires_planes;
     // The reports take at most 1/200 of the arbiter's ports.
-    backlog_report_interval =
+    demand_report_interval =
         std::max(round_trip, 200 * header_time * fabric.nics_per_leaf / port_count);
-    // Hashed labels load the links unevenly, and need longer queues to keep all of them busy.
-    uplink_unloaded_delay =
-        is_source_routed ? packet_time * 5 / 2
-                         : std::clamp(drain_time * 7 / 16, 7 * packet_time, 10 * packet_time);
-    // A queue that is long against the round trip only adds jitter. A tiny buffer is regulated by
-    // its losses.
-    uplink_target_delay = std::max({std::min(drain_time * 7 / 16, round_trip * 9 / 20),
-                                    5 * packet_time, uplink_unloaded_delay});
-    // Above the delay that the collisions within a round cause.
-    timetable_max_delay =
-        std::clamp(drain_time * 7 / 8, 9 * packet_time, (is_source_routed ? 9 : 18) * packet_time);
     equal_uplink_share = divide(packet_time, slot_time);
-    min_share_multiple *= equal_uplink_share;
   }
   reports_arrival_offsets = balances_labels || balances_uplinks;
   single_label_interval = std::max(64 * packet_time, round_trip / 2);
@@ -147,17 +136,12 @@ void Profile::derive_common_constants() {
   packet_rate = count_sent_packets(Picoseconds{1});
   byte_rate = packet_rate * static_cast<float>(config.mtu + kHeaderSize);
   max_window = std::max(count_sent_packets(round_trip + ack_delay + 2 * drain_time), 1.0F);
-  max_fresh_connection_count =
-      static_cast<std::uint32_t>(2 * count_sent_packets(round_trip + target_delay)) / stripe_size;
   target_trim_share = std::min(divide(packet_time, drain_time), 0.1F);
-  min_share_multiple = 0.125F;
   // Enough stripes that one full queue among many does not look like an overload.
   const float report_packet_count = static_cast<float>(stripe_size) * 2.0F / target_trim_share;
   report_gain = 1 / report_packet_count;
-  overload_hold_time = round_trip + convert_to_duration(4 * report_packet_count / packet_rate);
   slot_time = packet_time;
 
-  equal_share_size = 4 * max_window * static_cast<float>(config.mtu);
   max_weight = std::clamp(128 * bandwidth_delay_product, 1.0F, 0x1p24F) *
                static_cast<float>(config.mtu + kHeaderSize);
 

@@ -38,12 +38,6 @@ struct Profile {
     return size == 0 ? 1 : static_cast<std::uint32_t>((size - 1) / config.mtu + 1);
   }
 
-  // Whether each of `connection_count` connections that share a NIC sends less than a stripe in two
-  // round trips.
-  [[nodiscard]] bool has_stale_feedback(std::uint32_t connection_count) const {
-    return connection_count > max_fresh_connection_count;
-  }
-
   // Whether the `sender_count` senders of a receiver compare the planes' delays themselves. With
   // more, each has too few samples, and the receiver compares the planes' marks.
   [[nodiscard]] bool idles_planes_by_delay(std::uint32_t sender_count) const {
@@ -55,6 +49,7 @@ struct Profile {
   const Topology* topology = nullptr;  // Null on a host network.
   std::uint64_t seed;
   LinkRate link_rate;
+  std::uint32_t nic_count = UINT32_MAX;  // Above every id.
   std::uint32_t plane_count;
   std::uint32_t port_count;              // Of one NIC.
   std::uint32_t label_count = 1U << 16;  // The spine count, with source routes.
@@ -70,6 +65,7 @@ struct Profile {
   bool balances_labels = false;  // Each member of a data stripe has its own entropy label.
   bool balances_planes = false;
   bool weighs_delays = false;  // A late packet counts against its route.
+  bool grants_rates = false;   // Receivers pace their senders.
   bool paces_uplinks = false;  // The leaves are oversubscribed.
   bool balances_uplinks = false;
   bool reports_arrival_offsets = false;  // For either `balances_labels` or `balances_uplinks`.
@@ -95,21 +91,14 @@ struct Profile {
   float packet_rate = 0;  // Of one NIC, in packets a picosecond.
   float bandwidth_delay_product = 0;
   float max_window = 0;
-  Picoseconds target_delay{};    // Queueing delay when a receiver's senders have their fair shares.
-  float target_trim_share = 0;   // Twice what random arrivals lose at a fully loaded queue.
-  float min_share_multiple = 0;  // A window never falls further below its fair share.
-  float report_gain = 0;         // Weight of one packet in the receiver's moving averages.
-  Picoseconds overload_hold_time{};  // The receiver's averages forget an overload within this time.
-  Picoseconds slot_time{};  // In which a leaf's uplinks carry one packet of each of its ports.
-  Picoseconds backlog_report_interval{0};  // Of LeafHorizons.
+  Picoseconds target_delay{};   // Queueing delay when a receiver's senders have their fair shares.
+  float target_trim_share = 0;  // Twice what random arrivals lose at a fully loaded queue.
+  float report_gain = 0;        // Weight of one packet in the receiver's moving averages.
+  Picoseconds slot_time{};      // In which a leaf's uplinks carry one packet of each of its ports.
+  Picoseconds demand_report_interval{0};   // To the LeafArbiter.
   float equal_uplink_share = 1;            // Of a NIC's line rate.
-  Picoseconds uplink_target_delay{};    // Queueing delay when all NICs of a leaf share its uplinks.
-  Picoseconds uplink_unloaded_delay{};  // Queueing delay that a path has even below full load.
-  Picoseconds timetable_max_delay{};  // Queueing delay above which an UplinkTimetable skips slots.
-  std::uint32_t max_fresh_connection_count = 0;
   std::uint32_t balance_packet_count = 0;  // Reported between two comparisons of the planes.
-  float equal_share_size = 0;  // The last bytes at a receiver, which its senders share equally.
-  float max_weight = 0;        // Backlog, in bytes, beyond which a connection's share is constant.
+  float max_weight = 0;  // Backlog, in bytes, beyond which a connection's share is constant.
 
   // A connection with a longer stripe interval has one entropy label in each plane.
   Picoseconds single_label_interval{};

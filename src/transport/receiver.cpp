@@ -5,7 +5,6 @@
 #include "base/inlining.hpp"
 #include "transport/arrival_offsets.hpp"
 #include "transport/congestion_feedback.hpp"
-#include "transport/leaf_horizons.hpp"
 
 namespace spray::transport {
 namespace {
@@ -101,11 +100,8 @@ void Receiver::handle_query(NicContext& nic, const PathHealth& health, const Pac
                             Member member, Picoseconds now) {
   const QueryFields& query = header.query;
   std::uint32_t slot_hint = kNoIndex;
-  const Connection* connection =
-      open_connection(nic, header, query.unacknowledged_count,
-                      {query.end_sequence,
-                       static_cast<float>(nic.profile->config.mtu + kHeaderSize), query.later_size},
-                      now, slot_hint);
+  const Connection* connection = open_connection(
+      nic, header, query.unacknowledged_count, {query.end_sequence, query.weight}, now, slot_hint);
   if (connection == nullptr) {
     ++nic.counters.rejected_packets;
     return;
@@ -113,7 +109,7 @@ void Receiver::handle_query(NicContext& nic, const PathHealth& health, const Pac
   // Without trimming, a stripe of which nothing arrived is the only sign of an overflowing queue.
   if (!nic.profile->has_trimming &&
       tracker_.find_members(connection->placed, header.sequence, query.member_count) == 0) {
-    record_congestion(*nic.profile, query.member_count, query.member_count, 0);
+    record_congestion(nic, health, query.member_count, query.member_count, 0, now);
   }
   PendingAck reply;
   initialize_ack(reply, header, query.stripe_id, now);
@@ -151,7 +147,7 @@ Receiver::Connection* Receiver::open_connection(NicContext& nic, const PacketHea
     connection =
         &connections_.insert(header.source, {.placed = {}, .incarnation = header.incarnation - 1});
     connection->sender.is_remote =
-        nic.profile->balances_uplinks &&
+        nic.profile->paces_uplinks &&
         nic.profile->get_location(header.source).leaf != nic.location.leaf;
   }
   const std::int32_t incarnation_distance =
@@ -178,20 +174,15 @@ Receiver::Connection* Receiver::open_connection(NicContext& nic, const PacketHea
     deliver_writes(nic, header.source, *connection);
   }
   // A sender of many short writes must count between them too.
-  const std::uint32_t end_sequence = backlog.end_sequence + (backlog.later_size.bits != 0 ? 1 : 0);
+  const std::uint32_t end_sequence = backlog.end_sequence + (backlog.weight.bits & 1U);
   if (compute_distance(connection->end_sequence, end_sequence) > 0) {
     connection->end_sequence = end_sequence;
   }
-  senders_.remove(connection->sender);
-  if (connection->has_incomplete_write()) {
-    // Negative if packets of later writes have arrived.
-    const std::int32_t missing_count =
-        compute_distance(connection->placed.cumulative + connection->placed.count_later_members(),
-                         backlog.end_sequence);
-    const float size =
-        static_cast<float>(missing_count) * backlog.packet_size + backlog.later_size.decode();
-    senders_.add(connection->sender,
-                 std::clamp(size, backlog.packet_size, nic.profile->max_weight));
+  senders_.remove_sender(connection->sender);
+  if (connection->has_incomplete_write() && backlog.weight.bits > 1) {
+    senders_.add_sender(
+        connection->sender, backlog.weight.decode(),
+        (header.flags & HeaderFlags::kHasHighPriority) != 0 ? Priority::kHigh : Priority::kNormal);
   }
   return connection;
 }
@@ -205,8 +196,7 @@ SPRAY_FLATTEN PendingAck* Receiver::open_ack(NicContext& nic, const PathHealth& 
   std::uint32_t slot_hint = kNoIndex;
   const std::uint32_t packet_count = nic.profile->count_packets(data.write_size);
   const Backlog backlog = {header.sequence - data.packet_index + packet_count,
-                           compute_mean_wire_size(data.write_size, packet_count),
-                           {static_cast<std::uint16_t>(data.later_size_bits)}};
+                           {static_cast<std::uint16_t>(data.weight_bits)}};
   const Connection* connection =
       open_connection(nic, header, data.unacknowledged_count, backlog, now, slot_hint);
   if (connection == nullptr) {
@@ -221,6 +211,10 @@ SPRAY_FLATTEN PendingAck* Receiver::open_ack(NicContext& nic, const PathHealth& 
   ack.connection_slot = slot_hint;
   ack.awaited = make_member_mask(member_count) ^
                 tracker_.find_members(connection->placed, header.sequence, member_count);
+  if (ack.awaited == make_member_mask(member_count)) {
+    senders_.record_stripe(nic, connection->sender, header,
+                           compute_mean_wire_size(data.write_size, packet_count), now);
+  }
   adapt_ack_delay(*nic.profile, ack.awaited != make_member_mask(member_count));
   return &ack;
 }
@@ -293,63 +287,32 @@ void Receiver::expire_senders(const Profile& profile, Picoseconds now) {
   // Rounds of one stripe from each sender. Idle connections count a little, to bound the cost.
   constexpr std::int64_t kRoundCount = 4;
   const auto round_size =
-      static_cast<std::int64_t>(senders_.get_count() + connections_.get_size() / 8);
+      static_cast<std::int64_t>(senders_.get_sender_count() + connections_.get_size() / 8);
   const Picoseconds period =
       2 * profile.loss_deadline + kRoundCount * round_size * profile.slot_time;
   const bool was_idle = now - next_expiry_time_ >= period;
   next_expiry_time_ = now + period;
-  if (senders_.get_count() == 0) {
+  if (senders_.get_sender_count() == 0) {
     return;
   }
   std::uint32_t slot = 0;
   while (const std::optional<NicId> source = connections_.find_next_key(slot)) {
-    ActiveSenders::Entry& sender = connections_.find(*source)->sender;
+    RateGranter::Entry& sender = connections_.find(*source)->sender;
     if (!sender.is_recent || was_idle) {
-      senders_.remove(sender);
+      senders_.remove_sender(sender);
     }
     sender.is_recent = false;
   }
 }
 
-// Takes `arrived_count` packets off the backlog, and returns the connection's share divisor.
-float Receiver::update_share(const NicContext& nic, Connection& connection,
-                             std::uint32_t arrived_count, Picoseconds now) {
-  const Profile& profile = *nic.profile;
-  const float backlog = connection.sender.backlog.decode();
-  const float arrived_size =
-      std::min(static_cast<float>(arrived_count * (profile.config.mtu + kHeaderSize)), backlog);
-  senders_.remove(connection.sender);
-  if (connection.has_incomplete_write()) {
-    senders_.add(connection.sender, backlog - arrived_size);
-  }
-  // The other senders are, on average, halfway to their next stripe.
-  const float divisor =
-      senders_.compute_share_divisor(backlog - arrived_size / 2, profile.equal_share_size);
-  if (nic.leaf_deadlines.incoming <= now) {
-    return divisor;
-  }
-  // A few local senders with unscaled shares would cause trims that then starve them.
-  const NicBacklog backlogs = senders_.get_backlog();
-  const bool is_scaled =
-      connection.sender.is_remote || 2 * backlogs.remote_size >= backlogs.total_size;
-  return is_scaled ? divisor / LeafHorizons::compute_share(profile, backlogs.total_size,
-                                                           nic.leaf_deadlines.incoming, now)
-                   : divisor;
-}
-
-void Receiver::record_congestion(const Profile& profile, std::uint32_t packet_count,
-                                 std::uint32_t trimmed_count, std::uint32_t marked_count) {
-  const float gain = profile.report_gain;
-  const auto count = static_cast<float>(packet_count);
-  trim_share_ += gain * (static_cast<float>(trimmed_count) - count * trim_share_);
-  mark_share_ += gain * (static_cast<float>(marked_count + trimmed_count) - count * mark_share_);
-
+void Receiver::record_congestion(const NicContext& nic, const PathHealth& health,
+                                 std::uint32_t packet_count, std::uint32_t trimmed_count,
+                                 std::uint32_t marked_count, Picoseconds now) {
+  trim_share_ += nic.profile->report_gain * (static_cast<float>(trimmed_count) -
+                                             static_cast<float>(packet_count) * trim_share_);
   trim_share_ = std::max(trim_share_, kMinShare);
-  const float round_gain = std::min(
-      gain, 1 / (static_cast<float>(std::max(senders_.get_count(), 1U) * profile.stripe_size)));
-  round_trim_share_ += round_gain * (static_cast<float>(trimmed_count) - count * round_trim_share_);
-  round_trim_share_ = std::max(round_trim_share_, kMinShare);
-  mark_share_ = std::max(mark_share_, kMinShare);
+  senders_.record_outcomes(nic, health.get_usable_planes(nic),
+                           {packet_count, marked_count, trimmed_count}, now);
 }
 
 void Receiver::send_ack(NicContext& nic, const PathHealth& health, const PendingAck& ack,
@@ -359,7 +322,10 @@ void Receiver::send_ack(NicContext& nic, const PathHealth& health, const Pending
   if (connection.incarnation != ack.incarnation) {
     return;
   }
-  const float share_divisor = update_share(nic, connection, count_bits(ack.arrived), now);
+  senders_.record_planes(connection.sender, ack.return_planes);
+  if (!connection.has_incomplete_write()) {
+    senders_.remove_sender(connection.sender);
+  }
   Picoseconds hold_time = now - ack.open_time;
   if (ack.arrived != 0) {
     hold_time -= ack.compute_mean_arrival_offset(*nic.profile);
@@ -376,25 +342,23 @@ void Receiver::send_ack(NicContext& nic, const PathHealth& health, const Pending
   header.flags = ack.flags;
   header.incarnation = ack.incarnation;
   header.sequence = connection.placed.cumulative;
-  header.ack = {
-      .stripe_sequence = ack.sequence,
-      .stripe_id = ack.stripe_id,
-      .sender_count = static_cast<std::uint16_t>(std::clamp(senders_.get_count(), 1U, 0xffffU)),
-      .share_divisor = CompactNumber::encode(share_divisor),
-      .hold_time_ns = CompactNumber::encode(static_cast<float>(
-          std::chrono::duration_cast<std::chrono::nanoseconds>(hold_time).count())),
-      .placed = tracker_.find_members(connection.placed, ack.sequence, member_count),
-      .arrived = ack.arrived,
-      .marked = ack.marked,
-      .trimmed = ack.trimmed,
-      .corrupt = ack.corrupt,
-      .status = ack.status,
-      .last_member = ack.last_member,
-      .trim_share = encode_share(trim_share_ >= kOverloadTrimShare
-                                     ? trim_share_
-                                     : std::min(trim_share_, round_trim_share_)),
-      .mark_share = encode_share(mark_share_),
-      .advertisement = health.get_advertisement(nic)};
+  header.ack = {.stripe_sequence = ack.sequence,
+                .stripe_id = ack.stripe_id,
+                .sender_count = static_cast<std::uint16_t>(
+                    std::clamp(senders_.get_sender_count(), 1U, 0xffffU)),
+                .share_divisor = senders_.get_grant_divisor(nic, connection.sender),
+                .hold_time_ns = CompactNumber::encode(static_cast<float>(
+                    std::chrono::duration_cast<std::chrono::nanoseconds>(hold_time).count())),
+                .placed = tracker_.find_members(connection.placed, ack.sequence, member_count),
+                .arrived = ack.arrived,
+                .marked = ack.marked,
+                .trimmed = ack.trimmed,
+                .corrupt = ack.corrupt,
+                .status = ack.status,
+                .last_member = ack.last_member,
+                .trim_share = encode_share(trim_share_),
+                .leaf_plane_count = static_cast<std::uint8_t>(nic.leaf_shares.plane_count),
+                .advertisement = health.get_advertisement(nic)};
   insert_arrival_offsets(*nic.profile, header, std::bit_cast<ArrivalOffsets>(ack.arrival_offsets));
   header.ack.advertisement.retired_planes |=
       plane_balancer_.take_skipped_planes(health.get_usable_planes(nic));
@@ -416,7 +380,8 @@ void Receiver::queue_announcement(NicContext& nic, const PathHealth& health, Pic
     announcement_slot_ = 0;
   }
   while (const std::optional<NicId> source = connections_.find_next_key(announcement_slot_)) {
-    if (const Connection& connection = *connections_.find(*source); connection.sender.is_active) {
+    if (const Connection& connection = *connections_.find(*source);
+        connection.sender.share.is_active) {
       PendingAck ack{};
       ack.source = *source;
       ack.connection_slot = kNoIndex;
@@ -434,8 +399,8 @@ void Receiver::queue_announcement(NicContext& nic, const PathHealth& health, Pic
 
 SPRAY_FLATTEN [[gnu::noinline]] void Receiver::close_ack(NicContext& nic, const PathHealth& health,
                                                          PendingAck& ack, Picoseconds now) {
-  record_congestion(*nic.profile, count_bits(ack.arrived | ack.trimmed), count_bits(ack.trimmed),
-                    count_bits(ack.marked & ~ack.trimmed));
+  record_congestion(nic, health, count_bits(ack.arrived | ack.trimmed), count_bits(ack.trimmed),
+                    count_bits(ack.marked & ~ack.trimmed), now);
   if (nic.profile->balances_planes) {
     // The short stripes of many paced senders meet queues that differ by chance, and so does
     // everything in an overload.
@@ -443,7 +408,7 @@ SPRAY_FLATTEN [[gnu::noinline]] void Receiver::close_ack(NicContext& nic, const 
                                (2 * count_bits(ack.stripe_planes) > nic.profile->stripe_size ||
                                 !has_many_senders(*nic.profile));
     // The standing queue by which senders on other leaves idle a plane is no overload.
-    const bool compares_marks = !nic.profile->idles_planes_by_delay(senders_.get_count()) ||
+    const bool compares_marks = !nic.profile->idles_planes_by_delay(senders_.get_sender_count()) ||
                                 nic.profile->get_location(ack.source).leaf == nic.location.leaf;
     const MemberMask marked = is_comparable && compares_marks ? ack.marked : MemberMask{0};
     const PlaneMask arrived_planes = get_member_planes(ack.stripe_planes, ack.arrived);

@@ -4,7 +4,7 @@
 
 #include "base/flat_map.hpp"
 #include "transport/ack_coalescer.hpp"
-#include "transport/active_senders.hpp"
+#include "transport/congestion/rate_granter.hpp"
 #include "transport/nic_context.hpp"
 #include "transport/path/path_health.hpp"
 #include "transport/path/plane_balancer.hpp"
@@ -61,7 +61,10 @@ class Receiver {
     }
   }
 
-  [[nodiscard]] NicBacklog get_backlog() const { return senders_.get_backlog(); }
+  [[nodiscard]] bool has_leaf_demand() const { return senders_.has_demand(); }
+  [[nodiscard]] LeafDemand take_leaf_demand(const NicContext& nic) {
+    return senders_.take_demand(nic);
+  }
   void prefetch_state(PrefetchLevel level, std::uint32_t stripe_count) const;
   void prefetch_connection(PrefetchLevel level, NicId source) const;
   [[nodiscard]] bool is_placed(const PacketHeader& header, std::uint32_t member_index) const;
@@ -74,8 +77,8 @@ class Receiver {
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(connections_, regions_, acks_, extra_ack_delay_, tracker_, deliveries_, senders_,
-            next_expiry_time_, trim_share_, mark_share_, round_trim_share_, next_ack_plane_,
-            announced_planes_, announcement_slot_, next_announcement_time_, plane_balancer_);
+            next_expiry_time_, trim_share_, next_ack_plane_, announced_planes_, announcement_slot_,
+            next_announcement_time_, plane_balancer_);
     archive(rejections_, started_writes_);
     has_rejections_ = !rejections_.is_empty();
     recent_region_.reset();
@@ -98,7 +101,7 @@ class Receiver {
     std::uint32_t incarnation = 0;
     std::uint32_t end_sequence = 0;          // Follows the last packet that is known to be posted.
     std::uint32_t last_delivery = kNoIndex;  // Tail of a circular list, in sequence order.
-    ActiveSenders::Entry sender{};
+    RateGranter::Entry sender{};
 
     [[nodiscard]] bool has_incomplete_write() const {
       return compute_distance(placed.cumulative, end_sequence) > 0;
@@ -108,8 +111,7 @@ class Receiver {
   // What a data packet or a query says about its connection's writes.
   struct Backlog {
     std::uint32_t end_sequence;  // Of its own write.
-    float packet_size;           // The mean of that write, on the wire.
-    CompactNumber later_size;
+    CompactNumber weight;
   };
 
   // A completion that waits for the packets before `end_sequence`.
@@ -146,15 +148,14 @@ class Receiver {
   void deliver_writes(NicContext& nic, NicId source, Connection& connection);
   // Whether a sender's share is less than a stripe in a round trip.
   [[nodiscard]] bool has_many_senders(const Profile& profile) const {
-    return static_cast<float>(senders_.get_count() * profile.stripe_size) >=
+    return static_cast<float>(senders_.get_sender_count() * profile.stripe_size) >=
            profile.bandwidth_delay_product;
   }
   [[gnu::noinline]] void expire_senders(const Profile& profile, Picoseconds now);
-  float update_share(const NicContext& nic, Connection& connection, std::uint32_t arrived_count,
-                     Picoseconds now);
   void adapt_ack_delay(const Profile& profile, bool is_split);
-  void record_congestion(const Profile& profile, std::uint32_t packet_count,
-                         std::uint32_t trimmed_count, std::uint32_t marked_count);
+  void record_congestion(const NicContext& nic, const PathHealth& health,
+                         std::uint32_t packet_count, std::uint32_t trimmed_count,
+                         std::uint32_t marked_count, Picoseconds now);
   void send_ack(NicContext& nic, const PathHealth& health, const PendingAck& ack,
                 std::uint32_t member_count, Picoseconds now);
   [[gnu::noinline]] void queue_announcement(NicContext& nic, const PathHealth& health,
@@ -167,12 +168,10 @@ class Receiver {
   bool has_rejections_ = false;  // False only if `rejections_` is empty; saves a cache line.
   AckCoalescer acks_;
   Picoseconds extra_ack_delay_{0};  // Follows the skew between the planes.
-  ActiveSenders senders_;
+  RateGranter senders_;
   Picoseconds next_expiry_time_{0};
   std::uint32_t next_ack_plane_ = 0;
   float trim_share_ = 0;  // Moving averages over the packets of all senders.
-  float mark_share_ = 0;
-  float round_trim_share_ = 0;  // Over a stripe from every sender, if that is longer.
   PlaneMask announced_planes_ = 0;
   std::uint32_t announcement_slot_ = kNoIndex;  // In `connections_`, while announcing.
   Picoseconds next_announcement_time_{0};

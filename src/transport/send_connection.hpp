@@ -1,6 +1,5 @@
 #pragma once
 
-#include "transport/congestion_controller.hpp"
 #include "transport/path/peer_paths.hpp"
 #include "transport/recovery/connection_liveness.hpp"
 #include "transport/write_queue.hpp"
@@ -17,36 +16,24 @@ struct PacketsInFlight {
   [[nodiscard]] bool has_lost_packets() const { return first_lost_stripe != kNoIndex; }
 };
 
-// The sender's state of one connection: two cache lines.
-struct alignas(64) SendConnection {
+// The sender's state of one connection.
+struct alignas(16) SendConnection {
   WriteQueue writes;
   std::uint32_t incarnation = 0;
   PeerPaths paths;
 
-  float backlog = 0;  // Wire bytes that were never sent.
-  std::uint64_t schedule_key = 0;
-  WindowHandle window;
-
   PacketsInFlight flight;
   [[no_unique_address]] ConnectionLiveness liveness;
   std::uint8_t next_plane = 0;
-  // The backlog at the latest post. The connection's share of the NIC is proportional to it, so
-  // that writes posted together finish together and every receiver's load is even.
-  CompactNumber weight{};
-  std::int8_t turn_slot_count = 0;  // Used of the current turn; negative if the last ended early.
-  bool is_scheduled : 1 = false;    // In the scheduler, or waiting to enter it.
+  std::int8_t turn_slot_count = 0;    // Used of the current turn; negative if the last ended early.
+  std::uint8_t leaf_plane_count = 0;  // From the latest ACK.
+  bool is_uplink_paced : 1 = false;   // Behind oversubscribed uplinks. Constant.
+  bool is_starting : 1 = false;       // No ACK has come since the connection was idle.
   bool is_in_repair_queue : 1 = false;
 
-  // Wire bytes of the writes that were posted after `write`.
-  [[nodiscard]] CompactNumber estimate_later_size(const QueuedWrite& write) const {
-    if (write.next == kNoIndex) {
-      return {};
-    }
-    const auto sent_count =
-        static_cast<float>(compute_distance(write.get_end_sequence(), writes.get_next_sequence()));
-    return CompactNumber::encode(
-        std::max(backlog + sent_count * compute_mean_wire_size(write.size, write.packet_count),
-                 float{kHeaderSize}));
+  [[nodiscard]] std::uint8_t get_priority_flag() const {
+    return writes.get_priority() == Priority::kHigh ? HeaderFlags::kHasHighPriority
+                                                    : std::uint8_t{0};
   }
 
   // The packets in flight that count against the window. A flapping path loses most of them, and a
@@ -69,6 +56,6 @@ struct alignas(64) SendConnection {
     return is_finished;
   }
 };
-static_assert(sizeof(SendConnection) == 128);
+static_assert(sizeof(SendConnection) == 112);
 
 }  // namespace spray::transport

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "transport/scheduling/latin_square.hpp"
+
 namespace spray::transport {
 namespace {
 
@@ -18,12 +20,13 @@ void report_completion(NicContext& nic, const SendConnection& connection, const 
 
 }  // namespace
 
-void Sender::reserve_connections(std::uint32_t count) {
+void Sender::reserve_connections(const Profile& profile, std::uint32_t count) {
   connections_.reserve(count);
   connection_indices_.reserve(count);
   // A few peers have a second write, which must not double the pool.
   writes_.reserve(count + count / 64 + 1);
-  posted_writes_.reserve(count);
+  scheduler_.reserve_connections(count);
+  congestion_.reserve_connections(profile, count);
 }
 
 std::uint32_t Sender::post_write(NicContext& nic, const WriteRequest& request, Picoseconds now) {
@@ -32,13 +35,25 @@ std::uint32_t Sender::post_write(NicContext& nic, const WriteRequest& request, P
   SendConnection& connection = connections_[index];
   if (connection.writes.is_empty()) {
     connection.liveness.restart_timeouts(now);
+    connection.is_starting = true;
   }
-  const std::uint32_t packet_count = profile.count_packets(request.size);
-  add_backlog(nic, connection, request.size + std::uint64_t{packet_count} * kHeaderSize);
-  posted_writes_.push_back({.peer_offset = request.destination - nic.id,
-                            .write_index = connection.writes.push(writes_, request, packet_count),
-                            .started_connection = connection.is_scheduled ? kNoIndex : index});
-  connection.is_scheduled = true;
+  if (count_sending_connections() == 0) {
+    nic.ports.reset_control_time();
+    has_latin_square_ = false;
+  }
+  const std::uint32_t write_index =
+      connection.writes.push(writes_, request, profile.count_packets(request.size));
+  if (profile.retires_links) {
+    writes_[write_index].spines = compute_latin_square(profile, request);
+    has_latin_square_ = has_latin_square_ || writes_[write_index].spines.stride != 0;
+  }
+  const std::uint64_t earlier_size = scheduler_.get_active_size(index);
+  scheduler_.add_write(
+      profile, nic.id, index, request, connection.writes.get_priority(),
+      static_cast<float>(connection.writes.count_unacknowledged_packets() * profile.config.mtu));
+  if (connection.is_uplink_paced) {
+    uplink_pacer_.add_weight(scheduler_.get_active_size(index) - earlier_size);
+  }
   wake_transmission();
   return connection.incarnation;
 }
@@ -54,7 +69,9 @@ std::uint32_t Sender::open_connection(NicContext& nic, NicId peer) {
   connection.paths.peer = peer;
   connection.paths.leaf = profile.get_location(peer).leaf;
   connection.next_plane = static_cast<std::uint8_t>(nic.draw_below(profile.plane_count));
-  connection.window = congestion_.add_connection(profile);
+  connection.is_uplink_paced = profile.paces_uplinks && connection.paths.leaf != nic.location.leaf;
+  scheduler_.add_connection();
+  congestion_.add_connection(profile);
   path_selector_.add_connection(profile);
   if (profile.balances_labels) {
     label_balancer_.add_connection(nic);
@@ -64,47 +81,11 @@ std::uint32_t Sender::open_connection(NicContext& nic, NicId peer) {
   return connection_indices_.insert(peer, static_cast<std::uint32_t>(connections_.size() - 1));
 }
 
-void Sender::add_backlog(const NicContext& nic, SendConnection& connection,
-                         std::uint64_t wire_size) {
-  const Profile& profile = *nic.profile;
-  const float backlog = connection.backlog + static_cast<float>(wire_size);
-  clear_backlog(nic, connection);
-  set_backlog(nic, connection, backlog);
-  // Unacknowledged packets may need to be sent again, so a short write must not take their share.
-  const std::uint32_t unacknowledged_count =
-      connection.writes.get_next_sequence() - connection.writes.get_acknowledged_sequence();
-  const float unacknowledged_size = std::min(
-      static_cast<float>(unacknowledged_count * profile.config.mtu), connection.weight.decode());
-  const float earlier_weight = connection.weight.decode();
-  connection.weight =
-      CompactNumber::encode(std::min(std::max(backlog, unacknowledged_size), profile.max_weight));
-  weight_sum_ += connection.weight.decode_integer();
-  posted_weight_sum_ = static_cast<float>(weight_sum_);
-  if (is_uplink_paced(nic, connection)) {
-    congestion_.get_uplink_pacer().add_weight(connection.weight.decode_integer());
+void Sender::clear_backlog(std::uint32_t connection_index) {
+  if (connections_[connection_index].is_uplink_paced) {
+    uplink_pacer_.add_weight(-scheduler_.get_active_size(connection_index));
   }
-  // The next turn of a light connection is far off, and its receiver would idle until then.
-  if (connection.is_scheduled && connection.schedule_key > virtual_time_ &&
-      connection.weight.decode() >= 2 * earlier_weight) {
-    connection.schedule_key =
-        virtual_time_ +
-        static_cast<std::uint64_t>(static_cast<float>(connection.schedule_key - virtual_time_) *
-                                   earlier_weight / connection.weight.decode());
-    has_stale_keys_ = true;
-  }
-}
-
-void Sender::clear_backlog(const NicContext& nic, SendConnection& connection) {
-  if (connection.backlog != 0) {
-    set_backlog(nic, connection, 0);
-    weight_sum_ -= connection.weight.decode_integer();
-    if (nic.profile->balances_uplinks) {
-      timetable_.remove_peer(static_cast<std::uint32_t>(&connection - connections_.data()));
-    }
-    if (is_uplink_paced(nic, connection)) {
-      congestion_.get_uplink_pacer().remove_weight(connection.weight.decode_integer());
-    }
-  }
+  scheduler_.clear_backlog(connection_index);
 }
 
 void Sender::complete_writes(NicContext& nic, std::uint32_t connection_index) {
@@ -120,7 +101,11 @@ void Sender::complete_writes(NicContext& nic, std::uint32_t connection_index) {
     if (!writes.is_oldest_acknowledged(writes_)) {
       return;
     }
-    report_completion(nic, connection, writes.pop_oldest(writes_), WriteStatus::kOk);
+    const QueuedWrite& write = writes.pop_oldest(writes_);
+    report_completion(nic, connection, write, WriteStatus::kOk);
+    if (write.priority > writes.get_priority()) {
+      scheduler_.set_priority(connection_index, writes.get_priority());
+    }
   }
 }
 
@@ -133,7 +118,7 @@ void Sender::fail_connection(NicContext& nic, std::uint32_t connection_index, Wr
     status = status == WriteStatus::kTimeout ? status : WriteStatus::kFlushed;
   }
   connection.writes = WriteQueue(nic.profile->config.initial_sequence);
-  clear_backlog(nic, connection);
+  clear_backlog(connection_index);
   connection.liveness.state = ConnectionLiveness::State::kActive;
   connection.paths.has_verified_route = false;
   ++connection.incarnation;
@@ -143,23 +128,21 @@ void Sender::fail_connection(NicContext& nic, std::uint32_t connection_index, Wr
 
 void Sender::limit_window(NicId peer, std::uint32_t packet_limit) {
   const std::uint32_t index = *connection_indices_.find(peer);
-  congestion_.get_host_window(connections_[index].window).set_packet_limit(packet_limit);
+  congestion_.get_host_window(index).set_packet_limit(packet_limit);
   schedule_connection(index);
 }
 
 double Sender::get_window(const Profile& profile, NicId peer) const {
   const std::uint32_t* index = connection_indices_.find(peer);
-  return index == nullptr ? 0 : congestion_.get_window_size(profile, connections_[*index].window);
+  return index == nullptr ? 0 : congestion_.get_window_size(profile, *index);
 }
 
 std::size_t Sender::get_memory_size() const {
   return connections_.get_memory_size() + writes_.get_memory_size() + scheduler_.get_memory_size() +
-         repair_queue_.get_memory_size() + paced_connections_.get_memory_size() +
-         posted_writes_.get_memory_size() + recovery_.get_stripes().get_memory_size() +
+         repair_queue_.get_memory_size() + recovery_.get_stripes().get_memory_size() +
          prober_.get_memory_size() + path_selector_.get_memory_size() +
          label_balancer_.get_memory_size() + uplink_balancer_.get_memory_size() +
-         timetable_.get_memory_size() + congestion_.get_memory_size() +
-         connection_indices_.get_memory_size();
+         congestion_.get_memory_size() + connection_indices_.get_memory_size();
 }
 
 }  // namespace spray::transport

@@ -1,18 +1,16 @@
 #pragma once
 
 #include "base/flat_map.hpp"
-#include "transport/neighbor_monitor.hpp"
+#include "transport/congestion/congestion_controller.hpp"
+#include "transport/congestion/uplink_balancer.hpp"
 #include "transport/path/label_balancer.hpp"
 #include "transport/path_selector.hpp"
-#include "transport/post_batch.hpp"
 #include "transport/prefetch_level.hpp"
 #include "transport/recovery/data_pause.hpp"
 #include "transport/recovery/loss_recovery.hpp"
 #include "transport/recovery/silence_prober.hpp"
-#include "transport/scheduler.hpp"
+#include "transport/scheduling/scheduler.hpp"
 #include "transport/send_connection.hpp"
-#include "transport/uplink_balancer.hpp"
-#include "transport/uplink_timetable.hpp"
 
 namespace spray::transport {
 
@@ -26,8 +24,8 @@ class Sender {
         first_incarnation_(first_incarnation),
         unused_incarnation_(first_incarnation) {}
 
-  void reserve_connections(std::uint32_t count);
   void limit_window(NicId peer, std::uint32_t packet_limit);
+  void reserve_connections(const Profile& profile, std::uint32_t count);
   std::uint32_t post_write(NicContext& nic, const WriteRequest& request, Picoseconds now);
 
   [[nodiscard]] bool poll_data(NicContext& nic, const PathHealth& health, Picoseconds now,
@@ -56,10 +54,9 @@ class Sender {
     return std::min(recovery_.get_stripes().get_next_deadline(), prober_.get_next_deadline());
   }
 
-  // Requires Profile::balances_uplinks.
-  [[nodiscard]] NicBacklog get_backlog() const {
-    return {static_cast<float>(local_backlog_ + remote_backlog_),
-            static_cast<float>(remote_backlog_)};
+  [[nodiscard]] bool has_leaf_demand() const { return uplink_pacer_.has_demand(); }
+  [[nodiscard]] LeafDemand take_leaf_demand(const Profile& profile) {
+    return uplink_pacer_.take_demand(profile);
   }
 
   void prefetch_state(PrefetchLevel level, std::uint32_t turn_count) const;
@@ -70,21 +67,19 @@ class Sender {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(next_send_time_, port_ready_time_, virtual_time_, weight_sum_, posted_weight_sum_,
-            has_latin_square_, has_stale_keys_, congestion_, connections_, writes_, scheduler_,
-            repair_queue_, paced_connections_, posted_writes_, recovery_, prober_, data_pause_,
-            path_selector_, label_balancer_, uplink_balancer_, timetable_, neighbors_,
-            connection_indices_, local_backlog_, remote_backlog_, first_incarnation_,
-            unused_incarnation_);
+    archive(next_send_time_, port_ready_time_, has_latin_square_, congestion_, connections_,
+            writes_, scheduler_, repair_queue_, recovery_, prober_, data_pause_, path_selector_,
+            label_balancer_, uplink_balancer_, uplink_pacer_, connection_indices_,
+            first_incarnation_, unused_incarnation_);
   }
 
  private:
   enum class Turn : std::uint8_t {
     kSent,
     kFinished,  // Sent new data, and the next connection is due.
+    kIdled,     // Idle slots finished the turn, and nothing was sent.
     kBlocked,   // The connection waits for an ACK or a post.
     kPaced,     // It waits for its next send time.
-    kNotDue,    // It waits for its next slot in the timetable.
     kNoPort,    // It waits for a port that reaches its peer.
     kWaiting,   // The whole NIC waits, and the connection keeps its turn.
   };
@@ -96,37 +91,36 @@ class Sender {
 
   // sender.cpp
   std::uint32_t open_connection(NicContext& nic, NicId peer);
-  void add_backlog(const NicContext& nic, SendConnection& connection, std::uint64_t wire_size);
-  void set_backlog(const NicContext& nic, SendConnection& connection, float backlog) {
-    if (nic.profile->balances_uplinks) {
-      (is_uplink_paced(nic, connection) ? remote_backlog_ : local_backlog_) +=
-          static_cast<std::int64_t>(backlog) - static_cast<std::int64_t>(connection.backlog);
-    }
-    connection.backlog = backlog;
-  }
-  void clear_backlog(const NicContext& nic, SendConnection& connection);
+  void clear_backlog(std::uint32_t connection_index);
   void complete_writes(NicContext& nic, std::uint32_t connection_index);
   [[gnu::noinline]] void fail_connection(NicContext& nic, std::uint32_t connection_index,
                                          WriteStatus status);
 
   // sender_transmit.cpp
   [[nodiscard]] std::uint32_t count_sending_connections() const {
-    return static_cast<std::uint32_t>(scheduler_.get_size() + paced_connections_.get_size());
+    return scheduler_.get_scheduled_count();
   }
   // Whether every posted packet has been sent at least once.
-  [[nodiscard]] bool is_draining() const { return weight_sum_ == 0; }
+  [[nodiscard]] bool is_draining() const { return scheduler_.get_active_count() == 0; }
+  // The header field for a packet of `write`.
+  [[nodiscard]] CompactNumber encode_weight(std::uint32_t connection_index,
+                                            const QueuedWrite& write) const {
+    return {static_cast<std::uint16_t>((scheduler_.get_posted_size(connection_index).bits & ~1U) |
+                                       (write.next != kNoIndex ? 1U : 0U))};
+  }
+  [[nodiscard]] bool must_wait_for_grant(const NicContext& nic, const SendConnection& connection,
+                                         const SendLimit& limit,
+                                         const SendOpportunity& opportunity) const;
   void schedule_connection(std::uint32_t connection_index);
 
-  [[gnu::noinline]] void admit_posted_writes(NicContext& nic, const PathHealth& health,
-                                             Picoseconds now);
   [[gnu::noinline]] bool poll_repairs(NicContext& nic, const PathHealth& health,
                                       SendOpportunity& opportunity, Stripe& stripe);
   bool poll_scheduler(NicContext& nic, const PathHealth& health, SendOpportunity& opportunity,
                       Stripe& stripe);
   Turn take_turn(NicContext& nic, const PathHealth& health, std::uint32_t connection_index,
                  SendOpportunity& opportunity, Stripe& stripe);
-  void idle_unreaching_ports(NicContext& nic, std::uint32_t connection_index, PlaneMask peer_planes,
-                             const SendOpportunity& opportunity) const;
+  static void idle_unreaching_ports(NicContext& nic, PlaneMask peer_planes,
+                                    const SendOpportunity& opportunity);
   Route select_route(NicContext& nic, const PathHealth& health, std::uint32_t connection_index,
                      const SentStripe* repair, bool uses_turn, PortPacer::ReadyPorts ready,
                      Picoseconds now);
@@ -134,8 +128,10 @@ class Sender {
   [[nodiscard]] Picoseconds estimate_slack(const Profile& profile,
                                            std::uint32_t connection_index) const;
   void take_new_packets(NicContext& nic, SentStripe& sent);
-  void record_transmission(const NicContext& nic, SendConnection& connection,
-                           const PacketHeader& header, bool is_new, Picoseconds now);
+  void record_transmission(const NicContext& nic, std::uint32_t connection_index,
+                           PacketHeader& header, const Route& route, bool is_new,
+                           const SendOpportunity& opportunity);
+
   void emit_stripe(NicContext& nic, const SentStripe& sent, Stripe& stripe);
 
   // sender_feedback.cpp
@@ -143,33 +139,25 @@ class Sender {
                          Picoseconds now);
   [[gnu::noinline]] void update_labels(NicContext& nic, const PacketHeader& header,
                                        MemberOutcomes outcomes, const CongestionFeedback& feedback);
-  void handle_congestion(NicContext& nic, const PathHealth& health, std::uint32_t connection_index,
-                         CongestionFeedback feedback, Picoseconds now);
+  void handle_congestion(NicContext& nic, std::uint32_t connection_index,
+                         const CongestionFeedback& feedback, Picoseconds now);
 
   // sender_uplinks.cpp
-  [[nodiscard]] static bool is_uplink_paced(const NicContext& nic,
-                                            const SendConnection& connection) {
-    return nic.profile->paces_uplinks && connection.paths.leaf != nic.location.leaf;
-  }
-  [[nodiscard]] bool is_in_timetable(const Profile& profile, std::uint32_t connection_index) const {
-    return profile.balances_uplinks && timetable_.controls_connection(connection_index);
-  }
-  void plan_timetable(NicContext& nic, const PathHealth& health, Picoseconds now);
-  [[gnu::noinline]] PlaneMask find_due_planes(const NicContext& nic, std::uint32_t connection_index,
-                                              PlaneMask peer_planes, Picoseconds now);
-  [[gnu::noinline]] void record_uplink_slots(NicContext& nic, std::uint32_t connection_index,
-                                             const Route& route, PlaneMask sent_planes,
-                                             bool is_repair, const SendOpportunity& opportunity);
+  [[nodiscard]] float compute_turn_share(const NicContext& nic, const SendConnection& connection,
+                                         PlaneMask usable_planes) const;
+  [[nodiscard]] std::uint32_t count_entitled_planes(const NicContext& nic,
+                                                    const SendConnection& connection,
+                                                    PlaneMask peer_planes) const;
   [[gnu::noinline]] Route select_paced_route(NicContext& nic, const PathHealth& health,
                                              std::uint32_t connection_index,
                                              const SentStripe* repair, bool uses_turn,
                                              PortPacer::ReadyPorts ready, Picoseconds now);
-  void record_paced_slots(const NicContext& nic, const SendConnection& connection,
-                          const Route& route, PlaneMask sent_planes, bool is_repair,
-                          const SendOpportunity& opportunity);
+  [[gnu::noinline]] float charge_uplinks(const NicContext& nic, const SendConnection& connection,
+                                         const Route& route, PlaneMask sent_planes, float wire_size,
+                                         const SendOpportunity& opportunity);
   [[gnu::noinline]] void balance_uplinks(NicContext& nic, const PathHealth& health,
                                          const PacketHeader& header, MemberOutcomes outcomes,
-                                         const CongestionFeedback& feedback, Picoseconds now);
+                                         float queueing_delay);
 
   // sender_timers.cpp
   [[nodiscard]] LossRecovery::Load get_load(const NicContext& nic, const PathHealth& health,
@@ -183,11 +171,7 @@ class Sender {
 
   Picoseconds next_send_time_ = kNever;
   Picoseconds port_ready_time_{0};  // No usable port takes data earlier.
-  std::uint64_t virtual_time_ = 0;
-  std::uint64_t weight_sum_ = 0;  // Of the connections with a backlog.
-  float posted_weight_sum_ = 1;   // The same at the latest post.
   bool has_latin_square_ = false;
-  bool has_stale_keys_ = false;  // In the scheduler, until the posted writes are admitted.
 
   CongestionController congestion_;
 
@@ -195,20 +179,14 @@ class Sender {
   WritePool writes_;
   Scheduler scheduler_;
   RingQueue<std::uint32_t> repair_queue_;  // Connections with lost packets go first.
-  IndexHeap<Picoseconds> paced_connections_;
-  FlatArray<PostedWrite> posted_writes_;  // Since the last poll.
   LossRecovery recovery_;
   SilenceProber prober_;
   DataPause data_pause_;
   PathSelector path_selector_;
   LabelBalancer label_balancer_;
+  UplinkPacer uplink_pacer_;
   UplinkBalancer uplink_balancer_;
-  UplinkTimetable timetable_;
-  NeighborMonitor neighbors_;
   FlatMap<std::uint32_t> connection_indices_;
-  // Sums of SendConnection::backlog, with Profile::balances_uplinks.
-  std::int64_t local_backlog_ = 0;
-  std::int64_t remote_backlog_ = 0;
   std::uint32_t first_incarnation_;
   std::uint32_t unused_incarnation_;  // Above every incarnation so far.
 };

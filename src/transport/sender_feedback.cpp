@@ -29,6 +29,8 @@ void Sender::handle_ack(NicContext& nic, PathHealth& health, const PacketHeader&
   const std::uint32_t index = *found_index;
   SendConnection& connection = connections_[index];
   connection.liveness.record_answer(now);
+  connection.is_starting = false;
+  connection.leaf_plane_count = ack.leaf_plane_count;
   connection.paths.advertisement = extract_advertisement(*nic.profile, header);
   const bool has_advanced = connection.writes.record_acknowledgement(header.sequence);
   const bool was_stalled = connection.liveness.get_stall_time(now) > nic.profile->loss_deadline;
@@ -41,7 +43,7 @@ void Sender::handle_ack(NicContext& nic, PathHealth& health, const PacketHeader&
   if (is_stripe_known) {
     handle_stripe_ack(nic, health, header, now);
   } else {
-    congestion_.record_late_arrivals(connection.window, count_bits(ack.arrived));
+    congestion_.record_late_arrivals(index, count_bits(ack.arrived));
     // A deadline that expires before the ACKs come leaves the sender without round-trip samples
     // and congestion reports, and its repeats then keep the queues full.
     if (nic.profile->topology != nullptr &&
@@ -59,14 +61,7 @@ void Sender::handle_ack(NicContext& nic, PathHealth& health, const PacketHeader&
   }
   complete_writes(nic, index);
   recovery_.track_cumulative_sequence(connection, index, now);
-  // Repeats that are sent at once circulate through a slightly overloaded leaf, a round trip each,
-  // until its trims look like an incast. They wait for the connection's next turn instead.
-  if (2 * decode_share(ack.trim_share) >= nic.profile->target_trim_share && ack.corrupt == 0 &&
-      connection.is_scheduled && nic.profile->has_stale_feedback(count_sending_connections())) {
-    wake_transmission();
-  } else {
-    schedule_connection(index);
-  }
+  schedule_connection(index);
 }
 
 void Sender::handle_stripe_ack(NicContext& nic, PathHealth& health, const PacketHeader& header,
@@ -82,17 +77,18 @@ void Sender::handle_stripe_ack(NicContext& nic, PathHealth& health, const Packet
       .send_time = stripe.send_time,
       .base_round_trip = result.min_rtt,
       .queueing_delay = result.queueing_delay,
+      .in_flight_count = connection.flight.packet_count,
       .arrived_count = count_bits(arrived),
       .dropped_count = count_bits(trimmed),
+      .marked_count = count_bits(ack.marked & arrived),
       .is_marked = (ack.marked & arrived) != 0,
       .is_dropped_at_last_hop = (header.flags & HeaderFlags::kTrimmedAtLastHop) != 0,
       .sender_count = ack.sender_count,
-      .fair_share = 1 / ack.share_divisor.decode(),
-      .trim_share = decode_share(ack.trim_share),
-      .mark_share = decode_share(ack.mark_share)};
-  handle_congestion(nic, health, stripe.connection_index, feedback, now);
-  if (profile.balances_uplinks) {
-    balance_uplinks(nic, health, header, {arrived, trimmed, corrupt}, feedback, now);
+      .grant_divisor = ack.share_divisor,
+      .trim_share = decode_share(ack.trim_share)};
+  handle_congestion(nic, stripe.connection_index, feedback, now);
+  if (connection.is_uplink_paced) {
+    balance_uplinks(nic, health, header, {arrived, trimmed, corrupt}, feedback.queueing_delay);
   }
   path_selector_.get_detour_limiter().record_queues(stripe.planes, ack.marked | trimmed);
   if (profile.balances_labels || profile.recycles_labels) {
@@ -126,45 +122,16 @@ void Sender::update_labels(NicContext& nic, const PacketHeader& header, MemberOu
   }
 }
 
-void Sender::handle_congestion(NicContext& nic, const PathHealth& health,
-                               std::uint32_t connection_index, CongestionFeedback feedback,
-                               Picoseconds now) {
-  const Profile& profile = *nic.profile;
-  SendConnection& connection = connections_[connection_index];
-  const float weight = connection.weight.decode();
-  feedback.posted_share = weight / posted_weight_sum_;
-  feedback.current_share = weight / std::max(static_cast<float>(weight_sum_), weight);
-  feedback.remaining_share = std::min(connection.backlog / weight, 1.0F);
-  feedback.in_flight_count = connection.flight.packet_count;
-  feedback.is_same_leaf = connection.paths.leaf == nic.location.leaf;
-  feedback.peer_count = count_sending_connections();
-  constexpr float kShareTolerance = 0.1F;
-  if (profile.paces_uplinks && !profile.has_stale_feedback(feedback.sender_count) &&
-      std::abs(feedback.fair_share * static_cast<float>(feedback.sender_count) - 1) <
-          kShareTolerance) {
-    feedback.equal_share = feedback.fair_share;
+void Sender::handle_congestion(NicContext& nic, std::uint32_t connection_index,
+                               const CongestionFeedback& feedback, Picoseconds now) {
+  if (connections_[connection_index].is_uplink_paced) {
+    uplink_pacer_.handle_feedback(nic, feedback, now);
   }
-  // A receiver with more backlog than its senders is overrun, above all when their other
-  // connections finish. If its reports are stale, trimming costs less than following them.
-  const bool has_finished_peers =
-      feedback.current_share >= kExcessShareMultiple * feedback.posted_share;
-  const float max_multiple = has_finished_peers ? kExcessShareMultiple : 2;
-  // A receiver without queues shows that its senders with more backlog do not use their shares.
-  const float available_share =
-      feedback.mark_share < kBusyMarkShare / 4
-          ? std::max(feedback.fair_share,
-                     1 / static_cast<float>(std::max(feedback.sender_count, 1U)))
-          : feedback.fair_share;
-  feedback.has_excess_share =
-      feedback.current_share >= max_multiple * available_share &&
-      connection.writes.has_unsent_packets() &&
-      !(profile.has_trimming && profile.has_stale_feedback(feedback.sender_count));
-  if (feedback.has_excess_share) {
-    const std::uint32_t plane_count =
-        count_bits(PathHealth::get_usable_planes(connection.paths, health.get_usable_planes(nic)));
-    feedback.fair_share *= static_cast<float>(plane_count) / static_cast<float>(profile.port_count);
+  if (congestion_.handle_feedback(nic, connection_index, feedback, now) &&
+      scheduler_.get_state(connection_index) == Scheduler::State::kWaiting) {
+    scheduler_.shorten_wait(connection_index,
+                            congestion_.get_limit(*nic.profile, connection_index, 0, now).time);
   }
-  congestion_.handle_feedback(nic, connection.window, feedback, now);
 }
 
 }  // namespace spray::transport

@@ -52,7 +52,7 @@ LossRecovery::Load Sender::get_load(const NicContext& nic, const PathHealth& hea
                                     const SentStripe& stripe) {
   LossRecovery::Load load = {.is_nic_idle = count_sending_connections() == 0,
                              .is_receiver_overloaded = congestion_.has_overload_since(
-                                 connections_[stripe.connection_index].window, stripe.send_time)};
+                                 stripe.connection_index, stripe.send_time)};
   // Without trimming, only a sibling can show a full queue. A single packet has none, and a plane
   // that has lost a spine has longer queues than the siblings' planes.
   if (!nic.profile->has_trimming && count_bits(stripe.planes) == 1 && congestion_.is_congested()) {
@@ -75,8 +75,10 @@ void Sender::handle_stripe_timeout(NicContext& nic, PathHealth& health, std::uin
     return;
   }
   if (result.is_congestion_loss) {
-    handle_congestion(nic, health, index,
-                      {.send_time = stripe.send_time, .dropped_count = count_bits(result.lost)},
+    handle_congestion(nic, index,
+                      {.send_time = stripe.send_time,
+                       .in_flight_count = connection.flight.packet_count,
+                       .dropped_count = count_bits(result.lost)},
                       now);
   }
   if (result.is_route_loss) {
@@ -111,7 +113,8 @@ void Sender::send_query(NicContext& nic, const PathHealth& health, std::uint32_t
   // Members below the cumulative sequence are resolved, but the first of them may be among those.
   const std::int32_t unacknowledged_count =
       compute_distance(connection.writes.get_acknowledged_sequence(), stripe.sequence);
-  header.flags = stripe.generation & HeaderFlags::kGenerationMask;
+  header.flags =
+      (stripe.generation & HeaderFlags::kGenerationMask) | connection.get_priority_flag();
   header.incarnation = connection.incarnation;
   header.sequence = stripe.sequence;
   header.query = {
@@ -119,7 +122,7 @@ void Sender::send_query(NicContext& nic, const PathHealth& health, std::uint32_t
       .unacknowledged_count = static_cast<std::uint16_t>(std::max(unacknowledged_count, 0)),
       .stripe_id = static_cast<std::uint16_t>(stripe_id),
       .member_count = count_bits(stripe.planes),
-      .later_size = connection.estimate_later_size(writes_[stripe.write_index])};
+      .weight = encode_weight(stripe.connection_index, writes_[stripe.write_index])};
 }
 
 void Sender::probe_silent_peer(NicContext& nic, std::uint32_t connection_index, Picoseconds now) {
@@ -138,10 +141,6 @@ void Sender::probe_silent_peer(NicContext& nic, std::uint32_t connection_index, 
         connection.next_plane);
     PacketHeader& probe = nic.queue_probe(connection.paths.peer, route.planes, route.label, now);
     probe.flags = pause_on_lockout(profile, connection, now) ? HeaderFlags::kRequestsPause : 0;
-    // A timetable has no slots in which the connection could catch up.
-    if (connection.liveness.get_stall_time(now) > 2 * profile.loss_deadline) {
-      timetable_ = {};
-    }
   }
 }
 

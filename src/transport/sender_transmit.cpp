@@ -3,18 +3,10 @@
 namespace spray::transport {
 namespace {
 
-// The weight of `connection` in packets, if all its writes have `write_size` bytes.
-float compute_packet_weight(const Profile& profile, const SendConnection& connection,
-                            std::uint64_t write_size) {
-  return connection.weight.decode() /
-         compute_mean_wire_size(write_size, profile.count_packets(write_size));
-}
-
-// Virtual time between two turns of a connection.
-std::uint64_t compute_turn_interval(float packet_weight) {
-  constexpr float kVirtualTimeScale = 0x1p30F;
-  return static_cast<std::uint32_t>(kVirtualTimeScale /
-                                    std::max(packet_weight, float{kMaxStripeSize}));
+float compute_wire_size(const PacketHeader& header, std::uint32_t mtu) {
+  const std::uint32_t packet_count = count_bits(header.plane_mask);
+  return static_cast<float>(packet_count * (mtu + kHeaderSize) - mtu +
+                            get_payload_size(header, packet_count - 1, mtu));
 }
 
 // The consecutive packets that `connection` can send next. `repair` is null for new data.
@@ -38,19 +30,12 @@ PlaneMask take_planes(SendConnection& connection, PlaneMask planes, std::uint32_
 
 bool Sender::poll_data(NicContext& nic, const PathHealth& health, Picoseconds now, Stripe& stripe) {
   const Profile& profile = *nic.profile;
-  if (!posted_writes_.empty()) {
-    admit_posted_writes(nic, health, now);
-  }
   if (profile.has_scarce_control_buffer && data_pause_.is_active(now)) [[unlikely]] {
     next_send_time_ = data_pause_.get_end_time();
     return false;
   }
-  while (!paced_connections_.is_empty() && paced_connections_.get_top().key <= now) {
-    const std::uint32_t index = paced_connections_.pop().index;
-    connections_[index].is_scheduled = false;
-    schedule_connection(index);
-  }
-  if (!scheduler_.is_empty() || !repair_queue_.is_empty()) {
+  scheduler_.advance_time(now);
+  if (scheduler_.has_queued_connection() || !repair_queue_.is_empty()) {
     const PlaneMask usable_planes = health.get_usable_planes(nic);
     const auto update_ready_time = [&] {
       port_ready_time_ = nic.ports.find_earliest_idle_time(usable_planes) - profile.send_ahead_time;
@@ -75,9 +60,9 @@ bool Sender::poll_data(NicContext& nic, const PathHealth& health, Picoseconds no
       return false;
     }
   }
-  next_send_time_ = paced_connections_.is_empty() ? kNever : paced_connections_.get_top().key;
-  if (const Picoseconds fair_time = congestion_.get_uplink_pacer().get_next_send_time();
-      fair_time > now && !(scheduler_.is_empty() && repair_queue_.is_empty())) {
+  next_send_time_ = scheduler_.get_next_wake_time();
+  if (const Picoseconds fair_time = uplink_pacer_.get_next_send_time();
+      fair_time > now && (scheduler_.has_queued_connection() || !repair_queue_.is_empty())) {
     next_send_time_ = std::min(next_send_time_, fair_time);
   }
   return false;
@@ -86,53 +71,18 @@ bool Sender::poll_data(NicContext& nic, const PathHealth& health, Picoseconds no
 void Sender::schedule_connection(std::uint32_t connection_index) {
   SendConnection& connection = connections_[connection_index];
   const bool has_repairs = connection.flight.has_lost_packets();
-  if (has_repairs && !connection.is_in_repair_queue) {
+  // Behind oversubscribed uplinks a retransmission waits for its turn, or its queue would stand.
+  const bool awaits_turn = connection.is_uplink_paced &&
+                           scheduler_.get_state(connection_index) != Scheduler::State::kIdle;
+  if (has_repairs && !connection.is_in_repair_queue && !awaits_turn) {
     connection.is_in_repair_queue = true;
     repair_queue_.append() = connection_index;
   }
-  if (!connection.is_scheduled && connection.writes.has_unsent_packets()) {
-    connection.is_scheduled = true;
-    scheduler_.push(connection.schedule_key, connection_index);
+  if (scheduler_.get_state(connection_index) == Scheduler::State::kIdle &&
+      connection.writes.has_unsent_packets()) {
+    scheduler_.queue_connection(connection_index);
   }
   wake_transmission();
-}
-
-void Sender::admit_posted_writes(NicContext& nic, const PathHealth& health, Picoseconds now) {
-  if (count_sending_connections() == 0) {
-    nic.ports.reset_control_time();
-    has_latin_square_ = false;
-  }
-  if (has_stale_keys_) {
-    has_stale_keys_ = false;
-    scheduler_.update_keys([&](std::uint32_t index) { return connections_[index].schedule_key; });
-  }
-  sort_by_peer(posted_writes_);
-  if (nic.profile->retires_links && assign_latin_square(nic, posted_writes_, writes_)) {
-    has_latin_square_ = true;
-  }
-  // Connections that start together get evenly spaced phases.
-  for (std::size_t position = 0; position < posted_writes_.size(); ++position) {
-    const std::uint32_t index = posted_writes_[position].started_connection;
-    if (index != kNoIndex) {
-      SendConnection& connection = connections_[index];
-      const float packet_weight = compute_packet_weight(
-          *nic.profile, connection, writes_[posted_writes_[position].write_index].size);
-      const bool is_one_stripe = packet_weight <= static_cast<float>(nic.profile->stripe_size);
-      const std::uint64_t phase =
-          compute_turn_interval(packet_weight) * position / posted_writes_.size();
-      connection.schedule_key = virtual_time_ + (is_one_stripe ? 0 : phase);
-      scheduler_.push(connection.schedule_key, index);
-    }
-  }
-  if (nic.profile->balances_uplinks) {
-    plan_timetable(nic, health, now);
-  }
-  posted_writes_.clear();
-  // A large batch is rare, and its memory is better used by the stripes that now go in flight.
-  constexpr std::size_t kMaxIdleCapacity = 16;
-  if (posted_writes_.capacity() > kMaxIdleCapacity) {
-    posted_writes_.shrink_to_fit();
-  }
 }
 
 bool Sender::poll_repairs(NicContext& nic, const PathHealth& health, SendOpportunity& opportunity,
@@ -148,9 +98,8 @@ bool Sender::poll_repairs(NicContext& nic, const PathHealth& health, SendOpportu
     }
     repair_queue_.pop_front();
     connection.is_in_repair_queue = false;
-    if (turn != Turn::kBlocked && !connection.is_scheduled) {
-      connection.is_scheduled = true;
-      scheduler_.push(connection.schedule_key, index);
+    if (turn != Turn::kBlocked && scheduler_.get_state(index) == Scheduler::State::kIdle) {
+      scheduler_.queue_connection(index);
     }
   }
   return false;
@@ -162,7 +111,7 @@ bool Sender::poll_scheduler(NicContext& nic, const PathHealth& health, SendOppor
   // Bounds the search for a peer that the ready ports reach.
   constexpr std::uint32_t kMaxSkipCount = 4;
   std::uint32_t skip_count = 0;
-  while (!scheduler_.is_empty()) {
+  while (scheduler_.has_queued_connection()) {
     const std::uint32_t index = scheduler_.get_first();
     SendConnection& connection = connections_[index];
 
@@ -173,42 +122,29 @@ bool Sender::poll_scheduler(NicContext& nic, const PathHealth& health, SendOppor
     if (turn == Turn::kSent) {
       return true;
     }
-    if (turn == Turn::kFinished) {
-      virtual_time_ = std::max(virtual_time_, connection.schedule_key);
-      connection.schedule_key += compute_turn_interval(
-          (profile.balances_uplinks ? uplink_balancer_.get_turn_factor(index) : 1) *
-          compute_packet_weight(profile, connection, stripe.header.data.write_size));
-      if (is_in_timetable(profile, index)) {
-        // The scheduler must not make up for the timetable's unequal turn counts.
-        connection.schedule_key = ++virtual_time_;
+    if (turn == Turn::kFinished || turn == Turn::kIdled) {
+      scheduler_.finish_turn(connection.is_uplink_paced
+                                 ? compute_turn_share(nic, connection, opportunity.usable_planes)
+                                 : 1);
+      if (turn == Turn::kFinished || opportunity.ready.planes == 0) {
+        return turn == Turn::kFinished;
       }
-      scheduler_.pop_first();
-      connection.is_scheduled = connection.writes.has_unsent_packets();
-      if (connection.is_scheduled) {
-        scheduler_.push(connection.schedule_key, index);
-      }
-      return true;
+      continue;
     }
     if (turn == Turn::kNoPort && (++skip_count == kMaxSkipCount || opportunity.ready.planes == 0)) {
       nic.ports.occupy_ports(opportunity.ready.planes, opportunity.now, profile.packet_time);
       return false;
     }
-    scheduler_.pop_first();
     if (turn == Turn::kBlocked) {
-      connection.is_scheduled = false;
-    } else if (turn == Turn::kNotDue) {
-      paced_connections_.push(
-          std::max(timetable_.find_send_time(index, nic.ports), opportunity.now + Picoseconds{1}),
-          index);
+      scheduler_.suspend_first();
     } else if (turn == Turn::kPaced) {
-      paced_connections_.push(
-          congestion_.get_limit(profile, connection.window, 0, opportunity.now).time, index);
+      scheduler_.delay_first(congestion_.get_limit(profile, index, 0, opportunity.now).time);
     } else {
       const PlaneMask planes =
           PathSelector::get_peer_planes(nic, connection.paths, opportunity.usable_planes);
       const Picoseconds ready_time =
           nic.ports.find_earliest_idle_time(planes) - profile.send_ahead_time;
-      paced_connections_.push(std::max(ready_time, opportunity.now + Picoseconds{1}), index);
+      scheduler_.delay_first(std::max(ready_time, opportunity.now + Picoseconds{1}));
     }
   }
   return false;
@@ -222,21 +158,24 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
   SentStripe* repair =
       connection.flight.has_lost_packets() ? recovery_.find_lost_stripe(connection) : nullptr;
 
-  const SendLimit limit = congestion_.get_limit(profile, connection.window,
+  const SendLimit limit = congestion_.get_limit(profile, connection_index,
                                                 connection.count_window_packets(), opportunity.now);
-  const UplinkPacer& uplink_pacer = congestion_.get_uplink_pacer();
-  const bool has_timetable = is_in_timetable(profile, connection_index);
-  const bool is_paced = is_uplink_paced(nic, connection) && !has_timetable;
+  const bool is_paced = connection.is_uplink_paced;
   const std::uint32_t max_count =
       std::min(count_next_packets(profile, connection, writes_, repair), limit.packet_count);
-  if (max_count == 0 || connection.liveness.is_silent()) {
+  const bool awaits_first_grant =
+      connection.is_starting && profile.grants_rates && repair == nullptr &&
+      count_sending_connections() > 1 &&
+      static_cast<float>(connection.flight.packet_count) >=
+          scheduler_.compute_initial_window(profile, connection_index) + kMaxStripeSize;
+  if (max_count == 0 || connection.liveness.is_silent() || awaits_first_grant) {
     return Turn::kBlocked;
   }
-  if (limit.time > opportunity.now) {
+  if (limit.time > opportunity.now && must_wait_for_grant(nic, connection, limit, opportunity)) {
     return Turn::kPaced;
   }
   if (!recovery_.get_stripes().can_add_stripe(repair != nullptr) ||
-      (is_paced && uplink_pacer.get_next_send_time() > opportunity.now)) {
+      (is_paced && uplink_pacer_.get_next_send_time() > opportunity.now)) {
     return Turn::kWaiting;
   }
   if (health.needs_slack(connection.paths)) [[unlikely]] {
@@ -247,11 +186,9 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
   PortPacer::ReadyPorts ready = opportunity.ready;
   const PlaneMask peer_planes =
       PathSelector::get_peer_planes(nic, connection.paths, opportunity.usable_planes);
-  ready.planes &= has_timetable
-                      ? find_due_planes(nic, connection_index, peer_planes, opportunity.now)
-                      : peer_planes;
+  ready.planes &= peer_planes;
   if (ready.planes == 0) {
-    return has_timetable ? Turn::kNotDue : Turn::kNoPort;
+    return Turn::kNoPort;
   }
   // A repeat that has waited for the connection's turn takes the place of new packets.
   const bool uses_turn = repair == nullptr ||
@@ -262,10 +199,17 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
                                               ready, opportunity.now);
   if (route.planes == 0) {
     opportunity.ready.planes &= ~route.idle_planes;
-    record_uplink_slots(nic, connection_index, route, 0, repair != nullptr, opportunity);
-    return Turn::kNoPort;
+    if (is_paced) {
+      charge_uplinks(nic, connection, route, 0, 0, opportunity);
+    }
+    return uses_turn && connection.use_slots(count_bits(route.idle_planes),
+                                             std::min(profile.stripe_size, count_bits(peer_planes)))
+               ? Turn::kIdled
+               : Turn::kNoPort;
   }
-  idle_unreaching_ports(nic, connection_index, peer_planes, opportunity);
+  if (!is_paced) {
+    idle_unreaching_ports(nic, peer_planes, opportunity);
+  }
   SentStripe sent;
   sent.send_time = opportunity.now;
   sent.connection_index = connection_index;
@@ -286,11 +230,8 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
     LossRecovery::take_lost_packets(nic, connection, *repair, sent);
   }
   sent.outstanding = make_member_mask(packet_count);
-  if (profile.paces_uplinks) {
-    record_uplink_slots(nic, connection_index, route, sent.planes, repair != nullptr, opportunity);
-  }
   emit_stripe(nic, sent, stripe);
-  record_transmission(nic, connection, stripe.header, repair == nullptr, opportunity.now);
+  record_transmission(nic, connection_index, stripe.header, route, repair == nullptr, opportunity);
   if (repair != nullptr && (!uses_turn || is_turn_finished) &&
       recovery_.find_lost_stripe(connection) != nullptr) {
     schedule_connection(connection_index);
@@ -298,13 +239,24 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
   return is_turn_finished ? Turn::kFinished : Turn::kSent;
 }
 
+// For a connection in debt. One that is paced by its uplinks may still finish a turn that a
+// retransmission has split, so that it stays in step with the other senders of its peer.
+bool Sender::must_wait_for_grant(const NicContext& nic, const SendConnection& connection,
+                                 const SendLimit& limit, const SendOpportunity& opportunity) const {
+  const bool has_open_turn = connection.is_uplink_paced && connection.turn_slot_count > 0 &&
+                             !connection.is_in_repair_queue &&
+                             connection.writes.has_unsent_packets();
+  return !has_open_turn || limit.packet_count < nic.profile->stripe_size ||
+         limit.time >= opportunity.now + nic.profile->round_trip ||
+         !uplink_balancer_.has_free_slot(
+             PathSelector::get_peer_planes(nic, connection.paths, opportunity.usable_planes));
+}
+
 // Ports that do not reach a peer could serve the next. But that is the same peer for every member
 // of an all-to-all, and its ports would get twice their rate. A minority of them idles.
-void Sender::idle_unreaching_ports(NicContext& nic, std::uint32_t connection_index,
-                                   PlaneMask peer_planes,
-                                   const SendOpportunity& opportunity) const {
-  if (peer_planes != opportunity.usable_planes &&
-      !is_in_timetable(*nic.profile, connection_index) && nic.profile->retires_planes &&
+void Sender::idle_unreaching_ports(NicContext& nic, PlaneMask peer_planes,
+                                   const SendOpportunity& opportunity) {
+  if (peer_planes != opportunity.usable_planes && nic.profile->retires_planes &&
       2 * count_bits(peer_planes) >= count_bits(opportunity.usable_planes)) {
     nic.ports.occupy_ports(opportunity.ready.planes & ~peer_planes, opportunity.now,
                            nic.profile->packet_time);
@@ -351,15 +303,10 @@ Route Sender::select_route(NicContext& nic, const PathHealth& health,
   if (profile.paces_uplinks) {
     request.paced_stripe_count = uplink_balancer_.get_stripe_count();
     // The pacer's queues can be too short for marks.
-    request.is_congested = congestion_.get_uplink_pacer().compute_stripe_interval(profile) >
-                           convert_to_float(profile.packet_time);
-  }
-  const bool has_timetable = is_in_timetable(profile, connection_index);
-  if (has_timetable) {
-    request.planned_spine = timetable_.get_spine(connection_index);
-    request.is_congested = true;
-    // A repair on another spine would leave a standing queue there, so only a stall justifies it.
-    if (connection.liveness.get_stall_time(now) < 2 * profile.loss_deadline) {
+    request.is_congested = uplink_pacer_.get_share(nic) < 1;
+    // A retransmission on another spine would leave a standing queue there, so only a stall
+    // justifies it.
+    if (uses_turn && connection.liveness.get_stall_time(now) < 2 * profile.loss_deadline) {
       request.lost_spine = kNoIndex;
     }
   }
@@ -373,7 +320,7 @@ Route Sender::select_route(NicContext& nic, const PathHealth& health,
     route.idle_planes = label_balancer_.take_idle_planes(
         profile, connection_index, route.planes,
         PathSelector::get_peer_planes(nic, connection.paths, health.get_usable_planes(nic)),
-        connection.backlog, now);
+        scheduler_.get_backlog(connection_index), now);
     route.planes &= ~route.idle_planes;
   }
   nic.ports.occupy_ports(route.idle_planes, now, profile.packet_time);
@@ -401,19 +348,32 @@ void Sender::take_new_packets(NicContext& nic, SentStripe& sent) {
   nic.counters.data_packets += count_bits(sent.planes);
 }
 
-void Sender::record_transmission(const NicContext& nic, SendConnection& connection,
-                                 const PacketHeader& header, bool is_new, Picoseconds now) {
+// Accounts for the stripe `header`, and adds to it what the receiver needs for its grants.
+void Sender::record_transmission(const NicContext& nic, std::uint32_t connection_index,
+                                 PacketHeader& header, const Route& route, bool is_new,
+                                 const SendOpportunity& opportunity) {
   const Profile& profile = *nic.profile;
-  const std::uint32_t packet_count = count_bits(header.plane_mask);
-  const std::uint32_t mtu = profile.config.mtu;
-  const auto wire_size = static_cast<float>(packet_count * (mtu + kHeaderSize) - mtu +
-                                            get_payload_size(header, packet_count - 1, mtu));
-  congestion_.record_transmission(profile, connection.window, packet_count, wire_size, now);
+  SendConnection& connection = connections_[connection_index];
+  float wire_size = compute_wire_size(header, profile.config.mtu);
   if (!connection.writes.has_unsent_packets()) {
-    clear_backlog(nic, connection);
+    clear_backlog(connection_index);
   } else if (is_new) {
-    set_backlog(nic, connection,
-                std::max(connection.backlog - wire_size, 1.0F));  // Despite rounding.
+    scheduler_.reduce_backlog(connection_index, wire_size);
+  }
+  if (connection.is_uplink_paced) {
+    wire_size = charge_uplinks(nic, connection, route, header.plane_mask, wire_size, opportunity);
+    header.flags |= route.idle_planes != 0 ? HeaderFlags::kHasIdleSlot : std::uint8_t{0};
+  }
+  const GrantPacer::Usage usage = congestion_.record_transmission(
+      profile, connection_index,
+      {.wire_size = wire_size,
+       .backlog = scheduler_.get_backlog(connection_index),
+       .unacknowledged_count = connection.writes.count_unacknowledged_packets(),
+       .in_flight_count = connection.flight.packet_count},
+      opportunity.now);
+  header.flags |= usage.is_limited ? HeaderFlags::kIsRateLimited : std::uint8_t{0};
+  if (usage.is_finishing) {
+    header.data.weight_bits &= 1U;
   }
 }
 
@@ -421,13 +381,13 @@ void Sender::record_transmission(const NicContext& nic, SendConnection& connecti
 // before its backlog ends, or its current write if the next one waits for that.
 Picoseconds Sender::estimate_slack(const Profile& profile, std::uint32_t connection_index) const {
   const SendConnection& connection = connections_[connection_index];
-  const float weight = connection.weight.decode();
-  const float packet_rate =
-      std::min(profile.packet_rate * weight / std::max(static_cast<float>(weight_sum_), weight),
-               congestion_.get_window_size(profile, connection.window) /
-                   convert_to_float(profile.round_trip + profile.target_delay));
+
+  const float packet_rate = std::min(profile.packet_rate * scheduler_.get_share(connection_index),
+                                     congestion_.get_window_size(profile, connection_index) /
+                                         convert_to_float(profile.round_trip));
   const float packet_count =
-      std::min(connection.backlog / static_cast<float>(profile.config.mtu + kHeaderSize),
+      std::min(scheduler_.get_backlog(connection_index) /
+                   static_cast<float>(profile.config.mtu + kHeaderSize),
                static_cast<float>(connection.writes.count_packets_before_overlap(writes_)));
   return convert_to_duration(
       std::min(packet_count / packet_rate, convert_to_float(profile.config.timeout)));
@@ -449,24 +409,25 @@ void Sender::emit_stripe(NicContext& nic, const SentStripe& sent, Stripe& stripe
   const std::uint32_t generation =
       recovery_.get_stripes()[stripe_id].generation & HeaderFlags::kGenerationMask;
   stripe.source_address = write.source_address + std::uint64_t{packet_index} * profile.config.mtu;
-  stripe.header = {.source = nic.id,
-                   .destination = connection.paths.peer,
-                   .plane_mask = sent.planes,
-                   .label = sent.label,
-                   .kind = PacketKind::kData,
-                   .flags = static_cast<std::uint8_t>(
-                       generation | (write.has_immediate ? HeaderFlags::kHasImmediate : 0U)),
-                   .incarnation = connection.incarnation,
-                   .sequence = sent.sequence,
-                   .data = {.remote_offset = write.remote_offset,
-                            .write_size = write.size & DataFields::kWriteSizeMask,
-                            .later_size_bits = connection.estimate_later_size(write).bits,
-                            .packet_index = packet_index,
-                            .key = write.key,
-                            .immediate = write.immediate,
-                            .unacknowledged_count = static_cast<std::uint16_t>(
-                                sent.sequence - connection.writes.get_acknowledged_sequence()),
-                            .stripe_id = static_cast<std::uint16_t>(stripe_id)}};
+  stripe.header = {
+      .source = nic.id,
+      .destination = connection.paths.peer,
+      .plane_mask = sent.planes,
+      .label = sent.label,
+      .kind = PacketKind::kData,
+      .flags = static_cast<std::uint8_t>(generation | connection.get_priority_flag() |
+                                         (write.has_immediate ? HeaderFlags::kHasImmediate : 0U)),
+      .incarnation = connection.incarnation,
+      .sequence = sent.sequence,
+      .data = {.remote_offset = write.remote_offset,
+               .write_size = write.size & DataFields::kWriteSizeMask,
+               .weight_bits = encode_weight(sent.connection_index, write).bits,
+               .packet_index = packet_index,
+               .key = write.key,
+               .immediate = write.immediate,
+               .unacknowledged_count = static_cast<std::uint16_t>(
+                   sent.sequence - connection.writes.get_acknowledged_sequence()),
+               .stripe_id = static_cast<std::uint16_t>(stripe_id)}};
 
   const std::uint32_t last_size =
       get_payload_size(stripe.header, count_bits(sent.planes) - 1, profile.config.mtu);

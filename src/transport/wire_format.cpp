@@ -55,7 +55,7 @@ bool has_valid_fields(const PacketHeader& header, std::uint32_t member_index, st
     case PacketKind::kProbeReply:
     case PacketKind::kLossReport:
     case PacketKind::kLinkVerdict:
-    case PacketKind::kBacklogReport:
+    case PacketKind::kLeafDemand:
       return true;
   }
   return false;

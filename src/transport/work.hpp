@@ -10,6 +10,15 @@
 // it adds offsets to them and never dereferences one.
 namespace spray::transport {
 
+// Says that a write is part of an all-to-all of about equal sizes, whose members post to ranks + 1,
+// + 2, and so on. It affects only the order and the spines of the packets.
+struct AllToAllHint {
+  std::uint32_t group_size = 0;  // 0 if there is no hint.
+  std::uint32_t rank = 0;        // Of the sender; below `group_size`.
+  std::uint32_t peer_rank = 0;   // Of the destination.
+  NicId root = 0;                // The member of rank 0.
+};
+
 struct WriteRequest {
   NicId destination = 0;
   MemoryKey key = 0;
@@ -20,6 +29,7 @@ struct WriteRequest {
   std::uint32_t immediate = 0;
   bool has_immediate = false;  // The receiver gets a completion only if this is set.
   Priority priority = Priority::kNormal;
+  AllToAllHint all_to_all{};
 };
 
 enum class WriteStatus : std::uint8_t {

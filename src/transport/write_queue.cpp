@@ -35,7 +35,9 @@ std::uint32_t WriteQueue::push(WritePool& pool, const WriteRequest& request,
                  .next = kNoIndex,
                  .spines = {},
                  .has_immediate = request.has_immediate,
-                 .status = WriteStatus::kOk};
+                 .status = WriteStatus::kOk,
+                 .priority = request.priority};
+  priority_ = std::max(priority_, request.priority);
   if (is_empty()) {
     oldest_ = index;
     newest_ = kNoIndex;
@@ -53,6 +55,13 @@ const QueuedWrite& WriteQueue::pop_oldest(WritePool& pool) {
   const QueuedWrite& write = pool[oldest_];
   pool.release(oldest_);
   oldest_ = write.next;
+  if (write.priority == Priority::kHigh) {
+    priority_ = Priority::kNormal;
+    for (std::uint32_t index = oldest_; index != kNoIndex && priority_ == Priority::kNormal;
+         index = pool[index].next) {
+      priority_ = pool[index].priority;
+    }
+  }
   return write;
 }
 

@@ -31,6 +31,7 @@ struct alignas(64) QueuedWrite {
   SpineSequence spines;
   bool has_immediate;
   WriteStatus status;
+  Priority priority;
 
   [[nodiscard]] std::uint32_t get_end_sequence() const { return first_sequence + packet_count; }
 };
@@ -107,10 +108,15 @@ class WriteQueue {
   const QueuedWrite& pop_oldest(WritePool& pool);
 
   [[nodiscard]] bool is_empty() const { return oldest_ == kNoIndex; }
+  // The highest of the incomplete writes.
+  [[nodiscard]] Priority get_priority() const { return priority_; }
   [[nodiscard]] bool is_stopped() const { return is_stopped_; }
   [[nodiscard]] bool has_unsent_packets() const { return current_ != kNoIndex; }
   [[nodiscard]] bool has_unacknowledged_packets() const {
     return acknowledged_sequence_ != next_sequence_;
+  }
+  [[nodiscard]] std::uint32_t count_unacknowledged_packets() const {
+    return next_sequence_ - acknowledged_sequence_;
   }
   [[nodiscard]] std::uint32_t get_oldest_index() const { return oldest_; }
   [[nodiscard]] std::uint32_t get_current_index() const { return current_; }
@@ -134,6 +140,7 @@ class WriteQueue {
   // Start of the latest run of repeated writes or writes to ascending addresses; none conflict.
   std::uint32_t run_sequence_ = 0;
   bool is_stopped_ = false;
+  Priority priority_ = Priority::kNormal;
 };
 
 }  // namespace spray::transport

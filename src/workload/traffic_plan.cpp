@@ -257,6 +257,27 @@ PlannedWrite TrafficPlan::describe_write(std::uint32_t step, const Segment& segm
       .row = config.trigger_count == 0 ? nullptr : &config.listed_writes[edge.position]};
 }
 
+transport::AllToAllHint TrafficPlan::get_all_to_all_hint(const PlannedWrite& write) const {
+  // Writes that differ by more drift out of step.
+  constexpr std::uint64_t kSizesPerSpread = 16;
+  const TrafficBlock& config = get_config(write.traffic_block);
+  if (config.pattern != TrafficPattern::kAllToAll || config.window != 0 || config.skew != 0 ||
+      kSizesPerSpread * (config.max_size - config.min_size) > config.max_size) {
+    return {};
+  }
+  const PeerLayout& layout = blocks_[write.traffic_block].layout;
+  const std::uint32_t host_size = scenario_->fabric.nics_per_host;
+  const Segment& segment = *find_segment(write.source, write.traffic_block);
+  const HostGroup group = layout.get_group(segment.member / host_size);
+  const std::uint32_t rank = segment.member / host_size - group.begin;
+  const std::uint32_t edge_index = (write.outgoing_index - segment.outgoing_begin) /
+                                   blocks_[write.traffic_block].writes_per_edge;
+  return {.group_size = group.size,
+          .rank = rank,
+          .peer_rank = (rank + 1 + edge_index) % group.size,
+          .root = layout.get_members()[segment.member - rank * host_size]};
+}
+
 TrafficLoad TrafficPlan::compute_load(const Segment& segment, EdgeDirection direction) const {
   const TrafficBlock& config = scenario_->traffic[segment.traffic_block];
   const Block& block = blocks_[segment.traffic_block];

@@ -9,6 +9,7 @@
 
 #include "base/topology.hpp"
 #include "scenario/scenario.hpp"
+#include "transport/work.hpp"
 #include "workload/peer_layout.hpp"
 #include "workload/write_sizes.hpp"
 
@@ -135,6 +136,9 @@ class TrafficPlan {
   // The minimum time from the post of a write to the NIC's next post.
   [[nodiscard]] Picoseconds draw_post_interval(std::uint32_t step, NicId nic,
                                                std::uint32_t outgoing_index) const;
+
+  // What a collective library would tell the transport about `write`.
+  [[nodiscard]] transport::AllToAllHint get_all_to_all_hint(const PlannedWrite& write) const;
 
   // These do not enumerate the writes of a pattern.
   [[nodiscard]] TrafficLoad compute_outgoing_load(std::span<const NicId> nics) const;

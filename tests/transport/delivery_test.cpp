@@ -122,10 +122,25 @@ TEST(DeliveryTest, OverlappingWritesEndWithTheLastOnePosted) {
   EXPECT_TRUE(network.is_range_copied(kSender, kReceiver, 0, 10'000));
 }
 
-TEST(DeliveryTest, WritesPostedTogetherFinishTogether) {
+TEST(DeliveryTest, ShortWriteDoesNotWaitForALongOne) {
+  // Alone, the short write takes 20 us.
+  for (const auto& [priority, max_time] :
+       {std::pair{Priority::kNormal, 50us}, {Priority::kHigh, 23us}}) {
+    TestNetwork network({}, 3);
+    network.post_write(kSender, TestNetwork::make_request(kReceiver, 0, 4 * kMebibyte));
+    WriteRequest request = TestNetwork::make_request(4, 0, kMebibyte);
+    request.priority = priority;
+    network.post_write(kSender, request);
+    network.run_for(max_time);
+    ASSERT_EQ(network.get_completions(kSender).size(), 1);
+    EXPECT_EQ(network.get_completions(kSender)[0].peer, 4);
+  }
+}
+
+TEST(DeliveryTest, WritesOfSimilarSizesFinishTogether) {
   TestNetwork network({}, 3);
-  network.post_write(kSender, TestNetwork::make_request(kReceiver, 0, 4 * kMebibyte));
-  network.post_write(kSender, TestNetwork::make_request(4, 0, kMebibyte));
+  network.post_write(kSender, TestNetwork::make_request(kReceiver, 0, 13 * kMebibyte / 4));
+  network.post_write(kSender, TestNetwork::make_request(4, 0, 7 * kMebibyte / 4));
   network.run_for(50us);
   EXPECT_TRUE(network.get_completions(kSender).empty());
   network.run_for(15us);

@@ -26,19 +26,6 @@ TEST(CompactNumberTest, RoundsDownByLessThanAThousandth) {
   EXPECT_EQ(CompactNumber::encode(1e30F).decode(), 0x1p63F);
 }
 
-TEST(ActiveSendersTest, SharesFollowTheBacklogsWithinBounds) {
-  ActiveSenders senders;
-  std::array<ActiveSenders::Entry, 2> entries{};
-  senders.add(entries[0], 100);
-  senders.add(entries[1], 900);
-  EXPECT_FLOAT_EQ(1 / senders.compute_share_divisor(100, 0), 0.375F / 2 + 0.625F / 10);
-  EXPECT_LT(senders.compute_share_divisor(1, 0), 3 * 2);
-  EXPECT_NEAR(senders.compute_share_divisor(100, 1e6), 2, 0.01);
-  EXPECT_FLOAT_EQ(senders.compute_share_divisor(900, 1e6), 1.25F * 10 / 9);
-  senders.remove(entries[1]);
-  EXPECT_FLOAT_EQ(senders.compute_share_divisor(100, 0), 1);
-}
-
 // Records the share divisors that kSender is told.
 class FairShareTest : public testing::Test {
  protected:

@@ -249,7 +249,7 @@ class StripeFormat {
     transfer_rare_change(stream, actual.ack.sender_count, ack.sender_count, 4);
     ack.marked =
         static_cast<transport::MemberMask>(stream.transfer_rare_number(actual.ack.marked, 8));
-    transfer_change(stream, actual.ack.mark_share, ack.mark_share, 5);
+    transfer_change(stream, actual.ack.leaf_plane_count, ack.leaf_plane_count, 5);
   }
 
   template <typename Stream>

@@ -95,9 +95,11 @@ void LabelQueue::return_label(NicContext& nic, const Sample& sample) {
   }
 }
 
-// Keeps the probes below about a sixteenth of the data packets.
+// Keeps the probes below about an eighth of the data packets.
 std::size_t LabelQueue::compute_max_retired_count(const Profile& profile) const {
-  return 1 + static_cast<std::size_t>(0.25F / compute_packet_share(profile));
+  const float packet_interval = std::max(packet_interval_, convert_to_float(profile.packet_time));
+  return 1 +
+         static_cast<std::size_t>(convert_to_float(profile.probe_interval) / packet_interval / 8);
 }
 
 void LabelQueue::retire_label(const Profile& profile, std::uint16_t label) {

@@ -1,4 +1,4 @@
-#include "transport/nscc_window.hpp"
+#include "transport/congestion/nscc_window.hpp"
 
 #include <algorithm>
 

@@ -1,10 +1,8 @@
 #pragma once
 
-#include <optional>
-
 #include "transport/arrival_offsets.hpp"
+#include "transport/congestion/uplink_pacer.hpp"
 #include "transport/nic_context.hpp"
-#include "transport/uplink_pacer.hpp"
 
 namespace spray::transport {
 
@@ -16,35 +14,24 @@ class UplinkBalancer {
  public:
   // What one ACK says about a stripe.
   struct Report {
-    std::uint32_t connection_index;
     std::uint32_t leaf;
     std::uint32_t label;
     std::uint32_t peer_count;  // Connections that have data to send; at least 1.
-    PlaneMask usable_planes;   // Of the NIC.
-    PlaneMask peer_planes;     // The subset that reaches the peer.
+    PlaneMask peer_planes;     // That reach the peer.
     PlaneMask stripe_planes;
     MemberMask arrived;
     MemberMask trimmed;
     MemberDelays delays;
-    bool has_timetable = false;  // An UplinkTimetable sets the rate, and skips are not made up.
+    float mean_delay;
   };
 
   void record_report(NicContext& nic, const UplinkPacer& pacer, const Report& report);
 
   // The subset of `planes` that a stripe with `label` to `leaf` leaves out. The pacer responds to
-  // the skip share that all of `peer_planes` have in common; a timetable passes none.
+  // the skip share that all of `peer_planes` have in common.
   [[nodiscard]] PlaneMask take_skipped_planes(const Profile& profile, std::uint32_t leaf,
                                               std::uint32_t label, PlaneMask planes,
-                                              std::optional<PlaneMask> peer_planes);
-  // The share of the slots to `leaf` that all of `planes` skip.
-  [[nodiscard]] float find_min_skip_share(const Profile& profile, std::uint32_t leaf,
-                                          PlaneMask planes);
-
-  // The factor of a connection's turn frequency. It differs from 1 only if the peer lacks a plane.
-  [[nodiscard]] float get_turn_factor(std::uint32_t connection_index) const {
-    return connection_index < turn_factors_.size() ? turn_factors_[connection_index] : 1;
-  }
-
+                                              PlaneMask peer_planes);
   // The position in the rotation over the spines. It advances once each plane has had its slot.
   [[nodiscard]] std::uint64_t get_stripe_count() const { return stripe_count_; }
   // Returns the planes of `ready_planes` that have a slot at the position. Advances if none has.
@@ -55,11 +42,11 @@ class UplinkBalancer {
     }
     return ready_planes & ~used_planes_;
   }
+  [[nodiscard]] bool has_free_slot(PlaneMask planes) const { return (planes & ~used_planes_) != 0; }
   void use_slots(PlaneMask planes) { used_planes_ |= planes; }
 
   [[nodiscard]] std::size_t get_memory_size() const {
-    return turn_factors_.get_memory_size() + spine_credits_.get_memory_size() +
-           planes_.get_memory_size();
+    return spine_credits_.get_memory_size() + planes_.get_memory_size();
   }
 
   void prefetch_tables() const {
@@ -71,7 +58,7 @@ class UplinkBalancer {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(stripe_count_, used_planes_, turn_factors_, spine_credits_, planes_);
+    archive(mean_delay_, stripe_count_, used_planes_, spine_credits_, planes_);
   }
 
  private:
@@ -99,7 +86,7 @@ class UplinkBalancer {
 
   std::uint64_t stripe_count_ = 0;
   PlaneMask used_planes_ = 0;
-  FlatArray<float> turn_factors_;   // By connection; as long as the highest index that needed one.
+  float mean_delay_ = 0;            // Moving average of the queueing delay.
   FlatArray<float> spine_credits_;  // By spine and plane. A credit of 1 skips one slot.
   FlatArray<PlaneState> planes_;    // By leaf group and plane.
 };

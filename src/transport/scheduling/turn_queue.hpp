@@ -6,13 +6,11 @@ namespace spray::transport {
 
 // Orders connections by virtual time. Connections of equal weight return in key order, so they
 // stay in a FIFO queue at constant cost; only the others go through a heap.
-class Scheduler {
+class TurnQueue {
  public:
   using Entry = IndexHeap<std::uint64_t>::Entry;
 
   [[nodiscard]] bool is_empty() const { return ordered_.is_empty() && unordered_.is_empty(); }
-
-  [[nodiscard]] std::size_t get_size() const { return ordered_.get_size() + unordered_.get_size(); }
 
   // The connection with the lowest key. Requires !is_empty().
   [[nodiscard]] std::uint32_t get_first() const {
@@ -49,20 +47,22 @@ class Scheduler {
     }
   }
 
-  void pop_first() {
-    if (is_first_ordered()) {
-      ordered_.pop_front();
-    } else {
-      unordered_.pop();
+  Entry pop_first() {
+    if (!is_first_ordered()) {
+      return unordered_.pop();
     }
+    const Entry entry = ordered_[0];
+    ordered_.pop_front();
+    return entry;
   }
 
-  // Replaces each key by `get_key` of its connection.
+  // Replaces each key by `get_key` of its entry.
   template <typename Function>
   void update_keys(Function get_key) {
-    Scheduler updated;
-    for (; !is_empty(); pop_first()) {
-      updated.push(get_key(get_first()), get_first());
+    TurnQueue updated;
+    while (!is_empty()) {
+      const Entry entry = pop_first();
+      updated.push(get_key(entry), entry.index);
     }
     *this = std::move(updated);
   }

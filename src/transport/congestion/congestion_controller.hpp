@@ -1,0 +1,115 @@
+#pragma once
+
+#include "transport/congestion/grant_pacer.hpp"
+#include "transport/congestion/nscc_window.hpp"
+#include "transport/host_window.hpp"
+
+namespace spray::transport {
+
+// The sender's congestion control for each connection of one NIC, under the policy of its profile.
+class CongestionController {
+ public:
+  void reserve_connections(const Profile& profile, std::uint32_t count) {
+    if (profile.grants_rates) {
+      pacers_.reserve(count);
+    }
+  }
+
+  void add_connection(const Profile& profile) {
+    if (profile.grants_rates) {
+      pacers_.emplace_back();
+    } else if (profile.topology == nullptr) {
+      host_windows_.push_back(HostWindow(profile));
+    } else {
+      nscc_windows_.push_back(NsccWindow(profile));
+    }
+  }
+
+  [[nodiscard]] SendLimit get_limit(const Profile& profile, std::uint32_t index,
+                                    std::uint32_t in_flight_count, Picoseconds now) const {
+    if (profile.grants_rates) {
+      return pacers_[index].get_limit(profile, in_flight_count, now);
+    }
+    return {host_windows_.empty() ? nscc_windows_[index].get_burst_limit(profile, in_flight_count)
+                                  : host_windows_[index].get_burst_limit(profile, in_flight_count)};
+  }
+
+  [[nodiscard]] GrantPacer::Usage record_transmission(const Profile& profile, std::uint32_t index,
+                                                      const GrantPacer::Transmission& transmission,
+                                                      Picoseconds now) {
+    return profile.grants_rates ? pacers_[index].record_transmission(profile, transmission, now)
+                                : GrantPacer::Usage{};
+  }
+
+  // Returns whether the connection may send much earlier than before.
+  bool handle_feedback(NicContext& nic, std::uint32_t index, const CongestionFeedback& feedback,
+                       Picoseconds now) {
+    const Profile& profile = *nic.profile;
+    if (!profile.grants_rates) {
+      host_windows_.empty() ? nscc_windows_[index].handle_feedback(profile, feedback, now)
+                            : host_windows_[index].handle_feedback(profile, feedback, now);
+      return false;
+    }
+    const std::uint32_t dropped_count = feedback.count_fabric_drops();
+    const float mark_sample = std::array{
+        kMinShare, 1.0F}[dropped_count + std::uint32_t{feedback.is_marked} != 0];  // No branch.
+    mark_share_ +=
+        std::min(static_cast<float>(feedback.arrived_count + dropped_count) / profile.max_window,
+                 1.0F) *
+        (mark_sample - mark_share_);
+    return pacers_[index].handle_feedback(nic, feedback, now);
+  }
+
+  // Packets that had been declared lost arrived after all.
+  void record_late_arrivals(std::uint32_t index, std::uint32_t packet_count) {
+    if (!host_windows_.empty()) {
+      host_windows_[index].record_late_arrivals(packet_count);
+    }
+  }
+
+  HostWindow& get_host_window(std::uint32_t index) { return host_windows_.at(index); }
+
+  [[nodiscard]] bool has_overload_since(std::uint32_t index, Picoseconds time) const {
+    return (!pacers_.empty() && pacers_[index].has_overload_since(time)) ||
+           (!nscc_windows_.empty() && nscc_windows_[index].has_overload_since(time));
+  }
+
+  void prefetch_window(std::uint32_t index) const {
+    if (!pacers_.empty()) {
+      prefetch_object(pacers_[index]);
+    } else if (!nscc_windows_.empty()) {
+      prefetch_object(nscc_windows_[index]);
+    }
+  }
+
+  // Whether the NIC's packets have lately met queues.
+  [[nodiscard]] bool is_congested() const {
+    constexpr float kMinMarkShare = 0.05F;
+    return mark_share_ >= kMinMarkShare;
+  }
+  [[nodiscard]] float get_window_size(const Profile& profile, std::uint32_t index) const {
+    if (profile.grants_rates) {
+      return pacers_[index].get_size(profile);
+    }
+    return host_windows_.empty() ? nscc_windows_[index].get_size()
+                                 : host_windows_[index].get_size();
+  }
+  [[nodiscard]] std::size_t get_memory_size() const {
+    return pacers_.get_memory_size() + nscc_windows_.get_memory_size() +
+           host_windows_.get_memory_size();
+  }
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(mark_share_, pacers_, nscc_windows_, host_windows_);
+  }
+
+ private:
+  float mark_share_ = 0;  // Moving average over about a full window.
+  // By connection. At most one of these tables has entries.
+  FlatArray<GrantPacer> pacers_;
+  FlatArray<NsccWindow> nscc_windows_;
+  FlatArray<HostWindow> host_windows_;
+};
+
+}  // namespace spray::transport

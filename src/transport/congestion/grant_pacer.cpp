@@ -1,0 +1,112 @@
+#include "transport/congestion/grant_pacer.hpp"
+
+namespace spray::transport {
+namespace {
+
+// A slow connection sends a short stripe this often, in round trips, so that its grant is recent.
+constexpr float kMaxStripeInterval = 2;
+
+// The wait for a port or a turn that a fast connection can make up, in round trips.
+constexpr float kMinCredit = 0.15F;
+
+// The bound keeps a connection from being silent for so long that it would time out.
+Picoseconds convert_to_wait(const Profile& profile, float picoseconds) {
+  return convert_to_duration(std::min(picoseconds, convert_to_float(profile.config.timeout) / 16));
+}
+
+}  // namespace
+
+SendLimit GrantPacer::get_limit(const Profile& profile, std::uint32_t in_flight_count,
+                                Picoseconds now) const {
+  if (static_cast<float>(in_flight_count) >= profile.max_window) {
+    return {};
+  }
+  // A connection that has waited for its turn has earned a longer stripe.
+  const Picoseconds wait = select_max_time(now - next_send_time_, Picoseconds{0});
+  const float packet_count = kMaxStripeInterval * convert_to_float(profile.round_trip + wait) *
+                             profile.packet_rate / get_divisor();
+  return {static_cast<std::uint32_t>(
+              clamp_float(packet_count, 1, static_cast<float>(profile.stripe_size))),
+          next_send_time_};
+}
+
+GrantPacer::Usage GrantPacer::record_transmission(const Profile& profile,
+                                                  const Transmission& transmission,
+                                                  Picoseconds now) {
+  if (divisor_bits_ == 0) {
+    next_send_time_ = now - profile.round_trip;
+    return {};
+  }
+  const float round_trip = convert_to_float(profile.round_trip);
+  const float byte_time = get_divisor() / profile.byte_rate;
+  const float packet_time = byte_time * static_cast<float>(profile.config.mtu + kHeaderSize);
+  const float max_credit =
+      std::max(round_trip * kMinCredit, static_cast<float>(profile.stripe_size) * packet_time -
+                                            kMaxStripeInterval * round_trip);
+  // A grant is uncertain after a round trip. Later credit grows by half as much again, so that the
+  // turns of a NIC with hundreds of peers, which are near their grants, stay whole and in order.
+  const float wait = convert_to_float(now - next_send_time_);
+  const float credit = std::min(wait + std::max(wait - round_trip, 0.0F) / 2, max_credit);
+  float debt = transmission.wire_size * byte_time - credit;
+  // A short remainder does not wait as long as a whole stripe.
+  const float remaining_time =
+      transmission.backlog * byte_time + (static_cast<float>(transmission.unacknowledged_count) -
+                                          static_cast<float>(transmission.in_flight_count)) *
+                                             packet_time;
+  if (remaining_time > 0) {
+    debt = std::min(debt, remaining_time);
+  }
+  next_send_time_ = now + convert_to_wait(profile, debt);
+
+  // More packets in flight than a loaded round trip holds are partly lost.
+  const bool is_finishing =
+      remaining_time <= std::max(round_trip, packet_time) &&
+      (static_cast<float>(transmission.in_flight_count) - kMaxStripeSize) * packet_time <
+          3 * round_trip;
+  return {.is_limited = 2 * credit < max_credit, .is_finishing = is_finishing};
+}
+
+bool GrantPacer::handle_feedback(NicContext& nic, const CongestionFeedback& feedback,
+                                 Picoseconds now) {
+  const Profile& profile = *nic.profile;
+  if (feedback.trim_share >= kOverloadTrimShare) [[unlikely]] {
+    overload_tick_ = (convert_to_tick(now) + 1) & ((std::uint64_t{1} << 48) - 1);
+  }
+  if (feedback.sender_count == 0) {
+    return false;
+  }
+  const float earlier_divisor = get_divisor();
+
+  divisor_bits_ = feedback.grant_divisor.bits;
+  const float ratio = get_divisor() / earlier_divisor;
+  // All senders of an incast slow down at once, and at a fixed period the same one would meet the
+  // full queue every time. Both take a random phase.
+  const bool has_overrun =
+      ratio > 2 && static_cast<float>(feedback.in_flight_count) >
+                       static_cast<float>(profile.stripe_size) + 3 * get_size(profile);
+  const bool has_lost_stripe = feedback.in_flight_count == feedback.dropped_count &&
+                               feedback.dropped_count != 0 && next_send_time_ > now;
+  if (has_overrun || has_lost_stripe) [[unlikely]] {
+    next_send_time_ = now;
+    const auto packet_count = static_cast<float>(get_limit(profile, 0, now).packet_count);
+    next_send_time_ += convert_to_wait(
+        profile, nic.draw_fraction() * packet_count * get_divisor() / profile.packet_rate);
+    return has_lost_stripe;
+  }
+  if (next_send_time_ <= now) {
+    return false;
+  }
+  float wait = convert_to_float(next_send_time_ - now) * ratio;
+  // Where a drop is costly, marks delay the next stripe as an ACK clock would. That spreads out the
+  // senders that arrive together.
+  if (!profile.has_trimming && feedback.marked_count != 0) {
+    constexpr float kDelayGain = 0.4F;
+    wait += kDelayGain * convert_to_float(std::min(profile.drain_time, now - feedback.send_time)) *
+            static_cast<float>(feedback.marked_count) /
+            static_cast<float>(std::max(feedback.in_flight_count, feedback.marked_count));
+  }
+  next_send_time_ = now + convert_to_wait(profile, wait);
+  return 8 * ratio < 7;
+}
+
+}  // namespace spray::transport

@@ -1,0 +1,173 @@
+#include "transport/congestion/leaf_arbiter.hpp"
+
+#include "transport/scheduling/share_table.hpp"
+
+namespace spray::transport {
+namespace {
+
+// Two consecutive reports or replies may be lost.
+Picoseconds compute_expiry_time(const Profile& profile, Picoseconds now) {
+  return now + 4 * profile.demand_report_interval;
+}
+
+// The leaf's first NIC with the same ports, since NICs of different planes share no link.
+NicId find_leaf_arbiter(const NicContext& nic) {
+  const Topology& topology = *nic.profile->topology;
+  return *std::ranges::find(topology.get_leaf_nics(nic.location.leaf), nic.location.plane_mask,
+                            [&](NicId id) { return topology.get_location(id).plane_mask; });
+}
+
+// With its current weight, a NIC near its end would yield to one that a fault has delayed.
+void hold_peak_weight(LeafDemand& demand, float& peak_weight) {
+  demand.weight = peak_weight = demand.weight == 0 ? 0 : std::max(peak_weight, demand.weight);
+}
+
+}  // namespace
+
+void LeafArbiter::send_report(NicContext& nic, DemandFields demands, PlaneMask planes,
+                              Picoseconds now) {
+  const Profile& profile = *nic.profile;
+  const bool was_active = outgoing_weight_ + incoming_weight_ != 0;
+  if (now >= expiry_time_) {
+    nic.leaf_shares = {profile.equal_uplink_share, 1, 0};
+    outgoing_weight_ = incoming_weight_ = 0;
+  }
+  hold_peak_weight(demands.outgoing, outgoing_weight_);
+  hold_peak_weight(demands.incoming, incoming_weight_);
+  // An idle NIC is silent, or reports and replies would sustain each other.
+  if (outgoing_weight_ + incoming_weight_ == 0 && !was_active) {
+    return;
+  }
+  next_report_time_ = std::max(next_report_time_ - profile.demand_report_interval / 2, now) +
+                      profile.demand_report_interval;
+  if (const NicId arbiter = find_leaf_arbiter(nic); arbiter == nic.id) {
+    record_report(nic, {demands, compute_expiry_time(profile, now), nic.id, planes}, now);
+  } else {
+    nic.queue_control_packet(PacketKind::kLeafDemand, arbiter,
+                             nic.ports.take_in_rotation(planes, 1), 0)
+        .demands = demands;
+  }
+}
+
+void LeafArbiter::handle_packet(NicContext& nic, const PacketHeader& header, Picoseconds now) {
+  const Profile& profile = *nic.profile;
+  if (!profile.paces_uplinks) {
+    return;
+  }
+  if ((header.flags & HeaderFlags::kHasShares) != 0) {
+    apply_shares(nic, header.shares, now);
+  } else {
+    record_report(
+        nic, {header.demands, compute_expiry_time(profile, now), header.source, header.plane_mask},
+        now);
+  }
+}
+
+void LeafArbiter::apply_shares(NicContext& nic, const ShareFields& shares, Picoseconds now) {
+  // Neighbors that pause between two writes return without notice, and a silent drop then costs
+  // more than their shares have gained.
+  constexpr float kMaxUntrimmedGrowth = 1.03F;
+  float outgoing = shares.outgoing == 0 ? nic.leaf_shares.outgoing : shares.outgoing;
+  if (nic.leaf_shares.is_granted() && !nic.profile->has_trimming) {
+    outgoing = std::min(outgoing, std::max(kMaxUntrimmedGrowth * nic.leaf_shares.outgoing,
+                                           nic.profile->equal_uplink_share));
+  }
+  nic.leaf_shares = {outgoing, shares.incoming, shares.plane_count};
+  expiry_time_ = compute_expiry_time(*nic.profile, now);
+}
+
+// The reply waits for the reports of NICs that start at the same time. They arrive half a local
+// round trip after the arbiter's own.
+void LeafArbiter::record_report(const NicContext& nic, const Report& report, Picoseconds now) {
+  const Profile& profile = *nic.profile;
+  const auto found = std::ranges::find(reports_, report.nic, &Report::nic);
+  const bool is_first =
+      report.nic == nic.id &&
+      std::ranges::none_of(reports_, [&](const Report& other) { return other.expiry_time > now; });
+  (found != reports_.end() ? *found : reports_.emplace_back()) = report;
+  if (reply_time_ == kNever) {
+    reply_time_ =
+        now + (is_first ? profile.local_round_trip * 3 / 4 : profile.local_round_trip / 8);
+  }
+}
+
+void LeafArbiter::send_replies(NicContext& nic, Picoseconds now) {
+  const Profile& profile = *nic.profile;
+  reply_time_ = kNever;
+  std::erase_if(reports_, [&](const Report& report) { return report.expiry_time <= now; });
+  PlaneMask leaf_planes = 0;
+  for (const Report& report : reports_) {
+    leaf_planes |= report.demands.outgoing.planes | report.demands.incoming.planes;
+  }
+  const std::uint32_t plane_count =
+      count_bits(select_nonempty(leaf_planes, nic.location.plane_mask));
+  const Allocation outgoing = allocate_links(profile, &DemandFields::outgoing);
+  const Allocation incoming = allocate_links(profile, &DemandFields::incoming);
+  for (Report& report : reports_) {
+    const PlaneMask planes = std::exchange(report.reply_planes, 0);
+    if (planes == 0) {
+      continue;
+    }
+    const DemandFields& demands = report.demands;
+    const ShareFields shares = {
+        demands.outgoing.weight == 0 ? 0 : outgoing.get_share(demands.outgoing),
+        demands.incoming.weight == 0 ? 1 : incoming.get_share(demands.incoming), plane_count};
+    if (report.nic == nic.id) {
+      apply_shares(nic, shares, now);
+    } else {
+      PacketHeader& reply =
+          nic.queue_control_packet(PacketKind::kLeafDemand, report.nic, planes, 0);
+      reply.flags = HeaderFlags::kHasShares;
+      reply.shares = shares;
+    }
+  }
+}
+
+// Weighted max-min fairness: what a NIC does not demand goes to the others.
+LeafArbiter::Allocation LeafArbiter::allocate_links(const Profile& profile,
+                                                    LeafDemand DemandFields::*direction) const {
+  float weight_sum = 0;
+  float nic_count = 0;
+  for (const Report& report : reports_) {
+    if (const LeafDemand& demand = report.demands.*direction; demand.weight != 0) {
+      weight_sum += demand.weight;
+      ++nic_count;
+    }
+  }
+  // The rest drains the queues of a start or a failure.
+  constexpr float kUtilization = 0.99F;
+  // A measured rate varies, and omits the slots of retired routes.
+  constexpr float kDemandMargin = 1.125F;
+  const float capacity =
+      kUtilization * static_cast<float>(profile.topology->get_config().spine_count);
+  Allocation allocation = {0, ShareTable::kMinEqualShare * weight_sum / std::max(nic_count, 1.0F)};
+  for (;;) {
+    float free_capacity = capacity;
+    float limited_weight = 0;
+    float demanded_level = 0;
+    for (const Report& report : reports_) {
+      const LeafDemand& demand = report.demands.*direction;
+      if (demand.weight == 0) {
+        continue;
+      }
+      const float weight = std::max(demand.weight, allocation.min_weight);
+      const float rate = std::min(kDemandMargin * demand.rate, 1.0F);
+      if (rate <= allocation.level * weight) {
+        free_capacity -= rate;
+        demanded_level = std::max(demanded_level, rate / weight);
+      } else {
+        limited_weight += weight;
+      }
+    }
+    if (limited_weight == 0) {
+      allocation.level = demanded_level + free_capacity / std::max(weight_sum, 1.0F);
+      return allocation;
+    }
+    if (free_capacity / limited_weight <= allocation.level) {
+      return allocation;
+    }
+    allocation.level = free_capacity / limited_weight;
+  }
+}
+
+}  // namespace spray::transport

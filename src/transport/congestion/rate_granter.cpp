@@ -1,0 +1,91 @@
+#include "transport/congestion/rate_granter.hpp"
+
+#include <utility>
+
+namespace spray::transport {
+namespace {
+
+float get_leaf_plane_share(const NicContext& nic) {
+  return nic.leaf_shares.is_granted() ? static_cast<float>(nic.leaf_shares.plane_count) /
+                                            static_cast<float>(nic.profile->port_count)
+                                      : 1;
+}
+
+}  // namespace
+
+void RateGranter::add_sender(Entry& entry, float size, Priority priority) {
+  shares_.set_size(entry.share, size, priority);
+  entry.is_recent = true;
+  if (entry.is_remote) {
+    remote_weight_ += entry.share.weight.decode_integer();
+  }
+}
+
+void RateGranter::remove_sender(Entry& entry) {
+  if (entry.is_remote && entry.share.is_active) {
+    remote_weight_ -= entry.share.weight.decode_integer();
+  }
+  shares_.remove(entry.share);
+}
+
+void RateGranter::record_stripe(const NicContext& nic, const Entry& entry,
+                                const PacketHeader& header, float packet_size, Picoseconds now) {
+  if (now - std::exchange(last_arrival_time_, now) > nic.profile->round_trip &&
+      shares_.get_count() <= 1) {
+    controller_.restart(now);
+  }
+  float size = static_cast<float>(count_bits(header.plane_mask)) * packet_size;
+  // The leaf's links also lose the slots of retired routes, and carry the ACKs.
+  if (entry.is_remote && get_capacity_share(nic) < port_share_) {
+    size += ((header.flags & HeaderFlags::kHasIdleSlot) != 0 ? packet_size : 0) + kHeaderSize;
+  }
+  controller_.record_stripe(size, (header.flags & HeaderFlags::kIsRateLimited) != 0);
+}
+
+void RateGranter::record_outcomes(const NicContext& nic, PlaneMask usable_planes,
+                                  const Outcomes& outcomes, Picoseconds now) {
+  const Profile& profile = *nic.profile;
+  controller_.record_outcomes(outcomes.packet_count, outcomes.marked_count, outcomes.dropped_count);
+  if (!controller_.is_update_due(profile, now)) {
+    return;
+  }
+  port_share_ =
+      static_cast<float>(count_bits(usable_planes)) / static_cast<float>(profile.port_count);
+  const float leaf_share = remote_weight_ == 0 ? 0 : nic.leaf_shares.incoming;
+  controller_.update_multiple(
+      profile,
+      {.capacity = get_capacity_share(nic) * profile.byte_rate,
+       .flow_count = shares_.get_count(),
+       .equal_multiple =
+           profile.equal_uplink_share / std::max(leaf_share, profile.equal_uplink_share),
+       // With this, the smallest share is the whole capacity.
+       .max_multiple = static_cast<float>(shares_.get_count() + 1) /
+                       (ShareTable::kMinEqualShare * ShareTable::kNormalShare)},
+      now);
+}
+
+CompactNumber RateGranter::get_grant_divisor(const NicContext& nic, const Entry& entry) const {
+  const float share =
+      shares_.get_share(entry.share) * controller_.get_multiple() * get_capacity_share(nic);
+  return share >= port_share_ ? CompactNumber{} : CompactNumber::encode(1 / share);
+}
+
+LeafDemand RateGranter::take_demand(const NicContext& nic) {
+  const auto weight = static_cast<float>(remote_weight_);
+  return {.weight = weight,
+          .rate = controller_.estimate_demand(nic.profile->byte_rate * get_leaf_plane_share(nic)) *
+                  weight / std::max(shares_.get_weight_sum(), 1.0F),
+          .planes = std::exchange(remote_planes_, 0)};
+}
+
+float RateGranter::get_capacity_share(const NicContext& nic) const {
+  // Where both leaves are full, only the senders' uplink pacers should bind.
+  constexpr float kHeadroom = 1.005F;
+  if (remote_weight_ == 0) {
+    return port_share_;
+  }
+  return std::min(port_share_, kHeadroom * nic.leaf_shares.incoming * get_leaf_plane_share(nic) *
+                                   shares_.get_weight_sum() / static_cast<float>(remote_weight_));
+}
+
+}  // namespace spray::transport

@@ -1,0 +1,58 @@
+#pragma once
+
+#include "transport/congestion/rate_controller.hpp"
+#include "transport/nic_context.hpp"
+#include "transport/scheduling/share_table.hpp"
+
+namespace spray::transport {
+
+// Divides a receiver's capacity among its senders. That is the rate of its ports or, if less, its
+// share of an oversubscribed leaf's fabric links.
+class RateGranter {
+ public:
+  // What the receiver keeps for each connection.
+  struct Entry {
+    [[no_unique_address]] ShareTable::Entry share;
+    bool is_recent : 1 = false;  // Added since the receiver last cleared this flag.
+    bool is_remote : 1 = false;  // Behind oversubscribed links. Constant.
+  };
+
+  struct Outcomes {
+    std::uint32_t packet_count;
+    std::uint32_t marked_count;
+    std::uint32_t dropped_count;
+  };
+
+  // Requires that `entry` is not active.
+  void add_sender(Entry& entry, float size, Priority priority);
+  void remove_sender(Entry& entry);
+  [[nodiscard]] std::uint32_t get_sender_count() const { return shares_.get_count(); }
+
+  // The first member of the data stripe `header` has arrived. Its members have `packet_size` bytes.
+  void record_stripe(const NicContext& nic, const Entry& entry, const PacketHeader& header,
+                     float packet_size, Picoseconds now);
+  void record_planes(const Entry& entry, PlaneMask planes) {
+    remote_planes_ |= entry.is_remote ? planes : 0;
+  }
+  void record_outcomes(const NicContext& nic, PlaneMask usable_planes, const Outcomes& outcomes,
+                       Picoseconds now);
+
+  // The line rate over the rate at which `entry` may send.
+  [[nodiscard]] CompactNumber get_grant_divisor(const NicContext& nic, const Entry& entry) const;
+
+  [[nodiscard]] bool has_demand() const { return remote_weight_ != 0; }
+  [[nodiscard]] LeafDemand take_demand(const NicContext& nic);
+
+ private:
+  // Of the line rate.
+  [[nodiscard]] float get_capacity_share(const NicContext& nic) const;
+
+  ShareTable shares_;
+  RateController controller_;
+  Picoseconds last_arrival_time_ = -kNever / 2;
+  std::uint64_t remote_weight_ = 0;
+  PlaneMask remote_planes_ = 0;  // That have delivered since the last demand.
+  float port_share_ = 1;         // Of the ports, those that work.
+};
+
+}  // namespace spray::transport

@@ -1,0 +1,45 @@
+#pragma once
+
+#include "transport/congestion/rate_controller.hpp"
+#include "transport/nic_context.hpp"
+
+namespace spray::transport {
+
+// Paces all that a NIC sends through the uplinks of an oversubscribed leaf, at the share that the
+// LeafArbiter grants. Its RateController corrects for capacity that the arbiter does not know is
+// lost, and finds spare capacity while there is no arbiter.
+class UplinkPacer {
+ public:
+  struct Transmission {
+    float wire_size;            // Of the packets, their ACK, and the slots that were left idle.
+    std::uint32_t plane_count;  // Whose shares the connection may use.
+    bool lacks_plane;           // A port of the NIC does not reach the peer.
+  };
+
+  [[nodiscard]] Picoseconds get_next_send_time() const { return next_send_time_; }
+  // Of the NIC's line rate.
+  [[nodiscard]] float get_share(const NicContext& nic) const;
+  // Whether a plane has been missing for so long that the arbiters know if it is a whole leaf's.
+  [[nodiscard]] bool has_settled_planes() const;
+
+  // The posted sizes of the connections to other leaves have changed by `size`.
+  void add_weight(std::int64_t size) { weight_ += size; }
+  [[nodiscard]] bool has_demand() const { return weight_ != 0; }
+  [[nodiscard]] LeafDemand take_demand(const Profile& profile);
+
+  void record_transmission(const NicContext& nic, const Transmission& transmission,
+                           Picoseconds now);
+  void record_deliveries(PlaneMask planes) { planes_ |= planes; }
+  [[gnu::noinline]] void handle_feedback(const NicContext& nic, const CongestionFeedback& feedback,
+                                         Picoseconds now);
+
+ private:
+  Picoseconds next_send_time_ = -kNever;
+  std::int64_t weight_ = 0;
+  PlaneMask planes_ = 0;             // That have delivered since the last demand.
+  std::uint32_t lacking_score_ = 0;  // Rises with each demand that follows a missing plane.
+  bool lacks_plane_ = false;         // Since the last demand.
+  RateController controller_;
+};
+
+}  // namespace spray::transport

@@ -1,0 +1,135 @@
+#include "transport/scheduling/scheduler.hpp"
+
+namespace spray::transport {
+namespace {
+
+std::uint64_t convert_to_key(float interval) {
+  return static_cast<std::uint64_t>(static_cast<std::int64_t>(interval));
+}
+
+// The cyclic distance from `from` to `to` among `count` values, in [0, 1).
+float compute_phase(std::uint32_t from, std::uint32_t to, std::uint32_t count) {
+  return static_cast<float>((std::uint64_t{to} + count - from - 1) % count) /
+         static_cast<float>(std::max(count - 1, 1U));
+}
+
+}  // namespace
+
+void Scheduler::add_write(const Profile& profile, NicId source, std::uint32_t index,
+                          const WriteRequest& request, Priority priority,
+                          float unacknowledged_size) {
+  Entry& entry = entries_[index];
+  const AllToAllHint& hint = request.all_to_all;
+  if (shares_.get_count() == 0) {
+    collective_.unposted_count = 0;
+  }
+  if (hint.group_size != 0) {
+    // Writes are posted to ranks + 1, + 2, and so on.
+    const std::uint32_t unposted_count =
+        (hint.rank + hint.group_size - hint.peer_rank - 1) % hint.group_size;
+    if (hint.root != collective_.root || unposted_count > collective_.unposted_count ||
+        hint.group_size == 2) {
+      collective_.start_time = virtual_time_;
+      collective_.root = hint.root;
+    }
+    collective_.unposted_count = unposted_count;
+  }
+
+  const std::uint32_t packet_count = profile.count_packets(request.size);
+  const float total_packet_count =
+      entry.backlog / entry.packet_size.decode() + static_cast<float>(packet_count);
+  entry.backlog += static_cast<float>(request.size + std::uint64_t{packet_count} * kHeaderSize);
+  entry.packet_size = CompactNumber::encode(compute_mean_wire_size(request.size, packet_count));
+  // A short write must not take the share of the packets that may need a retransmission.
+  entry.posted_size = CompactNumber::encode(
+      std::min(std::max(entry.backlog, std::min(unacknowledged_size, entry.posted_size.decode())),
+               profile.max_weight));
+  const float earlier_weight =
+      entry.state == State::kQueued ? entry.share.weight.decode() : shares_.get_weight_sum();
+  const bool was_high_priority = entry.share.is_high_priority;
+  shares_.set_size(entry.share, entry.posted_size.decode(), priority, collective_.unposted_count);
+  has_stale_keys_ =
+      has_stale_keys_ ||
+      (shares_.get_count() > 1 && entry.share.weight.decode() >= 2 * earlier_weight) ||
+      (entry.state == State::kQueued && entry.share.is_high_priority != was_high_priority);
+  if (entry.state != State::kIdle) {
+    return;
+  }
+  // NICs that serve their peers in cyclic order, each from its own id, do not converge on one
+  // receiver. The writes of an all-to-all catch up with its first, as if all were posted at once.
+  float phase = hint.group_size != 0
+                    ? compute_phase(hint.rank, hint.peer_rank, hint.group_size)
+                    : compute_phase(source, request.destination, profile.nic_count);
+  if (total_packet_count <= static_cast<float>(profile.stripe_size)) {
+    phase *= 0x1p-10F;  // A single stripe keeps only its order.
+  }
+  const std::uint64_t key = (hint.group_size != 0 ? collective_.start_time : virtual_time_) +
+                            convert_to_key(phase * compute_interval(entry));
+  ++scheduled_count_;
+  entry.state = State::kQueued;
+  queue_.push(key, index);
+}
+
+void Scheduler::set_priority(std::uint32_t index, Priority priority) {
+  if (Entry& entry = entries_[index]; entry.share.is_active) {
+    shares_.set_size(entry.share, entry.posted_size.decode(), priority);
+  }
+}
+
+void Scheduler::queue_connection(std::uint32_t index) {
+  Entry& entry = entries_[index];
+  scheduled_count_ += entry.state == State::kIdle ? 1 : 0;
+  // A connection makes up this many turns. With more, it would stop the others for long.
+  constexpr float kMaxCreditTurnCount = 4;
+  const float interval = compute_interval(entry);
+  const auto lag =
+      static_cast<float>(compute_distance(entry.key, static_cast<std::uint32_t>(virtual_time_)));
+  const std::uint64_t key =
+      virtual_time_ - convert_to_key(std::clamp(lag, entry.share.is_active ? -interval : 0,
+                                                kMaxCreditTurnCount * interval));
+  entry.state = State::kQueued;
+  queue_.push(key, index);
+}
+
+void Scheduler::finish_turn(float turn_share) {
+  auto [key, index] = queue_.pop_first();
+  Entry& entry = entries_[index];
+  virtual_time_ = std::max(virtual_time_, key);
+  if (!entry.share.is_active) {
+    entry.state = State::kIdle;
+    entry.key = static_cast<std::uint32_t>(key);
+    --scheduled_count_;
+    return;
+  }
+  update_share(entry);
+  key += convert_to_key(turn_share * compute_interval(entry)) + 1;
+  queue_.push(key, index);
+}
+
+std::uint32_t Scheduler::remove_first(State state) {
+  const auto [key, index] = queue_.pop_first();
+  entries_[index].key = static_cast<std::uint32_t>(key);
+  entries_[index].state = state;
+  return index;
+}
+
+float Scheduler::compute_interval(const Entry& entry) const {
+  constexpr float kVirtualTimeScale = 0x1p30F;
+  const float packet_size = entry.packet_size.decode();
+  return kVirtualTimeScale * packet_size /
+         std::max(shares_.get_weight(entry.share), kMaxStripeSize * packet_size);
+}
+
+// After a much larger write, the next turn of a light connection is far off.
+void Scheduler::update_keys() {
+  has_stale_keys_ = false;
+  queue_.update_keys([&](const TurnQueue::Entry& turn) {
+    Entry& entry = entries_[turn.index];
+    if (entry.share.is_active) {
+      update_share(entry);
+    }
+    return std::min(turn.key, virtual_time_ + convert_to_key(compute_interval(entry)) + 1);
+  });
+}
+
+}  // namespace spray::transport

@@ -1,0 +1,155 @@
+#pragma once
+
+#include "transport/congestion_feedback.hpp"
+#include "transport/profile.hpp"
+#include "transport/scheduling/share_table.hpp"
+#include "transport/scheduling/turn_queue.hpp"
+
+namespace spray::transport {
+
+// Decides which connection sends next: weighted fair queueing over the shares of a ShareTable. A
+// turn is one packet slot on each plane.
+class Scheduler {
+ public:
+  enum class State : std::uint8_t {
+    kIdle,     // Has nothing to send, or waits for an ACK.
+    kQueued,   // Waits for its turn.
+    kWaiting,  // Waits for a time.
+  };
+
+  void reserve_connections(std::uint32_t count) { entries_.reserve(count); }
+  void add_connection() { entries_.emplace_back(); }
+
+  // `request` was posted on connection `index` of NIC `source`, which then has `priority`.
+  // `unacknowledged_size` bytes of its earlier writes may need to be sent again.
+  void add_write(const Profile& profile, NicId source, std::uint32_t index,
+                 const WriteRequest& request, Priority priority, float unacknowledged_size);
+  void set_priority(std::uint32_t index, Priority priority);
+  // `wire_size` bytes were sent for the first time, and more are left.
+  void reduce_backlog(std::uint32_t index, float wire_size) {
+    entries_[index].backlog = std::max(entries_[index].backlog - wire_size, 1.0F);
+  }
+  void clear_backlog(std::uint32_t index) {
+    entries_[index].backlog = 0;
+    shares_.remove(entries_[index].share);
+  }
+
+  // Queues the connections whose wait has ended.
+  void advance_time(Picoseconds now) {
+    if (has_stale_keys_) [[unlikely]] {
+      update_keys();
+    }
+    while (!waiting_.is_empty() && waiting_.get_top().key <= now) {
+      if (const std::uint32_t index = waiting_.pop().index; get_state(index) == State::kWaiting) {
+        queue_connection(index);
+      }
+    }
+  }
+  // Ends the state kIdle or kWaiting.
+  void queue_connection(std::uint32_t index);
+  // A connection in the state kWaiting is queued no later than `time`.
+  void shorten_wait(std::uint32_t index, Picoseconds time) { waiting_.push(time, index); }
+
+  [[nodiscard]] bool has_queued_connection() const { return !queue_.is_empty(); }
+  // The connection whose turn it is. This and the next three require has_queued_connection().
+  [[nodiscard]] std::uint32_t get_first() const { return queue_.get_first(); }
+  // It has used `turn_share` of a full turn.
+  void finish_turn(float turn_share);
+  void suspend_first() {
+    remove_first(State::kIdle);
+    --scheduled_count_;
+  }
+  void delay_first(Picoseconds time) { waiting_.push(time, remove_first(State::kWaiting)); }
+
+  [[nodiscard]] Picoseconds get_next_wake_time() const {
+    return waiting_.is_empty() ? kNever : waiting_.get_top().key;
+  }
+  [[nodiscard]] State get_state(std::uint32_t index) const { return entries_[index].state; }
+  // Wire bytes that were never sent.
+  [[nodiscard]] float get_backlog(std::uint32_t index) const { return entries_[index].backlog; }
+  // The backlog at the latest post.
+  [[nodiscard]] CompactNumber get_posted_size(std::uint32_t index) const {
+    return entries_[index].posted_size;
+  }
+  // The packets that a connection may send until its receiver first answers. A short write beside a
+  // long one sends its raised share for only half a round trip, since it may be part of an incast.
+  [[nodiscard]] float compute_initial_window(const Profile& profile, std::uint32_t index) const {
+    const Entry& entry = entries_[index];
+    return get_share(index) *
+           std::max(profile.bandwidth_delay_product / 2,
+                    profile.max_window * entry.posted_size.decode() / entry.share.weight.decode());
+  }
+  // The posted size, or 0 once all of it is sent.
+  [[nodiscard]] std::uint64_t get_active_size(std::uint32_t index) const {
+    return entries_[index].share.is_active ? entries_[index].posted_size.decode_integer() : 0;
+  }
+  [[nodiscard]] float get_share(std::uint32_t index) const {
+    return shares_.get_share(entries_[index].share);
+  }
+  // Connections that are not in the state kIdle.
+  [[nodiscard]] std::uint32_t get_scheduled_count() const { return scheduled_count_; }
+  // Connections with a backlog.
+  [[nodiscard]] std::uint32_t get_active_count() const { return shares_.get_count(); }
+
+  void prefetch_queues(std::uint32_t turn_count) const {
+    queue_.prefetch_order(turn_count);
+    prefetch_elements(waiting_.get_first_entries(2 * turn_count));
+  }
+  void prefetch_connection(std::uint32_t index) const { prefetch_object(entries_[index]); }
+  // Calls `visit` with connections that are likely to have one of the next `turn_count` turns.
+  template <typename Visitor>
+  void visit_next_connections(std::uint32_t turn_count, Visitor visit) const {
+    queue_.visit_next_connections(turn_count, visit);
+    for (const auto& entry : waiting_.get_first_entries(turn_count / 2)) {
+      visit(entry.index);
+    }
+  }
+
+  [[nodiscard]] std::size_t get_memory_size() const {
+    return entries_.get_memory_size() + queue_.get_memory_size() + waiting_.get_memory_size();
+  }
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(virtual_time_, shares_, scheduled_count_, has_stale_keys_, collective_, entries_,
+            queue_, waiting_);
+  }
+
+ private:
+  struct Entry {
+    std::uint32_t key = 0;  // The low bits of the virtual time of the turn that it last left.
+    float backlog = 0;
+    CompactNumber posted_size{};
+    CompactNumber packet_size{};  // The mean of the backlog, on the wire.
+    ShareTable::Entry share;
+    State state = State::kIdle;
+  };
+
+  // The all-to-all whose writes are being posted.
+  struct Collective {
+    std::uint64_t start_time = 0;  // Virtual.
+    NicId root = 0;
+    std::uint32_t unposted_count = 0;
+  };
+
+  void update_share(Entry& entry) {
+    shares_.set_size(entry.share, entry.posted_size.decode(),
+                     entry.share.is_high_priority ? Priority::kHigh : Priority::kNormal,
+                     collective_.unposted_count);
+  }
+  std::uint32_t remove_first(State state);
+  // The virtual time between two turns.
+  [[nodiscard]] float compute_interval(const Entry& entry) const;
+  [[gnu::noinline]] void update_keys();
+
+  std::uint64_t virtual_time_ = std::uint64_t{1} << 32;  // Above any credit.
+  ShareTable shares_;
+  std::uint32_t scheduled_count_ = 0;
+  bool has_stale_keys_ = false;
+  Collective collective_;
+  FlatArray<Entry> entries_;
+  TurnQueue queue_;
+  IndexHeap<Picoseconds> waiting_;  // A connection can have outdated entries.
+};
+
+}  // namespace spray::transport

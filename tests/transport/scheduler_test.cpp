@@ -1,0 +1,149 @@
+#include "transport/scheduling/scheduler.hpp"
+
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "transport/scheduling/latin_square.hpp"
+
+namespace spray::transport {
+namespace {
+
+using testing::ElementsAre;
+
+// The shares of connections with `sizes`, of which the first `high_count` have high priority.
+std::vector<float> compute_shares(const std::vector<float>& sizes, std::size_t high_count = 0) {
+  ShareTable table;
+  std::vector<ShareTable::Entry> entries(sizes.size());
+  for (std::size_t count = 0; count < 20 * sizes.size(); ++count) {
+    const std::size_t index = count % sizes.size();
+    table.set_size(entries[index], sizes[index],
+                   index < high_count ? Priority::kHigh : Priority::kNormal);
+  }
+  std::vector<float> shares(sizes.size());
+  std::ranges::transform(entries, shares.begin(),
+                         [&](const ShareTable::Entry& entry) { return table.get_share(entry); });
+  return shares;
+}
+
+auto is_near_share(float share) { return testing::FloatNear(share, 0.002F); }
+
+TEST(ShareTableTest, SharesAreProportionalToSimilarSizes) {
+  EXPECT_THAT(compute_shares({4e6F, 6e6F}), ElementsAre(is_near_share(0.4F), is_near_share(0.6F)));
+}
+
+TEST(ShareTableTest, ShortWritesKeepFiveEighthsOfAnEqualShare) {
+  EXPECT_THAT(compute_shares({1e3F, 1e6F, 1e9F, 1e9F}),
+              ElementsAre(is_near_share(5.0F / 32), is_near_share(5.0F / 32),
+                          is_near_share(11.0F / 32), is_near_share(11.0F / 32)));
+}
+
+TEST(ShareTableTest, HighPriorityLeavesASixteenthAtAnySize) {
+  for (const float size : {1e3F, 1e12F}) {
+    EXPECT_THAT(compute_shares({size, 1e6F}, 1),
+                ElementsAre(is_near_share(15.0F / 16), is_near_share(1.0F / 16)));
+  }
+}
+
+// The scheduler of NIC 3 of 8. A connection's index is its peer.
+class SchedulerTest : public testing::Test {
+ protected:
+  static constexpr NicId kSource = 3;
+  static constexpr std::uint32_t kNicCount = 8;
+
+  SchedulerTest() {
+    for (std::uint32_t index = 0; index < kNicCount; ++index) {
+      scheduler_.add_connection();
+    }
+  }
+
+  static WriteRequest make_hinted_write(NicId source, NicId peer) {
+    return {.destination = peer,
+            .size = 1 << 22,
+            .all_to_all = {.group_size = kNicCount, .rank = source, .peer_rank = peer}};
+  }
+  void post_write(const WriteRequest& request) {
+    scheduler_.add_write(profile_, kSource, request.destination, request, request.priority, 0);
+  }
+  std::vector<std::uint32_t> take_turns(std::size_t count) {
+    std::vector<std::uint32_t> peers(count);
+    for (std::uint32_t& peer : peers) {
+      scheduler_.advance_time(Picoseconds{0});
+      peer = scheduler_.get_first();
+      scheduler_.finish_turn(1);
+    }
+    return peers;
+  }
+
+  Topology topology_{
+      {.host_count = kNicCount, .nics_per_host = 1, .nics_per_leaf = 1, .spine_count = 8}};
+  Profile profile_{TransportConfig{}, topology_, 1};
+  Scheduler scheduler_;
+};
+
+TEST_F(SchedulerTest, ServesPeersCyclicallyInAnyPostingOrder) {
+  for (const NicId peer : {1, 7, 4, 2}) {
+    post_write({.destination = peer, .size = 1 << 20});
+  }
+  EXPECT_THAT(take_turns(8), ElementsAre(4, 7, 1, 2, 4, 7, 1, 2));
+}
+
+TEST_F(SchedulerTest, LatePostsOfAnAllToAllCatchUp) {
+  for (NicId distance = 1; distance < kNicCount; ++distance) {
+    post_write(make_hinted_write(kSource, (kSource + distance) % kNicCount));
+    take_turns(2);
+  }
+  EXPECT_THAT(take_turns(7), ElementsAre(4, 5, 6, 7, 0, 1, 2));
+}
+
+TEST_F(SchedulerTest, LongWriteDoesNotPostponeTheTurnOfAShortOne) {
+  post_write({.destination = 4, .size = 1 << 18});
+  take_turns(1);
+  post_write({.destination = 5, .size = 1 << 30});
+  EXPECT_GE(std::ranges::count(take_turns(8), 4), 2);
+}
+
+TEST_F(SchedulerTest, HighPriorityGoesFirstButDoesNotStopNormal) {
+  post_write({.destination = 4, .size = 1 << 26});
+  take_turns(10);
+  post_write({.destination = 5, .size = 1 << 23, .priority = Priority::kHigh});
+  EXPECT_THAT(std::ranges::count(take_turns(160), 4), testing::AnyOf(9, 10, 11));
+}
+
+TEST_F(SchedulerTest, BlockedConnectionMakesUpAtMostFourTurns) {
+  post_write({.destination = 4, .size = 1 << 26});
+  post_write({.destination = 5, .size = 1 << 26});
+  scheduler_.suspend_first();
+  take_turns(100);
+  scheduler_.queue_connection(4);
+  EXPECT_THAT(std::ranges::count(take_turns(20), 4), testing::AnyOf(12, 13));
+}
+
+TEST_F(SchedulerTest, ShortenedWaitEndsOnce) {
+  post_write({.destination = 4, .size = 1 << 20});
+  scheduler_.delay_first(Picoseconds{20});
+  scheduler_.shorten_wait(4, Picoseconds{10});
+  scheduler_.advance_time(Picoseconds{10});
+  ASSERT_TRUE(scheduler_.has_queued_connection());
+  scheduler_.advance_time(Picoseconds{20});
+  scheduler_.suspend_first();
+  EXPECT_FALSE(scheduler_.has_queued_connection());
+}
+
+TEST_F(SchedulerTest, LatinSquareGivesEachSenderAndReceiverDistinctSpines) {
+  for (NicId nic = 0; nic < kNicCount; ++nic) {
+    std::set<std::uint32_t> outgoing_spines;
+    std::set<std::uint32_t> incoming_spines;
+    for (NicId peer = 0; peer < kNicCount; ++peer) {
+      outgoing_spines.insert(
+          compute_latin_square(profile_, make_hinted_write(nic, peer)).get_spine());
+      incoming_spines.insert(
+          compute_latin_square(profile_, make_hinted_write(peer, nic)).get_spine());
+    }
+    EXPECT_EQ(outgoing_spines.size(), kNicCount);
+    EXPECT_EQ(incoming_spines.size(), kNicCount);
+  }
+}
+
+}  // namespace
+}  // namespace spray::transport
