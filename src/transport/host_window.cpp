@@ -88,7 +88,7 @@ void HostWindow::finish_round(const Profile& profile, float sender_count) {
   const float size_limit = std::max(size_, 2 * static_cast<float>(peak_in_flight_));
   size_ = std::min({std::max(size_ * (1 + change) + 1, kMinSize), size_limit, profile.max_window});
   // As in TCP's TSO autosizing, the bottleneck drains a burst in a bounded time.
-  burst_size_ = std::min(size_ * target_delay / 2 / shortest_round_trip_,
+  burst_size_ = std::min(size_ * target_delay / 4 / shortest_round_trip_,
                          kSendSize * static_cast<float>(profile.stripe_size) /
                              static_cast<float>(profile.config.mtu + kHeaderSize));
 }
