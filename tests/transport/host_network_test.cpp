@@ -43,6 +43,15 @@ TEST(HostNetworkTest, RepeatsNothingToPausedReceiver) {
   EXPECT_EQ(network.get_endpoint(0).get_counters().retransmitted_packets, 0);
 }
 
+TEST(HostNetworkTest, SendsFewControlPacketsToPausedReceiver) {
+  TestNetwork network = make_host_network();
+  pause_receiver(network, 3s);
+  post_writes(network, 4);
+
+  ASSERT_TRUE(network.run_until_idle(4s));
+  EXPECT_LT(network.get_endpoint(0).get_counters().control_packets, 50);
+}
+
 TEST(HostNetworkTest, KeepsTimeoutAfterPauseOfReceiver) {
   TestNetwork network = make_host_network();
   pause_receiver(network, 3s);

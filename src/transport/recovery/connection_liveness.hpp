@@ -23,7 +23,7 @@ struct ConnectionLiveness {
   Picoseconds last_progress_time{0};
   State state : 2 = State::kActive;
   bool has_probe_timer : 1 = false;
-  std::uint8_t unanswered_query_count = 0;  // About short stripes, since the last answer.
+  std::uint8_t unanswered_query_count = 0;  // Of those that are limited, since the last answer.
   std::uint8_t fast_probe_count = 0;        // Probes that may still be sent without backoff.
 
   // The peer had nothing to answer until `now`.

@@ -225,8 +225,11 @@ MemberMask LossRecovery::apply_ack(const Context& context, const AckFields& ack,
              !profile.has_control_priority) {
     // A minority would prove nothing: one plane with shorter queues is the likelier cause.
     stripe.has_sibling = true;
-    const Picoseconds timeout =
-        rtt_.get_reorder_timeout(result.arrival_time - stripe.send_time) + profile.reorder_margin;
+    // A query without priority has followed the data by a reorder timeout already.
+    const Picoseconds age = result.arrival_time - stripe.send_time;
+    const Picoseconds timeout = !profile.has_control_priority && (ack.arrived | ack.corrupt) == 0
+                                    ? age + profile.ack_delay
+                                    : rtt_.get_reorder_timeout(age) + profile.reorder_margin;
     // A host that has just resumed reports a stripe as it works through its backlog, at any age.
     stripes_.set_timer(
         ack.stripe_id,

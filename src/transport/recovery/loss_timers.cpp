@@ -172,18 +172,32 @@ LossRecovery::TimeoutResult LossRecovery::handle_host_timeout(const Context& con
     attribute_losses(context, stripe, stripe.outstanding, 0);
     return {.lost = declare_lost(context, stripe_id), .is_congestion_loss = true};
   }
-  // A query has no priority here, and the profile's round trip is only nominal.
+  // A stripe's timer backs off from the measured round trip to the loss timeout.
+  const Picoseconds query_timeout = rtt_.get_query_timeout();
   const Picoseconds loss_timeout = rtt_.get_loss_timeout(profile);
-  const Picoseconds reply_time = now + rtt_.get_query_timeout();
-  const Picoseconds loss_time = (is_past_timeout ? now : stripe.send_time) + loss_timeout;
-  const bool repeats_soon =
-      !is_past_timeout && stripe.query_count == 0 && reply_time + profile.round_trip <= loss_time;
-  stripes_.set_timer(stripe_id, repeats_soon ? reply_time : std::max(reply_time, loss_time));
+  const Picoseconds interval =
+      std::clamp((now - stripe.send_time) / 2, query_timeout, loss_timeout);
+  const bool is_answering =
+      stripe.has_sibling ||
+      silent_time <=
+          (stripe.query_count == 0 ? query_timeout / 2 : interval + now - stripe.due_time);
+  stripes_.set_timer(stripe_id, now + interval);
   stripe.has_sibling = false;
   stripe.query_count = std::min<std::uint8_t>(stripe.query_count + 1, kMaxQueryCount);
   // Silence suppresses queries, so after an answer it waits until every timer has expired once.
-  return {.query_plane_count = admit_query(context, stripe, {}),
-          .begins_silence = is_past_timeout && silent_time >= 2 * loss_timeout};
+  TimeoutResult result = {.query_plane_count = admit_query(context, stripe, {}),
+                          .begins_silence = is_past_timeout && silent_time >= 2 * loss_timeout};
+  // A peer that does not answer is probably overloaded. All stripes then share one query, at an
+  // interval that quadruples.
+  std::uint8_t& query_count = context.connection.liveness.unanswered_query_count;
+  if (!is_answering && result.query_plane_count != 0) {
+    result.query_plane_count = 0;
+    if (silent_time >= query_timeout / 2 * (std::int64_t{1} << (2 * query_count))) {
+      ++query_count;
+      result.query_plane_count = 2;
+    }
+  }
+  return result;
 }
 
 // Returns the number of planes on which to query the peer about `stripe`. Queries have priority, so

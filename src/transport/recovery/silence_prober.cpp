@@ -37,9 +37,11 @@ Picoseconds SilenceProber::draw_probe_time(NicContext& nic, const ConnectionLive
   const Picoseconds remaining_time =
       std::max(liveness.last_answer_time + timeout - now, Picoseconds{0});
   const Picoseconds backoff = liveness.is_flapping() ? Picoseconds{0} : liveness.get_backoff(now);
-  const Picoseconds interval =
-      std::max(std::min({backoff, timeout / kMinProbeCount, remaining_time / 2}),
-               compute_min_probe_interval(profile, timers_.get_size() + 1, remaining_time));
+  // A host spends a system call on each probe, and thousands of senders may be waiting for it.
+  const std::int64_t cost_factor = profile.has_control_priority ? 1 : 8;
+  const Picoseconds interval = std::max(
+      std::min(cost_factor * std::min(backoff, timeout / kMinProbeCount), remaining_time / 2),
+      compute_min_probe_interval(profile, timers_.get_size() + 1, remaining_time));
   const Picoseconds probe_time = now + std::min(draw_interval(nic, interval), remaining_time);
   if (!profile.has_control_priority ||
       liveness.get_stall_time(liveness.last_answer_time) <= timeout) {
@@ -55,7 +57,10 @@ Picoseconds SilenceProber::draw_probe_time(NicContext& nic, const ConnectionLive
 std::uint32_t SilenceProber::count_probe_planes(const Profile& profile,
                                                 const ConnectionLiveness& liveness,
                                                 Picoseconds now) const {
-  if (!profile.has_control_priority || now - silence_end_time_ < 2 * liveness.get_backoff(now)) {
+  if (!profile.has_control_priority) {
+    return 2;
+  }
+  if (now - silence_end_time_ < 2 * liveness.get_backoff(now)) {
     return kMaxStripeSize;
   }
   const auto silent_count = static_cast<std::uint32_t>(timers_.get_size());
