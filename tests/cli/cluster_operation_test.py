@@ -4,7 +4,7 @@ import random
 import signal
 import socket
 
-from cli_testing import SMALL_SCENARIO
+from cli_testing import SMALL_FABRIC, SMALL_SCENARIO
 from cluster_testing import RESUMED_EPOCH, SECRET, ClusterTestCase
 
 
@@ -37,6 +37,18 @@ class SlowInjectTest(ClusterTestCase):
         self.assert_undisturbed_results(coordinator, 1, scenario="out/scenario.toml")
         self.assertEqual(len(self.read_summary("out")["faults"]), 4)
         self.assertNotEqual(self.read_summary("out")["digest"], self.compute_digest("job.toml"))
+
+    def test_the_reuse_time_of_an_injected_fault_is_reproduced(self) -> None:
+        self.write_file("job.toml", SMALL_FABRIC + '[[traffic]]\npattern = "ring"\nsize = "1GiB"\n')
+        coordinator = self.start_coordinator(1, checkpoint_interval="10ms")
+        self.start_worker(0)
+        coordinator.wait_for_log(r"checkpoint \d+ at \d\d")
+        fault = ("target=spine", "kind=down", "duration=100us")
+
+        self.run_spray("inject", "out", "--token-file=token", *fault)
+
+        self.assert_undisturbed_results(coordinator, 0, scenario="out/scenario.toml")
+        self.assertIsNotNone(self.read_summary("out")["faults"][0]["reuse_ns"])
 
     def test_inject_refuses_a_bad_fault(self) -> None:
         coordinator = self.start_coordinator(1)

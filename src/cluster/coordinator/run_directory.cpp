@@ -247,7 +247,8 @@ void RunDirectory::commit_faults(const std::vector<Fault>& faults) {
     list->insert(list->end(), faults.begin(), faults.end());
   }
   // Only an epoch that started before the checkpoint can inject a fault before it.
-  if (std::ranges::min(faults, {}, &Fault::start).start < record_.checkpoint.fault_horizon) {
+  if (get_first_effect_time(std::ranges::min(faults, {}, get_first_effect_time)) <
+      record_.checkpoint.fault_horizon) {
     record_.checkpoint = {};
   }
   save_record();

@@ -8,6 +8,7 @@
 
 #include "cluster/protocol/plan.hpp"
 #include "engine/round.hpp"
+#include "metrics/result_chunk.hpp"
 #include "nic/client_messages.hpp"
 
 // The messages between the coordinator and its workers and clients.
@@ -67,7 +68,13 @@ struct TakeCheckpoint {
   }
 };
 
-// Faults that would start before `min_start` or the fault horizon are delayed until both.
+// The earliest time at which `fault` changes a leaf's state: a fault that ends has its target's
+// traffic measured before it starts, for reuse_ns.
+inline Picoseconds get_first_effect_time(const Fault& fault) {
+  return fault.end == kNever ? fault.start : fault.start - metrics::FaultTotals::kBaselineDuration;
+}
+
+// A fault is delayed until its first effect is before neither `min_start` nor the fault horizon.
 struct InjectFaults {
   std::vector<Fault> faults;
   Picoseconds min_start{0};

@@ -331,7 +331,7 @@ void OwnerLoop::apply_directive(InjectFaults directive) {
   const Picoseconds min_start = std::chrono::ceil<std::chrono::microseconds>(
       std::max(directive.min_start, controller_.get_fault_horizon()));
   for (Fault& fault : directive.faults) {
-    const Picoseconds delay = std::max(min_start - fault.start, Picoseconds{0});
+    const Picoseconds delay = std::max(min_start - get_first_effect_time(fault), Picoseconds{0});
     fault.start += delay;
     fault.end += fault.end == kNever ? Picoseconds{0} : delay;
     model_.add_fault(fault);
