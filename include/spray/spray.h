@@ -123,6 +123,20 @@ typedef struct spray_counters {
   uint64_t send_errors;         /* UDP: datagrams that the kernel refused to send. */
 } spray_counters;
 
+/* What an endpoint has observed on one plane since it opened, in data packets. Spraying loads the
+ * planes alike, so a plane that differs from the others has a fault on some of its paths. */
+typedef struct spray_plane_evidence {
+  uint64_t sent_packets; /* With retransmissions. */
+  uint64_t lost_packets; /* Of the sent: declared lost, and not known to have arrived. */
+  uint64_t
+      late_packets; /* Of the sent: far behind those sent with them on other planes. Not on UDP. */
+  uint64_t received_packets; /* With duplicates, and with the next three. */
+  uint64_t marked_packets;   /* Received with an ECN mark. */
+  uint64_t trimmed_packets;  /* Received as a header only. Not on UDP. */
+  uint64_t corrupt_packets;  /* Received with a damaged payload. */
+  uint64_t port_outages;     /* Times that the own port signalled link down. Not on UDP. */
+} spray_plane_evidence;
+
 /* Opens an endpoint. `options` may be NULL. */
 SPRAY_EXPORT spray_result spray_open_endpoint(const spray_options* options,
                                               spray_endpoint** endpoint);
@@ -175,6 +189,12 @@ SPRAY_EXPORT spray_result spray_poll_completions(spray_endpoint* endpoint,
                                                  int64_t timeout_ns, size_t* count);
 
 SPRAY_EXPORT spray_result spray_get_counters(spray_endpoint* endpoint, spray_counters* counters);
+
+/* Sets `plane_count` to the number of planes, and fills `planes` with the first `capacity` of them.
+ * `planes` may be NULL if `capacity` is 0. */
+SPRAY_EXPORT spray_result spray_get_plane_evidence(spray_endpoint* endpoint,
+                                                   spray_plane_evidence* planes, size_t capacity,
+                                                   size_t* plane_count);
 
 /* Reads the network's clock, which never decreases: CLOCK_MONOTONIC on UDP, and the simulated time
  * on a simulated cluster. */

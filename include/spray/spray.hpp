@@ -10,6 +10,7 @@
 #include <memory>
 #include <span>
 #include <stdexcept>
+#include <vector>
 
 namespace spray {
 inline namespace v0 {
@@ -96,6 +97,14 @@ class Endpoint {
 
   [[nodiscard]] spray_counters get_counters() const {
     return get_output<spray_counters>(spray_get_counters, get_handle());
+  }
+
+  [[nodiscard]] std::vector<spray_plane_evidence> get_plane_evidence() const {
+    std::vector<spray_plane_evidence> planes(
+        get_output<std::size_t>(spray_get_plane_evidence, get_handle(), nullptr, std::size_t{0}));
+    planes.resize(get_output<std::size_t>(spray_get_plane_evidence, get_handle(), planes.data(),
+                                          planes.size()));
+    return planes;
   }
 
   [[nodiscard]] std::chrono::nanoseconds get_time() const {

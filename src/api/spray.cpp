@@ -9,6 +9,7 @@
 
 #include "api/compact_address.hpp"
 #include "api/open_backend.hpp"
+#include "backend/conversion.hpp"
 #include "backend/random.hpp"
 #include "base/error.hpp"
 #include "transport/work.hpp"
@@ -223,6 +224,19 @@ spray_result spray_poll_completions(spray_endpoint* endpoint, spray_completion* 
 spray_result spray_get_counters(spray_endpoint* endpoint, spray_counters* counters) {
   return run_call(
       [&] { require_argument(counters, "counters") = get_backend(endpoint).get_counters(); });
+}
+
+spray_result spray_get_plane_evidence(spray_endpoint* endpoint, spray_plane_evidence* planes,
+                                      size_t capacity, size_t* plane_count) {
+  return run_call([&] {
+    std::size_t& output = require_argument(plane_count, "plane_count");
+    const std::span buffer = require_array(planes, capacity, "planes");
+    const std::vector<spray::transport::PlaneEvidence> evidence =
+        get_backend(endpoint).get_plane_evidence();
+    std::ranges::transform(std::span(evidence).first(std::min(capacity, evidence.size())),
+                           buffer.begin(), spray::backend::convert_plane_evidence);
+    output = evidence.size();
+  });
 }
 
 spray_result spray_get_time(spray_endpoint* endpoint, uint64_t* time_ns) {

@@ -14,7 +14,8 @@
 namespace spray::attach {
 
 inline constexpr std::uint32_t kProtocolVersion = 2;
-// Version 1 differs only in that it never sets ClientCommand::kHasHighPriority.
+// Version 1 differs only in that it never sets ClientCommand::kHasHighPriority, and has no
+// EvidenceIncrements.
 inline constexpr std::uint32_t kMinProtocolVersion = 1;
 inline constexpr NicId kAnyNic = UINT32_MAX;
 // The NIC answers this request number once it has the client.
@@ -93,7 +94,8 @@ struct NicEvents {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(time, output);
+    archive(time);
+    output.visit_events(archive);
   }
 };
 
@@ -111,6 +113,16 @@ struct TimeReply {
   Picoseconds time{0};
 };
 
-using GatewayMessage = std::variant<NicEvents, NicRestarted, TimeReply>;
+// Precedes the NicEvents of the same round.
+struct EvidenceIncrements {
+  std::vector<transport::PlaneEvidence> planes;
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(planes);
+  }
+};
+
+using GatewayMessage = std::variant<NicEvents, NicRestarted, TimeReply, EvidenceIncrements>;
 
 }  // namespace spray::attach

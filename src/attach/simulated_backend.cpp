@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <bit>
 #include <condition_variable>
 #include <cstring>
 #include <exception>
@@ -177,6 +178,13 @@ class SimulatedBackend final : public backend::Backend {
     return backend::convert_counters(counters_);
   }
 
+  std::vector<transport::PlaneEvidence> get_plane_evidence() override {
+    const Lock lock(mutex_);
+    std::vector<transport::PlaneEvidence> planes = plane_evidence_;
+    planes.resize(std::bit_width(address_->plane_mask));
+    return planes;
+  }
+
   std::chrono::nanoseconds get_time() override {
     Lock lock(mutex_);
     if (cluster::Clock::now() >= time_expiry_) {
@@ -269,6 +277,14 @@ class SimulatedBackend final : public backend::Backend {
     time_expiry_ = cluster::Clock::now() + kMaxTimeAge;
   }
 
+  void handle_body(const EvidenceIncrements& increments) {
+    const Lock lock(mutex_);
+    plane_evidence_.resize(std::max(plane_evidence_.size(), increments.planes.size()));
+    for (std::size_t plane = 0; plane < increments.planes.size(); ++plane) {
+      plane_evidence_[plane].merge(increments.planes[plane]);
+    }
+  }
+
   void handle_body(const TimeReply& reply) {
     const Lock lock(mutex_);
     update_time(reply.time);
@@ -342,6 +358,7 @@ class SimulatedBackend final : public backend::Backend {
   std::deque<spray_completion> completions_;
   WriteTracker writes_{completions_};
   transport::Counters counters_;
+  std::vector<transport::PlaneEvidence> plane_evidence_;
   Picoseconds time_{0};
   cluster::Clock::time_point time_expiry_;
   std::uint64_t time_request_count_ = 0;

@@ -7,6 +7,8 @@
 #include <cstdint>
 #include <span>
 
+#include "transport/plane_evidence.hpp"
+
 namespace spray::backend {
 
 // The first byte of a spray_address. The rest belongs to the back end.
@@ -51,6 +53,7 @@ class Backend {
       std::span<spray_completion> completions, std::chrono::steady_clock::time_point deadline) = 0;
 
   [[nodiscard]] virtual spray_counters get_counters() = 0;
+  [[nodiscard]] virtual std::vector<transport::PlaneEvidence> get_plane_evidence() = 0;
   [[nodiscard]] virtual std::chrono::nanoseconds get_time() = 0;
 };
 

@@ -37,6 +37,17 @@ spray_completion convert_completion(const transport::Completion& completion) {
           .size = completion.size};
 }
 
+spray_plane_evidence convert_plane_evidence(const transport::PlaneEvidence& plane) {
+  return {.sent_packets = plane.sent_packets,
+          .lost_packets = plane.lost_packets - std::min(plane.spurious_losses, plane.lost_packets),
+          .late_packets = plane.late_packets,
+          .received_packets = plane.received_packets,
+          .marked_packets = plane.marked_packets,
+          .trimmed_packets = plane.trimmed_packets,
+          .corrupt_packets = plane.corrupt_packets,
+          .port_outages = plane.port_outages};
+}
+
 spray_counters convert_counters(const transport::Counters& counters) {
   spray_counters result{};
   result.data_packets = counters.data_packets;

@@ -16,8 +16,7 @@ double invert_rate(double rate) { return rate > 0.0 ? 1.0 / rate : kMaxDrainTime
 
 BacklogTracker::BacklogTracker(const LeafContext& context)
     : context_(context),
-      first_nic_(context.get_nics().front()),
-      nic_span_(context.get_nics().back() - first_nic_),
+      members_(context),
       filter_shift_(
           std::bit_width((context.scenario->fabric.get_nic_count() - 1) / kFilterBitCount)),
       nics_(context.get_nics().size()) {}
@@ -33,6 +32,7 @@ void BacklogTracker::begin_period(const FailurePeriod& period, const FaultList& 
   covered_nics_.clear();
   partial_backlogs_.clear();
   partial_indexes_ = {};
+  recent_connections_ = {};
   capacities_.clear();
   rated_capacity_ = nullptr;
   period_capacity_ = &get_capacity(faults, period_start_);
@@ -72,7 +72,7 @@ void BacklogTracker::add_failure(const Fault& failure) {
   if (failure.target == FaultTarget::kNicLink) {
     covered_nics_.push_back(failure.nic);
     add_to_filter(failure.nic);
-    if (is_local(failure.nic)) {
+    if (members_.contains(failure.nic)) {
       source_filter_.fill(~std::uint64_t{0});
     }
   } else if (failure.target == FaultTarget::kFabricLink || failure.target == FaultTarget::kLeaf) {
@@ -92,7 +92,22 @@ std::size_t BacklogTracker::get_sender_class(NicId source) const {
 
 std::size_t BacklogTracker::classify_backlog(std::uint32_t nic_index, NicId source,
                                              std::int64_t size) {
-  const NicId destination = context_.get_nics()[nic_index];
+  RecentConnection& connection = recent_connections_[source % kRecentConnectionCount];
+  if (connection.source != source || connection.nic_index != nic_index) {
+    flush_connection(connection);
+    connection = {source, nic_index, get_sender_class(source), 0};
+  }
+  connection.pending_size += size;
+  return connection.sender_class;
+}
+
+void BacklogTracker::flush_connection(RecentConnection& connection) {
+  const std::int64_t size = std::exchange(connection.pending_size, 0);
+  if (size == 0) {
+    return;
+  }
+  const NicId source = connection.source;
+  const NicId destination = context_.get_nics()[connection.nic_index];
   const std::uint32_t source_leaf = context_.topology->get_location(source).leaf;
   for (PlaneMask planes = period_capacity_->get_connection(source, destination).dead_planes &
                           failed_planes_ & context_.topology->get_location(destination).plane_mask;
@@ -105,7 +120,6 @@ std::size_t BacklogTracker::classify_backlog(std::uint32_t nic_index, NicId sour
       add_partial_backlog(ResourceKind::kLeafDownlinks, context_.leaf, plane, size);
     }
   }
-  return get_sender_class(source);
 }
 
 void BacklogTracker::add_partial_backlog(ResourceKind kind, std::uint32_t index,
@@ -157,6 +171,9 @@ void BacklogTracker::update_byte_times(const SurvivingCapacity& capacity) {
 }
 
 Picoseconds BacklogTracker::sample_drain_time(const FaultList& faults, Picoseconds time) {
+  for (RecentConnection& connection : recent_connections_) {
+    flush_connection(connection);
+  }
   update_byte_times(get_capacity(faults, time));
   double drain_time = 0.0;
   const auto add_resource = [&](std::int64_t size, double byte_time) {

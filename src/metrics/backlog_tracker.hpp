@@ -34,7 +34,7 @@ class BacklogTracker {
   // `size` is positive for a post, and negative for a first transmission.
   void add_outgoing_size(std::uint32_t nic_index, NicId destination, std::int64_t size) {
     NicBacklog& nic = nics_[nic_index];
-    const std::size_t locality = is_local(destination) ? 1 : 0;
+    const std::size_t locality = members_.contains(destination) ? 1 : 0;
     nic.unsent_sizes[locality] += size;
     nic.recent_sizes[locality] += std::max<std::int64_t>(-size, 0);
   }
@@ -66,7 +66,7 @@ class BacklogTracker {
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(nics_, source_filter_, period_start_, failed_planes_, covered_leaves_, covered_nics_,
-            partial_backlogs_, partial_indexes_);
+            partial_backlogs_, partial_indexes_, recent_connections_);
     period_capacity_ = nullptr;
     rated_capacity_ = nullptr;
   }
@@ -95,23 +95,28 @@ class BacklogTracker {
     std::uint16_t plane;
   };
 
-  static constexpr std::uint32_t kFilterBitCount = 2048;
+  // Collects the packets of a stripe, so that the partial backlogs are looked up once for all.
+  struct RecentConnection {
+    NicId source = kNoIndex;
+    std::uint32_t nic_index = 0;
+    std::uint64_t sender_class = 0;
+    std::int64_t pending_size = 0;  // Not in the partial backlogs yet.
+  };
 
-  [[nodiscard]] bool is_local(NicId nic) const {
-    return nic - first_nic_ <= nic_span_ &&
-           context_.topology->get_location(nic).leaf == context_.leaf;
-  }
+  static constexpr std::uint32_t kFilterBitCount = 2048;
+  static constexpr std::uint32_t kRecentConnectionCount = 61;
+
   void add_to_filter(NicId source);
   void add_failure(const Fault& failure);
-  // Updates the partial backlogs, and returns the class of `source`.
+  void flush_connection(RecentConnection& connection);
+  // Counts `size` towards the partial backlogs, and returns the class of `source`.
   std::size_t classify_backlog(std::uint32_t nic_index, NicId source, std::int64_t size);
   void add_partial_backlog(ResourceKind kind, std::uint32_t index, std::uint32_t plane,
                            std::int64_t size);
   void update_byte_times(const SurvivingCapacity& capacity);
 
   LeafContext context_;
-  NicId first_nic_;
-  std::uint32_t nic_span_;
+  LeafMembers members_;
   std::uint32_t filter_shift_;
   std::vector<NicBacklog> nics_;
   // A source whose bit is clear has class 0, and no connection that lost a failed plane.
@@ -125,6 +130,7 @@ class BacklogTracker {
   // then has the whole backlog over the same capacity.
   std::vector<PartialBacklog> partial_backlogs_;
   FlatMap<std::uint32_t> partial_indexes_;
+  std::array<RecentConnection, kRecentConnectionCount> recent_connections_{};
 
   // By the last start or end of a fault.
   std::map<Picoseconds, SurvivingCapacity> capacities_;

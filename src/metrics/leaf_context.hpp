@@ -19,4 +19,27 @@ struct LeafContext {
   [[nodiscard]] std::span<const NicId> get_nics() const { return topology->get_leaf_nics(leaf); }
 };
 
+// Tests whether a NIC is on one leaf, mostly without reading the topology.
+class LeafMembers {
+ public:
+  explicit LeafMembers(const LeafContext& context)
+      : first_nic_(context.get_nics().front()),
+        id_span_(context.get_nics().back() - first_nic_),
+        leaf_(context.leaf),
+        is_contiguous_(id_span_ + 1 == context.get_nics().size()),
+        topology_(context.topology) {}
+
+  [[nodiscard]] bool contains(NicId nic) const {
+    const bool is_in_span = nic - first_nic_ <= id_span_;
+    return is_contiguous_ ? is_in_span : is_in_span && topology_->get_location(nic).leaf == leaf_;
+  }
+
+ private:
+  NicId first_nic_;
+  std::uint32_t id_span_;
+  std::uint32_t leaf_;
+  bool is_contiguous_;
+  const Topology* topology_;
+};
+
 }  // namespace spray::metrics

@@ -42,7 +42,8 @@ LeafRecorder::LeafRecorder(const Scenario& scenario, const fabric::Network& netw
       throughput_(context_),
       recovery_(context_),
       pace_(context_),
-      incasts_(context_) {}
+      incasts_(context_),
+      evidence_(context_) {}
 
 void LeafRecorder::begin_step(std::uint32_t step, Picoseconds start_time) {
   chunk_.step = step;
@@ -65,6 +66,7 @@ ResultChunk LeafRecorder::end_step(Picoseconds next_start_time) {
   attach_evidence(chunk_.totals.longest_writes);
   attach_evidence(chunk_.totals.last_writes);
   losses_ = {};
+  chunk_.totals.evidence = evidence_.end_step();
   pace_.end_step(chunk_.totals);
   incasts_.end_step(chunk_.start_time, next_start_time, chunk_.totals);
 

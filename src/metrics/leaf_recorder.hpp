@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "metrics/chain_recorder.hpp"
+#include "metrics/evidence_collector.hpp"
 #include "metrics/ideal_time.hpp"
 #include "metrics/incast_tracker.hpp"
 #include "metrics/leaf_context.hpp"
@@ -40,6 +41,8 @@ class LeafRecorder {
   // Takes the windows, the posts, the transmissions and the drain samples.
   [[nodiscard]] PaceTracker& get_pace_tracker() { return pace_; }
   [[nodiscard]] const PaceTracker& get_pace_tracker() const { return pace_; }
+  // Takes what the endpoints observe.
+  [[nodiscard]] EvidenceCollector& get_evidence_collector() { return evidence_; }
 
   // Takes the first placement of member `member_index` of `header`, with `size` payload bytes.
   void record_placement(std::uint32_t nic_index, const transport::PacketHeader& header,
@@ -66,6 +69,7 @@ class LeafRecorder {
     throughput_.prefetch_bin(nic_index);
     recovery_.prefetch_receiver(nic_index);
     pace_.prefetch_nic(nic_index);
+    evidence_.prefetch_nic(nic_index);
   }
   // The same for the placements of the stripe with `header`, once that has been loaded.
   void prefetch_placement(std::uint32_t nic_index, const transport::PacketHeader& header) const {
@@ -109,7 +113,7 @@ class LeafRecorder {
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(chunk_, progress_, endpoints_, sampled_writes_, first_posts_, chains_, throughput_,
-            recovery_, pace_, incasts_, losses_);
+            recovery_, pace_, incasts_, evidence_, losses_);
   }
 
  private:
@@ -148,6 +152,7 @@ class LeafRecorder {
   RecoveryTracker recovery_;
   PaceTracker pace_;
   IncastTracker incasts_;
+  EvidenceCollector evidence_;
   LossTracker losses_;
 };
 

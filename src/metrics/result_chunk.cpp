@@ -134,6 +134,7 @@ void Totals::merge(const Totals& other) {
   incasts.merge(other.incasts);
   ports.merge(other.ports);
   links.merge(other.links);
+  evidence.merge(other.evidence);
   loss_repair_times.merge(other.loss_repair_times);
   merge_top_elements(longest_writes, other.longest_writes, kSlowestWriteCount, has_longer_duration);
   merge_top_elements(last_writes, other.last_writes, kSlowestWriteCount, has_later_completion);

@@ -11,6 +11,7 @@
 #include "metrics/histogram.hpp"
 #include "metrics/keyed_table.hpp"
 #include "metrics/link_id.hpp"
+#include "metrics/path_evidence.hpp"
 #include "metrics/write_record.hpp"
 
 // Mergeable results. Every value is an integer, and every merge is a sum, a minimum, a maximum or a
@@ -214,6 +215,7 @@ struct Totals {
   KeyedTable<std::uint32_t, IncastTotals> incasts;  // By traffic block.
   KeyedTable<PortGroup, PortTotals> ports;
   HashedTable<LinkId, LinkTotals> links;
+  PathEvidence evidence;
   Histogram loss_repair_times;
   std::vector<SlowWrite> longest_writes;  // Sorted by has_longer_duration.
   std::vector<SlowWrite> last_writes;     // Sorted by has_later_completion.
@@ -223,7 +225,7 @@ struct Totals {
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(digest, counters, transport_memory_size, blocks, faults, pace_scores, incasts, ports,
-            links, loss_repair_times, longest_writes, last_writes);
+            links, evidence, loss_repair_times, longest_writes, last_writes);
   }
 };
 

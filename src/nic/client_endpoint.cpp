@@ -54,6 +54,7 @@ void ClientEndpoint::detach_client() {
   free_slots_.clear();
   has_posted_ = false;
   reported_counters_ = endpoint_.get_counters();
+  evidence_.take_planes();
   output_ = {};
 }
 
@@ -148,6 +149,7 @@ transport::WriteStatus ClientEndpoint::choose_status(const transport::Completion
 }
 
 void ClientEndpoint::drain_completions(Picoseconds now) {
+  evidence_.drain_observations(endpoint_);
   while (const std::optional<transport::Completion> completion = endpoint_.poll_completion()) {
     if (completion->kind == transport::CompletionKind::kSend) {
       complete_write(completion->context,
@@ -174,6 +176,7 @@ std::optional<ClientOutput> ClientEndpoint::take_output() {
     return std::nullopt;
   }
   reported_counters_ = counters;
+  output_.evidence_increments = evidence_.take_planes();
   output_.client = client_;
   output_.nic = id_;
   return std::exchange(output_, {});
@@ -185,6 +188,7 @@ void ClientEndpoint::handle_packet(transport::PacketHeader header, transport::Me
     return;
   }
   header.incarnation &= ~kClientPacketBit;
+  evidence_.count_arrival(header, member);
   if (const auto placement = endpoint_.handle_packet(header, member, now)) {
     SPRAY_CHECK(placement->size == payload.size());
     const transport::MemoryKey key = header.data.key ^ key_mask_;
@@ -202,6 +206,7 @@ void ClientEndpoint::handle_packet(transport::PacketHeader header, transport::Me
 
 void ClientEndpoint::handle_link_signal(std::uint32_t plane, bool is_up, Picoseconds now) {
   endpoint_.handle_link_signal(plane, is_up, now);
+  evidence_.count_link_signal(plane, is_up);
 }
 
 void ClientEndpoint::handle_port_backlog(std::uint32_t plane, Picoseconds idle_time) {
@@ -232,6 +237,7 @@ bool ClientEndpoint::poll_stripe(Picoseconds now, transport::Stripe& stripe) {
   const bool has_stripe = endpoint_.poll_stripe(now, stripe);
   if (has_stripe) {
     stripe.header.incarnation |= kClientPacketBit;
+    evidence_.count_sent_stripe(stripe.header);
   } else {
     drain_completions(now);
   }

@@ -108,6 +108,7 @@ class ClientEndpoint {
   const Environment* environment_;
   NicId id_;
   ClockedEndpoint<transport::Endpoint> endpoint_;
+  transport::PlaneEvidenceCounter evidence_{environment_->scenario->fabric.plane_count};
   std::array<Picoseconds, kMaxPlaneCount> idle_times_{};  // Of the ports, with both endpoints.
   bool has_turn_ = true;
   bool is_answering_ = true;

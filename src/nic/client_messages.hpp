@@ -5,6 +5,7 @@
 #include <type_traits>
 #include <vector>
 
+#include "transport/plane_evidence.hpp"
 #include "transport/work.hpp"
 
 // What an attached client program gives to its NIC and gets back. These structs also cross the
@@ -100,9 +101,17 @@ struct ClientOutput {
   std::vector<ClientDelivery> deliveries;
   std::vector<ClientCompletion> completions;
   std::vector<std::byte> payload;
+  std::vector<transport::PlaneEvidence> evidence_increments;  // By plane.
 
   template <typename Archive>
   void visit_state(Archive& archive) {
+    visit_events(archive);
+    archive(evidence_increments);
+  }
+
+  // The part that has the same layout in every version of the attach protocol.
+  template <typename Archive>
+  void visit_events(Archive& archive) {
     archive(client, nic, request_number, first_incarnation, counter_increments, placements,
             deliveries, completions, payload);
   }

@@ -32,6 +32,7 @@ class ClockedEndpoint : private Endpoint {
   using Endpoint::has_completion;
   using Endpoint::is_placed;
   using Endpoint::poll_completion;
+  using Endpoint::poll_route_observation;
   using Endpoint::prefetch_packet_state;
   using Endpoint::prefetch_state;
   using Endpoint::register_region;

@@ -75,8 +75,12 @@ class BasicSimulatedNic {
     transport::Placement placement{.address = 0, .size = get_mtu()};
     const transport::PlainResult result =
         endpoint_.try_place_member(stripe.header, member, now, placement.address);
-    if (result != transport::PlainResult::kRefused &&
-        memory_.place_synthetic_payload(placement, get_member_address(stripe, member.index), now))
+    if (result == transport::PlainResult::kRefused) [[unlikely]] {
+      return result;
+    }
+    recorder_->get_evidence_collector().record_arrival(index_, stripe.header, member,
+                                                       /*is_data=*/true);
+    if (memory_.place_synthetic_payload(placement, get_member_address(stripe, member.index), now))
         [[likely]] {
       recorder_->record_placement(index_, stripe.header, member.index, placement.size, now);
     }
@@ -113,6 +117,10 @@ class BasicSimulatedNic {
   void handle_link_signal(std::uint32_t plane, bool is_up, Picoseconds now) {
     const bool is_running = update_host_state(now);
     endpoint_.handle_link_signal(plane, is_up, now);
+    if (!is_up) {
+      recorder_->get_evidence_collector().record_port_event(id_, plane,
+                                                            metrics::EvidenceKind::kPortDown, now);
+    }
     down_planes_ = (down_planes_ & ~(PlaneMask{1} << plane)) | PlaneMask{is_up ? 0U : 1U} << plane;
     if (client_ != nullptr) {
       client_->handle_link_signal(plane, is_up, now);
@@ -124,6 +132,8 @@ class BasicSimulatedNic {
 
   void handle_port_backlog(std::uint32_t plane, Picoseconds idle_time) {
     endpoint_.handle_port_backlog(plane, idle_time);
+    recorder_->get_evidence_collector().record_port_event(
+        id_, plane, metrics::EvidenceKind::kPortSlow, idle_time);
     if (client_ != nullptr) {
       client_->handle_port_backlog(plane, idle_time);
     }
@@ -161,7 +171,11 @@ class BasicSimulatedNic {
         record_first_transmission(stripe.header, static_cast<std::uint32_t>(new_count));
       }
       drain_completions(now);
+      drain_observations(now);
       if (has_stripe) {
+        if (transport::is_data_class(stripe.header) && !is_client_packet(stripe.header)) {
+          recorder_->get_evidence_collector().record_sent_data(index_, stripe.header);
+        }
         return true;
       }
     } while (now >= ledger_.get_next_post_time());
@@ -339,9 +353,12 @@ class BasicSimulatedNic {
       ensure_client_endpoint().handle_packet(header, member, payload.bytes, now);
       return;
     }
+    const bool is_data = transport::is_data_class(header);
+    recorder_->get_evidence_collector().record_arrival(index_, header, member, is_data);
     if ((member.marks & transport::PacketMarks::kTrimmed) != 0) [[unlikely]] {
       recorder_->record_trimmed_header(index_);
     }
+    const std::uint64_t duplicate_count = endpoint_.get_counters().spurious_packets;
     const std::optional<transport::Placement> placement =
         endpoint_.handle_packet(header, member, now);
     if (placement.has_value()) {
@@ -354,7 +371,15 @@ class BasicSimulatedNic {
       }
     } else if (header.kind == transport::PacketKind::kData) [[unlikely]] {
       recorder_->record_unplaced_packet(header, member, now);
+      if ((member.marks & transport::PacketMarks::kCorruptPayload) != 0) {
+        recorder_->get_evidence_collector().record_discarded_packet(
+            header, member.plane, metrics::EvidenceKind::kCorrupt, now);
+      } else if (endpoint_.get_counters().spurious_packets != duplicate_count) {
+        recorder_->get_evidence_collector().record_discarded_packet(
+            header, member.plane, metrics::EvidenceKind::kDuplicate, now);
+      }
     }
+    drain_observations(now);
     drain_completions(now);
   }
 
@@ -387,6 +412,12 @@ class BasicSimulatedNic {
                                      now)) {
       recorder_->record_delivery(index_, completion->immediate);
       ledger_.handle_delivery(completion->immediate, now);
+    }
+  }
+
+  void drain_observations(Picoseconds now) {
+    while (const auto observation = endpoint_.poll_route_observation()) {
+      recorder_->get_evidence_collector().record_observation(index_, *observation, now);
     }
   }
 

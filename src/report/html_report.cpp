@@ -12,6 +12,7 @@
 #include "report/derived_metrics.hpp"
 #include "report/link_groups.hpp"
 #include "report/summary_json.hpp"
+#include "report/suspect_output.hpp"
 #include "report/write_causes.hpp"
 #include "scenario/names.hpp"
 #include "scenario/writer.hpp"
@@ -209,9 +210,8 @@ Json make_maps(const RunSummary& summary) {
   return {{"leaves_per_column", group_size}, {"tiers", tier_maps}, {"fault_losses", losses}};
 }
 
-Json make_links(const RunSummary& summary, const LinkSymptom& symptom) {
-  const std::vector<LinkGroup> groups =
-      group_links(summary.topology, summary.results.totals.links, symptom);
+Json make_lossy_links(const RunSummary& summary) {
+  const std::vector<LinkGroup> groups = group_links(summary.topology, summary.results.totals.links);
   Json rows = Json::array();
   for (const LinkGroup& group : std::span(groups).first(std::min(groups.size(), kMaxLinkCount))) {
     rows.push_back({{"name", group.name},
@@ -255,8 +255,8 @@ std::string format_html_report(const RunSummary& summary) {
   data["traffic"] = make_traffic(summary);
   data["faults"] = make_faults(summary);
   data["maps"] = make_maps(summary);
-  data["lossy_links"] = make_links(summary, kLinkLosses);
-  data["retired_links"] = make_links(summary, kLinkRetirements);
+  data["lossy_links"] = make_lossy_links(summary);
+  data["suspects"] = make_suspects_json(summary.suspects);
   data["last_writes"] = make_slow_writes(summary, totals.last_writes);
   data["longest_writes"] = make_slow_writes(summary, totals.longest_writes);
   return fill_page_template(get_page_template(), data.dump());

@@ -9,16 +9,16 @@
 #include <set>
 #include <utility>
 
+#include "report/component_index.hpp"
+
 namespace spray::report {
 namespace {
 
 using metrics::LinkId;
 
-enum class Component : std::uint8_t { kPlane, kHost, kNic, kSpine, kLeaf };
-
 // In the order in which they claim a link.
-constexpr std::array kComponents{Component::kPlane, Component::kHost, Component::kNic,
-                                 Component::kSpine, Component::kLeaf};
+constexpr std::array kComponents{FaultTarget::kPlane, FaultTarget::kHost, FaultTarget::kNic,
+                                 FaultTarget::kSpine, FaultTarget::kLeaf};
 
 // A plane and the index of a switch in it. A plane has index 0; a host or a NIC has plane 0.
 using ComponentId = std::pair<std::uint32_t, std::uint32_t>;
@@ -33,19 +33,19 @@ struct Link {
 };
 
 // Nothing if no `component` contains `link`.
-std::optional<ComponentId> find_component(const Topology& topology, Component component,
+std::optional<ComponentId> find_component(const Topology& topology, FaultTarget component,
                                           const Link& link) {
   const auto [node, spine, plane, scope] = link.id;
   switch (component) {
-    case Component::kPlane:
+    case FaultTarget::kPlane:
       return ComponentId{plane, 0};
-    case Component::kLeaf:
+    case FaultTarget::kLeaf:
       return ComponentId{plane, link.is_nic_link() ? topology.get_location(node).leaf : node};
-    case Component::kSpine:
+    case FaultTarget::kSpine:
       return link.is_nic_link() ? std::nullopt : std::optional(ComponentId{plane, spine});
     default:
       const std::uint32_t nic_count =
-          component == Component::kHost ? topology.get_config().nics_per_host : 1;
+          component == FaultTarget::kHost ? topology.get_config().nics_per_host : 1;
       return link.is_nic_link() ? std::optional(ComponentId{0, node / nic_count}) : std::nullopt;
   }
 }
@@ -56,21 +56,21 @@ bool is_majority(std::uint64_t count, std::uint64_t total_count) {
 }
 
 // A dead plane or leaf loses its senders' packets on their own NIC links.
-bool is_at_fault(const Topology& topology, Component component, ComponentId id,
-                 std::uint64_t nic_link_count, std::uint64_t fabric_link_count) {
+bool has_most_links(const Topology& topology, FaultTarget component, ComponentId id,
+                    std::uint64_t nic_link_count, std::uint64_t fabric_link_count) {
   const FabricConfig& fabric = topology.get_config();
   const std::uint64_t port_count = fabric.nic_ports == NicPorts::kOnePlane ? 1 : fabric.plane_count;
   const auto count_plane_links = [&](std::uint64_t nic_count) {
     return nic_count * port_count / fabric.plane_count;
   };
   switch (component) {
-    case Component::kPlane:
+    case FaultTarget::kPlane:
       return is_majority(nic_link_count, count_plane_links(fabric.get_nic_count()));
-    case Component::kHost:
+    case FaultTarget::kHost:
       return is_majority(nic_link_count, fabric.nics_per_host * port_count);
-    case Component::kNic:
+    case FaultTarget::kNic:
       return is_majority(nic_link_count, port_count);
-    case Component::kSpine:
+    case FaultTarget::kSpine:
       return is_majority(fabric_link_count, topology.get_leaf_count());
     default:
       return is_majority(nic_link_count,
@@ -79,18 +79,16 @@ bool is_at_fault(const Topology& topology, Component component, ComponentId id,
   }
 }
 
-std::string describe_component(Component component, ComponentId id) {
-  constexpr std::array kFormats{"plane {0}", "host {1}", "NIC {1}",
-                                "spine switch (plane {0}, spine {1})",
-                                "leaf switch (plane {0}, leaf {1})"};
-  return fmt::format(fmt::runtime(kFormats.at(static_cast<std::size_t>(component))), id.first,
-                     id.second);
+// The links are a fact, but not that their component is at fault: each may have a fault of its own.
+std::string describe_group(FaultTarget target, ComponentId id, std::size_t link_count) {
+  const auto [plane, index] = id;
+  return fmt::format("{} links of {}", link_count,
+                     describe_component({target, plane, index, index, index, index}));
 }
 
 std::string describe_link(const Link& link) {
-  return link.is_nic_link() ? fmt::format("link (plane {}, NIC {})", link.id.plane, link.id.node)
-                            : fmt::format("link (plane {}, leaf {}, spine {})", link.id.plane,
-                                          link.id.node, link.id.spine);
+  return describe_component({link.is_nic_link() ? FaultTarget::kNicLink : FaultTarget::kFabricLink,
+                             link.id.plane, link.id.node, link.id.spine, link.id.node});
 }
 
 // The links of one component that could share a cause: their trouble began at about the same time,
@@ -115,7 +113,7 @@ std::vector<Link> select_alike_links(std::vector<Link> links) {
 }
 
 // Moves the links of each `component` that is at fault from `links` to a new element of `groups`.
-void extract_groups(const Topology& topology, Component component, std::vector<Link>& links,
+void extract_groups(const Topology& topology, FaultTarget component, std::vector<Link>& links,
                     std::vector<LinkGroup>& groups) {
   std::map<ComponentId, std::vector<Link>> candidates;
   for (const Link& link : links) {
@@ -127,8 +125,8 @@ void extract_groups(const Topology& topology, Component component, std::vector<L
   for (auto& [id, candidate_links] : candidates) {
     const std::vector<Link> members = select_alike_links(std::move(candidate_links));
     const std::uint64_t nic_link_count = std::ranges::count_if(members, &Link::is_nic_link);
-    if (is_at_fault(topology, component, id, nic_link_count, members.size() - nic_link_count)) {
-      groups.push_back({describe_component(component, id), members.size(), {}});
+    if (has_most_links(topology, component, id, nic_link_count, members.size() - nic_link_count)) {
+      groups.push_back({describe_group(component, id, members.size()), members.size(), {}});
       for (const Link& link : members) {
         groups.back().totals.merge(*link.totals);
         grouped_links.insert(link.id);
@@ -141,27 +139,25 @@ void extract_groups(const Topology& topology, Component component, std::vector<L
 }  // namespace
 
 std::vector<LinkGroup> group_links(const Topology& topology,
-                                   const metrics::HashedTable<LinkId, metrics::LinkTotals>& links,
-                                   const LinkSymptom& symptom) {
+                                   const metrics::HashedTable<LinkId, metrics::LinkTotals>& links) {
   std::vector<Link> remaining_links;
   for (const auto& [id, totals] : links) {
-    if (totals.*symptom.count != 0) {
-      remaining_links.push_back({id, &totals, totals.*symptom.count, totals.*symptom.first_time});
+    if (totals.lost_packets != 0) {
+      remaining_links.push_back({id, &totals, totals.lost_packets, totals.first_loss_time});
     }
   }
   std::sort(remaining_links.begin(), remaining_links.end(),
             [](const Link& left, const Link& right) { return left.id < right.id; });
   std::vector<LinkGroup> groups;
-  for (const Component component : kComponents) {
+  for (const FaultTarget component : kComponents) {
     extract_groups(topology, component, remaining_links, groups);
   }
   for (const Link& link : remaining_links) {
     groups.push_back({describe_link(link), 1, *link.totals});
   }
-  std::stable_sort(groups.begin(), groups.end(),
-                   [&](const LinkGroup& left, const LinkGroup& right) {
-                     return left.totals.*symptom.count > right.totals.*symptom.count;
-                   });
+  std::stable_sort(groups.begin(), groups.end(), [](const LinkGroup& left, const LinkGroup& right) {
+    return left.totals.lost_packets > right.totals.lost_packets;
+  });
   return groups;
 }
 

@@ -16,22 +16,10 @@ struct LinkGroup {
   metrics::LinkTotals totals;
 };
 
-struct LinkSymptom {
-  std::uint64_t metrics::LinkTotals::*count;
-  Picoseconds metrics::LinkTotals::*first_time;
-};
-
-inline constexpr LinkSymptom kLinkLosses{&metrics::LinkTotals::lost_packets,
-                                         &metrics::LinkTotals::first_loss_time};
-inline constexpr LinkSymptom kLinkRetirements{&metrics::LinkTotals::retirement_count,
-                                              &metrics::LinkTotals::first_retirement_time};
-
-// Locates the links with `symptom`, without looking at the scenario's faults. Where most links of a
-// component got it together, they form one group, so that a failed switch does not hide a gray
-// link. Sorted by descending count.
+// Lists the links that lost packets. Where most links of a component began to lose together, they
+// form one group, so that a failed switch does not hide a gray link. Sorted by descending losses.
 std::vector<LinkGroup> group_links(
     const Topology& topology,
-    const metrics::HashedTable<metrics::LinkId, metrics::LinkTotals>& links,
-    const LinkSymptom& symptom);
+    const metrics::HashedTable<metrics::LinkId, metrics::LinkTotals>& links);
 
 }  // namespace spray::report

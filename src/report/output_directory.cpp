@@ -19,8 +19,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::array kResultNames{kSummaryName, kReportName, kWritesName, kThroughputName,
-                                  kClusterDirectoryName};
+constexpr std::array kResultNames{kSummaryName, kSuspectsName,   kReportName,
+                                  kWritesName,  kThroughputName, kClusterDirectoryName};
 
 [[noreturn]] void throw_directory_error(const fs::path& path, std::string_view reason) {
   throw InputError(fmt::format("cannot use output directory {}: {}", path.string(), reason));
@@ -84,7 +84,9 @@ void OutputDirectory::start_run(const Scenario& scenario, bool overwrites) const
   }
 }
 
-void OutputDirectory::remove_summary() const { remove_files(path_, {kSummaryName, kReportName}); }
+void OutputDirectory::remove_summary() const {
+  remove_files(path_, {kSummaryName, kReportName, kSuspectsName});
+}
 
 void OutputDirectory::remove_results() const {
   remove_summary();

@@ -13,6 +13,7 @@ inline constexpr const char* kSummaryName = "summary.json";
 inline constexpr const char* kReportName = "report.html";
 inline constexpr const char* kWritesName = "writes.csv";
 inline constexpr const char* kThroughputName = "throughput.csv";
+inline constexpr const char* kSuspectsName = "suspects.csv";
 inline constexpr const char* kClusterDirectoryName = ".cluster";  // A coordinator's files.
 
 // The directory of one run, locked against other runs. It knows which files are a run's and which

@@ -14,6 +14,7 @@
 #include "report/output_directory.hpp"
 #include "report/result_table.hpp"
 #include "report/summary_json.hpp"
+#include "report/suspect_output.hpp"
 
 namespace spray::report {
 namespace {
@@ -196,8 +197,11 @@ void OutputWriter::write_summary(RunStatus status, const RunCost& cost,
   for (const RowFile* file : state.row_files) {
     file->sync_committed_rows();
   }
+  const std::vector<Suspect> suspects =
+      find_suspects(*state.scenario, state.topology, state.results.totals.evidence);
+  replace_file(state.output_directory / kSuspectsName, format_suspects_csv(suspects));
   RunSummary summary{*state.scenario, state.topology, state.plan, state.results,
-                     status,          cost,           control};
+                     status,          cost,           control,    suspects};
   replace_file(state.output_directory / kReportName, format_html_report(summary));
 
   summary.cost.wall_seconds +=

@@ -8,6 +8,7 @@
 #include "report/critical_path_output.hpp"
 #include "report/derived_metrics.hpp"
 #include "report/promises.hpp"
+#include "report/suspect_output.hpp"
 #include "scenario/writer.hpp"
 
 namespace spray::report {
@@ -108,7 +109,7 @@ std::string format_result_table(const RunSummary& summary) {
   if (summary.control != nullptr) {
     text += format_control(results, *summary.control);
   }
-  text += format_verdicts(summary);
+  text += format_suspect_lines(summary.suspects) + format_verdicts(summary);
   text += fmt::format("run      {:.2f} s, {:.2f} million data packets/s, peak RSS {} MiB\n",
                       summary.cost.wall_seconds,
                       static_cast<double>(counters.data_packets) / summary.cost.wall_seconds / 1e6,

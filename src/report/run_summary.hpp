@@ -1,10 +1,12 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 
 #include "base/topology.hpp"
 #include "report/output_writer.hpp"
 #include "report/run_results.hpp"
+#include "report/suspects.hpp"
 #include "workload/traffic_plan.hpp"
 
 namespace spray::report {
@@ -21,6 +23,7 @@ struct RunSummary {
   RunStatus status;
   RunCost cost;
   const ControlResults* control = nullptr;  // Null if none was run.
+  std::span<const Suspect> suspects{};
 };
 
 }  // namespace spray::report

@@ -35,6 +35,7 @@ struct Client {
   std::uint32_t first_incarnation = nic::ClientOutput::kNoIncarnation;
   std::uint64_t uploaded_size = 0;  // Of an incomplete write.
   CompletionGate gate;
+  std::uint32_t protocol_version = attach::kMinProtocolVersion;
 };
 
 class Gateway final : public cluster::ClientService {
@@ -55,7 +56,8 @@ class Gateway final : public cluster::ClientService {
     }
     attach::AttachReply reply;
     try {
-      const Client& client = add_client(channel, choose_nic(request));
+      Client& client = add_client(channel, choose_nic(request));
+      client.protocol_version = request.version;
       reply.address = {cluster_id_, client.id, client.nic,
                        topology_.get_location(client.nic).plane_mask};
       reply.liveness = liveness_;
@@ -267,6 +269,9 @@ class Gateway final : public cluster::ClientService {
     }
     if (attach::needs_confirmation(output)) {
       client.gate.record_output(output);
+    }
+    if (client.protocol_version > 1) {
+      send_message(client, attach::EvidenceIncrements{std::move(output.evidence_increments)});
     }
     send_message(client, attach::NicEvents{time_, std::move(output)});
   }

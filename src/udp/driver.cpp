@@ -44,6 +44,7 @@ Driver::Driver(const backend::Options& options)
       sender_(sockets_, path_mtu_, options.send_thread_count),
       profile_(make_profile(options, sockets_)),
       endpoint_(profile_, kLocalNicId),
+      evidence_(options.plane_count),
       flow_control_(sockets_, peers_, endpoint_, profile_.config),
       wall_time_(std::chrono::steady_clock::now()),
       clock_(wall_time_, kDefaultNetwork.max_scheduling_delay) {}
@@ -237,6 +238,7 @@ void Driver::handle_packet(const transport::DecodedPacket& packet,
   } else if (header.kind == transport::PacketKind::kAck && header.ack.arrived != 0) {
     flow_control_.get_window_limiter().record_acknowledgement(header.source);
   }
+  evidence_.count_arrival(header, member);
   const auto placement = endpoint_.handle_packet(header, member, clock_.get_time());
   if (placement && placement->size != 0) {
     SPRAY_CHECK(placement->size == payload.size() && !is_closing_);
@@ -252,9 +254,11 @@ bool Driver::send_batch() {
          endpoint_.poll_stripe(now, stripe)) {
     if (!is_closing_ || !transport::is_data_class(stripe.header)) {
       add_stripe(stripe);
+      evidence_.count_sent_stripe(stripe.header);
     }
     has_sent = true;
   }
+  evidence_.drain_observations(endpoint_);
   if (has_sent) {
     for (PlaneMask mask = sender_.send_batch(now); mask != 0; mask &= mask - 1) {
       endpoint_.handle_port_backlog(std::countr_zero(mask), now + kBacklogDelay);

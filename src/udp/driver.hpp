@@ -5,6 +5,7 @@
 
 #include "backend/options.hpp"
 #include "transport/endpoint.hpp"
+#include "transport/plane_evidence.hpp"
 #include "transport/wire_format.hpp"
 #include "udp/batch_receiver.hpp"
 #include "udp/batch_sender.hpp"
@@ -31,6 +32,9 @@ class Driver {
   void reset_peer(spray_peer peer);
   void post_writes(std::span<const spray_write> writes);
   [[nodiscard]] spray_counters get_counters() const;
+  [[nodiscard]] const std::vector<transport::PlaneEvidence>& get_plane_evidence() const {
+    return evidence_.get_planes();
+  }
 
   // Receives one batch from each plane, runs the timers and sends one batch. Returns whether it
   // received or sent anything.
@@ -77,6 +81,7 @@ class Driver {
   BatchSender sender_;
   transport::Profile profile_;
   transport::Endpoint endpoint_;
+  transport::PlaneEvidenceCounter evidence_;
   FlowControl flow_control_;
   WallTime wall_time_;
   ProtocolClock clock_;

@@ -134,6 +134,11 @@ class UdpBackend final : public backend::Backend {
     return driver_.get_counters();
   }
 
+  std::vector<transport::PlaneEvidence> get_plane_evidence() override {
+    const auto lock = lock_driver();
+    return driver_.get_plane_evidence();
+  }
+
   std::chrono::nanoseconds get_time() override { return Clock::now().time_since_epoch(); }
 
  private:

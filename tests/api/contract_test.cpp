@@ -191,6 +191,19 @@ TEST_F(ContractTest, AdvancesClockAndCounters) {
   EXPECT_EQ(sender_.endpoint.get_counters().data_packets, 1);
 }
 
+TEST_F(ContractTest, CountsEachDataPacketOnOnePlane) {
+  ASSERT_EQ(sender_.complete_write(make_prefix_write(0, kMemorySize)), SPRAY_WRITE_OK);
+
+  std::uint64_t sent_count = 0;
+  for (const spray_plane_evidence& plane : sender_.endpoint.get_plane_evidence()) {
+    EXPECT_GT(plane.sent_packets, 0);
+    EXPECT_EQ(plane.received_packets, 0);
+    sent_count += plane.sent_packets;
+  }
+  const spray_counters counters = sender_.endpoint.get_counters();
+  EXPECT_EQ(sent_count, counters.data_packets + counters.retransmitted_packets);
+}
+
 TEST_F(ContractTest, ReturnsNoCompletionAfterTimeout) {
   spray_completion completion{};
   EXPECT_TRUE(

@@ -13,6 +13,7 @@ from typing import Any
 
 PROGRAM = os.environ["SPRAY_PROGRAM"]
 SCENARIO_DIRECTORY = Path(__file__).resolve().parents[2] / "scenarios"
+CASE_DIRECTORY = SCENARIO_DIRECTORY.parent / "bench" / "transport" / "cases"
 
 # 16 NICs on 4 leaves.
 SMALL_FABRIC = """

@@ -216,5 +216,5 @@ class ClusterTestCase(CliTestCase):
         self.assertGreaterEqual(summary.pop("run")["restarts"], min_restart_count, coordinator.log)
         del expected_summary["run"]
         self.assertEqual(summary, expected_summary)
-        for name in ("writes.csv", "throughput.csv", "scenario.toml"):
+        for name in ("writes.csv", "throughput.csv", "suspects.csv", "scenario.toml"):
             self.assertTrue(self.read_file(f"out/{name}") == self.read_file(f"last/{name}"), name)

@@ -90,7 +90,8 @@ class StoredResultsTest(FixtureTestCase):
 
         self.assertEqual(
             {path.name for path in self.read_output_files()},
-            {"report.html", "scenario.toml", "summary.json", "throughput.csv", "writes.csv"},
+            {"report.html", "scenario.toml", "summary.json"}
+            | {"suspects.csv", "throughput.csv", "writes.csv"},
         )
 
 

@@ -8,7 +8,7 @@ import unittest
 from collections import Counter
 from pathlib import Path
 
-from cli_testing import SCENARIO_DIRECTORY, CliTestCase
+from cli_testing import CASE_DIRECTORY, SCENARIO_DIRECTORY, CliTestCase
 
 BROWSER = shutil.which("chromium") or shutil.which("google-chrome")
 BROWSER_OPTIONS = [
@@ -50,7 +50,7 @@ class ReportTest(CliTestCase):
 
         self.assertIn("<strong>Lossy link (plane 3, leaf 5, spine 9).</strong>", page)
         self.assertGreaterEqual(page.count("<canvas"), 5)
-        self.assertEqual(len(re.findall('class="badge (?:held|broken|not_tested)"', page)), 5)
+        self.assertEqual(len(re.findall('class="badge (?:held|broken|not_tested|inconclusive)"', page)), 5)
 
     def test_report_names_the_slow_link_on_the_critical_path(self) -> None:
         self.write_file(
@@ -66,6 +66,13 @@ fault = [{ target = "nic-link", kind = "degrade", rate = "50Gbps", nic = 9, plan
         self.assertIn("<strong>Fault 0: degrade to 50Gbps on nic-link (nic 9, plane 6).", page)
         self.assertIn("Critical path of step 0", page)
         self.assertIn("0: &lt;i&gt;grads&lt;/i&gt;", page)
+
+    def test_report_names_no_healthy_component_beside_a_gray_link(self) -> None:
+        self.compute_digest(str(CASE_DIRECTORY / "gray-fabric-link.toml"))
+        page = self.render_report()
+
+        names = set(re.findall(r"(?:link|switch) \(plane [^)]*\)", page))
+        self.assertEqual(names, {"link (plane 3, leaf 1, spine 17)"})
 
     def test_report_names_the_hot_receiver(self) -> None:
         scenario = str(SCENARIO_DIRECTORY / "moe.toml")
@@ -85,5 +92,5 @@ fault = [{ target = "nic-link", kind = "degrade", rate = "50Gbps", nic = 9, plan
         page = self.render_report()
 
         self.assertRegex(page, r"<strong>\d+ writes failed\.</strong>")
-        self.assertIn("<strong>Lossy host 3.</strong>", page)
+        self.assertIn("<strong>Down host 3.</strong>", page)
         self.assertIn("On its paths: crash on host (host 3)", page)

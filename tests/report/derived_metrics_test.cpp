@@ -75,16 +75,17 @@ TEST(LinkGroupsTest, AFailedSwitchOrPlaneDoesNotHideAGrayLink) {
   links[metrics::make_fabric_link(4, 5, 1)].retirement_count = 1;
 
   std::vector<std::pair<std::string, std::uint64_t>> losses;
-  for (const LinkGroup& group : group_links(topology, links, kLinkLosses)) {
+  for (const LinkGroup& group : group_links(topology, links)) {
     losses.emplace_back(group.name, group.totals.lost_packets);
   }
 
   using testing::Pair;
-  EXPECT_THAT(losses, testing::ElementsAre(
-                          Pair("link (plane 0, leaf 2, spine 4)", 1000), Pair("plane 2", 640),
-                          Pair("spine switch (plane 0, spine 4)", 140),
-                          Pair("leaf switch (plane 1, leaf 6)", 120), Pair("NIC 9", 5),
-                          Pair("link (plane 3, leaf 5, spine 1)", 3)));
+  EXPECT_THAT(losses, testing::ElementsAre(Pair("link (plane 0, leaf 2, spine 4)", 1000),
+                                           Pair("64 links of plane 2", 640),
+                                           Pair("7 links of spine switch (plane 0, spine 4)", 140),
+                                           Pair("16 links of leaf switch (plane 1, leaf 6)", 120),
+                                           Pair("5 links of NIC 9", 5),
+                                           Pair("link (plane 3, leaf 5, spine 1)", 3)));
 }
 
 TEST(LinkGroupsTest, LinksThatFailedAtDifferentTimesStayApart) {
@@ -94,7 +95,7 @@ TEST(LinkGroupsTest, LinksThatFailedAtDifferentTimesStayApart) {
     links[metrics::make_fabric_link(0, leaf, 4)] = {.lost_packets = 20,
                                                     .first_loss_time = leaf * 300ms};
   }
-  EXPECT_EQ(group_links(topology, links, kLinkLosses).size(), 8);
+  EXPECT_EQ(group_links(topology, links).size(), 8);
 }
 
 }  // namespace

@@ -205,6 +205,20 @@ TEST(FabricFaultTest, DeliversEveryWriteThroughLossCorruptionAndDuplicates) {
   EXPECT_GT(ring.get_member(1).host.endpoint.get_counters().retransmitted_packets, 0);
 }
 
+TEST(FabricFaultTest, PlaneEvidenceShowsTheCorruptingPlane) {
+  const ServeProcess cluster(
+      "[[fault]]\ntarget = 'plane'\nplane = 1\nkind = 'corrupt'\nprobability = 0.2\n");
+  Ring ring(cluster);
+  ring.run_successes(100);
+
+  const std::vector<spray_plane_evidence> planes =
+      ring.get_member(1).host.endpoint.get_plane_evidence();
+  ASSERT_GT(planes.size(), 1);
+  for (std::size_t plane = 0; plane < planes.size(); ++plane) {
+    EXPECT_EQ(planes[plane].corrupt_packets != 0, plane == 1);
+  }
+}
+
 TEST(FabricFaultTest, AppliesScenarioHostCrashesToClients) {
   // NIC 6 restarts about once a millisecond.
   const ServeProcess cluster(R"(

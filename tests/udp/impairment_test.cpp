@@ -94,6 +94,17 @@ TEST_F(ImpairmentTest, SurvivesCutOfAllPlanesButOne) {
   transfer_memory();
 }
 
+TEST_F(ImpairmentTest, PlaneEvidenceShowsACutPlane) {
+  set_filters([](Datagram& datagram) { datagram.copy_count = datagram.plane == 2 ? 0 : 1; });
+  transfer_memory();
+
+  EXPECT_GT(sender_.endpoint.get_plane_evidence().at(2).lost_packets, 0);
+  const std::vector<spray_plane_evidence> planes = receiver_.endpoint.get_plane_evidence();
+  for (std::size_t plane = 0; plane < planes.size(); ++plane) {
+    EXPECT_EQ(planes[plane].received_packets == 0, plane == 2);
+  }
+}
+
 TEST_F(ImpairmentTest, RetiresCutPlaneAndUsesItAgainAfterRepair) {
   set_filters([](Datagram& datagram) { datagram.copy_count = datagram.plane == 2 ? 0 : 1; });
   transfer_memory();

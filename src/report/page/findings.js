@@ -2,7 +2,7 @@
 
 // A receiver is hot if it takes this many times the mean of all receivers.
 const HOT_RECEIVER_RATIO = 1.25;
-const MAX_LOSS_FINDING_COUNT = 3;
+const MAX_SUSPECT_FINDING_COUNT = 3;
 
 // Each finding is [title, text], or null if the run has no evidence for it.
 function findErrors() {
@@ -44,27 +44,32 @@ function findLastWrite() {
   );
 }
 
-function describeLossExtent(group) {
-  if (group.links > 1) {
-    return `${formatNumber(group.links)} of its links lost some.`;
-  }
-  return group.retirements === 0
-    ? "No NIC retired it."
-    : `NICs first retired it at ${formatTime(group.first_retirement_ns)}.`;
+function describeSuspectEvidence(suspect) {
+  const {lost_packets: lost, late_packets: late, data_packets: total} = suspect;
+  const observations = [
+    lost > 0 &&
+      formatCount(lost, "lost packet") +
+        (suspect.symptom === "lossy" ? ` (${formatShare(lost, Math.max(total, lost))})` : ""),
+    late > 0 &&
+      `${formatCount(late, "packet")} late by ${formatTime(suspect.excess_delay_ns)} on average`,
+    suspect.port_events > 0 && formatCount(suspect.port_events, "port event"),
+  ];
+  return (
+    `${formatCount(suspect.observers, "NIC")} observed ${observations.filter(Boolean).join(" and ")}.` +
+    (suspect.candidates > 1 ? " The routes cannot tell these candidates apart." : "")
+  );
 }
 
-function findLossyLinks() {
-  const {count, largest} = data.lossy_links;
-  const findings = largest
-    .slice(0, MAX_LOSS_FINDING_COUNT)
-    .map((group) => [
-      `Lossy ${group.name}.`,
-      `It lost ${formatCount(group.lost_packets, "data packet")}, ` +
-        `${formatShare(group.lost_packets, packets.dropped_by_faults)} of all losses on links. ` +
-        describeLossExtent(group),
+function findSuspects() {
+  const {count, worst} = data.suspects;
+  const findings = worst
+    .slice(0, MAX_SUSPECT_FINDING_COUNT)
+    .map((suspect) => [
+      `${suspect.symptom[0].toUpperCase()}${suspect.symptom.slice(1)} ${suspect.name}.`,
+      describeSuspectEvidence(suspect),
     ]);
   if (count > findings.length) {
-    findings.at(-1)[1] += ` ${formatCount(count - findings.length, "other location")} lost fewer.`;
+    findings.at(-1)[1] += ` The table has ${formatCount(count - findings.length, "more suspect")}.`;
   }
   return findings;
 }
@@ -106,7 +111,7 @@ function showFindings() {
     ...findCriticalPath(),
     findSlowBlock(),
     findLastWrite(),
-    ...findLossyLinks(),
+    ...findSuspects(),
     ...receiverSteps.map(findHotReceiver),
     findCongestion(),
   ];

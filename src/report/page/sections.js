@@ -209,9 +209,33 @@ function describeOmission(rowCount, totalCount, order) {
     : "";
 }
 
-function showLinks(id, {count, largest}, order, emptyText) {
+function showSuspects() {
+  const {count, worst} = data.suspects;
   setContent(
-    id,
+    "suspects",
+    createTable(
+      worst,
+      [
+        ["Inspect", (suspect) => suspect.name, true],
+        ["Symptom", (suspect) => createElement("span.badge.cause", suspect.symptom), true],
+        ["First seen", (suspect) => formatTime(suspect.first_seen_ns)],
+        ["Evidence", describeSuspectEvidence, true],
+      ],
+      "The endpoints' evidence singles out no component.",
+    ),
+    describeOmission(worst.length, count, "suspects that are worst; suspects.csv has all"),
+    createNote(
+      "From what the NICs themselves observed. Their transports retired a path " +
+        `${formatCount(data.paths.retirements, "time")}, and restored one ` +
+        `${formatCount(data.paths.restorations, "time")}.`,
+    ),
+  );
+}
+
+function showLossyLinks() {
+  const {count, largest} = data.lossy_links;
+  setContent(
+    "lossy-links",
     createTable(
       largest,
       [
@@ -222,9 +246,10 @@ function showLinks(id, {count, largest}, order, emptyText) {
         ["Restored", (link) => formatNumber(link.restorations)],
         ["First retired", (link) => formatTime(link.first_retirement_ns)],
       ],
-      emptyText,
+      "No link lost a data packet.",
     ),
-    describeOmission(largest.length, count, order),
+    describeOmission(largest.length, count, "locations that lost most"),
+    createNote("From the simulator's counters, which no endpoint has."),
   );
 }
 
@@ -327,18 +352,8 @@ if (slowestStep) {
   showTimeCharts();
   showWrites();
   showMaps();
-  showLinks(
-    "lossy-links",
-    data.lossy_links,
-    "locations that lost most",
-    "No link lost a data packet.",
-  );
-  showLinks(
-    "retired-links",
-    data.retired_links,
-    "locations retired most often",
-    "No NIC retired a link.",
-  );
+  showSuspects();
+  showLossyLinks();
   showCounters();
   showTraffic();
   showFaults();

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <span>
+#include <string>
+
+#include "report/summary_json.hpp"
+#include "report/suspects.hpp"
+
+namespace spray::report {
+
+// The contents of suspects.csv.
+std::string format_suspects_csv(std::span<const Suspect> suspects);
+
+// The worst suspects, for the report.
+Json make_suspects_json(std::span<const Suspect> suspects);
+
+// The worst suspects, for a terminal. Empty if there is none.
+std::string format_suspect_lines(std::span<const Suspect> suspects);
+
+}  // namespace spray::report
