@@ -37,11 +37,15 @@ void sync_parent_directory(const fs::path& path) {
   sync_directory(path.has_parent_path() ? path.parent_path() : ".");
 }
 
+ContentsWriter make_text_writer(std::string_view text) {
+  return [text](const File& file) { file.write_text(text); };
+}
+
 // Leaves no file if it throws.
-void write_new_file(const fs::path& path, std::string_view contents, mode_t mode) {
+void write_new_file(const fs::path& path, const ContentsWriter& write_contents, mode_t mode) {
   const File file(path, O_WRONLY | O_CREAT | O_EXCL, mode);
   try {
-    file.write_text(contents);
+    write_contents(file);
     file.sync_to_disk();
   } catch (const std::system_error&) {
     unlink(path.c_str());
@@ -50,9 +54,9 @@ void write_new_file(const fs::path& path, std::string_view contents, mode_t mode
 }
 
 void write_and_rename(const fs::path& temporary_path, const fs::path& path,
-                      std::string_view contents, mode_t mode) {
+                      const ContentsWriter& write_contents, mode_t mode) {
   unlink(temporary_path.c_str());
-  write_new_file(temporary_path, contents, mode);
+  write_new_file(temporary_path, write_contents, mode);
   try {
     call_checked("replace", path, [&] { return rename(temporary_path.c_str(), path.c_str()); });
   } catch (const std::system_error&) {
@@ -156,19 +160,23 @@ void create_private_directory(const fs::path& path) {
 }
 
 void create_file(const fs::path& path, std::string_view contents) {
-  write_new_file(path, contents, 0666);
+  write_new_file(path, make_text_writer(contents), 0666);
   sync_parent_directory(path);
 }
 
 void replace_file(const fs::path& path, std::string_view contents) {
-  write_and_rename(get_partial_path(path), path, contents, 0666);
+  write_and_rename(get_partial_path(path), path, make_text_writer(contents), 0666);
 }
 
 void replace_private_file(const fs::path& path, std::span<const std::byte> contents) {
+  replace_private_file(
+      path, make_text_writer({reinterpret_cast<const char*>(contents.data()), contents.size()}));
+}
+
+void replace_private_file(const fs::path& path, const ContentsWriter& write_contents) {
   std::random_device random;
   write_and_rename(fmt::format("{}.{:08x}{:08x}.tmp", path.string(), random(), random()), path,
-                   {reinterpret_cast<const char*>(contents.data()), contents.size()},
-                   S_IRUSR | S_IWUSR);
+                   write_contents, S_IRUSR | S_IWUSR);
 }
 
 void check_file_replaceable(const fs::path& path) {

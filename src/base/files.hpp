@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -38,6 +39,8 @@ class File {
   int descriptor_;
 };
 
+using ContentsWriter = std::function<void(const File& file)>;
+
 std::vector<std::byte> read_file(const std::filesystem::path& path);
 
 // The functions below return once their change is on disk.
@@ -59,6 +62,7 @@ void replace_file(const std::filesystem::path& path, std::string_view contents);
 
 // The same, for its owner only and for any number of writers.
 void replace_private_file(const std::filesystem::path& path, std::span<const std::byte> contents);
+void replace_private_file(const std::filesystem::path& path, const ContentsWriter& write_contents);
 
 // Throws unless replace_file can create its temporary file beside `path`.
 void check_file_replaceable(const std::filesystem::path& path);

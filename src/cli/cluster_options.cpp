@@ -1,9 +1,9 @@
 #include "cli/cluster_options.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
-#include <array>
+#include <initializer_list>
 
 #include "base/error.hpp"
 #include "base/machine.hpp"
@@ -20,13 +20,14 @@ constexpr cluster::Milliseconds kMinWorkerTimeout{100};
 // `names` follow the enumerators of `Mode`, and the first is the default.
 template <typename Mode>
 Mode parse_mode(std::string_view option, const std::string& text,
-                const std::array<std::string_view, 4>& names) {
+                std::initializer_list<std::string_view> names) {
   const auto* const name =
       text.empty() ? names.begin() : std::ranges::find(names, convert_to_lowercase(text));
   if (name == names.end()) {
     throw_option_error(
         option, text,
-        fmt::format("expected {}, {}, {} or {}", names[0], names[1], names[2], names[3]));
+        fmt::format("expected {} or {}", fmt::join(names.begin(), names.end() - 1, ", "),
+                    *(names.end() - 1)));
   }
   return static_cast<Mode>(name - names.begin());
 }
@@ -67,7 +68,7 @@ std::vector<Option> ClusterOptions::declare_options(std::vector<Option> options)
        {"--use-all-workers", &uses_all_workers, "",
         "Give slow workers a leaf too, instead of keeping them as spares"},
        {"--recovery", &recovery, "MODE",
-        "Response to a lost worker: auto (default), replicas, replay or rollback"},
+        "Response to a lost worker: replay (default), replicas or rollback"},
        {"--spares", &spare_count, "N", "Keep N workers without leaves (default: one in 64)", false,
         0, kMaxWorkerCount},
        {"--checkpoint-interval", &checkpoint_interval, "TIME",
@@ -113,8 +114,7 @@ cluster::CoordinatorOptions ClusterOptions::make_coordinator_options(
   options.plan_policy = {
       parse_mode<cluster::RoutingMode>("--routing", routing, {"auto", "direct", "grid", "cube"}),
       uses_all_workers,
-      parse_mode<cluster::RecoveryMode>("--recovery", recovery,
-                                        {"auto", "replicas", "replay", "rollback"}),
+      parse_mode<cluster::RecoveryMode>("--recovery", recovery, {"replay", "replicas", "rollback"}),
       spare_count};
   if (!checkpoint_interval.empty()) {
     options.checkpoint_interval =

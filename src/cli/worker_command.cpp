@@ -5,6 +5,7 @@
 #include "cli/interrupt.hpp"
 #include "cli/scenario_options.hpp"
 #include "cluster/channel/authentication.hpp"
+#include "cluster/system/heap.hpp"
 #include "cluster/system/process.hpp"
 #include "cluster/worker/worker.hpp"
 
@@ -48,6 +49,7 @@ class WorkerCommand : public Command {
     options_.join_timeout =
         parse_wall_duration("--join-timeout", join_timeout_, options_.join_timeout);
     ignore_closed_pipes();
+    cluster::retain_freed_memory(options_.thread_count);
     const cluster::WorkerRestarter restarter;
     options_.hang_policy = {[restarter](const std::string& description) {
                               restarter.restart_process(description);

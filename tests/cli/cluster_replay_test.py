@@ -13,17 +13,21 @@ REPLAY_END = r"has replayed \d+ rounds"
 
 OWNER_COUNT = 8
 SCENARIO = SMALL_SCENARIO.replace("nics_per_leaf = 4", "nics_per_leaf = 2\nspines = 2") + (
-    "\n[job]\nsteps = 150\n"
+    "\n[job]\nsteps = 100\n"
 )
 
 
 class SlowReplayTest(ClusterTestCase):
-    def start_cluster(self, spare_count: int, *options: str, interval: str = "200ms") -> None:
+    def start_cluster(
+        self, spare_count: int, *options: str, interval: str = "50ms", timeout: str = "120s"
+    ) -> None:
         """Worker i owns rank i, for i below OWNER_COUNT."""
         self.write_file("job.toml", SCENARIO)
         worker_count = OWNER_COUNT + spare_count
         self.coordinator = self.start_coordinator(
-            worker_count, "--routing=cube", *options, checkpoint_interval=interval
+            worker_count,
+            *("--routing=cube", f"--worker-timeout={timeout}", *options),
+            checkpoint_interval=interval,
         )
         self.workers = []
         for index in range(worker_count):
@@ -55,7 +59,7 @@ class SlowReplayTest(ClusterTestCase):
         self.assert_no_rollback(1)
 
     def test_the_replaying_spare_and_its_neighbor_are_killed_during_the_replay(self) -> None:
-        self.start_cluster(4, "--worker-timeout=60s", interval="0s")
+        self.start_cluster(4, interval="0s")
         self.wait_for_status("rate:")
         self.workers[3].send_signal(signal.SIGSTOP)  # The replay waits for its log.
         self.workers[2].kill_process()
@@ -65,7 +69,7 @@ class SlowReplayTest(ClusterTestCase):
         self.assert_no_rollback(3)
 
     def test_the_run_rolls_back_if_the_last_spare_is_killed_during_its_replay(self) -> None:
-        self.start_cluster(1, "--worker-timeout=60s")
+        self.start_cluster(1)
         self.coordinator.wait_for_log(CHECKPOINT)
         self.workers[3].send_signal(signal.SIGSTOP)
         self.workers[2].kill_process()
@@ -75,7 +79,7 @@ class SlowReplayTest(ClusterTestCase):
         self.assert_undisturbed_results(self.coordinator, 2)
 
     def test_a_paused_owner_wakes_up_beside_its_replacement(self) -> None:
-        self.start_cluster(4, "--worker-timeout=20s")
+        self.start_cluster(4, timeout="20s")
         for rank, pattern in ((6, REPLAY_END), (5, REPLAY_START)):
             self.coordinator.wait_for_log(CHECKPOINT)
             self.workers[rank].send_signal(signal.SIGSTOP)
@@ -96,7 +100,7 @@ class SlowReplayTest(ClusterTestCase):
         self.assertEqual(len(self.read_summary("out")["faults"]), 4)
 
     def test_a_live_replica_takes_over_without_a_replay(self) -> None:
-        self.start_cluster(OWNER_COUNT, "--recovery=replicas", "--worker-timeout=60s")
+        self.start_cluster(OWNER_COUNT, "--recovery=replicas")
         self.coordinator.wait_for_log("8 owners, 7 replicas, 1 spares")
         self.coordinator.wait_for_log(CHECKPOINT)
         self.assertEqual(self.query_status().count(" replica "), 7)

@@ -116,6 +116,23 @@ TEST_F(PlannerTest, AMeasuredSlowOwnerLosesItsLeafToASpare) {
   EXPECT_LT(planner.estimate_makespan(plan), 0.6 * planner.estimate_makespan(first_plan));
 }
 
+TEST_F(PlannerTest, AMoveShortensOnlyTheBusyShareOfARound) {
+  for (std::uint64_t id = 1; id <= 5; ++id) {
+    add_worker(id);
+  }
+  const Plan first_plan = make_plan();
+  for (const auto& [elapsed_seconds, expected_ratio] : {std::pair{2.0, 0.625}, {10.0, 0.925}}) {
+    for (std::uint64_t id = 1; id <= 4; ++id) {
+      membership.get_worker(id).measured_speed = id == 2 ? 0.5 : 1.0;
+      membership.get_worker(id).progress = {.round_count = 10,
+                                            .elapsed_seconds = elapsed_seconds,
+                                            .compute_seconds = id == 2 ? 2.0 : 1.0};
+    }
+    EXPECT_DOUBLE_EQ(planner.estimate_round_ratio(first_plan, make_plan(first_plan)),
+                     expected_ratio);
+  }
+}
+
 TEST_F(PlannerTest, AContendedMachineBecomesASpare) {
   for (std::uint64_t id = 1; id <= 8; ++id) {
     add_worker(id);
@@ -152,7 +169,8 @@ TEST_F(PlannerTest, AThousandUnevenMachinesAllOwnLeavesOnlyOnRequest) {
         .value();
   };
 
-  EXPECT_EQ(plan_epoch(false, {}).routing.owner_count, kWorkerCount - 9 - kWorkerCount / 64);
+  // 9 are too slow. They include 7 of the 15 reserved spares.
+  EXPECT_EQ(plan_epoch(false, {}).routing.owner_count, kWorkerCount - 9 - 8);
   const Plan plan = plan_epoch(true, {});
   EXPECT_EQ(plan.routing.owner_count, kWorkerCount);
   membership.remove_worker(5, CloseReason::kDisconnected);
@@ -207,6 +225,16 @@ TEST(CheckpointScheduleTest, OnlyTheFirstCheckpointComesEarly) {
   ASSERT_TRUE(schedule.add_report(report, start_time + 5s));
   EXPECT_FALSE(schedule.poll_request(start_time + 19s));
   EXPECT_TRUE(schedule.poll_request(start_time + 20s));
+}
+
+TEST(CheckpointScheduleTest, ALongPredictedPauseDelaysTheFirstCheckpointUntilWorkersJoin) {
+  const Clock::time_point start_time = Clock::now();
+  CheckpointSchedule schedule(std::nullopt, 0);
+  schedule.predict_pause(3'000'000'000);
+  schedule.start_epoch({}, false, start_time);
+  EXPECT_FALSE(schedule.poll_request(start_time + 60s));
+  schedule.advance_due_time(start_time + 60s);
+  EXPECT_TRUE(schedule.poll_request(start_time + 64s));
 }
 
 TEST(StartPolicyTest, StartsWithoutAMissingWorkerOnceJoinsHaveStopped) {

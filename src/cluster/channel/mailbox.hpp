@@ -43,6 +43,11 @@ class Mailbox {
     return std::exchange(values_, {});
   }
 
+  [[nodiscard]] bool is_empty() {
+    const std::lock_guard lock(mutex_);
+    return values_.empty();
+  }
+
   // Whether a thread waits for a value that has not been pushed yet.
   [[nodiscard]] bool is_awaited() {
     const std::lock_guard lock(mutex_);

@@ -7,13 +7,15 @@
 namespace spray::cluster {
 
 Bytes send_request(Network& network, const Address& address, const Liveness& liveness,
-                   Bytes request, Clock::time_point deadline, const std::stop_token& stop_token) {
+                   Bytes request, Clock::time_point deadline, const std::stop_token& stop_token,
+                   std::uint64_t max_bytes_per_second) {
   using Outcome = std::variant<Bytes, std::string>;
   const auto outcomes = std::make_shared<Mailbox<Outcome>>();
   const ChannelPointer channel = network.connect_to(
       address, liveness,
       {[outcomes](Bytes reply) { outcomes->push_value(std::move(reply)); },
-       [outcomes](CloseReason, const std::string& error) { outcomes->push_value(error); }});
+       [outcomes](CloseReason, const std::string& error) { outcomes->push_value(error); }},
+      max_bytes_per_second);
   channel->send_message(std::move(request));
   Outcome outcome = outcomes->wait_for_value(stop_token, deadline).value_or("no reply in time");
   channel->close();

@@ -16,64 +16,67 @@ constexpr int kCompressionLevel = 1;
 // A zstd block of 128 KiB takes at least 4 bytes.
 constexpr std::uint64_t kMaxCompressionRatio = 32 * 1024;
 
-struct Compressor {
-  std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context{ZSTD_createCCtx(), ZSTD_freeCCtx};
-  Bytes block = Bytes(ZSTD_CStreamOutSize());
-};
-
 // A compressor takes 1.3 MB, and a sweep has a thread for each run, so threads share them.
 class CompressorPool {
  public:
-  Compressor take_compressor() {
+  StreamCompressor take_compressor() {
     const std::lock_guard lock(mutex_);
     if (compressors_.empty()) {
       return {};
     }
-    Compressor compressor = std::move(compressors_.back());
+    StreamCompressor compressor = std::move(compressors_.back());
     compressors_.pop_back();
     return compressor;
   }
 
-  void return_compressor(Compressor compressor) {
+  void return_compressor(StreamCompressor compressor) {
     const std::lock_guard lock(mutex_);
     compressors_.push_back(std::move(compressor));
   }
 
  private:
   std::mutex mutex_;
-  std::vector<Compressor> compressors_;
+  std::vector<StreamCompressor> compressors_;
 };
-
-void append_compressed(Compressor& compressor, ByteSpan bytes, ZSTD_EndDirective mode,
-                       Bytes& output) {
-  auto& [context, block] = compressor;
-  ZSTD_inBuffer input{bytes.data(), bytes.size(), 0};
-  std::size_t unflushed_size = 0;
-  do {
-    ZSTD_outBuffer buffer{block.data(), block.size(), 0};
-    unflushed_size = ZSTD_compressStream2(context.get(), &buffer, &input, mode);
-    SPRAY_CHECK(ZSTD_isError(unflushed_size) == 0);
-    output.insert(output.end(), block.data(), block.data() + buffer.pos);
-  } while (mode == ZSTD_e_end ? unflushed_size != 0 : input.pos != input.size);
-}
 
 }  // namespace
 
+StreamCompressor::StreamCompressor()
+    : context_(ZSTD_createCCtx(), ZSTD_freeCCtx), block_(ZSTD_CStreamOutSize()) {
+  ZSTD_CCtx_setParameter(context_.get(), ZSTD_c_compressionLevel, kCompressionLevel);
+}
+
+void StreamCompressor::compress_bytes(ByteSpan bytes, bool is_last) {
+  ZSTD_inBuffer input{bytes.data(), bytes.size(), 0};
+  std::size_t unflushed_size = 0;
+  do {
+    ZSTD_outBuffer buffer{block_.data(), block_.size(), 0};
+    unflushed_size = ZSTD_compressStream2(context_.get(), &buffer, &input,
+                                          is_last ? ZSTD_e_end : ZSTD_e_continue);
+    SPRAY_CHECK(ZSTD_isError(unflushed_size) == 0);
+    output_.insert(output_.end(), block_.data(), block_.data() + buffer.pos);
+  } while (is_last ? unflushed_size != 0 : input.pos != input.size);
+}
+
+void StreamCompressor::add_bytes(ByteSpan bytes) {
+  input_size_ += bytes.size();
+  compress_bytes(bytes, /*is_last=*/false);
+}
+
+Bytes StreamCompressor::finish_stream() {
+  compress_bytes({}, /*is_last=*/true);
+  ArchiveWriter{output_}(input_size_);
+  input_size_ = 0;
+  return std::exchange(output_, {});
+}
+
 Bytes compress_archive(const std::function<void(ArchiveWriter&)>& write_values) {
   static CompressorPool pool;
-  Compressor compressor = pool.take_compressor();
-  ZSTD_CCtx_reset(compressor.context.get(), ZSTD_reset_session_only);
-  ZSTD_CCtx_setParameter(compressor.context.get(), ZSTD_c_compressionLevel, kCompressionLevel);
-  Bytes output;
-  std::uint64_t size = 0;
-  ArchiveWriter archive([&](ByteSpan bytes) {
-    size += bytes.size();
-    append_compressed(compressor, bytes, ZSTD_e_continue, output);
-  });
+  StreamCompressor compressor = pool.take_compressor();
+  ArchiveWriter archive([&](ByteSpan bytes) { compressor.add_bytes(bytes); });
   write_values(archive);
-  append_compressed(compressor, {}, ZSTD_e_end, output);
+  Bytes output = compressor.finish_stream();
   pool.return_compressor(std::move(compressor));
-  ArchiveWriter{output}(size);
   return output;
 }
 

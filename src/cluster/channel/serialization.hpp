@@ -3,11 +3,14 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <span>
 #include <variant>
 #include <vector>
 
 #include "base/archive.hpp"
+
+struct ZSTD_CCtx_s;
 
 namespace spray::cluster {
 
@@ -59,8 +62,26 @@ Variant decode_message(ByteSpan bytes) {
   }
 }
 
-// Streams what `write_values` serializes through zstd, so the uncompressed bytes are never held.
-// The result is one zstd frame, then the uncompressed size.
+// Its result is one zstd frame, then the uncompressed size.
+class StreamCompressor {
+ public:
+  StreamCompressor();
+
+  void add_bytes(ByteSpan bytes);
+  // Also starts the next stream.
+  Bytes finish_stream();
+
+ private:
+  void compress_bytes(ByteSpan bytes, bool is_last);
+
+  std::unique_ptr<ZSTD_CCtx_s, std::size_t (*)(ZSTD_CCtx_s*)> context_;
+  Bytes block_;
+  Bytes output_;
+  std::uint64_t input_size_ = 0;
+};
+
+// Streams what `write_values` serializes through a StreamCompressor, so the uncompressed bytes are
+// never held.
 Bytes compress_archive(const std::function<void(ArchiveWriter&)>& write_values);
 
 template <typename Value>

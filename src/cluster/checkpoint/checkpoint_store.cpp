@@ -6,6 +6,7 @@
 #include <charconv>
 #include <optional>
 #include <system_error>
+#include <thread>
 
 #include "base/files.hpp"
 #include "base/hash.hpp"
@@ -47,14 +48,54 @@ void visit_image_files(const fs::path& directory, Function visit_file) {
   }
 }
 
+// Each slice reuses the pages of the last one in the page cache; see cluster/system/heap.hpp.
+void write_in_slices(ByteSpan image, const File& file) {
+  constexpr std::size_t kSliceSize = std::size_t{512} << 10;
+  constexpr std::chrono::milliseconds kSliceInterval{20};
+  const std::string_view contents(reinterpret_cast<const char*>(image.data()), image.size());
+  for (std::size_t offset = 0; offset < contents.size(); offset += kSliceSize) {
+    if (offset != 0) {
+      file.drop_cached_pages();
+      std::this_thread::sleep_for(kSliceInterval);
+    }
+    file.write_text(contents.substr(offset, kSliceSize));
+  }
+}
+
+void write_image_contents(const std::function<void(ArchiveWriter&)>& save_leaf,
+                          ArchiveWriter& archive) {
+  std::uint32_t version = kImageFormatVersion;
+  archive(version);
+  save_leaf(archive);
+}
+
 }  // namespace
 
 Bytes encode_image(const std::function<void(ArchiveWriter&)>& save_leaf) {
-  return compress_archive([&](ArchiveWriter& archive) {
-    std::uint32_t version = kImageFormatVersion;
-    archive(version);
-    save_leaf(archive);
+  return compress_archive(
+      [&](ArchiveWriter& archive) { write_image_contents(save_leaf, archive); });
+}
+
+ImageSnapshot::ImageSnapshot(const std::function<void(ArchiveWriter&)>& save_leaf) {
+  constexpr std::size_t kSliceSize = std::size_t{256} << 10;
+  ArchiveWriter archive([this](ByteSpan bytes) {
+    while (!bytes.empty()) {
+      if (slices_.empty() || slices_.back().size() == kSliceSize) {
+        slices_.emplace_back().reserve(kSliceSize);
+      }
+      Bytes& slice = slices_.back();
+      const ByteSpan part = bytes.first(std::min(bytes.size(), kSliceSize - slice.size()));
+      slice.insert(slice.end(), part.begin(), part.end());
+      bytes = bytes.subspan(part.size());
+    }
   });
+  write_image_contents(save_leaf, archive);
+}
+
+Bytes ImageSnapshot::compress_slice() {
+  compressor_.add_bytes(slices_.front());
+  slices_.pop_front();
+  return slices_.empty() ? compressor_.finish_stream() : Bytes{};
 }
 
 void decode_image(const ImageId& id, ByteSpan image,
@@ -86,10 +127,14 @@ CheckpointStore::CheckpointStore(fs::path state_directory)
   storage_id_ = hash_values(get_machine_id(), status.st_dev, status.st_ino);
 }
 
-bool CheckpointStore::write_image(const ImageId& id, ByteSpan image) const {
+bool CheckpointStore::write_image(const ImageId& id, ByteSpan image, bool is_paced) const {
   try {
     create_private_directory(state_directory_);
-    replace_private_file(get_image_path(id), image);
+    if (is_paced) {
+      replace_private_file(get_image_path(id), std::bind_front(write_in_slices, image));
+    } else {
+      replace_private_file(get_image_path(id), image);
+    }
     return true;
   } catch (const std::system_error& error) {
     log_event(fmt::format("cannot write a checkpoint image: {}", error.what()));

@@ -2,6 +2,7 @@
 
 #include <compare>
 #include <cstdint>
+#include <deque>
 #include <filesystem>
 #include <vector>
 
@@ -24,6 +25,20 @@ struct ImageId {
 // An image is the format version and what `save_leaf` writes, compressed.
 Bytes encode_image(const std::function<void(ArchiveWriter&)>& save_leaf);
 
+// As encode_image in two phases: a copy of the state, which is several times faster, and its
+// compression in slices of about half a millisecond.
+class ImageSnapshot {
+ public:
+  explicit ImageSnapshot(const std::function<void(ArchiveWriter&)>& save_leaf);
+
+  // Returns the image with the last slice, and no bytes before.
+  Bytes compress_slice();
+
+ private:
+  std::deque<Bytes> slices_;
+  StreamCompressor compressor_;
+};
+
 // Throws RunError if `image` is not the image `id`, or `restore_leaf` does not read all of it.
 void decode_image(const ImageId& id, ByteSpan image,
                   const std::function<void(ArchiveReader&)>& restore_leaf);
@@ -37,8 +52,8 @@ class CheckpointStore {
   // Equal for the workers that share the directory on one machine.
   [[nodiscard]] std::uint64_t get_storage_id() const { return storage_id_; }
 
-  // Returns whether the image is on disk.
-  [[nodiscard]] bool write_image(const ImageId& id, ByteSpan image) const;
+  // Returns whether the image is on disk. A paced write takes longer, and disturbs the rounds less.
+  [[nodiscard]] bool write_image(const ImageId& id, ByteSpan image, bool is_paced = false) const;
 
   // Returns no bytes if the image is missing or fails its checksum. Removes a file that fails it,
   // so that list_images does not offer it again.

@@ -8,13 +8,17 @@ namespace {
 
 // A loss costs the detection timeout, the restore and up to one interval of repeated work.
 constexpr Milliseconds kMinInterval = std::chrono::seconds{16};
+// Every owner waits for a replay, which takes about a third of the time since the checkpoint.
+constexpr Milliseconds kMinReplayInterval = std::chrono::seconds{8};
 
 // Leaves move only at a checkpoint, and a run's first assignment rests on a short benchmark.
 constexpr Milliseconds kFirstInterval = std::chrono::seconds{4};
 
 // The pause is lost entirely. The transfers that follow it overlap the run and cost a part.
 constexpr double kIntervalPerPause = 20.0;
-constexpr double kIntervalPerDuration = 6.0;
+constexpr double kIntervalPerDuration = 3.0;
+
+constexpr double kSavedBytesPerSecond = 600e6;
 
 constexpr int kDegradedIntervalDivisor = 2;
 
@@ -26,8 +30,23 @@ CheckpointSchedule::CheckpointSchedule(std::optional<Milliseconds> fixed_interva
       interval_(fixed_interval.value_or(kFirstInterval)),
       last_sequence_(last_sequence) {}
 
+void CheckpointSchedule::predict_pause(std::uint64_t thread_memory_size) {
+  if (!fixed_interval_ && !has_timed_checkpoint_) {
+    const Seconds pause(static_cast<double>(thread_memory_size) / kSavedBytesPerSecond);
+    interval_ = std::chrono::duration_cast<Clock::duration>(
+        std::max<Seconds>(kFirstInterval, kIntervalPerPause * pause));
+  }
+}
+
+void CheckpointSchedule::advance_due_time(Clock::time_point now) {
+  if (!fixed_interval_) {
+    due_time_ = std::min(due_time_, now + kFirstInterval);
+  }
+}
+
 void CheckpointSchedule::start_epoch(const Plan& plan, bool is_degraded, Clock::time_point now) {
   outcome_.reset();
+  min_interval_ = plan.recovers_locally ? kMinReplayInterval : kMinInterval;
   leaf_count_ = plan.leaf_owners.size();
   due_time_ = now + interval_ / (is_degraded ? kDegradedIntervalDivisor : 1);
 }
@@ -77,8 +96,9 @@ std::optional<CheckpointSchedule::Outcome> CheckpointSchedule::add_report(Checkp
   if (fixed_interval_) {
     due_time_ = now + interval_;
   } else {
+    has_timed_checkpoint_ = true;
     interval_ = std::chrono::duration_cast<Clock::duration>(
-        std::max<Seconds>({kMinInterval, Seconds(kIntervalPerPause * outcome.pause_seconds),
+        std::max<Seconds>({min_interval_, Seconds(kIntervalPerPause * outcome.pause_seconds),
                            Seconds(kIntervalPerDuration * outcome.duration_seconds)}));
     due_time_ = request_time_ + interval_;
   }

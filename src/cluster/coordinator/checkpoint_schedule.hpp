@@ -24,6 +24,13 @@ class CheckpointSchedule {
   // of 0 disables checkpoints.
   CheckpointSchedule(std::optional<Milliseconds> fixed_interval, std::uint64_t last_sequence);
 
+  // Until a checkpoint has been timed, its pause is predicted from the most bytes of leaves that
+  // one thread has to save. Call before start_epoch.
+  void predict_pause(std::uint64_t thread_memory_size);
+
+  // Makes the next checkpoint due within a few seconds, unless the interval is fixed.
+  void advance_due_time(Clock::time_point now);
+
   // Abandons the checkpoint in progress. `is_degraded`: the last one may have lost copies.
   void start_epoch(const Plan& plan, bool is_degraded, Clock::time_point now);
 
@@ -45,6 +52,8 @@ class CheckpointSchedule {
  private:
   std::optional<Milliseconds> fixed_interval_;
   Clock::duration interval_;
+  Milliseconds min_interval_{0};
+  bool has_timed_checkpoint_ = false;
   std::uint64_t last_sequence_;
   std::size_t leaf_count_ = 0;
   Clock::time_point due_time_;

@@ -4,7 +4,9 @@
 
 #include <algorithm>
 #include <cmath>
+#include <thread>
 
+#include "base/machine.hpp"
 #include "cluster/channel/log.hpp"
 #include "cluster/channel/mailbox.hpp"
 #include "cluster/channel/network.hpp"
@@ -14,12 +16,17 @@
 #include "cluster/coordinator/result_spool.hpp"
 #include "cluster/coordinator/start_policy.hpp"
 #include "cluster/coordinator/status_report.hpp"
+#include "cluster/system/heap.hpp"
 #include "cluster/system/machine.hpp"
 
 namespace spray::cluster {
 namespace {
 
 constexpr Milliseconds kTickInterval{20};
+
+// Estimates of a step's compressed results, which the coordinator holds in memory.
+constexpr std::uint64_t kLeafBytesPerResultByte = 8;
+constexpr std::uint64_t kMaxResultSize = std::uint64_t{512} << 20;
 
 class Coordinator {
  public:
@@ -114,6 +121,12 @@ class Coordinator {
     publish_contact(options_, address_, secret_);
     if (!directory_->is_finished()) {
       start_local_workers(options_, address_, secret_, local_workers_);
+    }
+    if (!options_.is_self_contained() && options_.worker_group == nullptr) {
+      const std::uint64_t size =
+          std::min({driver_->get_planner().sum_leaf_memory_sizes() / kLeafBytesPerResultByte,
+                    kMaxResultSize, get_available_memory_size() / 4});
+      prefault_thread_ = std::jthread(std::bind_front(prefault_heap, size));
     }
   }
 
@@ -357,6 +370,7 @@ class Coordinator {
   std::optional<EpochDriver> driver_;
   Bytes compressed_scenario_;
   LocalWorkers local_workers_;
+  std::jthread prefault_thread_;
 
   Clock::time_point next_tick_time_;
   std::size_t max_worker_count_ = 0;
@@ -396,6 +410,9 @@ void start_local_workers(const CoordinatorOptions& options, const Address& addre
 }
 
 CoordinatorResult run_coordinator(const engine::Model& model, const CoordinatorOptions& options) {
+  if (options.worker_group == nullptr) {
+    retain_freed_memory(1);
+  }
   return Coordinator(model, options).run_to_end();
 }
 

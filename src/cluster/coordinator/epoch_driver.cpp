@@ -18,9 +18,13 @@ constexpr std::uint32_t kMaxFruitlessEpochCount = 30;
 
 // Leaves move to late joiners or off slow owners if that should shorten a round to this share or
 // less.
-constexpr double kRebalanceThreshold = 0.8;
+constexpr double kRebalanceThreshold = 0.85;
 constexpr double kUrgentRebalanceThreshold = 0.6;  // Overrides the backoff.
 constexpr std::uint32_t kMaxRebalanceBackoff = 255;
+
+// A move repeats the rounds that ran while its checkpoint was stored, and restores the leaves. It
+// waits until the imbalance has cost the epoch as much, because most slow machines recover.
+constexpr double kMoveCostInCheckpoints = 2.0;
 
 // Both ends of a failed link, and its neighbors, report within two keepalive intervals.
 constexpr int kLinkVerdictInKeepalives = 2;
@@ -68,10 +72,11 @@ void EpochDriver::adopt_plan(Plan plan, Clock::time_point now) {
   step_reports_.clear();
   stuck_reports_.clear();
   failed_links_.clear();
+  replicas_.start_epoch();
+  checkpoints_.predict_pause(planner_.compute_max_thread_memory_size(plan_));
   checkpoints_.start_epoch(plan_, is_recovery, now);
   injections_.start_epoch();
   directives_.start_epoch();
-  replicas_.start_epoch();
   log_event(fmt::format("epoch {} starts at {}: {}", ++epoch_count_,
                         format_duration(plan_.checkpoint.time),
                         describe_roles(plan_, membership_)));
@@ -152,6 +157,12 @@ void EpochDriver::handle_worker_loss(std::uint64_t worker_id) {
 }
 
 void EpochDriver::handle_worker_join(Clock::time_point now) {
+  // Leaves move to new workers at a checkpoint.
+  const std::size_t usable_count =
+      std::min(membership_.get_connected_count(), plan_.leaf_owners.size());
+  if (plan_.routing.owner_count <= kUrgentRebalanceThreshold * static_cast<double>(usable_count)) {
+    checkpoints_.advance_due_time(now);
+  }
   checkpoints_until_rebalance_ = 0;
   if (is_running_ && plan_.recovers_locally) {
     for (const WorkerRecord* worker : membership_.list_connected_workers()) {
@@ -235,6 +246,9 @@ void EpochDriver::handle_body(const Replica& replica, StepFinished report) {
       rank_reports.push_back(std::move(rank_report));
     }
     step_reports_.erase(step);
+    if (step + 1 == directory_.get_scenario().job.step_count) {
+      log_event("the last step's results have arrived");
+    }
     directory_.commit_step(std::move(rank_reports));
     plan_.committed_step_count = step + 1;
     replicas_.send_to_replicas(StepsCommitted{step + 1});
@@ -279,7 +293,7 @@ void EpochDriver::handle_body(const Replica& replica, CheckpointSaved report) {
                   checkpoint.sequence, format_duration(checkpoint.time), outcome->pause_seconds,
                   outcome->duration_seconds, outcome->min_copy_count));
   measure_speeds();
-  if (serves_clients_ || !rebalance_leaves(now)) {
+  if (serves_clients_ || !rebalance_leaves(outcome->duration_seconds, now)) {
     replicas_.handle_checkpoint();
   }
 }
@@ -316,7 +330,7 @@ void EpochDriver::measure_speeds() {
 
 // Just after a checkpoint, a change of roles loses the least work. The backoff bounds the cost of
 // changes that do not help, as when one leaf is slow on every owner.
-bool EpochDriver::rebalance_leaves(Clock::time_point now) {
+bool EpochDriver::rebalance_leaves(double checkpoint_seconds, Clock::time_point now) {
   const bool is_backing_off = checkpoints_until_rebalance_ != 0;
   checkpoints_until_rebalance_ -= is_backing_off ? 1 : 0;
   std::optional<Plan> plan = propose_plan(now);
@@ -324,7 +338,9 @@ bool EpochDriver::rebalance_leaves(Clock::time_point now) {
     return false;
   }
   const double ratio = planner_.estimate_round_ratio(plan_, *plan);
-  if (ratio > (is_backing_off ? kUrgentRebalanceThreshold : kRebalanceThreshold)) {
+  const double lost_seconds = (1.0 - ratio) * get_owner_worker(0).progress.elapsed_seconds;
+  if (ratio > (is_backing_off ? kUrgentRebalanceThreshold : kRebalanceThreshold) ||
+      lost_seconds < kMoveCostInCheckpoints * checkpoint_seconds) {
     return false;
   }
   log_event(fmt::format("changing roles: a round should need {:.0f}% of the time", 100 * ratio));

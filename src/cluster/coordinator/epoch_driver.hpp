@@ -54,7 +54,7 @@ class EpochDriver {
   void adopt_plan(Plan plan, Clock::time_point now);
   void replace_checkpoint(const Checkpoint& checkpoint);
   // Returns whether it has started an epoch.
-  bool rebalance_leaves(Clock::time_point now);
+  bool rebalance_leaves(double checkpoint_seconds, Clock::time_point now);
   void end_epoch();
   void measure_speeds();
   void judge_failed_links(Clock::time_point now);

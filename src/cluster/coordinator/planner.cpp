@@ -24,7 +24,8 @@ constexpr double kMinMeasuredSpeed = 0.1;
 constexpr double kMaxMeasuredSpeed = 1.6;
 
 // A contended machine waits for its core at every message, so it delays the rounds by far more than
-// its steal share: 40% cost as much as a core of less than half the speed.
+// its steal share: 40% cost as much as a core of less than half the speed. A measured speed lacks
+// only the delay of the messages, which does not grow with an owner's leaves.
 constexpr double kSlowdownPerStealShare = 4.0;
 
 // The coordinator's machine also handles every worker's reports.
@@ -36,8 +37,8 @@ constexpr double kUnmeasuredSpeedFactor = 0.85;
 constexpr std::size_t kWorkersPerSpare = 64;
 constexpr double kMaxSpareSlowdown = 1.15;  // Of the slowest owner's computing.
 
-// Leaves `spare_count` workers without memory for leaves. They are of median speed or just above,
-// because every owner waits for a replay.
+// Leaves `spare_count` workers without memory for leaves. Half are the slowest, which costs
+// nothing. The others are of median speed or just above, because every owner waits for a replay.
 std::vector<WorkerCapacity> reserve_spares(std::vector<WorkerCapacity> capacities,
                                            std::size_t spare_count) {
   std::vector<std::size_t> order(capacities.size());
@@ -45,7 +46,12 @@ std::vector<WorkerCapacity> reserve_spares(std::vector<WorkerCapacity> capacitie
   std::ranges::stable_sort(order, {},
                            [&](std::size_t index) { return capacities[index].thread_speed; });
   const double min_speed = capacities[order[(order.size() - spare_count) / 2]].thread_speed;
-  for (const std::size_t index : order) {
+  const std::size_t slow_count = spare_count / 2;
+  for (const std::size_t index : std::span(order).first(slow_count)) {
+    capacities[index].memory_size = 0;
+  }
+  spare_count -= slow_count;
+  for (const std::size_t index : std::span(order).subspan(slow_count)) {
     if (spare_count != 0 && capacities[index].thread_speed >= min_speed) {
       capacities[index].memory_size = 0;
       --spare_count;
@@ -219,6 +225,9 @@ std::vector<WorkerCapacity> Planner::compute_capacities(const Workers& workers) 
   const bool is_uniform = share_one_machine(workers);
   const bool has_measurements = std::ranges::any_of(
       workers, [](const auto* worker) { return worker->measured_speed.has_value(); });
+  const double latency_weight =
+      kSlowdownPerStealShare * std::min(1.0, static_cast<double>(workers.size()) /
+                                                 static_cast<double>(demand_.leaves.size()));
   std::vector<WorkerCapacity> capacities;
   for (const WorkerRecord* worker : workers) {
     const WorkerDescription& description = worker->description;
@@ -230,7 +239,9 @@ std::vector<WorkerCapacity> Planner::compute_capacities(const Workers& workers) 
         std::clamp(description.thread_speed / median_speed, kMinRelativeSpeed, kMaxRelativeSpeed) *
         (has_measurements ? kUnmeasuredSpeedFactor : 1.0);
     const double slowdown =
-        1.0 + kSlowdownPerStealShare * description.steal_share +
+        1.0 +
+        (worker->measured_speed ? latency_weight : kSlowdownPerStealShare) *
+            description.steal_share +
         (description.thread_speed == 0.0
              ? kCoordinatorSlowdownPerWorker * static_cast<double>(workers.size())
              : 0.0);
@@ -306,8 +317,36 @@ double Planner::estimate_round_ratio(const Plan& plan, const Plan& next_plan) co
                                          (progress.elapsed_seconds - progress.checkpoint_seconds));
     }
   }
-  const double busy_share = plan.routing.owner_count == 1 ? 1.0 : std::ranges::max(busy_shares);
-  return 1.0 - busy_share * (1.0 - estimate_makespan(next_plan) / estimate_makespan(plan));
+  const double makespan_ratio = estimate_makespan(next_plan) / estimate_makespan(plan);
+  if (plan.routing.owner_count == 1) {
+    return makespan_ratio;
+  }
+  // However the speeds are estimated, no owner gets less than an even share of the measured work.
+  const double max_share = std::ranges::max(busy_shares);
+  const double even_share = std::reduce(busy_shares.begin(), busy_shares.end()) /
+                            plan.routing.owner_count * count_owner_threads(plan) /
+                            count_owner_threads(next_plan);
+  return 1.0 - max_share + std::max(max_share * makespan_ratio, even_share);
+}
+
+std::uint32_t Planner::count_owner_threads(const Plan& plan) const {
+  const Workers workers = list_workers_by_rank(plan);
+  std::uint32_t thread_count = 0;
+  for (std::uint32_t rank = 0; rank < plan.routing.owner_count; ++rank) {
+    thread_count += workers[rank]->description.thread_count;
+  }
+  return thread_count;
+}
+
+std::uint64_t Planner::compute_max_thread_memory_size(const Plan& plan) const {
+  const Workers workers = list_workers_by_rank(plan);
+  const std::vector<LeafDemand> demands = sum_rank_demands(plan);
+  std::uint64_t max_size = 0;
+  for (std::uint32_t rank = 0; rank < demands.size(); ++rank) {
+    max_size =
+        std::max(max_size, demands[rank].memory_size / workers[rank]->description.thread_count);
+  }
+  return max_size;
 }
 
 std::vector<double> Planner::measure_owner_speeds(const Plan& plan) const {

@@ -22,10 +22,12 @@ RunDemand estimate_run_demand(const engine::Model& model);
 
 // The response to the loss of an owner. Without a spare, every mode rolls back.
 enum class RecoveryMode : std::uint8_t {
-  kAuto,      // kReplicas if the cluster is large and has spares for most ranks, else kReplay.
-  kReplicas,  // As kReplay, and spares also run replicas of healthy owners.
-  kReplay,    // A spare replays the owner's leaves from the last checkpoint.
-  kRollback   // Every owner returns to the last checkpoint.
+  kReplay,  // A spare replays the owner's leaves from the last checkpoint.
+  // Spares also run replicas of healthy owners, so that a loss stops no round. It is not the
+  // default, because twice the messages lengthen every round by a sixth. Turn it on where half the
+  // machines would be idle and one fails every few seconds. See journal/local-recovery.md.
+  kReplicas,
+  kRollback  // Every owner returns to the last checkpoint.
 };
 
 struct PlanPolicy {
@@ -34,7 +36,7 @@ struct PlanPolicy {
   // each round then waits for the slowest machine. Turn it on to put every machine under load, as
   // in an acceptance test. See journal/cluster-routing.md.
   bool uses_all_workers = false;
-  RecoveryMode recovery_mode = RecoveryMode::kAuto;
+  RecoveryMode recovery_mode = RecoveryMode::kReplay;
   // Workers that get no leaves if the others have the memory. Unset: one in 64, if that costs
   // little time.
   std::optional<std::uint32_t> spare_count = std::nullopt;
@@ -71,6 +73,8 @@ class Planner {
   [[nodiscard]] std::vector<WorkerCapacity> compute_member_capacities(const Plan& plan) const {
     return compute_capacities(list_members(plan));
   }
+  // Of the leaves, for each thread of an owner.
+  [[nodiscard]] std::uint64_t compute_max_thread_memory_size(const Plan& plan) const;
   // The sums over the leaves of each rank.
   [[nodiscard]] std::vector<LeafDemand> sum_rank_demands(const Plan& plan) const;
 
@@ -81,6 +85,7 @@ class Planner {
   [[nodiscard]] std::optional<Plan> propose_plan_for(const Workers& workers,
                                                      const Checkpoint& checkpoint,
                                                      const Plan& previous_plan) const;
+  [[nodiscard]] std::uint32_t count_owner_threads(const Plan& plan) const;
   [[nodiscard]] Workers list_members(const Plan& plan) const;
   [[nodiscard]] Workers list_workers_by_rank(const Plan& plan) const;
   [[nodiscard]] std::vector<WorkerCapacity> compute_capacities(const Workers& workers) const;

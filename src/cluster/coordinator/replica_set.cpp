@@ -16,13 +16,14 @@ constexpr std::uint64_t kMaxBufferSizePerThread = std::uint64_t{512} << 20;
 // The free memory serves the log, the backlog and the snapshots, and a share stays free.
 constexpr std::uint64_t kFreeMemoryPerBuffer = 4;
 
+// The leaves, their snapshots and the message log.
+constexpr std::uint64_t kPrefaultPerLeafByte = 4;
+constexpr std::uint64_t kMaxPrefaultSize = std::uint64_t{480} << 20;
+
 // For one rank between two checkpoints. Further failures end the epoch.
 constexpr std::uint32_t kMaxReplayCount = 3;
 
-// Live replicas double the messages of a round. That pays only if nearly every rank has one, and
-// there are enough ranks for one to be slow in most rounds. See journal/local-recovery.md.
-constexpr std::uint32_t kMinReplicatedOwnerCount = 64;
-constexpr double kMinReplicatedShare = 0.85;
+// Beside live replicas, for a rank that loses all of its own.
 constexpr std::size_t kMembersPerIdleSpare = 256;
 
 }  // namespace
@@ -34,10 +35,7 @@ void ReplicaSet::start_epoch() {
   // Clients' commands arrive at no fixed round, so a replay could not repeat them.
   plan_.recovers_locally = mode != RecoveryMode::kRollback && !plan_.serves_clients &&
                            owner_count > 1 && spare_count != 0;
-  runs_live_replicas_ = plan_.recovers_locally &&
-                        (mode == RecoveryMode::kReplicas ||
-                         (mode == RecoveryMode::kAuto && owner_count >= kMinReplicatedOwnerCount &&
-                          spare_count >= kMinReplicatedShare * owner_count));
+  runs_live_replicas_ = plan_.recovers_locally && mode == RecoveryMode::kReplicas;
 
   member_indices_.clear();
   for (std::uint32_t member = 0; member < plan_.members.size(); ++member) {
@@ -54,6 +52,13 @@ void ReplicaSet::start_epoch() {
     set_buffer_size(replica);
     states_[replica.id].checkpoint_sequence = plan_.checkpoint.sequence;
     states_[replica.id].has_caught_up = true;
+  }
+  for (std::uint32_t member = 0; member < plan_.members.size(); ++member) {
+    const Replica* const replica = plan_.find_member_replica(member);
+    const LeafDemand& demand = rank_demands_[replica != nullptr ? replica->rank : 0];
+    plan_.members[member].prefault_size =
+        std::min({kPrefaultPerLeafByte * demand.memory_size, kMaxPrefaultSize,
+                  capacities_[member].memory_size / 2});
   }
 
   const auto message =

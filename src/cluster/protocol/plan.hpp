@@ -50,10 +50,11 @@ struct PlanMember {
   std::uint64_t storage_id = 0;
   Address address;
   Liveness liveness;
+  std::uint64_t prefault_size = 0;  // Bytes of its heap to touch before the first round.
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(id, machine_id, storage_id, address, liveness);
+    archive(id, machine_id, storage_id, address, liveness, prefault_size);
   }
 };
 

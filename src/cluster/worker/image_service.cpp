@@ -19,6 +19,9 @@ constexpr int kRequestDeadlineInTimeouts = 10;
 // A holder that does not reply is asked again for this long before it is reported as unreachable.
 constexpr int kFetchRetryInTimeouts = 2;
 
+// A silent holder delays the checkpoint, and with it lengthens the next replay.
+constexpr int kEarlyTimeoutDivisor = 3;
+
 void ignore_messages(const ChannelPointer& channel) {
   channel->set_handlers({[](const Bytes&) {}, {}});
 }
@@ -37,7 +40,8 @@ ImageService::ImageService(Network& network, const std::filesystem::path& state_
 void ImageService::serve_request(const ChannelPointer& channel, StoreImage request) {
   ignore_messages(channel);
   disk_tasks_.push_value([this, channel, request = std::move(request)] {
-    const std::uint8_t is_stored = store_.write_image(request.id, request.image) ? 1 : 0;
+    const std::uint8_t is_stored =
+        store_.write_image(request.id, request.image, request.is_paced != 0) ? 1 : 0;
     channel->send_message(serialize_values(is_stored));
   });
 }
@@ -57,15 +61,21 @@ void ImageService::remove_images(std::uint64_t run_id, std::uint64_t first_seque
 template <typename Reply>
 std::optional<Reply> ImageService::ask_peer(const Plan& plan, std::uint32_t member,
                                             std::uint32_t peer, Bytes request,
-                                            const std::stop_token& stop_token) {
-  const Liveness liveness =
+                                            const std::stop_token& stop_token,
+                                            const RequestLimits& limits) {
+  Liveness liveness =
       compute_link_liveness(plan.members[member].liveness, plan.members[peer].liveness);
   const auto deadline = Clock::now() + kRequestDeadlineInTimeouts * liveness.timeout;
+  if (limits.has_alternative) {
+    liveness = {liveness.keepalive_interval / kEarlyTimeoutDivisor,
+                liveness.timeout / kEarlyTimeoutDivisor};
+  }
   try {
     Reply reply{};
-    deserialize_values(send_request(network_, plan.members[peer].address, liveness,
-                                    std::move(request), deadline, stop_token),
-                       reply);
+    deserialize_values(
+        send_request(network_, plan.members[peer].address, liveness, std::move(request), deadline,
+                     stop_token, limits.max_bytes_per_second),
+        reply);
     return reply;
   } catch (const RunError& error) {
     if (!stop_token.stop_requested() && avoid_holder(plan.epoch, plan.members[peer].id)) {
@@ -91,17 +101,29 @@ std::vector<std::uint32_t> ImageService::order_peers(const Plan& plan,
 
 std::vector<std::uint32_t> ImageService::replicate_image(const Plan& plan, std::uint32_t member,
                                                          const StoreImage& request,
-                                                         const std::stop_token& stop_token) {
+                                                         const std::stop_token& stop_token,
+                                                         std::uint64_t max_bytes_per_second) {
+  const std::vector<std::uint32_t> targets = order_peers(plan, plan.list_copy_targets(member));
   std::vector<std::uint32_t> holders;
-  if (store_.write_image(request.id, request.image)) {
-    holders.push_back(member);
-  }
-  for (const std::uint32_t target : order_peers(plan, plan.list_copy_targets(member))) {
-    if (holders.size() < kCopyCount && !stop_token.stop_requested() &&
-        ask_peer<std::uint8_t>(plan, member, target, encode_message<PeerRequest>(request),
-                               stop_token) == 1) {
+  const auto send_copy = [&](std::uint32_t target, bool has_alternative) {
+    if (ask_peer<std::uint8_t>(plan, member, target, encode_message<PeerRequest>(request),
+                               stop_token, {max_bytes_per_second, has_alternative}) == 1) {
       holders.push_back(target);
     }
+  };
+  std::future<bool> local_write = std::async(std::launch::async, [&] {
+    return store_.write_image(request.id, request.image, request.is_paced != 0);
+  });
+  if (!targets.empty()) {
+    send_copy(targets.front(), /*has_alternative=*/targets.size() > 1);
+  }
+  if (local_write.get()) {
+    holders.insert(holders.begin(), member);
+  }
+  for (std::size_t index = 1;
+       index < targets.size() && holders.size() < kCopyCount && !stop_token.stop_requested();
+       ++index) {
+    send_copy(targets[index], /*has_alternative=*/false);
   }
   return holders;
 }
@@ -128,7 +150,7 @@ FetchResult ImageService::fetch_remote_image(const Plan& plan, std::uint32_t mem
   do {
     std::vector<std::uint32_t> holders_to_retry;
     for (const std::uint32_t holder : holders) {
-      std::optional<Bytes> image = ask_peer<Bytes>(plan, member, holder, request, stop_token);
+      std::optional<Bytes> image = ask_peer<Bytes>(plan, member, holder, request, stop_token, {});
       if (image && !image->empty()) {
         return {std::move(*image), {}};
       }

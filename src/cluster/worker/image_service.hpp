@@ -37,7 +37,8 @@ class ImageService {
   // Puts the image on two disks if it can, this worker's first. Returns the holders.
   std::vector<std::uint32_t> replicate_image(const Plan& plan, std::uint32_t member,
                                              const StoreImage& request,
-                                             const std::stop_token& stop_token);
+                                             const std::stop_token& stop_token,
+                                             std::uint64_t max_bytes_per_second = 0);
 
   // Returns the first intact copy of the image of `leaf` in the plan's checkpoint.
   FetchResult fetch_image(const Plan& plan, std::uint32_t member, std::uint32_t leaf,
@@ -50,10 +51,16 @@ class ImageService {
   [[nodiscard]] bool is_fetching() const { return fetch_count_ != 0; }
 
  private:
+  struct RequestLimits {
+    std::uint64_t max_bytes_per_second = 0;
+    bool has_alternative = false;  // Another peer can serve it, so it gets a shorter timeout.
+  };
+
   // Returns nothing if the request fails.
   template <typename Reply>
   std::optional<Reply> ask_peer(const Plan& plan, std::uint32_t member, std::uint32_t peer,
-                                Bytes request, const std::stop_token& stop_token);
+                                Bytes request, const std::stop_token& stop_token,
+                                const RequestLimits& limits);
 
   // Moves the peers that have failed a request in this epoch to the end. The loss of a spare does
   // not end an epoch, so every image would otherwise wait for its timeout.

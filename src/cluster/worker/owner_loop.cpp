@@ -1,9 +1,10 @@
 #include "cluster/worker/owner_loop.hpp"
 
 #include <algorithm>
-#include <future>
 #include <utility>
 
+#include "cluster/system/parallel.hpp"
+#include "engine/estimate.hpp"
 #include "engine/simulation.hpp"
 
 namespace spray::cluster {
@@ -44,25 +45,6 @@ Scenario append_faults(Scenario scenario, const std::vector<Fault>& faults) {
 }
 
 double get_seconds_since(Clock::time_point time) { return Seconds(Clock::now() - time).count(); }
-
-// Calls `function` with each index below `count`, on up to `thread_count` threads.
-void run_in_parallel(std::size_t count, std::uint32_t thread_count,
-                     const std::function<void(std::size_t)>& function) {
-  std::atomic<std::size_t> next_index = 0;
-  const auto run_share = [&] {
-    for (std::size_t index = next_index++; index < count; index = next_index++) {
-      function(index);
-    }
-  };
-  std::vector<std::future<void>> helpers;
-  while (helpers.size() + 1 < std::min<std::size_t>(count, thread_count)) {
-    helpers.push_back(std::async(std::launch::async, run_share));
-  }
-  run_share();
-  for (std::future<void>& helper : helpers) {
-    helper.get();
-  }
-}
 
 }  // namespace
 
@@ -175,7 +157,7 @@ bool OwnerLoop::run_round(const engine::RoundCommand& command) {
     }
   }
   context_.submit_round(std::move(data));
-  const std::optional<RoundData> result = context_.round_results.wait_for_value(stop_token_);
+  const std::optional<RoundData> result = wait_for_result(Clock::now() - compute_start_time);
   if (!result) {
     return false;
   }
@@ -292,13 +274,6 @@ void OwnerLoop::apply_directive(const TakeCheckpoint& directive) {
     return;
   }
   const auto start_time = Clock::now();
-  std::vector<StoreImage> requests(leaves_.size());
-  run_in_parallel(leaves_.size(), context_.thread_count, [&](std::size_t index) {
-    Bytes image = encode_image(
-        [&](ArchiveWriter& archive) { partition_.save_leaf(leaves_[index], archive); });
-    requests[index].id = {plan_.run_id, directive.sequence, compute_checksum(image)};
-    requests[index].image = std::move(image);
-  });
   CheckpointSaved report;
   report.checkpoint = {directive.sequence,
                        controller_.get_time(),
@@ -306,25 +281,33 @@ void OwnerLoop::apply_directive(const TakeCheckpoint& directive) {
                        serialize_values(controller_),
                        {}};
   report.replay_point = {progress_.round, progress_.history_checksum, injected_fault_count_};
-  report.pause_seconds = get_seconds_since(start_time);
-  progress_.checkpoint_seconds += report.pause_seconds;
+  // The coordinator asks for one checkpoint at a time, so the previous one is complete or
+  // abandoned.
+  checkpoint_writer_.emplace(plan_, context_.replica.member, images_, std::move(report),
+                             context_.send_report);
+  std::uint64_t memory_size = 0;
+  for (const std::uint32_t leaf : leaves_) {
+    memory_size += engine::estimate_leaf_memory_size(model_, leaf);
+  }
+  // Only one thread compresses during the waits, and a lone owner never waits.
+  if (plan_.routing.owner_count > 1 &&
+      std::min<std::size_t>(context_.thread_count, leaves_.size()) == 1 &&
+      2 * memory_size <= context_.replica.buffer_size) {
+    checkpoint_writer_->copy_leaves(partition_, leaves_);
+  } else {
+    checkpoint_writer_->save_leaves(partition_, leaves_, context_.thread_count);
+  }
+  progress_.checkpoint_seconds += get_seconds_since(start_time);
+}
 
-  // The coordinator asks for one checkpoint at a time, so the previous thread has finished,
-  // or its checkpoint is abandoned.
-  replication_thread_ =
-      std::jthread([this, report = std::move(report),
-                    requests = std::move(requests)](const std::stop_token& stop_token) mutable {
-        for (std::size_t index = 0; index < requests.size() && !stop_token.stop_requested();
-             ++index) {
-          const StoreImage request = std::move(requests[index]);
-          report.images.push_back(
-              {leaves_[index], request.id.checksum,
-               images_.replicate_image(plan_, context_.replica.member, request, stop_token)});
-        }
-        if (!stop_token.stop_requested()) {
-          context_.send_report(report);
-        }
-      });
+std::optional<RoundData> OwnerLoop::wait_for_result(Clock::duration compute_duration) {
+  // The limit leaves the core to the network thread, and keeps a virtual machine within its quota.
+  const Clock::time_point deadline = Clock::now() + compute_duration;
+  while (checkpoint_writer_ && checkpoint_writer_->compress_slice() &&
+         context_.round_results.is_empty() && Clock::now() < deadline) {
+    std::this_thread::yield();
+  }
+  return context_.round_results.wait_for_value(stop_token_);
 }
 
 void OwnerLoop::apply_directive(InjectFaults directive) {

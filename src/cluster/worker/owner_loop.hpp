@@ -5,13 +5,13 @@
 #include <memory>
 #include <mutex>
 #include <stop_token>
-#include <thread>
 
 #include "cluster/channel/mailbox.hpp"
 #include "cluster/exchange/batch_codec.hpp"
 #include "cluster/exchange/exchange.hpp"
 #include "cluster/protocol/control_messages.hpp"
 #include "cluster/worker/attached_nics.hpp"
+#include "cluster/worker/checkpoint_writer.hpp"
 #include "cluster/worker/image_service.hpp"
 #include "engine/partition.hpp"
 #include "engine/step_controller.hpp"
@@ -55,6 +55,8 @@ class OwnerLoop {
 
   // The directives that this replica adds to the summary of the current round.
   std::vector<Bytes> issue_directives();
+  // Compresses a part of the last checkpoint meanwhile. Returns nothing if the epoch is stopped.
+  std::optional<RoundData> wait_for_result(Clock::duration compute_duration);
   void pack_batches(std::span<const engine::Batch> batches);
   void unpack_parcels(const std::vector<Parcel>& parcels);
   void apply_directive(const TakeCheckpoint& directive);
@@ -85,7 +87,7 @@ class OwnerLoop {
   std::uint64_t injected_fault_count_;
   bool is_replaying_;
   std::uint64_t initial_data_packet_count_ = 0;
-  std::jthread replication_thread_;
+  std::optional<CheckpointWriter> checkpoint_writer_;
 };
 
 }  // namespace spray::cluster

@@ -155,7 +155,9 @@ class Worker {
     ++session_;
     scenario_.reset();
     epoch_.reset();
-    malloc_trim(0);  // The next run's threads may allocate from other arenas.
+    if (options_.thread_count > 1) {
+      malloc_trim(0);  // The next run's threads may allocate from other arenas.
+    }
     std::exchange(coordinator_, nullptr)->close();  // Last, so that keepalives cover the above.
   }
 

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/machine.hpp"
+#include "cluster/system/heap.hpp"
 
 namespace spray::cluster {
 
@@ -18,6 +19,11 @@ WorkerEpoch::WorkerEpoch(const WorkerServices& services, ChannelPointer coordina
       initial_socket_seconds_(services.network.get_cpu_seconds()) {
   context_->plan = std::move(plan);
   const Replica* const replica = context_->plan->find_member_replica(member);
+  // Every owner waits for a replay. Workers on loopback leave the memory to their machine's user.
+  if (context_->plan->revision == 0 &&
+      !is_loopback_host(context_->plan->members[member].address.host)) {
+    prefault_size_ = context_->plan->members[member].prefault_size;
+  }
   if (replica == nullptr) {
     if (context_->plan->members[member].machine_id != context_->plan->members[0].machine_id) {
       probe_thread_ = std::jthread(std::bind_front(&WorkerEpoch::probe_machine, this));
@@ -76,6 +82,7 @@ WorkerEpoch::~WorkerEpoch() {
 
 void WorkerEpoch::simulate_leaves(const Scenario& scenario, const std::stop_token& stop_token) {
   try {
+    prefault_heap(prefault_size_, stop_token);
     OwnerLoop(scenario, *context_, services_.images, stop_token).run_rounds();
   } catch (const RunError& error) {
     send_report(SimulationFailed{error.what()});
@@ -88,6 +95,7 @@ void WorkerEpoch::simulate_leaves(const Scenario& scenario, const std::stop_toke
 void WorkerEpoch::probe_machine(const std::stop_token& stop_token) const {
   constexpr Milliseconds kProbeDuration{100};
   constexpr Milliseconds kProbeInterval{400};
+  prefault_heap(prefault_size_, stop_token);
   do {
     services_.steal_meter.run_probe(kProbeDuration);
   } while (sleep_unless_stopped(stop_token, kProbeInterval));

@@ -60,6 +60,7 @@ class WorkerEpoch {
   std::shared_ptr<PeerMesh> mesh_;
   Clock::time_point start_time_ = Clock::now();
   double initial_socket_seconds_;
+  std::uint64_t prefault_size_ = 0;
   std::mutex progress_mutex_;
   WorkerProgress progress_;
   std::atomic<bool> is_stopping_ = false;
