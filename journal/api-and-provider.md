@@ -19,6 +19,8 @@ precedes each batch until the peer answers.
 
 ## Messages
 
+This is version 1 of the protocol. [tagged-messages.md](tagged-messages.md) says what replaced its mailbox.
+
 libspray has only writes, and the provider is to use nothing else, so that it runs on every back end.
 
 - One receive ring for all senders needs atomics. Each peer gets a mailbox, whose key travels as the
