@@ -34,7 +34,7 @@ void remove_address(const FabricNode& node, fi_addr_t address) {
 
 class ProviderResourceTest : public testing::Test {
  protected:
-  ~ProviderResourceTest() override {
+  void TearDown() override {
     for (const char* name : {"SPRAY_TIMEOUT_MS", "SPRAY_PLANES", "SPRAY_PORTS_PER_PLANE"}) {
       unsetenv(name);
     }
