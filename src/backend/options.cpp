@@ -8,6 +8,7 @@
 
 #include "base/error.hpp"
 #include "base/fabric_config.hpp"
+#include "base/machine.hpp"
 #include "transport/config.hpp"
 
 namespace spray::backend {
@@ -56,6 +57,7 @@ Options resolve_options(const spray_options& options) {
   constexpr std::uint32_t kMaxPort = 65'536 - kMaxUdpPlaneCount;
   constexpr std::uint32_t kMaxUdpMtu = 65'000;
   constexpr std::uint32_t kMaxTimeoutMs = 3'600'000;
+  static const auto kDefaultSendThreadCount = std::min<std::uint32_t>(get_usable_core_count(), 2);
   return {
       .cluster = resolve_text(options.cluster, "SPRAY_CLUSTER"),
       .nic = parse_integer({"nic", "SPRAY_NIC", 0, kMaxNicCount - 1}, options.nic),
@@ -68,8 +70,8 @@ Options resolve_options(const spray_options& options) {
       .mtu = resolve_integer({"mtu", "SPRAY_MTU", transport::kMinMtu, kMaxUdpMtu}, options.mtu, 0),
       .timeout = std::chrono::milliseconds{resolve_integer(
           {"timeout_ms", "SPRAY_TIMEOUT_MS", 100, kMaxTimeoutMs}, options.timeout_ms, 5000)},
-      .send_thread_count =
-          resolve_integer({"send_threads", "SPRAY_SEND_THREADS", 1, kMaxUdpPlaneCount}, 0, 1),
+      .send_thread_count = resolve_integer(
+          {"send_threads", "SPRAY_SEND_THREADS", 1, kMaxUdpPlaneCount}, 0, kDefaultSendThreadCount),
   };
 }
 

@@ -22,7 +22,7 @@ BatchSender::BatchSender(const PlaneSockets& sockets, PathMtuDiscovery& path_mtu
       local_address_(encode_address(sockets.get_address())),
       threads_(thread_count) {
   for (Plane& plane : planes_) {
-    plane.appended_headers.reserve(kMaxDatagramSize / kDatagramHeaderSize);
+    plane.appended_headers.reserve(kMaxPeerCount * kMaxDatagramSize / kDatagramHeaderSize);
   }
 }
 
@@ -30,6 +30,11 @@ void BatchSender::add_stripe(const transport::Stripe& stripe, Peer& peer) {
   SPRAY_CHECK(!is_full_);
   transport::PacketHeader header = stripe.header;
   header.source = header.destination = 0;  // See DatagramKind.
+  if (transport::is_data_class(header) && data_peers_.size() < kMaxPeerCount &&
+      std::ranges::find(data_peers_, &peer) == data_peers_.end()) {
+    data_peers_.push_back(&peer);
+  }
+  const std::size_t peer_count = std::max<std::size_t>(data_peers_.size(), 1);
   std::uint32_t member_index = 0;
   for (PlaneMask mask = stripe.header.plane_mask; mask != 0; mask &= mask - 1, ++member_index) {
     Plane& plane = planes_.at(std::countr_zero(mask));
@@ -45,7 +50,8 @@ void BatchSender::add_stripe(const transport::Stripe& stripe, Peer& peer) {
     }
     const std::size_t size = kDatagramHeaderSize + payload.size();
     plane.size += size;
-    is_full_ |= plane.size + size > kMaxDatagramSize || plane.datagrams.size() == kMaxSegmentCount;
+    is_full_ |= plane.size + peer_count * size > peer_count * kMaxDatagramSize ||
+                plane.datagrams.size() >= peer_count * kMaxSegmentCount;
   }
 }
 
@@ -88,6 +94,7 @@ PlaneMask BatchSender::send_batch(Picoseconds now) {
     plane.ends_with_control = false;
   }
   is_full_ = false;
+  data_peers_.clear();
   return std::exchange(blocked_planes_, 0);
 }
 

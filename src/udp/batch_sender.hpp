@@ -25,7 +25,8 @@ class BatchSender {
   // Adds every member of `stripe`. `peer` and the payload must stay valid until send_batch.
   void add_stripe(const transport::Stripe& stripe, Peer& peer);
 
-  // Whether another stripe would make a plane's batch longer than one offloaded message.
+  // Whether another stripe would make a plane's batch longer than one offloaded message for each
+  // peer.
   [[nodiscard]] bool is_full() const { return is_full_; }
 
   // Sends and empties the batch, and returns the planes whose socket buffer was full. A packet that
@@ -41,6 +42,10 @@ class BatchSender {
   // With this much after its first packet, a datagram of control packets passes the least MTU of
   // IPv6. A receiver sees no losses, so it could not discover a black hole.
   static constexpr std::uint32_t kMaxAppendedSize = 18 * kHeaderSize;
+
+  // The peers take turns by stripe, so a batch grows with their number to keep its messages long.
+  // A still longer batch would delay the ACKs.
+  static constexpr std::size_t kMaxPeerCount = 4;
 
   // A smaller batch has left before a helper thread has woken up.
   static constexpr std::size_t kMinParallelSize = 128 << 10;
@@ -110,6 +115,7 @@ class BatchSender {
   const std::uint32_t mtu_;
   const spray_address local_address_;
   std::array<Plane, backend::kMaxUdpPlaneCount> planes_;
+  std::vector<const Peer*> data_peers_;  // Those with data in the batch, up to kMaxPeerCount.
   bool is_full_ = false;
   std::uint64_t error_count_ = 0;
 

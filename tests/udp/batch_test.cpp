@@ -62,6 +62,26 @@ TEST_F(ControlBatchTest, FillsDatagramsUpToTheSizeOfADataPacket) {
   EXPECT_THAT(receive_packet_counts(3), ElementsAre(5, 5, 2));
 }
 
+TEST_F(ControlBatchTest, HoldsOneOffloadedMessageForEachOfFourPeers) {
+  const std::array<std::byte, kMtu> payload{};
+  transport::Stripe stripe{};
+  stripe.header.kind = transport::PacketKind::kData;
+  stripe.header.plane_mask = 1;
+  stripe.source_address = reinterpret_cast<std::uintptr_t>(payload.data());
+  const auto count_stripes = [&](std::size_t peer_count) {
+    std::size_t stripe_count = 0;
+    for (; !sender.is_full(); ++stripe_count) {
+      sender.add_stripe(stripe, add_socket_peer(2 + stripe_count % peer_count));
+    }
+    sender.send_batch({});
+    return stripe_count;
+  };
+
+  EXPECT_EQ(count_stripes(3), 3 * 64);
+  EXPECT_EQ(count_stripes(9), 4 * 64);
+  EXPECT_EQ(count_stripes(1), 64);
+}
+
 TEST_F(ControlBatchTest, StartsADatagramForAnotherPeerPortOrBatch) {
   Peer& second_peer = add_socket_peer(3);
   add_probes(add_socket_peer(2), 2);
