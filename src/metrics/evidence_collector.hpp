@@ -35,8 +35,9 @@ class EvidenceCollector {
   }
 
   // Takes every packet that arrives with an intact header.
-  void record_arrival(std::uint32_t nic_index, const transport::PacketHeader& header,
-                      transport::Member member, bool is_data) {
+  [[gnu::always_inline]] void record_arrival(std::uint32_t nic_index,
+                                             const transport::PacketHeader& header,
+                                             transport::Member member, bool is_data) {
     using transport::PacketMarks;
     const bool is_marked = (member.marks & (PacketMarks::kEcn | PacketMarks::kTrimmed)) != 0;
     get_ports(nic_index)[member.plane].count_arrival(is_data, is_marked);
@@ -60,6 +61,9 @@ class EvidenceCollector {
   void prefetch_nic(std::uint32_t nic_index) const {
     prefetch_bytes(&counters_[std::size_t{nic_index} * plane_count_],
                    plane_count_ * sizeof(LinkCounters));
+  }
+  void prefetch_route(const transport::PacketHeader& header) const {
+    prefetch_nic(nic_count_ + std::min<std::uint32_t>(header.label, last_spine_));
   }
 
   template <typename Archive>

@@ -45,8 +45,10 @@ class LeafRecorder {
   [[nodiscard]] EvidenceCollector& get_evidence_collector() { return evidence_; }
 
   // Takes the first placement of member `member_index` of `header`, with `size` payload bytes.
-  void record_placement(std::uint32_t nic_index, const transport::PacketHeader& header,
-                        std::uint32_t member_index, std::uint32_t size, Picoseconds time) {
+  [[gnu::always_inline]] void record_placement(std::uint32_t nic_index,
+                                               const transport::PacketHeader& header,
+                                               std::uint32_t member_index, std::uint32_t size,
+                                               Picoseconds time) {
     NicProgress& progress = progress_[nic_index];
     if (time >= progress.next_boundary) [[unlikely]] {
       advance_time(nic_index, time);
@@ -73,6 +75,7 @@ class LeafRecorder {
   }
   // The same for the placements of the stripe with `header`, once that has been loaded.
   void prefetch_placement(std::uint32_t nic_index, const transport::PacketHeader& header) const {
+    evidence_.prefetch_route(header);
     if (progress_[nic_index].missing_count != 0) {
       losses_.prefetch_filter(header);
     }

@@ -57,7 +57,8 @@ class PaceTracker {
   }
 
   // Takes the wire bytes of a first placement.
-  void record_placement(std::uint32_t nic_index, NicId source, std::uint32_t size) {
+  [[gnu::always_inline]] void record_placement(std::uint32_t nic_index, NicId source,
+                                               std::uint32_t size) {
     has_activity_ = true;
     if (is_tracking()) {
       backlogs_.add_incoming_size(nic_index, source, -std::int64_t{size});

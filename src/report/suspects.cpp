@@ -16,7 +16,8 @@ using metrics::EvidenceKind;
 constexpr double kEvidenceMargin = 7.0;
 // A port's own signal is certain, and counts as this many packets.
 constexpr double kPortEventWeight = 16.0;
-// A component is avoided if it carried less than this share of its nominal traffic.
+// Shares of a component's nominal traffic. Senders avoid a faulty one, which overloads others.
+constexpr double kMinOverloadedTrafficShare = 1.015;
 constexpr double kMaxAvoidedTrafficShare = 0.9;
 // A suspect has this many times the events of the same component in the median other plane.
 constexpr double kMinPlaneRatio = 5.0;
@@ -29,7 +30,7 @@ constexpr double kBurstEventCount = 16.0;
 // this share of its packets late in both directions, or most of those of one.
 constexpr double kMinLateShare = 0.05;
 constexpr double kMinOneWayLateShare = 0.3;
-// The ports of a NIC have equal loads, so less suffices there: packets of several connections that
+// A NIC paces its own ports, so less suffices there: packets of several connections that
 // are late by about a round trip, and far fewer in the other planes.
 constexpr double kMinPortLateRoundTrips = 0.75;
 constexpr double kMinPortLatePlaneRatio = 40.0;
@@ -115,6 +116,9 @@ class SuspectFinder {
   SuspectFinder(const Scenario& scenario, const Topology& topology,
                 const metrics::PathEvidence& evidence)
       : topology_(&topology),
+        max_skew_(2 * (scenario.hardware.fabric_link_delay_spread +
+                       scenario.hardware.nic_link_delay_spread) +
+                  scenario.hardware.nic_latency.max - scenario.hardware.nic_latency.min),
         evidence_(&evidence),
         components_(scenario, topology, evidence),
         suspect_indexes_(components_.get_count(), kNoSuspect),
@@ -237,16 +241,24 @@ class SuspectFinder {
     other_counts.erase(other_counts.begin() + (number - all_planes - 1));
     std::ranges::sort(other_counts);
     const double usual_count = other_counts[other_counts.size() / 2];
+    const double traffic_share =
+        static_cast<double>(components_.sum_traffic(component).data_packets) /
+        components_.get_nominal_traffic(number);
     if (kind == EvidenceKind::kLate) {
-      return count >= kMinPlaneRatio * usual_count && is_delaying(component, routes, usual_count);
+      return traffic_share < kMinOverloadedTrafficShare && count >= kMinPlaneRatio * usual_count &&
+             is_delaying(component, routes, usual_count);
     }
-    if (static_cast<double>(components_.sum_traffic(component).data_packets) <
-        kMaxAvoidedTrafficShare * components_.get_nominal_traffic(number)) {
+    if (traffic_share < kMaxAvoidedTrafficShare) {
       return count >= kMinAvoidedPlaneRatio * usual_count;
     }
-    const bool may_be_burst =
-        count < kBurstEventCount && compute_mark_share(number) >= kMinCongestedMarkShare;
-    return kind == EvidenceKind::kLost && count >= kMinPlaneRatio * usual_count && !may_be_burst;
+    const bool has_queue = compute_mark_share(number) >= kMinCongestedMarkShare;
+    const bool is_overloaded = traffic_share >= kMinOverloadedTrafficShare;
+    const bool may_be_overflow = count < kBurstEventCount + duplicate_counts_[number]
+                                     ? has_queue || is_overloaded
+                                     : has_queue && is_overloaded && !fabric.trimming;
+    return kind == EvidenceKind::kLost &&
+           count >= kMinPlaneRatio * (fabric.trimming ? usual_count : 2 * usual_count) &&
+           !may_be_overflow;
   }
 
   // Whether the `count` events of `routes` are a small part of those of one NIC, as in an incast.
@@ -279,6 +291,9 @@ class SuspectFinder {
     }
     const double count = events.get_count(EvidenceKind::kLate);
     const auto packet_count = static_cast<double>(components_.sum_traffic(component).data_packets);
+    if (events.excess_delay_ns / count <= max_skew_.count()) {
+      return false;
+    }
     const bool is_one_way =
         (component.nic != Component::kAny || component.leaf != Component::kAny) &&
         std::min(outbound_count, count - outbound_count) < kBurstEventCount;
@@ -286,6 +301,7 @@ class SuspectFinder {
         topology_->get_config().get_unloaded_round_trip();
     return count >= (is_one_way ? kMinOneWayLateShare : kMinLateShare) * packet_count ||
            (component.nic != Component::kAny && connections.size() > 2 &&
+            outbound_count >= kBurstEventCount &&
             count >= kMinPortLatePlaneRatio * std::max(usual_count, 1.0) &&
             events.excess_delay_ns / count >= kMinPortLateRoundTrips * round_trip.count());
   }
@@ -316,16 +332,19 @@ class SuspectFinder {
     if (events.get_count(EvidenceKind::kPortSlow) > 0) {
       return Symptom::kSlow;
     }
+    // The queue of a slow link overflows too, but causes no outage.
+    const Component component = components_.get_component(number);
+    const Symptom loss_symptom = classify_losses(component);
     if (events.get_loss_count() >
-        events.get_count(EvidenceKind::kLate) + events.get_count(EvidenceKind::kDuplicate)) {
+        events.get_count(EvidenceKind::kDuplicate) +
+            (loss_symptom == Symptom::kLossy ? events.get_count(EvidenceKind::kLate) : 0.0)) {
       // A NIC that is down observes nothing itself.
-      const Component component = components_.get_component(number);
       const bool is_silent =
           component.plane == Component::kAny &&
           std::ranges::none_of(components_.list_links(component), [&](const metrics::LinkId& link) {
             return events.observers.contains(link.node);
           });
-      return is_silent ? Symptom::kDown : classify_losses(component);
+      return is_silent ? Symptom::kDown : loss_symptom;
     }
     const double usual_share =
         std::max(compute_mark_share(components_.get_all_planes(number)), kMinCongestedMarkShare);
@@ -366,6 +385,7 @@ class SuspectFinder {
   }
 
   const Topology* topology_;
+  std::chrono::duration<double, std::nano> max_skew_;  // Between healthy routes without queues.
   const metrics::PathEvidence* evidence_;
   ComponentIndex components_;
   std::vector<std::uint32_t> numbers_;

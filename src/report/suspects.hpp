@@ -29,7 +29,7 @@ struct Suspect {
   std::uint64_t observer_count = 0;
 };
 
-// The worst first. Reads the shape of the fabric and the kind of label from `scenario`, but not its
+// The worst first. Reads the nominal fabric and the kind of label from `scenario`, but not its
 // faults.
 std::vector<Suspect> find_suspects(const Scenario& scenario, const Topology& topology,
                                    const metrics::PathEvidence& evidence);
