@@ -1,10 +1,12 @@
 #pragma once
 
+#include <array>
 #include <deque>
 #include <utility>
 #include <vector>
 
 #include "base/units.hpp"
+#include "transport/priority.hpp"
 
 namespace spray::udp {
 
@@ -25,12 +27,13 @@ class AdmissionQueue {
       : slot_count_(slot_count), quantum_size_(quantum_size) {}
 
   // `size` bytes of data have arrived from `peer`. `has_backlog`: it has an incomplete write.
-  void record_data(NicId peer, std::uint64_t size, bool has_backlog, Picoseconds now);
+  void record_data(NicId peer, std::uint64_t size, bool has_backlog, Picoseconds now,
+                   transport::Priority priority = transport::Priority::kNormal);
 
   // Ends expired turns and admits waiting senders. `is_idle`: the sockets are empty.
   void admit_senders(bool is_idle, Picoseconds now);
   [[nodiscard]] Picoseconds get_next_deadline() const {
-    return waiting_peers_.empty() ? kNever : last_admission_time_ + kIdleAdmissionInterval;
+    return count_waiting_peers() == 0 ? kNever : last_admission_time_ + kIdleAdmissionInterval;
   }
 
   [[nodiscard]] std::size_t get_admitted_count() const { return admitted_peers_.size(); }
@@ -43,23 +46,30 @@ class AdmissionQueue {
   // While the admitted senders leave the receiver idle, it admits one more in each such interval.
   static constexpr Picoseconds kIdleAdmissionInterval = std::chrono::milliseconds{2};
 
+  // While senders of both priorities wait, normal ones get one in this many admissions.
+  static constexpr std::uint32_t kNormalPriorityPeriod = 8;
+
   enum class State : std::uint8_t { kIdle, kAdmitted, kWaiting };
 
   struct Sender {
     State state = State::kIdle;
-    bool is_queued = false;           // In `waiting_peers_`, which it leaves only at the front.
+    std::array<bool, 2> is_queued{};  // In `waiting_peers_`, which it leaves only at the front.
     std::uint64_t received_size = 0;  // In this turn.
     Picoseconds turn_end_time{0};
   };
 
+  [[nodiscard]] std::size_t count_waiting_peers() const {
+    return waiting_peers_[0].size() + waiting_peers_[1].size();
+  }
   void begin_turn(NicId peer, Picoseconds now);
-  void pause_sender(NicId peer);
+  void pause_sender(NicId peer, transport::Priority priority);
 
   std::size_t slot_count_;
   std::uint64_t quantum_size_;
   std::vector<Sender> senders_;  // By peer.
   std::vector<NicId> admitted_peers_;
-  std::deque<NicId> waiting_peers_;
+  std::array<std::deque<NicId>, 2> waiting_peers_;  // By priority.
+  std::uint32_t admission_count_ = 0;
   Picoseconds last_admission_time_{0};
   std::vector<FlowCommand> commands_;
 };

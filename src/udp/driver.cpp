@@ -234,7 +234,7 @@ void Driver::handle_packet(const transport::DecodedPacket& packet,
         !endpoint_.is_placed(header, member.index)) {
       return;
     }
-    flow_control_.record_data(header.source, member.plane, kDatagramHeaderSize + payload.size());
+    flow_control_.record_data(header, member.plane, kDatagramHeaderSize + payload.size());
   } else if (header.kind == transport::PacketKind::kAck && header.ack.arrived != 0) {
     flow_control_.get_window_limiter().record_acknowledgement(header.source);
   }

@@ -18,10 +18,14 @@ FlowControl::FlowControl(const PlaneSockets& sockets, PeerTable& peers,
       admission_queue_(transport::HostWindow::kMaxSenderCount, kQuantumSize),
       window_limiter_(endpoint, config) {}
 
-void FlowControl::record_data(NicId source, std::uint32_t plane, std::size_t size) {
-  Peer& peer = peers_.get_peer(source);
+void FlowControl::record_data(const transport::PacketHeader& header, std::uint32_t plane,
+                              std::size_t size) {
+  Peer& peer = peers_.get_peer(header.source);
+  peer.data_priority = (header.flags & transport::HeaderFlags::kHasHighPriority) != 0
+                           ? transport::Priority::kHigh
+                           : transport::Priority::kNormal;
   if (peer.data_size == 0) {
-    data_sources_.push_back(source);
+    data_sources_.push_back(header.source);
     peer.data_planes = 0;
   }
   peer.data_size += size;
@@ -40,8 +44,9 @@ void FlowControl::handle_notice(NicId source, const Notice& notice, Picoseconds 
 
 void FlowControl::finish_round(Picoseconds now) {
   for (const NicId source : data_sources_) {
-    admission_queue_.record_data(source, std::exchange(peers_.get_peer(source).data_size, 0),
-                                 endpoint_.has_incomplete_write(source), now);
+    Peer& peer = peers_.get_peer(source);
+    admission_queue_.record_data(source, std::exchange(peer.data_size, 0),
+                                 endpoint_.has_incomplete_write(source), now, peer.data_priority);
   }
   admission_queue_.admit_senders(data_sources_.empty(), now);
   data_sources_.clear();

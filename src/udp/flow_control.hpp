@@ -14,7 +14,7 @@ class FlowControl {
   FlowControl(const PlaneSockets& sockets, PeerTable& peers, transport::Endpoint& endpoint,
               const transport::TransportConfig& config);
 
-  void record_data(NicId source, std::uint32_t plane, std::size_t size);
+  void record_data(const transport::PacketHeader& header, std::uint32_t plane, std::size_t size);
   void handle_notice(NicId source, const Notice& notice, Picoseconds now);
 
   // Pauses and admits senders. Follows each round of receive calls, and precedes its ACKs.

@@ -4,6 +4,7 @@
 #include <optional>
 #include <unordered_map>
 
+#include "transport/priority.hpp"
 #include "udp/datagram.hpp"
 
 namespace spray::udp {
@@ -36,6 +37,7 @@ struct Peer {
   std::uint32_t received_notice_number = 0;
   // Of the peer's data in the latest round of receive calls that had any.
   PlaneMask data_planes = 0;
+  transport::Priority data_priority = transport::Priority::kNormal;
   std::uint64_t data_size = 0;  // 0 once flow control has counted it.
   // The route of the ACKs that were sent at `ack_time`.
   Picoseconds ack_time = kNever;

@@ -49,6 +49,16 @@ TEST_F(AdmissionQueueTest, RotatesAfterAQuantumOrTheLastWrite) {
   EXPECT_EQ(queue_.get_next_deadline(), kNever);
 }
 
+TEST_F(AdmissionQueueTest, HighPriorityGoesFirstAndLeavesNormalOneTurnInEight) {
+  std::vector<NicId> admitted_peers{1};
+  while (admitted_peers.size() < 9) {
+    queue_.record_data(5, 1, true, 1ms, transport::Priority::kHigh);
+    queue_.record_data(admitted_peers.back(), kQuantumSize, true, 1ms, transport::Priority::kHigh);
+    admitted_peers.push_back(finish_round(false, 1ms).back().peer);
+  }
+  EXPECT_THAT(admitted_peers, ElementsAre(1, 5, 1, 5, 1, 5, 1, 5, 3));
+}
+
 TEST_F(AdmissionQueueTest, DeadSendersLoseTheirSlots) {
   EXPECT_THAT(finish_round(false, 1s), ElementsAre(is_admission(3), is_admission(4)));
 }

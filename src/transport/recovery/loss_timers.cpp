@@ -188,11 +188,12 @@ LossRecovery::TimeoutResult LossRecovery::handle_host_timeout(const Context& con
   TimeoutResult result = {.query_plane_count = admit_query(context, stripe, {}),
                           .begins_silence = is_past_timeout && silent_time >= 2 * loss_timeout};
   // A peer that does not answer is probably overloaded. All stripes then share one query, at an
-  // interval that quadruples.
+  // interval that grows sixteenfold up to the loss deadline.
   std::uint8_t& query_count = context.connection.liveness.unanswered_query_count;
   if (!is_answering && result.query_plane_count != 0) {
     result.query_plane_count = 0;
-    if (silent_time >= query_timeout / 2 * (std::int64_t{1} << (2 * query_count))) {
+    if (silent_time >= std::min(query_timeout / 2 * (1 << std::min(4 * query_count, 8)),
+                                query_timeout / 2 + query_count * profile.loss_deadline)) {
       ++query_count;
       result.query_plane_count = 2;
     }

@@ -22,7 +22,13 @@ RttEstimator::RttEstimator(const Profile& profile)
                      ? compute_initial_queueing_delay(profile)
                      : 0),
       max_skew_step_(profile.retires_links ? compute_initial_queueing_delay(profile) / 2
-                                           : convert_to_float(kNever)) {}
+                                           : convert_to_float(kNever)),
+      is_unmeasured_(profile.topology == nullptr) {
+  // The first answer of a host can take long: it may be meeting thousands of senders.
+  if (is_unmeasured_) {
+    peak_rtt_ = convert_to_float(std::min(2 * profile.loss_deadline, profile.config.timeout / 16));
+  }
+}
 
 void RttEstimator::record_sample(const Sample& sample) {
   constexpr float kMaxSkewGrowth = 1.05F;
@@ -33,6 +39,10 @@ void RttEstimator::record_sample(const Sample& sample) {
   const float decay = 2 * sample.remaining_count >= kPeakSampleCount
                           ? 1.0F / kPeakSampleCount
                           : 0.5F / static_cast<float>(sample.remaining_count);
+  if (is_unmeasured_) [[unlikely]] {
+    is_unmeasured_ = false;
+    peak_rtt_ = 0;
+  }
   update_peak(peak_rtt_, sample.first_rtt + skew, decay);
   // The constants keep the values from decaying into the slow subnormal range.
   update_peak(peak_skew_, std::max(skew, 1.0F), decay);

@@ -56,6 +56,7 @@ class RttEstimator {
   float peak_skew_;
   float max_skew_step_;
   float smoothed_queueing_delay_ = 0;
+  bool is_unmeasured_;  // The first sample replaces `peak_rtt_`.
 };
 
 }  // namespace spray::transport

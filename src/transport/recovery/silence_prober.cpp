@@ -5,6 +5,7 @@ namespace {
 
 // Probes in one timeout at least, for a path that loses most of them.
 constexpr std::int64_t kMinProbeCount = 128;
+constexpr std::int64_t kMinHostProbeCount = 16;
 
 // Probes that saturate a link displace their own replies. Those of a NIC's `silent_count`
 // connections therefore take a small part of its share of the uplinks, which may be degraded.
@@ -38,10 +39,13 @@ Picoseconds SilenceProber::draw_probe_time(NicContext& nic, const ConnectionLive
       std::max(liveness.last_answer_time + timeout - now, Picoseconds{0});
   const Picoseconds backoff = liveness.is_flapping() ? Picoseconds{0} : liveness.get_backoff(now);
   // A host spends a system call on each probe, and thousands of senders may be waiting for it.
-  const std::int64_t cost_factor = profile.has_control_priority ? 1 : 8;
-  const Picoseconds interval = std::max(
-      std::min(cost_factor * std::min(backoff, timeout / kMinProbeCount), remaining_time / 2),
-      compute_min_probe_interval(profile, timers_.get_size() + 1, remaining_time));
+  const Picoseconds bounded_backoff =
+      profile.has_control_priority
+          ? std::min(backoff, timeout / kMinProbeCount)
+          : std::min((now - liveness.last_answer_time) / 2, timeout / kMinHostProbeCount);
+  const Picoseconds interval =
+      std::max(std::min(bounded_backoff, remaining_time / 2),
+               compute_min_probe_interval(profile, timers_.get_size() + 1, remaining_time));
   const Picoseconds probe_time = now + std::min(draw_interval(nic, interval), remaining_time);
   if (!profile.has_control_priority ||
       liveness.get_stall_time(liveness.last_answer_time) <= timeout) {
