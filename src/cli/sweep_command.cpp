@@ -51,7 +51,7 @@ class SweepCommand : public Command {
     } else {
       sweep::SweepDirectory directory(sweep_, output_directory_, options.open_mode,
                                       scenario_options_.path);
-      directory.start_sweep();
+      directory.start_sweep(/*uses_workers=*/false);
       execute_runs();
       directory.write_tables();
     }

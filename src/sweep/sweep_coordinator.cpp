@@ -69,7 +69,7 @@ class SweepCoordinator {
         run_indices_[*run_id] = index;
       }
     }
-    directory_.start_sweep();
+    directory_.start_sweep(/*uses_workers=*/true);
   }
 
   std::optional<std::string> run_to_end() {

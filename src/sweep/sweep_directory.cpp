@@ -122,10 +122,12 @@ std::uint64_t SweepDirectory::measure_available_size() const {
   return size;
 }
 
-void SweepDirectory::start_sweep() {
+void SweepDirectory::start_sweep(bool uses_workers) {
   try {
+    const bool replaces_attempt =
+        fs::exists(get_path() / kTableName) && (!uses_workers || !replaced_runs_.empty());
     write_tables();
-    if (!replaced_runs_.empty() && !cluster::contains_run(get_path())) {
+    if (replaces_attempt && !cluster::contains_run(get_path())) {
       fs::remove_all(cluster::get_cluster_directory(get_path()));
     }
     for (const fs::path& path : std::exchange(replaced_runs_, {})) {

@@ -26,8 +26,9 @@ class SweepDirectory {
   // The bytes that are free on the disk, and those that start_sweep will free.
   [[nodiscard]] std::uint64_t measure_available_size() const;
 
-  // Removes what this sweep replaces, and writes its tables. Throws InputError.
-  void start_sweep();
+  // Removes what this sweep replaces, and writes its tables. Unless `uses_workers`, that includes
+  // the status and the images of an earlier attempt with workers. Throws InputError.
+  void start_sweep(bool uses_workers);
 
   // Replaces sweep.csv and sweep.html.
   void write_tables() const;

@@ -56,6 +56,7 @@ class LocalWorkerSweepTest(SweepTestCase):
 
             self.assertLess(expected_summaries.items(), self.read_finished_summaries().items())
             self.assert_equals_sweep_in_one_process()
+        self.assertIn("no run with --workers", self.run_spray("status", "out", expected_status=3))
 
     def test_resume_refuses_another_sweep(self) -> None:
         self.assertIn("holds no sweep", self.run_sweep("--resume", expected_status=2))
