@@ -97,9 +97,10 @@ bool GrantPacer::handle_feedback(NicContext& nic, const CongestionFeedback& feed
     return false;
   }
   float wait = convert_to_float(next_send_time_ - now) * ratio;
-  // Where a drop is costly, marks delay the next stripe as an ACK clock would. That spreads out the
-  // senders that arrive together.
-  if (!profile.has_trimming && feedback.marked_count != 0) {
+  // Marks delay the next stripe as an ACK clock would, which spreads out senders that arrive
+  // together. It costs throughput, so it applies only where a drop is costly or a burst can be
+  // long.
+  if (feedback.marked_count != 0 && (!profile.has_trimming || get_size(profile) < 1)) {
     constexpr float kDelayGain = 0.4F;
     wait += kDelayGain * convert_to_float(std::min(profile.drain_time, now - feedback.send_time)) *
             static_cast<float>(feedback.marked_count) /

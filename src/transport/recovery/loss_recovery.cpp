@@ -270,6 +270,12 @@ void LossRecovery::mark_lost(const Context& context, std::uint32_t stripe_id, Me
   stripe.has_lost_member = true;
   if (!stripe.is_in_lost_list) {
     stripe.is_in_lost_list = true;
+    // A packet that is lost again must not wait for all later ones: its write cannot complete.
+    if (flight.has_lost_packets() &&
+        compute_distance(stripe.sequence, stripes_[flight.first_lost_stripe].sequence) > 0) {
+      stripe.next_lost_stripe = std::exchange(flight.first_lost_stripe, stripe_id);
+      return;
+    }
     stripe.next_lost_stripe = kNoIndex;
     (flight.has_lost_packets() ? stripes_[flight.last_lost_stripe].next_lost_stripe
                                : flight.first_lost_stripe) = stripe_id;

@@ -21,14 +21,14 @@ void Scheduler::add_write(const Profile& profile, NicId source, std::uint32_t in
   Entry& entry = entries_[index];
   const AllToAllHint& hint = request.all_to_all;
   if (shares_.get_count() == 0) {
-    collective_.unposted_count = 0;
+    collective_ = {};
   }
   if (hint.group_size != 0) {
     // Writes are posted to ranks + 1, + 2, and so on.
     const std::uint32_t unposted_count =
         (hint.rank + hint.group_size - hint.peer_rank - 1) % hint.group_size;
     if (hint.root != collective_.root || unposted_count > collective_.unposted_count ||
-        hint.group_size == 2) {
+        hint.group_size == 2 || collective_.start_time == 0) {
       collective_.start_time = virtual_time_;
       collective_.root = hint.root;
     }

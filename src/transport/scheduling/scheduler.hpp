@@ -121,19 +121,23 @@ class Scheduler {
     float backlog = 0;
     CompactNumber posted_size{};
     CompactNumber packet_size{};  // The mean of the backlog, on the wire.
-    ShareTable::Entry share;
+    [[no_unique_address]] ShareTable::Entry share;
     State state = State::kIdle;
   };
 
   // The all-to-all whose writes are being posted.
   struct Collective {
-    std::uint64_t start_time = 0;  // Virtual.
+    std::uint64_t start_time = 0;  // Virtual; 0 if there was none since the NIC was idle.
     NicId root = 0;
     std::uint32_t unposted_count = 0;
   };
 
+  // In its last third a connection's size is its backlog, so that one that was held back catches
+  // up. That would disturb the order of an all-to-all with a hint.
   void update_share(Entry& entry) {
-    shares_.set_size(entry.share, entry.posted_size.decode(),
+    const float size = entry.posted_size.decode();
+    shares_.set_size(entry.share,
+                     collective_.start_time != 0 ? size : std::min(size, 3 * entry.backlog),
                      entry.share.is_high_priority ? Priority::kHigh : Priority::kNormal,
                      collective_.unposted_count);
   }
