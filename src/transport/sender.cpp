@@ -35,7 +35,10 @@ std::uint32_t Sender::post_write(NicContext& nic, const WriteRequest& request, P
   SendConnection& connection = connections_[index];
   if (connection.writes.is_empty()) {
     connection.liveness.restart_timeouts(now);
-    connection.is_starting = true;
+  }
+  // A write that is posted after the first burst, such as a ring's next round, is not held back.
+  if (!connection.writes.has_unsent_packets()) {
+    connection.is_starting = connection.writes.is_empty();
   }
   if (count_sending_connections() == 0) {
     nic.ports.reset_control_time();

@@ -108,6 +108,8 @@ class Sender {
     return {static_cast<std::uint16_t>((scheduler_.get_posted_size(connection_index).bits & ~1U) |
                                        (write.next != kNoIndex ? 1U : 0U))};
   }
+  [[nodiscard]] bool awaits_first_grant(const Profile& profile,
+                                        std::uint32_t connection_index) const;
   [[nodiscard]] bool must_wait_for_grant(const NicContext& nic, const SendConnection& connection,
                                          const SendLimit& limit,
                                          const SendOpportunity& opportunity) const;

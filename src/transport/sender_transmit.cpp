@@ -163,12 +163,9 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
   const bool is_paced = connection.is_uplink_paced;
   const std::uint32_t max_count =
       std::min(count_next_packets(profile, connection, writes_, repair), limit.packet_count);
-  const bool awaits_first_grant =
-      connection.is_starting && profile.grants_rates && repair == nullptr &&
-      count_sending_connections() > 1 &&
-      static_cast<float>(connection.flight.packet_count) >=
-          scheduler_.compute_initial_window(profile, connection_index) + kMaxStripeSize;
-  if (max_count == 0 || connection.liveness.is_silent() || awaits_first_grant) {
+  if (max_count == 0 || connection.liveness.is_silent() ||
+      (connection.is_starting && repair == nullptr &&
+       awaits_first_grant(profile, connection_index))) {
     return Turn::kBlocked;
   }
   if (limit.time > opportunity.now && must_wait_for_grant(nic, connection, limit, opportunity)) {
@@ -237,6 +234,22 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
     schedule_connection(connection_index);
   }
   return is_turn_finished ? Turn::kFinished : Turn::kSent;
+}
+
+// In an incast, most of what is sent before the first grant is trimmed. A later write that began in
+// that burst would then stall until all retransmissions of the earlier ones are done.
+bool Sender::awaits_first_grant(const Profile& profile, std::uint32_t connection_index) const {
+  const SendConnection& connection = connections_[connection_index];
+  const auto packet_count = static_cast<float>(connection.flight.packet_count);
+  if (!profile.grants_rates || packet_count < kMaxStripeSize) {
+    return false;
+  }
+  const bool begins_write = writes_[connection.writes.get_current_index()].first_sequence ==
+                            connection.writes.get_next_sequence();
+  return (begins_write && packet_count >= profile.bandwidth_delay_product) ||
+         (count_sending_connections() > 1 &&
+          packet_count >=
+              scheduler_.compute_initial_window(profile, connection_index) + kMaxStripeSize);
 }
 
 // For a connection in debt. One that is paced by its uplinks may still finish a turn that a

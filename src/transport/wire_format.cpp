@@ -19,7 +19,7 @@ constexpr std::size_t kPayloadChecksumOffset = sizeof(PacketHeader);
 constexpr std::size_t kHeaderChecksumOffset = kPayloadChecksumOffset + 4;
 
 // The kind byte holds the version in bits 6-7, the member index in bits 3-5 and the kind in 0-2.
-constexpr std::uint32_t kVersion = 2;
+constexpr std::uint32_t kVersion = 3;
 constexpr int kVersionShift = 6;
 constexpr int kMemberShift = 3;
 constexpr std::uint32_t kFieldMask = 7;
