@@ -52,6 +52,31 @@ and two moves of leaves, all in the first minute of a run of eleven.
 
 Groups below 15 were not tried: the largest owner already reached 3,586 MiB, just after a move.
 
+## 256 machines with a failure every minute: a miss
+
+One sweep of 861 s, in 15 groups of 17, with 15 failures: 63.7 steps an hour, or 248 for 1,000 machines against a target of 300.
+The sample above had promised 361, and was too kind: it was the minute after a move of leaves, on another cluster, without a checkpoint.
+
+| For 1,000 machines | Steps an hour |
+| --- | --- |
+| The best minute, before the first checkpoint | 316 |
+| The seven runs without a failure, from start to end: 746 to 797 s on 17 machines | 272 |
+| The sweep | 248 |
+
+So failures cost 9%, which would be about 2% for a failure a minute among 1,000 machines. The larger loss is within a run. Six checkpoints
+paused it for 5 to 8 s each, and copied for another 15 s. Owners waited 40% of the time, and the busiest on average still 24%: which machine is
+slowest changes faster than leaves can move. The scheduler itself lost under 1%: a group started its next run 0.1 to 2.1 s after its last
+results, and 2 or 3 workers that had come back without images stayed idle until then.
+
+Not tried: groups of 14 (owners used 2.4 to 2.7 GiB with 17); a checkpoint interval from the observed failure rate; and a spare for each group, which
+costs 6% and cannot replay 30 leaves much faster than the group repeats them.
+
+## Tests
+
+The cluster's fault campaign runs on sweeps; seeds 1 to 4 passed on 8 to 16 workers. Random kills, pauses, old and empty disks and coordinator
+crashes on loopback found nothing in ten sweeps. The same script on single runs with `spray inject` found a wrong `reuse_ns`, which 0.1.0 has
+too: a fault injected at the horizon had missed most of its 40 us baseline. Such a fault now starts that much later.
+
 ## The coordinator with 1,000 workers
 
 1,000 local worker processes on four cores, the coordinator on one other core, small scenarios, a busy machine, one run of each:
