@@ -173,6 +173,17 @@ class SlowLibfabricClientTest(NamespaceTestCase):
         self.assertIn("PASSED  ] 8 tests", self.wait_for_exit(process))
         self.assertNotIn("packets 0 ", self.client.run_tool("nft list table ip faults"))
 
+    def test_long_names_of_three_ipv6_addresses(self) -> None:
+        addresses = [f"fd00::{number}" for number in (1, 2, 3)]
+        for address in addresses:
+            self.client.run_tool(f"ip address add {address} dev lo nodad")
+        process = self.client.start_program(
+            str(BUILD_DIRECTORY / "bin" / "provider_test"),
+            "--gtest_filter=*FindsServerByNodeAndService:*DeliversSmallAndLarge*",
+            variables={"SPRAY_ADDRESSES": ",".join(addresses)},
+        )
+        self.assertIn("PASSED  ] 2 tests", self.wait_for_exit(process))
+
     def test_pingpong_checks_data_over_impaired_planes(self) -> None:
         self.impair_planes()
         command = "fi_pingpong -p spray -e rdm -c".split()
