@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/error.hpp"
 #include "base/flat_array.hpp"
 #include "base/prefetch.hpp"
 
@@ -50,6 +51,15 @@ class FlatMap {
       }
     }
     return std::nullopt;
+  }
+
+  // Calls `visit` with each value, in order of insertion. Requires that no key was erased.
+  template <typename Visitor>
+  void visit_values(Visitor visit) {
+    SPRAY_CHECK(values_.get_live_count() == values_.get_slot_count());
+    for (std::uint32_t index = 0; index < values_.get_slot_count(); ++index) {
+      visit(values_[index]);
+    }
   }
 
   // Requires that `key` is absent.

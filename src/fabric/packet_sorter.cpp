@@ -1,6 +1,7 @@
 #include "fabric/packet_sorter.hpp"
 
 #include <algorithm>
+#include <cstring>
 #include <numeric>
 #include <utility>
 
@@ -33,7 +34,18 @@ constexpr OrderKey kSentinelDistance = OrderKey{1} << 62;
 
 // Replaces each of `counts` by `offset` plus the counts before it. Returns the next offset.
 inline std::uint32_t convert_to_offsets(std::span<std::uint32_t> counts, std::uint32_t offset) {
-#pragma GCC unroll 4
+  using Vector [[gnu::vector_size(16)]] = std::uint32_t;
+  Vector offsets = Vector{} + offset;
+  for (; counts.size() >= 4; counts = counts.subspan(4)) {
+    Vector values;
+    std::memcpy(&values, counts.data(), sizeof(values));
+    Vector sums = values + __builtin_shufflevector(Vector{}, values, 3, 4, 5, 6);
+    sums += __builtin_shufflevector(Vector{}, sums, 2, 3, 4, 5) + offsets;
+    values = sums - values;
+    std::memcpy(counts.data(), &values, sizeof(values));
+    offsets = __builtin_shufflevector(sums, sums, 3, 3, 3, 3);
+  }
+  offset = offsets[0];
   for (std::uint32_t& count : counts) {
     offset += std::exchange(count, offset);
   }

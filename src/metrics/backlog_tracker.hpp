@@ -40,7 +40,8 @@ class BacklogTracker {
   }
 
   // `size` is positive for a post, and negative for a placement. Returns the class of `source`.
-  std::size_t add_incoming_size(std::uint32_t nic_index, NicId source, std::int64_t size) {
+  [[gnu::always_inline]] std::size_t add_incoming_size(std::uint32_t nic_index, NicId source,
+                                                       std::int64_t size) {
     const std::uint32_t bit = source >> filter_shift_;
     const std::size_t sender_class = (source_filter_[bit / 64] >> bit % 64 & 1) != 0
                                          ? classify_backlog(nic_index, source, size)

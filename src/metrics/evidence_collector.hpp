@@ -28,10 +28,10 @@ class EvidenceCollector {
   void record_sent_data(std::uint32_t nic_index, const transport::PacketHeader& header) {
     LinkCounters* const ports = get_ports(nic_index);
     LinkCounters* const uplinks = get_uplinks(header.destination, header.label);
-    for (PlaneMask planes = header.plane_mask; planes != 0; planes &= planes - 1) {
-      ++ports[std::countr_zero(planes)].sent_count;
-      ++uplinks[std::countr_zero(planes)].sent_count;
-    }
+    visit_planes(header.plane_mask, [=](std::uint32_t plane) {
+      ++ports[plane].sent_count;
+      ++uplinks[plane].sent_count;
+    });
   }
 
   // Takes every packet that arrives with an intact header.

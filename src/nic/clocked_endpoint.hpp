@@ -30,6 +30,8 @@ class ClockedEndpoint : private Endpoint {
   using Endpoint::get_memory_size;
   using Endpoint::get_window;
   using Endpoint::has_completion;
+  using Endpoint::has_path_event;
+  using Endpoint::has_route_observation;
   using Endpoint::is_placed;
   using Endpoint::poll_completion;
   using Endpoint::poll_route_observation;

@@ -179,7 +179,9 @@ class BasicSimulatedNic {
         return true;
       }
     } while (now >= ledger_.get_next_post_time());
-    drain_path_events();
+    if (endpoint_.has_path_event()) [[unlikely]] {
+      drain_path_events();
+    }
     return false;
   }
 
@@ -415,7 +417,13 @@ class BasicSimulatedNic {
     }
   }
 
-  void drain_observations(Picoseconds now) {
+  [[gnu::always_inline]] void drain_observations(Picoseconds now) {
+    if (endpoint_.has_route_observation()) [[unlikely]] {
+      record_observations(now);
+    }
+  }
+
+  [[gnu::noinline]] void record_observations(Picoseconds now) {
     while (const auto observation = endpoint_.poll_route_observation()) {
       recorder_->get_evidence_collector().record_observation(index_, *observation, now);
     }

@@ -82,8 +82,10 @@ class Endpoint {
   [[nodiscard]] std::optional<Completion> poll_completion();
 
   // Path events are kept, up to a small bound, until polled.
+  [[nodiscard]] bool has_path_event() const { return !nic_.path_events.is_empty(); }
   [[nodiscard]] std::optional<PathEvent> poll_path_event();
   // So are route observations.
+  [[nodiscard]] bool has_route_observation() const { return !nic_.route_observations.is_empty(); }
   [[nodiscard]] std::optional<RouteObservation> poll_route_observation();
 
   // kNever if no timer is set. A value in the past means now.

@@ -295,14 +295,13 @@ void Receiver::expire_senders(const Profile& profile, Picoseconds now) {
   if (senders_.get_sender_count() == 0) {
     return;
   }
-  std::uint32_t slot = 0;
-  while (const std::optional<NicId> source = connections_.find_next_key(slot)) {
-    RateGranter::Entry& sender = connections_.find(*source)->sender;
+  connections_.visit_values([&](Connection& connection) {
+    RateGranter::Entry& sender = connection.sender;
     if (!sender.is_recent || was_idle) {
       senders_.remove_sender(sender);
     }
     sender.is_recent = false;
-  }
+  });
 }
 
 void Receiver::record_congestion(const NicContext& nic, const PathHealth& health,

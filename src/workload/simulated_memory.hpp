@@ -134,8 +134,8 @@ class SimulatedMemory {
     return (product ^ product >> 32) * 0xbf58476d1ce4e5b9;
   }
 
-  static void add_placement(ReceiverHalf& half, std::uint64_t offset, std::uint32_t size,
-                            Picoseconds now) {
+  [[gnu::always_inline]] static void add_placement(ReceiverHalf& half, std::uint64_t offset,
+                                                   std::uint32_t size, Picoseconds now) {
     half.missing_size -= size;
     half.coverage_hash += hash_offset(offset + size) - hash_offset(offset);
     half.max_gap = select_max_time(half.max_gap, now - half.last_placement_time);
