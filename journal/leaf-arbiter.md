@@ -1,0 +1,42 @@
+# Explicit shares of oversubscribed links
+
+## Problem
+
+Four mechanisms set the rate on an oversubscribed leaf: a delay pacer with four phases, a timetable for equal all-to-alls that are posted in one batch, polls of the neighbors, and horizons from an
+arbiter ([uplink-sharing.md](uplink-sharing.md), [leaf-horizons.md](leaf-horizons.md)). The timetable existed because probing for capacity causes jitter, and the polls because it needed to know whether the leaf was full.
+
+## Decision
+
+The arbiter knows both. It now returns rates, and a NIC sends at exactly that rate, whatever its traffic. Equal traffic is then periodic by itself. The arbiter also counts the leaf's working planes, which tells a failed port from a failed leaf.
+
+Misses of P3 and mean slowdown on 142 fabrics at 2:1 of `survey_failover.py`. Each row includes those above it, and some retuning:
+
+| Design | Misses | Slowdown |
+| --- | ---: | ---: |
+| The four mechanisms, which were tuned on these seeds | 10 | 1.045 |
+| Explicit shares alone | 35 | 1.058 |
+| Plane and spine skips kept; ports make up for a plane only if both leaves have it | 26 | 1.034 |
+| Idle slots and ACKs count in the grant; retransmissions use turns | 19 | 1.034 |
+| A peer's missing planes end the slot, so the next stripe is whole | 17 | 1.033 |
+| No burst at the start; idle slots finish a turn; a shallower bucket | 11 | 1.035 |
+
+On 151 such fabrics from seed 700001, not used for tuning, both designs have 14 misses, and the mean slowdown falls from 1.037 to 1.027.
+
+| Removed | Ring with a dead port, us | Ring rounds without trimming, us | Experts |
+| --- | ---: | ---: | ---: |
+| Nothing | 1,095 | 936 | 1.038 |
+| The arbiter; each NIC's controller probes | 1,521 | 1,542 | 1.067 |
+| Plane and spine skips | 1,266 | 936 | 1.042 |
+
+## Wrong guesses
+
+- **A standing queue at one spine comes from the failure.** It came from the start: each NIC's pacer began with four stripes of credit, and 6 us of queue drained at 0.5%.
+- **The receiver can spread its senders' phases** by modulating grants with a virtual queue: 1.043 against 1.044. The phases were lost at the sender, where a slot that was only idle did not count toward its turn.
+- **A leaf that is not full can grant the line rate.** All NICs then used it at once. The level now extends continuously.
+- **Keeping a paused NIC in the arbiter's table** prevents the drops of ring rounds: 1,104 us against 1,174. Limiting a share's growth to 3% gave 899 us, and 12.5% gave 981.
+
+## Limits
+
+- A hot leaf's links run at 99% with under 1% trims, where the windows kept them full with 3%. The experts take 1.038 against 1.012.
+- A window of P3 at 2 × 50G holds 15 to 30 packets. It is met only while the senders stay in step, which entropy labels do not achieve.
+- Priority is not reported to the arbiter.

@@ -1,0 +1,60 @@
+# One scheduling policy for both ends
+
+## Problem
+
+The sender weighed connections by posted size, and the receiver by the bytes left. A 1 MB all-to-all beside a 64 MB write took 642 us instead of 40. Senders of a windowed
+all-to-all that met at a receiver finished together and moved on together. Ranks and phases came from a batch of posts, so posts 0.2 to 1 us apart cost 7%.
+
+Figures below are of seed 1. "Windowed" has 64 NICs, "uneven" 64 NICs with 0.25 to 16 MB, and "small job" is the main job's traffic on 512 NICs with 3/8 of the sizes.
+
+## The receiver's weight
+
+With an early version of the grants:
+
+| Weight | Windowed, us | Serial posts, us | Incast without trimming | Small job, us |
+| --- | ---: | ---: | ---: | ---: |
+| Bytes left (finish together) | 9,338 | 3,454 | 1.19 | 2,471 |
+| Posted size (chosen) | 5,629 | 3,457 | 1.009 | 2,476 |
+| The lesser of the bytes left and four times those sent | 6,635 | 3,520 | 1.27 | 2,550 |
+| Nearly equal (a minimum of 0.99) | 5,616 | 3,541 | 1.010 | 2,594 |
+
+Bytes left have a second defect: a sender whose phase is later sees a smaller sum and gets more, so the 512 phases of an incast converge. It
+took 6,374 us instead of 5,490, trimming and idling at once. A random addition for each sender repaired only the case with trimming. Half the posted size plus half the rest: 5,573 us.
+
+## The minimum share
+
+A floor that is fixed at the post sees the first writes of an all-to-all beside a ring as short. The floor is therefore recomputed with each turn, and is
+defined on the share: 5/8 of an equal one. It does not bind in the main job, where a write has 1/575 of its NIC and the floor is 1/819. With 2/3 it
+bound by 2% in `RingBesideAllToAllKeepsQueuesBounded`, which broke the Latin square (0.23% trims against 0.001%). 1/2 would, by calculation, give the short all-to-all about 91 us.
+
+The floor made the first burst of an incast beside a ring six times as large, and the ring took 208 us instead of 194. The raised share therefore lasts half a round trip until the first ACK:
+196 us. A quarter gave the short all-to-all 80.1 us against 78.5.
+
+`WritesPostedTogetherFinishTogether` required writes of 4 and 1 MiB to end together, which is the policy that this replaces. It now has sizes within the floor, beside a test of the floor.
+
+## Catching up
+
+A connection that its receiver had slowed kept unbounded credit and later stopped the others. With four turns of credit it ends alone instead, at a small share. The pace test of P3, on 56 all-to-alls of the recovery
+survey, and the mean slowdown of 60 mixed scenarios:
+
+| Sender's size | Mean pace | Mixed | Other |
+| --- | ---: | ---: | --- |
+| Posted | 0.811 | 1.111 | Windowed 5,776 us |
+| Raised by the lag behind a planned backlog | 0.834 | 1.114 | |
+| Backlog | 0.864 | 1.114 | |
+| At most three times the backlog (chosen) | 0.867 | 1.109 | Windowed 5,530 us |
+| ... also with a hint | 0.897 | | Small job 2,582 us against 2,466; four of five failures at 2:1 miss P3 |
+
+## The hint
+
+Ranks could come from the set of active connections, but a ring's peer shifts half of them by one, and each NIC's position in its round would depend on its first few posting intervals. By estimate either
+leaves queues of about 20 packets, so this was not built. With the hint, later posts start at the virtual time of the first. The NIC's position is then its stripe count, whatever the intervals.
+
+## Each part by itself
+
+| Removed | Effect |
+| --- | --- |
+| Minimum share | The short all-to-all 78 to 662 us |
+| Three times the backlog | Windowed 5,530 to 5,776 us |
+| Late posts catch up | Small job with spaced posts 2,483 to 2,525 us, trims 0.4 to 1.1% |
+| Latin square | On 8 to 32 spines only trims: 0.4 to 0.6%. [spine-selection.md](spine-selection.md) has its gain on larger leaves |
