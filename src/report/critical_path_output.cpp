@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <span>
 
+#include "metrics/chain_recorder.hpp"
 #include "report/block_times.hpp"
 #include "report/derived_metrics.hpp"
 #include "scenario/writer.hpp"
@@ -111,6 +112,10 @@ std::string format_critical_path(const RunSummary& summary) {
   constexpr std::size_t kMaxPathFaultCount = 3;
   const StepResult& step = summary.results.steps.at(summary.results.slowest_step.step);
   const metrics::CriticalPath& path = step.critical_path;
+  if (summary.plan.get_awaited_write_count() > metrics::kMaxChainRecordCount) {
+    return fmt::format("No critical path: a step has more than the limit of {} awaited writes.\n\n",
+                       format_count(metrics::kMaxChainRecordCount));
+  }
   if (path.blocks.empty()) {
     return {};
   }

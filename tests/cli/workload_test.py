@@ -69,8 +69,25 @@ class TriggerTest(CliTestCase):
         self.run_chains(chains, "recv_done_trigger")
         actual = self.read_summary("last")["steps"][0]
 
-        self.compute_digest("matrix.toml", '--set=traffic.0={pattern="all-reduce", size="32MB"}')
+        self.compute_digest("matrix.toml", '--set=traffic.0={pattern="ring", size="8MB", rounds=6}')
 
         expected = self.read_summary("last")["steps"][0]
         for key in ("slowest_ns", "ideal_ns"):
             self.assertEqual(actual[key], expected[key])
+
+
+class IdealTimeTest(CliTestCase):
+    def test_a_delay_on_every_link_adds_to_the_ideal_time(self) -> None:
+        delay = '--set=fault.0={target="plane", kind="delay", extra_delay="10us", count=2}'
+        self.compute_digest("job.toml", delay, '--set=traffic.0={pattern="ring", size=1}')
+
+        step = self.read_summary("last")["steps"][0]
+        self.assertEqual(step["ideal_ns"] - step["fault_free_ideal_ns"], 8 * 10_000)
+        self.assertGreaterEqual(step["slowest_ns"], step["ideal_ns"])
+
+    def test_each_block_is_printed_beside_its_own_ideal_time(self) -> None:
+        block = '--set=traffic.1={name="late", pattern="ring", size=0, start="1ms"}'
+        text = self.run_spray("run", "job.toml", "--output=out", "--set=fault=[]", block)
+
+        self.assertRegex(text, r"1 +8\.\d us +8\.0 us +1\.0\d+ +1,000\.0 us +late")
+        self.assertEqual(self.read_summary("out")["traffic"][1]["ideal_ns"], 1_008_002)

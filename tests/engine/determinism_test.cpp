@@ -201,6 +201,21 @@ TEST(DeterminismTest, LeavesMoveBetweenPartitionsAtAnyRound) {
   check_random_scenarios(3'000'000, 100, check);
 }
 
+TEST(DeterminismTest, DependentTrafficMatchesOracleOnThreadsAndPartitions) {
+  const Scenario scenario = load_scenario(
+      SPRAY_SOURCE_DIRECTORY "/scenarios/training-step.toml",
+      {"fabric.hosts=32", "fabric.nics_per_host=1", "fabric.nics_per_leaf=4", "traffic.0.size=40kB",
+       "traffic.1.size=[10kB,80kB]", "traffic.1.window=2", "traffic.2.size=[10kB,80kB]"});
+  expect_oracle_results(scenario);
+  PartitionedRun run(scenario, 2);
+  for (std::uint32_t round = 1; run.run_round(); ++round) {
+    if (round % 16 == 0) {
+      run.move_leaves(1 + round % 3);
+    }
+  }
+  expect_same_results(run.get_summary(), run_staged(scenario, 3));
+}
+
 TEST(DeterminismTest, PaceScoresSurviveMovesAndInjections) {
   check_random_scenarios(5'000'000, 4, [](const Scenario& random_scenario) {
     // Sparse traffic leaves some leaves idle, and the delay idles the whole fabric.
