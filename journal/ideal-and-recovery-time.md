@@ -2,6 +2,8 @@
 
 ## Ideal time
 
+[Dependencies, added delay and each block's ideal](dependent-ideal-time.md) came later.
+
 A step that beats its fault-free ideal fails the run, so the bound must be a true one on every
 scenario. Two simpler formulas are not.
 

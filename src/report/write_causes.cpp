@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "metrics/fault_scope.hpp"
 #include "metrics/path_latency.hpp"
 #include "metrics/write_rows.hpp"
 #include "report/derived_metrics.hpp"

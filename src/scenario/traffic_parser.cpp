@@ -36,6 +36,12 @@ std::string parse_block_name(const TableReader& table) {
     value->throw_error(
         fmt::format("expected 1 to {} bytes with no control character", kMaxBlockNameSize));
   }
+  try {
+    // The TOML parser validates the encoding, which a value from --set has bypassed.
+    parse_document(fmt::format("# {}", name), "name", {});
+  } catch (const InputError&) {
+    value->throw_error("expected UTF-8 text");
+  }
   return std::string(name);
 }
 

@@ -40,6 +40,7 @@ TEST(TrafficParserTest, RefusesBadDependencies) {
               HasSubstr(R"(no traffic block has the name "dispach"; the nearest is "dispatch")"));
   EXPECT_THAT(capture_traffic_error("traffic.2.name=COMBINE"), HasSubstr("duplicate name"));
   EXPECT_THAT(capture_traffic_error(R"(traffic.0.name="a\nb")"), HasSubstr("control character"));
+  EXPECT_THAT(capture_traffic_error("traffic.0.name=a\xff"), HasSubstr("expected UTF-8"));
   EXPECT_THAT(capture_traffic_error("traffic.2.window=1"),
               HasSubstr("does not apply to pattern ring"));
 }
