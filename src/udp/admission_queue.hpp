@@ -36,6 +36,9 @@ class AdmissionQueue {
     return count_waiting_peers() == 0 ? kNever : last_admission_time_ + kIdleAdmissionInterval;
   }
 
+  [[nodiscard]] std::size_t count_waiting_peers() const {
+    return waiting_peers_[0].size() + waiting_peers_[1].size();
+  }
   [[nodiscard]] std::size_t get_admitted_count() const { return admitted_peers_.size(); }
 
   [[nodiscard]] std::vector<FlowCommand> take_commands() { return std::exchange(commands_, {}); }
@@ -58,9 +61,6 @@ class AdmissionQueue {
     Picoseconds turn_end_time{0};
   };
 
-  [[nodiscard]] std::size_t count_waiting_peers() const {
-    return waiting_peers_[0].size() + waiting_peers_[1].size();
-  }
   void begin_turn(NicId peer, Picoseconds now);
   void pause_sender(NicId peer, transport::Priority priority);
 

@@ -144,8 +144,9 @@ void BatchReceiver::add_message(mmsghdr& header, std::uint32_t plane) {
                   sizeof(sequence));
     }
   }
-  messages_.push_back(
-      {{bytes, plane, has_congestion_mark}, segment_size, {source, sequence, messages_.size()}});
+  messages_.push_back({{bytes, planes_[plane].arrival_time, plane, has_congestion_mark},
+                       segment_size,
+                       {source, sequence, messages_.size()}});
 }
 
 }  // namespace spray::udp

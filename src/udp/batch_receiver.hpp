@@ -17,6 +17,7 @@ namespace spray::udp {
 
 struct ReceivedDatagram {
   std::span<const std::byte> bytes;
+  std::chrono::nanoseconds arrival_time;  // On the real-time clock.
   std::uint32_t plane;
   bool has_congestion_mark;
 };

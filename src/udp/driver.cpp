@@ -216,7 +216,7 @@ void Driver::handle_packets(NicId source, const ReceivedDatagram& datagram) {
     if (transport::is_data_class(packet->header)) {
       packet->member.marks |= datagram.has_congestion_mark ? PacketMarks::kEcn : 0;
       handle_packet(*packet, std::exchange(bytes, {}));
-    } else {
+    } else if (!flow_control_.is_stale_request(packet->header, datagram.arrival_time)) {
       packet->member.marks = 0;  // The bytes after a control packet are not its payload.
       handle_packet(*packet, {});
     }

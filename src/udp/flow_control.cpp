@@ -8,6 +8,9 @@ namespace {
 // About 2 ms of a receiving core, against which the notices of a turn cost little.
 constexpr std::uint64_t kQuantumSize = 4 << 20;
 
+// Twice the queueing delay at which the admitted senders aim.
+constexpr std::chrono::milliseconds kMaxRequestAge{20};
+
 }  // namespace
 
 FlowControl::FlowControl(const PlaneSockets& sockets, PeerTable& peers,
@@ -40,6 +43,14 @@ void FlowControl::handle_notice(NicId source, const Notice& notice, Picoseconds 
         {source, notice.kind == DatagramKind::kAdmission, std::chrono::milliseconds{notice.value}},
         now);
   }
+}
+
+bool FlowControl::is_stale_request(const transport::PacketHeader& header,
+                                   std::chrono::nanoseconds arrival_time) const {
+  return (header.kind == transport::PacketKind::kQuery ||
+          header.kind == transport::PacketKind::kProbe) &&
+         admission_queue_.count_waiting_peers() != 0 && arrival_time.count() != 0 &&
+         std::chrono::system_clock::now().time_since_epoch() - arrival_time > kMaxRequestAge;
 }
 
 void FlowControl::finish_round(Picoseconds now) {

@@ -17,6 +17,11 @@ class FlowControl {
   void record_data(const transport::PacketHeader& header, std::uint32_t plane, std::size_t size);
   void handle_notice(NicId source, const Notice& notice, Picoseconds now);
 
+  // Whether to drop a control packet that arrived at `arrival_time`. An answer costs many times a
+  // read, so thousands of senders' queries and probes could sustain the queue that causes them.
+  [[nodiscard]] bool is_stale_request(const transport::PacketHeader& header,
+                                      std::chrono::nanoseconds arrival_time) const;
+
   // Pauses and admits senders. Follows each round of receive calls, and precedes its ACKs.
   void finish_round(Picoseconds now);
 

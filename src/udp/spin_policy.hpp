@@ -45,7 +45,7 @@ class SpinPolicy {
 
  private:
   std::optional<WallTime> idle_start_;
-  int long_wait_count_ = 0;
+  int long_wait_count_ = kMaxLongWaitCount;
   WallTime contention_end_ = WallTime::min();
 };
 

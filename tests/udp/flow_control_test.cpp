@@ -1,10 +1,11 @@
+#include "udp/flow_control.hpp"
+
 #include <gmock/gmock.h>
 
 #include <atomic>
 
 #include "support/api_host.hpp"
 #include "udp/relay.hpp"
-#include "udp/window_limiter.hpp"
 
 namespace spray::udp {
 namespace {
@@ -94,6 +95,36 @@ TEST(WindowLimiterTest, AnExpiredPauseSendsOnePacketAndAnAdmissionTheWindow) {
   EXPECT_EQ(count_packets_until(1s), 1);
   limiter.handle_command({1, true, 0ms}, 1s);
   EXPECT_GE(count_packets_until(1s), 64);
+}
+
+TEST(FlowControlTest, DropsOnlyOldRequestsAndOnlyWhileSendersWait) {
+  const PlaneSockets sockets(backend::resolve_options({}), 1);
+  PeerTable peers(sockets.get_address());
+  const transport::Profile profile({}, transport::HostNetwork{.plane_count = 8}, 1);
+  transport::Endpoint endpoint(profile, 0);
+  FlowControl flow_control(sockets, peers, endpoint, profile.config);
+  const auto is_dropped = [&](transport::PacketKind kind, std::chrono::hours age) {
+    transport::PacketHeader header{};
+    header.kind = kind;
+    return flow_control.is_stale_request(header,
+                                         std::chrono::system_clock::now().time_since_epoch() - age);
+  };
+  EXPECT_FALSE(is_dropped(transport::PacketKind::kQuery, 1h));
+
+  for (EndpointAddress address = sockets.get_address(); address.identity < 20; ++address.identity) {
+    transport::Endpoint sender(profile, peers.add_peer(address));
+    sender.post_write({.size = 1 << 20}, 0ms);
+    transport::Stripe stripe{};
+    ASSERT_TRUE(sender.poll_stripe(0ms, stripe));
+    static_cast<void>(endpoint.handle_packet(stripe.header, {}, 0ms));
+    flow_control.record_data(stripe.header, 0, 1);
+  }
+  flow_control.finish_round(0ms);
+
+  EXPECT_TRUE(is_dropped(transport::PacketKind::kQuery, 1h));
+  EXPECT_TRUE(is_dropped(transport::PacketKind::kProbe, 1h));
+  EXPECT_FALSE(is_dropped(transport::PacketKind::kQuery, -1h));
+  EXPECT_FALSE(is_dropped(transport::PacketKind::kAck, 1h));
 }
 
 TEST(IncastTest, CompletesWhenNoticesAreLostOrLate) {

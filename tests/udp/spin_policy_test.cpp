@@ -7,8 +7,15 @@ namespace {
 
 using namespace std::chrono_literals;
 
-TEST(SpinPolicyTest, SleepsAfterSpinTime) {
+SpinPolicy make_policy_after_short_wait() {
   SpinPolicy policy;
+  EXPECT_FALSE(policy.record_idle_poll({}));
+  policy.record_activity({});
+  return policy;
+}
+
+TEST(SpinPolicyTest, SleepsAfterSpinTime) {
+  SpinPolicy policy = make_policy_after_short_wait();
   const WallTime start{};
 
   EXPECT_TRUE(policy.record_idle_poll(start));
@@ -17,7 +24,7 @@ TEST(SpinPolicyTest, SleepsAfterSpinTime) {
 }
 
 TEST(SpinPolicyTest, SleepsAtOnceWhileProcessorIsContended) {
-  SpinPolicy policy;
+  SpinPolicy policy = make_policy_after_short_wait();
   const WallTime now{3ms};
   policy.record_yield({}, now);
 
@@ -27,7 +34,7 @@ TEST(SpinPolicyTest, SleepsAtOnceWhileProcessorIsContended) {
 }
 
 TEST(SpinPolicyTest, SleepsAtOnceAfterLongWaitsUntilAWaitIsShort) {
-  SpinPolicy policy;
+  SpinPolicy policy = make_policy_after_short_wait();
   WallTime now{};
   for (int count = 0; count < SpinPolicy::kMaxLongWaitCount; ++count) {
     EXPECT_TRUE(policy.record_idle_poll(now));

@@ -120,8 +120,7 @@ class LossRecovery {
                                       const Load& load);
   TimeoutResult handle_lost_stripe(const Context& context, std::uint32_t stripe_id,
                                    const Load& load);
-  TimeoutResult handle_host_timeout(const Context& context, std::uint32_t stripe_id,
-                                    bool is_past_timeout);
+  TimeoutResult handle_host_timeout(const Context& context, std::uint32_t stripe_id);
   [[nodiscard]] std::uint8_t admit_query(const Context& context, const SentStripe& stripe,
                                          const Load& load);
   void suspect_members(const Context& context, std::uint32_t stripe_id);

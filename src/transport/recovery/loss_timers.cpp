@@ -42,7 +42,7 @@ LossRecovery::TimeoutResult LossRecovery::handle_timeout(const Context& context,
     return {.has_timed_out = true};
   }
   if (profile.topology == nullptr) {
-    return handle_host_timeout(context, stripe_id, is_past_timeout);
+    return handle_host_timeout(context, stripe_id);
   }
   return is_past_timeout ? handle_lost_stripe(context, stripe_id, load)
                          : handle_overdue_stripe(context, stripe_id, load);
@@ -162,8 +162,7 @@ LossRecovery::TimeoutResult LossRecovery::handle_lost_stripe(const Context& cont
 // A host's delay has no bound, since the peer may not be running. A packet is therefore lost only
 // if the peer has reported it missing, and either was asked or has been answering since.
 LossRecovery::TimeoutResult LossRecovery::handle_host_timeout(const Context& context,
-                                                              std::uint32_t stripe_id,
-                                                              bool is_past_timeout) {
+                                                              std::uint32_t stripe_id) {
   const Profile& profile = *context.nic.profile;
   const Picoseconds now = context.now;
   SentStripe& stripe = stripes_[stripe_id];
@@ -172,11 +171,11 @@ LossRecovery::TimeoutResult LossRecovery::handle_host_timeout(const Context& con
     attribute_losses(context, stripe, stripe.outstanding, 0);
     return {.lost = declare_lost(context, stripe_id), .is_congestion_loss = true};
   }
-  // A stripe's timer backs off from the measured round trip to the loss timeout.
+  // A stripe's timer backs off from the measured round trip to a sixteenth of the timeout.
   const Picoseconds query_timeout = rtt_.get_query_timeout();
   const Picoseconds loss_timeout = rtt_.get_loss_timeout(profile);
-  const Picoseconds interval =
-      std::clamp((now - stripe.send_time) / 2, query_timeout, loss_timeout);
+  const Picoseconds interval = std::clamp((now - stripe.send_time) / 2, query_timeout,
+                                          std::max(loss_timeout, profile.config.timeout / 16));
   const bool is_answering =
       stripe.has_sibling ||
       silent_time <=
@@ -186,7 +185,7 @@ LossRecovery::TimeoutResult LossRecovery::handle_host_timeout(const Context& con
   stripe.query_count = std::min<std::uint8_t>(stripe.query_count + 1, kMaxQueryCount);
   // Silence suppresses queries, so after an answer it waits until every timer has expired once.
   TimeoutResult result = {.query_plane_count = admit_query(context, stripe, {}),
-                          .begins_silence = is_past_timeout && silent_time >= 2 * loss_timeout};
+                          .begins_silence = !is_answering && silent_time >= 2 * loss_timeout};
   // A peer that does not answer is probably overloaded. All stripes then share one query, at an
   // interval that grows sixteenfold up to the loss deadline.
   std::uint8_t& query_count = context.connection.liveness.unanswered_query_count;
