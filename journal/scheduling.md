@@ -44,6 +44,7 @@ survey, and the mean slowdown of 60 mixed scenarios:
 | Backlog | 0.864 | 1.114 | |
 | At most three times the backlog (chosen) | 0.867 | 1.109 | Windowed 5,530 us |
 | ... also with a hint | 0.897 | | Small job 2,582 us against 2,466; four of five failures at 2:1 miss P3 |
+| ... with a hint, only for a lag above two turns in the last eighth | 0.888 | | Two of those five miss P3, so it applies only at 1:1 (chosen) |
 
 ## The hint
 

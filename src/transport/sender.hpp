@@ -121,6 +121,9 @@ class Sender {
                       Stripe& stripe);
   Turn take_turn(NicContext& nic, const PathHealth& health, std::uint32_t connection_index,
                  SendOpportunity& opportunity, Stripe& stripe);
+  [[gnu::noinline]] Turn skip_slots(const NicContext& nic, SendConnection& connection,
+                                    const Route& route, std::uint32_t turn_size,
+                                    SendOpportunity& opportunity);
   static void idle_unreaching_ports(NicContext& nic, PlaneMask peer_planes,
                                     const SendOpportunity& opportunity);
   Route select_route(NicContext& nic, const PathHealth& health, std::uint32_t connection_index,

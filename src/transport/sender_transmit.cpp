@@ -194,15 +194,9 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
                                                     uses_turn, ready, opportunity.now)
                                : select_route(nic, health, connection_index, repair, uses_turn,
                                               ready, opportunity.now);
+  const std::uint32_t turn_size = std::min(profile.stripe_size, count_bits(peer_planes));
   if (route.planes == 0) {
-    opportunity.ready.planes &= ~route.idle_planes;
-    if (is_paced) {
-      charge_uplinks(nic, connection, route, 0, 0, opportunity);
-    }
-    return uses_turn && connection.use_slots(count_bits(route.idle_planes),
-                                             std::min(profile.stripe_size, count_bits(peer_planes)))
-               ? Turn::kIdled
-               : Turn::kNoPort;
+    return skip_slots(nic, connection, route, uses_turn ? turn_size : 0, opportunity);
   }
   if (!is_paced) {
     idle_unreaching_ports(nic, peer_planes, opportunity);
@@ -215,9 +209,7 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
   const std::uint32_t packet_count = count_bits(sent.planes);
   const std::uint32_t slot_count =
       packet_count + count_bits(route.idle_planes | route.skipped_planes);
-  const bool is_turn_finished =
-      uses_turn &&
-      connection.use_slots(slot_count, std::min(profile.stripe_size, count_bits(peer_planes)));
+  const bool is_turn_finished = uses_turn && connection.use_slots(slot_count, turn_size);
   if (is_turn_finished) {
     writes_[connection.writes.get_current_index()].spines.advance(profile.label_count);
   }
@@ -234,6 +226,19 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
     schedule_connection(connection_index);
   }
   return is_turn_finished ? Turn::kFinished : Turn::kSent;
+}
+
+// Accounts for a `route` with no packet. `turn_size` is 0 if it is no part of a turn.
+Sender::Turn Sender::skip_slots(const NicContext& nic, SendConnection& connection,
+                                const Route& route, std::uint32_t turn_size,
+                                SendOpportunity& opportunity) {
+  opportunity.ready.planes &= ~route.idle_planes;
+  if (connection.is_uplink_paced) {
+    charge_uplinks(nic, connection, route, 0, 0, opportunity);
+  }
+  return turn_size != 0 && connection.use_slots(count_bits(route.idle_planes), turn_size)
+             ? Turn::kIdled
+             : Turn::kNoPort;
 }
 
 // In an incast, most of what is sent before the first grant is trimmed. A later write that began in

@@ -72,8 +72,8 @@ TEST_F(LeafArbiterTest, NicNearItsEndKeepsItsShare) {
   EXPECT_EQ(get_shares(3).outgoing, get_shares(1).outgoing);
 }
 
-TEST_F(LeafArbiterTest, CountsThePlanesThatWorkForAnyNic) {
-  exchange_reports({{1e6F, 1, 0x7e}, {1e6F, 1, 0x7f}});
+TEST_F(LeafArbiterTest, CountsThePlanesThatWorkForHalfOfTheNics) {
+  exchange_reports({{1e6F, 1, 0x7e}, {1e6F, 1, 0x7f}, kFullDemand});
   EXPECT_EQ(get_shares(0).plane_count, 7);
 }
 

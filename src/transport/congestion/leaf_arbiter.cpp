@@ -95,12 +95,7 @@ void LeafArbiter::send_replies(NicContext& nic, Picoseconds now) {
   const Profile& profile = *nic.profile;
   reply_time_ = kNever;
   std::erase_if(reports_, [&](const Report& report) { return report.expiry_time <= now; });
-  PlaneMask leaf_planes = 0;
-  for (const Report& report : reports_) {
-    leaf_planes |= report.demands.outgoing.planes | report.demands.incoming.planes;
-  }
-  const std::uint32_t plane_count =
-      count_bits(select_nonempty(leaf_planes, nic.location.plane_mask));
+  const std::uint32_t plane_count = count_working_planes(nic.location.plane_mask);
   const Allocation outgoing = allocate_links(profile, &DemandFields::outgoing);
   const Allocation incoming = allocate_links(profile, &DemandFields::incoming);
   for (Report& report : reports_) {
@@ -121,6 +116,21 @@ void LeafArbiter::send_replies(NicContext& nic, Picoseconds now) {
       reply.shares = shares;
     }
   }
+}
+
+// A flapping plane delivers for a few NICs at any time, so a plane needs half of the best one's.
+std::uint32_t LeafArbiter::count_working_planes(PlaneMask planes) const {
+  std::array<std::uint32_t, kMaxPlaneCount> nic_counts{};
+  for (const Report& report : reports_) {
+    visit_planes((report.demands.outgoing.planes | report.demands.incoming.planes) & planes,
+                 [&](std::uint32_t plane) { ++nic_counts[plane]; });
+  }
+  const std::uint32_t max_count = std::ranges::max(nic_counts);
+  std::uint32_t plane_count = 0;
+  visit_planes(planes, [&](std::uint32_t plane) {
+    plane_count += 2 * nic_counts[plane] >= max_count ? 1 : 0;
+  });
+  return plane_count;
 }
 
 // Weighted max-min fairness: what a NIC does not demand goes to the others.

@@ -53,6 +53,7 @@ class LeafArbiter {
 
   void record_report(const NicContext& nic, const Report& report, Picoseconds now);
   void apply_shares(NicContext& nic, const ShareFields& shares, Picoseconds now);
+  [[nodiscard]] std::uint32_t count_working_planes(PlaneMask planes) const;
   [[nodiscard]] Allocation allocate_links(const Profile& profile,
                                           LeafDemand DemandFields::*direction) const;
 

@@ -1,5 +1,7 @@
 #include "transport/scheduling/scheduler.hpp"
 
+#include "transport/bits.hpp"
+
 namespace spray::transport {
 namespace {
 
@@ -31,6 +33,7 @@ void Scheduler::add_write(const Profile& profile, NicId source, std::uint32_t in
         hint.group_size == 2 || collective_.start_time == 0) {
       collective_.start_time = virtual_time_;
       collective_.root = hint.root;
+      collective_.is_paced = profile.paces_uplinks;
     }
     collective_.unposted_count = unposted_count;
   }
@@ -38,7 +41,8 @@ void Scheduler::add_write(const Profile& profile, NicId source, std::uint32_t in
   const std::uint32_t packet_count = profile.count_packets(request.size);
   const float total_packet_count =
       entry.backlog / entry.packet_size.decode() + static_cast<float>(packet_count);
-  entry.backlog += static_cast<float>(request.size + std::uint64_t{packet_count} * kHeaderSize);
+  set_backlog(entry, entry.backlog + static_cast<float>(request.size +
+                                                        std::uint64_t{packet_count} * kHeaderSize));
   entry.packet_size = CompactNumber::encode(compute_mean_wire_size(request.size, packet_count));
   // A short write must not take the share of the packets that may need a retransmission.
   entry.posted_size = CompactNumber::encode(
@@ -111,6 +115,22 @@ std::uint32_t Scheduler::remove_first(State state) {
   entries_[index].key = static_cast<std::uint32_t>(key);
   entries_[index].state = state;
   return index;
+}
+
+// Near the end, shares follow the backlogs, so that a connection that was held back catches up. The
+// writes of an all-to-all with a hint keep their order unless they lag by several turns.
+void Scheduler::update_share(Entry& entry) {
+  float size = entry.posted_size.decode();
+  if (collective_.start_time == 0) {
+    size = std::min(size, 3 * entry.backlog);
+  } else if (const auto backlog_sum = static_cast<float>(backlog_sum_);
+             !collective_.is_paced && 8 * backlog_sum < shares_.get_weight_sum()) [[unlikely]] {
+    const float excess = entry.backlog - 2 * kMaxStripeSize * entry.packet_size.decode();
+    size = std::clamp(excess / backlog_sum * shares_.get_weight_sum(), size, 4 * size);
+  }
+  shares_.set_size(entry.share, size,
+                   entry.share.is_high_priority ? Priority::kHigh : Priority::kNormal,
+                   collective_.unposted_count);
 }
 
 float Scheduler::compute_interval(const Entry& entry) const {

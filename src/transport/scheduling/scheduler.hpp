@@ -27,10 +27,10 @@ class Scheduler {
   void set_priority(std::uint32_t index, Priority priority);
   // `wire_size` bytes were sent for the first time, and more are left.
   void reduce_backlog(std::uint32_t index, float wire_size) {
-    entries_[index].backlog = std::max(entries_[index].backlog - wire_size, 1.0F);
+    set_backlog(entries_[index], std::max(entries_[index].backlog - wire_size, 1.0F));
   }
   void clear_backlog(std::uint32_t index) {
-    entries_[index].backlog = 0;
+    set_backlog(entries_[index], 0);
     shares_.remove(entries_[index].share);
   }
 
@@ -111,8 +111,8 @@ class Scheduler {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(virtual_time_, shares_, scheduled_count_, has_stale_keys_, collective_, entries_,
-            queue_, waiting_);
+    archive(virtual_time_, backlog_sum_, shares_, scheduled_count_, has_stale_keys_, collective_,
+            entries_, queue_, waiting_);
   }
 
  private:
@@ -130,23 +130,21 @@ class Scheduler {
     std::uint64_t start_time = 0;  // Virtual; 0 if there was none since the NIC was idle.
     NicId root = 0;
     std::uint32_t unposted_count = 0;
+    bool is_paced = false;  // By oversubscribed uplinks, where a steady rate needs the exact order.
   };
 
-  // In its last third a connection's size is its backlog, so that one that was held back catches
-  // up. That would disturb the order of an all-to-all with a hint.
-  void update_share(Entry& entry) {
-    const float size = entry.posted_size.decode();
-    shares_.set_size(entry.share,
-                     collective_.start_time != 0 ? size : std::min(size, 3 * entry.backlog),
-                     entry.share.is_high_priority ? Priority::kHigh : Priority::kNormal,
-                     collective_.unposted_count);
+  void set_backlog(Entry& entry, float backlog) {
+    backlog_sum_ += static_cast<std::int64_t>(backlog) - static_cast<std::int64_t>(entry.backlog);
+    entry.backlog = backlog;
   }
+  void update_share(Entry& entry);
   std::uint32_t remove_first(State state);
   // The virtual time between two turns.
   [[nodiscard]] float compute_interval(const Entry& entry) const;
   [[gnu::noinline]] void update_keys();
 
   std::uint64_t virtual_time_ = std::uint64_t{1} << 32;  // Above any credit.
+  std::int64_t backlog_sum_ = 0;
   ShareTable shares_;
   std::uint32_t scheduled_count_ = 0;
   bool has_stale_keys_ = false;
