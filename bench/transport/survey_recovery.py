@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Counts the verdicts on P3 for one failure under uneven traffic, by spray and by the outside judge.
+"""Counts the verdicts on P3 for one failure under uneven traffic, by spray and the outside judge.
 
 The outside judge also gets each run with a delay of 20 ns in place of the failure. Any `broken`
 there is a false alarm.
@@ -57,14 +57,16 @@ def run_seed(program: str, seed: int) -> Outcome:
     healthy_text = f'{fabric.text}{traffic_text}[output]\nbin = "1us"\nwatch_nics = "all"\n'
     target = generator.choice(("fabric-link", "nic-link", "leaf", "spine", "plane"))
     kind = generator.choice(("down", "down", "flap"))
-    prefix = f'{healthy_text}[[fault]]\ntarget = "{target}"\nat = "{generator.randint(60, 120)}us"\n'
+    prefix = f'{healthy_text}[[fault]]\ntarget = "{target}"\n'
+    prefix += f'at = "{generator.randint(60, 120)}us"\n'
     text = prefix + draw_failure(generator, kind)
     tags = (*fabric.tags, *traffic_tags, f"kind {kind}", f"target {target}")
     with tempfile.TemporaryDirectory() as parent:
         failed, control, harmless = (Path(parent, name) for name in ("fault", "control", "delay"))
         summary = survey.run_scenario(program, text, failed, "--control")
         if summary["writes"]["failed"]:
-            return Outcome(survey.Trial(seed, tags, text, 4), ("broken", "broken", "not_tested"), None)
+            trial = survey.Trial(seed, tags, text, len(VERDICTS))
+            return Outcome(trial, ("broken", "broken", "not_tested"), None)
         survey.run_scenario(program, healthy_text, control)
         survey.run_scenario(program, f'{prefix}kind = "delay"\nextra_delay = "20ns"\n', harmless)
         tests, control_tests = run_tests(failed), run_tests(failed, control)

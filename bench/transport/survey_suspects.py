@@ -105,7 +105,7 @@ def main() -> None:
             f"{counts['alone'] / found_count:16.3f} {counts['symptom'] / found_count:14.3f}",
         )
     total = sum((outcome.counts for outcome in outcomes), Counter[str]())
-    print("found:", ", ".join(f"{kind} {total[f'{kind} found']}/{total[kind]}" for kind in SYMPTOMS))
+    print("found:", *(f"{kind} {total[f'{kind} found']}/{total[kind]}" for kind in SYMPTOMS))
     failures = [outcome for outcome in outcomes if outcome.errors]
     for trial, _, errors in failures:
         print(f"seed {trial.seed} ({', '.join(trial.tags)}): {'; '.join(errors[:3])}")

@@ -93,14 +93,15 @@ Component ComponentIndex::get_component(std::uint32_t number) const {
 }
 
 double ComponentIndex::count_alternatives(std::uint32_t number) const {
-  return sites_[number / stride_].alternative_count * (number % stride_ == 0 ? 1.0 : stride_ - 1);
+  const Site& site = sites_[number / stride_];
+  return site.alternative_count * (number % stride_ == 0 ? 1.0 : stride_ - 1);
 }
 
 double ComponentIndex::get_nominal_traffic(std::uint32_t number) const {
   const Site& site = sites_[number / stride_];
   const bool has_one_port = site.component.target == FaultTarget::kNic &&
                             topology_->get_config().nic_ports == NicPorts::kOnePlane;
-  return std::max(site.traffic / (number % stride_ == 0 || has_one_port ? 1 : stride_ - 1), 1.0);
+  return std::max(site.traffic / (number % stride_ == 0 || has_one_port ? 1.0 : stride_ - 1), 1.0);
 }
 
 void ComponentIndex::list_components(const metrics::EvidenceKey& key,

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 #include <set>
 #include <tuple>
 
@@ -163,14 +164,18 @@ class SuspectFinder {
     return counts;
   }
 
-  // The first suspect that explains the events of `route`.
+  // The narrowest suspect that explains the events of `route`.
   std::uint32_t find_suspect(const SampledRoute& route) {
     components_.list_components(route.key, route.events, numbers_);
     std::uint32_t index = kNoSuspect;
+    double min_traffic = HUGE_VAL;
     for (const std::uint32_t number : numbers_) {
-      if (route.key.kind != EvidenceKind::kStripeLost ||
-          components_.get_all_planes(number) == number) {
-        index = std::min(index, suspect_indexes_[number]);
+      if (suspect_indexes_[number] != kNoSuspect &&
+          components_.get_nominal_traffic(number) < min_traffic &&
+          (route.key.kind != EvidenceKind::kStripeLost ||
+           components_.get_all_planes(number) == number)) {
+        index = suspect_indexes_[number];
+        min_traffic = components_.get_nominal_traffic(number);
       }
     }
     return index;

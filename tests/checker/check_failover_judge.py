@@ -54,6 +54,7 @@ at = "560us"
 # Each takes a receiver and a microsecond, and returns the share of the surviving ports in use.
 # Without a defect, the last packet is placed after 854 us.
 PLANTED_DEFECTS: dict[str, Callable[[int, int], float]] = {
+    "no defect": lambda nic, time: 1,
     "late retirement": lambda nic, time: 0.5 if 100 <= time < 330 else 1,
     "stalled tail": lambda nic, time: 0 if 850 <= time < 1250 else 1,
     "one starved receiver": lambda nic, time: 0.5 if nic == 3 and time < 600 else 1,
@@ -80,10 +81,10 @@ def check_planted_defects(program: str, parent: Path) -> Iterator[str]:
     directory = parent / "planted"
     run_scenario(program, HEALTHY_SCENARIO + PLANE_FAILURE, directory)
     control_tests = run_tests(directory, plant_run(parent / "control", lambda nic, time: 4))
-    for name, get_share in {**PLANTED_DEFECTS, "no defect": lambda nic, time: 1}.items():
+    for name, get_share in PLANTED_DEFECTS.items():
         plant_run(directory, lambda nic, time: get_share(nic, time) * (4 if time < 100 else 3))
         verdict = decide_verdict(run_tests(directory), control_tests)
-        if verdict != ("broken" if name in PLANTED_DEFECTS else "held"):
+        if verdict != ("held" if name == "no defect" else "broken"):
             yield f"{name}: the verdict is {verdict}"
 
 

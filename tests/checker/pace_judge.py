@@ -73,7 +73,7 @@ class Capacity:
             links = [{"nic": -1, "leaf": number, "spine": spine} for spine in spines]
         faults = [fault for fault in self._faults if fault["plane"] == plane]
         return sum(
-            not any(all(fault.get(key, own) == own for key, own in link.items()) for fault in faults)
+            all(any(fault.get(key, own) != own for key, own in link.items()) for fault in faults)
             for link in links
         )
 
@@ -186,7 +186,9 @@ class PaceJudge:
 
     def _compute_owed_sizes(self, planes: set[int], times: range) -> dict[int, Series]:
         """By receiver. No fault may start or end within `times`."""
-        faults = [f for f in self._faults if get_start(f) <= times.start < get_end(f)]
+        faults = [
+            fault for fault in self._faults if get_start(fault) <= times.start < get_end(fault)
+        ]
         capacity = Capacity(self._fabric, faults if self._has_faults else [])
         drain_times = self._compute_drain_times(capacity, planes, times)
         round_trip = 8 * parse_quantity(self._fabric["link_delay"])
@@ -233,7 +235,8 @@ class PaceJudge:
                 end += 1
             if end >= len(owed_sizes):
                 return
-            yield (placed_sizes[end] - placed_sizes[begin]) / (owed_totals[end] - owed_totals[begin])
+            placed_size = placed_sizes[end] - placed_sizes[begin]
+            yield placed_size / (owed_totals[end] - owed_totals[begin])
 
     def measure_score(self, fault: Table) -> float | None:
         start = get_start(fault)
@@ -241,7 +244,8 @@ class PaceJudge:
         fault_ends = [get_end(other) for other in self._faults]
         all_times = range(math.ceil(start + PROMISED_RECOVERY_US), self._progress.duration)
         scores: list[float] = []
-        for is_judged, group in itertools.groupby(all_times, lambda t: self._is_judged(start, t)):
+        is_time_judged = functools.partial(self._is_judged, start)
+        for is_judged, group in itertools.groupby(all_times, is_time_judged):
             if not is_judged:
                 continue
             times = list(group)

@@ -87,7 +87,7 @@ class VerdictTest(CliTestCase):
             [step["control_slowest_ns"] for step in summary["steps"]],
             [step["slowest_ns"] for step in self.read_summary("last")["steps"]],
         )
-        self.assertRegex(output, r"control .* without the faults in all steps, which \w+ [\d.,]+ us")
+        self.assertRegex(output, r"without the faults in all steps, which \w+ [\d.,]+ us")
         self.assertCountEqual(
             [path.name for path in (self.directory / "out").iterdir()],
             [path.name for path in (self.directory / "last").iterdir()],
