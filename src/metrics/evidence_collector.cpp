@@ -33,7 +33,8 @@ bool EvidenceCollector::count_loss(LinkId link, const LinkCounters& counters) {
   const double arrival_ratio =
       unanswered_count >= step_count
           ? 1.0
-          : static_cast<double>(counters.received_count) / (step_count - unanswered_count);
+          : static_cast<double>(counters.arrival_counts % kMarkedIncrement) /
+                (step_count - unanswered_count);
   LinkOutages& outages = evidence_.outages[link];
   ++outages.loss_count;
   if (unanswered_count * std::min(arrival_ratio + kMinArrivalRatio, 1.0) <
@@ -92,8 +93,9 @@ PathEvidence EvidenceCollector::end_step() {
     const std::uint32_t sent_count =
         counters.sent_count -
         std::exchange(histories_[index].sent_count_at_step, counters.sent_count);
-    links[index] = {std::uint64_t{sent_count} + std::exchange(counters.received_count, 0),
-                    std::exchange(counters.marked_count, 0)};
+    const std::uint64_t arrival_counts = std::exchange(counters.arrival_counts, 0);
+    links[index] = {sent_count + arrival_counts % kMarkedIncrement,
+                    arrival_counts / kMarkedIncrement};
     has_traffic = has_traffic || links[index].data_packets != 0;
   }
   if (has_traffic) {

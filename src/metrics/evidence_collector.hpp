@@ -40,8 +40,12 @@ class EvidenceCollector {
                                              transport::Member member, bool is_data) {
     using transport::PacketMarks;
     const bool is_marked = (member.marks & (PacketMarks::kEcn | PacketMarks::kTrimmed)) != 0;
-    get_ports(nic_index)[member.plane].count_arrival(is_data, is_marked);
-    get_uplinks(header.source, header.label)[member.plane].count_arrival(is_data, is_marked);
+    // Both addresses come first: a store to a counter could alias the members that they depend on.
+    LinkCounters& port = get_ports(nic_index)[member.plane];
+    LinkCounters& uplink = get_uplinks(header.source, header.label)[member.plane];
+    const std::uint64_t increments = (is_data ? 1 : 0) + (is_marked ? kMarkedIncrement : 0);
+    port.count_arrival(increments);
+    uplink.count_arrival(increments);
   }
 
   void record_observation(std::uint32_t nic_index, const transport::RouteObservation& observation,
@@ -72,17 +76,17 @@ class EvidenceCollector {
   }
 
  private:
+  static constexpr std::uint64_t kMarkedIncrement = std::uint64_t{1} << 32;
+
   // Data packets. The sent ones run on across steps, modulo 2^32.
   struct alignas(16) LinkCounters {
     std::uint32_t sent_count = 0;
     std::uint32_t sent_count_at_arrival = 0;  // Of the latest packet of any kind.
-    std::uint32_t received_count = 0;
-    std::uint32_t marked_count = 0;
+    std::uint64_t arrival_counts = 0;  // Marked packets times kMarkedIncrement, plus all packets.
 
-    void count_arrival(bool is_data, bool is_marked) {
+    void count_arrival(std::uint64_t increments) {
       sent_count_at_arrival = sent_count;
-      received_count += is_data ? 1 : 0;
-      marked_count += is_marked ? 1 : 0;
+      arrival_counts += increments;
     }
   };
 

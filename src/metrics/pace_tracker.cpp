@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <numeric>
 #include <utility>
 
 #include "metrics/resource_bound.hpp"
@@ -207,6 +208,7 @@ void PaceTracker::record_post_notice(std::uint32_t nic_index, std::uint32_t inco
   const std::int64_t size = get_wire_size(write.size);
   const std::size_t sender_class = backlogs_.add_incoming_size(nic_index, write.source, size);
   Receiver& receiver = receivers_[nic_index];
+  receiver.noticed_size += size;
   receiver.recent_sizes[sender_class] += size;
   receiver.recent_posts.append() = {
       round_up_to_slot(time + context_.scenario->fabric.get_unloaded_round_trip()), size,
@@ -247,14 +249,17 @@ void PaceTracker::begin_segment(std::uint32_t nic_index, Picoseconds time) {
 
 inline bool PaceTracker::close_windows(std::uint32_t nic_index, std::int64_t slot) {
   bool has_placements = true;
-  receivers_[nic_index].windows.close_windows(
-      slot, min_owed_size_, [&](std::int64_t first_slot, double score) {
-        if (score <= score_.score) {
-          score_.merge(
-              {score, first_slot * kPaceSlot, slot * kPaceSlot, context_.get_nics()[nic_index]});
-          has_placements = has_placements && score > 0.0;
-        }
-      });
+  Receiver& receiver = receivers_[nic_index];
+  const BacklogTracker::ClassSizes& unplaced_sizes = backlogs_.get_unplaced_sizes(nic_index);
+  receiver.windows.set_placed_size(receiver.noticed_size -
+                                   std::reduce(unplaced_sizes.begin(), unplaced_sizes.end()));
+  receiver.windows.close_windows(slot, min_owed_size_, [&](std::int64_t first_slot, double score) {
+    if (score <= score_.score) {
+      score_.merge(
+          {score, first_slot * kPaceSlot, slot * kPaceSlot, context_.get_nics()[nic_index]});
+      has_placements = has_placements && score > 0.0;
+    }
+  });
   return has_placements;
 }
 

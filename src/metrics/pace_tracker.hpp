@@ -51,6 +51,7 @@ class PaceTracker {
 
   // Judges the NIC's slot boundaries up to `time`. Call before the first placement in each slot.
   void advance_time(std::uint32_t nic_index, Picoseconds time) {
+    has_activity_ = true;
     if (is_tracking()) {
       judge_slots(nic_index, time / RecoveryTracker::kSlot);
     }
@@ -59,10 +60,8 @@ class PaceTracker {
   // Takes the wire bytes of a first placement.
   [[gnu::always_inline]] void record_placement(std::uint32_t nic_index, NicId source,
                                                std::uint32_t size) {
-    has_activity_ = true;
     if (is_tracking()) {
       backlogs_.add_incoming_size(nic_index, source, -std::int64_t{size});
-      receivers_[nic_index].windows.add_placed_size(size);
     }
   }
 
@@ -98,7 +97,8 @@ class PaceTracker {
 
   struct alignas(64) Receiver {
     PaceWindows windows;
-    std::int64_t next_slot = 0;  // The first boundary that is not judged yet.
+    std::int64_t next_slot = 0;     // The first boundary that is not judged yet.
+    std::int64_t noticed_size = 0;  // Of the posts since the period began.
     Picoseconds segment_end{0};
     Picoseconds capacity_end{0};    // When `class_rates` must be computed again.
     ClassRates class_rates{};       // Each class's equal-share capacity, in bytes per picosecond.
@@ -109,8 +109,8 @@ class PaceTracker {
 
     template <typename Archive>
     void visit_state(Archive& archive) {
-      archive(windows, next_slot, segment_end, capacity_end, class_rates, fault_count, is_judged,
-              recent_sizes, recent_posts);
+      archive(windows, next_slot, noticed_size, segment_end, capacity_end, class_rates, fault_count,
+              is_judged, recent_sizes, recent_posts);
     }
   };
 

@@ -15,7 +15,8 @@ class PaceWindows {
  public:
   static constexpr std::int64_t kUnitsPerByte = 1024;
 
-  void add_placed_size(std::uint32_t size) { placed_size_ += size; }
+  // `size` is a running total, from any origin.
+  void set_placed_size(std::int64_t size) { placed_size_ = size; }
 
   // Ends the windows that are complete at the start of `slot`. `handle_window` takes the first
   // slot of each, and its placed over its owed bytes.
