@@ -40,6 +40,7 @@ void HistoryModel::record_receiver_restart() {
   regions_.clear();
   for (Write& write : writes_) {
     write.spans_restart = write.spans_restart || write.is_open;
+    write.may_be_rejected = write.may_be_rejected || write.is_open;
   }
 }
 
@@ -117,13 +118,14 @@ void HistoryModel::record_completion(std::uint32_t write_index, transport::Write
       write.previous_index ? writes_[*write.previous_index].status : transport::WriteStatus::kOk;
   check_contract(previous_status.has_value(), write_index, "completed out of order");
   const bool follows_error = previous_status != transport::WriteStatus::kOk;
+  check_contract(is_rejection(status) ? write.may_be_rejected
+                                      : follows_error || status != transport::WriteStatus::kFlushed,
+                 write_index, "was rejected or flushed without a cause");
   if (status == transport::WriteStatus::kOk) {
     check_contract(write.is_delivered && !follows_error, write_index,
                    "succeeded without a delivery, or after an error");
   } else if (status != transport::WriteStatus::kTimeout && !write.spans_restart) {
     check_contract(!write.is_delivered, write_index, "was rejected or flushed after its delivery");
-    check_contract(is_rejection(status) ? write.may_be_rejected : follows_error, write_index,
-                   "was rejected or flushed without a cause");
     check_contract(!is_rejection(status) || write.placed_size == 0 || write.spans_revocation,
                    write_index, "was rejected after it changed bytes");
   }

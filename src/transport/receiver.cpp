@@ -45,17 +45,19 @@ bool Receiver::revoke_region(MemoryKey key) {
   return regions_.erase(key);
 }
 
-WriteStatus Receiver::validate_write(const Profile& profile, const PacketHeader& header,
-                                     std::uint32_t sequence) {
-  WriteStatus status = rejections_.get_status(header.source, sequence);
-  if (status == WriteStatus::kOk) {
-    const Region* region = find_region(header.data.key);
-    if (region != nullptr && region->contains_write(header.data)) {
-      has_rejections_ = !rejections_.is_empty();
-      return status;
-    }
-    status = region == nullptr ? WriteStatus::kInvalidKey : WriteStatus::kOutOfBounds;
+std::optional<WriteStatus> Receiver::validate_write(const Profile& profile,
+                                                    const PacketHeader& header,
+                                                    std::uint32_t sequence) {
+  if (const std::optional<WriteStatus> status = rejections_.find_refusal(header.source, sequence)) {
+    return status;
   }
+  const Region* region = find_region(header.data.key);
+  if (region != nullptr && region->contains_write(header.data)) {
+    has_rejections_ = !rejections_.is_empty();
+    return std::nullopt;
+  }
+  const WriteStatus status =
+      region == nullptr ? WriteStatus::kInvalidKey : WriteStatus::kOutOfBounds;
   reject_write(header.source, get_write_sequences(profile, header), status);
   return status;
 }
@@ -164,13 +166,13 @@ Receiver::Connection* Receiver::open_connection(NicContext& nic, const PacketHea
     connection->incarnation = header.incarnation;
     connection->end_sequence = acknowledged_sequence;
     if (has_rejections_) [[unlikely]] {
-      rejections_.remove_source(header.source);
+      rejections_.remove_writes(header.source, std::nullopt);
     }
   }
   // The sender knows of more than this end only if this end restarted after acknowledging it.
   if (compute_distance(connection->placed.cumulative, acknowledged_sequence) > 0) {
     tracker_.insert_prefix(connection->placed, acknowledged_sequence);
-    rejections_.remove_acknowledged_writes(header.source, acknowledged_sequence);
+    rejections_.remove_writes(header.source, acknowledged_sequence);
     deliver_writes(nic, header.source, *connection);
   }
   // A sender of many short writes must count between them too.

@@ -136,9 +136,10 @@ class Receiver {
                        Picoseconds now);
   bool place_packet(NicContext& nic, Connection& connection, PendingAck& ack,
                     const PacketHeader& header, std::uint32_t member_index, Placement& placement);
-  // Returns kOk if the packet at `sequence` may be placed. Otherwise it rejects the write.
-  [[gnu::noinline]] WriteStatus validate_write(const Profile& profile, const PacketHeader& header,
-                                               std::uint32_t sequence);
+  // Returns nothing if the packet at `sequence` may be placed, and otherwise the status of its ACK.
+  [[gnu::noinline]] std::optional<WriteStatus> validate_write(const Profile& profile,
+                                                              const PacketHeader& header,
+                                                              std::uint32_t sequence);
   void reject_write(NicId source, SequenceRange sequences, WriteStatus status);
   [[gnu::noinline]] void record_started_write(const Profile& profile, const PacketHeader& header);
   // Whether the cumulative sequence covers `write`, or a later incarnation has replaced it.
@@ -271,9 +272,8 @@ class Receiver {
   const DataFields& data = header.data;
   const Region* region = find_region(data.key);
   if (region == nullptr || !region->contains_write(data) || has_rejections_) [[unlikely]] {
-    if (const WriteStatus status = validate_write(*nic.profile, header, sequence);
-        status != WriteStatus::kOk) {
-      ack.status = static_cast<std::uint8_t>(status) & 0xfU;
+    if (const std::optional<WriteStatus> status = validate_write(*nic.profile, header, sequence)) {
+      ack.status = static_cast<std::uint8_t>(*status) & 0xfU;
       ++nic.counters.rejected_packets;
       return false;
     }

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <optional>
+#include <utility>
+
 #include "base/flat_map.hpp"
 #include "transport/bits.hpp"
 #include "transport/work.hpp"
@@ -19,57 +22,75 @@ struct SequenceRange {
 // rest of the incarnation, whichever regions it has when they arrive.
 class RejectionTable {
  public:
-  [[nodiscard]] bool is_empty() const { return rejections_.get_size() == 0; }
+  [[nodiscard]] bool is_empty() const { return first_indices_.get_size() == 0; }
 
-  // kOk unless `sequence` belongs to a rejected write or follows one.
-  [[nodiscard]] WriteStatus get_status(NicId source, std::uint32_t sequence) const {
-    const Rejection* rejection = rejections_.find(source);
-    return rejection != nullptr && compute_distance(rejection->sequences.first, sequence) >= 0
-               ? rejection->status
-               : WriteStatus::kOk;
+  // Nothing if `sequence` precedes every rejected write, the status of the earliest one if it is in
+  // that, and kOk if it follows that: its write is refused, but fails only if the earlier one does.
+  [[nodiscard]] std::optional<WriteStatus> find_refusal(NicId source,
+                                                        std::uint32_t sequence) const {
+    const std::uint32_t* index = first_indices_.find(source);
+    if (index == nullptr || compute_distance(rejections_[*index].sequences.first, sequence) < 0) {
+      return std::nullopt;
+    }
+    const Rejection& rejection = rejections_[*index];
+    return compute_distance(sequence, rejection.sequences.end) > 0 ? rejection.status
+                                                                   : WriteStatus::kOk;
   }
 
   void add_write(NicId source, SequenceRange sequences, WriteStatus status) {
-    Rejection* rejection = rejections_.find(source);
-    if (rejection == nullptr) {
-      rejections_.insert(source, {sequences, status});
-      return;
+    const std::uint32_t index = rejections_.allocate();
+    std::uint32_t* link = first_indices_.find(source);
+    if (link == nullptr) {
+      link = &first_indices_.insert(source, kNoIndex);
     }
-    if (compute_distance(sequences.first, rejection->sequences.first) > 0) {
-      rejection->sequences.first = sequences.first;
-      rejection->status = status;
+    while (*link != kNoIndex &&
+           compute_distance(rejections_[*link].sequences.first, sequences.first) > 0) {
+      link = &rejections_[*link].next;
     }
-    if (compute_distance(rejection->sequences.end, sequences.end) > 0) {
-      rejection->sequences.end = sequences.end;
+    if (*link != kNoIndex && rejections_[*link].sequences.first == sequences.first) {
+      rejections_.release(index);
+    } else {
+      rejections_[index] = {sequences, std::exchange(*link, index), status};
     }
   }
 
   // A restarted receiver also rejects late duplicates of writes that its predecessor acknowledged.
-  // They fail nothing, so a rejection ends if `acknowledged_sequence` covers every refused write.
-  void remove_acknowledged_writes(NicId source, std::uint32_t acknowledged_sequence) {
-    const Rejection* rejection = rejections_.find(source);
-    if (rejection != nullptr &&
-        compute_distance(rejection->sequences.end, acknowledged_sequence) >= 0) {
-      remove_source(source);
+  // They fail nothing. Without `acknowledged_sequence`, every write of `source` is removed.
+  [[gnu::noinline]] void remove_writes(NicId source,
+                                       std::optional<std::uint32_t> acknowledged_sequence) {
+    std::uint32_t* index = first_indices_.find(source);
+    if (index == nullptr) {
+      return;
     }
+    while (*index != kNoIndex) {
+      const Rejection& rejection = rejections_[*index];
+      if (acknowledged_sequence &&
+          compute_distance(*acknowledged_sequence, rejection.sequences.end) > 0) {
+        return;
+      }
+      rejections_.release(std::exchange(*index, rejection.next));
+    }
+    first_indices_.erase(source);
   }
 
-  void remove_source(NicId source) { rejections_.erase(source); }
-
-  [[nodiscard]] std::size_t get_memory_size() const { return rejections_.get_memory_size(); }
+  [[nodiscard]] std::size_t get_memory_size() const {
+    return first_indices_.get_memory_size() + rejections_.get_memory_size();
+  }
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(rejections_);
+    archive(first_indices_, rejections_);
   }
 
  private:
   struct Rejection {
-    SequenceRange sequences;  // From the earliest refused write to the latest.
-    WriteStatus status;       // Of the earliest.
+    SequenceRange sequences;
+    std::uint32_t next;  // In its source's list, which is in sequence order.
+    WriteStatus status;
   };
 
-  FlatMap<Rejection> rejections_;
+  FlatMap<std::uint32_t> first_indices_;
+  Pool<Rejection> rejections_;
 };
 
 }  // namespace spray::transport

@@ -143,5 +143,23 @@ TEST_F(LatePacketTest, DuplicateAtARestartedReceiverFailsNoLaterWrite) {
   EXPECT_THAT(network_.get_completions(kReceiver), SizeIs(2));
 }
 
+TEST_F(LatePacketTest, DuplicateAtARestartedReceiverFailsNoWritePostedBeforeItsLateAck) {
+  filter_ = [this](TestPacket& packet) {
+    if (packet.stripe.header.kind == PacketKind::kAck && network_.get_time() < 40us) {
+      packet.delay += 40us;
+    }
+    return true;
+  };
+  post_write(0, TestNetwork::kKey);
+  network_.run_for(20us);
+  network_.get_endpoint(kReceiver).reset();
+  register_region(kOtherKey, 0);
+  network_.inject_packet(data_packets_.front());
+  post_write(1, kOtherKey);
+
+  ASSERT_TRUE(network_.run_until_idle(10ms));
+  EXPECT_THAT(network_.get_statuses(kSender), ElementsAre(WriteStatus::kOk, WriteStatus::kOk));
+}
+
 }  // namespace
 }  // namespace spray::transport
