@@ -65,6 +65,13 @@ struct NicContext {
   std::uint16_t draw_label() {
     return static_cast<std::uint16_t>(draw_below(profile->label_count));
   }
+  // Requires `planes` != 0.
+  std::uint8_t draw_plane(PlaneMask planes) {
+    for (std::uint32_t count = draw_below(count_bits(planes)); count != 0; --count) {
+      planes &= planes - 1;
+    }
+    return static_cast<std::uint8_t>(find_lowest_bit(planes));
+  }
   // Uniform in [0, 1).
   float draw_fraction() { return static_cast<float>(draw_below(1U << 24)) * 0x1p-24F; }
 

@@ -27,13 +27,13 @@ using MemoryKey = std::uint32_t;
 
 enum class PacketKind : std::uint8_t {
   kData,
-  kAck,          // The state of one stripe: also the NACK, and the reply to a query.
-  kQuery,        // Asks for an ACK of a stripe that is overdue.
-  kProbe,        // Tests a route. Needs no connection.
-  kProbeReply,   // Returns on the probe's route.
-  kLossReport,   // To the arbiter of a fabric link: a packet was lost on a route through it.
-  kLinkVerdict,  // From the arbiter to the NICs of its leaf: retire the link.
-  kLeafDemand,   // To the arbiter of an oversubscribed leaf, or its reply.
+  kAck,         // The state of one stripe: also the NACK, and the reply to a query.
+  kQuery,       // Asks for an ACK of a stripe that is overdue.
+  kProbe,       // Tests a route. Needs no connection.
+  kProbeReply,  // Returns on the probe's route.
+  kLossReport,  // To the arbiter of a fabric link: a packet was lost on a route through it.
+  kLinkNotice,  // From the arbiter to the NICs of its leaf: retire the link.
+  kLeafDemand,  // To the arbiter of an oversubscribed leaf, or its reply.
 };
 
 // Bits of PacketHeader::flags.
@@ -46,6 +46,8 @@ struct HeaderFlags {
   static constexpr std::uint8_t kHasCompactOffsets = 0x80;  // ACK: see compact_offsets.hpp.
   // Probe reply: `incarnation` and `sequence` are the receiver's, as in an ACK.
   static constexpr std::uint8_t kHasCumulativeSequence = 0x80;
+  static constexpr std::uint8_t kIsRouteDown =
+      0x80;  // Loss report or notice: no probe is answered.
   static constexpr std::uint8_t kRequestsPause = 0x80;  // Probe of a silent peer: see DataPause.
   static constexpr std::uint8_t kHasShares = 0x80;      // Leaf demand: the reply.
   static constexpr std::uint8_t kIsRateLimited = 0x20;  // Data: the sender has used up its grant.
@@ -125,12 +127,12 @@ struct ProbeFields {
   }
 };
 
-// Of a loss report or a link verdict.
+// Of a loss report or a link notice.
 struct LinkFields {
   std::uint32_t plane;
   std::uint32_t spine;
   NicId near_nic;          // Report: the route's end on the arbiter's leaf.
-  std::uint32_t far_leaf;  // Report: the leaf at the route's other end.
+  std::uint32_t far_leaf;  // The leaf at the route's other end; in a notice of a link, its own.
 };
 
 // What a NIC asks of its leaf's fabric links in one direction.

@@ -94,9 +94,11 @@ Route PathSelector::select_source_route(NicContext& nic, const PathHealth& healt
   if (retired_planes == 0 && !is_detour) {
     return {ready_planes, scheduled_spine};
   }
-  const auto draw_detour = [&] {
-    return profile.paces_uplinks ? !request.is_congested
-                                 : detour_limiter_.draw_detour(nic, retired_planes);
+  const auto draw_detours = [&] {
+    if (profile.paces_uplinks) {
+      return request.is_congested ? PlaneMask{0} : retired_planes;
+    }
+    return detour_limiter_.draw_detours(nic, retired_planes);
   };
   // A port that idles for this slot gives up exactly the capacity that its plane has lost, where
   // another spine would only move the excess to a queue. That is too costly if the fabric is not
@@ -106,7 +108,7 @@ Route PathSelector::select_source_route(NicContext& nic, const PathHealth& healt
       std::max<std::size_t>(health.get_retired_route_count(), 1) * kRoutesPerIdleSlot <=
       std::size_t{count_bits(nic.location.plane_mask)} * profile.label_count;
   if (retired_planes != ready_planes && !is_detour) {
-    const PlaneMask idle_planes = is_loss_small || !draw_detour() ? retired_planes : 0;
+    const PlaneMask idle_planes = is_loss_small ? retired_planes : retired_planes ^ draw_detours();
     detour_planes_ = profile.paces_uplinks ? 0 : retired_planes ^ idle_planes;
     return {ready_planes & ~retired_planes, scheduled_spine, idle_planes,
             profile.paces_uplinks ? retired_planes ^ idle_planes : 0};
@@ -121,7 +123,7 @@ Route PathSelector::select_source_route(NicContext& nic, const PathHealth& healt
     if (planes != 0) {
       // Idling is safe only now, when a later slot is known to have a usable spine.
       // A repeat that avoids a plane may never advance a paced NIC's rotation to that slot.
-      return is_detour || request.lost_spine != kNoIndex || draw_detour()
+      return is_detour || request.lost_spine != kNoIndex || draw_detours() != 0
                  ? Route{planes, spine}
                  : Route{0, spine, ready_planes};
     }

@@ -148,9 +148,6 @@ void Profile::derive_common_constants() {
   probe_interval = 4 * round_trip;
   plane_probe_interval = round_trip;
   hold_down_time = 256 * round_trip;
-  const std::uint32_t route_count = port_count * label_count;
-  // Without trimming, a full queue often looks like a lossy link.
-  link_hold_rtt_count = std::clamp(route_count / (has_trimming ? 1 : 16), 1U, 256U);
   detour_gain = divide(label_count * packet_time, 8 * round_trip);
 }
 

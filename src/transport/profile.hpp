@@ -38,13 +38,6 @@ struct Profile {
     return size == 0 ? 1 : static_cast<std::uint32_t>((size - 1) / config.mtu + 1);
   }
 
-  // Whether the `sender_count` senders of a receiver compare the planes' delays themselves. With
-  // more, each has too few samples, and the receiver compares the planes' marks.
-  [[nodiscard]] bool idles_planes_by_delay(std::uint32_t sender_count) const {
-    constexpr std::uint32_t kMaxSenderCount = 48;
-    return balances_labels && sender_count <= kMaxSenderCount;
-  }
-
   TransportConfig config;
   const Topology* topology = nullptr;  // Null on a host network.
   std::uint64_t seed;
@@ -105,9 +98,8 @@ struct Profile {
 
   // Path health.
   Picoseconds probe_interval{};
-  Picoseconds plane_probe_interval{};     // Shorter, since a retired plane costs more than a route.
-  Picoseconds hold_down_time{};           // Evidence of a fault counts for this long.
-  std::uint32_t link_hold_rtt_count = 0;  // The first hold-down of a link, in round trips.
+  Picoseconds plane_probe_interval{};  // Shorter, since a retired plane costs more than a route.
+  Picoseconds hold_down_time{};        // Evidence of a fault counts for this long.
   float detour_gain = 0;  // Rise of the share of detours with each slot of a retired spine.
   Picoseconds max_excess_delay{};  // A route with more would exhaust the sequence range.
 

@@ -362,7 +362,7 @@ void Receiver::send_ack(NicContext& nic, const PathHealth& health, const Pending
                 .advertisement = health.get_advertisement(nic)};
   insert_arrival_offsets(*nic.profile, header, std::bit_cast<ArrivalOffsets>(ack.arrival_offsets));
   header.ack.advertisement.retired_planes |=
-      plane_balancer_.take_skipped_planes(health.get_usable_planes(nic));
+      port_weights_.take_skipped_planes(health.get_usable_planes(nic));
 }
 
 // Each of many senders has its next ACK many round trips later. Until then it would send into a
@@ -403,25 +403,14 @@ SPRAY_FLATTEN [[gnu::noinline]] void Receiver::close_ack(NicContext& nic, const 
   record_congestion(nic, health, count_bits(ack.arrived | ack.trimmed), count_bits(ack.trimmed),
                     count_bits(ack.marked & ~ack.trimmed), now);
   if (nic.profile->balances_planes) {
-    // The short stripes of many paced senders meet queues that differ by chance, and so does
-    // everything in an overload.
-    const bool is_comparable = trim_share_ < kOverloadTrimShare &&
-                               (2 * count_bits(ack.stripe_planes) > nic.profile->stripe_size ||
-                                !has_many_senders(*nic.profile));
-    // The standing queue by which senders on other leaves idle a plane is no overload.
-    const bool compares_marks = !nic.profile->idles_planes_by_delay(senders_.get_sender_count()) ||
-                                nic.profile->get_location(ack.source).leaf == nic.location.leaf;
-    const MemberMask marked = is_comparable && compares_marks ? ack.marked : MemberMask{0};
-    const PlaneMask arrived_planes = get_member_planes(ack.stripe_planes, ack.arrived);
-    const bool is_split = ack.get_earlier_members() != 0;
-    plane_balancer_.record_report(*nic.profile,
-                                  {.arrived = arrived_planes,
-                                   .marked = get_member_planes(ack.stripe_planes, marked),
-                                   .dropped = get_member_planes(ack.stripe_planes, ack.trimmed),
-                                   .late = is_split && is_comparable ? arrived_planes : 0,
-                                   .is_noisy = !is_comparable,
-                                   .offered = is_split ? 0 : ack.stripe_planes,
-                                   .has_mark = ack.marked != 0});
+    // The short stripes of many paced senders meet queues that differ by chance.
+    const bool compares_marks = 2 * count_bits(ack.stripe_planes) > nic.profile->stripe_size ||
+                                !has_many_senders(*nic.profile);
+    port_weights_.record_report(
+        *nic.profile,
+        {.arrived = get_member_planes(ack.stripe_planes, ack.arrived),
+         .marked = compares_marks ? get_member_planes(ack.stripe_planes, ack.marked) : 0,
+         .trimmed = get_member_planes(ack.stripe_planes, ack.trimmed)});
   }
   if (nic.profile->balances_planes && ack.status == static_cast<std::uint8_t>(WriteStatus::kOk)) {
     ack.avoid_late_planes(*nic.profile, now);

@@ -7,7 +7,7 @@
 #include "transport/congestion/rate_granter.hpp"
 #include "transport/nic_context.hpp"
 #include "transport/path/path_health.hpp"
-#include "transport/path/plane_balancer.hpp"
+#include "transport/path/port_weights.hpp"
 #include "transport/prefetch_level.hpp"
 #include "transport/rejection_table.hpp"
 #include "transport/sequence_tracker.hpp"
@@ -78,7 +78,7 @@ class Receiver {
   void visit_state(Archive& archive) {
     archive(connections_, regions_, acks_, extra_ack_delay_, tracker_, deliveries_, senders_,
             next_expiry_time_, trim_share_, next_ack_plane_, announced_planes_, announcement_slot_,
-            next_announcement_time_, plane_balancer_);
+            next_announcement_time_, port_weights_);
     archive(rejections_, started_writes_);
     has_rejections_ = !rejections_.is_empty();
     recent_region_.reset();
@@ -176,7 +176,7 @@ class Receiver {
   PlaneMask announced_planes_ = 0;
   std::uint32_t announcement_slot_ = kNoIndex;  // In `connections_`, while announcing.
   Picoseconds next_announcement_time_{0};
-  PlaneBalancer plane_balancer_;
+  PortWeights port_weights_;
   Pool<Delivery> deliveries_;
   SequenceTracker tracker_;
   FlatMap<Region> regions_;

@@ -165,8 +165,6 @@ class Sender {
                                          float queueing_delay);
 
   // sender_timers.cpp
-  [[nodiscard]] LossRecovery::Load get_load(const NicContext& nic, const PathHealth& health,
-                                            const SentStripe& stripe);
   void handle_stripe_timeout(NicContext& nic, PathHealth& health, std::uint32_t stripe_id,
                              Picoseconds now);
   void send_query(NicContext& nic, const PathHealth& health, std::uint32_t stripe_id,

@@ -31,7 +31,14 @@ void Sender::handle_ack(NicContext& nic, PathHealth& health, const PacketHeader&
   connection.liveness.record_answer(now);
   connection.is_starting = false;
   connection.leaf_plane_count = ack.leaf_plane_count;
+  const PlaneMask earlier_planes = connection.paths.advertisement.retired_planes;
   connection.paths.advertisement = extract_advertisement(*nic.profile, header);
+  // The rotations that skip a plane merge with those at the next. Many senders would soon be in
+  // step, and overload one plane after the other.
+  if (ack.advertisement.retired_planes != earlier_planes) [[unlikely]] {
+    connection.next_plane = nic.draw_plane(
+        PathHealth::get_usable_planes(connection.paths, health.get_usable_planes(nic)));
+  }
   const bool has_advanced = connection.writes.record_acknowledgement(header.sequence);
   const bool was_stalled = connection.liveness.get_stall_time(now) > nic.profile->loss_deadline;
   // A trim that is reported too late to slow the sender could recur forever, and is no progress.
@@ -111,8 +118,7 @@ void Sender::update_labels(NicContext& nic, const PacketHeader& header, MemberOu
         nic, ack.stripe_id, stripe,
         {.arrived = outcomes.arrived,
          .trimmed = feedback.is_dropped_at_last_hop ? MemberMask{0} : outcomes.trimmed,
-         .delays = extract_member_delays(profile, header, feedback.queueing_delay),
-         .sender_count = feedback.sender_count});
+         .delays = extract_member_delays(profile, header, feedback.queueing_delay)});
     label_balancer_.replace_labels(nic, ack.stripe_id, stripe, outcomes.corrupt);
   } else if (outcomes.corrupt != 0) {
     path_selector_.record_loss(profile, stripe.connection_index, stripe.send_time);

@@ -48,28 +48,17 @@ void Sender::run_timers(NicContext& nic, PathHealth& health, Picoseconds now) {
   }
 }
 
-LossRecovery::Load Sender::get_load(const NicContext& nic, const PathHealth& health,
-                                    const SentStripe& stripe) {
-  LossRecovery::Load load = {.is_nic_idle = count_sending_connections() == 0,
-                             .is_receiver_overloaded = congestion_.has_overload_since(
-                                 stripe.connection_index, stripe.send_time)};
-  // Without trimming, only a sibling can show a full queue. A single packet has none, and a plane
-  // that has lost a spine has longer queues than the siblings' planes.
-  if (!nic.profile->has_trimming && count_bits(stripe.planes) == 1 && congestion_.is_congested()) {
-    load.queued_planes = stripe.planes;
-  } else if (!nic.profile->has_trimming && health.get_retired_route_count() != 0) {
-    load.queued_planes = path_selector_.get_detour_limiter().get_saturated_planes();
-  }
-  return load;
-}
-
 void Sender::handle_stripe_timeout(NicContext& nic, PathHealth& health, std::uint32_t stripe_id,
                                    Picoseconds now) {
   const SentStripe& stripe = recovery_.get_stripes()[stripe_id];
   const std::uint32_t index = stripe.connection_index;
   SendConnection& connection = connections_[index];
-  const LossRecovery::TimeoutResult result = recovery_.handle_timeout(
-      {nic, health, connection, now}, stripe_id, get_load(nic, health, stripe));
+  const LossRecovery::Load load = {
+      .is_nic_idle = count_sending_connections() == 0,
+      .is_receiver_overloaded = congestion_.has_overload_since(index, stripe.send_time),
+      .may_overflow = !nic.profile->has_trimming && congestion_.is_congested()};
+  const LossRecovery::TimeoutResult result =
+      recovery_.handle_timeout({nic, health, connection, now}, stripe_id, load);
   if (result.has_timed_out) {
     fail_connection(nic, index, WriteStatus::kTimeout);
     return;

@@ -19,6 +19,22 @@ std::uint32_t count_next_packets(const Profile& profile, const SendConnection& c
       std::countr_one(std::uint32_t{repair->lost} >> find_lowest_bit(repair->lost)));
 }
 
+// Profile::max_window allows for the nominal round trip. The packets that a longer measured one
+// holds do not count against it.
+std::uint32_t count_window_packets(const NicContext& nic, const PathHealth& health,
+                                   const SendConnection& connection) {
+  const Profile& profile = *nic.profile;
+  const std::uint32_t count = connection.count_window_packets();
+  if (static_cast<float>(count) < profile.max_window ||
+      profile.config.congestion_control != CongestionControl::kAdaptive) [[likely]] {
+    return count;
+  }
+  const float excess_rtt =
+      health.get_min_rtt(nic, connection.paths) - convert_to_float(profile.round_trip);
+  return count - static_cast<std::uint32_t>(
+                     std::clamp(excess_rtt * profile.packet_rate, 0.0F, static_cast<float>(count)));
+}
+
 // At most `max_count` of `planes`.
 PlaneMask take_planes(SendConnection& connection, PlaneMask planes, std::uint32_t max_count) {
   return count_bits(planes) <= max_count
@@ -158,8 +174,8 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
   SentStripe* repair =
       connection.flight.has_lost_packets() ? recovery_.find_lost_stripe(connection) : nullptr;
 
-  const SendLimit limit = congestion_.get_limit(profile, connection_index,
-                                                connection.count_window_packets(), opportunity.now);
+  const SendLimit limit = congestion_.get_limit(
+      profile, connection_index, count_window_packets(nic, health, connection), opportunity.now);
   const bool is_paced = connection.is_uplink_paced;
   const std::uint32_t max_count =
       std::min(count_next_packets(profile, connection, writes_, repair), limit.packet_count);
@@ -332,15 +348,6 @@ Route Sender::select_route(NicContext& nic, const PathHealth& health,
   if (profile.balances_labels && !connection.paths.has_verified_route) {
     route.label = label_balancer_.get_ack_label(connection_index, route.label);
   }
-  // Behind oversubscribed uplinks, the UplinkBalancer moves a plane's excess to the others instead.
-  if (profile.balances_labels && !profile.balances_uplinks &&
-      !connection.paths.has_verified_route) {
-    route.idle_planes = label_balancer_.take_idle_planes(
-        profile, connection_index, route.planes,
-        PathSelector::get_peer_planes(nic, connection.paths, health.get_usable_planes(nic)),
-        scheduler_.get_backlog(connection_index), now);
-    route.planes &= ~route.idle_planes;
-  }
   nic.ports.occupy_ports(route.idle_planes, now, profile.packet_time);
   // Beside a Latin square the time slots of a write are irregular, and would be a random choice.
   if (has_latin_square_ && uses_turn && request.planned_spine == kNoIndex) {
@@ -396,17 +403,19 @@ void Sender::record_transmission(const NicContext& nic, std::uint32_t connection
 }
 
 // The time by which the connection's next packets can be late without delaying it. They must arrive
-// before its backlog ends, or its current write if the next one waits for that.
+// by the end of their write. One with a long backlog behind it may be late by half of that, unless
+// the next write waits for it.
 Picoseconds Sender::estimate_slack(const Profile& profile, std::uint32_t connection_index) const {
   const SendConnection& connection = connections_[connection_index];
-
   const float packet_rate = std::min(profile.packet_rate * scheduler_.get_share(connection_index),
                                      congestion_.get_window_size(profile, connection_index) /
                                          convert_to_float(profile.round_trip));
-  const float packet_count =
-      std::min(scheduler_.get_backlog(connection_index) /
-                   static_cast<float>(profile.config.mtu + kHeaderSize),
-               static_cast<float>(connection.writes.count_packets_before_overlap(writes_)));
+  const auto current_count = static_cast<float>(connection.writes.count_current_packets(writes_));
+  const float backlog_count = scheduler_.get_backlog(connection_index) /
+                              static_cast<float>(profile.config.mtu + kHeaderSize);
+  const float packet_count = connection.writes.is_next_write_blocked(writes_)
+                                 ? current_count
+                                 : std::max(current_count, backlog_count / 2);
   return convert_to_duration(
       std::min(packet_count / packet_rate, convert_to_float(profile.config.timeout)));
 }

@@ -54,7 +54,7 @@ bool has_valid_fields(const PacketHeader& header, std::uint32_t member_index, st
     case PacketKind::kProbe:
     case PacketKind::kProbeReply:
     case PacketKind::kLossReport:
-    case PacketKind::kLinkVerdict:
+    case PacketKind::kLinkNotice:
     case PacketKind::kLeafDemand:
       return true;
   }

@@ -90,14 +90,12 @@ void WriteQueue::start_write(WritePool& pool, std::uint32_t previous_index, std:
   }
 }
 
-std::uint32_t WriteQueue::count_packets_before_overlap(const WritePool& pool) const {
+bool WriteQueue::is_next_write_blocked(const WritePool& pool) const {
   if (current_ == kNoIndex || pool[current_].next == kNoIndex) {
-    return kNoIndex;
+    return false;
   }
   const QueuedWrite& write = pool[current_];
-  return has_overlap(write, pool[write.next]) && !continues_run(write, pool[write.next])
-             ? write.get_end_sequence() - next_sequence_
-             : kNoIndex;
+  return has_overlap(write, pool[write.next]) && !continues_run(write, pool[write.next]);
 }
 
 bool WriteQueue::overlaps_earlier_write(const WritePool& pool) const {

@@ -63,8 +63,11 @@ class WriteQueue {
                : pool[current_].get_end_sequence() - next_sequence_;
   }
 
-  // The unsent packets of the current write if the next one overlaps it, and otherwise kNoIndex.
-  [[nodiscard]] std::uint32_t count_packets_before_overlap(const WritePool& pool) const;
+  [[nodiscard]] std::uint32_t count_current_packets(const WritePool& pool) const {
+    return current_ == kNoIndex ? 0 : pool[current_].get_end_sequence() - next_sequence_;
+  }
+  // Whether the write after the current one must wait for its completion.
+  [[nodiscard]] bool is_next_write_blocked(const WritePool& pool) const;
 
   void record_transmission(WritePool& pool, std::uint32_t packet_count) {
     next_sequence_ += packet_count;

@@ -1,24 +1,10 @@
 #include "transport/path/label_balancer.hpp"
 
 #include <cmath>
-#include <utility>
 
 #include "transport/congestion_feedback.hpp"
 
 namespace spray::transport {
-namespace {
-
-// A plane keeps some packets, which measure its delay.
-constexpr float kMaxIdleShare = 0.95F;
-
-// The share of its rate that a window would lose if the queueing delay rose from `target_delay` to
-// `delay`, both in picoseconds.
-float compute_rate_loss(const Profile& profile, float delay, float target_delay) {
-  return std::clamp((delay - target_delay) / (convert_to_float(profile.round_trip) + delay), 0.0F,
-                    kMaxIdleShare);
-}
-
-}  // namespace
 
 void LabelBalancer::add_connection(NicContext& nic) {
   if (connections_.empty()) {
@@ -107,7 +93,6 @@ void LabelBalancer::assign_labels(NicContext& nic, NicId peer, std::uint32_t str
   table.last_use_time = now;
   if (now >= table.next_probe_time) {
     table.next_probe_time = now + profile.probe_interval;
-    table.recent_planes = std::exchange(table.sampled_planes, 0);
     for (std::uint32_t plane = 0; plane < profile.plane_count; ++plane) {
       table.queues[plane].probe_retired_labels(nic, peer, plane, now);
     }
@@ -117,68 +102,6 @@ void LabelBalancer::assign_labels(NicContext& nic, NicId peer, std::uint32_t str
   });
 }
 
-PlaneMask LabelBalancer::take_idle_planes(const Profile& profile, std::uint32_t connection_index,
-                                          PlaneMask ready_planes, PlaneMask peer_planes,
-                                          float backlog, Picoseconds now) {
-  const Connection& connection = connections_[connection_index];
-  if (connection.table_index == kNoIndex || !connection.idles_planes ||
-      now - connection.last_send_time > profile.single_label_interval) {
-    return 0;
-  }
-  // A dead plane has no samples, and must not be the reference for the others.
-  peer_planes &= tables_[connection.table_index].recent_planes;
-  if (count_bits(peer_planes) < 2) {
-    return 0;
-  }
-  FlatArray<LabelQueue>& queues = tables_[connection.table_index].queues;
-  float delay_sum = 0;
-  float max_delay = 0;
-  float max_idle_share = 0;
-  visit_planes(peer_planes, [&](std::uint32_t plane) {
-    delay_sum += queues[plane].get_mean_delay();
-    max_delay = std::max(max_delay, queues[plane].get_mean_delay());
-    max_idle_share = std::max(max_idle_share, queues[plane].get_mean_idle_share());
-  });
-  const auto compute_other_delay = [&](float delay) {
-    return (delay_sum - delay) / static_cast<float>(count_bits(peer_planes) - 1);
-  };
-  // Below this delay, some links of a plane run idle.
-  const float min_delay = convert_to_float(
-      std::clamp(10 * profile.packet_time, profile.drain_time / 4, profile.drain_time / 2));
-  const float tolerance = convert_to_float(profile.drain_time / 16);
-  const auto compute_excess_share = [&](float delay) {
-    return compute_rate_loss(profile, delay,
-                             std::max(compute_other_delay(delay) + tolerance, min_delay));
-  };
-  // At full load a queue never drains by itself, and the other planes' standing queues would give
-  // each sender of an overloaded plane a different reference.
-  const float max_drain_share = compute_excess_share(max_delay) / 10;
-  constexpr float kNegligibleShare = 0.001F;
-  if (max_drain_share == 0 && max_idle_share < kNegligibleShare) {
-    return 0;
-  }
-  const float remaining_time =
-      std::max(connection.stripe_interval, convert_to_float(profile.packet_time)) *
-      (1 + backlog / static_cast<float>(profile.config.mtu * profile.stripe_size));
-  PlaneMask idle_planes = 0;
-  visit_planes(ready_planes & peer_planes, [&](std::uint32_t plane) {
-    const float delay = queues[plane].get_mean_delay();
-    // Only a slow link explains an excess above the drain time. `remaining_time` alone is too short
-    // for a connection that sends partial stripes or retransmissions.
-    const bool delays_completion = delay - compute_other_delay(delay) >
-                                   std::max(remaining_time, convert_to_float(profile.drain_time));
-    const float idle_share =
-        delays_completion
-            ? kMaxIdleShare
-            : std::max(compute_excess_share(delay),
-                       std::min(compute_rate_loss(profile, delay, min_delay), max_drain_share));
-    if (queues[plane].take_idle_slot(profile, idle_share)) {
-      idle_planes |= PlaneMask{1} << plane;
-    }
-  });
-  return idle_planes;
-}
-
 void LabelBalancer::record_report(NicContext& nic, std::uint32_t stripe_id,
                                   const SentStripe& stripe, const Report& report) {
   if (stripe_id >= sent_labels_.size()) {
@@ -186,7 +109,6 @@ void LabelBalancer::record_report(NicContext& nic, std::uint32_t stripe_id,
   }
   const Profile& profile = *nic.profile;
   Connection& connection = connections_[stripe.connection_index];
-  connection.idles_planes = profile.idles_planes_by_delay(report.sender_count);
   const MemberLabels& labels = sent_labels_[stripe_id];
   const MemberMask other_members = update_single_labels(nic, stripe, labels, report);
   if (connection.table_index == kNoIndex) {
@@ -203,7 +125,6 @@ void LabelBalancer::record_report(NicContext& nic, std::uint32_t stripe_id,
       report.delays.offset_unit * static_cast<float>(std::ranges::max(report.delays.offsets));
   const float drain_time = convert_to_float(profile.drain_time);
   visit_members(stripe.planes, other_members, [&](std::uint32_t index, std::uint32_t plane) {
-    table.sampled_planes |= PlaneMask{1} << plane;
     LabelQueue& queue = table.queues[plane];
     const bool is_trimmed = (report.trimmed >> index & 1) != 0;
     const float delay =
@@ -215,7 +136,6 @@ void LabelBalancer::record_report(NicContext& nic, std::uint32_t stripe_id,
                              .hold_time = max_delay - delay,
                              .is_trimmed = is_trimmed});
   });
-  table.recent_planes |= table.sampled_planes;
 }
 
 // If a link's labels are skipped once with a probability of its excess delay over the stripe

@@ -17,7 +17,6 @@ class LabelBalancer {
     MemberMask arrived;
     MemberMask trimmed;  // Before the last hop.
     MemberDelays delays;
-    std::uint32_t sender_count;
   };
 
   // Of a connection without a table.
@@ -40,14 +39,6 @@ class LabelBalancer {
   [[nodiscard]] const MemberLabels& get_member_labels() const {
     return sent_labels_[latest_stripe_id_];
   }
-
-  // The subset of `ready_planes` that skips this slot, because other planes of `peer_planes` have
-  // shorter queues. `backlog` is the connection's unsent bytes.
-  [[nodiscard, gnu::noinline]] PlaneMask take_idle_planes(const Profile& profile,
-                                                          std::uint32_t connection_index,
-                                                          PlaneMask ready_planes,
-                                                          PlaneMask peer_planes, float backlog,
-                                                          Picoseconds now);
 
   void record_report(NicContext& nic, std::uint32_t stripe_id, const SentStripe& stripe,
                      const Report& report);
@@ -82,7 +73,6 @@ class LabelBalancer {
     float stripe_interval = 0;  // A decaying maximum, in picoseconds; 0 until the second stripe.
     std::uint32_t table_index = kNoIndex;
     PlaneMask skipped_labels = 0;  // Planes whose next packet has a random label.
-    bool idles_planes = false;
   };
 
   struct Table {
@@ -91,15 +81,11 @@ class LabelBalancer {
     RingQueue<std::uint16_t> ack_labels;
     Picoseconds last_use_time{0};
     Picoseconds next_probe_time{0};
-    // Planes with a delay sample in this probe interval, and in this or the previous one.
-    PlaneMask sampled_planes = 0;
-    PlaneMask recent_planes = 0;
     std::uint32_t connection_index = kNoIndex;
 
     template <typename Archive>
     void visit_state(Archive& archive) {
-      archive(queues, ack_labels, last_use_time, next_probe_time, sampled_planes, recent_planes,
-              connection_index);
+      archive(queues, ack_labels, last_use_time, next_probe_time, connection_index);
     }
   };
 

@@ -135,19 +135,4 @@ void LabelQueue::handle_probe_reply(std::uint16_t label) {
   retired_labels_.erase(retired);
 }
 
-bool LabelQueue::take_idle_slot(const Profile& profile, float idle_share) {
-  constexpr float kAveragedRoundTripCount = 8;
-  constexpr float kMaxSlowGain = 8;
-  mean_idle_share_ += (std::max(idle_share, kMinShare) - mean_idle_share_) *
-                      std::min(compute_packet_share(profile), 0.1F) / kAveragedRoundTripCount;
-  // A queue that drains in a small part of a round trip overflows at a small `idle_share`. A higher
-  // gain is stable only on the average over several round trips.
-  const float slow_gain = std::min(
-      convert_to_float(profile.round_trip) / convert_to_float(profile.drain_time), kMaxSlowGain);
-  idle_credit_ += 1 - (1 - idle_share) / (1 + slow_gain * mean_idle_share_);
-  const bool is_idle = idle_credit_ >= 1;
-  idle_credit_ -= is_idle ? 1 : 0;
-  return is_idle;
-}
-
 }  // namespace spray::transport

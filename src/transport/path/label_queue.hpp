@@ -36,11 +36,7 @@ class LabelQueue {
   void probe_retired_labels(NicContext& nic, NicId peer, std::uint32_t plane, Picoseconds now);
   void handle_probe_reply(std::uint16_t label);
 
-  // Whether the plane skips this slot, as it does in at least `idle_share` of the calls.
-  bool take_idle_slot(const Profile& profile, float idle_share);
-
   [[nodiscard]] float get_mean_delay() const { return mean_delay_; }
-  [[nodiscard]] float get_mean_idle_share() const { return mean_idle_share_; }
   [[nodiscard]] std::size_t get_memory_size() const {
     return entries_.get_memory_size() + retired_labels_.get_memory_size();
   }
@@ -48,8 +44,7 @@ class LabelQueue {
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(entries_, last_send_time_, packet_interval_, mean_delay_, mean_hold_time_,
-            initial_gain_, replacement_credit_, fastest_delay_, fastest_label_, mean_idle_share_,
-            idle_credit_, retired_labels_);
+            initial_gain_, replacement_credit_, fastest_delay_, fastest_label_, retired_labels_);
   }
 
  private:
@@ -97,8 +92,6 @@ class LabelQueue {
   // The best recent sample, or kNoDelay once its label is copied or lost.
   float fastest_delay_ = kNoDelay;
   std::uint16_t fastest_label_ = 0;
-  float mean_idle_share_ = 0;
-  float idle_credit_ = 0;
   FlatArray<RetiredLabel> retired_labels_;
 };
 

@@ -7,8 +7,15 @@
 namespace spray::transport {
 namespace {
 
-// Symptoms on this many routes of a plane implicate the port that they share.
-constexpr std::uint32_t kPortSymptomCount = 3;
+using Evidence = RouteWeight::Evidence;
+
+// This many consecutive symptoms in a plane implicate the port that their routes share.
+constexpr std::uint32_t kPortRunLength = 3;
+// So do this many lossy routes.
+constexpr std::uint32_t kLossyPortRouteCount = 2;
+
+// Bounds the first hold-down of a link, in round trips.
+constexpr std::uint32_t kMaxSiblingCount = 256;
 
 // The probes of retired components take at most one header slot of a port in this many.
 constexpr std::int64_t kHeaderSlotsPerRouteProbe = 128;
@@ -38,7 +45,7 @@ void PathHealth::prepare_stripe(NicContext& nic, PeerPaths& paths, Picoseconds s
       nic.draw_below(RouteWeight::kFullWeight) & (RouteWeight::kFullWeight - 1U);
   paths.has_port_entries = false;
   const Picoseconds min_rtt = get_min_rtt(*nic.profile);
-  const std::uint32_t port_count = nic.profile->port_count;
+  Picoseconds max_penalty{0};
   PlaneMask retired_planes = 0;
   PlaneMask late_planes = 0;
   visit_ports(nic, paths.peer, [&](const Entry& entry) {
@@ -47,17 +54,19 @@ void PathHealth::prepare_stripe(NicContext& nic, PeerPaths& paths, Picoseconds s
       paths.has_port_entries = true;
       retired_planes |= entry.weight.is_retired() ? plane_bit : 0;
     }
-    // Without this port, the others need longer for the rest.
-    if (entry.weight.get_penalty(min_rtt) / port_count * (port_count - 1) > slack) {
+    if (const Picoseconds penalty = entry.weight.get_penalty(min_rtt); penalty > slack) {
       late_planes |= plane_bit;
+      max_penalty = std::max(max_penalty, penalty);
     }
   });
-  // A penalty that most planes have is no reason to avoid one.
+  // Without the late planes, the others need longer for the rest. A penalty that most planes have
+  // is no reason to avoid one.
   const PlaneMask planes =
       get_usable_planes(nic) & ~(retired_planes | paths.advertisement.retired_planes);
-  paths.avoided_planes =
-      retired_planes |
-      (2 * count_bits(planes & late_planes) <= count_bits(planes) ? late_planes : 0);
+  const std::uint32_t other_count = count_bits(planes & ~late_planes);
+  const bool avoids_late_planes = 2 * other_count >= count_bits(planes) &&
+                                  max_penalty * other_count > slack * count_bits(planes);
+  paths.avoided_planes = retired_planes | (avoids_late_planes ? late_planes : 0);
 }
 
 PlaneMask PathHealth::find_avoided_links(const NicContext& nic, const PeerPaths& paths,
@@ -65,7 +74,8 @@ PlaneMask PathHealth::find_avoided_links(const NicContext& nic, const PeerPaths&
   PlaneMask planes = 0;
   visit_links(nic, paths.leaf, label, [&](const Entry& entry) {
     if (entry.weight.get_weight() <= paths.weight_threshold ||
-        convert_to_float(entry.weight.get_excess_delay()) > paths.slack.decode()) {
+        convert_to_float(entry.weight.get_penalty(get_min_rtt(*nic.profile))) >
+            paths.slack.decode()) {
       planes |= entry.component.get_plane_bit();
     }
   });
@@ -87,7 +97,9 @@ Picoseconds PathHealth::find_excess_delay(const NicContext& nic, const PeerPaths
 
 RouteWeight::Scale PathHealth::get_scale(const Profile& profile, Component component) const {
   return {.min_rtt = get_min_rtt(profile),
-          .sibling_count = component.is_port() ? profile.port_count : profile.link_hold_rtt_count,
+          .sibling_count = component.is_port() ? profile.port_count
+                                               : std::min(profile.port_count * profile.label_count,
+                                                          kMaxSiblingCount),
           .max_excess_delay = profile.max_excess_delay};
 }
 
@@ -108,8 +120,7 @@ std::optional<Component> PathHealth::extend_runs(const NicContext& nic, PeerPath
     return std::nullopt;
   }
   // Entropy labels keep hashing to a bad link, so short runs happen by chance.
-  const std::uint32_t length =
-      profile.balances_labels ? SymptomRuns::kMaxLength : kPortSymptomCount;
+  const std::uint32_t length = profile.balances_labels ? SymptomRuns::kMaxLength : kPortRunLength;
   if (std::exchange(last_symptom_leaf_, paths.leaf) != paths.leaf &&
       symptom_runs_.record_symptom(plane) >= length) {
     return Component::make_port(nic.id, plane);
@@ -121,32 +132,33 @@ std::optional<Component> PathHealth::extend_runs(const NicContext& nic, PeerPath
   return std::nullopt;
 }
 
-// Returns whether the losses on different routes through `port` show that it is lossy.
-bool PathHealth::count_port_loss(NicContext& nic, Component port, std::uint32_t leaf,
-                                 std::uint32_t label, Picoseconds now) {
+// A packet with `label` was lost, and its route is not down. Such losses on different routes show
+// that the port which they share is lossy.
+void PathHealth::count_port_losses(NicContext& nic, PeerPaths& paths, std::uint32_t plane,
+                                   std::uint32_t label, Picoseconds now) {
   const Profile& profile = *nic.profile;
-  bool is_lossy = false;
-  bool was_healthy = false;
-  table_.update_entry(nic, port, now, [&](Entry& entry) {
-    const bool is_new_leaf = entry.last_loss_leaf != static_cast<std::uint8_t>(leaf);
-    if (entry.loss_count == 0 ||
-        (entry.last_loss_label != label && (is_new_leaf || !port.is_local(nic)))) {
-      entry.loss_count = std::min<std::uint8_t>(entry.loss_count + 1, kPortSymptomCount);
-      entry.last_loss_label = static_cast<std::uint16_t>(label);
-      entry.last_loss_leaf = static_cast<std::uint8_t>(leaf);
-    }
-    is_lossy = entry.loss_count == kPortSymptomCount;
-    was_healthy = entry.weight.is_healthy();
-    entry.weight.retain_until(now + profile.hold_down_time);
-    if (is_lossy) {
-      entry.weight.record_sporadic_loss(get_scale(profile, port), now);
-    }
-    next_timer_time_ = std::min(next_timer_time_, entry.weight.get_due_time());
-  });
-  if (is_lossy && was_healthy) {
-    forget_links(nic, port.get_plane(), std::nullopt, now);
+  const auto leaf = static_cast<std::uint8_t>(paths.leaf);
+  bool has_new_penalty = false;
+  for (const NicId node : {nic.id, paths.peer}) {
+    table_.update_entry(nic, Component::make_port(node, plane), now, [&](Entry& entry) {
+      if (entry.loss_count == 0 ||
+          (entry.last_loss_label != label && (entry.last_loss_leaf != leaf || node != nic.id))) {
+        entry.loss_count = std::min<std::uint8_t>(entry.loss_count + 1, kLossyPortRouteCount);
+        entry.last_loss_label = static_cast<std::uint16_t>(label);
+        entry.last_loss_leaf = leaf;
+      }
+      entry.weight.retain_until(now + profile.hold_down_time);
+      if (entry.loss_count >= kLossyPortRouteCount) {
+        has_new_penalty = has_new_penalty || entry.weight.is_healthy();
+        paths.has_port_entries = true;
+        entry.weight.record_sporadic_loss(get_scale(profile, entry.component), now);
+      }
+      next_timer_time_ = std::min(next_timer_time_, entry.weight.get_due_time());
+    });
   }
-  return is_lossy;
+  if (has_new_penalty) {
+    forget_links(nic, plane, std::nullopt, now);
+  }
 }
 
 // A port's symptoms explain those of the links in its `plane`. Links that answer no probe are
@@ -179,33 +191,34 @@ void PathHealth::record_loss(NicContext& nic, PeerPaths& paths, const SentRoute&
   if (!profile.retires_planes || (explained_planes & plane_bit) != 0) {
     return;
   }
-  // The losses of a run count once towards a lossy port, since they may be the start of an outage.
-  const bool starts_local_run = (symptom_runs_.get_suspect_planes() & plane_bit) == 0;
-  const bool starts_peer_run = (paths.symptom_runs.get_suspect_planes() & plane_bit) == 0;
-  bool is_port_lossy = find_penalized_port(nic, paths, route.plane).has_value();
+  const bool starts_run =
+      ((symptom_runs_.get_suspect_planes() | paths.symptom_runs.get_suspect_planes()) &
+       plane_bit) == 0;
   if (const std::optional<Component> port = extend_runs(nic, paths, route.plane)) {
-    update_weight(nic, *port, paths.peer, now,
-                  [&](RouteWeight& weight, const auto&) { weight.record_failure(true, now); });
+    record_failure(nic, *port, paths.peer, Evidence::kLoss, now);
     forget_links(nic, route.plane, port->is_local(nic) ? nic.location.leaf : paths.leaf, now);
     paths.avoided_planes |= plane_bit;
     return;
   }
-  if (profile.balances_planes) {
-    if (starts_local_run) {
-      is_port_lossy |= count_port_loss(nic, Component::make_port(nic.id, route.plane), paths.leaf,
-                                       route.label, now);
-    }
-    if (starts_peer_run && count_port_loss(nic, Component::make_port(paths.peer, route.plane),
-                                           paths.leaf, route.label, now)) {
-      is_port_lossy = paths.has_port_entries = true;
-    }
+  const bool has_link = profile.retires_links && paths.leaf != nic.location.leaf;
+  const bool is_port_suspect = find_penalized_port(nic, paths, route.plane).has_value();
+  // The losses of a run count once, since they may be the start of an outage. Those of a link count
+  // when it answers a probe.
+  if (profile.port_count > 1 && is_certain && starts_run && (!has_link || is_port_suspect)) {
+    count_port_losses(nic, paths, route.plane, route.label, now);
   }
-  if (profile.retires_links && paths.leaf != nic.location.leaf) {
-    update_weight(nic, Component::make_link(paths.leaf, route.label, route.plane), paths.peer, now,
-                  [&](RouteWeight& weight, const auto&) {
-                    weight.record_failure(is_certain && !is_port_lossy, now);
-                  });
+  // Probes and reports about the only route would just add to its load.
+  if (has_link && profile.port_count * profile.label_count > 1) {
+    record_failure(nic, Component::make_link(paths.leaf, route.label, route.plane), paths.peer,
+                   is_certain && !is_port_suspect ? Evidence::kLoss : Evidence::kDoubtfulLoss, now);
   }
+}
+
+void PathHealth::record_failure(NicContext& nic, Component component, NicId probe_target,
+                                Evidence evidence, Picoseconds now) {
+  update_weight(nic, component, probe_target, now, [&](RouteWeight& weight, const auto& /*scale*/) {
+    weight.record_failure(evidence, now);
+  });
 }
 
 void PathHealth::cancel_loss(NicContext& nic, const PeerPaths& paths, const SentRoute& route,
@@ -231,7 +244,8 @@ std::optional<Component> PathHealth::find_penalized_port(const NicContext& nic,
 }
 
 void PathHealth::record_delay(NicContext& nic, PeerPaths& paths, const SentRoute& route,
-                              Picoseconds excess_delay, Picoseconds tolerance, Picoseconds now) {
+                              Picoseconds excess_delay, Picoseconds tolerance, bool is_marked,
+                              Picoseconds now) {
   std::optional<Component> port = find_penalized_port(nic, paths, route.plane);
   if (!port) {
     port = extend_runs(nic, paths, route.plane);
@@ -244,40 +258,33 @@ void PathHealth::record_delay(NicContext& nic, PeerPaths& paths, const SentRoute
       weight.record_delay(scale, excess_delay, now);
     });
   } else if (nic.profile->retires_links && paths.leaf != nic.location.leaf) {
-    update_weight(nic, Component::make_link(paths.leaf, route.label, route.plane), paths.peer, now,
-                  [&](RouteWeight& weight, const auto& scale) {
-                    const bool has_grown = weight.has_penalty() &&
-                                           excess_delay > weight.get_excess_delay() + tolerance;
-                    if (!weight.is_retired()) {
-                      weight.record_delay(scale, excess_delay, now);
-                    }
-                    if (has_grown) {
-                      weight.record_overload(scale, route.send_time, now);
-                    }
-                  });
-  }
-}
-
-// One trim is chance at full load. On a link that is known to be late, it is not.
-void PathHealth::record_trim(NicContext& nic, const PeerPaths& paths, const SentRoute& route,
-                             Picoseconds now) {
-  const Component link = Component::make_link(paths.leaf, route.label, route.plane);
-  if (nic.profile->retires_links && table_.get_weight(link).has_penalty()) {
-    update_weight(nic, link, paths.peer, now, [&](RouteWeight& weight, const auto& scale) {
-      weight.record_overload(scale, route.send_time, now);
-    });
+    update_weight(
+        nic, Component::make_link(paths.leaf, route.label, route.plane), paths.peer, now,
+        [&](RouteWeight& weight, const auto& scale) {
+          // A queue that one link at its full rate explains is left to congestion control.
+          const bool is_overloaded =
+              excess_delay > std::min(nic.profile->drain_time, 4 * scale.min_rtt) * 3 / 2 &&
+              (is_marked ||
+               (weight.has_penalty() && excess_delay > weight.get_excess_delay() + tolerance));
+          if (!weight.is_retired()) {
+            weight.record_delay(scale, excess_delay, now);
+          }
+          if (is_overloaded) {
+            weight.record_overload(scale, route.send_time, now);
+          }
+        });
   }
 }
 
 void PathHealth::report_loss(NicContext& nic, const PeerPaths& paths, const SentRoute& route,
                              Picoseconds now) {
-  const auto is_retired = [&](std::uint32_t leaf) {
-    return table_.get_weight(Component::make_link(leaf, route.label, route.plane)).is_retired();
-  };
+  const RouteWeight weight =
+      table_.get_weight(Component::make_link(paths.leaf, route.label, route.plane));
   // A loss that a wider component explains by now needs no report, and a second one within a round
   // trip is rarely a second faulty link.
-  if (!nic.profile->retires_links || !is_retired(paths.leaf) || is_retired(nic.location.leaf) ||
-      now < next_report_time_) {
+  if (!nic.profile->retires_links || !weight.is_retired() || now < next_report_time_ ||
+      table_.get_weight(Component::make_link(nic.location.leaf, route.label, route.plane))
+          .is_retired()) {
     return;
   }
   next_report_time_ = now + nic.profile->round_trip;
@@ -285,22 +292,25 @@ void PathHealth::report_loss(NicContext& nic, const PeerPaths& paths, const Sent
     const NicId arbiter =
         LinkArbiter::find_arbiter(*nic.profile->topology, near_leaf, route.plane, route.label);
     send_link_packet(nic, PacketKind::kLossReport, arbiter,
-                     {route.plane, route.label, near_nic, far_leaf});
+                     {route.plane, route.label, near_nic, far_leaf},
+                     weight.is_probed() ? HeaderFlags::kIsRouteDown : 0);
   };
   send_report(nic.location.leaf, nic.id, paths.leaf);
   send_report(paths.leaf, paths.peer, nic.location.leaf);
 }
 
 void PathHealth::send_link_packet(NicContext& nic, PacketKind kind, NicId destination,
-                                  const LinkFields& link) const {
+                                  const LinkFields& link, std::uint8_t flags) const {
   const PlaneMask usable_planes = get_usable_planes(nic);
   const PlaneMask planes =
       select_nonempty(usable_planes & ~(PlaneMask{1} << link.plane), usable_planes);
   const std::uint32_t spine_count = nic.profile->label_count;
   const std::uint32_t other_spine =
       (link.spine + 1 + nic.draw_below(spine_count - 1)) % spine_count;
-  nic.queue_control_packet(kind, destination, nic.ports.take_in_rotation(planes, 1), other_spine)
-      .link = link;
+  PacketHeader& header = nic.queue_control_packet(
+      kind, destination, nic.ports.take_in_rotation(planes, 1), other_spine);
+  header.flags = flags;
+  header.link = link;
 }
 
 void PathHealth::handle_link_packet(NicContext& nic, const PacketHeader& header, Picoseconds now) {
@@ -331,7 +341,7 @@ void PathHealth::handle_link_packet(NicContext& nic, const PacketHeader& header,
     for (const NicId neighbor : profile.topology->get_leaf_nics(nic.location.leaf)) {
       if (neighbor != nic.id &&
           (profile.get_location(neighbor).plane_mask & port.get_plane_bit()) != 0) {
-        send_link_packet(nic, PacketKind::kLinkVerdict, neighbor, fields);
+        send_link_packet(nic, PacketKind::kLinkNotice, neighbor, fields, header.flags);
       }
     }
   }
@@ -343,9 +353,11 @@ void PathHealth::handle_link_packet(NicContext& nic, const PacketHeader& header,
   });
   const NicId target =
       LinkArbiter::find_arbiter(*profile.topology, fields.far_leaf, fields.plane, fields.spine);
-  update_weight(nic, link, target, now, [&](RouteWeight& weight, const auto&) {
-    weight.record_failure(lossy_count < kPortSymptomCount, now);
-  });
+  const Evidence loss_evidence =
+      lossy_count <= kLossyPortRouteCount ? Evidence::kLoss : Evidence::kDoubtfulLoss;
+  record_failure(
+      nic, link, target,
+      (header.flags & HeaderFlags::kIsRouteDown) != 0 ? Evidence::kOutage : loss_evidence, now);
 }
 
 void PathHealth::handle_link_signal(NicContext& nic, std::uint32_t plane, bool is_up,
@@ -353,8 +365,8 @@ void PathHealth::handle_link_signal(NicContext& nic, std::uint32_t plane, bool i
   if (nic.profile->balances_planes) {
     update_weight(nic, Component::make_port(nic.id, plane), nic.id, now,
                   [&](RouteWeight& weight, const auto& scale) {
-                    is_up ? weight.record_answer(scale, false, now)
-                          : weight.record_failure(true, now);
+                    is_up ? static_cast<void>(weight.record_answer(scale, now))
+                          : weight.record_failure(Evidence::kOutage, now);
                   });
   }
 }
@@ -367,20 +379,25 @@ void PathHealth::handle_probe_reply(NicContext& nic, PeerPaths* paths, const Pac
   // Of one direction. Unequal cables explain a small one.
   const Picoseconds excess_delay = (rtt - get_min_rtt(profile)) / 2;
   const bool is_delayed = profile.has_control_priority && 2 * excess_delay > get_min_rtt(profile);
+  const bool is_port_suspect =
+      paths != nullptr && find_penalized_port(nic, *paths, plane).has_value();
+  bool is_route_lossy = false;
   const auto record_answer = [&](Component component) {
     const RouteWeight earlier = table_.get_weight(component);
     if (!earlier.is_probed() && !(was_silent && earlier.is_retired())) {
       return;
     }
     update_weight(nic, component, header.source, now, [&](RouteWeight& weight, const auto& scale) {
-      if (was_silent) {
+      if (was_silent || (earlier.get_state() == RouteWeight::State::kSuspect && is_port_suspect)) {
         weight.cancel_failure(scale, now);
-      } else if (is_delayed && component.is_port()) {
+      } else if (!is_delayed) {
+        is_route_lossy |=
+            weight.record_answer(scale, now) && !component.is_port() && !component.is_local(nic);
+      } else if (component.is_port()) {
         weight.record_delay(scale, excess_delay, now);
       } else {
-        // Probes cannot show that a rare loss has ended, nor tell a long link from a slow one.
-        weight.record_answer(
-            scale, !component.is_port() && (is_delayed || !weight.has_lost_initial_probes()), now);
+        // The probes of a link's many users can be the queue that delays them.
+        weight.hold_down(scale, now);
       }
     });
   };
@@ -391,6 +408,9 @@ void PathHealth::handle_probe_reply(NicContext& nic, PeerPaths* paths, const Pac
     record_answer(Component::make_link(leaf, header.label, plane));
   }
   if (paths != nullptr) {
+    if (is_route_lossy && profile.port_count > 1) {
+      count_port_losses(nic, *paths, plane, header.label, now);
+    }
     min_rtt_.handle_probe_reply(nic, paths->rtt, header, now);
     record_deliveries(nic, *paths, PlaneMask{1} << plane);
   }

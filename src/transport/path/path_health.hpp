@@ -108,10 +108,8 @@ class PathHealth {
                    Picoseconds now);
   // A packet arrived `excess_delay` after its siblings, of which chance explains `tolerance`.
   void record_delay(NicContext& nic, PeerPaths& paths, const SentRoute& route,
-                    Picoseconds excess_delay, Picoseconds tolerance, Picoseconds now);
-  // A packet was trimmed before the last hop.
-  void record_trim(NicContext& nic, const PeerPaths& paths, const SentRoute& route,
-                   Picoseconds now);
+                    Picoseconds excess_delay, Picoseconds tolerance, bool is_marked,
+                    Picoseconds now);
 
   void handle_link_signal(NicContext& nic, std::uint32_t plane, bool is_up, Picoseconds now);
   // `paths` is null if there is no connection to the source of the reply. If that peer
@@ -171,13 +169,15 @@ class PathHealth {
   // Counts a symptom in `plane`, and returns the port that a run of them implicates.
   std::optional<Component> extend_runs(const NicContext& nic, PeerPaths& paths,
                                        std::uint32_t plane);
-  bool count_port_loss(NicContext& nic, Component port, std::uint32_t leaf, std::uint32_t label,
-                       Picoseconds now);
+  void record_failure(NicContext& nic, Component component, NicId probe_target,
+                      RouteWeight::Evidence evidence, Picoseconds now);
+  void count_port_losses(NicContext& nic, PeerPaths& paths, std::uint32_t plane,
+                         std::uint32_t label, Picoseconds now);
   void forget_links(NicContext& nic, std::uint32_t plane, std::optional<std::uint32_t> dead_leaf,
                     Picoseconds now);
   void send_probe(NicContext& nic, const Entry& entry, Picoseconds now) const;
-  void send_link_packet(NicContext& nic, PacketKind kind, NicId destination,
-                        const LinkFields& link) const;
+  void send_link_packet(NicContext& nic, PacketKind kind, NicId destination, const LinkFields& link,
+                        std::uint8_t flags) const;
 
   Picoseconds next_timer_time_ = kNever;
   SymptomRuns symptom_runs_;  // Counts only those to a different leaf than the one before.

@@ -6,6 +6,8 @@ namespace {
 // Each relapse multiplies the hold time by four, up to this many round trips.
 constexpr std::int64_t kMaxHoldRttCount = 4096;
 constexpr std::uint8_t kMaxFailureCount = 8;
+// A NIC does without one of this many like components, rather than lose packets to it.
+constexpr std::uint32_t kMinDispensableCount = 64;
 // The excess delay forgets a peak within about this many samples.
 constexpr float kDelayDecay = 1.0F / 64;
 
@@ -38,10 +40,11 @@ void RouteWeight::hold_down(const Scale& scale, Picoseconds now) {
   due_time_ = now + compute_hold_time(scale, failure_count_ - 2U);
 }
 
-void RouteWeight::record_failure(bool is_certain, Picoseconds now) {
+void RouteWeight::record_failure(Evidence evidence, Picoseconds now) {
   if (state_ == State::kInUse) {
     count_failure();
-    state_ = is_certain ? State::kDown : State::kSuspect;
+    state_ = evidence == Evidence::kDoubtfulLoss ? State::kSuspect : State::kDown;
+    evidence_ = evidence;
     probe_count_ = 0;
     due_time_ = now;
   }
@@ -61,16 +64,25 @@ void RouteWeight::record_probe(Picoseconds due_time) {
   }
 }
 
-void RouteWeight::record_answer(const Scale& scale, bool is_still_faulty, Picoseconds now) {
-  if (state_ == State::kSuspect) {
-    cancel_failure(scale, now);
-  } else if (state_ == State::kDown) {
-    if (failure_count_ > 1 || is_still_faulty) {
-      hold_down(scale, now);
-    } else {
-      resume_use(scale, now);
-    }
+bool RouteWeight::record_answer(const Scale& scale, Picoseconds now) {
+  if (!is_probed()) {
+    return false;
   }
+  const bool was_down = probe_count_ > kInitialProbeCount;
+  if (!was_down && evidence_ == Evidence::kOutage && scale.sibling_count >= kMinDispensableCount) {
+    --failure_count_;
+    resume_use(scale, now);
+    return false;
+  }
+  // Probes cannot show that a rare loss or a series of outages has ended.
+  const bool is_unreliable = failure_count_ > 1 || (!was_down && evidence_ == Evidence::kLoss);
+  if (is_unreliable && scale.sibling_count >= kMinDispensableCount) {
+    hold_down(scale, now);
+  } else {
+    is_lossy_ = is_lossy_ || is_unreliable;
+    resume_use(scale, now);
+  }
+  return is_unreliable && !was_down;
 }
 
 void RouteWeight::record_sporadic_loss(const Scale& scale, Picoseconds now) {

@@ -23,6 +23,12 @@ class RouteWeight {
     kHeld,     // Retired until its hold-down ends.
   };
 
+  enum class Evidence : std::uint8_t {
+    kDoubtfulLoss,  // It may have another cause, so the component is only probed.
+    kLoss,          // The component is lossy if it answers its initial probes, and otherwise down.
+    kOutage,        // The component is down, unless it answers its initial probes.
+  };
+
   // What scales the times of one component.
   struct Scale {
     Picoseconds min_rtt;
@@ -30,15 +36,14 @@ class RouteWeight {
     Picoseconds max_excess_delay;  // A component with more would stall a connection.
   };
 
-  // A packet was lost. Unless the loss `is_certain` to be the component's, it is only probed.
-  void record_failure(bool is_certain, Picoseconds now);
+  void record_failure(Evidence evidence, Picoseconds now);
   // The packet of the latest failure was delivered after all.
   void cancel_failure(const Scale& scale, Picoseconds now);
   // A probe has been sent; the next is due at `due_time`.
   void record_probe(Picoseconds due_time);
-  // A probe was answered, or the link signal is back. The component stays retired for a hold-down
-  // if it has relapsed, or if it `is_still_faulty`.
-  void record_answer(const Scale& scale, bool is_still_faulty, Picoseconds now);
+  // A probe was answered, or the link signal is back. Returns whether that shows the component to
+  // be lossy. If so, or if it has relapsed, it is held down or gets a penalty.
+  bool record_answer(const Scale& scale, Picoseconds now);
   // The component loses some packets, and stays in use for those with the slack to be sent again.
   void record_sporadic_loss(const Scale& scale, Picoseconds now);
   // A packet arrived `excess_delay` later than by other routes.
@@ -46,6 +51,8 @@ class RouteWeight {
   // The component's queue grew, or overflowed, with a packet of `send_time`. Lowers the weight,
   // once in a round trip.
   void record_overload(const Scale& scale, Picoseconds send_time, Picoseconds now);
+  // Retires the component for a time that grows with its relapses.
+  void hold_down(const Scale& scale, Picoseconds now);
   // Ends a hold-down or a penalty. Returns false if nothing is left to remember.
   [[nodiscard]] bool expire(const Scale& scale, Picoseconds now);
   // Keeps a component without a penalty from expiring before `time`.
@@ -61,7 +68,6 @@ class RouteWeight {
   [[nodiscard]] bool has_penalty() const { return is_lossy_ || excess_delay_ != 0; }
   [[nodiscard]] bool is_healthy() const { return state_ == State::kInUse && !has_penalty(); }
   [[nodiscard]] bool needs_initial_probe() const { return probe_count_ < kInitialProbeCount; }
-  [[nodiscard]] bool has_lost_initial_probes() const { return probe_count_ > kInitialProbeCount; }
   // From 0 to kFullWeight.
   [[nodiscard]] std::uint32_t get_weight() const { return is_retired() ? 0 : weight_; }
   [[nodiscard]] Picoseconds get_excess_delay() const {
@@ -80,12 +86,12 @@ class RouteWeight {
   [[nodiscard]] Picoseconds compute_hold_time(const Scale& scale, std::uint32_t level) const;
   void count_failure();
   void resume_use(const Scale& scale, Picoseconds now);
-  void hold_down(const Scale& scale, Picoseconds now);
 
   Picoseconds change_time_{0};
   Picoseconds due_time_{0};
   float excess_delay_ = 0;  // A decaying maximum, in picoseconds.
   State state_ : 2 = State::kInUse;
+  Evidence evidence_ : 2 = Evidence::kLoss;
   bool is_lossy_ : 1 = false;
   std::uint8_t weight_ = kFullWeight;
   std::uint8_t failure_count_ = 0;  // Since the component was last healthy for a hold time.

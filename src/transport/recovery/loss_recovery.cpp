@@ -113,12 +113,6 @@ LossRecovery::AckResult LossRecovery::measure_ack(const Context& context,
   result.min_rtt = health.get_min_rtt(nic, paths);
   health.record_deliveries(nic, paths,
                            get_member_planes(stripe.planes, (arrived | trimmed) & ~late));
-  if (trimmed != 0 && health.has_penalties() &&
-      (header.flags & HeaderFlags::kTrimmedAtLastHop) == 0) [[unlikely]] {
-    visit_routes(stripe, trimmed, [&](const SentRoute& route) {
-      context.health.record_trim(context.nic, paths, route, context.now);
-    });
-  }
   return result;
 }
 
@@ -158,7 +152,7 @@ MemberMask LossRecovery::record_rtt(const Context& context, const AckFields& ack
   const float tolerance = rtt_.get_skew_tolerance(convert_to_float(health.get_min_rtt(profile)));
   const bool is_late = excess_delay > tolerance && profile.weighs_delays;
   if (is_late) [[unlikely]] {
-    attribute_delay(context, stripe, slowest, excess_delay, tolerance);
+    attribute_delay(context, stripe, slowest, ack.marked, excess_delay, tolerance);
   }
   if (is_late || (arrived_count == 1 && health.has_penalties())) [[unlikely]] {
     const float route_delay = convert_to_float(health.find_excess_delay(
@@ -212,7 +206,7 @@ MemberMask LossRecovery::apply_ack(const Context& context, const AckFields& ack,
   }
   if (const MemberMask refused = (trimmed | corrupt) & stripe.outstanding; refused != 0) {
     if (corrupt != 0) {
-      attribute_losses(context, stripe, corrupt, 0);
+      attribute_losses(context, stripe, corrupt, false);
       report_losses(context, stripe, corrupt);
     }
     mark_lost(context, ack.stripe_id, refused);
@@ -284,10 +278,10 @@ void LossRecovery::mark_lost(const Context& context, std::uint32_t stripe_id, Me
 }
 
 void LossRecovery::attribute_losses(const Context& context, const SentStripe& stripe,
-                                    MemberMask members, PlaneMask queued_planes) {
+                                    MemberMask members, bool may_overflow) {
   visit_routes(stripe, members, [&](const SentRoute& route) {
-    context.health.record_loss(context.nic, context.connection.paths, route,
-                               ((queued_planes >> route.plane) & 1) == 0, context.now);
+    context.health.record_loss(context.nic, context.connection.paths, route, !may_overflow,
+                               context.now);
     fault_end_time_ = context.now + context.nic.profile->hold_down_time;
   });
 }
@@ -320,11 +314,12 @@ void LossRecovery::cancel_losses(const Context& context, SentStripe& stripe, con
 }
 
 void LossRecovery::attribute_delay(const Context& context, const SentStripe& stripe,
-                                   MemberMask members, float excess_delay, float tolerance) {
+                                   MemberMask members, MemberMask marked, float excess_delay,
+                                   float tolerance) {
   visit_routes(stripe, members, [&](const SentRoute& route) {
     context.health.record_delay(context.nic, context.connection.paths, route,
                                 convert_to_duration(excess_delay), convert_to_duration(tolerance),
-                                context.now);
+                                (marked & members) != 0, context.now);
     context.nic.record_route_observation(
         {context.connection.paths.peer, PlaneMask{1} << route.plane, stripe.label,
          RouteObservation::Kind::kLate,

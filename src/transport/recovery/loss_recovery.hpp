@@ -24,7 +24,7 @@ class LossRecovery {
   struct Load {
     bool is_nic_idle = false;             // No connection can send.
     bool is_receiver_overloaded = false;  // Since the stripe was sent.
-    PlaneMask queued_planes = 0;          // Their queues may have overflowed with no other sign.
+    bool may_overflow = false;  // A full queue may have dropped the packet with no other sign.
   };
 
   // What one ACK is the first to report. Times are in picoseconds.
@@ -104,14 +104,14 @@ class LossRecovery {
   void release_if_resolved(std::uint32_t stripe_id);
   void mark_lost(const Context& context, std::uint32_t stripe_id, MemberMask members);
   [[gnu::noinline]] void attribute_losses(const Context& context, const SentStripe& stripe,
-                                          MemberMask members, PlaneMask queued_planes);
+                                          MemberMask members, bool may_overflow);
   [[gnu::noinline]] static void report_losses(const Context& context, const SentStripe& stripe,
                                               MemberMask members);
   [[gnu::noinline]] static void cancel_losses(const Context& context, SentStripe& stripe,
                                               const AckFields& ack);
   [[gnu::noinline]] static void attribute_delay(const Context& context, const SentStripe& stripe,
-                                                MemberMask members, float excess_delay,
-                                                float tolerance);
+                                                MemberMask members, MemberMask marked,
+                                                float excess_delay, float tolerance);
 
   // loss_timers.cpp
   void confirm_losses(const Context& context, SentStripe& stripe, const Load& load);

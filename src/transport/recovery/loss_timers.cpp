@@ -52,7 +52,7 @@ LossRecovery::TimeoutResult LossRecovery::handle_timeout(const Context& context,
 void LossRecovery::confirm_losses(const Context& context, SentStripe& stripe, const Load& load) {
   if (!stripe.is_attributed && !has_overflow_evidence(stripe, load) &&
       context.connection.liveness.last_progress_time > stripe.send_time) {
-    attribute_losses(context, stripe, stripe.suspected, load.queued_planes);
+    attribute_losses(context, stripe, stripe.suspected, load.may_overflow);
   }
   report_losses(context, stripe, std::exchange(stripe.suspected, 0));
 }
@@ -64,7 +64,14 @@ bool LossRecovery::await_delayed_routes(const Context& context, std::uint32_t st
   const Picoseconds excess_delay = context.health.find_excess_delay(
       context.nic, context.connection.paths, get_member_planes(stripe.planes, stripe.outstanding),
       stripe.label);
-  const Picoseconds due_time = stripe.send_time + rtt_.get_query_timeout() + 2 * excess_delay;
+  // While the connection has slack, a wait costs nothing. After that a retransmission is faster.
+  const SendConnection& connection = context.connection;
+  const Picoseconds slack = connection.writes.has_unsent_packets()
+                                ? convert_to_duration(connection.paths.slack.decode())
+                                : Picoseconds{0};
+  const Picoseconds due_time =
+      std::min(stripe.send_time + 2 * excess_delay, context.now + slack) +
+      (stripe.is_delayed && slack < rtt_.get_query_timeout() ? -slack : rtt_.get_query_timeout());
   if (excess_delay.count() == 0 || context.now >= due_time) {
     return false;
   }
@@ -139,7 +146,7 @@ LossRecovery::TimeoutResult LossRecovery::handle_lost_stripe(const Context& cont
     stripe.has_congestion = result.is_congestion_loss = true;
   } else if (!is_stalled) {
     // A stall says nothing about one route, and reports and route probes could prolong it.
-    attribute_losses(context, stripe, stripe.outstanding, load.queued_planes);
+    attribute_losses(context, stripe, stripe.outstanding, load.may_overflow);
     result.is_route_loss = true;
     if (stripe.has_sibling) {
       // It may be only their ACK that was lost.
@@ -168,7 +175,7 @@ LossRecovery::TimeoutResult LossRecovery::handle_host_timeout(const Context& con
   SentStripe& stripe = stripes_[stripe_id];
   const Picoseconds silent_time = now - context.connection.liveness.last_answer_time;
   if (stripe.has_sibling && (stripe.query_count != 0 || silent_time < profile.ack_delay)) {
-    attribute_losses(context, stripe, stripe.outstanding, 0);
+    attribute_losses(context, stripe, stripe.outstanding, false);
     return {.lost = declare_lost(context, stripe_id), .is_congestion_loss = true};
   }
   // A stripe's timer backs off from the measured round trip to a sixteenth of the timeout.
@@ -232,7 +239,13 @@ std::uint8_t LossRecovery::admit_query(const Context& context, const SentStripe&
 // The outstanding members are about to be declared lost, and have two more round trips to turn up.
 void LossRecovery::suspect_members(const Context& context, std::uint32_t stripe_id) {
   stripes_[stripe_id].suspected = stripes_[stripe_id].outstanding;
-  stripes_.set_timer(stripe_id, context.now + 2 * context.health.get_min_rtt(*context.nic.profile));
+  const SentStripe& stripe = stripes_[stripe_id];
+  stripes_.set_timer(
+      stripe_id,
+      context.now + 2 * (context.health.get_min_rtt(*context.nic.profile) +
+                         context.health.find_excess_delay(
+                             context.nic, context.connection.paths,
+                             get_member_planes(stripe.planes, stripe.outstanding), stripe.label)));
 }
 
 MemberMask LossRecovery::declare_lost(const Context& context, std::uint32_t stripe_id) {

@@ -21,7 +21,7 @@ RttEstimator::RttEstimator(const Profile& profile)
       peak_skew_(profile.config.path_label == PathLabel::kEntropy && profile.topology != nullptr
                      ? compute_initial_queueing_delay(profile)
                      : 0),
-      max_skew_step_(profile.retires_links ? compute_initial_queueing_delay(profile) / 2
+      max_skew_step_(profile.weighs_delays ? compute_initial_queueing_delay(profile) / 2
                                            : convert_to_float(kNever)),
       is_unmeasured_(profile.topology == nullptr) {
   // The first answer of a host can take long: it may be meeting thousands of senders.

@@ -1,0 +1,63 @@
+#include "transport/path/port_weights.hpp"
+
+#include <algorithm>
+
+namespace spray::transport {
+
+// A proportional-integral controller of each plane's excess of marks over the other planes.
+void PortWeights::update_weights(const Profile& profile) {
+  // Behind oversubscribed uplinks, the senders respond to each plane's queues themselves.
+  const float proportional_gain = profile.balances_uplinks ? 0 : 0.4F;
+  // The change of the integral in one round trip. An excess share of trims lowers it by as much.
+  constexpr float kMarkGain = 0.1F;
+  // The excess share of marks that keeps a slow port busy.
+  constexpr float kTargetMarkExcess = 0.5F;
+  // A port keeps some packets, which show when it recovers. Above 1 is a margin against chance.
+  constexpr float kMinIntegral = 0.05F;
+  constexpr float kMaxIntegral = 1.1F;
+  throttled_planes_ = 0;
+  const auto sum_counts = [&](const PlaneCounts& counts) {
+    return static_cast<float>(std::reduce(counts.begin(), counts.begin() + profile.plane_count, 0));
+  };
+  const float marked_count = sum_counts(marked_counts_);
+  const float trimmed_count = sum_counts(trimmed_counts_);
+  for (std::uint32_t plane = 0; plane < profile.plane_count; ++plane) {
+    const float own_count = packet_counts_[plane];
+    const float other_count = static_cast<float>(packet_count_) - own_count;
+    // The share of the plane's packets that `count` is, less the same of the other planes.
+    const auto compute_excess = [&](float count, float total_count) {
+      return own_count == 0 || other_count == 0
+                 ? 0
+                 : count / own_count - (total_count - count) / other_count;
+    };
+    const float mark_excess = compute_excess(marked_counts_[plane], marked_count);
+    // In an overload the trims differ by chance, in proportion to their share.
+    const float trim_excess = compute_excess(trimmed_counts_[plane], trimmed_count) -
+                              trimmed_count / static_cast<float>(packet_count_);
+    float integral =
+        kMaxIntegral - static_cast<float>(integral_deficits_[plane]) / (1 << kShareBits);
+    integral -=
+        kMarkGain * (mark_excess - kTargetMarkExcess) + integral * std::max(trim_excess, 0.0F);
+    integral = std::clamp(integral, kMinIntegral, kMaxIntegral);
+    const float weight = integral * (1 - proportional_gain * std::max(mark_excess, 0.0F));
+    integral_deficits_[plane] =
+        static_cast<std::int16_t>((kMaxIntegral - integral) * (1 << kShareBits));
+    skip_shares_[plane] = static_cast<std::int16_t>((1 - weight) * (1 << kShareBits));
+    throttled_planes_ |= PlaneMask{skip_shares_[plane] > 0} << plane;
+  }
+  packet_counts_ = marked_counts_ = trimmed_counts_ = {};
+  packet_count_ = 0;
+}
+
+PlaneMask PortWeights::draw_skipped_planes(PlaneMask planes) {
+  // Steps of the golden ratio space the skips evenly, with no period that spines could share.
+  phase_ += 0x9e37'79b9;
+  const auto threshold = static_cast<std::int32_t>(phase_ >> (32 - kShareBits));
+  PlaneMask skipped_planes = 0;
+  for (PlaneMask rest = planes & throttled_planes_; rest != 0; rest &= rest - 1) {
+    skipped_planes |= skip_shares_[find_lowest_bit(rest)] > threshold ? rest & -rest : 0;
+  }
+  return skipped_planes == planes ? 0 : skipped_planes;
+}
+
+}  // namespace spray::transport

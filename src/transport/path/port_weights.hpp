@@ -1,0 +1,71 @@
+#pragma once
+
+#include <array>
+
+#include "transport/bits.hpp"
+#include "transport/profile.hpp"
+
+namespace spray::transport {
+
+// The weights of a receiver's own ports, which it advertises to its senders. Only the receiver has
+// the samples to regulate them, since each of many senders has few. A port loses weight while its
+// packets meet far more congestion than the others': it has lost capacity, or it carries the load
+// of NICs that have lost a port. Congestion that all ports share is left to the congestion control.
+class PortWeights {
+ public:
+  // The planes of the members of one ACK.
+  struct Report {
+    PlaneMask arrived;
+    PlaneMask marked;  // Of `arrived`.
+    PlaneMask trimmed;
+  };
+
+  void record_report(const Profile& profile, Report report) {
+    increment_counts(packet_counts_, report.arrived | report.trimmed);
+    if ((report.marked | report.trimmed) != 0) {
+      increment_counts(marked_counts_, report.marked | report.trimmed);
+      increment_counts(trimmed_counts_, report.trimmed);
+    }
+    packet_count_ += count_bits(report.arrived | report.trimmed);
+    if (packet_count_ >= profile.balance_packet_count) {
+      update_weights(profile);
+    }
+  }
+
+  // The subset of `planes` that the next ACK advertises as retired; never all of them.
+  [[nodiscard]] PlaneMask take_skipped_planes(PlaneMask planes) {
+    return (planes & throttled_planes_) == 0 ? 0 : draw_skipped_planes(planes);
+  }
+
+ private:
+  using PlaneCounts = std::array<std::uint16_t, kMaxPlaneCount>;
+  static constexpr int kShareBits = 14;
+
+  // The inner loop compiles to a few vector instructions.
+  static void increment_counts(PlaneCounts& counts, PlaneMask planes) {
+    static constexpr std::array<std::uint16_t, 8> kBits = {1, 2, 4, 8, 16, 32, 64, 128};
+    std::uint16_t* count = counts.data();
+    do {
+#pragma GCC unroll 1
+      for (const std::uint16_t bit : kBits) {
+        *count = static_cast<std::uint16_t>(*count + ((planes & bit) != 0 ? 1 : 0));
+        ++count;
+      }
+      planes >>= kBits.size();
+    } while (planes != 0);
+  }
+  [[gnu::noinline]] void update_weights(const Profile& profile);
+  PlaneMask draw_skipped_planes(PlaneMask planes);
+
+  std::uint32_t packet_count_ = 0;
+  PlaneMask throttled_planes_ = 0;
+  std::uint32_t phase_ = 0;
+  PlaneCounts packet_counts_{};  // These three are since the last update.
+  PlaneCounts marked_counts_{};  // With the trimmed packets.
+  PlaneCounts trimmed_counts_{};
+  // In units of 2^-kShareBits: the integral term below its maximum, and the weight below 1.
+  std::array<std::int16_t, kMaxPlaneCount> integral_deficits_{};
+  std::array<std::int16_t, kMaxPlaneCount> skip_shares_{};
+};
+
+}  // namespace spray::transport

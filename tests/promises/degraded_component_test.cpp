@@ -1,0 +1,124 @@
+#include <fmt/core.h>
+#include <gtest/gtest.h>
+
+#include "fuzz/record_checker.hpp"
+#include "scenario/parser.hpp"
+
+// A lossy, slow, delayed or flapping component costs no more than a dead one, and the timers follow
+// the measured round trip.
+namespace spray::promises {
+namespace {
+
+using namespace std::chrono_literals;
+
+struct Outcome {
+  Picoseconds completion_time;
+  std::uint64_t lost_count;
+  double spurious_share;
+};
+
+Outcome measure_outcome(std::string_view text, const std::vector<std::string>& overrides = {}) {
+  const fuzz::RunRecord record = fuzz::record_run(parse_scenario(text, overrides));
+  EXPECT_TRUE(std::ranges::all_of(record.writes, &fuzz::WriteRow::is_ok));
+  const transport::Counters& counters = record.totals.counters;
+  return {
+      std::ranges::max(record.writes, {}, &fuzz::WriteRow::completion_time).completion_time,
+      record.totals.faults.get_value(0).lost_packets,
+      static_cast<double>(counters.spurious_packets) / static_cast<double>(counters.data_packets)};
+}
+
+// The time of `text` with a fault of `kind` on `target`, over that with the target down.
+double compare_with_dead(std::string_view text, std::string_view target, std::string_view kind) {
+  const auto measure_time = [&](std::string_view fault_kind) {
+    return static_cast<double>(
+        measure_outcome(fmt::format("{}\nfault = [{{ {}, {} }}]", text, target, fault_kind))
+            .completion_time.count());
+  };
+  return measure_time(kind) / measure_time(R"(kind = "down")");
+}
+
+constexpr std::string_view kShortRounds = R"(
+  fabric = { hosts = 16, nics_per_leaf = 32 }
+  traffic = [{ pattern = "ring", size = "1MB", rounds = 30, placement = "random" }])";
+
+TEST(DegradedComponentTest, HalfRateLinkCostsAsMuchAsADeadOne) {
+  EXPECT_LE(compare_with_dead(kShortRounds, R"(target = "fabric-link", silent = true)",
+                              R"(kind = "degrade", rate = "50Gbps")"),
+            1.03);
+}
+
+TEST(DegradedComponentTest, DegradedSwitchCostsLittleMoreThanADeadOne) {
+  for (const std::string_view kind :
+       {R"(kind = "degrade", rate = "10Gbps")", R"(kind = "drop", probability = 0.3)",
+        R"(kind = "delay", extra_delay = "3us")"}) {
+    EXPECT_LE(compare_with_dead(kShortRounds, R"(target = "leaf", silent = true)", kind), 1.1)
+        << kind;
+  }
+}
+
+TEST(DegradedComponentTest, LossyPortIsFasterThanADeadOne) {
+  EXPECT_LE(compare_with_dead(R"(
+    fabric = { hosts = 32, nics_per_host = 1, nics_per_leaf = 8 }
+    traffic = [{ pattern = "ring", size = "4MiB", rounds = 62, placement = "random" }])",
+                              R"(target = "nic-link", silent = true)",
+                              R"(kind = "drop", probability = 0.02)"),
+            1);
+}
+
+TEST(DegradedComponentTest, IncastUsesTheUpTimeOfAFlappingPort) {
+  EXPECT_LE(compare_with_dead(R"(
+    fabric = { hosts = 128, nics_per_leaf = 256 }
+    traffic = [{ pattern = "incast", size = "1MB" }])",
+                              R"(target = "nic-link", nic = 0, plane = 0, at = "150us")",
+                              R"(kind = "flap", period = "100us", down_time = "50us")"),
+            1);
+}
+
+TEST(DegradedComponentTest, LossyLinkBetweenTwoLeavesIsRetiredByAllSenders) {
+  constexpr std::string_view kText = R"(
+    fabric = { hosts = 16, nics_per_leaf = 64 }
+    traffic = [{ pattern = "permutation", size = "64MB", writes = 4 }]
+    fault = [{ target = "fabric-link", kind = "drop", probability = 0.02, silent = true }])";
+  EXPECT_LE(4 * measure_outcome(kText).lost_count,
+            measure_outcome(kText, {"transport.path_selection=oblivious"}).lost_count);
+}
+
+constexpr std::string_view kPermutation = R"(
+  fabric = { hosts = 16 }
+  traffic = [{ pattern = "permutation", size = "16MiB" }])";
+
+TEST(MeasuredRttTest, DeepBuffersDoNotDelayAFailover) {
+  // The ideal time is 189 us.
+  EXPECT_LE(measure_outcome(
+                kPermutation,
+                {"fabric.port_buffer=64MiB",
+                 R"(fault.0={ target = "plane", kind = "down", at = "100us", silent = true })"})
+                .completion_time,
+            189us * 1.25);
+}
+
+TEST(MeasuredRttTest, UnequalDelaysCauseFewSpuriousRetransmissions) {
+  for (const std::string setting :
+       {R"(fault.0={ target = "spine", kind = "delay", count = 64, extra_delay = "3us" })",
+        "hardware.preset=typical"}) {
+    EXPECT_LE(measure_outcome(kPermutation, {setting}).spurious_share, 0.0001) << setting;
+  }
+}
+
+TEST(MeasuredRttTest, UndeclaredDelayCostsAsMuchAsADeclaredOne) {
+  constexpr std::string_view kText = R"(
+    fabric = { hosts = 16, spines = 16 }
+    traffic = [{ pattern = "ring", size = "64MiB", hosts = "3-4" }])";
+  for (const int extra_delay_us : {1, 5}) {
+    const std::string fault = fmt::format(
+        R"(fault.0={{ target = "plane", kind = "delay", count = 8, extra_delay = "{}us" }})",
+        extra_delay_us);
+    EXPECT_LE(measure_outcome(kText, {fault}).completion_time,
+              measure_outcome(kText, {fmt::format("fabric.link_delay={}us", 1 + extra_delay_us)})
+                      .completion_time *
+                  1.05);
+  }
+}
+
+}  // namespace
+}  // namespace spray::promises

@@ -1,0 +1,71 @@
+#include "transport/path/component_table.hpp"
+
+#include "transport/nic_fixture.hpp"
+#include "transport/path/detour_limiter.hpp"
+#include "transport/path/link_arbiter.hpp"
+
+namespace spray::transport {
+namespace {
+
+using namespace std::chrono_literals;
+
+using ComponentTableTest = NicFixture;
+using DetourLimiterTest = NicFixture;
+using RouteNoticeTest = NicFixture;
+
+void retire_component(ComponentTable& table, NicContext& nic, Component component) {
+  table.update_entry(nic, component, 0us, [](ComponentTable::Entry& entry) {
+    entry.weight.record_failure(RouteWeight::Evidence::kLoss, 0us);
+  });
+}
+
+TEST_F(ComponentTableTest, AdvertisesOnlyLocalComponents) {
+  ComponentTable table;
+  for (const Component component : {Component::make_port(0, 3), Component::make_port(2, 4),
+                                    Component::make_link(0, 9, 1), Component::make_link(1, 7, 1)}) {
+    retire_component(table, get_nic(), component);
+  }
+  const PathAdvertisement advertisement = table.get_summary().advertisement;
+  EXPECT_EQ(advertisement.retired_planes, 1 << 3);
+  EXPECT_EQ(advertisement.retired_links[0], encode_link(1, 9));
+  EXPECT_EQ(advertisement.retired_links[1], kNoLink);
+  EXPECT_TRUE(table.may_have_link(7));
+  EXPECT_FALSE(table.may_have_link(8));
+  EXPECT_EQ(get_nic().path_events.get_size(), 4);
+}
+
+TEST_F(ComponentTableTest, FullTableKeepsLocalComponents) {
+  ComponentTable table;
+  for (std::uint32_t leaf = 0; leaf < 2 * ComponentTable::kMaxEntryCount; ++leaf) {
+    retire_component(table, get_nic(), Component::make_link(leaf, 9, 1));
+  }
+  EXPECT_EQ(table.get_entries().size(), ComponentTable::kMaxEntryCount);
+  EXPECT_EQ(table.find_planes(Component::make_link(0, 9)).size(), 1);
+}
+
+TEST_F(DetourLimiterTest, MarksStopTheDetoursOfTheirPlaneOnly) {
+  DetourLimiter limiter;
+  EXPECT_EQ(limiter.draw_detours(get_nic(), 0b11), 0);
+  for (int index = 0; index < 100; ++index) {
+    static_cast<void>(limiter.draw_detours(get_nic(), 0b11));
+  }
+  EXPECT_EQ(limiter.draw_detours(get_nic(), 0b11), 0b11);
+  for (int index = 0; index < 20; ++index) {
+    limiter.record_queues(0xff, 0b10);
+  }
+  EXPECT_EQ(limiter.draw_detours(get_nic(), 0b11), 0b01);
+}
+
+TEST_F(RouteNoticeTest, NeedsThreeEarlierReportsThatTheFarLeafHasNotAnswered) {
+  LinkArbiter arbiter;
+  const LinkFields report = {.plane = 3, .spine = 9, .near_nic = 10, .far_leaf = 1};
+  for (NicId nic = 0; nic < 3; ++nic) {
+    EXPECT_FALSE(arbiter.is_route_at_fault(get_profile(), report, 100us));
+    EXPECT_FALSE(arbiter.record_report(get_profile(), {3, 9, nic, 1}, 0us));
+  }
+  EXPECT_FALSE(arbiter.is_route_at_fault(get_profile(), report, 10us));
+  EXPECT_TRUE(arbiter.is_route_at_fault(get_profile(), report, 100us));
+}
+
+}  // namespace
+}  // namespace spray::transport
