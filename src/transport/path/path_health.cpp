@@ -14,6 +14,10 @@ constexpr std::uint32_t kPortRunLength = 3;
 // So do this many lossy routes.
 constexpr std::uint32_t kLossyPortRouteCount = 2;
 
+// A loss is not certain, so avoiding it is worth at most one plane in this many. That also keeps
+// the 85% of the surviving capacity which P3 promises.
+constexpr std::uint32_t kPlanesPerLossyPlane = 8;
+
 // Bounds the first hold-down of a link, in round trips.
 constexpr std::uint32_t kMaxSiblingCount = 256;
 
@@ -45,28 +49,31 @@ void PathHealth::prepare_stripe(NicContext& nic, PeerPaths& paths, Picoseconds s
       nic.draw_below(RouteWeight::kFullWeight) & (RouteWeight::kFullWeight - 1U);
   paths.has_port_entries = false;
   const Picoseconds min_rtt = get_min_rtt(*nic.profile);
-  Picoseconds max_penalty{0};
   PlaneMask retired_planes = 0;
-  PlaneMask late_planes = 0;
+  PlaneMask penalized_planes = 0;
+  PlaneMask late_planes = 0;  // Those of them whose excess delay alone exceeds the slack.
+  Picoseconds max_delay{0};
   visit_ports(nic, paths.peer, [&](const Entry& entry) {
     const PlaneMask plane_bit = entry.component.get_plane_bit();
     if (!entry.component.is_local(nic) && !entry.weight.is_healthy()) {
       paths.has_port_entries = true;
       retired_planes |= entry.weight.is_retired() ? plane_bit : 0;
     }
-    if (const Picoseconds penalty = entry.weight.get_penalty(min_rtt); penalty > slack) {
-      late_planes |= plane_bit;
-      max_penalty = std::max(max_penalty, penalty);
-    }
+    penalized_planes |= entry.weight.get_penalty(min_rtt) > slack ? plane_bit : 0;
+    late_planes |= entry.weight.get_excess_delay() > slack ? plane_bit : 0;
+    max_delay = std::max(max_delay, entry.weight.get_excess_delay());
   });
-  // Without the late planes, the others need longer for the rest. A penalty that most planes have
-  // is no reason to avoid one.
   const PlaneMask planes =
       get_usable_planes(nic) & ~(retired_planes | paths.advertisement.retired_planes);
-  const std::uint32_t other_count = count_bits(planes & ~late_planes);
-  const bool avoids_late_planes = 2 * other_count >= count_bits(planes) &&
-                                  max_penalty * other_count > slack * count_bits(planes);
-  paths.avoided_planes = retired_planes | (avoids_late_planes ? late_planes : 0);
+  const std::uint32_t plane_count = count_bits(planes);
+  const std::uint32_t timely_count = count_bits(planes & ~late_planes);
+  paths.avoided_planes = retired_planes;
+  if (kPlanesPerLossyPlane * count_bits(planes & penalized_planes) <= plane_count) {
+    paths.avoided_planes |= penalized_planes;
+  } else if (2 * timely_count >= plane_count && max_delay * timely_count > slack * plane_count) {
+    // The timely planes finish the rest within the delay, although they need longer for it.
+    paths.avoided_planes |= late_planes;
+  }
 }
 
 PlaneMask PathHealth::find_avoided_links(const NicContext& nic, const PeerPaths& paths,
