@@ -27,6 +27,9 @@ A floor that is fixed at the post sees the first writes of an all-to-all beside 
 defined on the share: 5/8 of an equal one. It does not bind in the main job, where a write has 1/575 of its NIC and the floor is 1/819. With 2/3 it
 bound by 2% in `RingBesideAllToAllKeepsQueuesBounded`, which broke the Latin square (0.23% trims against 0.001%). 1/2 would, by calculation, give the short all-to-all about 91 us.
 
+Storing the raised weight in each connection was wrong. A receiver's first senders kept theirs for a round of 511 turns, the sum was too large, and the later ones got too little:
+a short copy of the main job on 8,192 NICs trimmed 394,000 packets instead of 12,000. The weight is now derived from a count.
+
 The floor made the first burst of an incast beside a ring six times as large, and the ring took 208 us instead of 194. The raised share therefore lasts half a round trip until the first ACK:
 196 us. A quarter gave the short all-to-all 80.1 us against 78.5.
 

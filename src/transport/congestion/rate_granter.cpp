@@ -17,13 +17,13 @@ void RateGranter::add_sender(Entry& entry, float size, Priority priority) {
   shares_.set_size(entry.share, size, priority);
   entry.is_recent = true;
   if (entry.is_remote) {
-    remote_weight_ += entry.share.weight.decode_integer();
+    remote_weight_ += entry.share.size.decode_integer();
   }
 }
 
 void RateGranter::remove_sender(Entry& entry) {
   if (entry.is_remote && entry.share.is_active) {
-    remote_weight_ -= entry.share.weight.decode_integer();
+    remote_weight_ -= entry.share.size.decode_integer();
   }
   shares_.remove(entry.share);
 }
@@ -74,7 +74,7 @@ LeafDemand RateGranter::take_demand(const NicContext& nic) {
   const auto weight = static_cast<float>(remote_weight_);
   return {.weight = weight,
           .rate = controller_.estimate_demand(nic.profile->byte_rate * get_leaf_plane_share(nic)) *
-                  weight / std::max(shares_.get_weight_sum(), 1.0F),
+                  weight / std::max(shares_.get_size_sum(), 1.0F),
           .planes = std::exchange(remote_planes_, 0)};
 }
 
@@ -85,7 +85,7 @@ float RateGranter::get_capacity_share(const NicContext& nic) const {
     return port_share_;
   }
   return std::min(port_share_, kHeadroom * nic.leaf_shares.incoming * get_leaf_plane_share(nic) *
-                                   shares_.get_weight_sum() / static_cast<float>(remote_weight_));
+                                   shares_.get_size_sum() / static_cast<float>(remote_weight_));
 }
 
 }  // namespace spray::transport

@@ -49,12 +49,12 @@ void Scheduler::add_write(const Profile& profile, NicId source, std::uint32_t in
       std::min(std::max(entry.backlog, std::min(unacknowledged_size, entry.posted_size.decode())),
                profile.max_weight));
   const float earlier_weight =
-      entry.state == State::kQueued ? entry.share.weight.decode() : shares_.get_weight_sum();
+      entry.state == State::kQueued ? entry.share.size.decode() : shares_.get_size_sum();
   const bool was_high_priority = entry.share.is_high_priority;
   shares_.set_size(entry.share, entry.posted_size.decode(), priority, collective_.unposted_count);
   has_stale_keys_ =
       has_stale_keys_ ||
-      (shares_.get_count() > 1 && entry.share.weight.decode() >= 2 * earlier_weight) ||
+      (shares_.get_count() > 1 && entry.share.size.decode() >= 2 * earlier_weight) ||
       (entry.state == State::kQueued && entry.share.is_high_priority != was_high_priority);
   if (entry.state != State::kIdle) {
     return;
@@ -124,9 +124,9 @@ void Scheduler::update_share(Entry& entry) {
   if (collective_.start_time == 0) {
     size = std::min(size, 3 * entry.backlog);
   } else if (const auto backlog_sum = static_cast<float>(backlog_sum_);
-             !collective_.is_paced && 8 * backlog_sum < shares_.get_weight_sum()) [[unlikely]] {
+             !collective_.is_paced && 8 * backlog_sum < shares_.get_size_sum()) [[unlikely]] {
     const float excess = entry.backlog - 2 * kMaxStripeSize * entry.packet_size.decode();
-    size = std::clamp(excess / backlog_sum * shares_.get_weight_sum(), size, 4 * size);
+    size = std::clamp(excess / backlog_sum * shares_.get_size_sum(), size, 4 * size);
   }
   shares_.set_size(entry.share, size,
                    entry.share.is_high_priority ? Priority::kHigh : Priority::kNormal,

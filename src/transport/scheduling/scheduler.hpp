@@ -75,9 +75,11 @@ class Scheduler {
   // long one sends its raised share for only half a round trip, since it may be part of an incast.
   [[nodiscard]] float compute_initial_window(const Profile& profile, std::uint32_t index) const {
     const Entry& entry = entries_[index];
-    return get_share(index) *
-           std::max(profile.bandwidth_delay_product / 2,
-                    profile.max_window * entry.posted_size.decode() / entry.share.weight.decode());
+    const float share = get_share(index);
+    return entry.share.is_raised
+               ? std::max(share * profile.bandwidth_delay_product / 2,
+                          profile.max_window * entry.share.size.decode() / shares_.get_size_sum())
+               : share * profile.max_window;
   }
   // The posted size, or 0 once all of it is sent.
   [[nodiscard]] std::uint64_t get_active_size(std::uint32_t index) const {

@@ -17,48 +17,49 @@ class ShareTable {
 
   // What each connection keeps.
   struct Entry {
-    CompactNumber weight{};
+    CompactNumber size{};
     bool is_active : 1 = false;
     bool is_high_priority : 1 = false;
+    bool is_raised : 1 = false;  // To the minimum share, as of its latest update.
   };
 
-  // Adds `entry`, or updates it. The minimum share follows the other entries only with such calls.
-  // `announced_count` more connections of the same size and priority are about to be added.
+  // Adds `entry`, or updates it. `announced_count` more connections of the same size and priority
+  // are about to be added.
   void set_size(Entry& entry, float size, Priority priority, std::uint32_t announced_count = 0) {
     remove(entry);
+    entry.size = CompactNumber::encode(size);
     entry.is_active = true;
     entry.is_high_priority = priority == Priority::kHigh;
     Totals& totals = totals_[entry.is_high_priority ? 1 : 0];
-    ++totals.count;
-    const float min_weight = kMinEqualShare * static_cast<float>(totals.weight) /
-                             (static_cast<float>(totals.count + announced_count) - kMinEqualShare);
-    entry.weight = CompactNumber::encode(std::max(size, min_weight));
-    totals.weight += static_cast<std::int64_t>(entry.weight.decode_integer());
+    // Compares `size` with the weight that it would have if it were raised.
+    entry.is_raised = size * (static_cast<float>(totals.count + announced_count + 1) -
+                              kMinEqualShare * static_cast<float>(totals.raised_count + 1)) <
+                      kMinEqualShare * static_cast<float>(totals.unraised_size);
+    totals.add(entry, 1);
   }
 
   void remove(Entry& entry) {
     if (entry.is_active) {
       entry.is_active = false;
-      Totals& totals = totals_[entry.is_high_priority ? 1 : 0];
-      --totals.count;
-      totals.weight -= static_cast<std::int64_t>(entry.weight.decode_integer());
+      totals_[entry.is_high_priority ? 1 : 0].add(entry, -1);
     }
   }
 
   // The weight of the active `entry` on the scale of the normal priority.
   [[nodiscard]] float get_weight(const Entry& entry) const {
     return entry.is_high_priority && totals_[0].count != 0
-               ? get_share(entry) * static_cast<float>(totals_[0].weight) / kNormalShare
-               : entry.weight.decode();
+               ? get_share(entry) * totals_[0].get_weight() / kNormalShare
+               : totals_[entry.is_high_priority ? 1 : 0].get_weight(entry);
   }
 
-  // The shares of the active entries sum to 1. An inactive one gets an equal share among them.
+  // The shares of the active entries sum to 1, once each has been updated since the others changed.
+  // An inactive one gets an equal share among them.
   [[nodiscard]] float get_share(const Entry& entry) const {
     if (!entry.is_active) {
       return 1 / static_cast<float>(get_count() + 1);
     }
-    const float share =
-        entry.weight.decode() / static_cast<float>(totals_[entry.is_high_priority ? 1 : 0].weight);
+    const Totals& totals = totals_[entry.is_high_priority ? 1 : 0];
+    const float share = totals.get_weight(entry) / totals.get_weight();
     if (totals_[0].count == 0 || totals_[1].count == 0) {
       return share;
     }
@@ -66,14 +67,39 @@ class ShareTable {
   }
 
   [[nodiscard]] std::uint32_t get_count() const { return totals_[0].count + totals_[1].count; }
-  [[nodiscard]] float get_weight_sum() const {
-    return static_cast<float>(totals_[0].weight + totals_[1].weight);
+  [[nodiscard]] float get_size_sum() const {
+    return static_cast<float>(totals_[0].size + totals_[1].size);
   }
 
  private:
+  // The raised weight is derived from these, since hundreds of entries would keep old values of it.
   struct Totals {
-    std::int64_t weight = 0;
+    std::int64_t size = 0;
+    std::int64_t unraised_size = 0;
     std::uint32_t count = 0;
+    std::uint32_t raised_count = 0;
+
+    void add(const Entry& entry, int sign) {
+      const std::int64_t change = sign * static_cast<std::int64_t>(entry.size.decode_integer());
+      size += change;
+      count += sign;
+      unraised_size += entry.is_raised ? 0 : change;
+      raised_count += entry.is_raised ? sign : 0;
+    }
+    [[nodiscard]] float get_weight() const {
+      const auto sum = static_cast<float>(size);
+      return raised_count == 0
+                 ? sum
+                 : std::max(sum, static_cast<float>(unraised_size) /
+                                     (1 - kMinEqualShare * static_cast<float>(raised_count) /
+                                              static_cast<float>(count)));
+    }
+    [[nodiscard]] float get_weight(const Entry& entry) const {
+      return entry.is_raised && entry.is_active
+                 ? std::max(entry.size.decode(),
+                            kMinEqualShare * get_weight() / static_cast<float>(count))
+                 : entry.size.decode();
+    }
   };
 
   std::array<Totals, 2> totals_;  // Of normal and of high priority.
