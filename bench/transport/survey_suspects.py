@@ -78,14 +78,15 @@ def run_seed(program: str, seed: int) -> Outcome:
         else:
             errors.append(f"wrong: {group[0]['symptom']} {get_component(group[0])}")
     for fault, result in zip(faults, summary["faults"], strict=True):
+        kind = f"{fault['kind']} {fault.get('extra_delay', '')}".strip()
         if match := rows.get(get_component(fault)):
             counts.update(faults=1, found=1, alone=match["candidates"] == "1")
-            counts.update([f"{fault['kind']} found", fault["kind"]])
+            counts.update([f"found {kind}", f"kind {kind}"])
             counts["symptom"] += match["symptom"] == SYMPTOMS[fault["kind"]]
         elif (
             fault["kind"] in ("degrade", "delay") or result["lost_packets"] >= MIN_LOST_PACKET_COUNT
         ):
-            counts.update(["faults", fault["kind"]])
+            counts.update(["faults", f"kind {kind}"])
             errors.append(f"missed: {result['description']}")
     return Outcome(survey.Trial(seed, tags, text, len(errors)), counts, errors)
 
@@ -105,7 +106,8 @@ def main() -> None:
             f"{counts['alone'] / found_count:16.3f} {counts['symptom'] / found_count:14.3f}",
         )
     total = sum((outcome.counts for outcome in outcomes), Counter[str]())
-    print("found:", *(f"{kind} {total[f'{kind} found']}/{total[kind]}" for kind in SYMPTOMS))
+    for kind in sorted(key.removeprefix("kind ") for key in total if key.startswith("kind ")):
+        print(f"{kind}: found {total[f'found {kind}']} of {total[f'kind {kind}']}")
     failures = [outcome for outcome in outcomes if outcome.errors]
     for trial, _, errors in failures:
         print(f"seed {trial.seed} ({', '.join(trial.tags)}): {'; '.join(errors[:3])}")

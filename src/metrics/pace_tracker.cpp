@@ -220,8 +220,8 @@ void PaceTracker::record_drain_sample(const DrainSample& sample) {
   if (rate.first_slot == drain_rates_.back().first_slot) {
     drain_rates_.back() = rate;
   } else if (rate.first_slot > drain_rates_.back().first_slot) {
-    if (drain_rates_.size() == kMaxDrainRateCount) {
-      window_end_ = std::max(window_end_, sample.time);
+    // A leaf that has been idle may have yet to begin a period that needs the earlier rates.
+    if (drain_rates_.size() >= kMaxDrainRateCount && window_end_ >= sample.time) {
       for (std::uint32_t nic_index = 0; nic_index < receivers_.size(); ++nic_index) {
         judge_slots(nic_index, drain_rates_.back().first_slot - 1);
       }
@@ -286,9 +286,12 @@ inline std::int64_t PaceTracker::compute_owed_size(std::uint32_t nic_index, std:
   if (backlog == 0.0 || !receiver.is_judged) {
     return 0;
   }
-  auto drain_rate = drain_rates_.rbegin();
-  for (; drain_rate->first_slot > slot; ++drain_rate) {
+  auto drain_rate = drain_rates_.end() - 1;
+  if (drain_rate->first_slot > slot) {
+    drain_rate = std::ranges::upper_bound(drain_rates_, slot, {}, &DrainRate::first_slot);
+    SPRAY_CHECK(drain_rate != drain_rates_.begin());
     end_slot = std::min(end_slot, drain_rate->first_slot);
+    --drain_rate;
   }
   constexpr double kSlotUnits = kPaceSlot.count() * PaceWindows::kUnitsPerByte;
   return static_cast<std::int64_t>(std::min(backlog * drain_rate->rate, weighted_rate / backlog) *

@@ -45,7 +45,7 @@ constexpr double kMinDownOutageShare = 0.3;
 // A lossy link that most senders have retired is silent too, but then loses single packets.
 constexpr std::uint64_t kMinOutageLossCount = 4;
 
-// The least ambiguous evidence goes first. Each kind sees only the routes that no suspect is on.
+// The least ambiguous evidence goes first. Each kind sees only the routes that no suspect explains.
 constexpr std::array kSearchOrder{EvidenceKind::kPortSlow, EvidenceKind::kPortDown,
                                   EvidenceKind::kCorrupt,  EvidenceKind::kStripeLost,
                                   EvidenceKind::kLost,     EvidenceKind::kOutage,
@@ -84,10 +84,12 @@ std::vector<SampledRoute> list_sampled_routes(const metrics::PathEvidence& evide
 // The events on the routes through one suspect.
 struct SuspectEvents {
   std::vector<std::uint32_t> candidates;
+  EvidenceKind revealing_kind = EvidenceKind::kLost;
   std::array<double, metrics::kEvidenceKindCount> counts{};
   double excess_delay_ns = 0.0;
   double max_port_outage_count = 0.0;
-  Picoseconds first_time = kNever;  // Of the kind that revealed the suspect.
+  Picoseconds first_time = kNever;       // Of `revealing_kind`.
+  Picoseconds first_late_time = kNever;  // On a route with several late packets.
   std::set<NicId> observers{};
 
   [[nodiscard]] double get_count(EvidenceKind kind) const {
@@ -108,7 +110,12 @@ struct SuspectEvents {
     if (route.key.kind == EvidenceKind::kPortDown) {
       max_port_outage_count = std::max(max_port_outage_count, route.event_count);
     }
-    observers.insert(route.events.observer);
+    if (route.key.kind == EvidenceKind::kLate && route.events.count > 1) {
+      first_late_time = std::min(first_late_time, route.events.first_time);
+    }
+    if (route.key.kind != EvidenceKind::kDuplicate) {
+      observers.insert(route.events.observer);
+    }
   }
 };
 
@@ -183,8 +190,13 @@ class SuspectFinder {
 
   void add_suspects(EvidenceKind kind) {
     std::vector<SampledRoute> routes = list_sampled_routes(*evidence_, kind);
-    std::erase_if(routes,
-                  [&](const SampledRoute& route) { return find_suspect(route) != kNoSuspect; });
+    std::erase_if(routes, [&](const SampledRoute& route) {
+      const std::uint32_t index = find_suspect(route);
+      // Corruption explains neither an outage nor a delay.
+      return index != kNoSuspect &&
+             (suspects_[index].revealing_kind != EvidenceKind::kCorrupt ||
+              (kind != EvidenceKind::kOutage && kind != EvidenceKind::kLate));
+    });
     const std::vector<float> counts = sum_events(routes);
     for (EventSource& source : attribute_events(components_, routes, kEvidenceMargin)) {
       std::vector<SampledRoute> own_routes;
@@ -192,11 +204,16 @@ class SuspectFinder {
       for (const std::uint32_t index : source.route_indexes) {
         first_time = std::min(first_time, own_routes.emplace_back(routes[index]).events.first_time);
       }
-      if (is_faulty(source.candidates.front(), own_routes, counts)) {
+      const bool is_new = std::ranges::all_of(source.candidates, [&](std::uint32_t number) {
+        return suspect_indexes_[number] == kNoSuspect;
+      });
+      if (is_new && is_faulty(source.candidates.front(), own_routes, counts)) {
         std::erase_if(source.candidates,
                       [&](std::uint32_t number) { return !is_hardware(number); });
         suspect_indexes_[source.candidates.front()] = static_cast<std::uint32_t>(suspects_.size());
-        suspects_.push_back({.candidates = std::move(source.candidates), .first_time = first_time});
+        suspects_.push_back({.candidates = std::move(source.candidates),
+                             .revealing_kind = kind,
+                             .first_time = first_time});
       }
     }
   }
@@ -377,9 +394,11 @@ class SuspectFinder {
       }
     }
     const double late_count = events.get_count(EvidenceKind::kLate);
+    const Symptom symptom = classify_events(events);
     return {.candidates = candidates,
-            .symptom = classify_events(events),
-            .first_time = events.first_time,
+            .symptom = symptom,
+            .first_time = std::min(events.first_time,
+                                   symptom >= Symptom::kSlow ? events.first_late_time : kNever),
             .data_packets = components_.sum_traffic(candidates.front()).data_packets,
             .lost_packets = events.get_loss_count(),
             .late_packets = late_count,

@@ -87,7 +87,7 @@ class FailoverJudge:
             size = totals[start_time + WINDOW_US] - totals[start_time]
             return size >= self._compute_required_size(receiver, start_time)
 
-        if not is_saturated(self._fault_time - WINDOW_US):
+        if self._fault_time >= len(totals) or not is_saturated(self._fault_time - WINDOW_US):
             return None
         one_way_delay = 4 * parse_quantity(self._fabric["link_delay"])
         tail_size = self._fabric["planes"] * self._link_goodput * (WINDOW_US + one_way_delay)

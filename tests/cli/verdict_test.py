@@ -70,6 +70,14 @@ class VerdictTest(CliTestCase):
         ]
         self.assertEqual(self.judge_promise("P3", FAILOVER, *options)[0], "inconclusive")
 
+    def test_leaf_without_any_event_is_judged(self) -> None:
+        self.write_file("writes.csv", "src,dst,bytes,start_ns\n0,4,40MB,0\n8,12,10MB,0\n")
+        stall = "target='nic', nic=8, kind='delay', extra_delay='2ms', duration='2ms'"
+        options = ["--set=traffic.0={pattern='list', file='writes.csv'}"]
+        self.judge_promise("P3", FAILOVER, *options, f"--set=fault.1={{{stall}}}")
+        pace = self.read_summary("last")["faults"][0]["pace"]
+        self.assertEqual((pace["score"], pace["nic"], pace["start_ns"]), (0, 12, 300_000))
+
     def test_flap_is_judged(self) -> None:
         flap = FAILOVER.replace('"down"', '"flap"\nperiod = "100us"\ndown_time = "50us"')
         self.assertEqual(self.judge_promise("P3", flap + PLANTED_STALL)[0], "inconclusive")
