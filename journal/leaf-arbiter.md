@@ -28,6 +28,19 @@ On 151 such fabrics from seed 700001, not used for tuning, both designs have 14 
 | The arbiter; each NIC's controller probes | 1,521 | 1,542 | 1.067 |
 | Plane and spine skips | 1,266 | 936 | 1.042 |
 
+## Traffic inside the leaf
+
+A ring inside each leaf beside a ring across leaves, at 4:1. At first the NIC waited whenever its pacer held the connection whose turn it was, and a receiver scaled
+all grants by its leaf share. That is harmless while shares are proportional to sizes, but not with the minimum share or a priority. Slowdown:
+
+| Sizes, local and remote | At first | Local peers take idle ports | And divide the receiver's spare rate by size |
+| --- | ---: | ---: | ---: |
+| 96 MB, 32 MB | 1.209 | 1.062 | 1.014 |
+| 64 MB, 4 MB, at 16:1 | 1.763 | 1.020 | 1.020 |
+| 96 MB, 32 MB with high priority | 1.741 | 1.626 | 1.036 |
+
+The experts fall from 1.037 to 1.026. A second weighted queue for local peers was not built: round robin needs no virtual time.
+
 ## Wrong guesses
 
 - **A standing queue at one spine comes from the failure.** It came from the start: each NIC's pacer began with four stripes of credit, and 6 us of queue drained at 0.5%.
@@ -37,6 +50,6 @@ On 151 such fabrics from seed 700001, not used for tuning, both designs have 14 
 
 ## Limits
 
-- A hot leaf's links run at 99% with under 1% trims, where the windows kept them full with 3%. The experts take 1.038 against 1.012.
+- A hot leaf's links run at 99% with under 1% trims, where the windows kept them full with 3%. The experts take 1.026 against 1.012.
 - A window of P3 at 2 × 50G holds 15 to 30 packets. It is met only while the senders stay in step, which entropy labels do not achieve.
 - Priority is not reported to the arbiter.

@@ -27,8 +27,9 @@ struct alignas(16) SendConnection {
   std::uint8_t next_plane = 0;
   std::int8_t turn_slot_count = 0;    // Used of the current turn; negative if the last ended early.
   std::uint8_t leaf_plane_count = 0;  // From the latest ACK.
-  bool is_uplink_paced : 1 = false;   // Behind oversubscribed uplinks. Constant.
-  bool is_starting : 1 = false;       // In the first burst after an idle period, with no ACK yet.
+  bool is_in_local_queue : 1 = false;
+  bool is_uplink_paced : 1 = false;  // Behind oversubscribed uplinks. Constant.
+  bool is_starting : 1 = false;      // In the first burst after an idle period, with no ACK yet.
   bool is_in_repair_queue : 1 = false;
 
   [[nodiscard]] std::uint8_t get_priority_flag() const {

@@ -56,6 +56,10 @@ std::uint32_t Sender::post_write(NicContext& nic, const WriteRequest& request, P
       static_cast<float>(connection.writes.count_unacknowledged_packets() * profile.config.mtu));
   if (connection.is_uplink_paced) {
     uplink_pacer_.add_weight(scheduler_.get_active_size(index) - earlier_size);
+  } else if (profile.paces_uplinks && request.all_to_all.group_size == 0 &&
+             !connection.is_in_local_queue) {
+    connection.is_in_local_queue = true;
+    local_queue_.append() = index;
   }
   wake_transmission();
   return connection.incarnation;
@@ -142,10 +146,11 @@ double Sender::get_window(const Profile& profile, NicId peer) const {
 
 std::size_t Sender::get_memory_size() const {
   return connections_.get_memory_size() + writes_.get_memory_size() + scheduler_.get_memory_size() +
-         repair_queue_.get_memory_size() + recovery_.get_stripes().get_memory_size() +
-         prober_.get_memory_size() + path_selector_.get_memory_size() +
-         label_balancer_.get_memory_size() + uplink_balancer_.get_memory_size() +
-         congestion_.get_memory_size() + connection_indices_.get_memory_size();
+         repair_queue_.get_memory_size() + local_queue_.get_memory_size() +
+         recovery_.get_stripes().get_memory_size() + prober_.get_memory_size() +
+         path_selector_.get_memory_size() + label_balancer_.get_memory_size() +
+         uplink_balancer_.get_memory_size() + congestion_.get_memory_size() +
+         connection_indices_.get_memory_size();
 }
 
 }  // namespace spray::transport

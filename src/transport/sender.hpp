@@ -68,8 +68,8 @@ class Sender {
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(next_send_time_, port_ready_time_, has_latin_square_, congestion_, connections_,
-            writes_, scheduler_, repair_queue_, recovery_, prober_, data_pause_, path_selector_,
-            label_balancer_, uplink_balancer_, uplink_pacer_, connection_indices_,
+            writes_, scheduler_, repair_queue_, local_queue_, recovery_, prober_, data_pause_,
+            path_selector_, label_balancer_, uplink_balancer_, uplink_pacer_, connection_indices_,
             first_incarnation_, unused_incarnation_);
   }
 
@@ -148,6 +148,8 @@ class Sender {
                          const CongestionFeedback& feedback, Picoseconds now);
 
   // sender_uplinks.cpp
+  [[gnu::noinline]] bool poll_local_peers(NicContext& nic, const PathHealth& health,
+                                          SendOpportunity& opportunity, Stripe& stripe);
   [[nodiscard]] float compute_turn_share(const NicContext& nic, const SendConnection& connection,
                                          PlaneMask usable_planes) const;
   [[nodiscard]] std::uint32_t count_entitled_planes(const NicContext& nic,
@@ -182,6 +184,7 @@ class Sender {
   WritePool writes_;
   Scheduler scheduler_;
   RingQueue<std::uint32_t> repair_queue_;  // Connections with lost packets go first.
+  RingQueue<std::uint32_t> local_queue_;   // Those that may send while the uplink pacer waits.
   LossRecovery recovery_;
   SilenceProber prober_;
   DataPause data_pause_;

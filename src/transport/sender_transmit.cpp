@@ -66,7 +66,8 @@ bool Sender::poll_data(NicContext& nic, const PathHealth& health, Picoseconds no
     SendOpportunity opportunity = {now, usable_planes,
                                    nic.ports.find_ready_ports(usable_planes, now, max_backlog)};
     if ((!repair_queue_.is_empty() && poll_repairs(nic, health, opportunity, stripe)) ||
-        poll_scheduler(nic, health, opportunity, stripe)) {
+        poll_scheduler(nic, health, opportunity, stripe) ||
+        (!local_queue_.is_empty() && poll_local_peers(nic, health, opportunity, stripe))) {
       update_ready_time();
       return true;
     }
@@ -79,7 +80,8 @@ bool Sender::poll_data(NicContext& nic, const PathHealth& health, Picoseconds no
   next_send_time_ = scheduler_.get_next_wake_time();
   if (const Picoseconds fair_time = uplink_pacer_.get_next_send_time();
       fair_time > now && (scheduler_.has_queued_connection() || !repair_queue_.is_empty())) {
-    next_send_time_ = std::min(next_send_time_, fair_time);
+    next_send_time_ = std::min(
+        {next_send_time_, fair_time, local_queue_.is_empty() ? kNever : now + profile.packet_time});
   }
   return false;
 }

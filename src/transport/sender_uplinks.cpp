@@ -2,6 +2,27 @@
 
 namespace spray::transport {
 
+// While the uplink pacer holds the connection whose turn it is, peers on the NIC's own leaf take
+// the idle ports in round robin. These turns do not count in the Scheduler.
+bool Sender::poll_local_peers(NicContext& nic, const PathHealth& health,
+                              SendOpportunity& opportunity, Stripe& stripe) {
+  for (std::uint32_t count = local_queue_.get_size(); count > 0 && opportunity.ready.planes != 0;
+       --count) {
+    const std::uint32_t index = local_queue_[0];
+    local_queue_.pop_front();
+    if (!connections_[index].writes.has_unsent_packets()) {
+      connections_[index].is_in_local_queue = false;
+      continue;
+    }
+    local_queue_.append() = index;
+    const Turn turn = take_turn(nic, health, index, opportunity, stripe);
+    if (turn == Turn::kSent || turn == Turn::kFinished) {
+      return true;
+    }
+  }
+  return false;
+}
+
 // Like select_route, for a peer behind oversubscribed uplinks.
 Route Sender::select_paced_route(NicContext& nic, const PathHealth& health,
                                  std::uint32_t connection_index, const SentStripe* repair,

@@ -51,6 +51,19 @@ TEST(UnevenTrafficTest, UnevenAllToAllFillsItsBusiestNicWithFewTrims) {
             record.totals.counters.data_packets / 200);
 }
 
+// The uplinks take a quarter of each NIC's rate, so both rings can end together.
+TEST(UnevenTrafficTest, TrafficInsideALeafTakesWhatOversubscribedUplinksLeave) {
+  const std::string_view text = R"(
+    fabric = { hosts = 32, nics_per_host = 1, nics_per_leaf = 8, spines = 2 }
+    traffic = [{ pattern = "ring", size = "48MB", group_size = 8 },
+               { pattern = "ring", size = "16MB", placement = "strided", group_size = 4 }])";
+  for (const std::string priority : {"normal", "high"}) {
+    EXPECT_LE(find_end_time(record_traffic(text, {"traffic.1.priority=" + priority})),
+              64 * kMegabyteTime * 1.15)
+        << priority;
+  }
+}
+
 // Senders that finished together at one receiver would move on to the next together.
 TEST(UnevenTrafficTest, WindowedAllToAllFormsNoConvoy) {
   const fuzz::RunRecord record = record_traffic(R"(

@@ -35,9 +35,13 @@ void RateGranter::record_stripe(const NicContext& nic, const Entry& entry,
     controller_.restart(now);
   }
   float size = static_cast<float>(count_bits(header.plane_mask)) * packet_size;
-  // The leaf's links also lose the slots of retired routes, and carry the ACKs.
-  if (entry.is_remote && get_capacity_share(nic) < port_share_) {
+  if (get_capacity_share(nic) < port_share_) {
+    if (!entry.is_remote) {
+      return;
+    }
+    // The leaf's links also lose the slots of retired routes, and carry the ACKs.
     size += ((header.flags & HeaderFlags::kHasIdleSlot) != 0 ? packet_size : 0) + kHeaderSize;
+    size /= get_remote_share();
   }
   controller_.record_stripe(size, (header.flags & HeaderFlags::kIsRateLimited) != 0);
 }
@@ -65,16 +69,23 @@ void RateGranter::record_outcomes(const NicContext& nic, PlaneMask usable_planes
 }
 
 CompactNumber RateGranter::get_grant_divisor(const NicContext& nic, const Entry& entry) const {
-  const float share =
-      shares_.get_share(entry.share) * controller_.get_multiple() * get_capacity_share(nic);
+  const float capacity_share = get_capacity_share(nic);
+  float share = shares_.get_share(entry.share) * controller_.get_multiple() * capacity_share;
+  if (!entry.is_remote && capacity_share < port_share_) [[unlikely]] {
+    // Senders on the NIC's own leaf divide what the others leave of its ports.
+    const float size = entry.share.size.decode();
+    const float local_size =
+        std::max({shares_.get_size_sum() - static_cast<float>(remote_weight_), size, 1.0F});
+    share = std::max(shares_.get_share(entry.share), size / local_size) *
+            controller_.get_multiple() * (port_share_ - capacity_share * get_remote_share());
+  }
   return share >= port_share_ ? CompactNumber{} : CompactNumber::encode(1 / share);
 }
 
 LeafDemand RateGranter::take_demand(const NicContext& nic) {
-  const auto weight = static_cast<float>(remote_weight_);
-  return {.weight = weight,
+  return {.weight = static_cast<float>(remote_weight_),
           .rate = controller_.estimate_demand(nic.profile->byte_rate * get_leaf_plane_share(nic)) *
-                  weight / std::max(shares_.get_size_sum(), 1.0F),
+                  get_remote_share(),
           .planes = std::exchange(remote_planes_, 0)};
 }
 

@@ -47,6 +47,11 @@ class RateGranter {
   // Of the line rate.
   [[nodiscard]] float get_capacity_share(const NicContext& nic) const;
 
+  // Of the senders' sizes, those behind oversubscribed links.
+  [[nodiscard]] float get_remote_share() const {
+    return static_cast<float>(remote_weight_) / std::max(shares_.get_size_sum(), 1.0F);
+  }
+
   ShareTable shares_;
   RateController controller_;
   Picoseconds last_arrival_time_ = -kNever / 2;
