@@ -22,7 +22,7 @@ install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/spray TYPE INCLUDE)
 
 set(package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/spray)
 install(EXPORT spray NAMESPACE spray:: FILE spray-config.cmake DESTINATION ${package_directory})
-write_basic_package_version_file(spray-config-version.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(spray-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/spray-config-version.cmake
         DESTINATION ${package_directory})
 
