@@ -66,6 +66,26 @@ TEST_F(LeafArbiterTest, GivesAnUnusedShareToTheOthers) {
   EXPECT_NEAR(get_shares(1).outgoing, 0.66, 0.01);
 }
 
+TEST_F(LeafArbiterTest, NicAtItsLineRateLeavesTheRestToTheOthers) {
+  exchange_reports({kFullDemand, kFullDemand, kFullDemand, kFullDemand, {5e7F, 1, 0xff}});
+  EXPECT_EQ(get_shares(4).outgoing, 1);
+  EXPECT_NEAR(get_shares(1).outgoing, 0.25, 0.01);
+}
+
+TEST_F(LeafArbiterTest, ShortBacklogHasFiveEighthsOfTheMeanWeight) {
+  exchange_reports({kFullDemand, kFullDemand, kFullDemand, kFullDemand, {1, 1, 0xff}});
+  EXPECT_NEAR(get_shares(4).outgoing / get_shares(1).outgoing, 0.5, 0.001);
+}
+
+TEST_F(LeafArbiterTest, SilentNicLosesItsShare) {
+  exchange_reports(std::vector(8, kFullDemand));
+  EXPECT_NEAR(get_shares(1).outgoing, 0.25, 0.01);
+  for (int index = 0; index < 4; ++index) {
+    exchange_reports(std::vector(4, kFullDemand));
+  }
+  EXPECT_NEAR(get_shares(1).outgoing, 0.5, 0.01);
+}
+
 TEST_F(LeafArbiterTest, NicNearItsEndKeepsItsShare) {
   exchange_reports(std::vector(4, kFullDemand));
   exchange_reports({kFullDemand, kFullDemand, kFullDemand, {1e3F, 1, 0xff}});

@@ -145,5 +145,39 @@ TEST_F(SchedulerTest, LatinSquareGivesEachSenderAndReceiverDistinctSpines) {
   }
 }
 
+class LatinSquareTest : public testing::Test {
+ protected:
+  static constexpr std::uint32_t kSpineCount = 8;
+  static constexpr std::uint32_t kNicsPerHost = 4;
+
+  [[nodiscard]] std::uint32_t compute_first_spine(NicId root, std::uint64_t size) const {
+    WriteRequest request{};
+    request.size = size;
+    request.all_to_all.group_size = 4;
+    request.all_to_all.peer_rank = 1;
+    request.all_to_all.root = root;
+    return compute_latin_square(profile_, request).get_spine();
+  }
+
+ private:
+  Topology topology_{{.host_count = 100,
+                      .nics_per_host = kNicsPerHost,
+                      .nics_per_leaf = 8,
+                      .spine_count = kSpineCount}};
+  Profile profile_{TransportConfig{}, topology_, 1};
+};
+
+TEST_F(LatinSquareTest, NicsOfAHostTakeEvenlySpacedSpines) {
+  for (std::uint32_t index = 0; index < kNicsPerHost; ++index) {
+    EXPECT_EQ(
+        compute_first_spine(20 + index, 1 << 20),
+        (compute_first_spine(20, 1 << 20) + index * kSpineCount / kNicsPerHost) % kSpineCount);
+  }
+}
+
+TEST_F(LatinSquareTest, ShortWritesGetNoSquare) {
+  EXPECT_EQ(compute_first_spine(20, 32 << 10), kNoIndex);
+}
+
 }  // namespace
 }  // namespace spray::transport
