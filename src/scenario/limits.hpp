@@ -14,6 +14,8 @@ inline constexpr std::uint32_t kScenarioFormatVersion = 1;
 
 // A fault's start plus its duration stays far below the 106 days that Picoseconds can hold.
 inline constexpr Picoseconds kMaxRunTime = std::chrono::days{30};
+// The offset of a block in its step, summed over the steps, which may overrun their period.
+inline constexpr Picoseconds kMaxTotalPostDelay = std::chrono::days{100};
 inline constexpr Picoseconds kMaxDelay = std::chrono::hours{1};
 inline constexpr Picoseconds kMaxHopDelay = std::chrono::milliseconds{100};
 inline constexpr Picoseconds kMaxHardwareDelay = std::chrono::milliseconds{1};

@@ -148,8 +148,8 @@ Scenario parse_root(const DocumentNode& document, const std::filesystem::path& d
   }
   const Topology topology(scenario.fabric);
   const std::size_t max_block_count = get_max_block_count(scenario.fabric.get_nic_count());
-  scenario.traffic =
-      parse_traffic(read_blocks(root, "traffic", max_block_count), topology, directory);
+  scenario.traffic = parse_traffic(read_blocks(root, "traffic", max_block_count), topology,
+                                   scenario.job.step_count, directory);
   FaultParser fault_parser(scenario, topology);
   for (const ValueReader& block : read_blocks(root, "fault", kMaxFaultCount)) {
     fault_parser.add_fault(block);

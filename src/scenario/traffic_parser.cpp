@@ -268,7 +268,8 @@ void resolve_dependencies(std::span<const TableReader> tables, std::span<Traffic
   }
 }
 
-void check_dependencies(std::span<const TableReader> tables, std::span<const TrafficBlock> blocks) {
+void check_dependencies(std::span<const TableReader> tables, std::span<const TrafficBlock> blocks,
+                        std::uint32_t step_count) {
   if (const std::vector<std::uint32_t> cycle = find_dependency_cycle(blocks); !cycle.empty()) {
     std::string text;
     for (const std::uint32_t index : cycle) {
@@ -291,13 +292,21 @@ void check_dependencies(std::span<const TableReader> tables, std::span<const Tra
           "after", fmt::format("the delays of this dependency chain exceed the limit of {}",
                                format_duration(kMaxRunTime)));
     }
+    if (const Picoseconds offset = blocks[index].start + delay;
+        offset > kMaxTotalPostDelay / step_count) {
+      tables[index].throw_error(
+          "pattern",
+          fmt::format("job.steps = {} times this block's delay of up to {} exceeds the "
+                      "limit of {} of simulated time",
+                      step_count, format_duration(offset), format_duration(kMaxTotalPostDelay)));
+    }
   }
 }
 
 }  // namespace
 
 std::vector<TrafficBlock> parse_traffic(std::span<const ValueReader> values,
-                                        const Topology& topology,
+                                        const Topology& topology, std::uint32_t step_count,
                                         const std::filesystem::path& directory) {
   std::vector<TableReader> tables;
   std::vector<TrafficBlock> blocks;
@@ -306,7 +315,7 @@ std::vector<TrafficBlock> parse_traffic(std::span<const ValueReader> values,
         parse_traffic_block(tables.emplace_back(value, kTrafficKeys), topology, directory));
   }
   resolve_dependencies(tables, blocks);
-  check_dependencies(tables, blocks);
+  check_dependencies(tables, blocks, step_count);
   return blocks;
 }
 

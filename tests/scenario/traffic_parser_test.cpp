@@ -45,6 +45,16 @@ TEST(TrafficParserTest, RefusesBadDependencies) {
               HasSubstr("does not apply to pattern ring"));
 }
 
+TEST(TrafficParserTest, RefusesDelaysThatOverflowTheClockOverAllSteps) {
+  EXPECT_EQ(parse_three_blocks({"traffic.1.compute=1h", "job.steps=2000"}).job.step_count, 2000);
+  for (const char* assignment : {"traffic.1.compute=1h", "traffic.1.start=1h"}) {
+    EXPECT_THAT(capture_input_error([&] {
+                  parse_three_blocks({assignment, "job.steps=3000"});
+                }),
+                HasSubstr("job.steps = 3000 times this block's delay of up to 1h exceeds"));
+  }
+}
+
 TEST(TrafficParserTest, RefusesBadHostLists) {
   EXPECT_THAT(capture_traffic_error("traffic.1.hosts=0-3,2-5"), HasSubstr("overlap at host 2"));
   for (const std::string hosts : {"0-3,16", "0-3,x", "4", "[0,7]", "[]", "','", "5-2,7"}) {
