@@ -4,9 +4,19 @@ find_package(Threads REQUIRED)
 add_executable(recording_client recording_client.cpp)
 target_link_libraries(recording_client PRIVATE spray::spray Threads::Threads)
 
+if(TARGET spray-fi)
+  add_executable(fabric_client fabric_client.cpp ../provider/fabric_node.cpp)
+  target_include_directories(fabric_client PRIVATE ..)
+  target_link_libraries(fabric_client PRIVATE spray_backend GTest::gtest ${SPRAY_FABRIC_LIBRARY})
+  target_compile_definitions(fabric_client
+                             PRIVATE SPRAY_PROVIDER_DIRECTORY="$<TARGET_FILE_DIR:spray-fi>")
+  add_dependencies(fabric_client spray-fi)
+  set(provider_checks libfabric_udp libfabric_serve)
+endif()
+
 foreach(name IN ITEMS doctored_records udp_network_faults udp_process_faults serve_fabric_faults
                       serve_host_faults serve_process_faults batch_process_faults machine_records
-                      udp_late_packets)
+                      udp_late_packets ${provider_checks})
   add_test(NAME checker.${name}
            COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/check_promises.py
                    --binary-directory $<TARGET_FILE_DIR:spray> ${name})

@@ -1,5 +1,6 @@
 """Process failures in a batch run, whose files must equal those of an undisturbed run."""
 
+import contextlib
 import json
 import shutil
 import signal
@@ -32,15 +33,28 @@ trimming = {trimming}
 path_label = "{path_label}"
 timeout = "300us"
 
+[hardware]
+preset = "{preset}"
+
 [job]
 steps = 150
 step_period = "200us"
 payload = "{payload}"
 
 [[traffic]]
+name = "dispatch"
 pattern = "all-to-all"
 size = ["1KiB", "64KiB"]
 skew = 1.0
+window = {window}
+
+[[traffic]]
+pattern = "{pattern}"
+size = "12KiB"
+group_size = 4
+after = "dispatch"
+compute = ["0us", "20us"]
+priority = "high"
 
 # Connections with a backlog of several writes, which allocate windows and label tables.
 [[traffic]]
@@ -70,6 +84,9 @@ def draw_scenario(bed: TestBed) -> str:
     return SCENARIO.format(
         seed=bed.random.randrange(1 << 30),
         payload=choose(("synthetic", "bytes")),
+        preset=choose(("ideal", "typical")),
+        window=choose((0, 4)),
+        pattern=choose(("all-to-all", "all-reduce")),
         spine_count=choose((2, 4)),
         port_buffer=choose(("32KiB", "128KiB")),
         trimming=choose(("true", "false")),
@@ -110,6 +127,23 @@ class BatchFaults:
     def erase_two_workers(self) -> None:
         for index in self._bed.random.sample(range(WORKER_COUNT), 2):
             self._restart_worker(index, erases_disk=True)
+
+    def restore_old_disk(self) -> None:
+        index = self._bed.random.randrange(WORKER_COUNT)
+        worker = self._cluster.workers[index]
+        disk, old_disk = (self._bed.directory / name for name in (f"state{index}", "old-state"))
+        worker.send_signal(signal.SIGSTOP)
+        with contextlib.suppress(OSError):  # A file can vanish before the worker has stopped.
+            shutil.copytree(disk, old_disk)
+        worker.send_signal(signal.SIGCONT)
+        checkpoint_count = self._bed.count_log_matches("spray", CHECKPOINT_PATTERN)
+        self._cluster.wait_for_log(CHECKPOINT_PATTERN, checkpoint_count + 1)
+        worker.kill()
+        worker.wait()
+        shutil.rmtree(disk, ignore_errors=True)
+        old_disk.mkdir(exist_ok=True)
+        old_disk.rename(disk)
+        self._cluster.workers[index] = self._cluster.start_worker(index)
 
     def pause_process(self) -> None:
         process = self._bed.random.choice([self._cluster.coordinator, *self._cluster.workers])
@@ -152,11 +186,13 @@ def check_batch_run(bed: TestBed, fired_counts: Counter[str]) -> Counter[str]:
         *(bed, draw_scenario(bed), WORKER_COUNT, "run", "--checkpoint-interval=50ms"),
         f"--worker-timeout={WORKER_TIMEOUT_SECONDS}s",
         f"--routing={bed.random.choice(('direct', 'grid', 'cube'))}",
+        f"--spares={bed.random.choice((0, 1))}",
+        f"--recovery={bed.random.choice(('replay', 'replay', 'replicas', 'rollback'))}",
     )
     faults = BatchFaults(cluster)
     actions = [faults.kill_worker, faults.erase_two_workers, faults.pause_process]
     actions += [faults.kill_coordinator, faults.inject_fault_and_kill_coordinator]
-    actions += [faults.interrupt_coordinator]
+    actions += [faults.interrupt_coordinator, faults.restore_old_disk]
     actions += [faults.cut_off_worker] if bed.has_filter else []
     actions = [action for action in actions if action.__name__ not in fired_counts]
     counts: Counter[str] = Counter()

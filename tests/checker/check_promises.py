@@ -7,6 +7,8 @@ import subprocess
 import sys
 import tempfile
 from collections import Counter
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
 import batch_checks
@@ -14,9 +16,11 @@ import client_checks
 import doctored_records
 import late_packet_check
 import machine_checks
+import provider_checks
+from provider_loads import FabricLoad, MpiLoad
 from test_bed import TestBed, Violation
 
-CHECKS = {
+CHECKS: dict[str, Callable[[TestBed], Counter[str]]] = {
     "doctored_records": doctored_records.check_doctored_records,
     "udp_network_faults": client_checks.check_udp_network_faults,
     "udp_late_packets": late_packet_check.check_udp_late_packets,
@@ -26,7 +30,12 @@ CHECKS = {
     "serve_process_faults": client_checks.check_serve_process_faults,
     "batch_process_faults": batch_checks.check_batch_process_faults,
     "machine_records": machine_checks.check_machine_records,
+    "libfabric_udp": partial(provider_checks.check_udp_faults, FabricLoad),
+    "libfabric_serve": partial(provider_checks.check_serve_faults, FabricLoad),
+    "mpi_udp": partial(provider_checks.check_udp_faults, MpiLoad),
+    "mpi_serve": partial(provider_checks.check_serve_faults, MpiLoad),
 }
+FILTERING_CHECK_PREFIXES = ("udp_network_faults", "udp_late_packets", "libfabric_", "mpi_")
 SKIP_STATUS = 77
 NAMESPACE_VARIABLE = "CHECKER_HAS_OWN_NAMESPACE"
 NAMESPACE_LAUNCHER = (
@@ -65,7 +74,7 @@ def main() -> int:
     has_filter = enter_namespace()
     if not has_filter:
         print("no network namespace with nftables: no packet is filtered and no process cut off")
-        names = [name for name in names if name not in ("udp_network_faults", "udp_late_packets")]
+        names = [name for name in names if not name.startswith(FILTERING_CHECK_PREFIXES)]
 
     status = 0 if names else SKIP_STATUS
     for name in names:

@@ -11,6 +11,7 @@ from record_model import Stream
 from test_bed import Cluster, TestBed, Violation
 
 Fault = Callable[[list[Stream]], None]
+VariableSource = Callable[[int], dict[str, str]]  # The environment of the client in a slot.
 
 WORKER_COUNT = 3
 UDP_PLANE_COUNT = 4
@@ -78,7 +79,7 @@ def judge_record(load: ClientLoad) -> Counter[str]:
     return count_outcomes(load.record)
 
 
-def start_udp_load(bed: TestBed, timeout_ms: int) -> ClientLoad:
+def make_udp_variables(bed: TestBed, timeout_ms: int) -> VariableSource:
     mtu = bed.random.choice((1024, 256, 4096, 16256))
 
     def get_variables(slot: int) -> dict[str, str]:
@@ -92,10 +93,16 @@ def start_udp_load(bed: TestBed, timeout_ms: int) -> ClientLoad:
             "SPRAY_PORT": "9000" if bed.has_filter else "0",
         }
 
-    return ClientLoad(bed, get_variables)
+    return get_variables
 
 
-def start_serve_load(bed: TestBed, timeout_ms: int, faults: str = "") -> tuple[Cluster, ClientLoad]:
+def start_udp_load(bed: TestBed, timeout_ms: int) -> ClientLoad:
+    return ClientLoad(bed, make_udp_variables(bed, timeout_ms))
+
+
+def start_serve_cluster(
+    bed: TestBed, timeout_ms: int, faults: str = ""
+) -> tuple[Cluster, VariableSource]:
     scenario = SERVE_SCENARIO.format(
         timeout="500us" if faults else "20ms",
         trimming=bed.random.choice(("true", "false")),
@@ -108,6 +115,11 @@ def start_serve_load(bed: TestBed, timeout_ms: int, faults: str = "") -> tuple[C
         address = f"{cluster.get_host(WORKER_COUNT + slot)}:{cluster.port}"
         return {"SPRAY_CLUSTER": address, "SPRAY_NIC": str(SLOT_NICS[slot])}
 
+    return cluster, get_variables
+
+
+def start_serve_load(bed: TestBed, timeout_ms: int, faults: str = "") -> tuple[Cluster, ClientLoad]:
+    cluster, get_variables = start_serve_cluster(bed, timeout_ms, faults)
     return cluster, ClientLoad(bed, get_variables)
 
 
