@@ -32,9 +32,12 @@ receiver keeps the first sequence of the earliest rejected write, in a table bes
 a healthy run reads one flag for each stripe.
 
 That alone is wrong after a restart. A restarted receiver rejects a duplicate of a write that succeeded long ago, the sender rightly
-ignores the rejection, and every later write of the connection would fail. Dropping the record once the sender's cumulative sequence
-passes its first write is wrong too: a later write may have been refused meanwhile, and would be forgotten. The record therefore
-spans all refused writes, and ends only when the sender has acknowledged the last of them.
+ignores the rejection, and every later write of the connection would fail. So a rejection ends when the sender's cumulative sequence covers it.
+
+**The first version still failed valid writes.** It answered the packets of later writes with the same status. A write that was posted after
+the restart, but before the old write's late ACK, then ended as `invalid_key`. I had seen that case, thought it too rare to matter, and
+exempted it in the model; the scenario fuzzer found it in about one of 15,000 seeds. Later writes are now refused without a status, and
+retransmitted. Rejections form a sorted list, since an earlier one can end while a later one must last, and the model has no such exemption.
 
 **For a revocation.**
 
