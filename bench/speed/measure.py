@@ -52,6 +52,7 @@ CASES = [
     Case("corner/moe", "moe.toml"),
     Case("corner/incast", "incast.toml", "traffic.0.size=16MiB"),
     Case("corner/entropy", "step.toml", "transport.path_label=entropy"),
+    Case("corner/typical-hardware", "step.toml", "hardware.preset=typical"),
     Case("corner/no-trimming", "step.toml", "fabric.trimming=false"),
     Case(
         "corner/10%-loss",
@@ -88,6 +89,7 @@ CASES = [
     Case("scale/1024-nics", "permutation.toml", "traffic.0.size=1GiB", CORE_COUNT),
     Case("scale/131072-nics", "permutation.toml", FULL_FABRIC, CORE_COUNT),
     Case("meridian", "meridian.toml", thread_count=CORE_COUNT, is_default=False),
+    Case("meridian/typical", "meridian.toml", "hardware.preset=typical", CORE_COUNT, False),
 ]
 
 
