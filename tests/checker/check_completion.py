@@ -1,6 +1,6 @@
 """Checks that every write succeeds on random, fully loaded fabrics with short faults.
 
-Each fault ends long before the transport's timeout, so promises 39 and 41 allow no error.
+Each fault ends long before the transport's timeout, so promises 19 and 29 allow no error.
 """
 
 import argparse
@@ -90,11 +90,11 @@ def find_violation(program: str, seed: int) -> str | None:
                 command, capture_output=True, text=True, timeout=HANG_TIMEOUT_SECONDS
             )
         except subprocess.TimeoutExpired:
-            return f"41: the run did not end within {HANG_TIMEOUT_SECONDS} s"
+            return f"29: the run did not end within {HANG_TIMEOUT_SECONDS} s"
         if result.returncode != 0:
-            return f"41: exit status {result.returncode}: {result.stderr}"
+            return f"29: exit status {result.returncode}: {result.stderr}"
         failed_count = json.loads(Path(directory, "summary.json").read_text())["writes"]["failed"]
-        return f"39: {failed_count} writes failed" if failed_count != 0 else None
+        return f"19: {failed_count} writes failed" if failed_count != 0 else None
 
 
 def main() -> int:

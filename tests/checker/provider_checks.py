@@ -71,7 +71,8 @@ def check_udp_faults(load_type: type[Load], bed: TestBed) -> Counter[str]:
     )
     counts = run_load(bed, load_type(bed, make_variables(LONG_TIMEOUT_MS)), faults, may_fail=False)
 
-    faults = {**list_client_faults(bed, addresses, LONG_FAULT_SECONDS), "kill a client": kill_client}
+    faults = list_client_faults(bed, addresses, LONG_FAULT_SECONDS)
+    faults["kill a client"] = kill_client
     for name, fault in faults.items():
         load = load_type(bed, make_variables(SHORT_TIMEOUT_MS))
         counts += run_load(bed, load, {name: fault}, may_fail=True)

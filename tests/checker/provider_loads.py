@@ -75,7 +75,7 @@ class FabricLoad:
                 del self._clients[client_id]
                 self._lost_count += 1
             elif process.returncode is not None:
-                raise Violation(f"34: client {client_id} exited with status {process.returncode}")
+                raise Violation(f"23: client {client_id} exited with status {process.returncode}")
         streams: dict[tuple[int, int], MessageStream] = defaultdict(MessageStream)
         self._receive_error_counts.clear()
         for path in self._directory.glob("record-*"):
@@ -113,7 +113,7 @@ class FabricLoad:
                 or len(stream.received) >= len(old_streams[pair].received) + PROGRESS_MESSAGE_COUNT
                 for pair, stream in self._read_live_streams().items()
             ),
-            f"34: a stream of {self._directory.name} neither progressed nor failed",
+            f"23: a stream of {self._directory.name} neither progressed nor failed",
             POLL_INTERVAL_SECONDS,
         )
 
@@ -128,23 +128,23 @@ class FabricLoad:
     def finish_load(self, may_fail: bool) -> Counter[str]:
         name = self._directory.name
         (self._directory / "stop").touch()
-        wait_until(self._is_drained, f"34: a send of {name} did not end", POLL_INTERVAL_SECONDS)
+        wait_until(self._is_drained, f"23: a send of {name} did not end", POLL_INTERVAL_SECONDS)
         wait_until(
             lambda: not any(
                 stream.lacks_successful_message() for stream in self._read_live_streams().values()
             ),
-            f"34: a successful send of {name} was not received",
+            f"23: a successful send of {name} was not received",
             POLL_INTERVAL_SECONDS,
         )
         counts = Counter(receive_errors=self._receive_error_counts.total())
         counts["lost_endpoints"] = self._lost_count
         for (sender, receiver), stream in self._read_streams().items():
             for violation in stream.find_violations(self._receive_error_counts[receiver] > 0):
-                raise Violation(f"34: {name}, client {sender} to {receiver}: {violation}")
+                raise Violation(f"23: {name}, client {sender} to {receiver}: {violation}")
             counts.update(posted_messages=len(stream.posted), received=len(stream.received))
             counts.update("send_errors" if error else "ok" for _, error in stream.completions)
         if not may_fail and counts["send_errors"] + counts["receive_errors"] + self._lost_count:
-            raise Violation(f"39: {name} has errors: {counts}")
+            raise Violation(f"19: {name} has errors: {counts}")
         return counts
 
     def stop_processes(self) -> None:
@@ -187,20 +187,20 @@ class MpiLoad:
         old_count = self._count_rounds()
         wait_until(
             lambda: self._job.poll() is not None or self._count_rounds() > old_count,
-            f"57: {self._name} neither progressed nor ended",
+            f"24: {self._name} neither progressed nor ended",
         )
 
     def finish_load(self, may_fail: bool) -> Counter[str]:
         self._stop_file.touch()
-        wait_until(lambda: self._job.poll() is not None, f"57: {self._name} did not end")
+        wait_until(lambda: self._job.poll() is not None, f"24: {self._name} did not end")
         wrong_count, crash_count, null_context_count = (
             self._bed.count_log_matches(self._name, pattern)
             for pattern in ("invariant", r"Failing at address|Signal: Abort", NULL_CONTEXT_PATTERN)
         )
         if wrong_count or crash_count > null_context_count:
-            raise Violation(f"57: a rank of {self._name} got a wrong result or crashed")
+            raise Violation(f"24: a rank of {self._name} got a wrong result or crashed")
         if self._job.returncode != 0 and not (may_fail and self._count_rounds()):
-            raise Violation(f"57: {self._name} ended with status {self._job.returncode}")
+            raise Violation(f"24: {self._name} ended with status {self._job.returncode}")
         outcome = "aborted_jobs" if self._job.returncode else "finished_jobs"
         return Counter([outcome]) + Counter(
             correct_rounds=self._count_rounds(), null_context_crashes=min(null_context_count, 1)
