@@ -106,6 +106,7 @@ Profile::Profile(const TransportConfig& transport_config, const HostNetwork& net
 
   probe_interval = network.max_scheduling_delay;
   plane_probe_interval = probe_interval / 2;
+  planes_per_lossy_plane = 2;  // A loss lowers the window of all planes.
   recycles_labels = false;
 }
 

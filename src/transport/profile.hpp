@@ -100,6 +100,9 @@ struct Profile {
   Picoseconds probe_interval{};
   Picoseconds plane_probe_interval{};  // Shorter, since a retired plane costs more than a route.
   Picoseconds hold_down_time{};        // Evidence of a fault counts for this long.
+  // Avoiding a possible loss is worth at most one plane in this many. That also keeps the 85% of
+  // the surviving capacity which P3 promises.
+  std::uint32_t planes_per_lossy_plane = 8;
   float detour_gain = 0;  // Rise of the share of detours with each slot of a retired spine.
   Picoseconds max_excess_delay{};  // A route with more would exhaust the sequence range.
 

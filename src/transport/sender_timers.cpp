@@ -56,7 +56,10 @@ void Sender::handle_stripe_timeout(NicContext& nic, PathHealth& health, std::uin
   const LossRecovery::Load load = {
       .is_nic_idle = count_sending_connections() == 0,
       .is_receiver_overloaded = congestion_.has_overload_since(index, stripe.send_time),
-      .may_overflow = !nic.profile->has_trimming && congestion_.is_congested()};
+      .may_overflow = !nic.profile->has_trimming && congestion_.is_congested(),
+      .flight_time = convert_to_duration(convert_to_float(nic.profile->round_trip) *
+                                         static_cast<float>(connection.flight.packet_count) /
+                                         congestion_.get_window_size(*nic.profile, index))};
   const LossRecovery::TimeoutResult result =
       recovery_.handle_timeout({nic, health, connection, now}, stripe_id, load);
   if (result.has_timed_out) {

@@ -101,6 +101,24 @@ TEST(HostNetworkTest, WaitsAMeasuredRoundTripForTheReplyToAQuery) {
   EXPECT_EQ(query_count, 2);  // One query, on two planes.
 }
 
+TEST(HostNetworkTest, AvoidsALossyPlaneUnlessAllPlanesAreLossy) {
+  for (const PlaneMask lossy_planes : {0x08U, 0xffU}) {
+    TestNetwork network = make_host_network();
+    std::uint32_t plane_packet_count = 0;
+    network.set_filter([&, packet_count = 0](TestPacket& packet) mutable {
+      plane_packet_count += packet.is_data() && packet.member.plane == 3 ? 1 : 0;
+      return (lossy_planes >> packet.member.plane & 1) == 0 ||
+             hash_values(1, ++packet_count) % 50 != 0;
+    });
+    for (int round = 0; round < 2; ++round) {
+      plane_packet_count = 0;
+      post_writes(network, 40);
+      ASSERT_TRUE(network.run_until_idle(10s));
+    }
+    EXPECT_EQ(plane_packet_count == 0, lossy_planes == 0x08) << plane_packet_count;
+  }
+}
+
 TEST(HostNetworkTest, CompletesUnderRandomDelayLossAndOutages) {
   constexpr std::uint64_t kWriteCount = 8;
   for (std::uint64_t seed = 0; seed < 200; ++seed) {

@@ -14,10 +14,6 @@ constexpr std::uint32_t kPortRunLength = 3;
 // So do this many lossy routes.
 constexpr std::uint32_t kLossyPortRouteCount = 2;
 
-// A loss is not certain, so avoiding it is worth at most one plane in this many. That also keeps
-// the 85% of the surviving capacity which P3 promises.
-constexpr std::uint32_t kPlanesPerLossyPlane = 8;
-
 // Bounds the first hold-down of a link, in round trips.
 constexpr std::uint32_t kMaxSiblingCount = 256;
 
@@ -68,7 +64,7 @@ void PathHealth::prepare_stripe(NicContext& nic, PeerPaths& paths, Picoseconds s
   const std::uint32_t plane_count = count_bits(planes);
   const std::uint32_t timely_count = count_bits(planes & ~late_planes);
   paths.avoided_planes = retired_planes;
-  if (kPlanesPerLossyPlane * count_bits(planes & penalized_planes) <= plane_count) {
+  if (nic.profile->planes_per_lossy_plane * count_bits(planes & penalized_planes) <= plane_count) {
     paths.avoided_planes |= penalized_planes;
   } else if (2 * timely_count >= plane_count && max_delay * timely_count > slack * plane_count) {
     // The timely planes finish the rest within the delay, although they need longer for it.

@@ -75,9 +75,9 @@ class PathHealth {
   [[nodiscard]] float get_min_rtt(const NicContext& nic, const PeerPaths& paths) const {
     return min_rtt_.get_min_rtt(paths.rtt, paths.leaf == nic.location.leaf);
   }
-  // Between leaves; at least the profile's.
+  // Between leaves, and at least the nominal one. On a host network it is a scheduling delay.
   [[nodiscard]] Picoseconds get_min_rtt(const Profile& profile) const {
-    return std::max(profile.round_trip,
+    return std::max(profile.plane_probe_interval,
                     Picoseconds{static_cast<std::int64_t>(min_rtt_.get_mean_min_rtt(false))});
   }
 

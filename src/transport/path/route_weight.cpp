@@ -59,7 +59,8 @@ void RouteWeight::cancel_failure(const Scale& scale, Picoseconds now) {
 
 void RouteWeight::record_probe(Picoseconds due_time) {
   due_time_ = due_time;
-  if (probe_count_ <= kInitialProbeCount && ++probe_count_ > kInitialProbeCount) {
+  probe_count_ = std::min<std::uint8_t>(probe_count_ + 1, kInitialProbeCount + 1);
+  if (probe_count_ > kInitialProbeCount) {
     state_ = State::kDown;
   }
 }

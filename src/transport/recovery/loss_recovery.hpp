@@ -25,6 +25,8 @@ class LossRecovery {
     bool is_nic_idle = false;             // No connection can send.
     bool is_receiver_overloaded = false;  // Since the stripe was sent.
     bool may_overflow = false;  // A full queue may have dropped the packet with no other sign.
+    // In which the granted rate delivers the packets in flight. A deep buffer can hold them all.
+    Picoseconds flight_time{0};
   };
 
   // What one ACK is the first to report. Times are in picoseconds.

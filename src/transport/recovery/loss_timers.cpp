@@ -7,6 +7,9 @@ namespace {
 
 constexpr std::uint8_t kMaxQueryCount = 2;
 
+// A stripe is lost at this many query timeouts, if other data keeps arriving.
+constexpr std::int64_t kMaxQueryTimeoutCount = 4;
+
 // Queries about short stripes that a connection sends between two answers of its peer.
 constexpr std::uint8_t kMaxUnansweredQueryCount = 4;
 
@@ -113,11 +116,19 @@ LossRecovery::TimeoutResult LossRecovery::handle_overdue_stripe(const Context& c
           std::max(rtt_.get_query_timeout(), reply_timeout + profile.drain_time)) {
     return handle_lost_stripe(context, stripe_id, load);
   }
+  // Behind deep buffers the loss timeout is far longer than any measured round trip.
+  const Picoseconds age = now - stripe.send_time;
+  const bool may_be_queued = age < std::min(2 * load.flight_time, profile.drain_time);
+  if (is_reported_missing && !has_overflow && !may_be_queued &&
+      age >= kMaxQueryTimeoutCount * rtt_.get_query_timeout() &&
+      liveness.get_stall_time(now) < age / 2) {
+    return handle_lost_stripe(context, stripe_id, load);
+  }
   TimeoutResult result;
   result.query_plane_count = is_query_due ? admit_query(context, stripe, load) : 0;
   // An early retransmission costs an idle NIC nothing, and each delay is its slowest write's.
   const bool has_fault = has_recent_fault(now) || health.get_retired_route_count() != 0;
-  if (profile.retires_planes && load.is_nic_idle &&
+  if (profile.retires_planes && load.is_nic_idle && !may_be_queued &&
       liveness.get_stall_time(now) <= profile.loss_deadline &&
       (has_fault || (stripe.query_count > 1 && !has_overflow))) {
     // Under light load every loss ends here. A single packet's ACK takes the same route, so the

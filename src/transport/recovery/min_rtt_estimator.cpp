@@ -57,7 +57,10 @@ void MinRttEstimator::start_measurement(NicContext& nic, PeerRtt& peer, const Sa
 void MinRttEstimator::handle_probe_reply(const NicContext& nic, PeerRtt& peer,
                                          const PacketHeader& reply, Picoseconds now) {
   if (reply.source != probed_peer_ || reply.probe.send_time_ps != probe_time_.count() ||
-      awaited_reply_count_ == 0 || --awaited_reply_count_ != 0) {
+      awaited_reply_count_ == 0) {
+    return;
+  }
+  if (--awaited_reply_count_ != 0) {
     return;
   }
   const Profile& profile = *nic.profile;
