@@ -1,4 +1,4 @@
-// Times MPI operations by the method of the OSU micro-benchmarks, for which no package exists.
+// Times the traffic patterns of the OSU micro-benchmarks, which Debian does not package.
 // Usage: mpi_benchmark latency|bandwidth|all-to-all|all-reduce SIZE...
 //
 // Prints the microseconds that one operation takes, for each SIZE in bytes. Each result is checked
