@@ -7,6 +7,7 @@
 
 #include "metrics/failure_period.hpp"
 #include "metrics/inbound_ports.hpp"
+#include "metrics/resource_bound.hpp"
 
 namespace spray::metrics {
 namespace {
@@ -116,6 +117,30 @@ Picoseconds select_tail_duration(std::vector<Picoseconds>& durations) {
   return *tail;
 }
 
+// How long the ports need for the writes that overlap those of `block` and have a higher priority.
+Picoseconds compute_priority_delay(const LeafContext& context, const InboundPorts& ports,
+                                   std::span<const WriteRecord> writes, std::uint32_t block) {
+  const auto is_high = [&](std::uint32_t index) {
+    return context.scenario->traffic[index].priority == transport::Priority::kHigh;
+  };
+  Picoseconds start_time = kNever;
+  Picoseconds end_time{0};
+  for (const WriteRecord& write : writes) {
+    if (write.traffic_block == block) {
+      start_time = std::min(start_time, write.post_time);
+      end_time = std::max(end_time, write.placement_time);
+    }
+  }
+  double size = 0.0;
+  for (const WriteRecord& write : writes) {
+    if (is_high(write.traffic_block) && !is_high(block) && write.post_time < end_time &&
+        write.placement_time > start_time) {
+      size += static_cast<double>(get_wire_size(write.size, context.scenario->transport.mtu));
+    }
+  }
+  return ports.compute_finish_time(start_time, size) - start_time;
+}
+
 void measure_tails(const LeafContext& context, const InboundPorts& ports,
                    const IncastTracker::Receiver& receiver, Totals& totals) {
   std::vector<WriteRecord> writes;
@@ -141,7 +166,9 @@ void measure_tails(const LeafContext& context, const InboundPorts& ports,
   for (auto& [block, durations] : blocks) {
     totals.incasts[block].worst_tail.merge(
         {select_tail_duration(durations.measured),
-         select_tail_duration(durations.fair) + context.scenario->fabric.get_unloaded_round_trip(),
+         select_tail_duration(durations.fair) +
+             compute_priority_delay(context, ports, writes, block) +
+             context.scenario->fabric.get_unloaded_round_trip(),
          writes.front().step});
   }
 }

@@ -108,28 +108,31 @@ void ComponentIndex::list_components(const metrics::EvidenceKey& key,
                                      const metrics::RouteEvents& route,
                                      std::vector<std::uint32_t>& numbers) const {
   numbers.assign(1, key.plane + 1U);
-  const auto add_site = [&](std::uint32_t site, bool has_plane = true) {
-    if (std::ranges::find(numbers, site * stride_) == numbers.end()) {
+  // Takes the sites of one kind at both ends of the route.
+  const auto add_ends = [&](std::uint32_t site, std::uint32_t far_site, bool has_plane = true) {
+    for (;; site = far_site) {
       numbers.push_back(site * stride_);
       if (has_plane) {
         numbers.push_back(site * stride_ + key.plane + 1);
       }
+      if (site == far_site) {
+        return;
+      }
     }
   };
-  const bool is_remote =
-      topology_->get_location(route.observer).leaf != topology_->get_location(route.peer).leaf;
-  const std::uint32_t spine = key.spine == metrics::EvidenceKey::kNoSpine ? 0 : key.spine;
-  for (const NicId nic : {route.observer, route.peer}) {
-    const std::uint32_t leaf = topology_->get_location(nic).leaf;
-    add_site(first_nic_ + nic);
-    add_site(first_leaf_ + leaf);
-    if (first_host_ != sites_.size()) {
-      add_site(first_host_ + nic / topology_->get_config().nics_per_host, /*has_plane=*/false);
-    }
-    if (is_remote) {
-      add_site(first_fabric_link_ + leaf * spine_count_ + spine);
-      add_site(first_spine_ + spine);
-    }
+  const std::uint32_t leaf = topology_->get_location(route.observer).leaf;
+  const std::uint32_t far_leaf = topology_->get_location(route.peer).leaf;
+  add_ends(first_nic_ + route.observer, first_nic_ + route.peer);
+  add_ends(first_leaf_ + leaf, first_leaf_ + far_leaf);
+  if (const std::uint32_t host_size = topology_->get_config().nics_per_host; host_size > 1) {
+    add_ends(first_host_ + route.observer / host_size, first_host_ + route.peer / host_size,
+             /*has_plane=*/false);
+  }
+  if (leaf != far_leaf) {
+    const std::uint32_t spine = key.spine == metrics::EvidenceKey::kNoSpine ? 0 : key.spine;
+    add_ends(first_fabric_link_ + leaf * spine_count_ + spine,
+             first_fabric_link_ + far_leaf * spine_count_ + spine);
+    add_ends(first_spine_ + spine, first_spine_ + spine);
   }
 }
 

@@ -44,7 +44,7 @@ class EventAttribution {
       route_indexes_[offsets_[component + 1]++] = index;
     });
     for (const SampledRoute& route : routes) {
-      owned_weights_[0] += route.weight;
+      owned_weights_[0] += weights_.emplace_back(route.weight);
     }
   }
 
@@ -119,8 +119,8 @@ class EventAttribution {
   [[nodiscard]] double evaluate_moves(std::span<const Move> moves) const {
     std::map<std::uint32_t, double> changes;
     for (const auto& [index, owner] : moves) {
-      changes[owners_[index]] -= routes_[index].weight;
-      changes[owner] += routes_[index].weight;
+      changes[owners_[index]] -= weights_[index];
+      changes[owner] += weights_[index];
     }
     double gain = 0.0;
     for (const auto& [source, change] : changes) {
@@ -132,7 +132,7 @@ class EventAttribution {
   }
 
   void move_route(const Move& move) {
-    const double weight = routes_[move.route_index].weight;
+    const double weight = weights_[move.route_index];
     undo_moves_.push_back({move.route_index, owners_[move.route_index]});
     owned_weights_[std::exchange(owners_[move.route_index], move.owner)] -= weight;
     owned_weights_[move.owner] += weight;
@@ -148,22 +148,24 @@ class EventAttribution {
     double weight = 0.0;
     for (const std::uint32_t index : get_routes(component)) {
       moves_.push_back({index, component});
-      weight += routes_[index].weight;
+      weight += weights_[index];
     }
     const double traffic = get_exposure(component);
-    double max_gain = 0.0;
+    double max_rate_ratio = 1.0;
     const auto stays_with_owner = [&](const Move& move) {
       const double rate_ratio = weight / traffic / get_rate(owners_[move.route_index]);
-      const double route_weight = routes_[move.route_index].weight;
+      const double route_weight = weights_[move.route_index];
       weight -= rate_ratio > 1.0 ? 0.0 : route_weight;
-      max_gain += rate_ratio > 1.0 ? route_weight * std::log(rate_ratio) : 0.0;
+      max_rate_ratio = std::max(max_rate_ratio, rate_ratio);
       return rate_ratio <= 1.0;
     };
     while (std::erase_if(moves_, stays_with_owner) != 0) {
-      max_gain = 0.0;
+      max_rate_ratio = 1.0;
     }
-    const double penalty = get_penalty(component);
-    return max_gain > penalty ? evaluate_moves(moves_) - penalty : 0.0;
+    const double max_gain = weight * std::log(max_rate_ratio);
+    return max_gain > margin_ && max_gain > get_penalty(component)
+               ? evaluate_moves(moves_) - get_penalty(component)
+               : 0.0;
   }
 
   // Adds up to `max_count` of `components`, greedily and with lazy evaluation. Returns the net
@@ -266,7 +268,7 @@ class EventAttribution {
     for (const std::uint32_t index : routes) {
       for (const std::uint32_t component : list_components(index)) {
         if (2 * get_routes(component).size() >= routes.size()) {
-          shared_weights[component] += routes_[index].weight;
+          shared_weights[component] += weights_[index];
         }
       }
     }
@@ -297,6 +299,7 @@ class EventAttribution {
   const ComponentIndex* components_;
   std::span<const SampledRoute> routes_;
   double margin_;
+  std::vector<double> weights_;        // By route; denser than routes_.
   std::vector<std::uint32_t> owners_;  // By route.
   std::vector<double> owned_weights_;  // By component.
   std::vector<bool> is_source_ = std::vector<bool>(owned_weights_.size());

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cmath>
 #include <set>
 #include <tuple>
@@ -55,16 +56,23 @@ double divide_counts(std::uint64_t count, std::uint64_t total_count) {
   return static_cast<double>(count) / static_cast<double>(std::max<std::uint64_t>(total_count, 1));
 }
 
-std::vector<SampledRoute> list_sampled_routes(const metrics::PathEvidence& evidence,
-                                              EvidenceKind kind) {
+using RoutesByKind = std::array<std::vector<SampledRoute>, metrics::kEvidenceKindCount>;
+
+RoutesByKind list_sampled_routes(const metrics::PathEvidence& evidence) {
   std::vector<std::pair<metrics::EvidenceKey, const metrics::RouteSample*>> samples;
+  std::array<std::size_t, metrics::kEvidenceKindCount> route_counts{};
   for (const auto& [key, sample] : evidence.samples) {
-    if (key.kind == kind && sample.event_count > 0) {
+    if (sample.event_count > 0) {
       samples.emplace_back(key, &sample);
+      route_counts.at(static_cast<std::size_t>(key.kind)) += sample.routes.size();
     }
   }
-  std::sort(samples.begin(), samples.end());
-  std::vector<SampledRoute> routes;
+  std::ranges::sort(samples, {},
+                    [](const auto& entry) { return std::bit_cast<std::uint64_t>(entry.first); });
+  RoutesByKind routes;
+  for (std::size_t kind = 0; kind < routes.size(); ++kind) {
+    routes.at(kind).reserve(route_counts.at(kind));
+  }
   for (const auto& [key, sample] : samples) {
     std::int64_t sampled_count = 0;
     for (const metrics::RouteEvents& events : sample->routes) {
@@ -74,7 +82,8 @@ std::vector<SampledRoute> list_sampled_routes(const metrics::PathEvidence& evide
       if (events.count > 0) {
         const double count =
             static_cast<double>(events.count) * divide_counts(sample->event_count, sampled_count);
-        routes.push_back({key, events, count, is_port_event(kind) ? kPortEventWeight : count});
+        routes.at(static_cast<std::size_t>(key.kind))
+            .push_back({key, events, count, is_port_event(key.kind) ? kPortEventWeight : count});
       }
     }
   }
@@ -128,18 +137,18 @@ class SuspectFinder {
                        scenario.hardware.nic_link_delay_spread) +
                   scenario.hardware.nic_latency.max - scenario.hardware.nic_latency.min),
         evidence_(&evidence),
+        routes_(list_sampled_routes(evidence)),
         components_(scenario, topology, evidence),
         suspect_indexes_(components_.get_count(), kNoSuspect),
-        duplicate_counts_(sum_events(list_sampled_routes(evidence, EvidenceKind::kDuplicate))),
-        late_counts_(sum_events(list_sampled_routes(evidence, EvidenceKind::kLate))) {}
+        duplicate_counts_(sum_events(get_routes(EvidenceKind::kDuplicate))),
+        late_counts_(sum_events(get_routes(EvidenceKind::kLate))) {}
 
   std::vector<Suspect> find_suspects() {
     for (const EvidenceKind kind : kSearchOrder) {
       add_suspects(kind);
     }
     for (std::size_t kind = 0; kind < metrics::kEvidenceKindCount && !suspects_.empty(); ++kind) {
-      for (const SampledRoute& route :
-           list_sampled_routes(*evidence_, static_cast<EvidenceKind>(kind))) {
+      for (const SampledRoute& route : get_routes(static_cast<EvidenceKind>(kind))) {
         if (const std::uint32_t index = find_suspect(route); index != kNoSuspect) {
           suspects_[index].add_route(route);
         }
@@ -158,6 +167,10 @@ class SuspectFinder {
 
  private:
   static constexpr std::uint32_t kNoSuspect = UINT32_MAX;
+
+  [[nodiscard]] const std::vector<SampledRoute>& get_routes(EvidenceKind kind) const {
+    return routes_.at(static_cast<std::size_t>(kind));
+  }
 
   // By component.
   std::vector<float> sum_events(std::span<const SampledRoute> routes) {
@@ -189,7 +202,7 @@ class SuspectFinder {
   }
 
   void add_suspects(EvidenceKind kind) {
-    std::vector<SampledRoute> routes = list_sampled_routes(*evidence_, kind);
+    std::vector<SampledRoute> routes = get_routes(kind);
     std::erase_if(routes, [&](const SampledRoute& route) {
       const std::uint32_t index = find_suspect(route);
       // Corruption explains neither an outage nor a delay.
@@ -200,14 +213,16 @@ class SuspectFinder {
     const std::vector<float> counts = sum_events(routes);
     for (EventSource& source : attribute_events(components_, routes, kEvidenceMargin)) {
       std::vector<SampledRoute> own_routes;
-      Picoseconds first_time = kNever;
+      own_routes.reserve(source.route_indexes.size());
       for (const std::uint32_t index : source.route_indexes) {
-        first_time = std::min(first_time, own_routes.emplace_back(routes[index]).events.first_time);
+        own_routes.push_back(routes[index]);
       }
       const bool is_new = std::ranges::all_of(source.candidates, [&](std::uint32_t number) {
         return suspect_indexes_[number] == kNoSuspect;
       });
       if (is_new && is_faulty(source.candidates.front(), own_routes, counts)) {
+        const Picoseconds first_time =
+            find_onset_time(own_routes, compute_usual_count(source.candidates.front(), counts));
         std::erase_if(source.candidates,
                       [&](std::uint32_t number) { return !is_hardware(number); });
         suspect_indexes_[source.candidates.front()] = static_cast<std::uint32_t>(suspects_.size());
@@ -228,6 +243,30 @@ class SuspectFinder {
   [[nodiscard]] double compute_mark_share(std::uint32_t number) const {
     const metrics::LinkTraffic traffic = components_.sum_traffic(components_.get_component(number));
     return divide_counts(traffic.marked_packets, traffic.data_packets);
+  }
+
+  // The median of `counts` for the same component in the other planes; 0 if there is none.
+  [[nodiscard]] double compute_usual_count(std::uint32_t number,
+                                           std::span<const float> counts) const {
+    const std::uint32_t all_planes = components_.get_all_planes(number);
+    const std::span<const float> plane_counts =
+        counts.subspan(all_planes + 1, topology_->get_config().plane_count);
+    if (number == all_planes || plane_counts.size() == 1) {
+      return 0.0;
+    }
+    std::vector<float> other_counts(plane_counts.begin(), plane_counts.end());
+    other_counts.erase(other_counts.begin() + (number - all_planes - 1));
+    std::ranges::sort(other_counts);
+    return other_counts[other_counts.size() / 2];
+  }
+
+  // A wide component has events before its fault too: about `usual_count`, as in the other planes.
+  static Picoseconds find_onset_time(std::span<SampledRoute> routes, double usual_count) {
+    const auto onset = routes.begin() + std::min(static_cast<std::ptrdiff_t>(3 * usual_count),
+                                                 std::ssize(routes) / 2);
+    std::ranges::nth_element(routes, onset, {},
+                             [](const SampledRoute& route) { return route.events.first_time; });
+    return onset->events.first_time;
   }
 
   // Whether congestion does not explain the `routes` of a source. `counts` are those of sum_events.
@@ -258,11 +297,7 @@ class SuspectFinder {
         (component.nic == Component::kAny && has_common_receiver(routes, count, counts))) {
       return false;
     }
-    std::vector<float> other_counts(&counts[all_planes + 1],
-                                    &counts[all_planes + 1] + fabric.plane_count);
-    other_counts.erase(other_counts.begin() + (number - all_planes - 1));
-    std::ranges::sort(other_counts);
-    const double usual_count = other_counts[other_counts.size() / 2];
+    const double usual_count = compute_usual_count(number, counts);
     const double traffic_share =
         static_cast<double>(components_.sum_traffic(component).data_packets) /
         components_.get_nominal_traffic(number);
@@ -331,13 +366,16 @@ class SuspectFinder {
   [[nodiscard]] Symptom classify_losses(const Component& component) const {
     metrics::LinkOutages sum;
     std::uint64_t link_count = 0;
-    for (const metrics::LinkId& link : components_.list_links(component)) {
+    const std::vector<metrics::LinkId> links = components_.list_links(component);
+    for (const metrics::LinkId& link : links) {
       const metrics::LinkOutages& outages = evidence_->outages.get_value(link);
       sum.merge(outages);
       link_count += outages.outage_count != 0 ? 1 : 0;
     }
     const double outage_share = divide_counts(sum.outage_loss_count, sum.loss_count);
-    if (sum.outage_loss_count < kMinOutageLossCount * sum.outage_count) {
+    // The outage of one plane is none of a NIC or a host.
+    if (sum.outage_loss_count < kMinOutageLossCount * sum.outage_count ||
+        (component.plane == Component::kAny && 2 * link_count <= links.size())) {
       return Symptom::kLossy;
     }
     if (outage_share >= kMinDownOutageShare && 2 * sum.outage_count < 3 * link_count) {
@@ -411,6 +449,7 @@ class SuspectFinder {
   const Topology* topology_;
   std::chrono::duration<double, std::nano> max_skew_;  // Between healthy routes without queues.
   const metrics::PathEvidence* evidence_;
+  RoutesByKind routes_;
   ComponentIndex components_;
   std::vector<std::uint32_t> numbers_;
   std::vector<std::uint32_t> suspect_indexes_;  // By component.

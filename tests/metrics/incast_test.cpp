@@ -11,8 +11,8 @@ using namespace std::chrono_literals;
 class IncastTrackerTest : public testing::Test {
  protected:
   void create_tracker(std::vector<std::string> overrides = {}) {
-    overrides.insert(overrides.end(), {"traffic.0={pattern='incast', senders=3, size=1}",
-                                       "traffic.1={pattern='ring', size=1}"});
+    overrides.insert(overrides.begin(), {"traffic.0={pattern='incast', senders=3, size=1}",
+                                         "traffic.1={pattern='ring', size=1}"});
     model_ = std::make_unique<test::MeasuredScenario>(test::kSmallRing, overrides);
     tracker_ = std::make_unique<IncastTracker>(
         LeafContext{&model_->scenario, &model_->topology, &model_->plan, 0});
@@ -60,6 +60,13 @@ TEST_F(IncastTrackerTest, FairShareTimeCountsOtherTrafficOnlyWhileItCompetes) {
     EXPECT_EQ(tail.duration, 1ms);
     EXPECT_NEAR(test::to_microseconds(tail.reference), expected_us, 0.01);
   }
+}
+
+TEST_F(IncastTrackerTest, FairShareTimeWaitsForHighPriorityWrites) {
+  create_tracker({"traffic.1.priority=high"});
+  add_write(1, 0us, {900us});
+  add_write(3, 416us, {850us}, /*traffic_block=*/1);
+  EXPECT_NEAR(test::to_microseconds(end_step().worst_tail.reference), 840, 0.01);
 }
 
 TEST_F(IncastTrackerTest, FairShareTimeExcludesTheWaitForALatePost) {
