@@ -56,6 +56,14 @@ double divide_counts(std::uint64_t count, std::uint64_t total_count) {
   return static_cast<double>(count) / static_cast<double>(std::max<std::uint64_t>(total_count, 1));
 }
 
+// The packets of a lost stripe are one event.
+double compute_weight(EvidenceKind kind, double count) {
+  if (is_port_event(kind)) {
+    return kPortEventWeight;
+  }
+  return kind == EvidenceKind::kStripeLost ? count / transport::kMaxStripeSize : count;
+}
+
 using RoutesByKind = std::array<std::vector<SampledRoute>, metrics::kEvidenceKindCount>;
 
 RoutesByKind list_sampled_routes(const metrics::PathEvidence& evidence) {
@@ -83,7 +91,7 @@ RoutesByKind list_sampled_routes(const metrics::PathEvidence& evidence) {
         const double count =
             static_cast<double>(events.count) * divide_counts(sample->event_count, sampled_count);
         routes.at(static_cast<std::size_t>(key.kind))
-            .push_back({key, events, count, is_port_event(key.kind) ? kPortEventWeight : count});
+            .push_back({key, events, count, compute_weight(key.kind, count)});
       }
     }
   }
