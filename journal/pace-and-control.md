@@ -73,5 +73,6 @@ them once a stripe, and each placement has two fewer stores; neither gain was me
 ## Incast
 
 Bounding only the block's own writes would cure the masked case, but would call an incast broken whenever other traffic rightly shares its
-receiver, and a large `jitter` would still mask. Processor sharing over the real post times covers all three. A write's `max_gap` cannot give the
+receiver, and a large `jitter` would still mask. Processor sharing over the real post times covers all three. It first ignored
+priority, and gave 4.86x for an incast that rightly yielded. A write's `max_gap` cannot give the
 stall, since another write of the connection may be placing, so the receiver of an incast tracks each connection.

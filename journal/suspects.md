@@ -35,6 +35,10 @@ Two further sets of 400 seeds gave a precision of 0.964 and 0.950, a recall of 0
 delays of 2 us, which the transport rarely reports as late, recall is 0.963 and 0.956. Half of the 5 us delays are missed too.
 A receiver-side table of each stripe's arrival times would see both, at an estimated 3 to 4% of the run time.
 
+With a later transport, one healthy run of the second set named a NIC for 17 lost packets. A lost stripe now weighs as one event, and that set
+gives 0.953, 0.936 and no healthy run. A dead plane was also dated by an earlier spurious loss (26 us for a failure at 800 us); skipping three times the
+events that other planes have gives 823 us.
+
 The thresholds in `suspects.cpp` were set on this survey's generator, and one change of the transport cost six points of precision.
 Run the survey after any change to loss detection or to congestion control.
 
@@ -43,3 +47,6 @@ Run the survey after any change to loss detection or to congestion control.
 Counting every packet on two links costs the main job at 1,024 hosts 3.1% more CPU time and 4.5% more run time: 20.5 s (20.2 to 22.8)
 against 21.4 s (20.9 to 22.7), in four alternating runs on 32 cores. The counts give the loss rate, the outages and the ECN shares. Counting once
 for each ACK would be cheaper, but needs the stripe's planes from inside the receiver.
+
+At full scale the first version of the inference took about 10 s on a one-core coordinator. It listed the samples 16 times and was compiled with -O1.
+It now lists them once and has -O2; that was not timed again.
