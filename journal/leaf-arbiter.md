@@ -47,6 +47,10 @@ The experts fall from 1.037 to 1.026. A second weighted queue for local peers wa
 - **The receiver can spread its senders' phases** by modulating grants with a virtual queue: 1.043 against 1.044. The phases were lost at the sender, where a slot that was only idle did not count toward its turn.
 - **A leaf that is not full can grant the line rate.** All NICs then used it at once. The level now extends continuously.
 - **Keeping a paused NIC in the arbiter's table** prevents the drops of ring rounds: 1,104 us against 1,174. Limiting a share's growth to 3% gave 899 us, and 12.5% gave 981.
+- **The planes on which ACKs may return are those that work.** After a late member they are a single plane, and a slow NIC sees few packets between two reports.
+  At a step's end the arbiter then counted 1 plane of 7, and the lower grants sustained that for 25 us. `DeliveryPlanes` counts arrivals, and needs a large sample.
+- **The last dips of the pace come from NICs of a leaf that do not finish together.** Of 94 all-to-alls of the recovery survey, 37 have a pace under 0.85. With the
+  remaining backlog as the arbiter's weight they were 34 to 39, with catching up at the end of a paced all-to-all 37, and with idle ports for its local peers 36 to 38.
 
 ## Limits
 

@@ -323,7 +323,9 @@ void Receiver::send_ack(NicContext& nic, const PathHealth& health, const Pending
   if (connection.incarnation != ack.incarnation) {
     return;
   }
-  senders_.record_planes(connection.sender, ack.return_planes);
+  if (connection.sender.is_remote) {
+    senders_.record_planes(get_member_planes(ack.stripe_planes, ack.arrived | ack.trimmed));
+  }
   if (!connection.has_incomplete_write()) {
     senders_.remove_sender(connection.sender);
   }

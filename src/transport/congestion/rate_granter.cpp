@@ -86,7 +86,7 @@ LeafDemand RateGranter::take_demand(const NicContext& nic) {
   return {.weight = static_cast<float>(remote_weight_),
           .rate = controller_.estimate_demand(nic.profile->byte_rate * get_leaf_plane_share(nic)) *
                   get_remote_share(),
-          .planes = std::exchange(remote_planes_, 0)};
+          .planes = has_demand() ? remote_planes_.take_planes(nic.profile->port_count) : 0};
 }
 
 float RateGranter::get_capacity_share(const NicContext& nic) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "transport/congestion/delivery_planes.hpp"
 #include "transport/congestion/rate_controller.hpp"
 #include "transport/nic_context.hpp"
 #include "transport/scheduling/share_table.hpp"
@@ -31,9 +32,8 @@ class RateGranter {
   // The first member of the data stripe `header` has arrived. Its members have `packet_size` bytes.
   void record_stripe(const NicContext& nic, const Entry& entry, const PacketHeader& header,
                      float packet_size, Picoseconds now);
-  void record_planes(const Entry& entry, PlaneMask planes) {
-    remote_planes_ |= entry.is_remote ? planes : 0;
-  }
+  // Packets of a remote sender have arrived on `planes`.
+  void record_planes(PlaneMask planes) { remote_planes_.record_deliveries(planes); }
   void record_outcomes(const NicContext& nic, PlaneMask usable_planes, const Outcomes& outcomes,
                        Picoseconds now);
 
@@ -56,8 +56,8 @@ class RateGranter {
   RateController controller_;
   Picoseconds last_arrival_time_ = -kNever / 2;
   std::uint64_t remote_weight_ = 0;
-  PlaneMask remote_planes_ = 0;  // That have delivered since the last demand.
-  float port_share_ = 1;         // Of the ports, those that work.
+  DeliveryPlanes remote_planes_;
+  float port_share_ = 1;  // Of the ports, those that work.
 };
 
 }  // namespace spray::transport

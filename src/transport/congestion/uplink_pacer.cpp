@@ -25,7 +25,7 @@ LeafDemand UplinkPacer::take_demand(const Profile& profile) {
                        : std::max(lacking_score_, 1U) - 1;
   return {.weight = static_cast<float>(weight_),
           .rate = controller_.estimate_demand(profile.byte_rate),
-          .planes = std::exchange(planes_, 0)};
+          .planes = has_demand() ? planes_.take_planes(profile.port_count) : 0};
 }
 
 void UplinkPacer::record_transmission(const NicContext& nic, const Transmission& transmission,

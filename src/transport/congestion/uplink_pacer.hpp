@@ -1,5 +1,6 @@
 #pragma once
 
+#include "transport/congestion/delivery_planes.hpp"
 #include "transport/congestion/rate_controller.hpp"
 #include "transport/nic_context.hpp"
 
@@ -29,14 +30,14 @@ class UplinkPacer {
 
   void record_transmission(const NicContext& nic, const Transmission& transmission,
                            Picoseconds now);
-  void record_deliveries(PlaneMask planes) { planes_ |= planes; }
+  void record_deliveries(PlaneMask planes) { planes_.record_deliveries(planes); }
   [[gnu::noinline]] void handle_feedback(const NicContext& nic, const CongestionFeedback& feedback,
                                          Picoseconds now);
 
  private:
   Picoseconds next_send_time_ = -kNever;
   std::int64_t weight_ = 0;
-  PlaneMask planes_ = 0;             // That have delivered since the last demand.
+  DeliveryPlanes planes_;
   std::uint32_t lacking_score_ = 0;  // Rises with each demand that follows a missing plane.
   bool lacks_plane_ = false;         // Since the last demand.
   RateController controller_;
