@@ -45,5 +45,5 @@ All figures are MB/s of the first and the second step of single runs, on a machi
 ## Still weak
 
 One thread receives, and copies each byte twice, so TCP totals up to three times as much with 8 senders. The first contact of hundreds of senders costs
-the receiver two wake-ups for each. 512 senders keep 68% of one sender's total at a load of 20 to 80, and 47% at 80 to 95; an idle machine was not available.
-4,000 senders keep 9%: their first flights alone are twice the socket buffers. A write above 32 KB waits for a turn behind all bulk senders of its priority.
+the receiver two wake-ups for each. 512 senders keep 82% of one sender's total on an idle machine (63% in the worst step), 68% at a load of 20 to 80, and 47% at 80 to 95.
+4,000 senders keep 26%, or 9% under load: their first flights alone are twice the socket buffers. A write above 32 KB waits for a turn behind all bulk senders of its priority.
