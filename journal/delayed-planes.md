@@ -1,5 +1,7 @@
 # Delayed planes
 
+Superseded: a delayed plane is now a port with a penalty ([route-weights.md](route-weights.md)).
+
 ## Problem
 
 A plane whose round trip exceeds the loss deadline counted as dead, so one of two planes with 10 us of extra delay doubled the time of any write.
@@ -8,8 +10,8 @@ bound the rate.
 
 ## Decision
 
-The NIC keeps one extra delay and the planes that have it, and takes it off the timers, the samples and the packets in flight
-([protocol.md](../docs/protocol.md#delayed-planes)). Every controller then sees a normal plane. A delay for each connection would be more exact, but does not fit its two cache lines.
+The NIC keeps one extra delay and the planes that have it, and takes it off the timers, the samples and the packets in flight.
+Every controller then sees a normal plane. A delay for each connection would be more exact, but does not fit its two cache lines.
 
 Geometric means of the slowdown on 500 random 32-NIC fabrics, with 5 to 40 us on each link of a NIC port, leaf or plane, and writes of 100, 500 or 2,000 us. The ideal time leaves the delay out.
 

@@ -1,5 +1,7 @@
 # Path health
 
+The hold-down, the cap on lossy routes and the rules for slow planes have since changed: see [route-weights.md](route-weights.md).
+
 ## Problem
 
 A lone NIC meets a 2% gray link's loss once in milliseconds, and one loss implicates four links. The link must

@@ -387,7 +387,10 @@ void PathHealth::handle_probe_reply(NicContext& nic, PeerPaths* paths, const Pac
   bool is_route_lossy = false;
   const auto record_answer = [&](Component component) {
     const RouteWeight earlier = table_.get_weight(component);
-    if (!earlier.is_probed() && !(was_silent && earlier.is_retired())) {
+    // The packet that restored a port may have met only a part of its new delay.
+    const bool updates_delay =
+        is_delayed && component.is_port() && earlier.get_excess_delay().count() != 0;
+    if (!earlier.is_probed() && !updates_delay && !(was_silent && earlier.is_retired())) {
       return;
     }
     update_weight(nic, component, header.source, now, [&](RouteWeight& weight, const auto& scale) {
