@@ -121,7 +121,7 @@ TEST_F(PlannerTest, AMoveShortensOnlyTheBusyShareOfARound) {
     add_worker(id);
   }
   const Plan first_plan = make_plan();
-  for (const auto& [elapsed_seconds, expected_ratio] : {std::pair{2.0, 0.625}, {10.0, 0.925}}) {
+  for (const auto& [elapsed_seconds, expected_ratio] : {std::pair{2.0, 0.625}, {10.0, 0.985}}) {
     for (std::uint64_t id = 1; id <= 4; ++id) {
       membership.get_worker(id).measured_speed = id == 2 ? 0.5 : 1.0;
       membership.get_worker(id).progress = {.round_count = 10,

@@ -18,7 +18,7 @@ constexpr std::uint32_t kMaxFruitlessEpochCount = 30;
 
 // Leaves move to late joiners or off slow owners if that should shorten a round to this share or
 // less.
-constexpr double kRebalanceThreshold = 0.85;
+constexpr double kRebalanceThreshold = 0.87;
 constexpr double kUrgentRebalanceThreshold = 0.6;  // Overrides the backoff.
 constexpr std::uint32_t kMaxRebalanceBackoff = 255;
 

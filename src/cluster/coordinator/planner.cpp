@@ -326,7 +326,9 @@ double Planner::estimate_round_ratio(const Plan& plan, const Plan& next_plan) co
   const double even_share = std::reduce(busy_shares.begin(), busy_shares.end()) /
                             plan.routing.owner_count * count_owner_threads(plan) /
                             count_owner_threads(next_plan);
-  return 1.0 - max_share + std::max(max_share * makespan_ratio, even_share);
+  const double saved_share = max_share - std::max(max_share * makespan_ratio, even_share);
+  // The more of a round that owner waits, the more often another one is the last to finish.
+  return 1.0 - max_share * saved_share;
 }
 
 std::uint32_t Planner::count_owner_threads(const Plan& plan) const {
