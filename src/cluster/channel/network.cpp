@@ -152,9 +152,9 @@ Address Network::listen_at(const Address& address, AcceptHandler handle_accept) 
 }
 
 ChannelPointer Network::connect_to(const Address& address, const Liveness& liveness,
-                                   ChannelHandlers handlers, std::uint64_t max_bytes_per_second) {
+                                   ChannelHandlers handlers) {
   auto channel = state_->channels.create_channel(liveness, std::move(handlers));
-  post_task([=] { channel->start_connecting(address, max_bytes_per_second); });
+  post_task([channel, address] { channel->start_connecting(address); });
   return channel;
 }
 

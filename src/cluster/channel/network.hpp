@@ -26,10 +26,9 @@ class Network {
   // or is not loopback and there is no secret.
   Address listen_at(const Address& address, AcceptHandler handle_accept);
 
-  // Returns at once; a failure to connect arrives at `handlers.handle_close`. The kernel paces what
-  // this end sends to `max_bytes_per_second`, unless that is 0.
+  // Returns at once; a failure to connect arrives at `handlers.handle_close`.
   ChannelPointer connect_to(const Address& address, const Liveness& liveness,
-                            ChannelHandlers handlers, std::uint64_t max_bytes_per_second = 0);
+                            ChannelHandlers handlers);
 
   // Run `task` on the network thread, in the order of the calls if there is no delay.
   void post_task(std::function<void()> task);

@@ -62,12 +62,11 @@ void TcpChannel::dispatch_if_open(Function function) {
   });
 }
 
-void TcpChannel::start_connecting(const Address& address, std::uint64_t max_bytes_per_second) {
+void TcpChannel::start_connecting(const Address& address) {
   if (is_closed_) {
     return;
   }
   is_connecting_end_ = true;
-  max_bytes_per_second_ = max_bytes_per_second;
   schedule_liveness_check();
   const auto resolver = std::make_shared<tcp::resolver>(context_);
   const auto connect_to_endpoints = [this, resolver](const tcp::resolver::results_type& results) {
@@ -154,10 +153,6 @@ void TcpChannel::finish_handshake() {
   encoder_.emplace(keys_.outbound.frame_key, tag_kind);
   decoder_.emplace(keys_.inbound.frame_key, tag_kind);
   read_buffer_.resize(kMinReadSize);
-  if (max_bytes_per_second_ != 0) {
-    setsockopt(socket_.native_handle(), SOL_SOCKET, SO_MAX_PACING_RATE, &max_bytes_per_second_,
-               sizeof(max_bytes_per_second_));
-  }
   write_frames();
   read_frames();
 }

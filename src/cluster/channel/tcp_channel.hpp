@@ -20,7 +20,7 @@ class TcpChannel final : public Channel, public std::enable_shared_from_this<Tcp
              ChannelHandlers handlers);
 
   // Call one of these, once, on the network thread.
-  void start_connecting(const Address& address, std::uint64_t max_bytes_per_second);
+  void start_connecting(const Address& address);
   void start_accepted(asio::ip::tcp::socket socket);
 
   void send_shared_message(std::shared_ptr<const Bytes> message) override;
@@ -76,7 +76,6 @@ class TcpChannel final : public Channel, public std::enable_shared_from_this<Tcp
   std::size_t framed_size_ = 0;  // Of the first queued message.
   Bytes write_buffer_;           // Not empty while a write is in progress.
   bool has_sent_since_check_ = false;
-  std::uint64_t max_bytes_per_second_ = 0;  // 0: no limit.
 
   bool tracks_acknowledgements_ = false;
   std::uint64_t encoded_size_ = 0;  // Of all frames so far.

@@ -6,7 +6,6 @@
 #include <charconv>
 #include <optional>
 #include <system_error>
-#include <thread>
 
 #include "base/files.hpp"
 #include "base/hash.hpp"
@@ -51,12 +50,10 @@ void visit_image_files(const fs::path& directory, Function visit_file) {
 // Each slice reuses the pages of the last one in the page cache; see cluster/system/heap.hpp.
 void write_in_slices(ByteSpan image, const File& file) {
   constexpr std::size_t kSliceSize = std::size_t{512} << 10;
-  constexpr std::chrono::milliseconds kSliceInterval{20};
   const std::string_view contents(reinterpret_cast<const char*>(image.data()), image.size());
   for (std::size_t offset = 0; offset < contents.size(); offset += kSliceSize) {
     if (offset != 0) {
       file.drop_cached_pages();
-      std::this_thread::sleep_for(kSliceInterval);
     }
     file.write_text(contents.substr(offset, kSliceSize));
   }
@@ -127,14 +124,10 @@ CheckpointStore::CheckpointStore(fs::path state_directory)
   storage_id_ = hash_values(get_machine_id(), status.st_dev, status.st_ino);
 }
 
-bool CheckpointStore::write_image(const ImageId& id, ByteSpan image, bool is_paced) const {
+bool CheckpointStore::write_image(const ImageId& id, ByteSpan image) const {
   try {
     create_private_directory(state_directory_);
-    if (is_paced) {
-      replace_private_file(get_image_path(id), std::bind_front(write_in_slices, image));
-    } else {
-      replace_private_file(get_image_path(id), image);
-    }
+    replace_private_file(get_image_path(id), std::bind_front(write_in_slices, image));
     return true;
   } catch (const std::system_error& error) {
     log_event(fmt::format("cannot write a checkpoint image: {}", error.what()));

@@ -52,8 +52,8 @@ class CheckpointStore {
   // Equal for the workers that share the directory on one machine.
   [[nodiscard]] std::uint64_t get_storage_id() const { return storage_id_; }
 
-  // Returns whether the image is on disk. A paced write takes longer, and disturbs the rounds less.
-  [[nodiscard]] bool write_image(const ImageId& id, ByteSpan image, bool is_paced = false) const;
+  // Returns whether the image is on disk.
+  [[nodiscard]] bool write_image(const ImageId& id, ByteSpan image) const;
 
   // Returns no bytes if the image is missing or fails its checksum. Removes a file that fails it,
   // so that list_images does not offer it again.

@@ -32,11 +32,10 @@ struct OpenLink {
 struct StoreImage {
   ImageId id;
   Bytes image;
-  std::uint8_t is_paced = 0;  // For CheckpointStore::write_image.
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(id, image, is_paced);
+    archive(id, image);
   }
 };
 

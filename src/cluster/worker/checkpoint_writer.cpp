@@ -5,15 +5,6 @@
 #include "cluster/system/parallel.hpp"
 
 namespace spray::cluster {
-namespace {
-
-// Sent at once, the images would delay the messages of the exchange on every owner.
-constexpr std::uint64_t kMaxBytesPerSecondAndLeaf = std::uint64_t{10} << 20;
-
-// More paced writes in a row would delay the checkpoint by seconds.
-constexpr std::size_t kMaxPacedWriteCount = 3;
-
-}  // namespace
 
 CheckpointWriter::CheckpointWriter(const Plan& plan, std::uint32_t member, ImageService& images,
                                    CheckpointSaved report,
@@ -43,7 +34,6 @@ void CheckpointWriter::copy_leaves(engine::Partition& partition,
   for (const std::uint32_t leaf : leaves) {
     snapshots_.emplace_back([&](ArchiveWriter& archive) { partition.save_leaf(leaf, archive); });
   }
-  max_bytes_per_second_ = kMaxBytesPerSecondAndLeaf * leaves.size();
   report_.pause_seconds = Seconds(Clock::now() - start_time_).count();
 }
 
@@ -63,15 +53,13 @@ bool CheckpointWriter::compress_slice() {
 
 void CheckpointWriter::start_storing() {
   storing_thread_ = std::jthread([this](const std::stop_token& stop_token) {
-    const std::uint8_t is_paced =
-        max_bytes_per_second_ != 0 && leaves_.size() <= kMaxPacedWriteCount ? 1 : 0;
     for (std::size_t index = 0; index < leaves_.size() && !stop_token.stop_requested(); ++index) {
       const ImageId id{plan_.run_id, report_.checkpoint.sequence,
                        compute_checksum(leaf_images_[index])};
       report_.images.push_back(
           {leaves_[index], id.checksum,
-           images_.replicate_image(plan_, member_, {id, std::move(leaf_images_[index]), is_paced},
-                                   stop_token, max_bytes_per_second_)});
+           images_.replicate_image(plan_, member_, {id, std::move(leaf_images_[index])},
+                                   stop_token)});
     }
     if (!stop_token.stop_requested()) {
       send_report_(report_);

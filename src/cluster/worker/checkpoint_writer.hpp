@@ -22,7 +22,7 @@ class CheckpointWriter {
                    CheckpointSaved report, std::function<void(ReportBody)> send_report);
 
   // Call one of these, once, between two rounds. The first compresses the leaves before it returns.
-  // The second only copies them, for compress_slice, and their images travel at a limited rate.
+  // The second only copies them, for compress_slice.
   void save_leaves(engine::Partition& partition, std::span<const std::uint32_t> leaves,
                    std::uint32_t thread_count);
   void copy_leaves(engine::Partition& partition, std::span<const std::uint32_t> leaves);
@@ -42,7 +42,6 @@ class CheckpointWriter {
   std::span<const std::uint32_t> leaves_;
   std::deque<ImageSnapshot> snapshots_;  // Of the leaves that have no image yet.
   std::vector<Bytes> leaf_images_;
-  std::uint64_t max_bytes_per_second_ = 0;
   std::jthread storing_thread_;
 };
 

@@ -41,8 +41,7 @@ ImageService::ImageService(Network& network, const std::filesystem::path& state_
 void ImageService::serve_request(const ChannelPointer& channel, StoreImage request) {
   ignore_messages(channel);
   disk_tasks_.push_value([this, channel, request = std::move(request)] {
-    const std::uint8_t is_stored =
-        store_.write_image(request.id, request.image, request.is_paced != 0) ? 1 : 0;
+    const std::uint8_t is_stored = store_.write_image(request.id, request.image) ? 1 : 0;
     channel->send_message(serialize_values(is_stored));
   });
 }
@@ -63,20 +62,19 @@ template <typename Reply>
 std::optional<Reply> ImageService::ask_peer(const Plan& plan, std::uint32_t member,
                                             std::uint32_t peer, Bytes request,
                                             const std::stop_token& stop_token,
-                                            const RequestLimits& limits) {
+                                            bool has_alternative) {
   Liveness liveness =
       compute_link_liveness(plan.members[member].liveness, plan.members[peer].liveness);
   const auto deadline = Clock::now() + kRequestDeadlineInTimeouts * liveness.timeout;
-  if (limits.has_alternative) {
+  if (has_alternative) {
     liveness = {liveness.keepalive_interval / kEarlyTimeoutDivisor,
                 liveness.timeout / kEarlyTimeoutDivisor};
   }
   try {
     Reply reply{};
-    deserialize_values(
-        send_request(network_, plan.members[peer].address, liveness, std::move(request), deadline,
-                     stop_token, limits.max_bytes_per_second),
-        reply);
+    deserialize_values(send_request(network_, plan.members[peer].address, liveness,
+                                    std::move(request), deadline, stop_token),
+                       reply);
     return reply;
   } catch (const RunError& error) {
     if (!stop_token.stop_requested() && avoid_holder(plan.epoch, plan.members[peer].id)) {
@@ -102,19 +100,17 @@ std::vector<std::uint32_t> ImageService::order_peers(const Plan& plan,
 
 std::vector<std::uint32_t> ImageService::replicate_image(const Plan& plan, std::uint32_t member,
                                                          const StoreImage& request,
-                                                         const std::stop_token& stop_token,
-                                                         std::uint64_t max_bytes_per_second) {
+                                                         const std::stop_token& stop_token) {
   const std::vector<std::uint32_t> targets = order_peers(plan, plan.list_copy_targets(member));
   std::vector<std::uint32_t> holders;
   const auto send_copy = [&](std::uint32_t target, bool has_alternative) {
     if (ask_peer<std::uint8_t>(plan, member, target, encode_message<PeerRequest>(request),
-                               stop_token, {max_bytes_per_second, has_alternative}) == 1) {
+                               stop_token, has_alternative) == 1) {
       holders.push_back(target);
     }
   };
-  std::future<bool> local_write = std::async(std::launch::async, [&] {
-    return store_.write_image(request.id, request.image, request.is_paced != 0);
-  });
+  std::future<bool> local_write =
+      std::async(std::launch::async, [&] { return store_.write_image(request.id, request.image); });
   if (!targets.empty()) {
     send_copy(targets.front(), /*has_alternative=*/targets.size() > 1);
   }
@@ -151,7 +147,8 @@ FetchResult ImageService::fetch_remote_image(const Plan& plan, std::uint32_t mem
   do {
     std::vector<std::uint32_t> holders_to_retry;
     for (const std::uint32_t holder : holders) {
-      std::optional<Bytes> image = ask_peer<Bytes>(plan, member, holder, request, stop_token, {});
+      std::optional<Bytes> image =
+          ask_peer<Bytes>(plan, member, holder, request, stop_token, /*has_alternative=*/false);
       if (image && !image->empty()) {
         return {std::move(*image), {}};
       }

@@ -37,8 +37,7 @@ class ImageService {
   // Puts the image on two disks if it can, this worker's first. Returns the holders.
   std::vector<std::uint32_t> replicate_image(const Plan& plan, std::uint32_t member,
                                              const StoreImage& request,
-                                             const std::stop_token& stop_token,
-                                             std::uint64_t max_bytes_per_second = 0);
+                                             const std::stop_token& stop_token);
 
   // Returns the first intact copy of the image of `leaf` in the plan's checkpoint.
   FetchResult fetch_image(const Plan& plan, std::uint32_t member, std::uint32_t leaf,
@@ -51,16 +50,12 @@ class ImageService {
   [[nodiscard]] bool is_fetching() const { return fetch_count_ != 0; }
 
  private:
-  struct RequestLimits {
-    std::uint64_t max_bytes_per_second = 0;
-    bool has_alternative = false;  // Another peer can serve it, so it gets a shorter timeout.
-  };
-
-  // Returns nothing if the request fails.
+  // Returns nothing if the request fails. `has_alternative`: another peer can serve it, so its
+  // timeout is shorter.
   template <typename Reply>
   std::optional<Reply> ask_peer(const Plan& plan, std::uint32_t member, std::uint32_t peer,
                                 Bytes request, const std::stop_token& stop_token,
-                                const RequestLimits& limits);
+                                bool has_alternative);
 
   // Moves the peers that have failed a request in this epoch to the end. The loss of a spare does
   // not end an epoch, so every image would otherwise wait for its timeout.

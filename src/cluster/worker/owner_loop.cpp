@@ -157,7 +157,7 @@ bool OwnerLoop::run_round(const engine::RoundCommand& command) {
     }
   }
   context_.submit_round(std::move(data));
-  const std::optional<RoundData> result = wait_for_result(Clock::now() - compute_start_time);
+  const std::optional<RoundData> result = wait_for_result();
   if (!result) {
     return false;
   }
@@ -300,11 +300,9 @@ void OwnerLoop::apply_directive(const TakeCheckpoint& directive) {
   progress_.checkpoint_seconds += get_seconds_since(start_time);
 }
 
-std::optional<RoundData> OwnerLoop::wait_for_result(Clock::duration compute_duration) {
-  // The limit leaves the core to the network thread, and keeps a virtual machine within its quota.
-  const Clock::time_point deadline = Clock::now() + compute_duration;
+std::optional<RoundData> OwnerLoop::wait_for_result() {
   while (checkpoint_writer_ && checkpoint_writer_->compress_slice() &&
-         context_.round_results.is_empty() && Clock::now() < deadline) {
+         context_.round_results.is_empty()) {
     std::this_thread::yield();
   }
   return context_.round_results.wait_for_value(stop_token_);

@@ -56,7 +56,7 @@ class OwnerLoop {
   // The directives that this replica adds to the summary of the current round.
   std::vector<Bytes> issue_directives();
   // Compresses a part of the last checkpoint meanwhile. Returns nothing if the epoch is stopped.
-  std::optional<RoundData> wait_for_result(Clock::duration compute_duration);
+  std::optional<RoundData> wait_for_result();
   void pack_batches(std::span<const engine::Batch> batches);
   void unpack_parcels(const std::vector<Parcel>& parcels);
   void apply_directive(const TakeCheckpoint& directive);
