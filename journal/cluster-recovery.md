@@ -9,7 +9,7 @@ owner, so one loss stops the run.
 
 | Option | Verdict |
 | --- | --- |
-| Log every message and replay only the lost leaf | Not built. A leaf of meridian receives about 0.35 MB a round, 0.5 GB a run, and the others still wait while it replays. It saves CPU time that nobody else can use. |
+| Log every message and replay only the lost leaf | Built later: local-recovery.md. The verdict at the time: a leaf of meridian receives about 0.35 MB a round, 0.5 GB a run, and the others still wait while it replays. It saves CPU time that nobody else can use. |
 | Every worker rolls back to a common checkpoint | Chosen. The rounds are already a barrier, so a consistent cut is free, and the simulation is deterministic, so repeated steps can simply be dropped. |
 
 ## Decisions

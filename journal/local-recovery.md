@@ -43,7 +43,7 @@ planner picks the better half of the machines.
 | --- | --- | --- | --- |
 | 64 | 32 | 28.1 | 29.2 |
 | 257 | 128 | 30.5 | 35.7 |
-@ROW@
+| 512 | 256 | 45.7 | 51.4 |
 
 The guess was a gain of 16%, as a synthetic round had shown, and the first version chose replicas from 64 ranks. A trace on 257
 machines shows why it lost. Replicas cut the slowest rank's computing only from 19.6 to 18.1 ms, because handling twice the messages

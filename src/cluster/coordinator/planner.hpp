@@ -24,7 +24,7 @@ RunDemand estimate_run_demand(const engine::Model& model);
 enum class RecoveryMode : std::uint8_t {
   kReplay,  // A spare replays the owner's leaves from the last checkpoint.
   // Spares also run replicas of healthy owners, so that a loss stops no round. It is not the
-  // default, because twice the messages lengthen every round by a sixth. Turn it on where half the
+  // default, because twice the messages lengthen every round by 4 to 17%. Turn it on where half the
   // machines would be idle and one fails every few seconds. See journal/local-recovery.md.
   kReplicas,
   kRollback  // Every owner returns to the last checkpoint.
