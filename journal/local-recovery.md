@@ -54,7 +54,16 @@ So replay is the default at every size, and `--recovery replicas` is a choice fo
 
 ## Failures on 512 machines
 
-@FAIL@
+The main job, with a kill, a pause of 12 s or a partition of 12 s about every 20 s. A stall is the replay's duration, plus 0.75 s for a
+silent owner. No failure caused a rollback, and every finished run gave one machine's digest and CSV files.
+
+| Checkpoints | Wall time from the last join | Undisturbed | Stalls, s |
+| --- | --- | --- | --- |
+| Paced, every 12 to 14 s | 127 s without the summary | 110 and 113 s | 3.3, 1.9, 5.9, 2.5, 5.5, 2.8 |
+| Every 8 s | 140 s | 123, 131 and 123 s | 2.1, 1.5, 2.1, 0.7, 1.2, 1.6 |
+| Every 8 s | 143 s | | 0.2, 1.4, 3.4, 3.3, 0.6, 3.0, 3.1 |
+
+The third run of the last kind was cut short when the cluster was returned. The second had waited 72 s for workers that failed before it started.
 
 ## What went wrong
 
@@ -63,6 +72,8 @@ So replay is the default at every size, and `--recovery replicas` is a choice fo
 - Silence reports were first counted by rank. A reporter that was itself removed could never withdraw its report, which would have
   blocked checkpoints for good. Found by reading.
 - The schedule read `recovers_locally` before it was set, so the first runs on machines still had an interval of 16 s.
+- A replica that has replayed has waited less than the others, so the planner took it for the busiest owner, and both of the last two
+  runs moved leaves just after a replay. Its busy time now counts against the oldest replica's round. That fix has only a unit test.
 
 ## What is left
 

@@ -133,6 +133,21 @@ TEST_F(PlannerTest, AMoveShortensOnlyTheBusyShareOfARound) {
   }
 }
 
+TEST_F(PlannerTest, AReplayWithoutWaitsDoesNotMakeItsOwnerLookBusy) {
+  for (std::uint64_t id = 1; id <= 5; ++id) {
+    add_worker(id);
+  }
+  const Plan first_plan = make_plan();
+  for (std::uint64_t id = 1; id <= 4; ++id) {
+    membership.get_worker(id).measured_speed = id == 2 ? 0.5 : 1.0;
+    membership.get_worker(id).progress = {
+        .round_count = 10, .elapsed_seconds = 10.0, .compute_seconds = 1.0};
+  }
+  membership.get_worker(2).progress = {
+      .round_count = 5, .elapsed_seconds = 1.0, .compute_seconds = 1.0};
+  EXPECT_DOUBLE_EQ(planner.estimate_round_ratio(first_plan, make_plan(first_plan)), 0.985);
+}
+
 TEST_F(PlannerTest, AContendedMachineBecomesASpare) {
   for (std::uint64_t id = 1; id <= 8; ++id) {
     add_worker(id);

@@ -307,14 +307,24 @@ double Planner::estimate_makespan(const Plan& plan) const {
 }
 
 double Planner::estimate_round_ratio(const Plan& plan, const Plan& next_plan) const {
+  const auto get_progress = [&](const Replica& replica) -> const WorkerProgress& {
+    return membership_.get_worker(plan.members[replica.member].id).progress;
+  };
+  // A replay does not wait, so only the oldest replica knows the duration of a round.
+  const WorkerProgress& oldest =
+      get_progress(std::ranges::max(plan.replicas, {}, [&](const Replica& replica) {
+        return get_progress(replica).elapsed_seconds;
+      }));
   std::vector<double> busy_shares(plan.routing.owner_count, 1.0);
   for (const Replica& replica : plan.replicas) {
-    const WorkerProgress& progress =
-        membership_.get_worker(plan.members[replica.member].id).progress;
+    const WorkerProgress& progress = get_progress(replica);
     if (progress.round_count != 0) {
-      busy_shares[replica.rank] = std::min(
-          busy_shares[replica.rank], (progress.compute_seconds + progress.packing_seconds) /
-                                         (progress.elapsed_seconds - progress.checkpoint_seconds));
+      const double busy_seconds = (progress.compute_seconds + progress.packing_seconds) *
+                                  static_cast<double>(oldest.round_count) /
+                                  static_cast<double>(progress.round_count);
+      busy_shares[replica.rank] =
+          std::min(busy_shares[replica.rank],
+                   busy_seconds / (oldest.elapsed_seconds - oldest.checkpoint_seconds));
     }
   }
   const double makespan_ratio = estimate_makespan(next_plan) / estimate_makespan(plan);
