@@ -55,3 +55,24 @@ An address has 192 bytes. Eight IPv4 addresses, eight random ports, the identity
   payload, and would be lost. The ring is recalled, and freed when the peer releases it or times out.
 - `fi_close` must discard operations, but a program cannot wait for an inject. It lingers 0.5 s without progress, not 5 s.
 - `fi_rdm_multi_client` failed because `fi_getinfo` answered `FI_AV_TABLE` unasked, and fabtests then take every peer for index 0.
+
+## The inject limit halved `fi_rma_bw` at 1 KiB
+
+`fi_rma_bw -o writedata -S 1024` between namespaces fell from about 114 to 50 MiB/s, with unchanged datagram counts. The first guess,
+a thread wake-up for each write, was wrong. fabtests inject below `inject_size`, which had grown from 256 bytes to 8 KiB: with `-j 256`
+the same build gave 103-121 MiB/s instead of 44-51. The test rewrites one range. libspray delays an overlapping write by a round trip
+unless it repeats the previous one from the same source address, and each injected write had its own copy.
+
+| Option | Verdict |
+| --- | --- |
+| Restore the limit of 256 bytes | Also limits injected sends, and leaves the delay below 256 bytes |
+| A libspray flag for unordered writes, since the provider does not claim `FI_ORDER_WAW` | Not tried. It would also cover overlapping writes with different bytes, which still wait, but changes the API and the final bytes |
+| An injected write shares the previous write's copy if their bytes are equal | Chosen. It costs a comparison up to the first differing byte, and one more allocation for each new copy; neither was measured |
+
+MiB/s, median and range of alternating runs at a load average near 40 on 32 cores:
+
+| Writes | 9f93114 | Before | Shared copy |
+| --- | ---: | ---: | ---: |
+| 40,000 of 1 KiB, five runs | 123 (101-131) | 57 (48-62) | 121 (101-135) |
+| 5,000 of 1 KiB, three runs | 125 (113-127) | 51 (43-61) | 123 (84-130) |
+| 5,000 of 64 B, three runs | 3.0 (3.0-3.7) | 2.9 (2.3-3.1) | 5.6 (5.6-7.0) |

@@ -1,5 +1,8 @@
 #include "provider/write_queue.hpp"
 
+#include <algorithm>
+#include <utility>
+
 namespace spray::provider {
 namespace {
 
@@ -48,16 +51,32 @@ WriteQueue::Entry& WriteQueue::append_payload(spray_key key, std::span<const std
   return append_write({key, offset}, source.subspan(offset), notification);
 }
 
+// libspray delays a write by a round trip if it overlaps an outstanding one, unless it repeats the
+// previous write from the same source address. Equal consecutive sources therefore share one copy.
+WriteQueue::SharedBytes WriteQueue::copy_injected_bytes(std::span<const std::byte> source) const {
+  if (!entries_.empty()) {
+    const SharedBytes& previous_bytes = entries_.back().injected_bytes;
+    if (previous_bytes && std::ranges::equal(*previous_bytes, source)) {
+      return previous_bytes;
+    }
+  }
+  return std::make_shared<const std::vector<std::byte>>(source.begin(), source.end());
+}
+
 void WriteQueue::post_rma_write(const Operation& operation, RmaTarget target) {
   std::optional<Notification> notification;
   if (operation.remote_data) {
     notification = {NotificationKind::kRemoteWrite, *operation.remote_data};
   }
-  Entry& entry = append_write(target, operation.buffer, notification);
-  entry.operations.push_back(operation);
+  std::span<const std::byte> source = operation.buffer;
+  SharedBytes injected_bytes;
   if (operation.is_injected) {
-    entry.staged_bytes.assign(operation.buffer.begin(), operation.buffer.end());
+    injected_bytes = copy_injected_bytes(source);
+    source = *injected_bytes;
   }
+  Entry& entry = append_write(target, source, notification);
+  entry.injected_bytes = std::move(injected_bytes);
+  entry.operations.push_back(operation);
   try {
     flush_entries();
   } catch (const Error&) {

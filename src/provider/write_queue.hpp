@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -15,9 +16,12 @@ namespace spray::provider {
 // They are not at fault and the peer has been told of none of them, so the queue posts them again.
 class WriteQueue {
  public:
+  using SharedBytes = std::shared_ptr<const std::vector<std::byte>>;
+
   struct Entry {
     spray_write write;
     std::vector<std::byte> staged_bytes = {};  // The source, if it is not empty.
+    SharedBytes injected_bytes = {};           // Owns the source of an injected RMA write.
     std::vector<Operation> operations = {};    // They end with this write.
     std::size_t* outstanding_count = nullptr;  // Decremented when this write ends.
 
@@ -69,6 +73,7 @@ class WriteQueue {
  private:
   Entry& append_entry(RmaTarget target, std::span<const std::byte> source,
                       std::optional<Notification> notification);
+  [[nodiscard]] SharedBytes copy_injected_bytes(std::span<const std::byte> source) const;
   void post_entries(const std::list<Entry>& entries);
   void post_deferred_entries();
   void finish_first_entry(std::list<Entry>& entries, spray_write_status status);

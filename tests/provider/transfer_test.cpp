@@ -153,6 +153,32 @@ TEST_F(ProviderTransferTest, ReportsFailedInjectWithTheEndpointsContext) {
   EXPECT_EQ(entry.op_context, &sender_);
 }
 
+// The first write is rejected, so the others are posted again after it has released its source.
+TEST_F(ProviderTransferTest, PlacesInjectedWritesWithEqualAndChangedSources) {
+  constexpr std::size_t kWriteSize = 16;
+  constexpr std::size_t kWriteCount = 12;
+  const auto region = std::span(buffer_).first(kWriteSize * kWriteCount);
+  const std::uint64_t key = receiver_->register_memory(region);
+  std::vector bytes(kWriteSize, std::byte{1});
+  ASSERT_EQ(
+      fi_inject_write(sender_.endpoint, bytes.data(), kWriteSize, address_, region.size(), key), 0);
+  std::vector<std::byte> expected_bytes;
+  for (std::size_t index = 0; index < kWriteCount; ++index) {
+    bytes.back() = static_cast<std::byte>(1 + index / 3);
+    ASSERT_EQ(fi_inject_writedata(sender_.endpoint, bytes.data(), kWriteSize, index, address_,
+                                  index * kWriteSize, key),
+              0);
+    expected_bytes.insert(expected_bytes.end(), bytes.begin(), bytes.end());
+  }
+  std::ranges::fill(bytes, std::byte{0});
+
+  EXPECT_EQ(sender_.wait_for_entry().err, FI_EINVAL);
+  for (std::size_t index = 0; index < kWriteCount; ++index) {
+    EXPECT_EQ(receiver_->wait_for_entry().data, index);
+  }
+  EXPECT_TRUE(std::ranges::equal(region, expected_bytes));
+}
+
 TEST_F(ProviderTransferTest, DeliversInjectedMessageOfClosedEndpoint) {
   {
     const FabricNode client(find_info(*make_hints()));
