@@ -1,5 +1,7 @@
 # Congestion control
 
+Superseded: rate grants replaced the adaptive window ([rate-grants.md](rate-grants.md)).
+
 ## Problem
 
 One configuration must leave a fully loaded fabric alone, hold a 512-to-1 incast within 1% of ideal, and
@@ -138,7 +140,7 @@ a factor of 1, since incasts were slower with it (1.053 against 1.050).
 
 ## Wrong guess: the sweeps cover mixed traffic
 
-Both changes above were tuned with one write on each connection. A review with 1,750 random mixes of up to 128 writes a connection found 98 more than 5% slower and 57 faster. The share left was that of the
+Both changes above were tuned with one write on each connection. A survey of 1,750 random mixes of up to 128 writes a connection found 98 more than 5% slower and 57 faster. The share left was that of the
 current write over the whole backlog, so with many writes a window hardly grew (2.10 to 4.68 of ideal). And a NIC whose ring had finished cut its light incast connection to a tiny share (1.42 to 2.18).
 
 The factor now applies only to a backlog of one write, and the fair share is kept only by a connection of about the mean weight among three or more. On 599 new mixes the geometric mean is then 0.999 of that before

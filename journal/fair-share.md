@@ -1,5 +1,7 @@
 # The fair share
 
+Superseded: both ends now use one rule for shares ([scheduling.md](scheduling.md)), and receivers grant rates ([rate-grants.md](rate-grants.md)).
+
 ## Problem
 
 A connection's fair share was the receiver's rate over its sender count, times the connection's weight over the mean of its NIC. An incast of short

@@ -88,3 +88,12 @@ Eleven one-line defects were put into the transport, one at a time.
 | The sender accepts an old incarnation's ACK | 0; 26 of 30,000 |
 
 So 1,000 seeds in the test suite find gross defects, and a change to the incarnation logic needs the long run.
+
+## Rates of rare violations in 0.1.0
+
+- Longer campaigns have found an unjustified timeout, or a run that did not end, in about one of 200,000 seeds, and no safety violation. Most had buffers of
+  one or two packets, or links at a tenth of their rate; one needed only a dead link on an oversubscribed leaf. Each of those is fixed, and others are likely to remain.
+- Each connection needs a probe and a reply of its own in every timeout, and a link can be too slow for that. The tightest tested case has 772 connections on
+  an uplink that carries 5,300 headers in a timeout, with a `control_buffer` of one header. It has no violation. Of 30,000 random scenarios with that buffer,
+  links at 1/8 to 1/16 of their rate and the shortest judged timeout, one has an unjustified timeout (`single-path` at 27:1), and one exceeds the time limit (`oblivious` with `nscc`).
+  Of 15,000 more, one has an unjustified timeout with the default policy, at 17:1.

@@ -64,5 +64,5 @@ unfinished senders offer. That needs one bit for each incoming write, and is rec
 The sender's side is estimated from the plan, since its progress is on another leaf. `tests/checker/failover_judge.py` has the exact rule, and
 found 43 misses in 240 fabrics where this one found 41.
 
-Rejected in review: testing the unsent bytes at a window's end, as for a fault's end. The threshold is one window so that a window that
+Rejected: testing the unsent bytes at a window's end, as for a fault's end. The threshold is one window so that a window that
 starts there can be filled; moving it would only hide misses. Bytes in queues therefore still count as unsent, which is stricter than the definition.

@@ -1,5 +1,7 @@
 # Uneven traffic on oversubscribed leaves
 
+Superseded: the arbiter now returns rates ([leaf-arbiter.md](leaf-arbiter.md)).
+
 ## Problem
 
 `moe.toml` met its target of 1.08 on the table's seeds, but 3 of the 24 seeds from 31 missed it, at up to 1.099. In 48 variations of it

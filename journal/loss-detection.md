@@ -9,7 +9,7 @@ round trip plus three full queues, 44 us on the default fabric. A link that dies
 ## Decision
 
 Four signals, earliest first: NACKs, the siblings of a stripe, a query, the deadline
-([protocol.md](../docs/protocol.md)). Each row removes one from the final design; seed 1, slowest write
+([loss-recovery.md](../docs/loss-recovery.md)). Each row removes one from the final design; seed 1, slowest write
 in us.
 
 | Scenario | All | No siblings | No queries |

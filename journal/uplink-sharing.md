@@ -1,5 +1,7 @@
 # Sharing oversubscribed uplinks, and unequal planes
 
+Superseded: explicit shares replaced the timetable and the polls of neighbors ([leaf-arbiter.md](leaf-arbiter.md)).
+
 ## Problem
 
 A survey of one failure in each of 240 random 64-NIC fabrics (`tests/checker/survey_failover.py`) found a receiver below
@@ -120,7 +122,7 @@ The sections above describe the first pacer. Traces of every ACK at the worst re
 4. At the end of an all-to-all, every sender gave its whole rate to the one leaf that was behind.
 5. Nothing moved the neighbours of a NIC with a dead port to the plane that it had left.
 
-[docs/protocol.md](../docs/protocol.md#oversubscribed-uplinks) has the resulting rules. The tuning set had 200 survey fabrics (mostly slow
+`docs/protocol.md` at commit 9f93114 has the resulting rules. The tuning set had 200 survey fabrics (mostly slow
 ones, an eighth at 4:1), 60 healthy runs of 1 to 16 MiB, many of them lightly loaded, 40 of mixed traffic and 3 small versions of `moe.toml`. Each row
 removes one part; a difference of three misses is noise:
 
