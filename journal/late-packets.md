@@ -54,3 +54,6 @@ retransmitted. Rejections form a sorted list, since an earlier one can end while
 1,000 histories fail: 260 placed after a rejection, 259 placed in two regions, 201 placed after a flush, 23 rejected after changing
 bytes, and 2 rejected after their delivery. With the fix, 50,000 histories of 1.2 million writes pass. `checker.udp_late_packets`
 fails on the earlier library with its first seed. The digests of demo.toml, incast.toml and all-to-all.toml did not change.
+
+50,000 were too few. Histories 54621 and 67575 never ended: a restarted receiver refused packets behind a rejection that the sender did not get, and each refused
+arrival counted as progress. Only a placed packet, a trim or a rejection counts now.

@@ -42,8 +42,12 @@ void Sender::handle_ack(NicContext& nic, PathHealth& health, const PacketHeader&
   const bool has_advanced = connection.writes.record_acknowledgement(header.sequence);
   const bool was_stalled = connection.liveness.get_stall_time(now) > nic.profile->loss_deadline;
   // A trim that is reported too late to slow the sender could recur forever, and is no progress.
+  // Nor is a packet that is refused behind a rejection, of which the sender may never learn.
+  const MemberMask accepted = ack.status == static_cast<std::uint8_t>(WriteStatus::kOk)
+                                  ? ack.arrived & ack.placed
+                                  : ack.arrived;
   if (has_advanced || (header.flags & HeaderFlags::kHasNewBytes) != 0 ||
-      (is_stripe_known && (ack.arrived | ack.trimmed | (ack.placed & stripe->outstanding)) != 0)) {
+      (is_stripe_known && (accepted | ack.trimmed | (ack.placed & stripe->outstanding)) != 0)) {
     connection.liveness.record_progress(*nic.profile, now);
     connection.paths.has_verified_route = false;
   }

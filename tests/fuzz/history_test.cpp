@@ -22,6 +22,13 @@ TEST(HistoryTest, FindsNoViolation) {
   EXPECT_LT(coverage.error_count, coverage.write_count * 9 / 10);
 }
 
+// In these, a restarted receiver refuses packets behind a rejection that the sender never gets.
+TEST(HistoryTest, RefusedPacketsDoNotPreventATimeout) {
+  for (const std::uint64_t seed : {54'621U, 67'575U}) {
+    EXPECT_EQ(check_history(seed).violation, std::nullopt) << "seed " << seed;
+  }
+}
+
 TEST(HistoryModelTest, RefusesPlacementAfterRejection) {
   HistoryModel model;
   model.record_post(1, {.key = 5, .size = 8}, 0);

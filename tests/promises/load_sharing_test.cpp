@@ -113,7 +113,7 @@ TEST(LoadSharingTest, FullQueuesCauseNoDataPause) {
   EXPECT_LE(measure_completions(text, {}).second, 508us * 32 / 31 * 1.1);
 }
 
-TEST(LoadSharingTest, PeersOfAPausedHostLeaveTheirTimetables) {
+TEST(LoadSharingTest, PeersOfAPausedHostDoNotWaitForIt) {
   const std::string_view text = R"(
     fabric = { hosts = 8, planes = 4, spines = 8, link_rate = "50Gbps", port_buffer = "64KiB", trimming = false }
     traffic = [{ pattern = "all-to-all", size = 446428 }]
