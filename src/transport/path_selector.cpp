@@ -104,9 +104,10 @@ Route PathSelector::select_source_route(NicContext& nic, const PathHealth& healt
   // another spine would only move the excess to a queue. That is too costly if the fabric is not
   // the bottleneck and the lost share is large; the next stripe then takes the port.
   constexpr std::uint32_t kRoutesPerIdleSlot = 64;
-  const bool is_loss_small =
-      std::max<std::size_t>(health.get_retired_route_count(), 1) * kRoutesPerIdleSlot <=
-      std::size_t{count_bits(nic.location.plane_mask)} * profile.label_count;
+  // A single route can have both of its links retired.
+  const std::size_t link_count = health.get_retired_link_count();
+  const bool is_loss_small = (link_count <= 2 ? 1 : link_count) * kRoutesPerIdleSlot <=
+                             std::size_t{count_bits(nic.location.plane_mask)} * profile.label_count;
   if (retired_planes != ready_planes && !is_detour) {
     const PlaneMask idle_planes = is_loss_small ? retired_planes : retired_planes ^ draw_detours();
     detour_planes_ = profile.paces_uplinks ? 0 : retired_planes ^ idle_planes;

@@ -59,7 +59,7 @@ class PathHealth {
                                                              PlaneMask planes,
                                                              std::uint32_t label) const;
   [[nodiscard]] bool has_penalties() const { return table_.get_summary().penalty_count != 0; }
-  [[nodiscard]] std::size_t get_retired_route_count() const {
+  [[nodiscard]] std::size_t get_retired_link_count() const {
     return table_.get_summary().retired_link_count;
   }
 

@@ -127,7 +127,7 @@ LossRecovery::TimeoutResult LossRecovery::handle_overdue_stripe(const Context& c
   TimeoutResult result;
   result.query_plane_count = is_query_due ? admit_query(context, stripe, load) : 0;
   // An early retransmission costs an idle NIC nothing, and each delay is its slowest write's.
-  const bool has_fault = has_recent_fault(now) || health.get_retired_route_count() != 0;
+  const bool has_fault = has_recent_fault(now) || health.get_retired_link_count() != 0;
   if (profile.retires_planes && load.is_nic_idle && !may_be_queued &&
       liveness.get_stall_time(now) <= profile.loss_deadline &&
       (has_fault || (stripe.query_count > 1 && !has_overflow))) {
