@@ -94,3 +94,17 @@ false retirements cause them was wrong: in three missed runs that were traced, o
 
 A loss to a NIC with a dead port retires a route to its whole leaf. If that NIC's advertisement comes before the third loss, the route is not forgotten, and its probes go to the dead port for ever.
 Half of the later probes now go to a random NIC of the leaf. Forgetting routes on an advertisement was not built: the plane balancer advertises working planes too, and would restore dead routes.
+
+## Links are not routes
+
+The rule for detours first counted retired links where it had counted routes. One dead route can retire two links, which is over 1/64 of 8 planes and 8 spines.
+The detours then put a NIC's ports out of step, and its rotation doubled one spine and skipped another in every cycle. A ring at 25G, on 16 runs with a dead link or spine:
+
+| Change | Slowdown | Lowest pace | Recoveries over 200 us |
+| --- | ---: | ---: | ---: |
+| None | 1.061 | 0.815 | 6 |
+| The gains or the target of `PortWeights` scaled by R / D (wrong guess) | 1.059 to 1.062 | 0.815 | 6 |
+| A slower rise of the detours' share | 1.059 | 0.820 | 6 |
+| **Two links count as one route** | 1.018 | 0.937 | 0 |
+
+The rotation is still sensitive to detours, which may be part of the miss with a tenth of the links down. That is untested.
