@@ -52,8 +52,9 @@ Each estimate is a count of instructions on paper, against 1,349.
 | With the pace measurement and route weights | 1,418 | 8.9 |
 | With the new scheduler and congestion control | 1,505 | 10.5 |
 | With the evidence for suspects.csv, and the changes below | 1,562 | 10.5 |
+| 186f423, after further changes to the transport | 1,488 | 9.1 |
 
-A connection's state is now in three arrays, so a turn or an ACK loads 3 to 4 lines instead of 2, and a NIC receives
+In the third row a connection's state is in three arrays, so a turn or an ACK loads 3 to 4 lines instead of 2, and a NIC receives
 members of 12 stripes in an interval instead of 8.
 
 | Kept | Instructions |
@@ -62,6 +63,18 @@ members of 12 stripes in an interval instead of 8.
 | Empty queues of path events and route observations are tested without a call; one unrolled loop counts a stripe's sent members | About 27 |
 | The sorter sums four buckets at a time | 7, and 0.2% of the time |
 | The placement check and the recorder are always inlined | None in the replay, where they were inlined already |
+
+## The result
+
+| On a Zen 3 | 9f93114 | 186f423 | 186f423, typical hardware |
+| --- | --- | --- | --- |
+| Main job, one run | 372 s, 31.8 GiB | 337 s, 36.8 GiB | 289 s, 42.6 GiB, slowdown 1.016 |
+| Each vCPU's mean wait for the host, at most | 141 s | 61 s | 0.1 s |
+| 4,096 hosts and a quarter of the sizes, in turns; the first pair on a busy host | 36.8, 16.5, 15.5 s | 26.2, 15.9, 17.7 s | |
+
+The waits make the first row useless for a ratio. By the instructions and the quiet slices, the program is about 5 to 10% slower than
+9f93114. Typical hardware misses its limit of 40 GiB. The 5 GiB that ideal hardware gained were not traced, and the
+memory estimate was not fitted again: heavy loss takes four times the prediction.
 
 ## The wrong guesses
 
