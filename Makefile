@@ -5,11 +5,15 @@ JOBS ?= $(shell nproc)
 CONFIGURE := cmake --preset release --log-level=WARNING >/dev/null
 BUILD := cmake --build --preset release --parallel $(JOBS)
 
-.PHONY: build demo test lint bench compare install package clean configure
+.PHONY: build pgo demo test lint bench compare install package clean configure
 .NOTPARALLEL:
 
 build: configure
 	$(BUILD) --target products examples/all
+
+pgo:
+	@scripts/install-dependencies build
+	scripts/build-with-profile $(JOBS)
 
 demo: configure
 	$(BUILD) --target spray-demo
@@ -41,7 +45,7 @@ package:
 	cpack --config build/CPackConfig.cmake -B build
 
 clean:
-	rm -rf build build-asan build-tsan build-lint
+	rm -rf build build-asan build-tsan build-lint build-pgo
 
 configure:
 	@scripts/install-dependencies build

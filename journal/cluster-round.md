@@ -1,5 +1,7 @@
 # A shorter round, cheaper checkpoints and fewer moves
 
+[dragonfly-exchange.md](dragonfly-exchange.md) continues this entry.
+
 ## Problem and outcome
 
 The main job took 92 s on 512 one-core virtual machines, and the target was 70 s. The target is missed, and the job has become

@@ -74,7 +74,8 @@ members of 12 stripes in an interval instead of 8.
 
 The waits make the first row useless for a ratio. By the instructions and the quiet slices, the program is about 5 to 10% slower than
 9f93114. Typical hardware misses its limit of 40 GiB. The 5 GiB that ideal hardware gained were not traced, and the
-memory estimate was not fitted again: heavy loss takes four times the prediction.
+memory estimate was not fitted again: heavy loss takes four times the prediction. [engine-memory.md](engine-memory.md) and
+[profile-guided-build.md](profile-guided-build.md) continue from here.
 
 ## The wrong guesses
 

@@ -41,12 +41,63 @@ all grants by its leaf share. That is harmless while shares are proportional to 
 
 The experts fall from 1.037 to 1.026. A second weighted queue for local peers was not built: round robin needs no virtual time.
 
+## The pace test at 2:1
+
+Half of the all-to-alls at 2:1 failed the pace test, with or without a fault. Traces showed three causes:
+
+- **A NIC or a connection that lags never catches up**, because weights are posted sizes. It ends up to 200 us after its neighbors.
+- **Without a hint, a paced NIC's spines were balanced for its uplinks only.** Each destination leaf saw a random choice, and its queues differed by 10 us.
+- **A window holds too few stripes.** At 8 × 50G it has 12, from five senders, and no queue in front of the receiver evens them out.
+
+The figures are of 71 all-to-alls of `survey_recovery.py` and 69 of `survey_failover.py`, all at 2:1. They have each write stepping through the spines by itself, which alone took the slowdown
+of 45 of them from 1.037 to 1.035. The judge had 6 us added to H, an estimate of [its own error](pace-and-control.md) at the time.
+
+| Weights | Recovery survey: mean pace, misses | Failover survey: slowdown, misses |
+| --- | ---: | ---: |
+| Posted sizes | 0.817, 35 | 1.036, 10 |
+| Backlogs at the arbiter | 0.823, 33 | 1.046, 22 |
+| ... and at senders and receivers, which passes the test exactly in a fluid model | 0.867, 33 | 1.044, 30 |
+| ... and half stripes, with local peers on the idle ports | 0.877, 27 | 1.055, 25 |
+| Backlogs at the arbiter, beyond a lag of half a round trip | 0.827, 29 | 1.038, 10 |
+| ... and at hinted senders, beyond a lag of one turn | 0.852, 30 | 1.036, 16 |
+| ... and local peers on the idle ports | 0.848, 30 | 1.032, 12 |
+
+Exact backlogs give equal NICs slightly different rates, so their phases drift, and a 2 × 50G window of 15 packets needs those phases. The tolerance keeps them. At the
+sender, catching up for a peer without a plane takes the others below the equal share that the recovery time demands, so only the arbiter does it, beyond one round trip.
+Catching up only in the sender's last eight round trips takes the pace misses of 90 equal all-to-alls from 32 to 25, but still fails the promise test of the recovery time.
+Quarter stripes and single packets were worse than half ones.
+
+The controller's gains are those of a port. For a share of the links, a lower target, a lower load gain and no rise at full load take the pace misses of 147 runs at 2:1 from 43 to 38, and retransmissions from 0.51% to 0.44% (4b3c2cc).
+But a hot leaf's links then idle: two seeds of `moe.toml` took 1.102 and 1.057 instead of 1.051 and 1.033, mostly through the target. One set of gains stays.
+Leaving a skipped slot of a Latin square idle gained nothing (30 misses against 28), and is gone.
+
+All together, on 379 fabrics at 2:1 with 50G links or 2 × 100G: the recovery time is missed in 61 runs instead of 79 (the four old mechanisms: 61), and the pace in 24.
+**That did not carry over to other seeds.** From 960001, the 160 fabrics at 2:1 have 23 misses of the recovery time instead of 19. From 800001, the recovery survey's 95 have 37 runs that do not hold
+instead of 39, and by the outside judge 44 instead of 41. On the 147 runs above, the slowdown fell from 1.049 to 1.042.
+
+No gain from: a bias-free load error, larger samples, 0.97 or 0.98 of the links, no early release of a share, limited growth with trimming, other tolerances of the balancer,
+or making up for a far leaf's plane (slowdown 1.039 to 1.037, the same misses). Without spine skips a single peer's slowdown goes from 1.031 to 1.034. Holding down a port that relapses within four round trips halves the
+retransmissions beside a fast flap, and changes neither the misses nor, for the better, the time.
+
+Each remaining special rule, removed alone, on 237 of those fabrics (54 misses of either test). All but the last also fail a promise test of oversubscription, so they stay:
+
+| Removed | Misses |
+| --- | ---: |
+| Four reports before ports make up for a plane | 64 |
+| The first reply waits for the other reports | 63 |
+| Retransmissions wait for their turn; keep their spine | 57; 56 |
+| A split turn may be finished in debt | 55 |
+| Shorter turns for a peer with a failed port (slowdown 1.036 to 1.038); idle slots finish a turn | 54; 54 |
+| The receiver counts idle slots as load | 56 |
+
 ## Wrong guesses
 
 - **A standing queue at one spine comes from the failure.** It came from the start: each NIC's pacer began with four stripes of credit, and 6 us of queue drained at 0.5%.
 - **The receiver can spread its senders' phases** by modulating grants with a virtual queue: 1.043 against 1.044. The phases were lost at the sender, where a slot that was only idle did not count toward its turn.
 - **A leaf that is not full can grant the line rate.** All NICs then used it at once. The level now extends continuously.
 - **Keeping a paused NIC in the arbiter's table** prevents the drops of ring rounds: 1,104 us against 1,174. Limiting a share's growth to 3% gave 899 us, and 12.5% gave 981.
+- **That limit of 3% is free.** Among 2,000 new seeds of the traffic survey, a NIC on a half-empty leaf took 1.27 of ideal, against 1.07 before the redesign. It now starts at 25%: the worst is 1.12.
+- **What remote senders leave is always enough for a local one.** After it had released its share they left 0.05%, and its last packet waited 1.4 ms: 2.93 of ideal, in one seed of 600.
 - **The planes on which ACKs may return are those that work.** After a late member they are a single plane, and a slow NIC sees few packets between two reports.
   At a step's end the arbiter then counted 1 plane of 7, and the lower grants sustained that for 25 us. `DeliveryPlanes` counts arrivals, and needs a large sample.
 - **The last dips of the pace come from NICs of a leaf that do not finish together.** Of 94 all-to-alls of the recovery survey, 37 have a pace under 0.85. With the

@@ -32,5 +32,5 @@ With 1 us of undeclared delay on each link, the uplink pacer saw a standing queu
 
 ## Not solved
 
-- An incast into buffers that hold all of it still retransmits a quarter of its packets (before: 54%), although it ends at 1.01 of ideal.
+- An incast into buffers that hold all of it still retransmits a quarter of its packets (before: 54%), although it ends at 1.01 of ideal. [recovery-ablations.md](recovery-ablations.md) has the later fix.
 - The rules for silent peers moved into one class with explicit states, but none was removed. Each answers a failure that the fuzzer found ([loss-detection.md](loss-detection.md)).

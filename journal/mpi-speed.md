@@ -1,7 +1,7 @@
 # MPI on UDP beside tcp;ofi_rxm
 
-The target was to be level from 1 to 64 MB, and twice as fast with 1% loss. docs/mpi.md has the final table: 5 of the 9 cells
-are level, and 6 of 9 reach twice. The first measurement, with 4 ranks, had all-to-all at 0.5 to 0.6 of TCP's speed, and a 1 MiB all-reduce
+The target was to be level from 1 to 64 MB, and twice as fast with 1% loss. docs/mpi.md has the final tables: on one machine 8 of the 9 cells
+are level, and all 9 reach twice. Up to "Measuring", this entry describes version 0.2.0, which had 5 and 6. The first measurement, with 4 ranks, had all-to-all at 0.5 to 0.6 of TCP's speed, and a 1 MiB all-reduce
 at 0.54 without loss and 0.99 with it.
 
 ## The limit
@@ -68,3 +68,70 @@ The first row agrees with the final table. The second is well below it; it had o
 which of these matters is not known.
 
 `osu_allreduce -c` fails with its default type, `MPI_CHAR`, on spray, TCP and shared memory alike. It passes with `--mca op ^avx`, and with integers or floats.
+
+## After bursts on one plane
+
+Sending a peer's stripes in bursts on one plane closed most of the all-to-all's gap by itself: with 4 ranks, 5.4 to 4.1 ms at 1 MiB and 43 to 35 at 8 MiB, against TCP's 3.9 and 29 (one run, busy machine).
+A profile and a trace of every send and receive then showed four more causes.
+
+| Evidence | Change |
+| --- | --- |
+| 5% of a rank was one load in `decode_packet`, a failed store forwarding that seems to wait for the previous placement's cache misses. 8% was XXH3 | Prefetch a page ahead, at both ends |
+| An exchange of 256 KiB took 250 us, and 58 of them were four sends of 9 us: announcement, ACK, grant, ACK | `spray_defer_acknowledgements`: the provider sees a write first, and the ACK shares the reply's offloaded send. It still acknowledges before its application sees a message, so an exit fails no send |
+| A helper began its burst about 40 us late | Helpers poll with the progress thread's `SpinPolicy` |
+| With 8 ranks the two directions of an exchange took turns. The later rank posts its grant and its payload together, and a burst is sorted by size, so the grant left after 88 packets | The provider posts grants first, in their own call |
+
+Each of the first three removed by itself, before the fourth. 8 ranks on an idle machine, 1 MiB, ms, median and range of four runs:
+
+| Build | All-to-all (TCP: 8.5) | All-reduce (TCP: 2.0) |
+| --- | --- | --- |
+| All three, 2 threads | 7.7 (7.4-7.8) | 2.9 (2.7-3.4) |
+| No prefetch | 8.2 (7.9-8.4) | 3.1 (2.7-3.3) |
+| No deferred ACK | 7.9 (7.5-8.2) | 3.1 (2.8-3.3) |
+| Helpers sleep at once | 7.7 (7.3-8.0) | 2.9 (2.8-3.0) |
+| Eager up to 512 KiB | 7.7 (7.3-8.0) | 3.1 (3.1-3.5) |
+| 1 thread | 10.0 (9.2-10.5) | 2.7 (2.5-3.0) |
+| 3 threads | 7.1 (6.8-7.2) | 3.1 (3.0-3.2) |
+
+Of the three changes, only the prefetch is outside the noise here. With 2 ranks on a busy machine, the deferred ACK took 11 to 15% off all-reduces of 128 KiB to 1 MiB, and polling helpers 21% at 512 KiB
+and nothing at 1 MiB (medians of five). Tuning with 2 ranks was the wrong guess: they stay in step, which hid the fourth cause. That change took the all-reduce of 8 ranks from 2.1 to 1.7 ms
+on the busy machine (five alternating runs), and to 2.4 on the idle one.
+
+### More threads
+
+Without offload, the kernel's work for each packet is the limit. 8 ranks, ms, medians of four runs:
+
+| Threads | All-to-all of 8 and 32 MiB with 1% loss (TCP: about 480 and 1,150) | 1 MiB all-reduce without loss |
+| --- | --- | --- |
+| 2 | 189, 741 | 2.4 |
+| 3 | 149, 543 | 2.6 |
+| 4 | 139, 494 | 2.8 |
+
+So the default is half of the cores, from 2 to 4, and a batch that is not full wakes one helper for each 300 KB. With 4 ranks confined to 4 cores, 1, 2 and 4 threads are alike: 3.7 ms for a
+1 MiB all-to-all and 24 to 25 for 8 MiB, against TCP's 3.4 and 27.8. Much of the lead over TCP therefore comes from idle cores. OSU with loss shows it too: 3.2 to 5.7 times TCP at a
+load of 19 to 29, and 2.0 to 4.1 at 25 to 40 (with the receipt).
+
+### The receipt
+
+A rendezvous [needs a receipt](peer-failure.md#a-successful-send-that-was-never-received), which is one more notification and its ACK. 4 ranks on a busy machine, 1 MiB, medians of seven alternating runs whose ranges overlap:
+all-reduce 1.50 to 1.74 ms, all-to-all 3.4 to 3.7, a streamed message 304 to 352 us. With loss the differences were 0 to 6% (three runs).
+
+### Rejected or open
+
+- Eager payloads above 8 KiB without the sender's copy, as a write before the header's: the latency of 16 KiB rose from 34 to 52 us, and no size gained. The second write probably costs a send.
+- Bursts of half the size at the start of a batch, so that two threads share 128 KiB: no gain.
+- Page faults from the heap copies of eager messages were suspected, but a whole run has only 2,300.
+- A grant when the receive is posted would save half a round trip. `fi_cancel` would then need the peer. Not built.
+- A flag by which a write permits a late ACK: the data header has no free bit.
+- The 1 MiB all-reduce remains at 0.65 to 0.80. It is six dependent exchanges of 128 to 512 KiB, too short for threads to hide the control sends.
+- A stream of 64 KiB messages has 0.43 on the idle machine, and 1.2 in the typical iteration on the busy one. The cause is not known.
+- Two all-to-alls with loss never ended, and the harness had not recorded on which transport. Both builds had a use-after-free in the burst sender that gave a peer another's ACKs. None has hung since that fix.
+
+## Eight machines without a launcher
+
+mpirun needs a remote shell, which these machines lack. Debian's Open MPI 4.1 has a component for the Flux scheduler that loads any PMI-1 library,
+so `bench/mpi/pmi_rendezvous.cpp` lets separately started ranks exchange addresses, and OSU runs unmodified.
+
+A trial on other machines, with one or two runs a cell, had slower tunnels: 18 to 55 MB/s. The speedups were 0.81 to 0.92 in bandwidth, 0.81 and 1.13 in all-to-all and 1.88 and 1.55 in all-reduce, at 1 and 8 MiB.
+Only the slow first iterations of the 1 MiB all-to-all repeat between the two sets. One plane and one port (0.71) or one thread (0.72) did not help. It does not appear behind a local token bucket
+of 800 Mbit/s without delay (85 ms against TCP's 183), so the windows' growth under the tunnels' varying delay is the suspect.

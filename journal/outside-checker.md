@@ -45,6 +45,30 @@ central driver fed every client's pipe, and senders mapped the receivers' region
 | Final memory | Copy the regions, 8 GB in a four-minute run; checksums of each range | Checksums, for the local checks too, so there is one judge |
 | Errors | Allow all; allow them only in streams that overlap a fault | The second. A third of the streams lie between the faults, and must be clean |
 
+## libfabric and MPI on real machines
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| A failed peer stays failed, so one long job is idle after the first partition | Restart a client that sees an error; a new job every 15 s, by the wall clock | The jobs. They need no agreement, and each is wholly inside or outside the fault periods |
+| Starting ranks | mpirun, with a remote shell; each machine starts its own | The second, with the benchmark's PMI library |
+| 4,000 connections a machine | Many endpoints in one client; 23 ordinary loads on each of 8 machines | The loads: no new code in the client or the judge |
+
+The rehearsal on `spray serve` reported 24 violations, all traced to the procedure. Clients started before the coordinator listened, and the load was stopped a second before a write ended.
+A job that was still draining met the next fault, so a job's window now lasts until its last event. With 64 MB writes beside them, MPI jobs finished 3 rounds in two minutes and looked hung: the clock
+stands still during an upload, and all bytes pass through one gateway. Large writes got their own cluster, and the jobs then finished. The rehearsal's UDP records were too large to collect, and were never judged.
+
+The final run's one finding needs two copies of a checkpoint to vanish and return, which no local check of `spray serve` does. After a partition of four of seven workers, the cluster restarted from time 0.
+When they returned it jumped to their checkpoint, which failed 26 streams outside the fault period. Without the jump, the clients' clock would stand still until the simulation had caught up. The behavior is
+unchanged and now documented; the fault periods were not widened.
+
+## Gaps that the checks had
+
+| Gap | How it showed | Now |
+| --- | --- | --- |
+| Three libfabric clients seldom have a payload in flight when its channel fails | One CTest run lost a confirmed message, and its rerun passed. With six clients, 32 of 60 rollbacks lost one | `libfabric_rollbacks`. After [the fix](peer-failure.md), 0 of 66 |
+| Workers on one host count as equally fast | By reading: no test reached a slow worker's handover | `batch_relay_faults` gives each a UTS namespace. 230 handovers under faults changed no file |
+| Retransmissions are counted, not judged | One run had 263,628. A closing UDP endpoint drops data but answers queries, so its senders repeat without backoff while it lingers: 20,000 to 228,000 packets for three closes, and 0 for kills or pauses | Open. It ends with the linger, after at most 500 ms |
+
 ## A second judge of P3
 
 The survey took its verdicts from summary.json. When the product's limit on goodput became lower for

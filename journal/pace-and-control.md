@@ -64,6 +64,19 @@ The six are misattributed: the control removes the earlier fault too. A control 
 The rule also leaves a failure without a pace window if another fault follows within 220 us. Both are documented limits. One thing was
 added: a later outage of an earlier flap gets its 200 us in any period.
 
+## Acknowledged bytes
+
+Taking sent bytes as placed half a round trip later was wrong: queues, NIC latency and losses made H too small, and scores at a step's end too low (seed 358 of the survey: 0.70, now 0.88).
+The transport now counts its unacknowledged packets. The shift by half a round trip looks ahead, so the last window's ACKs stand for the next one's.
+
+| Check | Result |
+| --- | --- |
+| Seeds 1 to 150: held, inconclusive, broken | 117, 16, 17 before, and 126, 10, 14 after. The outside judge, which estimates each write's progress, has 118, 17, 15 |
+| A throwaway patch with each sender's exact unplaced bytes, 100 runs | Scores differ by 0.001 in the median. Six are 0.05 to 0.11 too high, and none over 0.03 too low. 15 fail, against 16 |
+| The three planted defects, written again, in 50 runs each | 50, 42 and 44 are `broken`; 3 without a defect |
+
+The evidence of a verdict now says how many other faults had started. A control for each failure would settle the attribution, but `--control` is specified as the scenario without its faults.
+
 ## Cost
 
 The main job at 1,024 hosts on 32 cores, five alternating runs: 36.0 s (34.9 to 37.7) without the judge and 37.8 s (37.3 to 38.3) with it,

@@ -107,4 +107,4 @@ The detours then put a NIC's ports out of step, and its rotation doubled one spi
 | A slower rise of the detours' share | 1.059 | 0.820 | 6 |
 | **Two links count as one route** | 1.018 | 0.937 | 0 |
 
-The rotation is still sensitive to detours, which may be part of the miss with a tenth of the links down. That is untested.
+The rotation is still sensitive to detours, and that rule is gone again: see [detours.md](detours.md).

@@ -1,5 +1,7 @@
 # One weight and one penalty for each component
 
+The weight has since been removed ([recovery-ablations.md](recovery-ablations.md)), and the detours replaced ([detours.md](detours.md)).
+
 ## Problem
 
 A ring of dependent 1 to 4 MB rounds often took longer beside a lossy, slow, delayed or flapping component than beside the same one dead. A probe or a late

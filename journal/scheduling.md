@@ -21,6 +21,22 @@ With an early version of the grants:
 Bytes left have a second defect: a sender whose phase is later sees a smaller sum and gets more, so the 512 phases of an incast converge. It
 took 6,374 us instead of 5,490, trimming and idling at once. A random addition for each sender repaired only the case with trimming. Half the posted size plus half the rest: 5,573 us.
 
+### Windowed all-to-alls
+
+Most of the mixed survey's excess over the ideal time is head-of-line blocking: with one or two writes open, a sender that meets another at a receiver idles. The ideal time assumes that they never meet.
+Serving one of them first frees it sooner. Mean slowdown of 209 scenarios on ideal hardware (reps + nscc: 1.143), and pace misses of 74 all-to-alls at 1:1:
+
+| Receiver's weight | Mixed | Pace misses |
+| --- | ---: | ---: |
+| Posted size | 1.102 | 9 |
+| Up to 16 times that as the write advances, by the share of its NIC (6ab7b79) | 1.093 | 24 |
+| Times the square of the connection's age, up to 16 round trips | 1.095 | 9 |
+| Times the time since the NIC's last post, up to 64 (chosen) | 1.095 | 11 |
+
+Half of the baseline's excess would be 1.071. The first alternative breaks a promise, and takes an incast with 32 KiB buffers from 1.007 to 1.037. Limited to NICs with few peers it is harmless at 1:1, but at 2:1 the pace misses go from 35 to 55 of 112.
+The last needs no state for a connection. It loses 0.1% on uneven all-to-alls, and takes the worst ratio to the baseline from 1.19 to 1.12. A cap on the size of a NIC with few peers gained nothing (1.102).
+A lower minimum share, which strict service order needs, starved senders: up to 2.3 times the time.
+
 ## The minimum share
 
 A floor that is fixed at the post sees the first writes of an all-to-all beside a ring as short. The floor is therefore recomputed with each turn, and is
@@ -53,6 +69,29 @@ survey, and the mean slowdown of 60 mixed scenarios:
 
 Ranks could come from the set of active connections, but a ring's peer shifts half of them by one, and each NIC's position in its round would depend on its first few posting intervals. By estimate either
 leaves queues of about 20 packets, so this was not built. With the hint, later posts start at the virtual time of the first. The NIC's position is then its stripe count, whatever the intervals.
+
+## Gaps in the main job's arrivals
+
+On typical hardware with a plane down, one of 131,072 receivers fell below 85% for a window, 237 us after the failure. In small copies, some receivers had a gap of 2 to 3 us in every round.
+The figures are the lowest, the 10th and the 100th of 1,024 receivers' worst windows in Gbit/s, of 689, with 3/8 of the sizes.
+
+| Change | Worst windows | Slowdown |
+| --- | ---: | ---: |
+| None | 606, 618, 639 | 1.030 |
+| A hinted write adds to its connection's size | 636, 649, 660 | 1.033 |
+| ... and a new write starts at the lowest key (chosen) | 632, 647, 660 | 1.029 |
+
+A ring peer inside the group shares its connection with the all-to-all. The second post reset that connection's size to the backlog, up to 13% less than every other ring's. That NIC's round was 1.5%
+shorter, and it drifted through the others' phases. And a ring that was posted after the all-to-all started at a virtual time that the first posts had driven three rounds ahead, so it sent nothing for 180 us.
+
+That was not enough: at full size the recovery takes 230 us instead of 237, with a slowdown of 1.013 instead of 1.016. The worst of 8,192 receivers gets 601 one round after the failure, and over 630 later.
+In a trace, a receiver had 30 us with a third too few arrivals in each round, which its queue bridged in every round but that one. Not charging a fault's retransmissions to the grant gave 609, and refunding them 598.
+
+Three wrong guesses came first, none of which moved the worst windows after the failure:
+
+- **The gap comes from charging retransmissions to the grant.** Not charging them made it worse.
+- **An ACK clock would even out the arrivals.** Delaying a connection's next turn by its queueing delay cut trims by 30%, but the turns then clump at the sender, and each goes through the heap.
+- **The noise is the start jitter.** Taking the position in the round from the clock gained 0.1% on ideal hardware, and lost 0.7% with spaced posts.
 
 ## Each part by itself
 

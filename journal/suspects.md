@@ -1,5 +1,7 @@
 # Naming the component to inspect
 
+[suspects-in-time.md](suspects-in-time.md) has the later model, which replaced the samples and the constant rates below.
+
 ## Problem
 
 The report listed the links that NICs had retired. A sender retires a route, which has two fabric links, so one gray link made most links of its

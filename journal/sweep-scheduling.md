@@ -71,6 +71,34 @@ results, and 2 or 3 workers that had come back without images stayed idle until 
 Not tried: groups of 14 (owners used 2.4 to 2.7 GiB with 17); a checkpoint interval from the observed failure rate; and a spare for each group, which
 costs 6% and cannot replay 30 leaves much faster than the group repeats them.
 
+## Smaller groups: a wrong choice, reverted
+
+Traces of the main job's first 280 s, four groups side by side, one run each:
+
+| Machines | Checkpoints | ms a round | Mean owner's computing | Slowest owner's | Core-seconds a round |
+| --- | --- | --- | --- | --- | --- |
+| 14 | one | 515; about 460 between them | 317 | 488 | 6.4 between them |
+| 15 | none | 451 | 298 | 427 | 6.8 |
+| 16 | two | 507; about 450 between them | 310 | 483 | 7.2 between them |
+| 16 | none | 466 | 281 | 440 | 7.5 |
+
+The group of 15 also had delayed ACKs. A checkpoint costs about 15 s, twice its pause.
+
+I expected the gap between the mean and the slowest owner to be a poor division of the leaves, and meant to move single leaves between rounds.
+But one machine takes 160 ms in a round and 350 ms soon after. In a replay of the traces, a free and exact division every 5 to 50 rounds
+shortened the slowest owner by 0 to 10%, before the cost of the moves. It was not built. Nor was an interval from the failure rate: Young's formula gives
+170 s for a failure a minute among 256 machines, and the interval is 150 s already.
+
+That left the group size. The headroom went from 1.25 and 1.5 to 1.15 and 1.25, which gave groups of 12 and 13, smaller than any that I had traced.
+The sweep started at 79 steps an hour on 256 machines (308 for 1,000) after 5 minutes, and ended at 64.2 (251) after 24:
+
+- The first 280 s are not typical. After the spine fails, a leaf sends 40% more bytes and computes 15% longer.
+- Beside 20 planned failures, 22 workers were lost, the first after 665 s. The kernel log of one showed the out-of-memory killer. An owner needs about a fifth more than its leaves' estimate.
+- The ten survivors of one run passed the memory check, ran out of memory, and did so again through 13 epochs.
+
+The headroom is back at 1.25 and 1.5. The planner now keeps a sixth of each worker's memory free, and survivors wait for workers instead of using it. That has a unit test,
+and no run on separate machines. Even the runs without a failure took 11,600 to 13,900 core-seconds, where 300 steps an hour allow 12,000 with failures.
+
 ## Tests
 
 The cluster's fault campaign runs on sweeps; seeds 1 to 4 passed on 8 to 16 workers. Random kills, pauses, old and empty disks and coordinator

@@ -38,12 +38,57 @@ All figures are MB/s of the first and the second step of single runs, on a machi
 
 | Design | Why not |
 | --- | --- |
-| The fabric's rate grants | They need the port's rate, ECN marks and trims, and a host network has none. Not built |
+| The fabric's rate grants | They need the port's rate, ECN marks and trims, and a host network has none. [Measured later](#rate-grants) |
 | Equal windows for all | An efficient window is 512 KB, and 512 of those are eight times the socket buffers. This is the row "Both" |
 | A sender sleeps between bursts, as in Swift | Needs no new message, but the receiver idles while the last senders sleep. Not built |
 
+## Timeouts with 4,000 senders
+
+Dropped requests left a sender with no sign of a live receiver. The receiver now sends it a keepalive, and every notice restarts the timeouts. That ended the
+failures, and exposed collapses. With [bursts](udp-bursts.md), which also made the alignment of planes unnecessary; 4 shared cores, MB/s of each step:
+
+| Change | MB/s | Retransmissions | Senders' control packets |
+| --- | --- | --- | --- |
+| Before | 334, 282 | 134,000 | 309,000 |
+| Bursts, early queries, keepalives (four runs) | 48 to 396 | 115,000 to 168,000 | 455,000 to 4,942,000 |
+| + a first flight of 4 KB, a query interval from the pause, and doubling backoff (three runs) | 422 to 771 | 1,600 to 3,400 | 70,000 to 114,000 |
+
+On 2 cores and with 1 GiB, the old code failed about 1,000 writes, and the last row did not finish in 150 s. Two wrong guesses were probes of retired planes and stripes of one packet. A round read up to
+2,700 requests, but a batch answered 64 peers, so ACKs waited for seconds inside the endpoint, where no timestamp showed it. With all control packets sent before the next round, the steps take 4 to 7 s and no write fails.
+
+A receiver on loopback pays for waking each sender that it acknowledges. On an idle machine, medians of five or six steps:
+
+| Variant | 1 sender | 8 | 512 |
+| --- | --- | --- | --- |
+| Before the bursts | 2,554 | 2,197 | 1,830 |
+| Rounds of 200 KB a plane | 3,564 | 2,555 | 2,505 |
+| **500 KB** (kept) | 3,532 | 2,934 | 2,663 |
+| 500 KB, and a target delay of 5 ms, which every short write would pay | 3,347 | 2,969 | 2,949 |
+| 200 KB, and 3 admitted senders | 2,953 | 2,298 | 3,069 |
+
+## Rate grants
+
+Commit 8b4cc08 runs the fabric's `RateGranter` and `GrantPacer` on UDP, with a configured capacity, R = 1 ms and D = 4 ms. A packet's time in the socket stands in for ECN.
+Single runs of 1 GiB on a busy machine, MB/s:
+
+| Controller | 1 sender | 8 | 512 |
+| --- | --- | --- | --- |
+| **Window and admission** (kept) | 3,080, 3,412 | 2,899, 2,729 | 2,135, 2,802 |
+| Windows that divide the receiver's buffers, no admission | 4,994, 3,450 | 2,571, 2,631 | 455, 463 |
+| Grants of 40 Gbit/s and admission | 3,312, 3,998 | 1,426, 1,546; 22% retransmitted | 1,743, 1,524 |
+| Grants of 20 Gbit/s and admission | 2,403, 2,397 | 1,606, 1,813 | 1,916, 1,756 |
+| Grants of 40 Gbit/s alone | 4,165, 4,227 | 1,521, 1,509 | 98, and writes time out |
+| Grants of 8 Gbit/s alone | | | Unfinished after 40 s |
+
+A rate keeps sending while the receiver is descheduled, where a window stops, and a paced sender wakes for every few packets. Grants also miss a bottleneck without ECN: behind four links of 250 Mbit/s with
+50 kB queues they retransmit 1.9 packets for each, or 0.42 if they are told the true rate, against the window's 0.07. The gains were not retuned.
+A lossy plane is avoided under either controller, since that is the work of path health.
+
+Of 19 tests for a missing topology, one is left, which maps a peer to its location. About half were removed or became parameters, and the others now test
+`Profile::has_bounded_delay` or `has_control_priority`: those are renamed, not removed.
+
 ## Still weak
 
-One thread receives, and copies each byte twice, so TCP totals up to three times as much with 8 senders. The first contact of hundreds of senders costs
-the receiver two wake-ups for each. 512 senders keep 82% of one sender's total on an idle machine (63% in the worst step), 68% at a load of 20 to 80, and 47% at 80 to 95.
-4,000 senders keep 26%, or 9% under load: their first flights alone are twice the socket buffers. A write above 32 KB waits for a turn behind all bulk senders of its priority.
+One thread receives, so TCP totals 1.7 times as much with 8 senders. The worst step of 512 senders kept 44% of one sender's median. With 4,000 senders on 2 cores, the scheduler gave the receiver
+a few milliseconds in the first 4 s of a step, which is near the default timeout. 4,000 writes of 28 KB need no turn, and overflow the sockets: half of their packets are repeated.
+A write above 32 KB waits for a turn behind all bulk senders of its priority.

@@ -188,6 +188,12 @@ SPRAY_EXPORT spray_result spray_poll_completions(spray_endpoint* endpoint,
                                                  spray_completion* completions, size_t capacity,
                                                  int64_t timeout_ns, size_t* count);
 
+/* From now on spray_poll_completions may return a SPRAY_COMPLETION_RECEIVE before the write is
+ * acknowledged, so that a reply can carry the acknowledgement. The next post sends it, even a post
+ * of no writes, or else the library does within about a millisecond. If the process exits before
+ * that without spray_close_endpoint, the write ends with SPRAY_WRITE_TIMEOUT. */
+SPRAY_EXPORT spray_result spray_defer_acknowledgements(spray_endpoint* endpoint);
+
 SPRAY_EXPORT spray_result spray_get_counters(spray_endpoint* endpoint, spray_counters* counters);
 
 /* Sets `plane_count` to the number of planes, and fills `planes` with the first `capacity` of them.

@@ -83,6 +83,8 @@ class Endpoint {
 
   void post_write(const spray_write& write) { post_writes({&write, 1}); }
 
+  void defer_acknowledgements() { check_result(spray_defer_acknowledgements(get_handle())); }
+
   // Returns the filled prefix of `buffer`, which is empty if `timeout` expired.
   [[nodiscard]] std::span<spray_completion> poll_completions(
       std::span<spray_completion> buffer, std::chrono::nanoseconds timeout = {}) {

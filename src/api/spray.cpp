@@ -221,6 +221,10 @@ spray_result spray_poll_completions(spray_endpoint* endpoint, spray_completion* 
   });
 }
 
+spray_result spray_defer_acknowledgements(spray_endpoint* endpoint) {
+  return run_call([&] { get_backend(endpoint).defer_acknowledgements(); });
+}
+
 spray_result spray_get_counters(spray_endpoint* endpoint, spray_counters* counters) {
   return run_call(
       [&] { require_argument(counters, "counters") = get_backend(endpoint).get_counters(); });

@@ -52,6 +52,9 @@ class Backend {
   [[nodiscard]] virtual std::size_t poll_completions(
       std::span<spray_completion> completions, std::chrono::steady_clock::time_point deadline) = 0;
 
+  // Has no effect on a network whose acknowledgements cost the host nothing.
+  virtual void defer_acknowledgements() {}
+
   [[nodiscard]] virtual spray_counters get_counters() = 0;
   [[nodiscard]] virtual std::vector<transport::PlaneEvidence> get_plane_evidence() = 0;
   [[nodiscard]] virtual std::chrono::nanoseconds get_time() = 0;

@@ -57,7 +57,9 @@ Options resolve_options(const spray_options& options) {
   constexpr std::uint32_t kMaxPort = 65'536 - kMaxUdpPlaneCount;
   constexpr std::uint32_t kMaxUdpMtu = 65'000;
   constexpr std::uint32_t kMaxTimeoutMs = 3'600'000;
-  static const auto kDefaultSendThreadCount = std::min<std::uint32_t>(get_usable_core_count(), 2);
+  static const auto kCoreCount = static_cast<std::uint32_t>(get_usable_core_count());
+  static const std::uint32_t kDefaultSendThreadCount =
+      std::min(kCoreCount, std::clamp(kCoreCount / 2, 2U, 4U));
   return {
       .cluster = resolve_text(options.cluster, "SPRAY_CLUSTER"),
       .nic = parse_integer({"nic", "SPRAY_NIC", 0, kMaxNicCount - 1}, options.nic),

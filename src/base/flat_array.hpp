@@ -39,7 +39,7 @@ class Pool {
   [[nodiscard]] std::uint32_t allocate() {
     if (free_indices_.empty()) {
       if (values_.size() == values_.capacity()) [[unlikely]] {
-        values_.reserve(values_.size() + values_.size() / 2 + 1);
+        values_.reserve(values_.size() + values_.size() / 4 + 1);
       }
       values_.emplace_back();
       return static_cast<std::uint32_t>(values_.size() - 1);

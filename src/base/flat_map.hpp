@@ -9,6 +9,7 @@
 
 #include "base/error.hpp"
 #include "base/flat_array.hpp"
+#include "base/linear_probing.hpp"
 #include "base/prefetch.hpp"
 
 namespace spray {
@@ -80,7 +81,8 @@ class FlatMap {
     std::size_t index = find_slot_index(key);
     values_.release(std::exchange(slots_[index], {}).value_index);
     // Reinsert the rest of the cluster, so that no probe sequence crosses an empty slot.
-    for (index = get_next_index(index); slots_[index].is_used(); index = get_next_index(index)) {
+    for (index = get_next_slot(index, slots_.size()); slots_[index].is_used();
+         index = get_next_slot(index, slots_.size())) {
       const Slot moved = std::exchange(slots_[index], {});
       slots_[find_slot_index(moved.key)] = moved;
     }
@@ -103,7 +105,7 @@ class FlatMap {
 
   // The first three slots of the probe sequence of `key`.
   void prefetch_slots(std::uint32_t key) const {
-    const Slot* slot = slots_.data() + get_home_index(key);
+    const Slot* slot = slots_.data() + get_home_slot(key, slots_.size());
     prefetch_line(slot);
     prefetch_ahead(slot, 2 * sizeof(Slot));
   }
@@ -131,25 +133,11 @@ class FlatMap {
     [[nodiscard]] bool is_used() const { return value_index != kNoIndex; }
   };
 
-  // The load factor stays below 2/3.
-  static std::size_t compute_slot_count(std::size_t count) { return count + count / 2 + 1; }
-
-  [[nodiscard]] std::size_t get_home_index(std::uint32_t key) const {
-    constexpr std::uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
-    return (((key * kGoldenRatio) >> 32) * slots_.size()) >> 32;
-  }
-
-  [[nodiscard]] std::size_t get_next_index(std::size_t index) const {
-    return index + 1 == slots_.size() ? 0 : index + 1;
-  }
-
   // The slot that holds `key`, or the empty slot that would.
   [[nodiscard]] std::size_t find_slot_index(std::uint32_t key) const {
-    std::size_t index = get_home_index(key);
-    while (slots_[index].key != key && slots_[index].is_used()) {
-      index = get_next_index(index);
-    }
-    return index;
+    return probe_slots(key, slots_.size(), [&](std::size_t index) {
+      return slots_[index].key == key || !slots_[index].is_used();
+    });
   }
 
   // kNoIndex if `key` is absent.

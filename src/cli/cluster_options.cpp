@@ -64,7 +64,7 @@ std::vector<Option> ClusterOptions::declare_options(std::vector<Option> options)
        {"--resume", &resumes, "", "Continue the interrupted run in the output directory"},
        declare_token_file_option(token_file),
        {"--routing", &routing, "MODE",
-        "Paths between workers: auto (default), direct, grid or cube"},
+        "Paths between workers: auto (default), direct, grid, cube or dragonfly"},
        {"--use-all-workers", &uses_all_workers, "",
         "Give slow workers a leaf too, instead of keeping them as spares"},
        {"--recovery", &recovery, "MODE",
@@ -112,7 +112,8 @@ cluster::CoordinatorOptions ClusterOptions::make_coordinator_options(
   options.local_thread_count = thread_count.value_or(
       std::max(1U, get_usable_core_count() / std::max(1U, options.local_worker_count)));
   options.plan_policy = {
-      parse_mode<cluster::RoutingMode>("--routing", routing, {"auto", "direct", "grid", "cube"}),
+      parse_mode<cluster::RoutingMode>("--routing", routing,
+                                       {"auto", "direct", "grid", "cube", "dragonfly"}),
       uses_all_workers,
       parse_mode<cluster::RecoveryMode>("--recovery", recovery, {"replay", "replicas", "rollback"}),
       spare_count};

@@ -1,6 +1,7 @@
 #include "engine/estimate.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 #include "metrics/chain_recorder.hpp"
 #include "metrics/write_rows.hpp"
@@ -15,16 +16,25 @@ constexpr double kFaultBytesPerPacket = 35.0;  // Records of losses.
 // A NIC with several peers meets standing queues. A fault deepens them, and splits stripes.
 constexpr double kQueueBytesPerPacket = 50.0;
 constexpr double kFaultQueueBytesPerPacket = 150.0;
-constexpr double kEntropyQueueFactor = 2.0;       // A stripe's members take unrelated paths.
+constexpr double kEntropyQueueFactor = 3.5;       // A stripe's members take unrelated paths.
 constexpr double kPayloadBytesPerPacket = 400.0;  // An attachment for each packet.
 // For each packet that a leaf sends and receives in HardwareConfig::get_max_round_trip_delay.
-constexpr double kHardwareBytesPerPacket = 17.0;
+constexpr double kHardwareBytesPerPacket = 65.0;
+// The burst of losses, queries and short stripes until routes are retired, for a loss rate of 1.
+constexpr double kLossBurstBytesPerPacket = 1200.0;
+constexpr double kMaxBurstLossRate = 0.5;
+// Unavoidable losses split stripes for good. This grows with the square root of their rate.
+constexpr double kSplitBytesPerPacket = 1500.0;
+constexpr double kMaxSplitLossRate = 0.2;
+// The evidence for suspects.csv, whose samples are bounded.
+constexpr double kEvidenceBytesPerLoss = 700.0;
+constexpr double kMaxEvidenceSize = 60 << 20;
 constexpr double kThreadBytesPerPacket = 60.0;
 constexpr double kBytesPerRow = 200.0;  // Of writes.csv: the record, then its text.
 constexpr double kBytesPerPort = 24.0;
 constexpr std::uint64_t kLeafBaseSize = 16 << 10;
 constexpr std::uint64_t kThreadBaseSize = 3 << 19;  // Most heaps have a partly used huge page.
-constexpr std::uint64_t kProcessBaseSize = 8 << 20;
+constexpr std::uint64_t kProcessBaseSize = 12 << 20;
 constexpr std::uint64_t kModelBytesPerNic = 32;
 constexpr std::uint64_t kModelBytesPerNicAndBlock = 60;  // The output has its own plan.
 
@@ -65,7 +75,15 @@ double estimate_bytes_per_packet(const Model& model, std::uint32_t leaf) {
     size += (kQueueBytesPerPacket + (has_faults ? kFaultQueueBytesPerPacket : 0.0)) *
             (model.network.has_entropy_labels ? kEntropyQueueFactor : 1.0);
   }
-  return size;
+  return size + kLossBurstBytesPerPacket * std::min(model.loss_rates.mean, kMaxBurstLossRate) +
+         kSplitBytesPerPacket *
+             std::sqrt(std::min(model.loss_rates.unavoidable, kMaxSplitLossRate));
+}
+
+double estimate_evidence_size(const Model& model, std::uint32_t leaf) {
+  const double loss_count = model.loss_rates.unavoidable * estimate_leaf_load(model, leaf) / 2;
+  return std::min(kEvidenceBytesPerLoss * loss_count,
+                  kMaxEvidenceSize / model.topology.get_leaf_count());
 }
 
 }  // namespace
@@ -94,7 +112,8 @@ std::uint64_t estimate_leaf_memory_size(const Model& model, std::uint32_t leaf) 
   return kLeafBaseSize + chain_size + static_cast<std::uint64_t>(kBytesPerRow * row_count) +
          nic::estimate_memory_size(model.environment, model.topology.get_leaf_nics(leaf)) +
          static_cast<std::uint64_t>(
-             kBytesPerPort * port_count + estimate_hardware_memory_size(model, leaf) +
+             kBytesPerPort * port_count + estimate_evidence_size(model, leaf) +
+             estimate_hardware_memory_size(model, leaf) +
              estimate_bytes_per_packet(model, leaf) * estimate_window_packet_count(model, leaf));
 }
 

@@ -296,6 +296,8 @@ void Leaf::record_fault_events() {
 }
 
 metrics::ResultChunk Leaf::end_step(Picoseconds next_start_time) {
+  // The step's last writes have filled the outboxes. The rows reuse the one that no leaf reads.
+  outboxes_[outbox_index_ ^ 1].release_storage();
   nics_.finish_step();
   for (std::size_t tier = 0; tier < kTierCount; ++tier) {
     for (std::uint32_t plane = 0; plane < ports_[tier].size(); ++plane) {

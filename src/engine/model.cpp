@@ -10,7 +10,8 @@ Model::Model(Scenario resolved_scenario, fabric::TraceOptions trace_options)
     : scenario(std::move(resolved_scenario)),
       topology(scenario.fabric),
       network(scenario, topology, std::move(trace_options)),
-      environment(scenario, topology) {}
+      environment(scenario, topology),
+      loss_rates(estimate_loss_rates(scenario.faults, topology)) {}
 
 void Model::add_fault(const Fault& fault) {
   SPRAY_CHECK(fault.target != FaultTarget::kHost);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/topology.hpp"
+#include "engine/loss_rates.hpp"
 #include "fabric/network.hpp"
 #include "fabric/trace.hpp"
 #include "nic/environment.hpp"
@@ -24,6 +25,7 @@ struct Model {
   Topology topology;
   fabric::Network network;
   nic::Environment environment;
+  LossRates loss_rates;  // For the memory estimate; without added faults.
 };
 
 // Leaves exchange packets once a window. Windows start at multiples of this duration, which is at

@@ -17,6 +17,12 @@ struct Outbox {
   std::vector<fabric::Attachment> attachments;
   fabric::Buffer<fabric::LossNotice> loss_notices;
   fabric::Buffer<nic::LeafMessage> messages;
+
+  void release_storage() {
+    stripes.release_storage();
+    packets.release_storage();
+    messages.release_storage();
+  }
 };
 
 // Groups what a leaf emits by destination, and a batch's packets by stripe. The cost follows the

@@ -16,7 +16,7 @@
 namespace spray::fabric {
 
 // A growable array of trivially copyable elements for hot loops: a caller reserves room once,
-// writes through a pointer and then sets the end. It never shrinks, and clear() initializes
+// writes through a pointer and then sets the end. clear() frees and initializes
 // nothing. Its storage is whole cache lines.
 template <typename Element>
 class Buffer {
@@ -43,6 +43,11 @@ class Buffer {
   [[nodiscard]] const Element& operator[](std::size_t index) const { return begin()[index]; }
 
   void clear() { end_ = begin(); }
+  // Also frees the storage.
+  void release_storage() {
+    storage_ = std::vector<Line>();
+    end_ = limit_ = nullptr;
+  }
 
   // Makes room for `count` more elements and returns end().
   Element* reserve_tail(std::size_t count) {

@@ -17,13 +17,12 @@ double invert_rate(double rate) { return rate > 0.0 ? 1.0 / rate : kMaxDrainTime
 BacklogTracker::BacklogTracker(const LeafContext& context)
     : context_(context),
       members_(context),
-      filter_shift_(
-          std::bit_width((context.scenario->fabric.get_nic_count() - 1) / kFilterBitCount)),
+      filter_shift_(std::bit_width((context.scenario->fabric.get_nic_count() - 1) / kFilterSize)),
       nics_(context.get_nics().size()) {}
 
 void BacklogTracker::begin_period(const FailurePeriod& period, const FaultList& faults) {
   for (NicBacklog& nic : nics_) {
-    nic = {.unsent_sizes = nic.unsent_sizes};
+    nic = {.unsent_sizes = nic.unsent_sizes, .unacknowledged_count = nic.unacknowledged_count};
   }
   source_filter_ = {};
   period_start_ = period.start;
@@ -48,7 +47,7 @@ void BacklogTracker::begin_period(const FailurePeriod& period, const FaultList& 
   if ((find_dead_planes(
            period_capacity_->compute_capacities(ResourceKind::kLeafDownlinks, context_.leaf)) &
        failed_planes_) != 0) {
-    source_filter_.fill(~std::uint64_t{0});
+    source_filter_.fill(true);
   }
 }
 
@@ -60,10 +59,7 @@ void BacklogTracker::restore_period(const FaultList& faults) {
 
 void BacklogTracker::end_step() { std::ranges::fill(nics_, NicBacklog{}); }
 
-void BacklogTracker::add_to_filter(NicId source) {
-  const std::uint32_t bit = source >> filter_shift_;
-  source_filter_[bit / 64] |= std::uint64_t{1} << bit % 64;
-}
+void BacklogTracker::add_to_filter(NicId source) { source_filter_[source >> filter_shift_] = true; }
 
 void BacklogTracker::add_failure(const Fault& failure) {
   if (failure.target != FaultTarget::kPlane) {
@@ -73,7 +69,7 @@ void BacklogTracker::add_failure(const Fault& failure) {
     covered_nics_.push_back(failure.nic);
     add_to_filter(failure.nic);
     if (members_.contains(failure.nic)) {
-      source_filter_.fill(~std::uint64_t{0});
+      source_filter_.fill(true);
     }
   } else if (failure.target == FaultTarget::kFabricLink || failure.target == FaultTarget::kLeaf) {
     covered_leaves_.push_back(failure.leaf);
@@ -94,10 +90,17 @@ std::size_t BacklogTracker::classify_backlog(std::uint32_t nic_index, NicId sour
                                              std::int64_t size) {
   RecentConnection& connection = recent_connections_[source % kRecentConnectionCount];
   if (connection.source != source || connection.nic_index != nic_index) {
-    flush_connection(connection);
-    connection = {source, nic_index, get_sender_class(source), 0};
+    return replace_connection(connection, nic_index, source, size);
   }
   connection.pending_size += size;
+  return connection.sender_class;
+}
+
+[[gnu::noinline]] std::size_t BacklogTracker::replace_connection(RecentConnection& connection,
+                                                                 std::uint32_t nic_index,
+                                                                 NicId source, std::int64_t size) {
+  flush_connection(connection);
+  connection = {source, nic_index, get_sender_class(source), size};
   return connection.sender_class;
 }
 
@@ -183,12 +186,21 @@ Picoseconds BacklogTracker::sample_drain_time(const FaultList& faults, Picosecon
   std::int64_t downlink_size = 0;
   for (std::size_t index = 0; index < nics_.size(); ++index) {
     NicBacklog& nic = nics_[index];
-    const auto [remote_recent_size, local_recent_size] = std::exchange(nic.recent_sizes, {});
-    const std::int64_t remote_outgoing_size = nic.unsent_sizes[0] + remote_recent_size;
+    const float unacknowledged_share = static_cast<float>(nic.unacknowledged_count) /
+                                       static_cast<float>(std::max(nic.flight_count, 1U));
+    const float unplaced_share = std::clamp(2 * unacknowledged_share - 1, 0.0F, 1.0F);
+    const auto get_outgoing_size = [&](std::size_t locality) {
+      return nic.unsent_sizes[locality] +
+             static_cast<std::int64_t>(unplaced_share * nic.flight_sizes[locality]);
+    };
+    const std::int64_t remote_outgoing_size = get_outgoing_size(0);
+    const std::int64_t local_outgoing_size = get_outgoing_size(1);
+    nic.flight_sizes = {unacknowledged_share * nic.flight_sizes[0],
+                        unacknowledged_share * nic.flight_sizes[1]};
+    nic.flight_count = nic.flight_count == 0 ? 0 : nic.unacknowledged_count;
     const std::int64_t remote_incoming_size = nic.unplaced_sizes[0] + nic.unplaced_sizes[2];
     add_resource(remote_outgoing_size, nic_byte_times_[index].remote_outbound);
-    add_resource(remote_outgoing_size + nic.unsent_sizes[1] + local_recent_size,
-                 nic_byte_times_[index].outbound);
+    add_resource(remote_outgoing_size + local_outgoing_size, nic_byte_times_[index].outbound);
     add_resource(remote_incoming_size + nic.unplaced_sizes[1] + nic.unplaced_sizes[3],
                  nic_byte_times_[index].inbound);
     uplink_size += remote_outgoing_size;

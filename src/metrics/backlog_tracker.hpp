@@ -12,7 +12,7 @@
 
 namespace spray::metrics {
 
-// Counts the wire bytes that the NICs of one leaf have yet to send and, during a failure period,
+// Counts the wire bytes that the NICs of one leaf have yet to deliver and, during a failure period,
 // to receive. Computes how long the surviving capacity needs for them.
 class BacklogTracker {
  public:
@@ -31,21 +31,30 @@ class BacklogTracker {
   void restore_period(const FaultList& faults);
   void end_step();
 
-  // `size` is positive for a post, and negative for a first transmission.
-  void add_outgoing_size(std::uint32_t nic_index, NicId destination, std::int64_t size) {
+  void record_post(std::uint32_t nic_index, NicId destination, std::int64_t size) {
+    nics_[nic_index].unsent_sizes[members_.contains(destination) ? 1 : 0] += size;
+  }
+  void record_transmission(std::uint32_t nic_index, NicId destination, std::int64_t size,
+                           std::uint32_t packet_count) {
     NicBacklog& nic = nics_[nic_index];
     const std::size_t locality = members_.contains(destination) ? 1 : 0;
-    nic.unsent_sizes[locality] += size;
-    nic.recent_sizes[locality] += std::max<std::int64_t>(-size, 0);
+    nic.unsent_sizes[locality] -= size;
+    nic.flight_sizes[locality] += static_cast<float>(size);
+    nic.flight_count += packet_count;
+    nic.unacknowledged_count += packet_count;
+  }
+  void set_unacknowledged_count(std::uint32_t nic_index, std::uint32_t count) {
+    nics_[nic_index].unacknowledged_count = count;
   }
 
   // `size` is positive for a post, and negative for a placement. Returns the class of `source`.
   [[gnu::always_inline]] std::size_t add_incoming_size(std::uint32_t nic_index, NicId source,
                                                        std::int64_t size) {
-    const std::uint32_t bit = source >> filter_shift_;
-    const std::size_t sender_class = (source_filter_[bit / 64] >> bit % 64 & 1) != 0
-                                         ? classify_backlog(nic_index, source, size)
-                                         : 0;
+    if (!source_filter_[source >> filter_shift_]) [[likely]] {
+      nics_[nic_index].unplaced_sizes[0] += size;
+      return 0;
+    }
+    const std::size_t sender_class = classify_backlog(nic_index, source, size);
     nics_[nic_index].unplaced_sizes[sender_class] += size;
     return sender_class;
   }
@@ -58,8 +67,8 @@ class BacklogTracker {
   // The result is valid until begin_period.
   SurvivingCapacity& get_capacity(const FaultList& faults, Picoseconds time);
 
-  // The largest backlog over the capacity at `time`; kNever if a backlog has no capacity. Bytes
-  // that were sent since the previous call are in flight, and count once more.
+  // The largest backlog over the capacity at `time`; kNever if a backlog has no capacity. Call
+  // it every half round trip: as many ACKs as came since the previous call are still returning.
   Picoseconds sample_drain_time(const FaultList& faults, Picoseconds time);
 
   void prefetch_nic(std::uint32_t nic_index) const { prefetch_line(&nics_[nic_index]); }
@@ -77,7 +86,10 @@ class BacklogTracker {
     ClassSizes unplaced_sizes{};
     // To other leaves, and to the NIC's own.
     std::array<std::int64_t, 2> unsent_sizes{};
-    std::array<std::int64_t, 2> recent_sizes{};
+    // The packets that were unacknowledged at the previous sample, or have been sent since.
+    std::array<float, 2> flight_sizes{};
+    std::uint32_t flight_count = 0;
+    std::uint32_t unacknowledged_count = 0;
   };
 
   // Picoseconds per byte.
@@ -104,11 +116,14 @@ class BacklogTracker {
     std::int64_t pending_size = 0;  // Not in the partial backlogs yet.
   };
 
-  static constexpr std::uint32_t kFilterBitCount = 2048;
+  static constexpr std::uint32_t kFilterSize = 2048;
   static constexpr std::uint32_t kRecentConnectionCount = 61;
 
   void add_to_filter(NicId source);
   void add_failure(const Fault& failure);
+  // As classify_backlog, if `connection` is that of another source or NIC.
+  std::size_t replace_connection(RecentConnection& connection, std::uint32_t nic_index,
+                                 NicId source, std::int64_t size);
   void flush_connection(RecentConnection& connection);
   // Counts `size` towards the partial backlogs, and returns the class of `source`.
   std::size_t classify_backlog(std::uint32_t nic_index, NicId source, std::int64_t size);
@@ -120,8 +135,8 @@ class BacklogTracker {
   LeafMembers members_;
   std::uint32_t filter_shift_;
   std::vector<NicBacklog> nics_;
-  // A source whose bit is clear has class 0, and no connection that lost a failed plane.
-  std::array<std::uint64_t, kFilterBitCount / 64> source_filter_{};
+  // A source whose entry is false has class 0, and no connection that lost a failed plane.
+  std::array<bool, kFilterSize> source_filter_{};
 
   Picoseconds period_start_ = kNever;
   PlaneMask failed_planes_ = 0;                // Those that only some connections can lose.

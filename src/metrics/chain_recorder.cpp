@@ -40,26 +40,33 @@ ChainRecorder::ChainRecorder(const LeafContext& context, const fabric::Network& 
 
 void ChainRecorder::record_fault_delay(const transport::PacketHeader& header,
                                        const FaultDelay& delay, Picoseconds time) {
-  if (is_enabled_) {
-    FaultDelay& longest = fault_delays_[{header.destination, header.source, time.count()}];
-    longest = std::max(longest, delay);
+  if (const Arrival arrival{header.destination, header.source, time.count()};
+      arrival != latest_arrival_) {
+    latest_arrival_ = arrival;
+    latest_delay_ = {};
   }
+  latest_delay_ = std::max(latest_delay_, delay);
 }
 
 void ChainRecorder::record_final_packet(const transport::PacketHeader& header,
                                         transport::Member member, Picoseconds step_start,
                                         Picoseconds time) {
-  if (!is_enabled_ ||
-      std::ranges::none_of(fault_selector_.get_faults(step_start, time), [&](const Fault* fault) {
+  if (!is_enabled_) {
+    return;
+  }
+  if (std::ranges::any_of(fault_selector_.get_faults(step_start, time), [&](const Fault* fault) {
         return is_slow_link_fault(*fault) && fault->start <= time &&
                covers_connection(*fault, *context_.topology, header.source, header.destination);
       })) {
-    return;
+    packets_[make_packet_key(header, member.index)].final_time = time;
+    if (const FaultDelay delay = find_route_delay(header, member.plane, step_start, time);
+        delay.duration.count() != 0) {
+      record_fault_delay(header, delay, time);
+    }
   }
-  packets_[make_packet_key(header, member.index)].final_time = time;
-  if (const FaultDelay delay = find_route_delay(header, member.plane, step_start, time);
-      delay.duration.count() != 0) {
-    record_fault_delay(header, delay, time);
+  if (latest_arrival_ == Arrival{header.destination, header.source, time.count()}) {
+    FaultDelay& longest = fault_delays_[latest_arrival_];
+    longest = std::max(longest, latest_delay_);
   }
 }
 

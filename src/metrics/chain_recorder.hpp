@@ -78,7 +78,11 @@ class ChainRecorder {
   const fabric::Network* network_;
   bool is_enabled_;
   FaultSelector fault_selector_;
-  HashedTable<Arrival, FaultDelay> fault_delays_;
+  // Of the latest delayed packet. Only a final packet of the same instant reads them, so they are
+  // not saved.
+  Arrival latest_arrival_{0, 0, -1};
+  FaultDelay latest_delay_;
+  HashedTable<Arrival, FaultDelay> fault_delays_;  // Of final packets.
   HashedTable<PacketKey, PacketCopies> packets_;
   std::vector<ChainRecord> records_;
 };

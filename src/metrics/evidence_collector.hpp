@@ -1,7 +1,9 @@
 #pragma once
 
 #include <bit>
+#include <cstddef>
 #include <cstdint>
+#include <cstring>
 #include <vector>
 
 #include "base/prefetch.hpp"
@@ -26,26 +28,37 @@ class EvidenceCollector {
   explicit EvidenceCollector(const LeafContext& context);
 
   void record_sent_data(std::uint32_t nic_index, const transport::PacketHeader& header) {
-    LinkCounters* const ports = get_ports(nic_index);
-    LinkCounters* const uplinks = get_uplinks(header.destination, header.label);
-    visit_planes(header.plane_mask, [=](std::uint32_t plane) {
-      ++ports[plane].sent_count;
-      ++uplinks[plane].sent_count;
-    });
+    const PlaneMask planes = header.plane_mask;
+    for (LinkCounters* const row :
+         {get_ports(nic_index), get_uplinks(header.destination, header.label)}) {
+      if (row[std::countr_zero(planes)].is_half_full()) [[unlikely]] {
+        flush_counters();
+      }
+      visit_planes(planes, [row](std::uint32_t plane) { row[plane].count_sent_packet(); });
+    }
   }
 
   // Takes every packet that arrives with an intact header.
   [[gnu::always_inline]] void record_arrival(std::uint32_t nic_index,
                                              const transport::PacketHeader& header,
-                                             transport::Member member, bool is_data) {
-    using transport::PacketMarks;
-    const bool is_marked = (member.marks & (PacketMarks::kEcn | PacketMarks::kTrimmed)) != 0;
-    // Both addresses come first: a store to a counter could alias the members that they depend on.
-    LinkCounters& port = get_ports(nic_index)[member.plane];
-    LinkCounters& uplink = get_uplinks(header.source, header.label)[member.plane];
-    const std::uint64_t increments = (is_data ? 1 : 0) + (is_marked ? kMarkedIncrement : 0);
-    port.count_arrival(increments);
-    uplink.count_arrival(increments);
+                                             transport::Member member, bool is_data,
+                                             Picoseconds time) {
+    LinkCounters* const column = &counters_[member.plane];
+    LinkCounters& uplink = column[get_uplink_row(header.source, header.label) * plane_count_];
+    LinkCounters& port = column[nic_index * plane_count_];
+    port.unanswered_count = uplink.unanswered_count = 0;
+    if (!is_data) {
+      return;
+    }
+    ++port.packet_count;
+    ++uplink.packet_count;
+    if (is_marked(member.marks) && (++port.marked_count | ++uplink.marked_count) > INT16_MAX)
+        [[unlikely]] {
+      flush_counters();
+    }
+    if (is_sampled(header)) [[unlikely]] {
+      record_sampled_member(header, member.index, member.marks, time);
+    }
   }
 
   void record_observation(std::uint32_t nic_index, const transport::RouteObservation& observation,
@@ -53,18 +66,18 @@ class EvidenceCollector {
   // `kind` is kCorrupt or kDuplicate.
   void record_discarded_packet(const transport::PacketHeader& header, std::uint32_t plane,
                                EvidenceKind kind, Picoseconds time) {
-    add_events({header.destination, header.source, 1, time, 0}, header.label, plane, kind);
+    add_event({header.destination, header.source, get_spine(header.source, header.label),
+               static_cast<std::uint8_t>(plane), kind, 1, time, 0});
   }
   // `kind` is kPortDown or kPortSlow.
   void record_port_event(NicId nic, std::uint32_t plane, EvidenceKind kind, Picoseconds time) {
-    add_events({nic, nic, 1, time, 0}, /*label=*/0, plane, kind);
+    add_event({nic, nic, kNoSpine, static_cast<std::uint8_t>(plane), kind, 1, time, 0});
   }
 
   [[nodiscard]] PathEvidence end_step();
 
   void prefetch_nic(std::uint32_t nic_index) const {
-    prefetch_bytes(&counters_[std::size_t{nic_index} * plane_count_],
-                   plane_count_ * sizeof(LinkCounters));
+    prefetch_bytes(&counters_[nic_index * plane_count_], plane_count_ * sizeof(LinkCounters));
   }
   void prefetch_route(const transport::PacketHeader& header) const {
     prefetch_nic(nic_count_ + std::min<std::uint32_t>(header.label, last_spine_));
@@ -72,54 +85,69 @@ class EvidenceCollector {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(counters_, histories_, evidence_);
+    archive(counters_, outage_ids_, stripes_, evidence_);
   }
 
  private:
-  static constexpr std::uint64_t kMarkedIncrement = std::uint64_t{1} << 32;
+  // Data packets. The planes of a NIC or a spine share a cache line, and flush_counters keeps the
+  // first two from wrapping.
+  struct alignas(8) LinkCounters {
+    std::uint32_t packet_count = 0;  // Sent or received.
+    std::uint16_t marked_count = 0;
+    std::uint16_t unanswered_count = 0;  // Sent since the latest arrival of any packet.
 
-  // Data packets. The sent ones run on across steps, modulo 2^32.
-  struct alignas(16) LinkCounters {
-    std::uint32_t sent_count = 0;
-    std::uint32_t sent_count_at_arrival = 0;  // Of the latest packet of any kind.
-    std::uint64_t arrival_counts = 0;  // Marked packets times kMarkedIncrement, plus all packets.
-
-    void count_arrival(std::uint64_t increments) {
-      sent_count_at_arrival = sent_count;
-      arrival_counts += increments;
+    // One addition, which vectorizes across the planes.
+    void count_sent_packet() {
+      *this = std::bit_cast<LinkCounters>(std::bit_cast<std::uint64_t>(*this) +
+                                          std::bit_cast<std::uint64_t>(LinkCounters{1, 0, 1}));
     }
+    [[nodiscard]] bool is_half_full() const { return packet_count > INT32_MAX; }
   };
 
-  // What the packets do not touch.
-  struct LinkHistory {
-    std::uint32_t sent_count_at_step = 0;
-    std::uint32_t sent_count_at_outage = UINT32_MAX;  // sent_count_at_arrival in the last outage.
-  };
+  static bool is_marked(std::uint8_t marks) {
+    return (marks & (transport::PacketMarks::kEcn | transport::PacketMarks::kTrimmed)) != 0;
+  }
 
-  [[nodiscard]] LinkCounters* get_ports(std::uint32_t nic_index) {
-    return &counters_[std::size_t{nic_index} * plane_count_];
+  [[nodiscard, gnu::always_inline]] bool is_sampled(const transport::PacketHeader& header) const {
+    constexpr std::uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
+    static_assert(offsetof(transport::PacketHeader, plane_mask) == 2 * sizeof(NicId));
+    std::uint64_t connection = 0;  // The source and the destination, in one load.
+    std::memcpy(&connection, &header, sizeof(connection));
+    return (connection + header.sequence) * kGoldenRatio < sampling_threshold_;
   }
-  // A route inside the leaf gets a row of counters that is never read.
-  [[nodiscard]] LinkCounters* get_uplinks(NicId peer, std::uint32_t label) {
-    return get_ports(nic_count_ +
-                     (members_.contains(peer) ? last_spine_ + 1 : std::min(label, last_spine_)));
+  [[nodiscard, gnu::always_inline]] LinkCounters* get_ports(std::uint32_t nic_index) {
+    return &counters_[nic_index * plane_count_];
   }
-  [[nodiscard]] bool has_spine(NicId peer, std::uint32_t label) const {
-    return !members_.contains(peer) && label < count_named_spines(*context_.scenario);
+  // A route inside the leaf gets a row of counters that is never reported.
+  [[nodiscard, gnu::always_inline]] std::uint32_t get_uplink_row(NicId peer,
+                                                                 std::uint32_t label) const {
+    return nic_count_ + (members_.contains(peer) ? last_spine_ + 1 : std::min(label, last_spine_));
   }
-  void add_events(const RouteEvents& events, std::uint16_t label, std::uint32_t plane,
-                  EvidenceKind kind);
-  // Returns whether the link is in an outage.
-  bool count_loss(LinkId link, const LinkCounters& counters);
+  [[nodiscard, gnu::always_inline]] LinkCounters* get_uplinks(NicId peer, std::uint32_t label) {
+    return get_ports(get_uplink_row(peer, label));
+  }
+  [[nodiscard]] std::uint16_t get_spine(NicId peer, std::uint16_t label) const;
 
-  std::vector<LinkCounters> counters_;  // As LeafTraffic::links.
+  void record_sampled_member(const transport::PacketHeader& header, std::uint32_t member_index,
+                             std::uint8_t marks, Picoseconds time);
+  void add_event(const RouteEvents& event);
+  // `row` has the counters of `link` in every plane. Returns whether the link is in an outage.
+  bool count_loss(LinkId link, const LinkCounters* row);
+  // Moves the packet counts to `evidence_`.
+  void flush_counters();
+  [[nodiscard]] LeafEvidence make_empty_evidence() const;
+
+  std::vector<LinkCounters> counters_;  // As LeafEvidence::traffic.
   LeafMembers members_;
-  std::uint32_t plane_count_;
+  std::size_t plane_count_;
   std::uint32_t nic_count_;
   std::uint32_t last_spine_;
+  std::uint64_t sampling_threshold_;
   LeafContext context_;
-  std::vector<LinkHistory> histories_;  // As counters_.
-  PathEvidence evidence_;
+  // The packet count, modulo 2^16, at which each link's latest outage began.
+  HashedTable<LinkId, std::uint16_t> outage_ids_;
+  HashedTable<std::uint64_t, SampledStripe> stripes_;  // By a hash of the header.
+  LeafEvidence evidence_;
 };
 
 }  // namespace spray::metrics

@@ -7,6 +7,7 @@
 #include <string_view>
 #include <type_traits>
 #include <unordered_map>
+#include <utility>
 #include <vector>
 
 #include "base/archive.hpp"
@@ -21,6 +22,22 @@ class KeyedTable : public Map {
   void merge(const KeyedTable& other) {
     for (const auto& [key, value] : other) {
       (*this)[key].merge(value);
+    }
+  }
+
+  // Moves the entries whose keys are new.
+  void merge(KeyedTable&& other) {
+    if (this->empty()) {
+      *this = std::move(other);
+      return;
+    }
+    for (auto& [key, value] : other) {
+      const auto [entry, is_new] = this->try_emplace(key);
+      if (is_new) {
+        entry->second = std::move(value);
+      } else {
+        entry->second.merge(value);
+      }
     }
   }
 

@@ -29,9 +29,9 @@ class LeafMembers {
         is_contiguous_(id_span_ + 1 == context.get_nics().size()),
         topology_(context.topology) {}
 
-  [[nodiscard]] bool contains(NicId nic) const {
-    const bool is_in_span = nic - first_nic_ <= id_span_;
-    return is_contiguous_ ? is_in_span : is_in_span && topology_->get_location(nic).leaf == leaf_;
+  [[nodiscard, gnu::always_inline]] bool contains(NicId nic) const {
+    return nic - first_nic_ <= id_span_ &&
+           (is_contiguous_ || topology_->get_location(nic).leaf == leaf_);
   }
 
  private:

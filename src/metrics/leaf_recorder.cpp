@@ -61,6 +61,7 @@ ResultChunk LeafRecorder::end_step(Picoseconds next_start_time) {
       *bounds_cache_->get_bounds(context_, {chunk_.step, chunk_.start_time, next_start_time}),
       std::exchange(first_posts_, {}));
   chunk_.block_ideals = std::move(bounds.blocks);
+  chunk_.link_bounds[context_.leaf] = bounds.links;
   chunk_.ideal = bounds.with_faults;
   chunk_.fault_free_ideal = bounds.fault_free;
   attach_evidence(chunk_.totals.longest_writes);
@@ -118,6 +119,10 @@ void LeafRecorder::record_write(const WriteRecord& record) {
   }
   chains_.record_write(record);
   if (sampler_.is_sampled(record)) {
+    if (sampled_writes_.empty()) {
+      sampled_writes_.reserve(sampler_.estimate_max_count(
+          context_.plan->compute_incoming_load(context_.get_nics()).write_count));
+    }
     sampled_writes_.push_back(record);
   }
   if (record.completion_time != kNever && record.post_time != kNever) {

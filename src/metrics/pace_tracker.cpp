@@ -156,7 +156,8 @@ void PaceTracker::begin_period(const FailurePeriod& period) {
     receivers_[nic_index].next_slot = round_up_to_slot(std::max(first_window_start, step_start_));
     compute_class_rates(nic_index, period.start, [&](const workload::PlannedWrite& write) {
       const workload::ReceiverHalf& half = memories_[nic_index][write.incoming_index];
-      const std::int64_t unplaced_size = half.is_placed() ? 0 : get_wire_size(half.missing_size);
+      const std::int64_t unplaced_size =
+          half.is_placed() ? 0 : get_wire_size(half.get_missing_size());
       const bool is_posted =
           is_post_planned(write) || noticed_writes_[nic_index].contains(write.incoming_index);
       // Inside a leaf, a placement can precede the notice that adds the whole write.
@@ -190,7 +191,7 @@ bool PaceTracker::is_post_planned(const workload::PlannedWrite& write) const {
 bool PaceTracker::record_post(std::uint32_t nic_index, const workload::PlannedWrite& write,
                               Picoseconds time) {
   has_activity_ = true;
-  backlogs_.add_outgoing_size(nic_index, write.destination, get_wire_size(write.size));
+  backlogs_.record_post(nic_index, write.destination, get_wire_size(write.size));
   const bool is_planned = is_post_planned(write);
   SPRAY_CHECK(!is_planned || time == step_start_ + write.start);
   return !is_planned;

@@ -31,7 +31,8 @@ class PaceTracker {
   void begin_window(Picoseconds start_time, Picoseconds end_time);
   void end_window();
 
-  // This leaf's sample at the end of its last window with a post, a transmission or a placement.
+  // This leaf's sample at the end of its last window with a post, a transmission, an ACK or a
+  // placement.
   [[nodiscard]] const DrainSample& get_drain_sample() const { return own_sample_; }
   // Takes the merged sample of all leaves, between any two windows.
   void record_drain_sample(const DrainSample& sample);
@@ -43,10 +44,16 @@ class PaceTracker {
   // At the receiver, in time order and less than a round trip after the post.
   void record_post_notice(std::uint32_t nic_index, std::uint32_t incoming_index, Picoseconds time);
 
-  // Takes the wire bytes of a first transmission.
-  void record_transmission(std::uint32_t nic_index, NicId destination, std::int64_t size) {
+  // Takes the wire bytes and the packets of a first transmission.
+  void record_transmission(std::uint32_t nic_index, NicId destination, std::int64_t size,
+                           std::uint32_t packet_count) {
     has_activity_ = true;
-    backlogs_.add_outgoing_size(nic_index, destination, -size);
+    backlogs_.record_transmission(nic_index, destination, size, packet_count);
+  }
+  // Takes the NIC's unacknowledged packets after an ACK.
+  void record_acknowledgement(std::uint32_t nic_index, std::uint32_t unacknowledged_count) {
+    has_activity_ = true;
+    backlogs_.set_unacknowledged_count(nic_index, unacknowledged_count);
   }
 
   // Judges the NIC's slot boundaries up to `time`. Call before the first placement in each slot.

@@ -122,19 +122,19 @@ bool is_busier(const ReceiverLoad& left, const ReceiverLoad& right) {
          std::tie(left.placed_size, left.last_placement_offset, right.step, right.nic);
 }
 
-void Totals::merge(const Totals& other) {
+void Totals::merge(Totals other) {
   digest += other.digest;
   for (const CounterField& field : kCounterFields) {
     counters.*field.member += other.counters.*field.member;
   }
   transport_memory_size += other.transport_memory_size;
   blocks.merge(other.blocks);
-  faults.merge(other.faults);
+  faults.merge(std::move(other.faults));
   pace_scores.merge(other.pace_scores);
   incasts.merge(other.incasts);
-  ports.merge(other.ports);
-  links.merge(other.links);
-  evidence.merge(other.evidence);
+  ports.merge(std::move(other.ports));
+  links.merge(std::move(other.links));
+  evidence.merge(std::move(other.evidence));
   loss_repair_times.merge(other.loss_repair_times);
   merge_top_elements(longest_writes, other.longest_writes, kSlowestWriteCount, has_longer_duration);
   merge_top_elements(last_writes, other.last_writes, kSlowestWriteCount, has_later_completion);
@@ -159,7 +159,8 @@ void ResultChunk::merge(ResultChunk&& other) {
   ideal.merge(other.ideal);
   fault_free_ideal.merge(other.fault_free_ideal);
   block_ideals.merge(other.block_ideals);
-  totals.merge(other.totals);
+  link_bounds.merge(other.link_bounds);
+  totals.merge(std::move(other.totals));
   placed_size += other.placed_size;
   receiver_count += other.receiver_count;
   merge_top_elements(busiest_receivers, other.busiest_receivers, kBusiestReceiverCount, is_busier);

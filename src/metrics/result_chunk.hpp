@@ -180,12 +180,45 @@ struct WriteLosses {
   Picoseconds last_repair_duration = kUnset;
 };
 
+enum class ResourceKind : std::uint32_t {
+  kNicOutbound,
+  kNicInbound,
+  kLeafUplinks,
+  kLeafDownlinks,
+  kConnection,
+  kRingChain,
+  kDependencyChain,
+  kWindow,
+  kPostInterval
+};
+
+// A lower bound on a step's duration, and the resource that sets it.
+struct IdealBound {
+  Picoseconds duration{0};  // kNever if the resource never has the capacity.
+  ResourceKind kind = ResourceKind::kNicOutbound;
+  std::uint32_t index = 0;  // A leaf index, or a NIC id (the sender, for a connection or a chain).
+
+  void merge(const IdealBound& other);
+};
+
+// The bounds of one leaf's fabric links.
+struct LeafLinkBounds {
+  IdealBound uplinks;
+  IdealBound downlinks;
+
+  void merge(const LeafLinkBounds& other) {
+    uplinks.merge(other.uplinks);
+    downlinks.merge(other.downlinks);
+  }
+};
+
 // A write, with the evidence about it that its receiver's leaf has.
 struct SlowWrite {
   WriteRecord record{};
   Picoseconds step_start{0};
   WriteLosses losses;
   std::uint64_t receiver_trimmed_packets = 0;  // Trimmed headers at the receiver in the step.
+  IdealBound fabric_bound{};  // Of the fabric links at both ends; set once the step is merged.
 };
 
 // Total orders over posted writes. Failed writes come first in both.
@@ -220,34 +253,13 @@ struct Totals {
   std::vector<SlowWrite> longest_writes;  // Sorted by has_longer_duration.
   std::vector<SlowWrite> last_writes;     // Sorted by has_later_completion.
 
-  void merge(const Totals& other);
+  void merge(Totals other);
 
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(digest, counters, transport_memory_size, blocks, faults, pace_scores, incasts, ports,
             links, evidence, loss_repair_times, longest_writes, last_writes);
   }
-};
-
-enum class ResourceKind : std::uint32_t {
-  kNicOutbound,
-  kNicInbound,
-  kLeafUplinks,
-  kLeafDownlinks,
-  kConnection,
-  kRingChain,
-  kDependencyChain,
-  kWindow,
-  kPostInterval
-};
-
-// A lower bound on a step's duration, and the resource that sets it.
-struct IdealBound {
-  Picoseconds duration{0};  // kNever if the resource never has the capacity.
-  ResourceKind kind = ResourceKind::kNicOutbound;
-  std::uint32_t index = 0;  // A leaf index, or a NIC id (the sender, for a connection or a chain).
-
-  void merge(const IdealBound& other);
 };
 
 // The bound of one traffic block with the fabric to itself, as offsets in the step. A block with
@@ -284,6 +296,7 @@ struct ResultChunk {
   IdealBound ideal;
   IdealBound fault_free_ideal;
   KeyedTable<std::uint32_t, BlockIdeal> block_ideals;
+  KeyedTable<std::uint32_t, LeafLinkBounds> link_bounds;  // By leaf.
   Totals totals;
   std::uint64_t placed_size = 0;
   std::uint64_t receiver_count = 0;
@@ -296,8 +309,8 @@ struct ResultChunk {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(step, leaf_count, start_time, ideal, fault_free_ideal, block_ideals, totals,
-            placed_size, receiver_count, busiest_receivers, goodput, rows);
+    archive(step, leaf_count, start_time, ideal, fault_free_ideal, block_ideals, link_bounds,
+            totals, placed_size, receiver_count, busiest_receivers, goodput, rows);
   }
 };
 

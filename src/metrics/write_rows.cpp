@@ -1,6 +1,7 @@
 #include "metrics/write_rows.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <tuple>
 
 #include "base/hash.hpp"
@@ -28,6 +29,12 @@ double compute_write_share(const Scenario& scenario, const workload::TrafficPlan
 bool WriteSampler::is_sampled(const WriteRecord& record) const {
   return convert_to_unit_interval(
              hash_values(seed_, kSampleStream, record.source, record.destination)) < share_;
+}
+
+std::size_t WriteSampler::estimate_max_count(std::uint64_t write_count) const {
+  const double mean = share_ * static_cast<double>(write_count);
+  return std::min<std::size_t>(write_count,
+                               static_cast<std::size_t>(mean + 4 * std::sqrt(mean)) + 1);
 }
 
 std::string_view get_outcome_name(WriteOutcome outcome) {

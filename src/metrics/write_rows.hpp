@@ -29,6 +29,8 @@ class WriteSampler {
       : seed_(scenario.seed), share_(compute_write_share(scenario, plan)) {}
 
   [[nodiscard]] bool is_sampled(const WriteRecord& record) const;
+  // A number that the sample of `write_count` writes rarely exceeds.
+  [[nodiscard]] std::size_t estimate_max_count(std::uint64_t write_count) const;
 
  private:
   std::uint64_t seed_;

@@ -8,7 +8,7 @@ namespace {
 // The constants are measured: hash tables, schedulers and records of packets in flight.
 std::uint64_t estimate_transport_memory_size(const workload::TrafficLoad& outgoing,
                                              const workload::TrafficLoad& incoming) {
-  constexpr std::uint64_t kSendConnectionOverhead = 64;
+  constexpr std::uint64_t kSendConnectionOverhead = 54;
   constexpr std::uint64_t kQueuedWriteOverhead = 16;
   constexpr std::uint64_t kReceiveConnectionSize = 44;
   return outgoing.connection_count * (sizeof(transport::SendConnection) + kSendConnectionOverhead) +
@@ -29,10 +29,10 @@ Environment::Environment(const Scenario& run_scenario, const Topology& run_topol
 std::uint64_t estimate_memory_size(const Environment& environment, std::span<const NicId> nics) {
   const workload::TrafficLoad outgoing = environment.plan.compute_outgoing_load(nics);
   const workload::TrafficLoad incoming = environment.plan.compute_incoming_load(nics);
-  std::uint64_t size = nics.size() * sizeof(SimulatedNic) +
-                       SendLedger::estimate_memory_size(outgoing) +
-                       incoming.write_count * sizeof(workload::ReceiverHalf) +
-                       estimate_transport_memory_size(outgoing, incoming);
+  std::uint64_t size =
+      nics.size() * sizeof(SimulatedNic) +
+      incoming.write_count * (sizeof(workload::ReceiverHalf) + sizeof(Picoseconds)) +
+      estimate_transport_memory_size(outgoing, incoming);
   if (environment.profile.recycles_labels) {
     size += outgoing.connection_count * sizeof(transport::LabelCache);
   }
@@ -41,7 +41,8 @@ std::uint64_t estimate_memory_size(const Environment& environment, std::span<con
             transport::LabelBalancer::get_connection_size(environment.profile);
   }
   for (const NicId nic : nics) {
-    size += BlockProgress::estimate_memory_size(environment.plan, nic);
+    size += BlockProgress::estimate_memory_size(environment.plan, nic) +
+            SendLedger::estimate_memory_size(environment.plan.compute_outgoing_load({&nic, 1}));
   }
   if (environment.scenario->job.payload == PayloadMode::kBytes) {
     size += incoming.write_count * sizeof(workload::PagedBuffer);

@@ -73,8 +73,7 @@ class BasicLeafNics {
     for (std::size_t index = 0; index < halves.size(); ++index) {
       constexpr std::size_t kPrefetchDistance = 8;
       const LeafMessage& later = halves[std::min(index + kPrefetchDistance, halves.size() - 1)];
-      get_receiver(later).get_memory().prefetch_buffer(
-          workload::get_buffer_address(later.half.incoming_index));
+      get_receiver(later).get_memory().prefetch_write(later.half.incoming_index);
       Nic& receiver = get_receiver(halves[index]);
       recorder_->record_write(join_write(*state_, halves[index],
                                          receiver.get_ledger().get_block_progress(),
@@ -106,7 +105,7 @@ class BasicLeafNics {
   void finish_step() {
     for (Nic& nic : nics_) {
       SPRAY_CHECK(std::ranges::all_of(nic.get_memory().get_halves(), [](const auto& half) {
-        return (half.flags & workload::ReceiverHalf::kJoined) != 0;
+        return half.has_flag(workload::ReceiverHalf::kJoined);
       }));
       nic.record_endpoint();
       for (const SendLedger::FirstPost& post : nic.get_ledger().list_first_posts()) {

@@ -25,26 +25,33 @@ SendLedger::SendLedger(LeafState& leaf, NicId nic)
     : block_progress_(leaf.environment->plan, nic),
       leaf_(&leaf),
       nic_(nic),
-      writes_(leaf.environment->plan.get_outgoing_count(nic)),
-      states_(writes_.size(), WriteState::kSucceeded) {
-  std::vector<std::pair<NicId, std::uint32_t>> destinations(writes_.size());
-  for (std::uint32_t index = 0; index < writes_.size(); ++index) {
+      post_times_(leaf.environment->plan.get_outgoing_count(nic)),
+      states_(post_times_.size(), WriteState::kSucceeded) {
+  std::vector<std::pair<NicId, std::uint32_t>> destinations(post_times_.size());
+  for (std::uint32_t index = 0; index < post_times_.size(); ++index) {
     destinations[index] = {get_write(index).destination, index};
   }
   std::ranges::sort(destinations);
+  if (std::ranges::adjacent_find(destinations, {}, &std::pair<NicId, std::uint32_t>::first) ==
+      destinations.end()) {
+    return;
+  }
+  messages_.resize(destinations.size());
   std::uint32_t peer_count = 0;
   for (std::size_t position = 0; position < destinations.size(); ++position) {
     if (position == 0 || destinations[position].first != destinations[position - 1].first) {
       ++peer_count;
     }
-    writes_[destinations[position].second].peer_index = peer_count - 1;
+    messages_[destinations[position].second].peer_index = peer_count - 1;
   }
   connections_.resize(peer_count);
 }
 
 std::uint64_t SendLedger::estimate_memory_size(const workload::TrafficLoad& outgoing_load) {
-  return outgoing_load.write_count * (sizeof(Write) + sizeof(WriteState)) +
-         outgoing_load.connection_count * sizeof(Connection);
+  const std::uint64_t table_size = outgoing_load.write_count * sizeof(Message) +
+                                   outgoing_load.connection_count * sizeof(Connection);
+  return outgoing_load.write_count * (sizeof(Picoseconds) + sizeof(WriteState)) +
+         (outgoing_load.write_count == outgoing_load.connection_count ? 0 : table_size);
 }
 
 PlannedWrite SendLedger::get_write(std::uint32_t outgoing_index) const {
@@ -67,7 +74,7 @@ void SendLedger::start_step() {
                               (window != 0 && index - segment.outgoing_begin >= window);
       if (is_blocked || !is_ready) {
         states_[index] = is_blocked ? WriteState::kBlocked : WriteState::kAwaitingBlocks;
-        writes_[index].post_time = leaf_->step_start_time;
+        post_times_[index] = leaf_->step_start_time;
         ++leaf_->progress.blocked_count;
       } else {
         states_[index] = WriteState::kScheduled;
@@ -84,10 +91,10 @@ void SendLedger::release_write(std::uint32_t outgoing_index, Picoseconds time) {
   WriteState& state = states_[outgoing_index];
   if (state == WriteState::kBlocked) {
     state = WriteState::kAwaitingBlocks;
-  } else if (state > WriteState::kScheduled || writes_[outgoing_index].post_time <= time) {
+  } else if (state > WriteState::kScheduled || post_times_[outgoing_index] <= time) {
     return;
   }
-  writes_[outgoing_index].post_time = time;
+  post_times_[outgoing_index] = time;
   schedule_write(outgoing_index);
 }
 
@@ -104,8 +111,7 @@ void SendLedger::schedule_write(std::uint32_t outgoing_index) {
   const Picoseconds step_start = leaf_->step_start_time;
   const Picoseconds start_time =
       step_start + leaf_->environment->plan.get_start(write, ready_time - step_start);
-  schedule_.add_released_write(outgoing_index,
-                               std::max(writes_[outgoing_index].post_time, start_time));
+  schedule_.add_released_write(outgoing_index, std::max(post_times_[outgoing_index], start_time));
   update_next_post_time();
 }
 
@@ -148,23 +154,52 @@ void SendLedger::close_connection(Connection& connection) {
   connection = {.generation = connection.generation + 1};
 }
 
-void SendLedger::number_message(std::uint32_t outgoing_index, Picoseconds post_time) {
-  Write& entry = writes_[outgoing_index];
-  Connection& connection = connections_[entry.peer_index];
-  entry.post_time = post_time;
-  entry.generation = connection.generation;
-  entry.message = connection.message_count++;
-  entry.previous_index = std::exchange(connection.last_index, outgoing_index);
+void SendLedger::ensure_connections() {
+  if (connections_.empty()) {
+    connections_.reserve(states_.size());
+    for (const WriteState state : states_) {
+      connections_.push_back(
+          {.message_count = leaf_->step + (state >= WriteState::kPosted ? 1 : 0)});
+    }
+  }
+}
+
+void SendLedger::number_message(std::uint32_t outgoing_index) {
+  ensure_connections();
+  const std::uint32_t peer_index = get_peer_index(outgoing_index);
+  Connection& connection = connections_[peer_index];
+  if (!messages_.empty()) {
+    messages_[outgoing_index] = {peer_index, connection.generation, connection.message_count,
+                                 connection.last_index};
+  }
+  ++connection.message_count;
+  connection.last_index = outgoing_index;
+}
+
+SendLedger::Message SendLedger::get_message(std::uint32_t outgoing_index) const {
+  if (!messages_.empty()) {
+    return messages_[outgoing_index];
+  }
+  if (connections_.empty()) {
+    return {outgoing_index, 0, leaf_->step, kNoIndex};
+  }
+  const Connection& connection = connections_[outgoing_index];
+  return {outgoing_index, connection.generation, connection.message_count - 1, kNoIndex};
 }
 
 void SendLedger::record_post(const PlannedWrite& write, std::optional<std::uint32_t> incarnation,
                              Picoseconds now) {
-  Connection& connection = connections_[writes_[write.outgoing_index].peer_index];
-  // A restart ends an idle connection without any failed write.
-  if (connection.message_count != 0 && incarnation != connection.incarnation) {
-    close_connection(connection);
+  if (!connections_.empty() || incarnation != 0U) {
+    ensure_connections();
+    Connection& connection = connections_[get_peer_index(write.outgoing_index)];
+    // A restart ends an idle connection without any failed write.
+    if (connection.message_count != 0 && incarnation != connection.incarnation) {
+      close_connection(connection);
+    }
+    connection.incarnation = incarnation.value_or(connection.incarnation);
+    number_message(write.outgoing_index);
   }
-  number_message(write.outgoing_index, now);
+  post_times_[write.outgoing_index] = now;
   states_[write.outgoing_index] = WriteState::kPosted;
   // A write that was moved to an earlier time has left a stale entry.
   while (schedule_.get_next_time() != kNever &&
@@ -174,9 +209,7 @@ void SendLedger::record_post(const PlannedWrite& write, std::optional<std::uint3
   post_interval_end_ =
       now + leaf_->environment->plan.draw_post_interval(leaf_->step, nic_, write.outgoing_index);
   update_next_post_time();
-  if (incarnation.has_value()) {
-    connection.incarnation = *incarnation;
-  } else {
+  if (!incarnation.has_value()) {
     complete_write(write, WriteOutcome::kHostCrashed, now);
   }
 }
@@ -190,7 +223,7 @@ void SendLedger::emit_post_notice(const PlannedWrite& write, Picoseconds now) {
 }
 
 void SendLedger::handle_send_completion(const transport::Completion& completion, Picoseconds now) {
-  SPRAY_CHECK(completion.context < writes_.size());
+  SPRAY_CHECK(completion.context < post_times_.size());
   const PlannedWrite write = get_write(static_cast<std::uint32_t>(completion.context));
   const auto require = [&](bool condition, std::string_view problem) {
     if (!condition) {
@@ -200,7 +233,7 @@ void SendLedger::handle_send_completion(const transport::Completion& completion,
   require(states_[write.outgoing_index] == WriteState::kPosted,
           "its sender got a completion while it was not outstanding");
   const WriteOutcome outcome = convert_to_outcome(completion.status);
-  const std::uint32_t previous_index = writes_[write.outgoing_index].previous_index;
+  const std::uint32_t previous_index = get_message(write.outgoing_index).previous_index;
   if (previous_index != kNoIndex) {
     require(states_[previous_index] != WriteState::kPosted,
             "its sender completion is out of order");
@@ -232,39 +265,40 @@ bool SendLedger::follows_failed_overlap(const PlannedWrite& write) const {
   for (std::uint32_t distance = 1; distance <= write.repetition; ++distance) {
     const std::uint32_t index = write.outgoing_index - distance;
     if (get_write(index).size != 0) {
-      const Write& earlier = writes_[index];
-      const Write& later = writes_[write.outgoing_index];
       const workload::HostSchedule& hosts = leaf_->environment->host_schedule;
-      return earlier.generation != later.generation ||
-             hosts.get_restart_count(write.destination, earlier.post_time) !=
-                 hosts.get_restart_count(write.destination, later.post_time);
+      return messages_[index].generation != messages_[write.outgoing_index].generation ||
+             hosts.get_restart_count(write.destination, post_times_[index]) !=
+                 hosts.get_restart_count(write.destination, post_times_[write.outgoing_index]);
     }
   }
   return false;
 }
 
 void SendLedger::emit_half(const PlannedWrite& write, WriteOutcome outcome, Picoseconds time) {
-  const Write& entry = writes_[write.outgoing_index];
+  const Message entry = get_message(write.outgoing_index);
   const bool is_ok = outcome == WriteOutcome::kOk;
   states_[write.outgoing_index] = is_ok ? WriteState::kSucceeded : WriteState::kFailed;
   leaf_->outbox.push_back(
       {.time = time,
        .leaf = leaf_->environment->topology->get_location(write.destination).leaf,
-       .half = {.post_time = entry.post_time,
+       .half = {.post_time = post_times_[write.outgoing_index],
                 .destination = write.destination,
                 .incoming_index = write.incoming_index,
                 .previous_index = entry.previous_index == kNoIndex
                                       ? kNoIndex
                                       : get_write(entry.previous_index).incoming_index,
                 .generation = entry.generation,
-                .message = entry.message,
+                .message = entry.number,
                 .outcome = outcome,
                 .follows_failed_overlap = static_cast<std::uint8_t>(follows_failed_overlap(write)),
                 .ends_block = static_cast<std::uint8_t>(
                     block_progress_.has_ended_at(write.traffic_block, time))}});
-  Connection& connection = connections_[entry.peer_index];
-  if (!is_ok && connection.generation == entry.generation) {
-    close_connection(connection);
+  if (!is_ok) {
+    ensure_connections();
+    if (Connection& connection = connections_[entry.peer_index];
+        connection.generation == entry.generation) {
+      close_connection(connection);
+    }
   }
 }
 
@@ -308,7 +342,7 @@ void SendLedger::activate_trigger(std::uint32_t traffic_block, std::uint32_t tri
 }
 
 void SendLedger::fail_posted_writes(Picoseconds now) {
-  for (std::uint32_t index = 0; index < writes_.size(); ++index) {
+  for (std::uint32_t index = 0; index < post_times_.size(); ++index) {
     if (states_[index] == WriteState::kPosted) {
       complete_write(get_write(index), WriteOutcome::kHostCrashed, now);
     }
@@ -318,9 +352,10 @@ void SendLedger::fail_posted_writes(Picoseconds now) {
 // Cancelled writes are the last messages of their connection, like those flushed by an error.
 void SendLedger::cancel_blocked_writes() {
   std::vector<std::uint32_t> indexes;
-  for (std::uint32_t index = 0; index < writes_.size(); ++index) {
+  for (std::uint32_t index = 0; index < post_times_.size(); ++index) {
     if (states_[index] < WriteState::kScheduled) {
-      number_message(index, kNever);
+      number_message(index);
+      post_times_[index] = kNever;
       indexes.push_back(index);
     }
   }
@@ -337,7 +372,7 @@ std::vector<SendLedger::FirstPost> SendLedger::list_first_posts() const {
     if (!plan.get_config(segment.traffic_block).predecessors.empty()) {
       FirstPost& post = posts.emplace_back(FirstPost{nic_, segment.traffic_block, kNever});
       for (std::uint32_t index = segment.outgoing_begin; index < segment.outgoing_end; ++index) {
-        post.time = std::min(post.time, writes_[index].post_time);
+        post.time = std::min(post.time, post_times_[index]);
       }
     }
   }
@@ -346,12 +381,13 @@ std::vector<SendLedger::FirstPost> SendLedger::list_first_posts() const {
 
 void SendLedger::describe_open_writes(std::size_t limit,
                                       std::vector<std::string>& descriptions) const {
-  for (std::uint32_t index = 0; index < writes_.size() && descriptions.size() < limit; ++index) {
+  for (std::uint32_t index = 0; index < post_times_.size() && descriptions.size() < limit;
+       ++index) {
     if (states_[index] == WriteState::kPosted || states_[index] == WriteState::kScheduled) {
       descriptions.push_back(
           fmt::format("{}, {}", workload::format_write(leaf_->step, get_write(index)),
                       states_[index] == WriteState::kPosted
-                          ? fmt::format("posted at {} ns", writes_[index].post_time.count() / 1000)
+                          ? fmt::format("posted at {} ns", post_times_[index].count() / 1000)
                           : "not posted"));
     }
   }

@@ -26,7 +26,7 @@ class SendLedger {
   SendLedger(LeafState& leaf, NicId nic);
 
   [[nodiscard]] std::uint32_t get_peer_count() const {
-    return static_cast<std::uint32_t>(connections_.size());
+    return static_cast<std::uint32_t>(messages_.empty() ? states_.size() : connections_.size());
   }
 
   [[nodiscard]] const BlockProgress& get_block_progress() const { return block_progress_; }
@@ -68,8 +68,8 @@ class SendLedger {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(next_post_time_, post_interval_end_, schedule_, block_progress_, writes_, states_,
-            connections_);
+    archive(next_post_time_, post_interval_end_, schedule_, block_progress_, post_times_, messages_,
+            states_, connections_);
   }
 
  private:
@@ -82,11 +82,11 @@ class SendLedger {
     kFailed
   };
 
-  struct Write {
-    Picoseconds post_time{0};  // Until the post of a released write: the time of its release.
+  // A write's position on its connection.
+  struct Message {
     std::uint32_t peer_index = 0;
     std::uint32_t generation = 0;
-    std::uint32_t message = 0;
+    std::uint32_t number = 0;
     std::uint32_t previous_index = kNoIndex;  // Outgoing index of the previous message in the step.
   };
 
@@ -99,12 +99,19 @@ class SendLedger {
   };
 
   [[nodiscard]] workload::PlannedWrite get_write(std::uint32_t outgoing_index) const;
+  [[nodiscard]] std::uint32_t get_peer_index(std::uint32_t outgoing_index) const {
+    return messages_.empty() ? outgoing_index : messages_[outgoing_index].peer_index;
+  }
+  // Of a write that has been numbered, and has not ended.
+  [[nodiscard]] Message get_message(std::uint32_t outgoing_index) const;
   // Adds a released write to the schedule, if its block is ready.
   void schedule_write(std::uint32_t outgoing_index);
   void count_finished_write(std::uint32_t traffic_block, Picoseconds now);
   void update_next_post_time();
+  // Fills `connections_` if it is empty.
+  void ensure_connections();
   static void close_connection(Connection& connection);
-  void number_message(std::uint32_t outgoing_index, Picoseconds post_time);
+  void number_message(std::uint32_t outgoing_index);
   void complete_write(const workload::PlannedWrite& write, WriteOutcome outcome, Picoseconds now);
   [[nodiscard]] bool follows_failed_overlap(const workload::PlannedWrite& write) const;
   // Ends `write`, and its connection too unless it succeeded.
@@ -117,9 +124,14 @@ class SendLedger {
   BlockProgress block_progress_;
   LeafState* leaf_;
   NicId nic_;
-  std::vector<Write> writes_;            // By outgoing index.
-  std::vector<WriteState> states_;       // By outgoing index.
-  std::vector<Connection> connections_;  // By peer index.
+  // By outgoing index. Until the post of a released write: the time of its release.
+  std::vector<Picoseconds> post_times_;
+  // By outgoing index. Empty if each peer has one write, whose index is then the peer index.
+  std::vector<Message> messages_;
+  std::vector<WriteState> states_;  // By outgoing index.
+  // By peer index. While `messages_` is empty and every write has been the next message of its
+  // peer's first connection, it is empty too, and a message's number is its step.
+  std::vector<Connection> connections_;
 };
 
 }  // namespace spray::nic

@@ -79,7 +79,7 @@ class BasicSimulatedNic {
       return result;
     }
     recorder_->get_evidence_collector().record_arrival(index_, stripe.header, member,
-                                                       /*is_data=*/true);
+                                                       /*is_data=*/true, now);
     if (memory_.place_synthetic_payload(placement, get_member_address(stripe, member.index), now))
         [[likely]] {
       recorder_->record_placement(index_, stripe.header, member.index, placement.size, now);
@@ -284,7 +284,8 @@ class BasicSimulatedNic {
     recorder_->get_pace_tracker().record_transmission(
         index_, header.destination,
         member_count * kHeaderSize + (member_count - 1) * get_mtu() +
-            transport::get_payload_size(header, member_count - 1, get_mtu()));
+            transport::get_payload_size(header, member_count - 1, get_mtu()),
+        member_count);
   }
 
   void start_endpoint(Picoseconds now) {
@@ -356,7 +357,7 @@ class BasicSimulatedNic {
       return;
     }
     const bool is_data = transport::is_data_class(header);
-    recorder_->get_evidence_collector().record_arrival(index_, header, member, is_data);
+    recorder_->get_evidence_collector().record_arrival(index_, header, member, is_data, now);
     if ((member.marks & transport::PacketMarks::kTrimmed) != 0) [[unlikely]] {
       recorder_->record_trimmed_header(index_);
     }
@@ -380,6 +381,9 @@ class BasicSimulatedNic {
         recorder_->get_evidence_collector().record_discarded_packet(
             header, member.plane, metrics::EvidenceKind::kDuplicate, now);
       }
+    } else {
+      recorder_->get_pace_tracker().record_acknowledgement(index_,
+                                                           endpoint_.get_unacknowledged_count());
     }
     drain_observations(now);
     drain_completions(now);

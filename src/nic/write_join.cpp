@@ -13,11 +13,10 @@ void check_write(const Environment& environment, const SenderHalf& sender,
     }
   };
   const ReceiverHalf& receiver = memory.get_halves()[sender.incoming_index];
-  require((receiver.flags & ReceiverHalf::kJoined) == 0, "it completed twice");
+  require(!receiver.has_flag(ReceiverHalf::kJoined), "it completed twice");
   require(record.first_placement_time >= record.post_time, "it was placed before it was posted");
-  require(
-      (receiver.flags & ReceiverHalf::kOvertookOverlap) == 0 || sender.follows_failed_overlap != 0,
-      workload::kOverlapViolation);
+  require(!receiver.has_flag(ReceiverHalf::kOvertookOverlap) || sender.follows_failed_overlap != 0,
+          workload::kOverlapViolation);
   if (record.outcome == WriteOutcome::kOk) {
     require(record.placement_time != kNever, "it succeeded before all its bytes were placed");
     require(record.delivery_time != kNever, "it succeeded before the receiver's completion");
@@ -29,8 +28,9 @@ void check_write(const Environment& environment, const SenderHalf& sender,
             "it was placed after a restart of its receiver, with the old key");
   }
   if (record.delivery_time != kNever && sender.previous_index != kNoIndex) {
-    const std::uint32_t previous_order = memory.get_halves()[sender.previous_index].delivery_order;
-    require(previous_order != 0 && previous_order < receiver.delivery_order,
+    const std::uint64_t previous_order =
+        memory.get_halves()[sender.previous_index].get_delivery_order();
+    require(previous_order != 0 && previous_order < receiver.get_delivery_order(),
             "it was delivered out of order, before the previous message of its connection");
   }
 }
@@ -47,7 +47,7 @@ WriteRecord join_write(const LeafState& leaf, const LeafMessage& message,
 
   const auto omit_if_late = [&](Picoseconds time) { return time < message.time ? time : kNever; };
   const Picoseconds placement_time =
-      receiver.is_placed() ? omit_if_late(receiver.last_placement_time) : kNever;
+      receiver.is_placed() ? omit_if_late(receiver.get_last_placement_time()) : kNever;
   const std::uint64_t nic_count = environment.scenario->fabric.get_nic_count();
   const WriteRecord record{
       .step = leaf.step,
@@ -58,14 +58,14 @@ WriteRecord join_write(const LeafState& leaf, const LeafMessage& message,
       .message = sender.message,
       .size = write.size,
       .post_time = sender.post_time,
-      .first_placement_time = omit_if_late(receiver.first_placement_time),
+      .first_placement_time = omit_if_late(memory.get_first_placement_time(sender.incoming_index)),
       .placement_time = placement_time,
-      .delivery_time = omit_if_late(receiver.delivery_time),
+      .delivery_time = omit_if_late(receiver.get_delivery_time()),
       .completion_time = message.time,
-      .max_gap = placement_time == kNever ? kNever : receiver.max_gap,
+      .max_gap = placement_time == kNever ? kNever : receiver.get_max_gap(),
       .outcome = sender.outcome,
       .ends_block = sender.ends_block != 0 ||
-                    block_progress.has_ended_at(write.traffic_block, receiver.delivery_time),
+                    block_progress.has_ended_at(write.traffic_block, receiver.get_delivery_time()),
       .incoming_index = sender.incoming_index};
   check_write(environment, sender, record, memory);
   memory.close_write(sender.incoming_index, sender.outcome == WriteOutcome::kOk);

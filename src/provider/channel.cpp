@@ -29,7 +29,7 @@ bool Channel::post_transmit(const Operation& operation, RmaTarget target) {
   if (is_accepted) {
     context_.begin_transmit(operation);
   }
-  has_refused_operation_ = !is_accepted;
+  has_retried_operation_ |= !is_accepted;
   return is_accepted;
 }
 
@@ -44,9 +44,8 @@ void Channel::handle_completion(const spray_completion& completion) {
   handle_notification({kind, upper_bits << kNotificationValueBitCount |
                                  (completion.immediate & kNotificationValueMask)},
                       completion.size);
-  // A peer that was only paused or cut off does not know of the failure, and would wait for ever.
-  // Its liveness checks repeat until a report gets through.
-  if (has_failed() && !has_peer_failed_) {
+  // A peer that was only paused or partitioned does not know of the failure.
+  if (has_failed()) {
     writes_.report_failure();
   }
 }
@@ -104,7 +103,7 @@ void Channel::handle_notification(Notification notification, std::uint64_t size)
     case kPeerStatus:
       if (value != 0) {
         has_peer_failed_ = true;
-        writes_.fail_queue(SPRAY_WRITE_TIMEOUT);
+        writes_.handle_failure_report();
       }
   }
 }
@@ -154,16 +153,24 @@ void Channel::flush_writes() {
 }
 
 void Channel::check_liveness() {
-  const bool depends_on_peer = std::exchange(has_refused_operation_, false) ||
-                               sender_.is_waiting() || receiver_.is_waiting() ||
-                               reads_.is_waiting() || (is_ring_recalled_ && receive_ring_);
+  if (has_failed()) {
+    if (peer_use_ == PeerUse::kNamed) {
+      writes_.report_failure();
+    }
+    return;
+  }
+  const bool depends_on_peer = std::exchange(has_retried_operation_, false) ||
+                               matcher_.has_receive(peer_) || sender_.is_waiting() ||
+                               receiver_.is_waiting() || reads_.is_waiting() ||
+                               (is_ring_recalled_ && receive_ring_);
   if (depends_on_peer && writes_.is_empty()) {
     writes_.append_notification({NotificationKind::kPeerStatus, 0});
     flush_writes();
   }
 }
 
-void Channel::release_rings() {
+void Channel::remove_peer() {
+  peer_use_ = PeerUse::kRemoved;
   ring_writer_.release_ring();
   if (receive_ring_ && !std::exchange(is_ring_recalled_, true)) {
     writes_.append_notification({NotificationKind::kRingRecall});
@@ -179,7 +186,7 @@ void Channel::fail_waiting_operations(spray_write_status status) {
   sender_.fail_sends(status);
   receiver_.fail_receives(status);
   reads_.fail_reads(status);
-  for (const Operation& receive : matcher_.take_directed_receives(peer_)) {
+  for (const Operation& receive : matcher_.take_receives(peer_)) {
     context_.receive_completions.push_back(make_status_entry(receive, status));
   }
 }

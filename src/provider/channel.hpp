@@ -33,30 +33,50 @@ class Channel {
   void flush_writes();
 
   // If an operation depends on the peer and no write is outstanding, posts one, so that a dead
-  // peer causes a timeout instead of an endless wait. Called periodically.
+  // peer causes a timeout instead of an endless wait. After a failure it repeats the report to the
+  // peer, whose receives may wait for the lost messages. Called periodically.
   void check_liveness();
 
+  // A directed FI_PEEK has found no message, so the application may be polling for one.
+  void record_empty_peek() { has_retried_operation_ = true; }
+
+  // The application has named the peer in an operation.
+  void record_use() { peer_use_ = PeerUse::kNamed; }
+
   // Frees both sides' rings once the peer agrees or has failed. A later message gets a new ring.
-  void release_rings();
+  void remove_peer();
 
   // Prepares for the endpoint's close. Only the destructor may follow.
   void revoke_regions();
 
   [[nodiscard]] spray_peer get_peer() const { return peer_; }
 
+  // SPRAY_WRITE_OK while the peer is usable.
+  [[nodiscard]] spray_write_status get_failure() const { return writes_.get_failure(); }
+
+  // Whether a receive from any source may be waiting for a message that this peer cannot deliver.
+  // A peer that was never named may simply have closed, so it counts only if it reports a failure.
+  [[nodiscard]] bool is_failed_source() const {
+    return peer_use_ == PeerUse::kNamed ? has_failed()
+                                        : peer_use_ == PeerUse::kUnnamed && has_peer_failed_;
+  }
+
  private:
+  enum class PeerUse : std::uint8_t { kUnnamed, kNamed, kRemoved };
+
   void handle_notification(Notification notification, std::uint64_t size);
   void handle_records(std::size_t offset, std::size_t size);
   void handle_message(const Record& message);
   void fail_waiting_operations(spray_write_status status);
 
-  [[nodiscard]] bool has_failed() const { return writes_.get_failure() != SPRAY_WRITE_OK; }
+  [[nodiscard]] bool has_failed() const { return get_failure() != SPRAY_WRITE_OK; }
 
   ChannelContext& context_;
   Matcher& matcher_;
   spray_peer peer_;
   std::uint32_t upper_bits_ = 0;  // The value of the peer's latest kUpperBits.
-  bool has_refused_operation_ = false;
+  PeerUse peer_use_ = PeerUse::kUnnamed;
+  bool has_retried_operation_ = false;  // A refused post or an empty peek, since check_liveness.
   bool is_ring_recalled_ = false;
   bool has_peer_failed_ = false;
   WriteQueue writes_{context_, peer_};

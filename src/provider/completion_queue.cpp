@@ -90,8 +90,13 @@ ssize_t CompletionQueue::read_entries(fid_cq* handle, void* buffer, std::size_t 
     if (entries.empty() || count == 0) {
       queue.domain_->make_progress();
     }
-    if (entries.empty() || entries.front().err != 0) {
-      return entries.empty() ? -FI_EAGAIN : -FI_EAVAIL;
+    if (entries.empty()) {
+      return -FI_EAGAIN;
+    }
+    if (fi_cq_err_entry& entry = entries.front(); entry.err != 0) {
+      const bool fails_read = (entry.flags & kFailsQueueRead) != 0;
+      entry.flags &= ~kFailsQueueRead;
+      return fails_read ? -entry.err : -FI_EAVAIL;
     }
     std::size_t index = 0;
     for (; index < count && !entries.empty() && entries.front().err == 0; ++index) {
@@ -113,6 +118,7 @@ ssize_t CompletionQueue::read_error(fid_cq* handle, fi_cq_err_entry* output,
   if (queue.entries_.empty() || queue.entries_.front().err == 0) {
     return -FI_EAGAIN;
   }
+  queue.entries_.front().flags &= ~kFailsQueueRead;
   // With a non-zero err_data_size, err_data is the application's buffer.
   void* const error_data = output->err_data_size != 0 ? output->err_data : nullptr;
   // Version 1.20 appended src_addr, for which an older application has no space.

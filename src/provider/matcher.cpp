@@ -54,7 +54,12 @@ std::optional<Operation> Matcher::take_receive_by_context(const void* context) {
   return receives_.extract(entry).mapped();
 }
 
-std::vector<Operation> Matcher::take_directed_receives(spray_peer source) {
+bool Matcher::has_receive(SourceFilter source) const {
+  const auto entry = receives_.lower_bound({source, 0});
+  return entry != receives_.end() && entry->first.first == source;
+}
+
+std::vector<Operation> Matcher::take_receives(SourceFilter source) {
   std::vector<Operation> result;
   for (auto entry = receives_.lower_bound({source, 0});
        entry != receives_.end() && entry->first.first == source; entry = receives_.erase(entry)) {

@@ -30,7 +30,10 @@ class Matcher {
   [[nodiscard]] std::optional<Operation> take_receive(spray_peer source,
                                                       const RecordHeader& message);
   [[nodiscard]] std::optional<Operation> take_receive_by_context(const void* context);
-  [[nodiscard]] std::vector<Operation> take_directed_receives(spray_peer source);
+
+  // These concern the receives that were posted with exactly the filter `source`.
+  [[nodiscard]] std::vector<Operation> take_receives(SourceFilter source);
+  [[nodiscard]] bool has_receive(SourceFilter source) const;
 
   // Returns null if no message matches.
   [[nodiscard]] const UnexpectedMessage* find_message(const Operation& receive,

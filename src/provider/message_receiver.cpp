@@ -44,10 +44,11 @@ void MessageReceiver::deliver_message(std::uint64_t sequence, const Record& mess
 
 void MessageReceiver::handle_payload(std::uint32_t id) {
   if (granted_receives_.empty() || granted_receives_.front().id != id) {
-    return;  // The receive has already failed.
+    return;  // The receive has already failed. Without a receipt, so does the send.
   }
   pending_completions_[granted_receives_.front().sequence].is_ready = true;
   granted_receives_.pop_front();
+  ++unreported_receipt_count_;
   report_completions();
 }
 

@@ -18,8 +18,14 @@ bool MessageSender::post_send(const Operation& operation) {
 }
 
 void MessageSender::flush_sends() {
+  finish_unconfirmed_sends(SPRAY_WRITE_OK);
   while (!backlog_.empty() && append_message(backlog_.front())) {
     backlog_.pop_front();
+  }
+  // In one post with a payload, a grant could arrive after most of it. The two directions of an
+  // exchange would then take turns.
+  if (!grants_.empty()) {
+    writes_.flush_entries();
   }
   for (const RecordHeader& grant : std::exchange(grants_, {})) {
     append_payload(grant);
@@ -49,7 +55,7 @@ bool MessageSender::append_eager_message(const Operation& operation, RecordHeade
   }
   buffered_size_ += sizeof(header) + header.size;
   if (needs_receipt) {
-    unconfirmed_sends_.push_back(operation);
+    unconfirmed_sends_.push_back({operation});
   } else {
     entry->operations.push_back(operation);
   }
@@ -79,13 +85,17 @@ void MessageSender::append_payload(const RecordHeader& grant) {
                              {NotificationKind::kPayload, grant.id});
   injected_bytes.resize(operation.is_injected ? grant.size : 0);
   entry.staged_bytes = std::move(injected_bytes);
-  entry.operations.push_back(operation);
+  entry.attach_counter(unconfirmed_sends_.emplace_back(UnconfirmedSend{operation}).write_count);
 }
 
-void MessageSender::handle_receipts(std::uint32_t count) {
-  for (; count != 0 && !unconfirmed_sends_.empty(); --count) {
-    context_.finish_transmit(unconfirmed_sends_.front(), SPRAY_WRITE_OK);
+void MessageSender::finish_unconfirmed_sends(spray_write_status failure) {
+  while (!unconfirmed_sends_.empty() && unconfirmed_sends_.front().write_count == 0 &&
+         (receipt_count_ != 0 || failure != SPRAY_WRITE_OK)) {
+    const bool has_receipt = receipt_count_ != 0;
+    context_.finish_transmit(unconfirmed_sends_.front().operation,
+                             has_receipt ? SPRAY_WRITE_OK : failure);
     unconfirmed_sends_.pop_front();
+    receipt_count_ -= has_receipt ? 1 : 0;
   }
 }
 
@@ -94,7 +104,7 @@ void MessageSender::fail_sends(spray_write_status status) {
   for (const auto& [id, send] : std::exchange(announced_sends_, {})) {
     context_.finish_transmit(send.operation, status);
   }
-  backlog_.splice(backlog_.begin(), unconfirmed_sends_);
+  finish_unconfirmed_sends(status);
   for (const Operation& operation : std::exchange(backlog_, {})) {
     context_.finish_transmit(operation, status);
   }

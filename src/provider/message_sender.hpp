@@ -16,14 +16,16 @@ class MessageSender {
   // because its application has no reason to poll until the backlog has left.
   [[nodiscard]] bool post_send(const Operation& operation);
 
-  // Appends the backlog as far as the ring has space, and then the granted payloads.
+  // Ends the confirmed sends. Appends the backlog as far as the ring has space, and then the
+  // granted payloads.
   void flush_sends();
 
   void handle_grant(const RecordHeader& grant) { grants_.push_back(grant); }
-  void handle_receipts(std::uint32_t count);
+  void handle_receipts(std::uint32_t count) { receipt_count_ += count; }
   void handle_buffer_credit(std::uint32_t size) { buffered_size_ -= size; }
 
-  // Ends every send that waits for the peer.
+  // Ends every send that waits for the peer. One whose payload is still being written ends in a
+  // call after that write.
   void fail_sends(spray_write_status status);
 
   [[nodiscard]] bool has_backlog() const { return !backlog_.empty(); }
@@ -37,18 +39,28 @@ class MessageSender {
     std::vector<std::byte> injected_bytes;
   };
 
+  // The success of a payload's write is no confirmation: the peer's side of the channel may have
+  // failed, and ended the receive with an error, before it polled that write's completion.
+  struct UnconfirmedSend {
+    Operation operation;
+    std::size_t write_count = 0;  // Outstanding writes that read its buffer.
+  };
+
   // These return false if the ring lacks the space.
   bool append_message(const Operation& operation);
   bool append_eager_message(const Operation& operation, RecordHeader header);
   bool append_announcement(const Operation& operation, RecordHeader header);
 
   void append_payload(const RecordHeader& grant);
+  // Ends the sends that have a receipt and, unless `failure` is SPRAY_WRITE_OK, the others too.
+  void finish_unconfirmed_sends(spray_write_status failure);
 
   ChannelContext& context_;
   WriteQueue& writes_;
   RingWriter& ring_;
   std::list<Operation> backlog_;
-  std::list<Operation> unconfirmed_sends_;  // Eager sends that wait for a receipt.
+  std::list<UnconfirmedSend> unconfirmed_sends_;  // In the order of their receipts.
+  std::size_t receipt_count_ = 0;                 // The prefix of those that has one.
   std::map<std::uint32_t, AnnouncedSend> announced_sends_;
   std::list<RecordHeader> grants_;
   std::size_t buffered_size_ = 0;  // An upper bound of what the peer buffers.

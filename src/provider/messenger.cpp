@@ -16,10 +16,13 @@ constexpr std::chrono::milliseconds kLingerTimeout{500};
 }  // namespace
 
 Messenger::Messenger(const spray_options& options, CompletionList& transmit_completions,
-                     CompletionList& receive_completions)
+                     CompletionList& receive_completions, bool has_directed_receive)
     : endpoint_(std::in_place, options),
       context_{*endpoint_, transmit_completions, receive_completions},
-      contact_region_(endpoint_->register_memory({})) {}
+      contact_region_(endpoint_->register_memory({})),
+      has_directed_receive_(has_directed_receive) {
+  endpoint_->defer_acknowledgements();
+}
 
 // Outstanding writes read the channels' staged bytes until the endpoint has closed, and a region
 // must be revoked before that.
@@ -86,7 +89,7 @@ void Messenger::expect_peers(std::size_t count) {
 void Messenger::remove_peer(const Name& name) {
   // A peer that has only sent has a channel, but no entry in `peers_`.
   if (peers_.contains(name) || peers_.size() < channels_.size()) {
-    connect_channel(name).release_rings();
+    connect_channel(name).remove_peer();
     flush_channels();
   }
 }
@@ -96,8 +99,7 @@ bool Messenger::post_transmit(const Name& destination, const Operation& operatio
   if (context_.transmit_count >= kQueueSize) {
     return false;
   }
-  Channel& channel = connect_channel(destination);
-  channel.send_greeting(destination.get_contact_key(), contact_region_.get_key());
+  Channel& channel = open_channel(destination);
   const bool is_accepted = channel.post_transmit(operation, target);
   if (!has_successor) {
     flush_channels();
@@ -128,9 +130,16 @@ void Messenger::peek_message(const Operation& receive, const Name* source, std::
   }
   // A queue that has an entry makes no progress when it is read, and every peek adds one.
   make_progress();
-  const UnexpectedMessage* match = matcher_.find_message(receive, make_filter(source));
+  const SourceFilter filter = make_filter(source);
+  const UnexpectedMessage* match = matcher_.find_message(receive, filter);
   if (match == nullptr) {
-    context_.receive_completions.push_back(make_entry(receive, FI_ENOMSG));
+    const spray_write_status failure = find_source_failure(filter);
+    context_.receive_completions.push_back(failure == SPRAY_WRITE_OK
+                                               ? make_entry(receive, FI_ENOMSG)
+                                               : make_status_entry(receive, failure));
+    if (filter) {
+      get_channel(*filter).record_empty_peek();
+    }
     return;
   }
   context_.receive_completions.push_back(make_peek_entry(receive, match->header));
@@ -184,22 +193,54 @@ Channel& Messenger::connect_channel(const Name& name) {
   return get_channel(entry->second);
 }
 
+Channel& Messenger::open_channel(const Name& name) {
+  Channel& channel = connect_channel(name);
+  channel.record_use();
+  channel.send_greeting(name.get_contact_key(), contact_region_.get_key());
+  return channel;
+}
+
 SourceFilter Messenger::make_filter(const Name* source) {
-  return source == nullptr ? SourceFilter{} : connect_channel(*source).get_peer();
+  return source == nullptr ? SourceFilter{} : open_channel(*source).get_peer();
+}
+
+spray_write_status Messenger::find_source_failure(SourceFilter source) const {
+  if (!source && has_directed_receive_ && !failed_sources_.empty()) {
+    source = *failed_sources_.begin();
+  }
+  return source ? channels_.at(*source).get_failure() : SPRAY_WRITE_OK;
 }
 
 void Messenger::flush_channels() {
-  std::ranges::for_each(unflushed_channels_, &Channel::flush_writes);
+  for (Channel* channel : unflushed_channels_) {
+    channel->flush_writes();
+    if (channel->is_failed_source()) {
+      failed_sources_.insert(channel->get_peer());
+    } else {
+      failed_sources_.erase(channel->get_peer());
+    }
+  }
   unflushed_channels_.clear();
+  if (const spray_write_status failure = find_source_failure({}); failure != SPRAY_WRITE_OK) {
+    for (const Operation& receive : matcher_.take_receives({})) {
+      context_.receive_completions.push_back(make_status_entry(receive, failure));
+    }
+  }
 }
 
 void Messenger::poll_endpoint(std::chrono::nanoseconds timeout) {
   flush_channels();
   std::array<spray_completion, 256> buffer;
+  bool has_received = false;
   for (const spray_completion& completion : endpoint_->poll_completions(buffer, timeout)) {
     get_channel(completion.peer).handle_completion(completion);
+    has_received |= completion.kind == SPRAY_COMPLETION_RECEIVE;
   }
   flush_channels();
+  if (has_received) {
+    // Sends the ACKs that no grant or credit has carried, before the application sees a message.
+    endpoint_->post_writes({});
+  }
   if (const auto now = std::chrono::steady_clock::now(); now >= next_liveness_check_) {
     next_liveness_check_ = now + kLivenessPeriod;
     for (auto& [peer, channel] : channels_) {

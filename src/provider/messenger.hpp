@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <set>
 #include <unordered_map>
 
 #include "provider/channel.hpp"
@@ -12,9 +13,10 @@ namespace spray::provider {
 // application must retry.
 class Messenger {
  public:
-  // Both lists must outlive the messenger.
+  // Both lists must outlive the messenger. With `has_directed_receive`, a receive without a source
+  // depends on every peer, and fails if one has. Otherwise it is a buffer that never fails.
   Messenger(const spray_options& options, CompletionList& transmit_completions,
-            CompletionList& receive_completions);
+            CompletionList& receive_completions, bool has_directed_receive);
   Messenger(const Messenger&) = delete;
   Messenger& operator=(const Messenger&) = delete;
   // Discards the outstanding operations, with no completions. It first lingers for injected ones,
@@ -59,8 +61,12 @@ class Messenger {
   // These also schedule the channel for flush_channels.
   Channel& get_channel(spray_peer peer);
   Channel& connect_channel(const Name& name);
+  // For an operation that names the peer. Greets the peer at the first contact.
+  Channel& open_channel(const Name& name);
 
   SourceFilter make_filter(const Name* source);
+  // Returns the status with which an unmatched receive from `source` fails, or SPRAY_WRITE_OK.
+  [[nodiscard]] spray_write_status find_source_failure(SourceFilter source) const;
   void flush_channels();
   void poll_endpoint(std::chrono::nanoseconds timeout);
   void linger_before_close();
@@ -74,6 +80,8 @@ class Messenger {
   std::unordered_map<spray_peer, Channel> channels_;
   std::unordered_map<Name, spray_peer, NameHash> peers_;
   std::vector<Channel*> unflushed_channels_;  // May have duplicates.
+  bool has_directed_receive_;
+  std::set<spray_peer> failed_sources_;  // The channels for which is_failed_source holds.
   std::chrono::steady_clock::time_point next_liveness_check_;
 };
 

@@ -19,6 +19,12 @@ fi_cq_err_entry make_status_entry(const Operation& operation, spray_write_status
   constexpr std::array kErrors = {0, FI_ETIMEDOUT, FI_EACCES, FI_EINVAL, FI_ECANCELED, FI_EIO};
   fi_cq_err_entry entry = make_entry(operation, kErrors.at(status));
   entry.prov_errno = status;
+  // The application tracks no request for such an operation, and the entry identifies none. Open
+  // MPI dereferences the context of every error entry, but reports an error of fi_cq_read.
+  const bool is_peer_failure = status == SPRAY_WRITE_TIMEOUT || status == SPRAY_WRITE_HOST_CRASHED;
+  if (is_peer_failure && operation.context == nullptr && !operation.reports_success) {
+    entry.flags |= kFailsQueueRead;
+  }
   return entry;
 }
 

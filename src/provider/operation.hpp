@@ -17,6 +17,10 @@ namespace spray::provider {
 // The entries of a completion queue, errors included, in the order of their occurrence.
 using CompletionList = std::deque<fi_cq_err_entry>;
 
+// An internal flag of an error entry: the first fi_cq_read that reaches it returns the negated
+// error in place of -FI_EAVAIL, and clears the flag.
+inline constexpr std::uint64_t kFailsQueueRead = std::uint64_t{1} << 63;
+
 // What the success of a send means; see fi_cq(3).
 enum class CompletionLevel : std::uint8_t {
   kTransmit,  // The message is in the peer's memory.

@@ -52,7 +52,7 @@ enum class NotificationKind : std::uint8_t {
   kRingCredit,    // Value: bytes of the ring that have become free.
   kRecords,       // The write holds whole records. Value: its offset in the ring.
   kBufferCredit,  // Value: bytes of eager messages that are no longer buffered.
-  kReceipt,       // Value: the number of messages with kNeedsReceipt that have been processed.
+  kReceipt,       // Value: the number of processed payloads and messages with kNeedsReceipt.
   kPayload,       // The oldest granted message is placed. Value: its id.
   kReadReply,     // The oldest read has ended. Value: its id.
   kReadStatus,    // Precedes the kReadReply of a refused read. Value: a spray_write_status.

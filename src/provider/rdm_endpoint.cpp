@@ -135,7 +135,8 @@ int RdmEndpoint::enable_endpoint() {
   const auto get_completions = [this](const Direction& direction) -> CompletionList& {
     return direction.queue ? (*direction.queue)->get_entries() : unbound_completions_;
   };
-  messenger_.emplace(options, get_completions(transmit_), get_completions(receive_));
+  messenger_.emplace(options, get_completions(transmit_), get_completions(receive_),
+                     has_directed_receive_);
   try {
     domain_->add_messenger(*messenger_);
   } catch (...) {

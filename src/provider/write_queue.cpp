@@ -94,11 +94,17 @@ void WriteQueue::flush_entries() {
 
 void WriteQueue::report_failure() {
   flush_entries();
-  if (entries_.empty() && has_contact_key()) {
+  if (report_state_ == ReportState::kRequired && entries_.empty() && has_contact_key()) {
     context_.endpoint.reset_peer(peer_);
     append_notification({NotificationKind::kPeerStatus, 1});
     post_deferred_entries();
+    report_state_ = ReportState::kOutstanding;
   }
+}
+
+void WriteQueue::handle_failure_report() {
+  report_state_ = ReportState::kUnnecessary;
+  fail_queue(SPRAY_WRITE_TIMEOUT);
 }
 
 void WriteQueue::post_deferred_entries() {
@@ -123,6 +129,11 @@ void WriteQueue::post_entries(const std::list<Entry>& entries) {
 }
 
 void WriteQueue::handle_completion(spray_write_status status) {
+  if (report_state_ == ReportState::kOutstanding) {
+    // The contact key is invalid only if the peer has closed.
+    const bool is_final = status == SPRAY_WRITE_OK || status == SPRAY_WRITE_INVALID_KEY;
+    report_state_ = is_final ? ReportState::kUnnecessary : ReportState::kRequired;
+  }
   if (status == SPRAY_WRITE_FLUSHED && failure_ == SPRAY_WRITE_OK) {
     ++flushed_count_;
   } else {

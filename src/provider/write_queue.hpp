@@ -62,8 +62,11 @@ class WriteQueue {
   // Ends the use of the peer, with `status` as the cause.
   void fail_queue(spray_write_status status);
 
-  // Tells the peer of the failure, unless an earlier write is still outstanding.
+  // Tells the peer of the failure, unless it knows or an earlier write is still outstanding.
   void report_failure();
+
+  // The peer has reported that its side has failed.
+  void handle_failure_report();
 
   [[nodiscard]] bool is_empty() const { return entries_.empty(); }
 
@@ -71,6 +74,8 @@ class WriteQueue {
   [[nodiscard]] spray_write_status get_failure() const { return failure_; }
 
  private:
+  enum class ReportState : std::uint8_t { kRequired, kOutstanding, kUnnecessary };
+
   Entry& append_entry(RmaTarget target, std::span<const std::byte> source,
                       std::optional<Notification> notification);
   [[nodiscard]] SharedBytes copy_injected_bytes(std::span<const std::byte> source) const;
@@ -83,6 +88,7 @@ class WriteQueue {
   spray_key contact_key_ = 0;
   std::uint32_t upper_bits_ = 0;  // The value of the latest kUpperBits.
   spray_write_status failure_ = SPRAY_WRITE_OK;
+  ReportState report_state_ = ReportState::kRequired;  // Applies after a failure.
   // A channel's queues are lists because an empty std::deque allocates 576 bytes.
   std::list<Entry> deferred_entries_;
   std::list<Entry> entries_;

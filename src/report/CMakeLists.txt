@@ -27,5 +27,6 @@ configure_file(page/page.cpp.in page.cpp @ONLY)
 target_sources(spray_report PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/page.cpp)
 
 # These loop over millions of routes in a large run.
-set_source_files_properties(component_index.cpp event_attribution.cpp suspects.cpp
+set_source_files_properties(arrival_skew.cpp component_index.cpp event_attribution.cpp route_index.cpp
+                            source_model.cpp stripe_sample.cpp suspects.cpp
                             PROPERTIES COMPILE_OPTIONS $<$<CONFIG:Release>:-O2>)

@@ -56,7 +56,7 @@ ComponentIndex::ComponentIndex(const Scenario& scenario, const Topology& topolog
       spine_count_(std::max(named_spine_count_, 1U)),
       stride_(scenario.fabric.plane_count + 1) {
   for (std::uint32_t leaf = 0; leaf < topology.get_leaf_count(); ++leaf) {
-    leaf_traffic_.push_back(&evidence.traffic.get_value(leaf));
+    leaves_.push_back(&evidence.get_value(leaf));
   }
   const auto get_spine = [&](std::uint32_t index) {
     return named_spine_count_ == 0 ? Component::kAny : index % spine_count_;
@@ -104,56 +104,31 @@ double ComponentIndex::get_nominal_traffic(std::uint32_t number) const {
   return std::max(site.traffic / (number % stride_ == 0 || has_one_port ? 1.0 : stride_ - 1), 1.0);
 }
 
-void ComponentIndex::list_components(const metrics::EvidenceKey& key,
-                                     const metrics::RouteEvents& route,
-                                     std::vector<std::uint32_t>& numbers) const {
-  numbers.assign(1, key.plane + 1U);
-  // Takes the sites of one kind at both ends of the route.
-  const auto add_ends = [&](std::uint32_t site, std::uint32_t far_site, bool has_plane = true) {
-    for (;; site = far_site) {
-      numbers.push_back(site * stride_);
-      if (has_plane) {
-        numbers.push_back(site * stride_ + key.plane + 1);
-      }
-      if (site == far_site) {
-        return;
-      }
-    }
-  };
-  const std::uint32_t leaf = topology_->get_location(route.observer).leaf;
-  const std::uint32_t far_leaf = topology_->get_location(route.peer).leaf;
-  add_ends(first_nic_ + route.observer, first_nic_ + route.peer);
-  add_ends(first_leaf_ + leaf, first_leaf_ + far_leaf);
-  if (const std::uint32_t host_size = topology_->get_config().nics_per_host; host_size > 1) {
-    add_ends(first_host_ + route.observer / host_size, first_host_ + route.peer / host_size,
-             /*has_plane=*/false);
+bool ComponentIndex::is_outbound(const Component& component, NicId sender, NicId receiver) const {
+  const std::uint32_t leaf = topology_->get_location(sender).leaf;
+  if (component.nic != Component::kAny) {
+    return sender == component.nic;
   }
-  if (leaf != far_leaf) {
-    const std::uint32_t spine = key.spine == metrics::EvidenceKey::kNoSpine ? 0 : key.spine;
-    add_ends(first_fabric_link_ + leaf * spine_count_ + spine,
-             first_fabric_link_ + far_leaf * spine_count_ + spine);
-    add_ends(first_spine_ + spine, first_spine_ + spine);
-  }
+  return component.leaf == Component::kAny ? sender < receiver : leaf == component.leaf;
 }
 
-std::vector<metrics::LinkId> ComponentIndex::list_links(const Component& component) const {
+void ComponentIndex::visit_links(const Component& component, auto visit) const {
   const FabricConfig& fabric = topology_->get_config();
-  std::vector<metrics::LinkId> links;
   const auto add_planes = [&](metrics::LinkId link) {
     for (auto [plane, end] = get_range(component.plane, fabric.plane_count); plane < end; ++plane) {
       link.plane = static_cast<std::uint8_t>(plane);
-      links.push_back(link);
+      visit(link);
     }
   };
   if (component.nic != Component::kAny) {
     add_planes(metrics::make_nic_link(0, component.nic));
-    return links;
+    return;
   }
   if (component.host != Component::kAny) {
     for (std::uint32_t index = 0; index < fabric.nics_per_host; ++index) {
       add_planes(metrics::make_nic_link(0, component.host * fabric.nics_per_host + index));
     }
-    return links;
+    return;
   }
   for (auto [leaf, leaf_end] = get_range(component.leaf, topology_->get_leaf_count());
        leaf < leaf_end; ++leaf) {
@@ -167,21 +142,34 @@ std::vector<metrics::LinkId> ComponentIndex::list_links(const Component& compone
       }
     }
   }
+}
+
+std::vector<metrics::LinkId> ComponentIndex::list_links(const Component& component) const {
+  std::vector<metrics::LinkId> links;
+  visit_links(component, [&](metrics::LinkId link) { links.push_back(link); });
   return links;
+}
+
+std::uint32_t ComponentIndex::get_leaf(metrics::LinkId link) const {
+  return link.scope == metrics::LinkId::Scope::kNicLink ? topology_->get_location(link.node).leaf
+                                                        : link.node;
+}
+
+const metrics::LinkOutages& ComponentIndex::get_outages(metrics::LinkId link) const {
+  return leaves_[get_leaf(link)]->outages.get_value(link);
 }
 
 metrics::LinkTraffic ComponentIndex::sum_links(const Component& component) const {
   metrics::LinkTraffic sum;
-  for (const metrics::LinkId& link : list_links(component)) {
-    const bool is_nic_link = link.scope == metrics::LinkId::Scope::kNicLink;
-    const std::uint32_t leaf = is_nic_link ? topology_->get_location(link.node).leaf : link.node;
-    const std::size_t row = is_nic_link ? topology_->get_location(link.node).index
-                                        : topology_->get_leaf_nics(leaf).size() + link.spine;
-    if (const auto& links = leaf_traffic_[leaf]->links; !links.empty()) {
-      sum.data_packets += links[row * (stride_ - 1) + link.plane].data_packets;
-      sum.marked_packets += links[row * (stride_ - 1) + link.plane].marked_packets;
+  visit_links(component, [&](metrics::LinkId link) {
+    const std::uint32_t leaf = get_leaf(link);
+    const std::size_t row = link.scope == metrics::LinkId::Scope::kNicLink
+                                ? topology_->get_location(link.node).index
+                                : topology_->get_leaf_nics(leaf).size() + link.spine;
+    if (const auto& traffic = leaves_[leaf]->traffic; !traffic.empty()) {
+      sum.merge(traffic[row * (stride_ - 1) + link.plane]);
     }
-  }
+  });
   return sum;
 }
 

@@ -37,6 +37,7 @@ class ComponentIndex {
   ComponentIndex(const Scenario& scenario, const Topology& topology,
                  const metrics::PathEvidence& evidence);
 
+  [[nodiscard]] const Topology& get_topology() const { return *topology_; }
   [[nodiscard]] std::uint32_t get_count() const {
     return static_cast<std::uint32_t>(sites_.size()) * stride_;
   }
@@ -44,21 +45,31 @@ class ComponentIndex {
   [[nodiscard]] std::uint32_t get_nic_number(NicId nic) const {
     return (first_nic_ + nic) * stride_;
   }
+  [[nodiscard]] std::uint32_t get_leaf_number(std::uint32_t leaf) const {
+    return (first_leaf_ + leaf) * stride_;
+  }
   // The same component across all planes.
   [[nodiscard]] std::uint32_t get_all_planes(std::uint32_t number) const {
     return number - number % stride_;
+  }
+  [[nodiscard]] bool spans_planes(std::uint32_t number) const { return number % stride_ == 0; }
+  // Only NICs and hosts span the planes.
+  [[nodiscard]] bool is_hardware(std::uint32_t number) const {
+    return !spans_planes(number) || number >= get_nic_number(0);
   }
   // How many components have the same kind of coordinates.
   [[nodiscard]] double count_alternatives(std::uint32_t number) const;
   // The data packets that it would carry if no sender avoided it. At least 1.
   [[nodiscard]] double get_nominal_traffic(std::uint32_t number) const;
 
-  // Replaces `numbers` with the components on a route, apart from the whole fabric.
-  void list_components(const metrics::EvidenceKey& key, const metrics::RouteEvents& route,
-                       std::vector<std::uint32_t>& numbers) const;
+  // Calls `visit` with the number of each component on a route, apart from the whole fabric.
+  void visit_components(const metrics::RouteEvents& route, auto visit) const;
+  // Which of the component's two directions a packet takes.
+  [[nodiscard]] bool is_outbound(const Component& component, NicId sender, NicId receiver) const;
 
   // The links at which the traffic of `component` is counted.
   [[nodiscard]] std::vector<metrics::LinkId> list_links(const Component& component) const;
+  [[nodiscard]] const metrics::LinkOutages& get_outages(metrics::LinkId link) const;
   // The data packets that it did carry.
   [[nodiscard]] metrics::LinkTraffic sum_traffic(const Component& component) const;
 
@@ -72,10 +83,12 @@ class ComponentIndex {
 
   // Adds `count` sites, and returns the index of the first.
   std::uint32_t add_sites(std::uint32_t count, auto make_component);
+  void visit_links(const Component& component, auto visit) const;
+  [[nodiscard]] std::uint32_t get_leaf(metrics::LinkId link) const;
   [[nodiscard]] metrics::LinkTraffic sum_links(const Component& component) const;
 
   const Topology* topology_;
-  std::vector<const metrics::LeafTraffic*> leaf_traffic_;
+  std::vector<const metrics::LeafEvidence*> leaves_;
   std::uint32_t named_spine_count_;
   std::uint32_t spine_count_;  // At least 1.
   std::uint32_t stride_;       // Numbers for each site.
@@ -86,5 +99,35 @@ class ComponentIndex {
   std::uint32_t first_nic_ = 0;
   std::uint32_t first_host_ = 0;
 };
+
+void ComponentIndex::visit_components(const metrics::RouteEvents& route, auto visit) const {
+  visit(route.plane + 1U);
+  // Takes the sites of one kind at both ends of the route.
+  const auto visit_ends = [&](std::uint32_t site, std::uint32_t far_site, bool has_plane = true) {
+    for (;; site = far_site) {
+      visit(site * stride_);
+      if (has_plane) {
+        visit(site * stride_ + route.plane + 1);
+      }
+      if (site == far_site) {
+        return;
+      }
+    }
+  };
+  const std::uint32_t leaf = topology_->get_location(route.observer).leaf;
+  const std::uint32_t far_leaf = topology_->get_location(route.peer).leaf;
+  visit_ends(first_nic_ + route.observer, first_nic_ + route.peer);
+  visit_ends(first_leaf_ + leaf, first_leaf_ + far_leaf);
+  if (const std::uint32_t host_size = topology_->get_config().nics_per_host; host_size > 1) {
+    visit_ends(first_host_ + route.observer / host_size, first_host_ + route.peer / host_size,
+               /*has_plane=*/false);
+  }
+  if (leaf != far_leaf) {
+    const std::uint32_t spine = route.spine == metrics::kNoSpine ? 0 : route.spine;
+    visit_ends(first_fabric_link_ + leaf * spine_count_ + spine,
+               first_fabric_link_ + far_leaf * spine_count_ + spine);
+    visit_ends(first_spine_ + spine, first_spine_ + spine);
+  }
+}
 
 }  // namespace spray::report

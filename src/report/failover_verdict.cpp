@@ -113,6 +113,21 @@ std::string describe_control(const FailureTests& tests) {
       pace_score ? "the lowest pace was " + format_pace_score(*pace_score) : "no pace was judged");
 }
 
+// The control lacks every fault, so it cannot tell a failure's dip from that of another fault.
+std::string describe_other_faults(std::span<const Fault> faults, const FailureTests& tests) {
+  const Picoseconds start = faults[tests.fault_index].start;
+  const auto other_count =
+      std::ranges::count_if(faults, [&](const Fault& fault) { return fault.start <= start; }) - 1;
+  if (other_count == 0 || tests.get_verdict() == Verdict::kHeld) {
+    return "";
+  }
+  return fmt::format(
+      " {} had started by then and may cause the dip, since a control lacks every fault. To judge "
+      "fault {} by itself, run a scenario that has no other.",
+      other_count == 1 ? "Another fault" : format_count(other_count) + " other faults",
+      tests.fault_index);
+}
+
 }  // namespace
 
 metrics::PaceScore get_pace_score(const RunSummary& summary, std::uint32_t fault_index) {
@@ -152,12 +167,13 @@ PromiseResult judge_failover(const RunSummary& summary) {
     return result;
   }
   result.evidence = fmt::format(
-      "No write failed.{}{}{}",
+      "No write failed.{}{}{}{}",
       has_one_fault
           ? ""
           : fmt::format(" Each failure is judged until the next fault; the worst is fault {}.",
                         worst.fault_index),
-      describe_tests(worst), describe_control(worst));
+      describe_tests(worst), describe_control(worst),
+      describe_other_faults(summary.scenario.faults, worst));
   return result;
 }
 

@@ -11,7 +11,7 @@ std::optional<double> StepResult::get_slowdown() const {
   return static_cast<double>(slowest_time.count()) / static_cast<double>(ideal.duration.count());
 }
 
-void RunResults::add_step(const metrics::ResultChunk& chunk, std::size_t block_count) {
+void RunResults::add_step(metrics::ResultChunk chunk, std::size_t block_count) {
   StepResult step{.start_time = chunk.start_time,
                   .ideal = chunk.ideal,
                   .fault_free_ideal = chunk.fault_free_ideal.duration,
@@ -35,7 +35,7 @@ void RunResults::add_step(const metrics::ResultChunk& chunk, std::size_t block_c
     slowest_step = std::move(detail);
   }
   steps.push_back(std::move(step));
-  totals.merge(chunk.totals);
+  totals.merge(std::move(chunk.totals));
 }
 
 metrics::Histogram RunResults::collect_step_times() const {

@@ -52,7 +52,7 @@ struct RunResults {
   std::uint64_t write_row_count = 0;
 
   // Takes the merged chunk of all leaves, for the next step.
-  void add_step(const metrics::ResultChunk& chunk, std::size_t block_count);
+  void add_step(metrics::ResultChunk chunk, std::size_t block_count);
 
   // The slowest write of each step that had one.
   [[nodiscard]] metrics::Histogram collect_step_times() const;

@@ -2,137 +2,49 @@
 
 #include <algorithm>
 #include <array>
-#include <bit>
 #include <cmath>
-#include <set>
+#include <map>
+#include <numeric>
 #include <tuple>
 
+#include "report/arrival_skew.hpp"
 #include "report/event_attribution.hpp"
+#include "report/symptom_classifier.hpp"
 
 namespace spray::report {
 namespace {
 
 using metrics::EvidenceKind;
 
-// In units of log-likelihood.
-constexpr double kEvidenceMargin = 7.0;
-// A port's own signal is certain, and counts as this many packets.
-constexpr double kPortEventWeight = 16.0;
-// Shares of a component's nominal traffic. Senders avoid a faulty one, which overloads others.
-constexpr double kMinOverloadedTrafficShare = 1.015;
-constexpr double kMaxAvoidedTrafficShare = 0.9;
-// A suspect has this many times the events of the same component in the median other plane.
-constexpr double kMinPlaneRatio = 5.0;
-constexpr double kMinAvoidedPlaneRatio = 3.0;
 // Two candidates with less than this ratio of traffic may carry the same routes.
 constexpr double kMinWiderTrafficRatio = 1.25;
-// One overflow of a queue can cause fewer events than this.
-constexpr double kBurstEventCount = 16.0;
-// Queues and long cables make some packets late, and a queue delays one direction. A suspect has
-// this share of its packets late in both directions, or most of those of one.
-constexpr double kMinLateShare = 0.05;
-constexpr double kMinOneWayLateShare = 0.3;
-// A NIC paces its own ports, so less suffices there: packets of several connections that
-// are late by about a round trip, and far fewer in the other planes.
-constexpr double kMinPortLateRoundTrips = 0.75;
-constexpr double kMinPortLatePlaneRatio = 40.0;
-// A component with fewer ECN marks than this share of its packets was not congested.
-constexpr double kMinCongestedMarkShare = 0.01;
-// A slow link has this many times the share of ECN marks that it has across all planes.
-constexpr double kMinSlowMarkRatio = 1.5;
-// The shares of a link's losses that fall into outages, if it is flapping and if it is down.
-constexpr double kMinFlappingOutageShare = 0.05;
-constexpr double kMinDownOutageShare = 0.3;
-// A lossy link that most senders have retired is silent too, but then loses single packets.
-constexpr std::uint64_t kMinOutageLossCount = 4;
+// A wider candidate is ruled out if it lacks nearly all of at least this many late packets.
+constexpr double kMinMissingLateCount = 16.0;
+// This many delayed ports of one leaf name the leaf.
+constexpr std::size_t kMinDelayedPortCount = 3;
 
 // The least ambiguous evidence goes first. Each kind sees only the routes that no suspect explains.
 constexpr std::array kSearchOrder{EvidenceKind::kPortSlow, EvidenceKind::kPortDown,
                                   EvidenceKind::kCorrupt,  EvidenceKind::kStripeLost,
                                   EvidenceKind::kLost,     EvidenceKind::kOutage,
-                                  EvidenceKind::kLate};
+                                  EvidenceKind::kSkewed,   EvidenceKind::kLate};
 
-double divide_counts(std::uint64_t count, std::uint64_t total_count) {
-  return static_cast<double>(count) / static_cast<double>(std::max<std::uint64_t>(total_count, 1));
-}
-
-// The packets of a lost stripe are one event.
-double compute_weight(EvidenceKind kind, double count) {
-  if (is_port_event(kind)) {
-    return kPortEventWeight;
-  }
-  return kind == EvidenceKind::kStripeLost ? count / transport::kMaxStripeSize : count;
-}
-
-using RoutesByKind = std::array<std::vector<SampledRoute>, metrics::kEvidenceKindCount>;
-
-RoutesByKind list_sampled_routes(const metrics::PathEvidence& evidence) {
-  std::vector<std::pair<metrics::EvidenceKey, const metrics::RouteSample*>> samples;
-  std::array<std::size_t, metrics::kEvidenceKindCount> route_counts{};
-  for (const auto& [key, sample] : evidence.samples) {
-    if (sample.event_count > 0) {
-      samples.emplace_back(key, &sample);
-      route_counts.at(static_cast<std::size_t>(key.kind)) += sample.routes.size();
-    }
-  }
-  std::ranges::sort(samples, {},
-                    [](const auto& entry) { return std::bit_cast<std::uint64_t>(entry.first); });
-  RoutesByKind routes;
-  for (std::size_t kind = 0; kind < routes.size(); ++kind) {
-    routes.at(kind).reserve(route_counts.at(kind));
-  }
-  for (const auto& [key, sample] : samples) {
-    std::int64_t sampled_count = 0;
-    for (const metrics::RouteEvents& events : sample->routes) {
-      sampled_count += std::max<std::int64_t>(events.count, 0);
-    }
-    for (const metrics::RouteEvents& events : sample->routes) {
-      if (events.count > 0) {
-        const double count =
-            static_cast<double>(events.count) * divide_counts(sample->event_count, sampled_count);
-        routes.at(static_cast<std::size_t>(key.kind))
-            .push_back({key, events, count, compute_weight(key.kind, count)});
-      }
-    }
-  }
-  return routes;
-}
-
-// The events on the routes through one suspect.
-struct SuspectEvents {
+struct FaultHypothesis {
   std::vector<std::uint32_t> candidates;
-  EvidenceKind revealing_kind = EvidenceKind::kLost;
-  std::array<double, metrics::kEvidenceKindCount> counts{};
-  double excess_delay_ns = 0.0;
-  double max_port_outage_count = 0.0;
-  Picoseconds first_time = kNever;       // Of `revealing_kind`.
-  Picoseconds first_late_time = kNever;  // On a route with several late packets.
-  std::set<NicId> observers{};
+  std::vector<SampledRoute> routes;  // Those that revealed it, all of one kind.
+  double revealing_count;            // Their events.
+  Picoseconds first_time;
+  Picoseconds epoch_duration;
+  bool has_outage;
+  std::vector<Picoseconds> event_times{};  // Of its sources of any kind, ascending.
+  // On all routes through the first candidate.
+  std::array<double, metrics::kEvidenceKindCount> event_counts{};
+  EventTotals totals{};  // Of the routes that it explains.
 
-  [[nodiscard]] double get_count(EvidenceKind kind) const {
-    return counts.at(static_cast<std::size_t>(kind));
-  }
-  // Without the packets that arrived after all.
-  [[nodiscard]] double get_loss_count() const {
-    return std::max(get_count(EvidenceKind::kLost) + get_count(EvidenceKind::kStripeLost) -
-                        get_count(EvidenceKind::kDuplicate),
-                    0.0) +
-           get_count(EvidenceKind::kCorrupt);
-  }
-
-  void add_route(const SampledRoute& route) {
-    counts.at(static_cast<std::size_t>(route.key.kind)) += route.event_count;
-    excess_delay_ns +=
-        route.event_count * divide_counts(route.events.excess_delay_ns, route.events.count);
-    if (route.key.kind == EvidenceKind::kPortDown) {
-      max_port_outage_count = std::max(max_port_outage_count, route.event_count);
-    }
-    if (route.key.kind == EvidenceKind::kLate && route.events.count > 1) {
-      first_late_time = std::min(first_late_time, route.events.first_time);
-    }
-    if (route.key.kind != EvidenceKind::kDuplicate) {
-      observers.insert(route.events.observer);
-    }
+  [[nodiscard]] std::uint32_t get_number() const { return candidates.front(); }
+  [[nodiscard]] EvidenceKind get_kind() const { return routes.front().kind; }
+  [[nodiscard]] bool is_delay() const {
+    return get_kind() == EvidenceKind::kSkewed || get_kind() == EvidenceKind::kLate;
   }
 };
 
@@ -140,32 +52,42 @@ class SuspectFinder {
  public:
   SuspectFinder(const Scenario& scenario, const Topology& topology,
                 const metrics::PathEvidence& evidence)
-      : topology_(&topology),
-        max_skew_(2 * (scenario.hardware.fabric_link_delay_spread +
-                       scenario.hardware.nic_link_delay_spread) +
-                  scenario.hardware.nic_latency.max - scenario.hardware.nic_latency.min),
-        evidence_(&evidence),
-        routes_(list_sampled_routes(evidence)),
+      : evidence_(&evidence),
         components_(scenario, topology, evidence),
-        suspect_indexes_(components_.get_count(), kNoSuspect),
-        duplicate_counts_(sum_events(get_routes(EvidenceKind::kDuplicate))),
-        late_counts_(sum_events(get_routes(EvidenceKind::kLate))) {}
+        stripes_(components_, evidence),
+        skews_(scenario, components_, stripes_),
+        duplicates_(components_, list_sampled_routes(topology, evidence, EvidenceKind::kDuplicate)),
+        classifier_(scenario, components_, stripes_, skews_, duplicates_),
+        is_suspect_(components_.get_count()) {
+    for (const EvidenceKind kind : kSearchOrder) {
+      routes_[kind] = kind == EvidenceKind::kSkewed ? skews_.list_skewed_routes()
+                                                    : list_sampled_routes(topology, evidence, kind);
+    }
+    routes_[EvidenceKind::kDuplicate].assign(duplicates_.get_routes().begin(),
+                                             duplicates_.get_routes().end());
+  }
 
   std::vector<Suspect> find_suspects() {
     for (const EvidenceKind kind : kSearchOrder) {
-      add_suspects(kind);
+      add_faults(kind);
     }
-    for (std::size_t kind = 0; kind < metrics::kEvidenceKindCount && !suspects_.empty(); ++kind) {
-      for (const SampledRoute& route : get_routes(static_cast<EvidenceKind>(kind))) {
-        if (const std::uint32_t index = find_suspect(route); index != kNoSuspect) {
-          suspects_[index].add_route(route);
+    if (faults_.empty()) {
+      return {};
+    }
+    add_delayed_leaves();
+    remove_redundant_faults();
+    for (const auto& [kind, routes] : routes_) {
+      for (const SampledRoute& route : routes) {
+        if (FaultHypothesis* const fault = find_fault(route)) {
+          fault->totals.add_route(route);
         }
       }
     }
+    const RouteIndex late_routes(components_, std::move(routes_[EvidenceKind::kLate]));
     std::vector<Suspect> suspects;
-    suspects.reserve(suspects_.size());
-    for (const SuspectEvents& events : suspects_) {
-      suspects.push_back(summarize_events(events));
+    suspects.reserve(faults_.size());
+    for (const auto& [number, fault] : faults_) {
+      suspects.push_back(summarize_fault(fault, late_routes));
     }
     std::ranges::stable_sort(suspects, {}, [](const Suspect& suspect) {
       return std::tuple(suspect.symptom, -suspect.lost_packets, -suspect.late_packets);
@@ -174,296 +96,234 @@ class SuspectFinder {
   }
 
  private:
-  static constexpr std::uint32_t kNoSuspect = UINT32_MAX;
-
-  [[nodiscard]] const std::vector<SampledRoute>& get_routes(EvidenceKind kind) const {
-    return routes_.at(static_cast<std::size_t>(kind));
-  }
-
-  // By component.
-  std::vector<float> sum_events(std::span<const SampledRoute> routes) {
-    std::vector<float> counts(components_.get_count());
-    for (const SampledRoute& route : routes) {
-      components_.list_components(route.key, route.events, numbers_);
-      for (const std::uint32_t number : numbers_) {
-        counts[number] += static_cast<float>(route.event_count);
-      }
+  // A fault lasts from its first event until its component is seen to deliver again, on routes
+  // without `ignored_number`.
+  [[nodiscard]] bool is_active(const FaultHypothesis& fault, Picoseconds time,
+                               std::uint32_t ignored_number) const {
+    const auto next_time = std::ranges::upper_bound(fault.event_times, time + fault.epoch_duration);
+    if (next_time == fault.event_times.begin()) {
+      return false;
     }
-    return counts;
+    const TimeSpan quiet_span{next_time[-1] + fault.epoch_duration, time - fault.epoch_duration};
+    return quiet_span.start > quiet_span.end ||
+           !stripes_.is_delivering(fault.get_number(), quiet_span, ignored_number);
   }
 
-  // The narrowest suspect that explains the events of `route`.
-  std::uint32_t find_suspect(const SampledRoute& route) {
-    components_.list_components(route.key, route.events, numbers_);
-    std::uint32_t index = kNoSuspect;
-    double min_traffic = HUGE_VAL;
-    for (const std::uint32_t number : numbers_) {
-      if (suspect_indexes_[number] != kNoSuspect &&
-          components_.get_nominal_traffic(number) < min_traffic &&
-          (route.key.kind != EvidenceKind::kStripeLost ||
-           components_.get_all_planes(number) == number)) {
-        index = suspect_indexes_[number];
-        min_traffic = components_.get_nominal_traffic(number);
+  // Of two faults on one route, the narrower takes the events, until an outage of the wider hides
+  // it.
+  [[nodiscard]] bool takes_precedence(const FaultHypothesis& fault,
+                                      const FaultHypothesis& other) const {
+    const auto hides_fault = [](const FaultHypothesis& wider, const FaultHypothesis& narrower) {
+      return wider.has_outage && wider.first_time > narrower.first_time;
+    };
+    return components_.get_nominal_traffic(fault.get_number()) <
+                   components_.get_nominal_traffic(other.get_number())
+               ? !hides_fault(other, fault)
+               : hides_fault(fault, other);
+  }
+
+  // The fault that explains the events of `route`, or null.
+  FaultHypothesis* find_fault(const SampledRoute& route) {
+    FaultHypothesis* best_fault = nullptr;
+    components_.visit_components(route, [&](std::uint32_t number) {
+      if (is_suspect_[number] &&
+          (route.kind != EvidenceKind::kStripeLost || components_.spans_planes(number))) {
+        FaultHypothesis& fault = faults_.at(number);
+        if ((best_fault == nullptr || takes_precedence(fault, *best_fault)) &&
+            is_active(fault, route.first_time, /*ignored_number=*/0)) {
+          best_fault = &fault;
+        }
       }
-    }
-    return index;
-  }
-
-  void add_suspects(EvidenceKind kind) {
-    std::vector<SampledRoute> routes = get_routes(kind);
-    std::erase_if(routes, [&](const SampledRoute& route) {
-      const std::uint32_t index = find_suspect(route);
-      // Corruption explains neither an outage nor a delay.
-      return index != kNoSuspect &&
-             (suspects_[index].revealing_kind != EvidenceKind::kCorrupt ||
-              (kind != EvidenceKind::kOutage && kind != EvidenceKind::kLate));
     });
-    const std::vector<float> counts = sum_events(routes);
-    for (EventSource& source : attribute_events(components_, routes, kEvidenceMargin)) {
-      std::vector<SampledRoute> own_routes;
-      own_routes.reserve(source.route_indexes.size());
-      for (const std::uint32_t index : source.route_indexes) {
-        own_routes.push_back(routes[index]);
+    return best_fault;
+  }
+
+  void add_faults(EvidenceKind kind) {
+    std::vector<SampledRoute> routes;
+    std::ranges::copy_if(routes_[kind], std::back_inserter(routes), [&](const SampledRoute& route) {
+      // Corruption explains neither an outage nor a delay.
+      const FaultHypothesis* const fault = find_fault(route);
+      return fault == nullptr || (fault->get_kind() == EvidenceKind::kCorrupt &&
+                                  kind != EvidenceKind::kLost && kind != EvidenceKind::kStripeLost);
+    });
+    if (routes.empty()) {
+      return;
+    }
+    std::uint32_t epoch_shift = 0;
+    for (const auto& [leaf, evidence] : *evidence_) {
+      epoch_shift = std::max(epoch_shift, evidence.get_events(kind).get_epoch_shift());
+    }
+    const RouteIndex index(components_, std::move(routes));
+    std::vector<EventSource> sources =
+        kind == EvidenceKind::kSkewed
+            ? skews_.find_sources(index)
+            : attribute_events(components_, index,
+                               Exposure(components_, stripes_, index.get_routes(), epoch_shift));
+    for (EventSource& source : sources) {
+      add_source(std::move(source), index, Picoseconds{std::int64_t{1} << epoch_shift});
+    }
+  }
+
+  // A source is more evidence for a known fault, a new fault, or congestion.
+  void add_source(EventSource source, const RouteIndex& index, Picoseconds epoch_duration) {
+    auto number = std::ranges::find_if(
+        source.candidates, [&](std::uint32_t candidate) { return is_suspect_[candidate]; });
+    if (number == source.candidates.end()) {
+      if (!classifier_.is_faulty(source.candidates.front(), source.routes, index)) {
+        return;
       }
-      const bool is_new = std::ranges::all_of(source.candidates, [&](std::uint32_t number) {
-        return suspect_indexes_[number] == kNoSuspect;
-      });
-      if (is_new && is_faulty(source.candidates.front(), own_routes, counts)) {
-        const Picoseconds first_time =
-            find_onset_time(own_routes, compute_usual_count(source.candidates.front(), counts));
-        std::erase_if(source.candidates,
-                      [&](std::uint32_t number) { return !is_hardware(number); });
-        suspect_indexes_[source.candidates.front()] = static_cast<std::uint32_t>(suspects_.size());
-        suspects_.push_back({.candidates = std::move(source.candidates),
-                             .revealing_kind = kind,
-                             .first_time = first_time});
+      std::erase_if(source.candidates,
+                    [&](std::uint32_t candidate) { return !components_.is_hardware(candidate); });
+      number = source.candidates.begin();
+      is_suspect_[*number] = true;
+      const bool has_outage =
+          source.routes.front().kind == EvidenceKind::kPortDown ||
+          classifier_.classify_losses(components_.get_component(*number)) != Symptom::kLossy;
+      faults_.emplace(*number,
+                      FaultHypothesis{source.candidates, source.routes, sum_events(source.routes),
+                                      classifier_.find_onset_time(*number, source.routes, index),
+                                      epoch_duration, has_outage});
+    }
+    std::vector<Picoseconds>& times = faults_.at(*number).event_times;
+    std::ranges::transform(source.routes, std::back_inserter(times), &SampledRoute::first_time);
+    std::inplace_merge(times.begin(), times.end() - std::ssize(source.routes), times.end());
+  }
+
+  // A leaf's delay lasts longest on its busiest ports. Several ports of one leaf are far less
+  // likely to have a delay each.
+  void add_delayed_leaves() {
+    std::map<std::uint32_t, std::vector<const FaultHypothesis*>> ports;  // By their leaf's number.
+    for (const auto& [number, fault] : faults_) {
+      if (const Component port = components_.get_component(number);
+          port.target == FaultTarget::kNicLink && fault.is_delay()) {
+        const std::uint32_t leaf = components_.get_topology().get_location(port.nic).leaf;
+        ports[components_.get_leaf_number(leaf) + 1 + port.plane].push_back(&fault);
       }
     }
+    for (const auto& [number, port_faults] : ports) {
+      if (port_faults.size() < kMinDelayedPortCount || is_suspect_[number]) {
+        continue;
+      }
+      FaultHypothesis leaf_fault{
+          {number}, {}, 0.0, kNever, port_faults.front()->epoch_duration, /*has_outage=*/false};
+      for (const FaultHypothesis* fault : port_faults) {
+        std::ranges::copy(fault->routes, std::back_inserter(leaf_fault.routes));
+        std::ranges::copy(fault->event_times, std::back_inserter(leaf_fault.event_times));
+        leaf_fault.revealing_count += fault->revealing_count;
+        leaf_fault.first_time = std::min(leaf_fault.first_time, fault->first_time);
+      }
+      std::ranges::sort(leaf_fault.event_times);
+      is_suspect_[number] = true;
+      faults_.emplace(number, std::move(leaf_fault));
+    }
   }
 
-  // Only NICs and hosts span the planes.
-  [[nodiscard]] bool is_hardware(std::uint32_t number) const {
-    const Component component = components_.get_component(number);
-    return component.plane != Component::kAny || component.target == FaultTarget::kNic ||
-           component.target == FaultTarget::kHost;
+  // Whether `other` can have caused the events of `route`, which revealed `fault`.
+  [[nodiscard]] bool is_cause(const FaultHypothesis& other, const FaultHypothesis& fault,
+                              const SampledRoute& route) const {
+    const EvidenceKind kind = fault.get_kind();
+    const double count = fault.event_counts.at(static_cast<std::size_t>(kind));
+    const double other_count = other.event_counts.at(static_cast<std::size_t>(kind));
+    const bool is_alike = count / components_.get_nominal_traffic(fault.get_number()) <
+                              kMinNestedRateRatio * (other_count - fault.revealing_count) /
+                                  components_.get_nominal_traffic(other.get_number()) ||
+                          std::ranges::count(other.candidates, fault.get_number()) != 0;
+    // A fault that ends leaves queues behind, which last while their links are fully loaded.
+    if (fault.is_delay() && (is_alike || is_active(other, fault.first_time, fault.get_number()))) {
+      return true;
+    }
+    // Nothing can be observed behind an outage, which a sender that starts late finds by itself.
+    const bool is_certain = is_port_event(kind) || kind == EvidenceKind::kCorrupt;
+    return (is_alike || (other.has_outage && !is_certain)) &&
+           is_active(other, route.first_time, fault.get_number());
   }
 
-  [[nodiscard]] double compute_mark_share(std::uint32_t number) const {
-    const metrics::LinkTraffic traffic = components_.sum_traffic(components_.get_component(number));
-    return divide_counts(traffic.marked_packets, traffic.data_packets);
-  }
-
-  // The median of `counts` for the same component in the other planes; 0 if there is none.
-  [[nodiscard]] double compute_usual_count(std::uint32_t number,
-                                           std::span<const float> counts) const {
-    const std::uint32_t all_planes = components_.get_all_planes(number);
-    const std::span<const float> plane_counts =
-        counts.subspan(all_planes + 1, topology_->get_config().plane_count);
-    if (number == all_planes || plane_counts.size() == 1) {
-      return 0.0;
-    }
-    std::vector<float> other_counts(plane_counts.begin(), plane_counts.end());
-    other_counts.erase(other_counts.begin() + (number - all_planes - 1));
-    std::ranges::sort(other_counts);
-    return other_counts[other_counts.size() / 2];
-  }
-
-  // A wide component has events before its fault too: about `usual_count`, as in the other planes.
-  static Picoseconds find_onset_time(std::span<SampledRoute> routes, double usual_count) {
-    const auto onset = routes.begin() + std::min(static_cast<std::ptrdiff_t>(3 * usual_count),
-                                                 std::ssize(routes) / 2);
-    std::ranges::nth_element(routes, onset, {},
-                             [](const SampledRoute& route) { return route.events.first_time; });
-    return onset->events.first_time;
-  }
-
-  // Whether congestion does not explain the `routes` of a source. `counts` are those of sum_events.
-  [[nodiscard]] bool is_faulty(std::uint32_t number, std::span<const SampledRoute> routes,
-                               std::span<const float> counts) const {
-    const EvidenceKind kind = routes.front().key.kind;
-    if (!is_hardware(number) || is_port_event(kind) || kind == EvidenceKind::kCorrupt) {
-      return is_hardware(number);
-    }
-    double count = 0.0;
-    for (const SampledRoute& route : routes) {
-      count += route.event_count;
-    }
-    const FabricConfig& fabric = topology_->get_config();
-    const std::uint32_t all_planes = components_.get_all_planes(number);
-    const Component component = components_.get_component(number);
-    if (number == all_planes || fabric.plane_count == 1 ||
-        fabric.nic_ports == NicPorts::kOnePlane) {
-      // No other plane carries the same traffic.
-      const auto uncongested_count = std::ranges::count_if(
-          routes, [&](const SampledRoute& route) { return is_uncongested(route.events.peer); });
-      return (kind == EvidenceKind::kLost || kind == EvidenceKind::kStripeLost) &&
-             count > 4 * duplicate_counts_[number] &&
-             (2 * uncongested_count > std::ssize(routes) ||
-              (fabric.trimming && classify_losses(component) == Symptom::kDown));
-    }
-    if (kind == EvidenceKind::kStripeLost ||
-        (component.nic == Component::kAny && has_common_receiver(routes, count, counts))) {
-      return false;
-    }
-    const double usual_count = compute_usual_count(number, counts);
-    const double traffic_share =
-        static_cast<double>(components_.sum_traffic(component).data_packets) /
-        components_.get_nominal_traffic(number);
-    if (kind == EvidenceKind::kLate) {
-      return traffic_share < kMinOverloadedTrafficShare && count >= kMinPlaneRatio * usual_count &&
-             is_delaying(component, routes, usual_count);
-    }
-    if (traffic_share < kMaxAvoidedTrafficShare) {
-      return count >= kMinAvoidedPlaneRatio * usual_count;
-    }
-    const bool has_queue = compute_mark_share(number) >= kMinCongestedMarkShare;
-    const bool is_overloaded = traffic_share >= kMinOverloadedTrafficShare;
-    const bool may_be_overflow = count < kBurstEventCount + duplicate_counts_[number]
-                                     ? has_queue || is_overloaded
-                                     : has_queue && is_overloaded && !fabric.trimming;
-    return kind == EvidenceKind::kLost &&
-           count >= kMinPlaneRatio * (fabric.trimming ? usual_count : 2 * usual_count) &&
-           !may_be_overflow;
-  }
-
-  // Whether the `count` events of `routes` are a small part of those of one NIC, as in an incast.
-  [[nodiscard]] bool has_common_receiver(std::span<const SampledRoute> routes, double count,
-                                         std::span<const float> counts) const {
-    const NicId receiver = routes.front().events.peer;
-    return counts[components_.get_nic_number(receiver)] > kMinPlaneRatio * count &&
-           std::ranges::all_of(
-               routes, [&](const SampledRoute& route) { return route.events.peer == receiver; });
-  }
-
-  [[nodiscard]] bool is_uncongested(NicId receiver) const {
-    const metrics::LinkTraffic traffic =
-        components_.sum_traffic({.target = FaultTarget::kNic, .nic = receiver});
-    return divide_counts(traffic.marked_packets, traffic.data_packets) < kMinCongestedMarkShare;
-  }
-
-  [[nodiscard]] bool is_delaying(const Component& component, std::span<const SampledRoute> routes,
-                                 double usual_count) const {
-    SuspectEvents events;
-    double outbound_count = 0.0;
-    std::set<std::pair<NicId, NicId>> connections;
-    for (const SampledRoute& route : routes) {
-      events.add_route(route);
-      const NicId sender = route.events.observer;
-      connections.emplace(sender, route.events.peer);
-      const bool is_outbound =
-          sender == component.nic || topology_->get_location(sender).leaf == component.leaf;
-      outbound_count += is_outbound ? route.event_count : 0.0;
-    }
-    const double count = events.get_count(EvidenceKind::kLate);
-    const auto packet_count = static_cast<double>(components_.sum_traffic(component).data_packets);
-    if (events.excess_delay_ns / count <= max_skew_.count()) {
-      return false;
-    }
-    const bool is_one_way =
-        (component.nic != Component::kAny || component.leaf != Component::kAny) &&
-        std::min(outbound_count, count - outbound_count) < kBurstEventCount;
-    const std::chrono::duration<double, std::nano> round_trip =
-        topology_->get_config().get_unloaded_round_trip();
-    return count >= (is_one_way ? kMinOneWayLateShare : kMinLateShare) * packet_count ||
-           (component.nic != Component::kAny && connections.size() > 2 &&
-            outbound_count >= kBurstEventCount &&
-            count >= kMinPortLatePlaneRatio * std::max(usual_count, 1.0) &&
-            events.excess_delay_ns / count >= kMinPortLateRoundTrips * round_trip.count());
-  }
-
-  [[nodiscard]] Symptom classify_losses(const Component& component) const {
-    metrics::LinkOutages sum;
-    std::uint64_t link_count = 0;
-    const std::vector<metrics::LinkId> links = components_.list_links(component);
-    for (const metrics::LinkId& link : links) {
-      const metrics::LinkOutages& outages = evidence_->outages.get_value(link);
-      sum.merge(outages);
-      link_count += outages.outage_count != 0 ? 1 : 0;
-    }
-    const double outage_share = divide_counts(sum.outage_loss_count, sum.loss_count);
-    // The outage of one plane is none of a NIC or a host.
-    if (sum.outage_loss_count < kMinOutageLossCount * sum.outage_count ||
-        (component.plane == Component::kAny && 2 * link_count <= links.size())) {
-      return Symptom::kLossy;
-    }
-    if (outage_share >= kMinDownOutageShare && 2 * sum.outage_count < 3 * link_count) {
-      return Symptom::kDown;
-    }
-    return outage_share >= kMinFlappingOutageShare ? Symptom::kFlapping : Symptom::kLossy;
-  }
-
-  [[nodiscard]] Symptom classify_events(const SuspectEvents& events) const {
-    const std::uint32_t number = events.candidates.front();
-    if (events.get_count(EvidenceKind::kPortDown) > 0) {
-      return events.max_port_outage_count > 1 ? Symptom::kFlapping : Symptom::kDown;
-    }
-    if (events.get_count(EvidenceKind::kPortSlow) > 0) {
-      return Symptom::kSlow;
-    }
-    // The queue of a slow link overflows too, but causes no outage.
-    const Component component = components_.get_component(number);
-    const Symptom loss_symptom = classify_losses(component);
-    if (events.get_loss_count() >
-        events.get_count(EvidenceKind::kDuplicate) +
-            (loss_symptom == Symptom::kLossy ? events.get_count(EvidenceKind::kLate) : 0.0)) {
-      // A NIC that is down observes nothing itself.
-      const bool is_silent =
-          component.plane == Component::kAny &&
-          std::ranges::none_of(components_.list_links(component), [&](const metrics::LinkId& link) {
-            return events.observers.contains(link.node);
+  // Whether other faults explain most routes of `fault`.
+  [[nodiscard]] bool is_redundant(const FaultHypothesis& fault) const {
+    const auto explained_count =
+        std::ranges::count_if(fault.routes, [&](const SampledRoute& route) {
+          bool is_explained = false;
+          components_.visit_components(route, [&](std::uint32_t number) {
+            is_explained = is_explained || (is_suspect_[number] && number != fault.get_number() &&
+                                            is_cause(faults_.at(number), fault, route));
           });
-      return is_silent ? Symptom::kDown : loss_symptom;
+          return is_explained;
+        });
+    return 4 * explained_count > 3 * std::ssize(fault.routes);
+  }
+
+  // Senders avoid a fault at different times, and each kind of evidence sees a part of it.
+  void remove_redundant_faults() {
+    for (const auto& [kind, routes] : routes_) {
+      for (const SampledRoute& route : routes) {
+        components_.visit_components(route, [&](std::uint32_t number) {
+          if (is_suspect_[number]) {
+            faults_.at(number).event_counts.at(static_cast<std::size_t>(route.kind)) +=
+                route.estimate_count();
+          }
+        });
+      }
     }
-    const double usual_share =
-        std::max(compute_mark_share(components_.get_all_planes(number)), kMinCongestedMarkShare);
-    return compute_mark_share(number) >= kMinSlowMarkRatio * usual_share ? Symptom::kSlow
-                                                                         : Symptom::kDelayed;
+    std::vector<std::tuple<double, std::size_t, std::uint32_t>> weakest_first;
+    for (const auto& [number, fault] : faults_) {
+      weakest_first.emplace_back(std::reduce(fault.event_counts.begin(), fault.event_counts.end()),
+                                 fault.candidates.size(), number);
+    }
+    std::ranges::sort(weakest_first);
+    for (const auto& [event_count, candidate_count, number] : weakest_first) {
+      if (is_redundant(faults_.at(number))) {
+        faults_.erase(number);
+        is_suspect_[number] = false;
+      }
+    }
   }
 
   // A few losses can reveal a slow link. A wider candidate would then have many more late packets.
-  [[nodiscard]] bool is_ruled_out(std::uint32_t candidate, std::uint32_t first_candidate) const {
+  [[nodiscard]] bool is_ruled_out(std::uint32_t candidate, std::uint32_t first_candidate,
+                                  const RouteIndex& late_routes) const {
     const double traffic_ratio = components_.get_nominal_traffic(candidate) /
                                  components_.get_nominal_traffic(first_candidate);
-    const double expected_excess = late_counts_[first_candidate] * (traffic_ratio - 1);
-    return traffic_ratio >= kMinWiderTrafficRatio && expected_excess >= kBurstEventCount &&
-           late_counts_[candidate] - late_counts_[first_candidate] <
-               expected_excess / kMinPlaneRatio &&
+    const double late_count = late_routes.count_events(first_candidate);
+    const double expected_excess = late_count * (traffic_ratio - 1);
+    return traffic_ratio >= kMinWiderTrafficRatio && expected_excess >= kMinMissingLateCount &&
+           late_routes.count_events(candidate) - late_count <
+               expected_excess / kMinNestedRateRatio &&
            components_.get_component(candidate).target !=
                components_.get_component(first_candidate).target;
   }
 
-  [[nodiscard]] Suspect summarize_events(const SuspectEvents& events) const {
+  [[nodiscard]] Suspect summarize_fault(const FaultHypothesis& fault,
+                                        const RouteIndex& late_routes) const {
     std::vector<Component> candidates;
-    for (const std::uint32_t number : events.candidates) {
-      if (!is_ruled_out(number, events.candidates.front())) {
+    for (const std::uint32_t number : fault.candidates) {
+      if (!is_ruled_out(number, fault.get_number(), late_routes)) {
         candidates.push_back(components_.get_component(number));
       }
     }
-    const double late_count = events.get_count(EvidenceKind::kLate);
-    const Symptom symptom = classify_events(events);
+    const EventTotals& events = fault.totals;
+    const Symptom symptom = classifier_.classify_events(fault.get_number(), events);
     return {.candidates = candidates,
             .symptom = symptom,
-            .first_time = std::min(events.first_time,
+            .first_time = std::min(fault.first_time,
                                    symptom >= Symptom::kSlow ? events.first_late_time : kNever),
             .data_packets = components_.sum_traffic(candidates.front()).data_packets,
             .lost_packets = events.get_loss_count(),
-            .late_packets = late_count,
-            .excess_delay_ns = events.excess_delay_ns / std::max(late_count, 1.0),
+            .late_packets = events.get_count(events.get_late_kind()),
+            .excess_delay_ns = events.get_mean_excess_delay_ns(),
             .port_events = events.get_count(EvidenceKind::kPortDown) +
                            events.get_count(EvidenceKind::kPortSlow),
             .observer_count = events.observers.size()};
   }
 
-  const Topology* topology_;
-  std::chrono::duration<double, std::nano> max_skew_;  // Between healthy routes without queues.
   const metrics::PathEvidence* evidence_;
-  RoutesByKind routes_;
   ComponentIndex components_;
-  std::vector<std::uint32_t> numbers_;
-  std::vector<std::uint32_t> suspect_indexes_;  // By component.
-  std::vector<float> duplicate_counts_;         // The same.
-  std::vector<float> late_counts_;              // The same.
-  std::vector<SuspectEvents> suspects_;
+  StripeSample stripes_;
+  ArrivalSkews skews_;
+  RouteIndex duplicates_;
+  SymptomClassifier classifier_;
+  std::map<EvidenceKind, std::vector<SampledRoute>> routes_;
+  std::map<std::uint32_t, FaultHypothesis> faults_;  // By the first candidate.
+  std::vector<bool> is_suspect_;                     // By component: the keys of faults_.
 };
 
 }  // namespace
@@ -475,8 +335,8 @@ std::string_view get_symptom_name(Symptom symptom) {
 
 std::vector<Suspect> find_suspects(const Scenario& scenario, const Topology& topology,
                                    const metrics::PathEvidence& evidence) {
-  return evidence.samples.empty() ? std::vector<Suspect>{}
-                                  : SuspectFinder(scenario, topology, evidence).find_suspects();
+  return evidence.empty() ? std::vector<Suspect>{}
+                          : SuspectFinder(scenario, topology, evidence).find_suspects();
 }
 
 }  // namespace spray::report

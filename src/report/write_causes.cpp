@@ -112,9 +112,16 @@ class CauseFinder {
     };
     add_bound(ResourceKind::kNicOutbound, record_.source);
     add_bound(ResourceKind::kNicInbound, record_.destination);
-    if (!is_local_) {
+    // The bounds that the leaves computed include waits for other blocks, which are no load.
+    const bool has_waits =
+        std::ranges::any_of(summary_->scenario.traffic, [](const TrafficBlock& block) {
+          return !block.predecessors.empty() || block.trigger_count != 0;
+        });
+    if (!is_local_ && has_waits) {
       add_bound(ResourceKind::kLeafUplinks, record_.source);
       add_bound(ResourceKind::kLeafDownlinks, record_.destination);
+    } else if (!is_local_) {
+      bound.merge(write_.fabric_bound);
     }
     return bound;
   }

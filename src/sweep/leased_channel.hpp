@@ -25,10 +25,6 @@ class LeasedChannel final : public cluster::Channel {
   void send_shared_message(std::shared_ptr<const cluster::Bytes> message) override;
   void set_liveness(const cluster::Liveness& liveness) override;
   void set_handlers(cluster::ChannelHandlers handlers) override;
-  void track_acknowledgements() override { connection_->track_acknowledgements(); }
-  [[nodiscard]] cluster::Clock::duration get_unacknowledged_age() override {
-    return connection_->get_unacknowledged_age();
-  }
   void close() override;
   [[nodiscard]] std::string get_remote_host() const override {
     return connection_->get_remote_host();

@@ -3,4 +3,8 @@ file(GLOB subdirectory_sources CONFIGURE_DEPENDS */*.cpp)
 target_sources(spray_transport PRIVATE ${subdirectory_sources})
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
   set_source_files_properties(checksum_avx2.cpp PROPERTIES COMPILE_OPTIONS -mavx2)
+  # GCC 12 warns of the undefined operands in its own AVX-512 intrinsics.
+  set_source_files_properties(
+    checksum_avx512.cpp PROPERTIES COMPILE_OPTIONS
+    "-mavx512f;-Wno-uninitialized;$<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>")
 endif()

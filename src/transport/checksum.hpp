@@ -8,7 +8,8 @@ namespace spray::transport {
 // The low 32 bits of XXH3. Every instruction set gives the same value.
 std::uint32_t compute_checksum(const void* bytes, std::size_t size);
 
-// Requires an x86-64 processor with AVX2.
+// Each requires an x86-64 processor with that instruction set.
+std::uint32_t compute_checksum_avx512(const void* bytes, std::size_t size);
 std::uint32_t compute_checksum_avx2(const void* bytes, std::size_t size);
 
 }  // namespace spray::transport

@@ -103,7 +103,7 @@ SPRAY_FLATTEN bool Endpoint::run_due_events(Picoseconds now, Stripe& stripe) {
     nic_.control_packets.pop_front();
     // A degraded port can fall behind the ACKs. One that would come after the loss deadline only
     // delays the later ones, which repeat its cumulative sequence.
-    if (profile.topology != nullptr && stripe.header.kind == PacketKind::kAck &&
+    if (stripe.header.kind == PacketKind::kAck &&
         nic_.ports.find_earliest_idle_time(stripe.header.plane_mask) > now + profile.loss_deadline)
         [[unlikely]] {
       continue;
@@ -134,9 +134,10 @@ SPRAY_FLATTEN bool Endpoint::run_due_events(Picoseconds now, Stripe& stripe) {
 }
 
 void Endpoint::report_leaf_demands(Picoseconds now) {
-  leaf_arbiter_.send_report(
-      nic_, {sender_.take_leaf_demand(*nic_.profile), receiver_.take_leaf_demand(nic_)},
-      health_.get_usable_planes(nic_), now);
+  leaf_arbiter_.send_report(nic_,
+                            {sender_.take_leaf_demand(*nic_.profile),
+                             receiver_.take_leaf_demand(nic_), sender_.get_remote_backlog()},
+                            health_.get_usable_planes(nic_), now);
 }
 
 std::optional<Completion> Endpoint::poll_completion() { return poll_queue(nic_.completions); }

@@ -57,11 +57,25 @@ class Endpoint {
   // runs below the profile's link rate; the endpoint paces itself at that rate.
   void handle_port_backlog(std::uint32_t plane, Picoseconds idle_time);
 
-  // For a driver's flow control on a host network: no data is sent to `peer` while `packet_limit`
-  // packets are in flight. Requires an earlier post to `peer`.
-  void limit_window(NicId peer, std::uint32_t packet_limit) {
-    sender_.limit_window(peer, packet_limit);
+  // For a driver's flow control on a host network. Requires an earlier post to `peer`.
+  void limit_flow(NicId peer, const FlowLimit& limit) {
+    sender_.limit_flow(peer, limit);
     update_deadline();
+  }
+  // For the same: `peer` has said that it is serving other senders, so its timeouts restart.
+  void record_keepalive(NicId peer, Picoseconds now) {
+    sender_.record_keepalive(peer, now);
+    update_deadline();
+  }
+  // HostWindow::get_plane_burst_size towards `peer`. Requires an earlier post to `peer`.
+  [[nodiscard]] std::uint32_t get_plane_burst_size(NicId peer) {
+    return static_cast<std::uint32_t>(
+        sender_.get_host_window(peer).get_plane_burst_size(*nic_.profile));
+  }
+  // The driver sends all members of the data stripe `header` on `plane`, and not on their own
+  // planes. Must precede the next call that takes a time.
+  void set_shared_plane(const PacketHeader& header, std::uint32_t plane) {
+    sender_.set_shared_plane(header.data.stripe_id, plane);
   }
   // Whether `source` is known to have posted a write that is not yet placed here.
   [[nodiscard]] bool has_incomplete_write(NicId source) const {
@@ -104,6 +118,10 @@ class Endpoint {
   [[nodiscard]] bool is_placed(const PacketHeader& header, std::uint32_t member_index) const;
   // The congestion window towards `peer` in packets, or 0 without a connection. For measurement.
   [[nodiscard]] double get_window(NicId peer) const;
+  // The sent data packets whose placement no ACK has reported yet. For measurement.
+  [[nodiscard]] std::uint32_t get_unacknowledged_count() const {
+    return sender_.get_unacknowledged_count();
+  }
   [[nodiscard]] const Counters& get_counters() const { return nic_.counters; }
   // Bytes held: this object and the capacity of its tables.
   [[nodiscard]] std::size_t get_memory_size() const;

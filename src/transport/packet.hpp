@@ -145,6 +145,7 @@ struct LeafDemand {
 struct DemandFields {
   LeafDemand outgoing;
   LeafDemand incoming;
+  float unsent_size;  // Of the outgoing weight.
 };
 
 // The parts of each of the leaf's working planes, in ports, that a NIC may send to other leaves,

@@ -1,8 +1,7 @@
 #include "transport/path_selector.hpp"
 
-#include <utility>
-
 namespace spray::transport {
+
 namespace {
 
 // Every NIC of a leaf steps through the spines once a slot, each from its own port's offset, so
@@ -39,11 +38,6 @@ Route PathSelector::select_route(NicContext& nic, const PathHealth& health, cons
   }
   if (profile.config.path_selection == PathSelection::kSinglePath) {
     return get_single_route(nic, paths, ready_planes);
-  }
-  // The stripes of one instant share a label, so that the driver can send them as one batch.
-  if (profile.topology == nullptr) {
-    return {ready_planes,
-            reduce_to_range(hash_values(profile.seed, request.now.count()), profile.label_count)};
   }
   if (profile.recycles_labels) {
     LabelCache& cache = caches_[request.connection_index];
@@ -89,47 +83,49 @@ Route PathSelector::select_source_route(NicContext& nic, const PathHealth& healt
   }
   const PlaneMask retired_planes =
       health.find_retired_routes(nic, paths, scheduled_spine) & ready_planes;
-  // A detour must not take the next write's spine: in a Latin square that is always the same one.
-  const bool is_detour = std::exchange(detour_planes_, 0) == ready_planes;
-  if (retired_planes == 0 && !is_detour) {
+  detour_limiter_.record_unused_slots(
+      scheduled_spine, paths.leaf == nic.location.leaf ? ready_planes : retired_planes);
+  if (retired_planes == 0) [[likely]] {
     return {ready_planes, scheduled_spine};
   }
-  const auto draw_detours = [&] {
-    if (profile.paces_uplinks) {
-      return request.is_congested ? PlaneMask{0} : retired_planes;
-    }
-    return detour_limiter_.draw_detours(nic, retired_planes);
-  };
-  // A port that idles for this slot gives up exactly the capacity that its plane has lost, where
-  // another spine would only move the excess to a queue. That is too costly if the fabric is not
-  // the bottleneck and the lost share is large; the next stripe then takes the port.
+  // A port that idles for this slot gives up exactly the capacity that its plane has lost, and
+  // risks no queue. That is too costly only if the lost share is large.
   constexpr std::uint32_t kRoutesPerIdleSlot = 64;
-  // A single route can have both of its links retired.
-  const std::size_t link_count = health.get_retired_link_count();
-  const bool is_loss_small = (link_count <= 2 ? 1 : link_count) * kRoutesPerIdleSlot <=
-                             std::size_t{count_bits(nic.location.plane_mask)} * profile.label_count;
-  if (retired_planes != ready_planes && !is_detour) {
-    const PlaneMask idle_planes = is_loss_small ? retired_planes : retired_planes ^ draw_detours();
-    detour_planes_ = profile.paces_uplinks ? 0 : retired_planes ^ idle_planes;
-    return {ready_planes & ~retired_planes, scheduled_spine, idle_planes,
-            profile.paces_uplinks ? retired_planes ^ idle_planes : 0};
+  const bool is_loss_small = health.get_retired_link_count() * kRoutesPerIdleSlot <=
+                             std::size_t{profile.port_count} * profile.label_count;
+  if (!is_loss_small && !profile.paces_uplinks) {
+    detour_limiter_.allocate_state(profile);
   }
-  // Random draws first, since a linear search would overload the spine after a retired one.
-  constexpr std::uint32_t kDrawCount = 4;
-  std::uint32_t spine = 0;
-  for (std::uint32_t attempt = 0; attempt < kDrawCount + profile.label_count; ++attempt) {
-    spine = attempt < kDrawCount ? nic.draw_below(profile.label_count)
-                                 : (spine + 1) % profile.label_count;
-    const PlaneMask planes = ready_planes & ~health.find_retired_routes(nic, paths, spine);
-    if (planes != 0) {
-      // Idling is safe only now, when a later slot is known to have a usable spine.
-      // A repeat that avoids a plane may never advance a paced NIC's rotation to that slot.
-      return is_detour || request.lost_spine != kNoIndex || draw_detours() != 0
-                 ? Route{planes, spine}
-                 : Route{0, spine, ready_planes};
-    }
+  const bool should_idle = is_loss_small || (profile.paces_uplinks && request.is_congested);
+  if (retired_planes != ready_planes) {
+    const PlaneMask idle_planes = should_idle ? retired_planes : 0;
+    return {ready_planes ^ retired_planes, scheduled_spine, idle_planes,
+            retired_planes ^ idle_planes};
   }
-  return {ready_planes, spine};
+  // A retransmission that avoids a plane may never advance a paced NIC's rotation to a usable slot.
+  const bool is_free =
+      request.lost_spine != kNoIndex ||
+      (profile.paces_uplinks ? !request.is_congested : is_loss_small && profile.port_count > 1);
+  const Route detour = select_detour(nic, health, paths, ready_planes, is_free);
+  // Idling is safe only if a later slot has a usable spine.
+  return detour.label != kNoIndex ? detour : Route{ready_planes, nic.draw_label()};
+}
+
+Route PathSelector::select_detour(NicContext& nic, const PathHealth& health, const PeerPaths& paths,
+                                  PlaneMask planes, bool is_free) {
+  Route route = {.planes = 0, .label = kNoIndex, .idle_planes = 0, .skipped_planes = planes};
+  while (route.planes == 0 && route.skipped_planes != 0) {
+    const std::uint32_t plane = find_lowest_bit(route.skipped_planes);
+    const std::uint32_t spine = detour_limiter_.find_spine(nic, plane, [&](std::uint32_t label) {
+      return (health.find_retired_routes(nic, paths, label) >> plane & 1) == 0;
+    });
+    const bool is_admitted =
+        spine != kNoIndex && (is_free || detour_limiter_.admit_detour(nic, plane, spine));
+    route.label = spine != kNoIndex ? spine : route.label;
+    route.skipped_planes ^= PlaneMask{1} << plane;
+    (is_admitted ? route.planes : route.idle_planes) |= PlaneMask{1} << plane;
+  }
+  return route;
 }
 
 }  // namespace spray::transport

@@ -50,6 +50,13 @@ class PathSelector {
   [[nodiscard]] Route select_route(NicContext& nic, const PathHealth& health,
                                    const PeerPaths& paths, const RouteRequest& request);
 
+  // The detour of the first of `planes` that the DetourLimiter admits, or that has a usable spine
+  // if the detour `is_free`. The planes before it idle, and those after it are skipped. The label
+  // is kNoIndex if none of `planes` has a usable spine.
+  [[nodiscard, gnu::noinline]] Route select_detour(NicContext& nic, const PathHealth& health,
+                                                   const PeerPaths& paths, PlaneMask planes,
+                                                   bool is_free = false);
+
   // The route of the next probe to a silent peer: up to `plane_count` planes from `next_plane` on,
   // whatever their verdicts.
   [[nodiscard]] static Route select_probe_route(NicContext& nic, const PeerPaths& paths,
@@ -75,11 +82,13 @@ class PathSelector {
     }
   }
 
-  [[nodiscard]] std::size_t get_memory_size() const { return caches_.get_memory_size(); }
+  [[nodiscard]] std::size_t get_memory_size() const {
+    return caches_.get_memory_size() + detour_limiter_.get_memory_size();
+  }
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(detour_limiter_, detour_planes_, caches_);
+    archive(detour_limiter_, caches_);
   }
 
  private:
@@ -88,7 +97,6 @@ class PathSelector {
                             const RouteRequest& request);
 
   DetourLimiter detour_limiter_;
-  PlaneMask detour_planes_ = 0;   // The ports that the previous stripe left for a detour.
   FlatArray<LabelCache> caches_;  // One for each connection, if the policy recycles labels.
 };
 

@@ -25,6 +25,7 @@ Profile::Profile(const TransportConfig& transport_config, const Topology& fabric
       plane_count(fabric_topology.get_config().plane_count),
       port_count(count_bits(fabric_topology.get_location(0).plane_mask)),
       has_trimming(fabric_topology.get_config().trimming),
+      has_bounded_delay(true),
       has_control_priority(true),
       packet_time(link_rate.compute_serialization_delay(config.mtu + kHeaderSize)),
       header_time(link_rate.compute_serialization_delay(kHeaderSize)) {
@@ -51,6 +52,11 @@ Profile::Profile(const TransportConfig& transport_config, const Topology& fabric
       std::bit_width(static_cast<std::uint64_t>((ack_delay + max_extra_ack_delay).count()) >> 8));
   reorder_margin = 2 * ack_delay;
   loss_deadline = round_trip + 3 * drain_time + ack_delay + 4 * packet_time;
+  // Unless trimmed headers arrive, other senders can lock a connection out of a full queue until
+  // they finish.
+  if (!has_trimming || has_scarce_control_buffer) {
+    stall_timeout_count = 16;
+  }
   timeout_threshold = 6 * fabric.get_unloaded_round_trip();
 
   target_delay = drain_time * 5 / 8;
@@ -93,7 +99,8 @@ Profile::Profile(const TransportConfig& transport_config, const HostNetwork& net
   drain_time = packet_time * std::max(network.buffer_size / (config.mtu + kHeaderSize), 4U);
   round_trip = drain_time / 4;
 
-  ack_delay = network.max_scheduling_delay / 50;
+  ack_delay = network.max_scheduling_delay / 200;
+  max_extra_ack_delay = 8 * ack_delay;
   reorder_margin = 4 * ack_delay;
   loss_deadline = 2 * network.max_scheduling_delay;
   timeout_threshold = loss_deadline;
@@ -103,11 +110,15 @@ Profile::Profile(const TransportConfig& transport_config, const HostNetwork& net
 
   derive_common_constants();
   max_window = 2 * bandwidth_delay_product;
+  constexpr std::uint32_t kMaxTurnSize = INT8_MAX;  // Of SendConnection::turn_slot_count.
+  turn_stripe_count =
+      std::min((HostNetwork::kBurstSize - 1) / (stripe_size * (config.mtu + kHeaderSize)) + 1,
+               kMaxTurnSize / stripe_size);
 
   probe_interval = network.max_scheduling_delay;
   plane_probe_interval = probe_interval / 2;
   planes_per_lossy_plane = 2;  // A loss lowers the window of all planes.
-  recycles_labels = false;
+  recycles_labels = balances_labels = false;
 }
 
 void Profile::derive_common_constants() {
@@ -118,7 +129,7 @@ void Profile::derive_common_constants() {
   retires_planes = is_adaptive;
   retires_links = is_adaptive && is_source_routed;
   recycles_labels = config.path_selection == PathSelection::kReps;
-  balances_labels = is_adaptive && !is_source_routed && topology != nullptr;
+  balances_labels = is_adaptive && !is_source_routed;
 
   const auto count_sent_packets = [&](Picoseconds duration) {
     return static_cast<float>(port_count) * divide(duration, packet_time);
@@ -127,11 +138,10 @@ void Profile::derive_common_constants() {
   // full queues drop silently.
   constexpr float kMaxSequenceRange = 32'768;
   // A bitmap of 512 bytes leaves room for a delayed plane.
-  const float min_sequence_range = topology == nullptr ? 128 : 4096;
+  constexpr float kMinSequenceRange = 4096;
   sequence_range = std::bit_ceil(static_cast<std::uint32_t>(
-      std::clamp(count_sent_packets((has_trimming || topology == nullptr ? 2 : 4) * loss_deadline +
-                                    round_trip),
-                 min_sequence_range, kMaxSequenceRange)));
+      std::clamp(count_sent_packets((has_trimming ? 2 : 4) * loss_deadline + round_trip),
+                 kMinSequenceRange, kMaxSequenceRange)));
 
   bandwidth_delay_product = count_sent_packets(round_trip);
   packet_rate = count_sent_packets(Picoseconds{1});

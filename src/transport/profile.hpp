@@ -8,6 +8,10 @@ namespace spray::transport {
 // A network of unknown shape, reached through an operating system: entropy labels, no trimming,
 // and a round trip that is measured. Peer ids are chosen by the driver.
 struct HostNetwork {
+  // A host pays for each send, so stripes to one peer form bursts of about two offloaded sends. A
+  // burst ends with the stripe that brings its packets to this many bytes.
+  static constexpr std::uint32_t kBurstSize = 120'000;
+
   std::uint32_t plane_count = 1;
   LinkRate link_rate{100'000'000'000};  // Upper bound for one plane.
   std::uint32_t buffer_size = 1 << 20;  // Bytes that one plane can queue without loss.
@@ -27,7 +31,7 @@ struct Profile {
 
   // The round trip without queueing, or 0 if it is unknown.
   [[nodiscard]] Picoseconds get_base_round_trip(bool is_same_leaf) const {
-    if (topology == nullptr) {
+    if (!has_bounded_delay) {
       return Picoseconds{0};
     }
     return is_same_leaf ? local_round_trip : round_trip;
@@ -48,7 +52,10 @@ struct Profile {
   std::uint32_t label_count = 1U << 16;  // The spine count, with source routes.
   std::uint32_t port_stride = 1;         // Between the scheduled spines of adjacent leaf ports.
   std::uint32_t stripe_size = 1;         // Members of a full stripe.
+  std::uint32_t turn_stripe_count = 1;   // A connection sends this many before the next is due.
   bool has_trimming = false;
+  // Only queues of known size delay a packet. On a host network the peer may not be running.
+  bool has_bounded_delay = false;
   bool has_control_priority = false;  // A control packet can overtake queued data.
   // Control packets at line rate overflow a port's buffer while it sends one data packet.
   bool has_scarce_control_buffer = false;
@@ -76,6 +83,7 @@ struct Profile {
   Picoseconds reorder_margin{};       // Added to the longest delays seen, before a member is lost.
   Picoseconds loss_deadline{};        // No packet that is still queued can be acknowledged later.
   Picoseconds timeout_threshold{};    // Later loss detections count in Counters::timeouts.
+  std::int64_t stall_timeout_count = 2;    // Timeouts without progress that fail a connection.
   std::uint32_t arrival_offset_shift = 0;  // The longest ACK delay fits in ArrivalOffsets.
   std::uint32_t sequence_range = 0;  // Unacknowledged packets of a connection; a power of two.
 

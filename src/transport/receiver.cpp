@@ -376,7 +376,7 @@ void Receiver::queue_announcement(NicContext& nic, const PathHealth& health, Pic
       return;
     }
     announced_planes_ = health.get_advertised_planes(nic);
-    if (profile.topology == nullptr || !has_many_senders(profile)) {
+    if (!profile.has_control_priority || !has_many_senders(profile)) {
       return;
     }
     next_announcement_time_ = now + profile.probe_interval;

@@ -197,9 +197,11 @@ class Receiver {
     return PlainResult::kRefused;
   }
   Connection& connection = connections_.get_value(ack->connection_slot);
-  if (connection.incarnation != header.incarnation || connection.last_delivery != kNoIndex ||
-      !SequenceTracker::try_insert(connection.placed, header.sequence + member.index))
-      [[unlikely]] {
+  const std::uint32_t sequence = header.sequence + member.index;
+  // Only the packet at the cumulative sequence can release a completion.
+  if (connection.incarnation != header.incarnation ||
+      (connection.last_delivery != kNoIndex && sequence == connection.placed.cumulative) ||
+      !SequenceTracker::try_insert(connection.placed, sequence)) [[unlikely]] {
     return PlainResult::kRefused;
   }
   address = ack->address + std::uint64_t{member.index} * nic.profile->config.mtu;

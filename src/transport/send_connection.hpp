@@ -32,6 +32,7 @@ struct alignas(16) SendConnection {
   bool is_starting : 1 = false;      // In the first burst after an idle period, with no ACK yet.
   bool is_in_repair_queue : 1 = false;
 
+  [[nodiscard]] NicId get_key() const { return paths.peer; }
   [[nodiscard]] std::uint8_t get_priority_flag() const {
     return writes.get_priority() == Priority::kHigh ? HeaderFlags::kHasHighPriority
                                                     : std::uint8_t{0};

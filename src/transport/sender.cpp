@@ -22,7 +22,7 @@ void report_completion(NicContext& nic, const SendConnection& connection, const 
 
 void Sender::reserve_connections(const Profile& profile, std::uint32_t count) {
   connections_.reserve(count);
-  connection_indices_.reserve(count);
+  connection_indices_.reserve(connections_, count);
   // A few peers have a second write, which must not double the pool.
   writes_.reserve(count + count / 64 + 1);
   scheduler_.reserve_connections(count);
@@ -50,14 +50,12 @@ std::uint32_t Sender::post_write(NicContext& nic, const WriteRequest& request, P
     writes_[write_index].spines = compute_latin_square(profile, request);
     has_latin_square_ = has_latin_square_ || writes_[write_index].spines.stride != 0;
   }
-  const std::uint64_t earlier_size = scheduler_.get_active_size(index);
-  scheduler_.add_write(
-      profile, nic.id, index, request, connection.writes.get_priority(),
-      static_cast<float>(connection.writes.count_unacknowledged_packets() * profile.config.mtu));
-  if (connection.is_uplink_paced) {
-    uplink_pacer_.add_weight(scheduler_.get_active_size(index) - earlier_size);
-  } else if (profile.paces_uplinks && request.all_to_all.group_size == 0 &&
-             !connection.is_in_local_queue) {
+  update_backlog(index, [&] {
+    scheduler_.add_write(
+        profile, nic.id, index, request, connection.writes.get_priority(),
+        static_cast<float>(connection.writes.count_unacknowledged_packets() * profile.config.mtu));
+  });
+  if (profile.paces_uplinks && !connection.is_uplink_paced && !connection.is_in_local_queue) {
     connection.is_in_local_queue = true;
     local_queue_.append() = index;
   }
@@ -66,7 +64,7 @@ std::uint32_t Sender::post_write(NicContext& nic, const WriteRequest& request, P
 }
 
 std::uint32_t Sender::open_connection(NicContext& nic, NicId peer) {
-  if (const std::uint32_t* index = connection_indices_.find(peer)) {
+  if (const std::uint32_t* index = connection_indices_.find(connections_, peer)) {
     return *index;
   }
   const Profile& profile = *nic.profile;
@@ -85,14 +83,11 @@ std::uint32_t Sender::open_connection(NicContext& nic, NicId peer) {
   }
   unused_incarnation_ = std::max(unused_incarnation_, first_incarnation_ + 1);
   ++nic.counters.opened_connections;
-  return connection_indices_.insert(peer, static_cast<std::uint32_t>(connections_.size() - 1));
+  return connection_indices_.insert_last(connections_);
 }
 
 void Sender::clear_backlog(std::uint32_t connection_index) {
-  if (connections_[connection_index].is_uplink_paced) {
-    uplink_pacer_.add_weight(-scheduler_.get_active_size(connection_index));
-  }
-  scheduler_.clear_backlog(connection_index);
+  update_backlog(connection_index, [&] { scheduler_.clear_backlog(connection_index); });
 }
 
 void Sender::complete_writes(NicContext& nic, std::uint32_t connection_index) {
@@ -133,14 +128,22 @@ void Sender::fail_connection(NicContext& nic, std::uint32_t connection_index, Wr
   wake_transmission();
 }
 
-void Sender::limit_window(NicId peer, std::uint32_t packet_limit) {
-  const std::uint32_t index = *connection_indices_.find(peer);
-  congestion_.get_host_window(index).set_packet_limit(packet_limit);
+void Sender::limit_flow(NicId peer, const FlowLimit& limit) {
+  const std::uint32_t index = *connection_indices_.find(connections_, peer);
+  congestion_.get_host_window(index).set_flow_limit(limit);
   schedule_connection(index);
 }
 
+void Sender::record_keepalive(NicId peer, Picoseconds now) {
+  if (const std::uint32_t* index = connection_indices_.find(connections_, peer)) {
+    connections_[*index].liveness.record_answer(now);
+    connections_[*index].liveness.restart_timeouts(now);
+    schedule_connection(*index);
+  }
+}
+
 double Sender::get_window(const Profile& profile, NicId peer) const {
-  const std::uint32_t* index = connection_indices_.find(peer);
+  const std::uint32_t* index = connection_indices_.find(connections_, peer);
   return index == nullptr ? 0 : congestion_.get_window_size(profile, *index);
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/flat_map.hpp"
+#include "base/key_index.hpp"
 #include "transport/congestion/congestion_controller.hpp"
 #include "transport/congestion/uplink_balancer.hpp"
 #include "transport/path/label_balancer.hpp"
@@ -24,7 +24,14 @@ class Sender {
         first_incarnation_(first_incarnation),
         unused_incarnation_(first_incarnation) {}
 
-  void limit_window(NicId peer, std::uint32_t packet_limit);
+  void limit_flow(NicId peer, const FlowLimit& limit);
+  [[nodiscard]] HostWindow& get_host_window(NicId peer) {
+    return congestion_.get_host_window(*connection_indices_.find(connections_, peer));
+  }
+  void record_keepalive(NicId peer, Picoseconds now);
+  void set_shared_plane(std::uint32_t stripe_id, std::uint32_t plane) {
+    recovery_.set_shared_plane(stripe_id, plane);
+  }
   void reserve_connections(const Profile& profile, std::uint32_t count);
   std::uint32_t post_write(NicContext& nic, const WriteRequest& request, Picoseconds now);
 
@@ -55,6 +62,7 @@ class Sender {
   }
 
   [[nodiscard]] bool has_leaf_demand() const { return uplink_pacer_.has_demand(); }
+  [[nodiscard]] float get_remote_backlog() const { return uplink_pacer_.get_backlog(); }
   [[nodiscard]] LeafDemand take_leaf_demand(const Profile& profile) {
     return uplink_pacer_.take_demand(profile);
   }
@@ -63,14 +71,18 @@ class Sender {
   void prefetch_ack_state(PrefetchLevel level, std::uint32_t stripe_id) const;
   [[nodiscard]] std::uint32_t get_unused_incarnation() const { return unused_incarnation_; }
   [[nodiscard]] double get_window(const Profile& profile, NicId peer) const;
+  [[nodiscard]] std::uint32_t get_unacknowledged_count() const {
+    return recovery_.get_unacknowledged_count();
+  }
   [[nodiscard]] std::size_t get_memory_size() const;
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(next_send_time_, port_ready_time_, has_latin_square_, congestion_, connections_,
-            writes_, scheduler_, repair_queue_, local_queue_, recovery_, prober_, data_pause_,
-            path_selector_, label_balancer_, uplink_balancer_, uplink_pacer_, connection_indices_,
-            first_incarnation_, unused_incarnation_);
+    archive(next_send_time_, port_ready_time_, has_latin_square_, detour_planes_,
+            detour_connection_index_, congestion_, connections_, writes_, scheduler_, repair_queue_,
+            local_queue_, recovery_, prober_, data_pause_, path_selector_, label_balancer_,
+            uplink_balancer_, uplink_pacer_, connection_indices_, first_incarnation_,
+            unused_incarnation_);
   }
 
  private:
@@ -87,11 +99,26 @@ class Sender {
     Picoseconds now;
     PlaneMask usable_planes;
     PortPacer::ReadyPorts ready;
+    bool is_detour = false;  // The previous stripe has left these ports, and used their slots.
   };
 
   // sender.cpp
   std::uint32_t open_connection(NicContext& nic, NicId peer);
   void clear_backlog(std::uint32_t connection_index);
+  // Calls `update`, which changes the connection's backlog in the Scheduler.
+  template <typename Update>
+  void update_backlog(std::uint32_t connection_index, Update update) {
+    const auto add_demand = [&](std::int64_t sign) {
+      if (connections_[connection_index].is_uplink_paced) {
+        uplink_pacer_.add_demand(
+            sign * scheduler_.get_active_size(connection_index),
+            sign * static_cast<std::int64_t>(scheduler_.get_backlog(connection_index)));
+      }
+    };
+    add_demand(-1);
+    update();
+    add_demand(1);
+  }
   void complete_writes(NicContext& nic, std::uint32_t connection_index);
   [[gnu::noinline]] void fail_connection(NicContext& nic, std::uint32_t connection_index,
                                          WriteStatus status);
@@ -103,10 +130,11 @@ class Sender {
   // Whether every posted packet has been sent at least once.
   [[nodiscard]] bool is_draining() const { return scheduler_.get_active_count() == 0; }
   // The header field for a packet of `write`.
-  [[nodiscard]] CompactNumber encode_weight(std::uint32_t connection_index,
+  [[nodiscard]] CompactNumber encode_weight(const Profile& profile, std::uint32_t connection_index,
                                             const QueuedWrite& write) const {
-    return {static_cast<std::uint16_t>((scheduler_.get_posted_size(connection_index).bits & ~1U) |
-                                       (write.next != kNoIndex ? 1U : 0U))};
+    return {static_cast<std::uint16_t>(
+        (scheduler_.get_advertised_size(profile, connection_index).bits & ~1U) |
+        (write.next != kNoIndex ? 1U : 0U))};
   }
   [[nodiscard]] bool awaits_first_grant(const Profile& profile,
                                         std::uint32_t connection_index) const;
@@ -117,6 +145,8 @@ class Sender {
 
   [[gnu::noinline]] bool poll_repairs(NicContext& nic, const PathHealth& health,
                                       SendOpportunity& opportunity, Stripe& stripe);
+  [[gnu::noinline]] bool poll_detour(NicContext& nic, const PathHealth& health, Picoseconds now,
+                                     Stripe& stripe);
   bool poll_scheduler(NicContext& nic, const PathHealth& health, SendOpportunity& opportunity,
                       Stripe& stripe);
   Turn take_turn(NicContext& nic, const PathHealth& health, std::uint32_t connection_index,
@@ -126,12 +156,16 @@ class Sender {
                                     SendOpportunity& opportunity);
   static void idle_unreaching_ports(NicContext& nic, PlaneMask peer_planes,
                                     const SendOpportunity& opportunity);
+  Route select_stripe_route(NicContext& nic, const PathHealth& health,
+                            std::uint32_t connection_index, const SentStripe* repair,
+                            bool uses_turn, PortPacer::ReadyPorts ready,
+                            const SendOpportunity& opportunity);
   Route select_route(NicContext& nic, const PathHealth& health, std::uint32_t connection_index,
                      const SentStripe* repair, bool uses_turn, PortPacer::ReadyPorts ready,
                      Picoseconds now);
 
-  [[nodiscard]] Picoseconds estimate_slack(const Profile& profile,
-                                           std::uint32_t connection_index) const;
+  [[nodiscard]] Picoseconds estimate_slack(const Profile& profile, std::uint32_t connection_index,
+                                           const SentStripe* repair) const;
   void take_new_packets(NicContext& nic, SentStripe& sent);
   void record_transmission(const NicContext& nic, std::uint32_t connection_index,
                            PacketHeader& header, const Route& route, bool is_new,
@@ -170,13 +204,15 @@ class Sender {
   void handle_stripe_timeout(NicContext& nic, PathHealth& health, std::uint32_t stripe_id,
                              Picoseconds now);
   void send_query(NicContext& nic, const PathHealth& health, std::uint32_t stripe_id,
-                  std::uint32_t plane_count);
+                  const LossRecovery::TimeoutResult& timeout);
   void probe_silent_peer(NicContext& nic, std::uint32_t connection_index, Picoseconds now);
   bool pause_on_lockout(const Profile& profile, const SendConnection& connection, Picoseconds now);
 
   Picoseconds next_send_time_ = kNever;
   Picoseconds port_ready_time_{0};  // No usable port takes data earlier.
   bool has_latin_square_ = false;
+  PlaneMask detour_planes_ = 0;  // Whose routes were retired for the previous stripe.
+  std::uint32_t detour_connection_index_ = 0;
 
   CongestionController congestion_;
 
@@ -192,7 +228,7 @@ class Sender {
   LabelBalancer label_balancer_;
   UplinkPacer uplink_pacer_;
   UplinkBalancer uplink_balancer_;
-  FlatMap<std::uint32_t> connection_indices_;
+  KeyIndex<SendConnection> connection_indices_;
   std::uint32_t first_incarnation_;
   std::uint32_t unused_incarnation_;  // Above every incarnation so far.
 };

@@ -20,8 +20,9 @@ void Sender::handle_ack(NicContext& nic, PathHealth& health, const PacketHeader&
       stripe->sequence == ack.stripe_sequence &&
       ((stripe->generation ^ header.flags) & HeaderFlags::kGenerationMask) == 0 &&
       connections_[stripe->connection_index].paths.peer == header.source;
-  const std::uint32_t* found_index =
-      is_stripe_known ? &stripe->connection_index : connection_indices_.find(header.source);
+  const std::uint32_t* found_index = is_stripe_known
+                                         ? &stripe->connection_index
+                                         : connection_indices_.find(connections_, header.source);
   if (found_index == nullptr || connections_[*found_index].incarnation != header.incarnation) {
     ++nic.counters.rejected_packets;
     return;
@@ -55,12 +56,7 @@ void Sender::handle_ack(NicContext& nic, PathHealth& health, const PacketHeader&
     handle_stripe_ack(nic, health, header, now);
   } else {
     congestion_.record_late_arrivals(index, count_bits(ack.arrived));
-    // A deadline that expires before the ACKs come leaves the sender without round-trip samples
-    // and congestion reports, and its repeats then keep the queues full.
-    if (nic.profile->topology != nullptr &&
-        (ack.trimmed != 0 || (was_stalled && ack.arrived != 0))) {
-      recovery_.back_off(*nic.profile, now);
-    }
+    recovery_.record_late_ack(*nic.profile, header, was_stalled, now);
     // On a route slower than the loss deadline, every rejection outlives its stripe's record.
     const auto status = static_cast<WriteStatus>(ack.status);
     const std::uint32_t write_index =
@@ -101,7 +97,8 @@ void Sender::handle_stripe_ack(NicContext& nic, PathHealth& health, const Packet
   if (connection.is_uplink_paced) {
     balance_uplinks(nic, health, header, {arrived, trimmed, corrupt}, feedback.queueing_delay);
   }
-  path_selector_.get_detour_limiter().record_queues(stripe.planes, ack.marked | trimmed);
+  path_selector_.get_detour_limiter().record_marks(stripe.label, stripe.planes,
+                                                   ack.marked | trimmed);
   if (profile.balances_labels || profile.recycles_labels) {
     update_labels(nic, header, {arrived, trimmed, corrupt}, feedback);
   }

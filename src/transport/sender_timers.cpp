@@ -6,7 +6,7 @@ void Sender::handle_probe_reply(NicContext& nic, PathHealth& health, const Packe
                                 std::uint32_t plane, Picoseconds now) {
   const Profile& profile = *nic.profile;
   wake_ports();
-  const std::uint32_t* index = connection_indices_.find(header.source);
+  const std::uint32_t* index = connection_indices_.find(connections_, header.source);
   if (index == nullptr) {
     health.handle_probe_reply(nic, nullptr, header, plane, false, now);
     return;
@@ -21,7 +21,7 @@ void Sender::handle_probe_reply(NicContext& nic, PathHealth& health, const Packe
     connection.paths.verified_plane = static_cast<std::uint8_t>(plane);
     connection.paths.verified_label = header.label;
     // The only route left may be slower than the loss timeout.
-    if (profile.topology != nullptr) {
+    if (profile.has_bounded_delay) {
       recovery_.record_slow_route(profile, header.probe.compute_rtt(now));
     }
   }
@@ -57,6 +57,7 @@ void Sender::handle_stripe_timeout(NicContext& nic, PathHealth& health, std::uin
       .is_nic_idle = count_sending_connections() == 0,
       .is_receiver_overloaded = congestion_.has_overload_since(index, stripe.send_time),
       .may_overflow = !nic.profile->has_trimming && congestion_.is_congested(),
+      .min_query_interval = congestion_.get_min_query_interval(index),
       .flight_time = convert_to_duration(convert_to_float(nic.profile->round_trip) *
                                          static_cast<float>(connection.flight.packet_count) /
                                          congestion_.get_window_size(*nic.profile, index))};
@@ -77,7 +78,7 @@ void Sender::handle_stripe_timeout(NicContext& nic, PathHealth& health, std::uin
     path_selector_.record_loss(*nic.profile, index, now);
   }
   if (result.query_plane_count != 0) {
-    send_query(nic, health, stripe_id, result.query_plane_count);
+    send_query(nic, health, stripe_id, result);
   }
   if (result.begins_silence) {
     prober_.begin_silence(nic, connection.liveness, index, now);
@@ -91,7 +92,7 @@ void Sender::handle_stripe_timeout(NicContext& nic, PathHealth& health, std::uin
 }
 
 void Sender::send_query(NicContext& nic, const PathHealth& health, std::uint32_t stripe_id,
-                        std::uint32_t plane_count) {
+                        const LossRecovery::TimeoutResult& timeout) {
   const SentStripe& stripe = recovery_.get_stripes()[stripe_id];
   const SendConnection& connection = connections_[stripe.connection_index];
   const PlaneMask peer_planes =
@@ -99,9 +100,14 @@ void Sender::send_query(NicContext& nic, const PathHealth& health, std::uint32_t
   const PlaneMask planes = select_nonempty(
       peer_planes & ~connection.paths.symptom_runs.get_suspect_planes(), peer_planes);
   PacketHeader& header = nic.queue_control_packet(
-      PacketKind::kQuery, connection.paths.peer, nic.ports.take_in_rotation(planes, plane_count),
+      PacketKind::kQuery, connection.paths.peer,
+      nic.ports.take_in_rotation(planes, timeout.query_plane_count),
       connection.paths.has_verified_route ? connection.paths.verified_label
                                           : nic.draw_below(nic.profile->label_count));
+  if (timeout.follows_stripe) {
+    header.plane_mask = stripe.get_planes(stripe.outstanding);
+    header.label = stripe.label;
+  }
   // Members below the cumulative sequence are resolved, but the first of them may be among those.
   const std::int32_t unacknowledged_count =
       compute_distance(connection.writes.get_acknowledged_sequence(), stripe.sequence);
@@ -114,7 +120,7 @@ void Sender::send_query(NicContext& nic, const PathHealth& health, std::uint32_t
       .unacknowledged_count = static_cast<std::uint16_t>(std::max(unacknowledged_count, 0)),
       .stripe_id = static_cast<std::uint16_t>(stripe_id),
       .member_count = count_bits(stripe.planes),
-      .weight = encode_weight(stripe.connection_index, writes_[stripe.write_index])};
+      .weight = encode_weight(*nic.profile, stripe.connection_index, writes_[stripe.write_index])};
 }
 
 void Sender::probe_silent_peer(NicContext& nic, std::uint32_t connection_index, Picoseconds now) {

@@ -50,6 +50,9 @@ bool Sender::poll_data(NicContext& nic, const PathHealth& health, Picoseconds no
     next_send_time_ = data_pause_.get_end_time();
     return false;
   }
+  if (detour_planes_ != 0 && poll_detour(nic, health, now, stripe)) [[unlikely]] {
+    return true;
+  }
   scheduler_.advance_time(now);
   if (scheduler_.has_queued_connection() || !repair_queue_.is_empty()) {
     const PlaneMask usable_planes = health.get_usable_planes(nic);
@@ -68,7 +71,9 @@ bool Sender::poll_data(NicContext& nic, const PathHealth& health, Picoseconds no
     if ((!repair_queue_.is_empty() && poll_repairs(nic, health, opportunity, stripe)) ||
         poll_scheduler(nic, health, opportunity, stripe) ||
         (!local_queue_.is_empty() && poll_local_peers(nic, health, opportunity, stripe))) {
-      update_ready_time();
+      if (detour_planes_ == 0) {
+        update_ready_time();
+      }
       return true;
     }
     // Either poll may have given up the ready ports for this slot.
@@ -121,6 +126,15 @@ bool Sender::poll_repairs(NicContext& nic, const PathHealth& health, SendOpportu
     }
   }
   return false;
+}
+
+// A detour does not wait for its port. Other ports could become ready meanwhile, and it would join
+// their stripe, always on the spine that follows the retired one.
+bool Sender::poll_detour(NicContext& nic, const PathHealth& health, Picoseconds now,
+                         Stripe& stripe) {
+  SendOpportunity opportunity = {
+      now, health.get_usable_planes(nic), {std::exchange(detour_planes_, 0), now}, true};
+  return take_turn(nic, health, detour_connection_index_, opportunity, stripe) == Turn::kSent;
 }
 
 bool Sender::poll_scheduler(NicContext& nic, const PathHealth& health, SendOpportunity& opportunity,
@@ -194,9 +208,7 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
     return Turn::kWaiting;
   }
   if (health.needs_slack(connection.paths)) [[unlikely]] {
-    const bool is_urgent = repair != nullptr && !repair->has_congestion;
-    health.prepare_stripe(nic, connection.paths,
-                          is_urgent ? Picoseconds{0} : estimate_slack(profile, connection_index));
+    health.prepare_stripe(nic, connection.paths, estimate_slack(profile, connection_index, repair));
   }
   PortPacer::ReadyPorts ready = opportunity.ready;
   const PlaneMask peer_planes =
@@ -206,13 +218,13 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
     return Turn::kNoPort;
   }
   // A repeat that has waited for the connection's turn takes the place of new packets.
-  const bool uses_turn = repair == nullptr ||
-                         (!connection.is_in_repair_queue && connection.writes.has_unsent_packets());
-  const Route route = is_paced ? select_paced_route(nic, health, connection_index, repair,
-                                                    uses_turn, ready, opportunity.now)
-                               : select_route(nic, health, connection_index, repair, uses_turn,
-                                              ready, opportunity.now);
-  const std::uint32_t turn_size = std::min(profile.stripe_size, count_bits(peer_planes));
+  const bool uses_turn =
+      !opportunity.is_detour && (repair == nullptr || (!connection.is_in_repair_queue &&
+                                                       connection.writes.has_unsent_packets()));
+  const Route route =
+      select_stripe_route(nic, health, connection_index, repair, uses_turn, ready, opportunity);
+  const std::uint32_t turn_size =
+      profile.turn_stripe_count * std::min(profile.stripe_size, count_bits(peer_planes));
   if (route.planes == 0) {
     return skip_slots(nic, connection, route, uses_turn ? turn_size : 0, opportunity);
   }
@@ -227,6 +239,10 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
   const std::uint32_t packet_count = count_bits(sent.planes);
   const std::uint32_t slot_count =
       packet_count + count_bits(route.idle_planes | route.skipped_planes);
+  if (route.skipped_planes != 0 && !is_paced && packet_count < max_count) [[unlikely]] {
+    detour_planes_ = route.skipped_planes;
+    detour_connection_index_ = connection_index;
+  }
   const bool is_turn_finished = uses_turn && connection.use_slots(slot_count, turn_size);
   if (is_turn_finished) {
     writes_[connection.writes.get_current_index()].spines.advance(profile.label_count);
@@ -234,7 +250,7 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
   if (repair == nullptr) {
     take_new_packets(nic, sent);
   } else {
-    LossRecovery::take_lost_packets(nic, connection, *repair, sent);
+    recovery_.take_lost_packets(nic, connection, *repair, sent);
   }
   sent.outstanding = make_member_mask(packet_count);
   emit_stripe(nic, sent, stripe);
@@ -244,6 +260,24 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
     schedule_connection(connection_index);
   }
   return is_turn_finished ? Turn::kFinished : Turn::kSent;
+}
+
+// Like select_route, for any connection and for a detour.
+Route Sender::select_stripe_route(NicContext& nic, const PathHealth& health,
+                                  std::uint32_t connection_index, const SentStripe* repair,
+                                  bool uses_turn, PortPacer::ReadyPorts ready,
+                                  const SendOpportunity& opportunity) {
+  const SendConnection& connection = connections_[connection_index];
+  if (connection.is_uplink_paced) {
+    return select_paced_route(nic, health, connection_index, repair, uses_turn, ready,
+                              opportunity.now);
+  }
+  if (!opportunity.is_detour) [[likely]] {
+    return select_route(nic, health, connection_index, repair, uses_turn, ready, opportunity.now);
+  }
+  const Route route = path_selector_.select_detour(nic, health, connection.paths, ready.planes);
+  nic.ports.occupy_ports(route.idle_planes, opportunity.now, nic.profile->packet_time);
+  return route;
 }
 
 // Accounts for a `route` with no packet. `turn_size` is 0 if it is no part of a turn.
@@ -279,6 +313,9 @@ bool Sender::awaits_first_grant(const Profile& profile, std::uint32_t connection
 // retransmission has split, so that it stays in step with the other senders of its peer.
 bool Sender::must_wait_for_grant(const NicContext& nic, const SendConnection& connection,
                                  const SendLimit& limit, const SendOpportunity& opportunity) const {
+  if (opportunity.is_detour) {
+    return false;  // Its stripe was granted.
+  }
   const bool has_open_turn = connection.is_uplink_paced && connection.turn_slot_count > 0 &&
                              !connection.is_in_repair_queue &&
                              connection.writes.has_unsent_packets();
@@ -319,6 +356,12 @@ Route Sender::select_route(NicContext& nic, const PathHealth& health,
   }
 
   if (profile.retires_links && count_bits(ready.planes) > kMaxStripeSize) [[unlikely]] {
+    // A port that changes its stripe repeats and skips spines, so the planes rotate only if
+    // they are idle or shared. A peer would otherwise always get the same ones.
+    if (count_sending_connections() == 1 &&
+        nic.ports.find_earliest_idle_time(ready.planes) + profile.packet_time / 2 > now) {
+      connection.next_plane = 0;
+    }
     // The spine follows the start time, which must be that of the stripe's own ports.
     ready = nic.ports.find_ready_ports(
         PortPacer::take_in_rotation(ready.planes, kMaxStripeSize, connection.next_plane), now,
@@ -351,8 +394,11 @@ Route Sender::select_route(NicContext& nic, const PathHealth& health,
     route.label = label_balancer_.get_ack_label(connection_index, route.label);
   }
   nic.ports.occupy_ports(route.idle_planes, now, profile.packet_time);
-  // Beside a Latin square the time slots of a write are irregular, and would be a random choice.
-  if (has_latin_square_ && uses_turn && request.planned_spine == kNoIndex) {
+  // Beside a Latin square, or other peers of a paced NIC, the slots of a write are irregular. They
+  // would load its receiver's links like a random choice, so it steps through the spines itself.
+  if ((has_latin_square_ ||
+       (profile.paces_uplinks && profile.retires_links && request.has_other_peers)) &&
+      uses_turn && request.planned_spine == kNoIndex) {
     writes_[connection.writes.get_current_index()].spines = {
         .next = static_cast<std::uint16_t>(route.label), .stride = 1};
   }
@@ -385,7 +431,8 @@ void Sender::record_transmission(const NicContext& nic, std::uint32_t connection
   if (!connection.writes.has_unsent_packets()) {
     clear_backlog(connection_index);
   } else if (is_new) {
-    scheduler_.reduce_backlog(connection_index, wire_size);
+    update_backlog(connection_index,
+                   [&] { scheduler_.reduce_backlog(connection_index, wire_size); });
   }
   if (connection.is_uplink_paced) {
     wire_size = charge_uplinks(nic, connection, route, header.plane_mask, wire_size, opportunity);
@@ -407,7 +454,11 @@ void Sender::record_transmission(const NicContext& nic, std::uint32_t connection
 // The time by which the connection's next packets can be late without delaying it. They must arrive
 // by the end of their write. One with a long backlog behind it may be late by half of that, unless
 // the next write waits for it.
-Picoseconds Sender::estimate_slack(const Profile& profile, std::uint32_t connection_index) const {
+Picoseconds Sender::estimate_slack(const Profile& profile, std::uint32_t connection_index,
+                                   const SentStripe* repair) const {
+  if (repair != nullptr && !repair->has_congestion) {
+    return Picoseconds{0};
+  }
   const SendConnection& connection = connections_[connection_index];
   const float packet_rate = std::min(profile.packet_rate * scheduler_.get_share(connection_index),
                                      congestion_.get_window_size(profile, connection_index) /
@@ -450,7 +501,7 @@ void Sender::emit_stripe(NicContext& nic, const SentStripe& sent, Stripe& stripe
       .sequence = sent.sequence,
       .data = {.remote_offset = write.remote_offset,
                .write_size = write.size & DataFields::kWriteSizeMask,
-               .weight_bits = encode_weight(sent.connection_index, write).bits,
+               .weight_bits = encode_weight(profile, sent.connection_index, write).bits,
                .packet_index = packet_index,
                .key = write.key,
                .immediate = write.immediate,

@@ -43,13 +43,7 @@ Route Sender::select_paced_route(NicContext& nic, const PathHealth& health,
           profile, connection.paths.leaf, route.label, route.planes,
           PathHealth::get_usable_planes(connection.paths, health.get_usable_planes(nic)));
       route.planes ^= skipped_planes;
-      if (writes_[connection.writes.get_current_index()].spines.stride == 0) {
-        route.skipped_planes |= skipped_planes;
-      } else {
-        // The slot stays idle, which keeps the NIC in step with its Latin square.
-        route.idle_planes |= skipped_planes;
-        nic.ports.occupy_ports(skipped_planes, now, profile.packet_time);
-      }
+      route.skipped_planes |= skipped_planes;
     }
     uplink_balancer_.use_slots(route.idle_planes | route.skipped_planes);
     if (route.planes != 0 || route.skipped_planes == 0) {

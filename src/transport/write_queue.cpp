@@ -26,17 +26,17 @@ std::uint32_t WriteQueue::push(WritePool& pool, const WriteRequest& request,
   const std::uint32_t index = pool.allocate();
   pool[index] = {.remote_offset = request.remote_offset,
                  .source_address = request.source_address,
-                 .size = request.size,
+                 .size = request.size & QueuedWrite::kSizeMask,
+                 .has_immediate = request.has_immediate,
+                 .status = WriteStatus::kOk,
+                 .priority = request.priority,
                  .context = request.context,
                  .key = request.key,
                  .immediate = request.immediate,
                  .first_sequence = 0,
                  .packet_count = packet_count,
                  .next = kNoIndex,
-                 .spines = {},
-                 .has_immediate = request.has_immediate,
-                 .status = WriteStatus::kOk,
-                 .priority = request.priority};
+                 .spines = {}};
   priority_ = std::max(priority_, request.priority);
   if (is_empty()) {
     oldest_ = index;

@@ -2,6 +2,7 @@
 
 #include "base/flat_array.hpp"
 #include "transport/bits.hpp"
+#include "transport/config.hpp"
 #include "transport/work.hpp"
 
 namespace spray::transport {
@@ -18,10 +19,17 @@ struct SpineSequence {
   }
 };
 
-struct alignas(64) QueuedWrite {
+struct QueuedWrite {
+  static constexpr int kSizeBitCount = 40;
+  static constexpr std::uint64_t kSizeMask = (std::uint64_t{1} << kSizeBitCount) - 1;
+  static_assert(kMaxWriteSize <= kSizeMask);
+
   std::uint64_t remote_offset;
   std::uint64_t source_address;
-  std::uint64_t size;
+  std::uint64_t size : kSizeBitCount;
+  bool has_immediate;
+  WriteStatus status;
+  Priority priority;
   std::uint64_t context;
   MemoryKey key;
   std::uint32_t immediate;
@@ -29,12 +37,10 @@ struct alignas(64) QueuedWrite {
   std::uint32_t packet_count;
   std::uint32_t next;
   SpineSequence spines;
-  bool has_immediate;
-  WriteStatus status;
-  Priority priority;
 
   [[nodiscard]] std::uint32_t get_end_sequence() const { return first_sequence + packet_count; }
 };
+static_assert(sizeof(QueuedWrite) == 56);
 
 using WritePool = Pool<QueuedWrite>;
 

@@ -4,10 +4,9 @@
 #include <netinet/udp.h>
 
 #include <algorithm>
+#include <bit>
 #include <cstring>
 #include <utility>
-
-#include "transport/packet.hpp"
 
 namespace spray::udp {
 
@@ -30,7 +29,6 @@ BatchReceiver::BatchReceiver(const PlaneSockets& sockets)
 }
 
 PlaneMask BatchReceiver::poll_planes() {
-  round_end_time_.reset();
   std::array<pollfd, backend::kMaxUdpPlaneCount> descriptors{};
   std::ranges::copy(poll_descriptors_, descriptors.begin());
   poll(descriptors.data(), poll_descriptors_.size(), 0);
@@ -38,83 +36,47 @@ PlaneMask BatchReceiver::poll_planes() {
   for (std::uint32_t plane = 0; plane < poll_descriptors_.size(); ++plane) {
     planes |= descriptors[plane].revents != 0 ? PlaneMask{1} << plane : 0;
     planes_[plane].round_size = 0;
+    planes_[plane].is_drained = descriptors[plane].revents == 0;
   }
   return planes;
 }
 
-std::span<const ReceivedDatagram> BatchReceiver::receive_batch(PlaneMask& planes,
-                                                               std::size_t sender_count) {
-  messages_.clear();
-  // With one sender, a batch from one plane keeps the bytes in the cache until they are placed.
-  do {
-    if (receive_plane(std::countr_zero(planes), sender_count)) {
-      planes &= planes - 1;
-    }
-  } while (planes != 0 && sender_count > 1 && messages_.size() < kMessageCount);
-  // One ACK serves a stripe only if its members are handled together.
-  std::ranges::sort(messages_, {}, &Message::sort_key);
-  datagrams_.clear();
-  for (const Message& message : messages_) {
-    std::span remainder = message.content.bytes;
-    do {
-      const std::size_t size = std::min(message.segment_size, remainder.size());
-      datagrams_.emplace_back(message.content).bytes = remainder.first(size);
-      remainder = remainder.subspan(size);
-    } while (!remainder.empty());
-  }
-  return datagrams_;
-}
-
-// The first plane of a round gives about one send of each sender, and the others are read up to the
-// same arrival time. By message counts they would drift apart, which splits ACKs and looks like
-// loss.
-bool BatchReceiver::receive_plane(std::uint32_t plane, std::size_t sender_count) {
+std::span<const ReceivedDatagram> BatchReceiver::receive_batch(PlaneMask& planes) {
+  const auto plane = static_cast<std::uint32_t>(std::countr_zero(planes));
   Plane& state = planes_[plane];
-  const auto is_ahead = [&] { return round_end_time_ && state.arrival_time >= *round_end_time_; };
-  if (is_ahead()) {
-    state.arrival_time = {};  // The real-time clock can step back, so no plane is skipped twice.
-    return true;
-  }
-  const std::size_t send_count = std::clamp<std::size_t>(sender_count, 1, kMaxSendCount);
-  const std::size_t max_size = send_count * kSendSize * (round_end_time_ ? kCatchUpFactor : 1);
-  while (state.round_size < max_size && !is_ahead()) {
-    if (messages_.size() == kMessageCount) {
-      return false;
-    }
-    if (!receive_messages(plane)) {
-      break;
-    }
-  }
-  if (!round_end_time_ && state.arrival_time.count() != 0) {
-    round_end_time_ = state.arrival_time;
-  }
-  return true;
-}
-
-bool BatchReceiver::receive_messages(std::uint32_t plane) {
-  // Without offload a message is one datagram, and a call takes many. After only a few small
-  // messages, that could take megabytes and put this plane far ahead.
-  Plane& state = planes_[plane];
+  // Without offload a message is one datagram, and a call takes many. As many offloaded messages
+  // would leave the cache before they are placed.
   const std::size_t max_count =
-      std::min(std::clamp<std::size_t>(state.small_message_count / 4, 1, kMessageCount / 2),
-               kMessageCount - messages_.size());
-  const std::span headers = std::span(headers_).subspan(messages_.size());
+      std::clamp<std::size_t>(state.small_message_count / 2, 4, kMessageCount);
   // An error on a datagram socket is transient, and equivalent to an empty queue.
-  const int count = recvmmsg(sockets_.get_socket(plane, 0), headers.data(),
+  const int count = recvmmsg(sockets_.get_socket(plane, 0), headers_.data(),
                              static_cast<unsigned>(max_count), 0, nullptr);
-  for (mmsghdr& header : headers.first(std::max(count, 0))) {
+  datagrams_.clear();
+  for (mmsghdr& header : std::span(headers_).first(std::max(count, 0))) {
     state.small_message_count =
         header.msg_len <= kSmallMessageSize ? state.small_message_count + 1 : 0;
     state.round_size += std::max<std::size_t>(header.msg_len, kSmallMessageSize);
     add_message(header, plane);
     header.msg_hdr.msg_controllen = sizeof(MessageControl::bytes);
   }
-  return std::cmp_equal(count, max_count);
+  state.is_drained = std::cmp_less(count, max_count);
+  if (state.is_drained || state.round_size >= kRoundSize) {
+    planes &= planes - 1;
+  }
+  return datagrams_;
+}
+
+PlaneMask BatchReceiver::find_lagging_planes(std::chrono::nanoseconds arrival_time) const {
+  PlaneMask planes = 0;
+  for (std::uint32_t plane = 0; plane < planes_.size(); ++plane) {
+    const Plane& state = planes_[plane];
+    planes |= !state.is_drained && state.arrival_time < arrival_time ? PlaneMask{1} << plane : 0;
+  }
+  return planes;
 }
 
 void BatchReceiver::add_message(mmsghdr& header, std::uint32_t plane) {
-  const std::span bytes(static_cast<const std::byte*>(header.msg_hdr.msg_iov->iov_base),
-                        header.msg_len);
+  std::span bytes(static_cast<const std::byte*>(header.msg_hdr.msg_iov->iov_base), header.msg_len);
   std::size_t segment_size = bytes.size();
   bool has_congestion_mark = false;
   for (cmsghdr* control = CMSG_FIRSTHDR(&header.msg_hdr); control != nullptr;
@@ -133,20 +95,12 @@ void BatchReceiver::add_message(mmsghdr& header, std::uint32_t plane) {
       has_congestion_mark = IPTOS_ECN(*CMSG_DATA(control)) == IPTOS_ECN_CE;
     }
   }
-  // These fields are not verified yet, and decide only the order. An introduction or a notice comes
-  // first, and a query does not overtake the offloaded data of its source.
-  Identity source = 0;
-  std::uint32_t sequence = UINT32_MAX;
-  if (bytes.size() >= kDatagramHeaderSize) {
-    std::memcpy(&source, &bytes[offsetof(Envelope, source)], sizeof(source));
-    if (bytes.size() >= kDatagramHeaderSize + sockets_.get_address().mtu) {
-      std::memcpy(&sequence, &bytes[sizeof(Envelope) + offsetof(transport::PacketHeader, sequence)],
-                  sizeof(sequence));
-    }
-  }
-  messages_.push_back({{bytes, planes_[plane].arrival_time, plane, has_congestion_mark},
-                       segment_size,
-                       {source, sequence, messages_.size()}});
+  do {
+    const std::size_t size = std::min(segment_size, bytes.size());
+    datagrams_.push_back(
+        {bytes.first(size), planes_[plane].arrival_time, plane, has_congestion_mark});
+    bytes = bytes.subspan(size);
+  } while (!bytes.empty());
 }
 
 }  // namespace spray::udp

@@ -6,9 +6,7 @@
 #include <array>
 #include <chrono>
 #include <memory>
-#include <optional>
 #include <span>
-#include <tuple>
 #include <vector>
 
 #include "udp/plane_sockets.hpp"
@@ -36,25 +34,25 @@ class BatchReceiver {
   // blocking.
   [[nodiscard]] PlaneMask poll_planes();
 
-  // Reads one batch without blocking, from as many of `planes` as its buffers allow, and removes
-  // those from `planes`. It takes about 64 KB from a plane for each of `sender_count` senders,
-  // whose sends interleave. The result is valid until the next call.
-  [[nodiscard]] std::span<const ReceivedDatagram> receive_batch(PlaneMask& planes,
-                                                                std::size_t sender_count);
+  // Reads from the first of `planes` with one call that does not block, and removes that plane once
+  // it is empty or has had its part of the round. The result is valid until the next call.
+  [[nodiscard]] std::span<const ReceivedDatagram> receive_batch(PlaneMask& planes);
+
+  // After a round: the planes that may still hold a datagram which arrived before the round and
+  // before `arrival_time`.
+  [[nodiscard]] PlaneMask find_lagging_planes(std::chrono::nanoseconds arrival_time) const;
 
  private:
-  static constexpr std::size_t kMessageCount = 64;
+  static constexpr std::size_t kMessageCount = 32;
   static constexpr std::size_t kSmallMessageSize = 1500;
-  // A round takes this much for each of up to kMaxSendCount senders, and more from a plane that
-  // lags.
-  static constexpr std::size_t kSendSize = 48'000;
-  static constexpr std::size_t kMaxSendCount = 6;
-  static constexpr std::size_t kCatchUpFactor = 4;
+  // A round ends for a plane after this many bytes. A longer one would delay the ACKs.
+  static constexpr std::size_t kRoundSize = 500'000;
 
   struct Plane {
     std::chrono::nanoseconds arrival_time{0};  // Of the latest message.
     std::size_t round_size = 0;                // Bytes read in this round.
     std::size_t small_message_count = 0;       // In a row.
+    bool is_drained = true;                    // It was empty at some time in this round.
   };
 
   struct MessageControl {
@@ -69,17 +67,6 @@ class BatchReceiver {
     std::array<std::byte, 65'536> data;
   };
 
-  // One or more datagrams of `segment_size` bytes; the last may be shorter.
-  struct Message {
-    ReceivedDatagram content;
-    std::size_t segment_size;
-    std::tuple<Identity, std::uint32_t, std::size_t> sort_key;
-  };
-
-  // Returns false if the buffers are full before the plane's part of the round is read.
-  bool receive_plane(std::uint32_t plane, std::size_t sender_count);
-  // One system call. Returns whether another call could read more.
-  bool receive_messages(std::uint32_t plane);
   void add_message(mmsghdr& header, std::uint32_t plane);
 
   const PlaneSockets& sockets_;
@@ -88,9 +75,6 @@ class BatchReceiver {
   std::array<MessageControl, kMessageCount> controls_{};
   std::array<mmsghdr, kMessageCount> headers_{};
   std::array<Plane, backend::kMaxUdpPlaneCount> planes_;
-  // The arrival time of the last message that the round took from its first plane.
-  std::optional<std::chrono::nanoseconds> round_end_time_;
-  std::vector<Message> messages_;
   std::vector<ReceivedDatagram> datagrams_;
 };
 

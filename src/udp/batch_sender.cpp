@@ -5,14 +5,30 @@
 #include <algorithm>
 #include <bit>
 #include <cstring>
-#include <tuple>
+#include <functional>
 #include <utility>
 
 #include "base/error.hpp"
+#include "transport/bits.hpp"
 #include "transport/wire_format.hpp"
 #include "udp/fragments.hpp"
+#include "udp/prefetch.hpp"
 
 namespace spray::udp {
+namespace {
+
+constexpr std::size_t kBurstSize = transport::HostNetwork::kBurstSize;
+
+// A shorter data packet costs the kernel about as much, and counts as this size.
+constexpr std::size_t kMinCountedSize = 1000;
+
+// See DatagramKind.
+transport::PacketHeader clear_nic_ids(transport::PacketHeader header) {
+  header.source = header.destination = 0;
+  return header;
+}
+
+}  // namespace
 
 BatchSender::BatchSender(const PlaneSockets& sockets, PathMtuDiscovery& path_mtu,
                          std::uint32_t thread_count)
@@ -20,115 +36,164 @@ BatchSender::BatchSender(const PlaneSockets& sockets, PathMtuDiscovery& path_mtu
       path_mtu_(path_mtu),
       mtu_(sockets.get_address().mtu),
       local_address_(encode_address(sockets.get_address())),
-      threads_(thread_count) {
-  for (Plane& plane : planes_) {
-    plane.appended_headers.reserve(kMaxPeerCount * kMaxDatagramSize / kDatagramHeaderSize);
+      threads_(thread_count) {}
+
+BatchSender::Burst* BatchSender::find_open_burst(const Peer& peer, auto is_match) {
+  for (std::size_t index = bursts_.size(); index-- != 0;) {
+    Burst& burst = bursts_[index];
+    if (burst.peer == &peer && is_match(burst)) {
+      return burst.size < kBurstSize ? &burst : nullptr;
+    }
   }
+  return nullptr;
 }
 
-void BatchSender::add_stripe(const transport::Stripe& stripe, Peer& peer) {
+std::uint32_t BatchSender::add_data_stripe(const transport::Stripe& stripe, Peer& peer,
+                                           std::uint32_t burst_packet_count) {
   SPRAY_CHECK(!is_full_);
-  transport::PacketHeader header = stripe.header;
-  header.source = header.destination = 0;  // See DatagramKind.
-  if (transport::is_data_class(header) && data_peers_.size() < kMaxPeerCount &&
-      std::ranges::find(data_peers_, &peer) == data_peers_.end()) {
-    data_peers_.push_back(&peer);
+  const transport::PacketHeader header = clear_nic_ids(stripe.header);
+  Burst* burst = find_open_burst(peer, std::mem_fn(&Burst::has_data));
+  if (burst == nullptr || burst->datagrams.size() >= burst_packet_count) {
+    burst = &open_burst(peer, peer.plane_rotation.select_plane(header.plane_mask), header);
   }
-  const std::size_t peer_count = std::max<std::size_t>(data_peers_.size(), 1);
-  std::uint32_t member_index = 0;
-  for (PlaneMask mask = stripe.header.plane_mask; mask != 0; mask &= mask - 1, ++member_index) {
-    Plane& plane = planes_.at(std::countr_zero(mask));
-    const std::span payload(reinterpret_cast<const std::byte*>(stripe.source_address +
-                                                               std::uint64_t{member_index} * mtu_),
-                            transport::get_payload_size(stripe.header, member_index, mtu_));
-    HeaderBytes& bytes = add_packet(plane, stripe.header, peer, payload);
-    if (payload.empty()) {
-      transport::encode_header(header, member_index, payload, bytes);
-    } else {
-      std::memcpy(bytes.data(), &header, sizeof(header));
-      plane.datagrams.back().unencoded_member_index = member_index;
-    }
-    const std::size_t size = kDatagramHeaderSize + payload.size();
-    plane.size += size;
-    is_full_ |= plane.size + peer_count * size > peer_count * kMaxDatagramSize ||
-                plane.datagrams.size() >= peer_count * kMaxSegmentCount;
+  const std::size_t earlier_size = burst->size;
+  for (std::uint32_t index = 0; index < transport::count_bits(header.plane_mask); ++index) {
+    Datagram& datagram = add_datagram(
+        *burst,
+        {reinterpret_cast<const std::byte*>(stripe.source_address + std::uint64_t{index} * mtu_),
+         transport::get_payload_size(header, index, mtu_)});
+    std::memcpy(datagram.header.data(), &header, sizeof(header));
+    datagram.unencoded_member_index = index;
+    record_packet(*burst, std::max(kHeaderSize + datagram.payload.size(), kMinCountedSize));
   }
+  peer.plane_rotation.record_send(burst->plane, burst->size - earlier_size);
+  return burst->plane;
 }
 
-BatchSender::HeaderBytes& BatchSender::add_packet(Plane& plane,
-                                                  const transport::PacketHeader& header, Peer& peer,
-                                                  std::span<const std::byte> payload) {
-  const std::uint32_t port_index = header.label % sockets_.get_ports_per_plane();
-  const bool is_control = !transport::is_data_class(header);
-  if (std::exchange(plane.ends_with_control, is_control) && is_control) {
-    Datagram& last = plane.datagrams.back();
-    const std::size_t size = last.payload.size() + kHeaderSize;
-    if (last.peer == &peer && last.port_index == port_index &&
-        size <= std::min(mtu_, kMaxAppendedSize)) {
-      HeaderBytes& bytes = plane.appended_headers.emplace_back();
-      last.payload = std::as_bytes(std::span(plane.appended_headers)).last(size);
-      return bytes;
+void BatchSender::add_control_stripe(const transport::PacketHeader& header, Peer& peer) {
+  SPRAY_CHECK(!is_full_);
+  std::uint32_t member_index = 0;
+  visit_planes(header.plane_mask, [&](std::uint32_t plane) {
+    Burst* burst = find_open_burst(peer, [&](const Burst& candidate) {
+      return !candidate.has_data && candidate.plane == plane &&
+             candidate.port_index == header.label % sockets_.get_ports_per_plane();
+    });
+    if (burst == nullptr) {
+      burst = &open_burst(peer, plane, header);
     }
+    burst->has_only_acks &= header.kind == transport::PacketKind::kAck && header.ack.arrived != 0;
+    HeaderBytes* bytes = nullptr;
+    if (burst->datagrams.empty() ||
+        burst->datagrams.back().payload.size() + kHeaderSize > std::min(mtu_, kMaxAppendedSize)) {
+      bytes = &add_datagram(*burst, {}).header;
+    } else {
+      std::span<const std::byte>& payload = burst->datagrams.back().payload;
+      auto& headers =
+          payload.empty() ? burst->appended_headers.emplace_back() : burst->appended_headers.back();
+      bytes = &headers[payload.size() / kHeaderSize];
+      payload = std::as_bytes(std::span(headers)).first(payload.size() + kHeaderSize);
+    }
+    transport::encode_header(clear_nic_ids(header), member_index++, {}, *bytes);
+    record_packet(*burst, kHeaderSize);
+  });
+}
+
+BatchSender::Burst& BatchSender::open_burst(Peer& peer, std::uint32_t plane,
+                                            const transport::PacketHeader& header) {
+  SPRAY_CHECK(plane < sockets_.get_address().plane_count);
+  if (bursts_.size() == burst_pool_.size()) {
+    burst_pool_.emplace_back();
   }
-  const Envelope envelope{.destination = peer.identity, .source = sockets_.get_address().identity};
-  return plane.datagrams.emplace_back(Datagram{&peer, port_index, payload, envelope, {}}).header;
+  Burst& burst = bursts_.emplace_back(burst_pool_[bursts_.size()]);
+  burst.peer = &peer;
+  burst.plane = plane;
+  burst.port_index = header.label % sockets_.get_ports_per_plane();
+  burst.has_data = transport::is_data_class(header);
+  burst.has_only_acks = !burst.has_data;
+  burst.needs_introduction = peer.needs_introduction;
+  burst.size = 0;
+  burst.datagrams.clear();
+  burst.appended_headers.clear();
+  return burst;
+}
+
+BatchSender::Datagram& BatchSender::add_datagram(Burst& burst,
+                                                 std::span<const std::byte> payload) const {
+  const Envelope envelope{.destination = burst.peer->identity,
+                          .source = sockets_.get_address().identity};
+  return burst.datagrams.emplace_back(Datagram{payload, envelope, {}});
+}
+
+// A batch ends with a complete burst if it can.
+void BatchSender::record_packet(Burst& burst, std::size_t size) {
+  burst.size += size;
+  batch_size_ += size;
+  is_full_ |= batch_size_ >= (burst.size >= kBurstSize ? 1 : 2) * kBatchSize ||
+              bursts_.size() >= kMaxBurstCount;
 }
 
 void BatchSender::Datagram::encode_header() {
   if (const auto member_index = std::exchange(unencoded_member_index, std::nullopt)) {
     transport::PacketHeader fields{};
     std::memcpy(&fields, header.data(), sizeof(fields));
+    prefetch_later_payload<false>(reinterpret_cast<std::uintptr_t>(payload.data()), payload.size());
     transport::encode_header(fields, *member_index, payload, header);
   }
 }
 
-PlaneMask BatchSender::send_batch(Picoseconds now) {
-  now_ = now;
-  // The second call sends what the kernel has refused, in another form.
-  send_planes();
-  send_planes();
-  for (Plane& plane : planes_) {
-    error_count_ += plane.datagrams.size();
-    plane.datagrams.clear();
-    plane.appended_headers.clear();
-    plane.ends_with_control = false;
+// Two datagrams of any sizes form one offloaded message, which costs the host as much as one.
+void BatchSender::piggyback_acks() {
+  for (Burst& ack_burst : bursts_) {
+    if (!ack_burst.has_only_acks || ack_burst.datagrams.size() != 1) {
+      continue;
+    }
+    Burst* data_burst = find_open_burst(*ack_burst.peer, std::mem_fn(&Burst::has_data));
+    if (data_burst != nullptr && data_burst->datagrams.size() == 1) {
+      data_burst->datagrams.push_back(ack_burst.datagrams.front());
+      ack_burst.datagrams.clear();
+    }
   }
+}
+
+PlaneMask BatchSender::send_batch(Picoseconds now, const SendThreads::SideTask& side_task) {
+  now_ = now;
+  piggyback_acks();
+  for (Burst& burst : bursts_) {
+    fragment_datagrams(burst);
+  }
+  if (batch_size_ >= kMinParallelSize) {
+    threads_.run_tasks(
+        static_cast<std::uint32_t>(bursts_.size()),
+        [this](std::uint32_t index) { send_burst(bursts_[index]); }, side_task,
+        is_full_ ? SIZE_MAX : std::max<std::size_t>(batch_size_ / kSizePerHelper, 1));
+  } else {
+    for (Burst& burst : bursts_) {
+      send_burst(burst);
+    }
+  }
+  for (Burst& burst : bursts_) {
+    if (!burst.errors.empty()) {
+      handle_send_errors(burst);
+      fragment_datagrams(burst);
+      send_burst(burst);
+      handle_send_errors(burst);
+      error_count_ += burst.datagrams.size();
+    }
+  }
+  bursts_.clear();
+  batch_size_ = 0;
   is_full_ = false;
-  data_peers_.clear();
   return std::exchange(blocked_planes_, 0);
 }
 
-void BatchSender::send_planes() {
-  const std::uint32_t plane_count = sockets_.get_address().plane_count;
-  std::size_t size = 0;
-  for (std::uint32_t plane = 0; plane < plane_count; ++plane) {
-    fragment_datagrams(plane);
-    size += std::exchange(planes_[plane].size, 0);
+void BatchSender::fragment_datagrams(Burst& burst) {
+  const std::uint32_t max_size = path_mtu_.find_max_payload_size(*burst.peer, burst.plane, now_);
+  if (max_size >= mtu_) {
+    return;
   }
-  if (size >= kMinParallelSize) {
-    threads_.run_tasks(plane_count, [this](std::uint32_t plane) { send_plane(plane); });
-  }
-  for (std::uint32_t plane = 0; plane < plane_count; ++plane) {
-    if (size < kMinParallelSize) {
-      send_plane(plane);
-    }
-    for (const SendError& error : std::exchange(planes_[plane].errors, {})) {
-      handle_send_error(plane, error.datagrams, error.number);
-    }
-    planes_[plane].datagrams = refused_datagrams_;
-    refused_datagrams_.clear();
-  }
-}
-
-void BatchSender::fragment_datagrams(std::uint32_t plane) {
-  std::vector<Datagram>& datagrams = planes_[plane].datagrams;
+  std::vector<Datagram>& datagrams = burst.datagrams;
   std::vector<Datagram> fragments;
-  const Peer* previous_peer = nullptr;
-  std::uint32_t max_size = 0;
   std::erase_if(datagrams, [&](const Datagram& datagram) {
-    if (std::exchange(previous_peer, datagram.peer) != datagram.peer) {
-      max_size = path_mtu_.find_max_payload_size(*datagram.peer, plane, now_);
-    }
     const auto size = static_cast<std::uint32_t>(datagram.payload.size());
     if (size <= max_size) {
       return false;
@@ -153,95 +218,87 @@ void BatchSender::fragment_datagrams(std::uint32_t plane) {
   datagrams.insert(datagrams.end(), fragments.begin(), fragments.end());
 }
 
-void BatchSender::send_plane(std::uint32_t plane) {
-  std::vector<Datagram>& datagrams = planes_[plane].datagrams;
+void BatchSender::send_burst(Burst& burst) const {
+  std::span<Datagram> datagrams = burst.datagrams;
   std::ranges::for_each(datagrams, &Datagram::encode_header);
-  // Offload needs runs of one size to one peer, and the last packet of each write is short.
-  const auto get_sort_key = [](const Datagram& datagram) {
-    return std::tuple{datagram.port_index, datagram.envelope.destination, ~datagram.payload.size()};
-  };
-  if (!std::ranges::is_sorted(datagrams, {}, get_sort_key)) {
-    std::ranges::stable_sort(datagrams, {}, get_sort_key);
+  // Offload needs runs of one size, and the last packet of each write is short.
+  const auto get_size = [](const Datagram& datagram) { return datagram.payload.size(); };
+  if (!std::ranges::is_sorted(datagrams, std::greater{}, get_size)) {
+    std::ranges::stable_sort(datagrams, std::greater{}, get_size);
   }
-  for (auto first = datagrams.begin(); first != datagrams.end();) {
-    const auto last = std::ranges::upper_bound(first, datagrams.end(), first->port_index, {},
-                                               &Datagram::port_index);
-    send_datagrams(plane, {first, last});
-    first = last;
-  }
-}
 
-void BatchSender::send_datagrams(std::uint32_t plane, std::span<Datagram> datagrams) {
-  SendCall& call = planes_[plane].call;
-  // Each datagram needs at most two messages and three vectors, with an introduction.
-  const auto reset_array = [&](auto& array, std::size_t count_per_datagram) {
-    array.clear();
-    array.reserve(count_per_datagram * datagrams.size());
-  };
-  reset_array(call.messages, 2);
-  reset_array(call.message_datagrams, 2);
-  reset_array(call.vectors, 3);
-  reset_array(call.controls, 1);
-  reset_array(call.introductions, 1);
-  const int socket = sockets_.get_socket(plane, datagrams.front().port_index);
-  for (const Peer* previous_peer = nullptr; !datagrams.empty();) {
-    const Peer& peer = *datagrams.front().peer;
-    if (&peer != std::exchange(previous_peer, &peer) && peer.needs_introduction) {
-      call.introductions.push_back({{.destination = peer.identity, .source = 0}, local_address_});
-      call.vectors.push_back({&call.introductions.back(), sizeof(Introduction)});
-      call.add_message(peer.plane_addresses[plane], 1);
-      call.message_datagrams.emplace_back();
-    }
-    const std::size_t count = add_segmented_message(plane, datagrams);
+  SendCall& call = burst.call;
+  call.messages.clear();
+  call.message_datagrams.clear();
+  call.vectors.clear();
+  call.vectors.reserve(2 * datagrams.size() + 1);
+  call.controls.clear();
+  call.controls.reserve(datagrams.size());
+  if (burst.needs_introduction) {
+    call.introduction = {{.destination = burst.peer->identity, .source = 0}, local_address_};
+    call.vectors.push_back({&call.introduction, sizeof(Introduction)});
+    call.add_message(burst.peer->plane_addresses[burst.plane], 1);
+    call.message_datagrams.emplace_back();
+  }
+  while (!datagrams.empty()) {
+    const std::size_t count = add_segmented_message(burst, datagrams);
     call.message_datagrams.emplace_back(datagrams.first(count));
     datagrams = datagrams.subspan(count);
   }
 
+  const int socket = sockets_.get_socket(burst.plane, burst.port_index);
   for (std::size_t index = 0; index < call.messages.size();) {
     const int sent_count = sendmmsg(socket, &call.messages[index],
                                     static_cast<unsigned>(call.messages.size() - index), 0);
     if (sent_count < 0) {
-      planes_[plane].errors.push_back({call.message_datagrams[index], errno});
+      burst.errors.push_back({call.message_datagrams[index], errno});
     }
     index += std::max(sent_count, 1);
   }
 }
 
-void BatchSender::handle_send_error(std::uint32_t plane, std::span<const Datagram> datagrams,
-                                    int error) {
-  // Older kernels return EINVAL for segments that exceed the MTU.
-  bool exceeds_mtu = !datagrams.empty() && (error == EMSGSIZE || error == EINVAL);
-  if (exceeds_mtu) {
-    Peer& peer = *datagrams.front().peer;
-    path_mtu_.read_route_mtu(peer, plane, now_);
-    exceeds_mtu = error == EMSGSIZE ||
-                  datagrams.front().payload.size() > peer.path_mtus[plane].route_payload_size;
+void BatchSender::handle_send_errors(Burst& burst) {
+  std::vector<Datagram> refused_datagrams;
+  for (const SendError& error : std::exchange(burst.errors, {})) {
+    if (handle_send_error(burst, error)) {
+      refused_datagrams.insert(refused_datagrams.end(), error.datagrams.begin(),
+                               error.datagrams.end());
+    }
   }
-  // The device has no checksum offload, or the route encrypts.
-  const bool lacks_offload =
-      !exceeds_mtu && datagrams.size() > 1 && (error == EIO || error == EINVAL);
-  if (lacks_offload) {
-    planes_[plane].offload_retry_time = now_ + std::chrono::milliseconds{100};
-  }
-  if (exceeds_mtu || lacks_offload) {
-    refused_datagrams_.insert(refused_datagrams_.end(), datagrams.begin(), datagrams.end());
-    return;
-  }
-  error_count_ += datagrams.size();
-  blocked_planes_ |= error == EAGAIN || error == ENOBUFS ? PlaneMask{1} << plane : 0;
+  burst.datagrams = refused_datagrams;
 }
 
-std::size_t BatchSender::add_segmented_message(std::uint32_t plane, std::span<Datagram> datagrams) {
-  SendCall& call = planes_[plane].call;
+bool BatchSender::handle_send_error(const Burst& burst, const SendError& error) {
+  const auto [datagrams, number] = error;
+  // Older kernels return EINVAL for segments that exceed the MTU.
+  if (!datagrams.empty() && (number == EMSGSIZE || number == EINVAL)) {
+    path_mtu_.read_route_mtu(*burst.peer, burst.plane, now_);
+    if (number == EMSGSIZE ||
+        datagrams.front().payload.size() > burst.peer->path_mtus[burst.plane].route_payload_size) {
+      return true;
+    }
+  }
+  // The device has no checksum offload, or the route encrypts.
+  if (datagrams.size() > 1 && (number == EIO || number == EINVAL)) {
+    offload_retry_times_[burst.plane] = now_ + std::chrono::milliseconds{100};
+    return true;
+  }
+  error_count_ += datagrams.size();
+  blocked_planes_ |= number == EAGAIN || number == ENOBUFS ? PlaneMask{1} << burst.plane : 0;
+  return false;
+}
+
+std::size_t BatchSender::add_segmented_message(Burst& burst, std::span<Datagram> datagrams) const {
+  SendCall& call = burst.call;
   const Datagram& first = datagrams.front();
   const std::size_t segment_size = kDatagramHeaderSize + first.payload.size();
   const std::size_t max_count =
-      now_ >= planes_[plane].offload_retry_time
+      now_ >= offload_retry_times_[burst.plane]
           ? std::min({datagrams.size(), kMaxDatagramSize / segment_size, kMaxSegmentCount})
           : 1;
   std::size_t count = 0;
   for (Datagram& datagram : datagrams.first(max_count)) {
-    if (datagram.peer != first.peer || datagram.payload.size() > first.payload.size()) {
+    if (datagram.payload.size() > first.payload.size()) {
       break;
     }
     static_assert(offsetof(Datagram, header) == offsetof(Datagram, envelope) + sizeof(Envelope));
@@ -253,7 +310,7 @@ std::size_t BatchSender::add_segmented_message(std::uint32_t plane, std::span<Da
       break;  // Only the last segment may be short.
     }
   }
-  msghdr& message = call.add_message(first.peer->plane_addresses[plane], 2 * count);
+  msghdr& message = call.add_message(burst.peer->plane_addresses[burst.plane], 2 * count);
   if (count > 1) {
     message.msg_control = &call.controls.emplace_back();
     message.msg_controllen = sizeof(ControlBuffer);

@@ -42,6 +42,7 @@ enum class DatagramKind : std::uint8_t {
   kAdmission,
   kMtuProbe,       // Padded to the size of a datagram with `value` bytes of payload.
   kMtuProbeReply,  // Repeats `number` and `value`.
+  kKeepalive,      // Answers the queries and probes that an overloaded receiver drops.
 };
 
 // A message between two drivers, which the transport does not see.

@@ -9,6 +9,7 @@
 #include "backend/conversion.hpp"
 #include "backend/random.hpp"
 #include "base/error.hpp"
+#include "udp/prefetch.hpp"
 
 namespace spray::udp {
 namespace {
@@ -20,8 +21,15 @@ constexpr transport::HostNetwork kDefaultNetwork;
 // How long a plane rests after its socket buffer was full.
 constexpr Picoseconds kBacklogDelay = std::chrono::microseconds{200};
 
+// A post this soon after a deferred batch continues that round, and does not read the sockets
+// again.
+constexpr std::chrono::microseconds kMaxReplyDelay{20};
+
 // With this many completions unpolled, the driver drops data, so that peers cannot exhaust memory.
 constexpr std::size_t kMaxCompletionCount = std::size_t{2} * SPRAY_MAX_OUTSTANDING_WRITES;
+
+// Further queries are dropped, and their senders repeat them.
+constexpr std::size_t kMaxDeferredQueryCount = 1 << 16;
 
 transport::Profile make_profile(const backend::Options& options, const PlaneSockets& sockets) {
   transport::TransportConfig config;
@@ -32,6 +40,16 @@ transport::Profile make_profile(const backend::Options& options, const PlaneSock
   network.plane_count = options.plane_count;
   network.buffer_size = sockets.get_buffer_size();
   return {config, network, backend::draw_secret<std::uint64_t>()};
+}
+
+// The ACKs of one batch take the route of the first, which makes them one send. So do the queries
+// that do not follow their stripes.
+void share_route(ControlRoute& route, transport::PacketHeader& header, Picoseconds now) {
+  if (route.time != now) {
+    route = {now, header.plane_mask, header.label};
+  }
+  header.plane_mask = route.planes;
+  header.label = route.label;
 }
 
 }  // namespace
@@ -76,12 +94,17 @@ void Driver::post_writes(std::span<const spray_write> writes) {
     check_peer(write.peer);
   }
   advance_clock();
+  if (endpoint_.get_next_deadline() <= clock_.get_time() &&
+      (!deferral_time_ || wall_time_ > *deferral_time_ + kMaxReplyDelay)) {
+    receive_round();  // As in make_progress.
+    collect_completions();
+  }
   for (const spray_write& write : writes) {
     if (peers_.get_peer(write.peer).is_in_error_state) {
       completions_.push_back(backend::make_failed_completion(write, SPRAY_WRITE_FLUSHED));
     } else {
       endpoint_.post_write(backend::convert_write(write), clock_.get_time());
-      flow_control_.get_window_limiter().record_post(write.peer, wall_time_);
+      flow_control_.get_window_limiter().record_post(write.peer, write.size, wall_time_);
     }
   }
   send_batch();
@@ -95,22 +118,52 @@ spray_counters Driver::get_counters() const {
   return counters;
 }
 
-bool Driver::make_progress() {
+bool Driver::make_progress(bool defers_sending) {
   // Receiving comes first, so that no timer expires on an acknowledgement that has arrived.
   advance_clock();
+  const bool has_received = receive_round();
+  if (defers_sending && has_received && !deferral_time_) {
+    collect_completions();
+    if (std::ranges::find(completions_, SPRAY_COMPLETION_RECEIVE, &spray_completion::kind) !=
+        completions_.end()) {
+      visible_completion_count_ = completions_.size();
+      deferral_time_ = wall_time_;
+      return true;
+    }
+  }
+  return send_batch() || has_received;
+}
+
+bool Driver::receive_round() {
+  const std::size_t query_count = deferred_queries_.size();
   const PlaneMask readable_planes = receiver_.poll_planes();
   for (PlaneMask planes = readable_planes; planes != 0;) {
-    for (const ReceivedDatagram& datagram :
-         receiver_.receive_batch(planes, flow_control_.get_admitted_count())) {
+    for (const ReceivedDatagram& datagram : receiver_.receive_batch(planes)) {
       handle_datagram(datagram);
     }
   }
+  handle_deferred_queries(query_count);
   flow_control_.finish_round(clock_.get_time());
-  return send_batch() || readable_planes != 0;
+  return readable_planes != 0;
+}
+
+void Driver::handle_deferred_queries(std::size_t count) {
+  for (; count != 0; --count) {
+    DeferredQuery query = deferred_queries_.front();
+    deferred_queries_.pop_front();
+    query.lagging_planes &= receiver_.find_lagging_planes(query.arrival_time);
+    if (query.lagging_planes == 0) {
+      handle_packet(query.packet, {});
+    } else {
+      deferred_queries_.push_back(query);
+    }
+  }
 }
 
 std::size_t Driver::take_completions(std::span<spray_completion> completions) {
-  const auto count = static_cast<std::ptrdiff_t>(std::min(completions.size(), completions_.size()));
+  const auto count =
+      static_cast<std::ptrdiff_t>(std::min(completions.size(), visible_completion_count_));
+  visible_completion_count_ -= count;
   std::copy_n(completions_.begin(), count, completions.begin());
   completions_.erase(completions_.begin(), completions_.begin() + count);
   return count;
@@ -156,7 +209,7 @@ void Driver::handle_notice(NicId source, const ReceivedDatagram& datagram) {
   Notice notice{};
   std::memcpy(&notice, datagram.bytes.data(), sizeof(notice));
   Peer& peer = peers_.get_peer(source);
-  if (notice.checksum != notice.compute_checksum() || notice.kind > DatagramKind::kMtuProbeReply ||
+  if (notice.checksum != notice.compute_checksum() || notice.kind > DatagramKind::kKeepalive ||
       datagram.bytes.size() != notice.get_datagram_size()) {
     ++malformed_count_;
   } else if (notice.kind == DatagramKind::kMtuProbe) {
@@ -206,7 +259,8 @@ void Driver::handle_packets(NicId source, const ReceivedDatagram& datagram) {
                                         local_address.mtu);
     }
     if (!packet || packet->header.plane_mask >> local_address.plane_count != 0 ||
-        packet->member.plane != datagram.plane) {
+        (packet->member.plane != datagram.plane && !transport::is_data_class(packet->header) &&
+         packet->header.kind != transport::PacketKind::kAck)) {
       ++malformed_count_;
       return;
     }
@@ -214,11 +268,18 @@ void Driver::handle_packets(NicId source, const ReceivedDatagram& datagram) {
     packet->header.destination = kLocalNicId;
     bytes = bytes.subspan(kHeaderSize);
     if (transport::is_data_class(packet->header)) {
+      packet->member.plane = static_cast<std::uint8_t>(datagram.plane);
       packet->member.marks |= datagram.has_congestion_mark ? PacketMarks::kEcn : 0;
       handle_packet(*packet, std::exchange(bytes, {}));
-    } else if (!flow_control_.is_stale_request(packet->header, datagram.arrival_time)) {
+    } else if (flow_control_.is_stale_request(packet->header, datagram.arrival_time)) {
+      flow_control_.send_keepalive(source, datagram.plane, wall_time_);
+    } else {
       packet->member.marks = 0;  // The bytes after a control packet are not its payload.
-      handle_packet(*packet, {});
+      if (packet->header.kind != transport::PacketKind::kQuery) {
+        handle_packet(*packet, {});
+      } else if (deferred_queries_.size() < kMaxDeferredQueryCount) {
+        deferred_queries_.push_back({*packet, datagram.arrival_time, ~PlaneMask{0}});
+      }
     }
   }
 }
@@ -242,11 +303,13 @@ void Driver::handle_packet(const transport::DecodedPacket& packet,
   const auto placement = endpoint_.handle_packet(header, member, clock_.get_time());
   if (placement && placement->size != 0) {
     SPRAY_CHECK(placement->size == payload.size() && !is_closing_);
+    prefetch_later_payload<true>(placement->address, payload.size());
     std::memcpy(reinterpret_cast<void*>(placement->address), payload.data(), payload.size());
   }
 }
 
 bool Driver::send_batch() {
+  deferral_time_.reset();
   const Picoseconds now = clock_.get_time();
   bool has_sent = false;
   transport::Stripe stripe;
@@ -257,15 +320,26 @@ bool Driver::send_batch() {
       evidence_.count_sent_stripe(stripe.header);
     }
     has_sent = true;
-  }
-  evidence_.drain_observations(endpoint_);
-  if (has_sent) {
-    for (PlaneMask mask = sender_.send_batch(now); mask != 0; mask &= mask - 1) {
-      endpoint_.handle_port_backlog(std::countr_zero(mask), now + kBacklogDelay);
+    // A round can read more requests than a batch answers. Their backlog must stay in the sockets,
+    // where it is bounded and its age shows, so all control packets leave before the next round.
+    if (sender_.is_full() && !transport::is_data_class(stripe.header)) {
+      sender_.send_batch(now);
     }
   }
-  // The batch has left, so a completion may release the source buffers to which it pointed.
+  evidence_.drain_observations(endpoint_);
+  // The application can take these only after the batch, which points to their sources, has left.
   collect_completions();
+  visible_completion_count_ = completions_.size();
+  if (has_sent) {
+    const PlaneMask blocked_planes = sender_.send_batch(now, [this] {
+      advance_clock();
+      return receive_round();
+    });
+    visit_planes(blocked_planes, [&](std::uint32_t plane) {
+      endpoint_.handle_port_backlog(plane, now + kBacklogDelay);
+    });
+    collect_completions();
+  }
   return has_sent;
 }
 
@@ -273,21 +347,23 @@ void Driver::add_stripe(transport::Stripe& stripe) {
   const Picoseconds now = clock_.get_time();
   transport::PacketHeader& header = stripe.header;
   Peer& peer = peers_.get_peer(header.destination);
-  // The ACKs of one round take the route of the first, which makes them one send.
-  if (header.kind == transport::PacketKind::kAck && header.ack.arrived != 0 &&
-      std::has_single_bit(header.plane_mask)) {
-    if (std::exchange(peer.ack_time, now) != now) {
-      peer.ack_planes = header.plane_mask;
-      peer.ack_label = header.label;
+  if (transport::is_data_class(header)) {
+    const std::uint64_t retransmission_count = endpoint_.get_counters().retransmitted_packets;
+    if (std::exchange(retransmission_count_, retransmission_count) != retransmission_count) {
+      path_mtu_.record_loss(peer, transport::get_payload_size(header, 0, profile_.config.mtu), now);
     }
-    header.plane_mask = peer.ack_planes;
-    header.label = peer.ack_label;
+    endpoint_.set_shared_plane(
+        header,
+        sender_.add_data_stripe(stripe, peer, endpoint_.get_plane_burst_size(header.destination)));
+    return;
   }
-  const std::uint64_t retransmission_count = endpoint_.get_counters().retransmitted_packets;
-  if (std::exchange(retransmission_count_, retransmission_count) != retransmission_count) {
-    path_mtu_.record_loss(peer, transport::get_payload_size(header, 0, profile_.config.mtu), now);
+  if (header.kind == transport::PacketKind::kQuery && !std::has_single_bit(header.plane_mask)) {
+    share_route(peer.query_route, header, now);
+  } else if (header.kind == transport::PacketKind::kAck && std::has_single_bit(header.plane_mask) &&
+             (header.ack.arrived != 0 || peer.ack_route.time == now)) {
+    share_route(peer.ack_route, header, now);
   }
-  sender_.add_stripe(stripe, peer);
+  sender_.add_control_stripe(header, peer);
 }
 
 void Driver::collect_completions() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 #include <span>
 
 #include "backend/options.hpp"
@@ -37,8 +38,9 @@ class Driver {
   }
 
   // Receives one batch from each plane, runs the timers and sends one batch. Returns whether it
-  // received or sent anything.
-  bool make_progress();
+  // received or sent anything. With `defers_sending`, it returns before the batch if a write of a
+  // peer has completed; the next call or post sends it.
+  bool make_progress(bool defers_sending = false);
 
   // make_progress is due at this time, or earlier if one of get_poll_descriptors() is readable.
   [[nodiscard]] WallTime get_next_deadline() const {
@@ -48,7 +50,7 @@ class Driver {
     return receiver_.get_poll_descriptors();
   }
 
-  [[nodiscard]] bool has_completion() const { return !completions_.empty(); }
+  [[nodiscard]] bool has_completion() const { return visible_completion_count_ != 0; }
   [[nodiscard]] std::size_t take_completions(std::span<spray_completion> completions);
 
   // From now on the driver touches no application memory: it only repeats acknowledgements.
@@ -58,11 +60,25 @@ class Driver {
   [[nodiscard]] WallTime get_last_data_time() const { return last_data_time_; }
 
  private:
+  // A query must not overtake the data in another plane's socket, or its reply reports a loss.
+  struct DeferredQuery {
+    transport::DecodedPacket packet;
+    std::chrono::nanoseconds arrival_time;
+    PlaneMask lagging_planes;
+  };
+
   void check_peer(spray_peer peer) const;
   [[nodiscard]] Picoseconds get_protocol_deadline() const {
+    if (!deferred_queries_.empty() || visible_completion_count_ != completions_.size()) {
+      return Picoseconds{0};
+    }
     return std::min(endpoint_.get_next_deadline(), flow_control_.get_next_deadline());
   }
   void advance_clock();
+  // Returns whether a socket was readable.
+  bool receive_round();
+  // Handles those of the first `count` deferred queries that no earlier datagram can follow.
+  void handle_deferred_queries(std::size_t count);
   void handle_datagram(const ReceivedDatagram& datagram);
   void handle_introduction(std::span<const std::byte> bytes);
   void handle_notice(NicId source, const ReceivedDatagram& datagram);
@@ -86,7 +102,11 @@ class Driver {
   WallTime wall_time_;
   ProtocolClock clock_;
   std::deque<spray_completion> completions_;
+  // The application gets a completion only after the ACK of its write has left.
+  std::size_t visible_completion_count_ = 0;
+  std::deque<DeferredQuery> deferred_queries_;
   WallTime last_data_time_ = WallTime::min();
+  std::optional<WallTime> deferral_time_;  // Set while a batch is deferred.
   bool is_closing_ = false;
   std::uint64_t retransmission_count_ = 0;  // The endpoint's, at the latest stripe.
   std::uint64_t stray_count_ = 0;

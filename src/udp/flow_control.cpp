@@ -18,6 +18,7 @@ FlowControl::FlowControl(const PlaneSockets& sockets, PeerTable& peers,
     : sockets_(sockets),
       peers_(peers),
       endpoint_(endpoint),
+      keepalive_interval_(std::chrono::ceil<WallTime::duration>(config.timeout / 8)),
       admission_queue_(transport::HostWindow::kMaxSenderCount, kQuantumSize),
       window_limiter_(endpoint, config) {}
 
@@ -37,7 +38,9 @@ void FlowControl::record_data(const transport::PacketHeader& header, std::uint32
 
 void FlowControl::handle_notice(NicId source, const Notice& notice, Picoseconds now) {
   Peer& peer = peers_.get_peer(source);
-  if (transport::compute_distance(peer.received_notice_number, notice.number) > 0) {
+  endpoint_.record_keepalive(source, now);
+  if (notice.kind != DatagramKind::kKeepalive &&
+      transport::compute_distance(peer.received_notice_number, notice.number) > 0) {
     peer.received_notice_number = notice.number;
     window_limiter_.handle_command(
         {source, notice.kind == DatagramKind::kAdmission, std::chrono::milliseconds{notice.value}},
@@ -51,6 +54,14 @@ bool FlowControl::is_stale_request(const transport::PacketHeader& header,
           header.kind == transport::PacketKind::kProbe) &&
          admission_queue_.count_waiting_peers() != 0 && arrival_time.count() != 0 &&
          std::chrono::system_clock::now().time_since_epoch() - arrival_time > kMaxRequestAge;
+}
+
+void FlowControl::send_keepalive(NicId source, std::uint32_t plane, WallTime now) {
+  Peer& peer = peers_.get_peer(source);
+  if (now >= peer.next_keepalive_time) {
+    peer.next_keepalive_time = now + keepalive_interval_;
+    sockets_.send_notice(peer, plane, DatagramKind::kKeepalive, 0, 0);
+  }
 }
 
 void FlowControl::finish_round(Picoseconds now) {

@@ -21,6 +21,8 @@ class FlowControl {
   // read, so thousands of senders' queries and probes could sustain the queue that causes them.
   [[nodiscard]] bool is_stale_request(const transport::PacketHeader& header,
                                       std::chrono::nanoseconds arrival_time) const;
+  // Follows each such drop. A few times in a timeout, it tells `source` that this end is running.
+  void send_keepalive(NicId source, std::uint32_t plane, WallTime now);
 
   // Pauses and admits senders. Follows each round of receive calls, and precedes its ACKs.
   void finish_round(Picoseconds now);
@@ -38,7 +40,8 @@ class FlowControl {
 
   const PlaneSockets& sockets_;
   PeerTable& peers_;
-  const transport::Endpoint& endpoint_;
+  transport::Endpoint& endpoint_;
+  WallTime::duration keepalive_interval_;
   AdmissionQueue admission_queue_;
   WindowLimiter window_limiter_;
   std::vector<NicId> data_sources_;  // Of this round.

@@ -21,6 +21,8 @@ NicId PeerTable::add_peer(const EndpointAddress& address) {
   }
   Peer peer;
   peer.identity = address.identity;
+  peer.plane_rotation = PlaneRotation(static_cast<std::uint32_t>(
+      (address.identity ^ local_address_.identity) % address.plane_count));
   for (std::uint32_t plane = 0; plane < address.plane_count; ++plane) {
     const IpAddress& remote = address.ip_addresses[plane];
     const IpAddress& local = local_address_.ip_addresses[plane];

@@ -6,6 +6,8 @@
 
 #include "transport/priority.hpp"
 #include "udp/datagram.hpp"
+#include "udp/plane_rotation.hpp"
+#include "udp/protocol_clock.hpp"
 
 namespace spray::udp {
 
@@ -28,6 +30,13 @@ struct PathMtu {
   }
 };
 
+// The route that the control packets of one kind share in the batch of `time`.
+struct ControlRoute {
+  Picoseconds time = kNever;
+  PlaneMask planes = 0;
+  std::uint16_t label = 0;
+};
+
 struct Peer {
   Identity identity = 0;
   std::array<SocketAddress, backend::kMaxUdpPlaneCount> plane_addresses;
@@ -35,14 +44,14 @@ struct Peer {
   bool is_in_error_state = false;
   std::uint32_t sent_notice_number = 0;  // Of the latest pause or admission in each direction.
   std::uint32_t received_notice_number = 0;
+  WallTime next_keepalive_time;
   // Of the peer's data in the latest round of receive calls that had any.
   PlaneMask data_planes = 0;
   transport::Priority data_priority = transport::Priority::kNormal;
   std::uint64_t data_size = 0;  // 0 once flow control has counted it.
-  // The route of the ACKs that were sent at `ack_time`.
-  Picoseconds ack_time = kNever;
-  PlaneMask ack_planes = 0;
-  std::uint16_t ack_label = 0;
+  PlaneRotation plane_rotation;
+  ControlRoute ack_route;
+  ControlRoute query_route;
   std::array<PathMtu, backend::kMaxUdpPlaneCount> path_mtus;
   Picoseconds next_mtu_probe_time{0};
   Picoseconds mtu_probe_interval{0};

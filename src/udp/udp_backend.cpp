@@ -104,7 +104,8 @@ class UdpBackend final : public backend::Backend {
       auto lock = lock_driver();
       check_failure();
       const WallTime start_time = Clock::now();
-      const bool is_active = driver_.has_completion() || driver_.make_progress();
+      const bool is_active =
+          driver_.has_completion() || driver_.make_progress(defers_acknowledgements_);
       const std::size_t count = driver_.take_completions(completions);
       const WallTime now = Clock::now();
       notify_sleepers();
@@ -128,6 +129,8 @@ class UdpBackend final : public backend::Backend {
       }
     }
   }
+
+  void defer_acknowledgements() override { defers_acknowledgements_ = true; }
 
   spray_counters get_counters() override {
     const auto lock = lock_driver();
@@ -250,6 +253,7 @@ class UdpBackend final : public backend::Backend {
 
   std::condition_variable completion_event_;
   std::atomic<WallTime> polling_end_ = WallTime::min();
+  std::atomic<bool> defers_acknowledgements_ = false;
   std::atomic<bool> is_stopping_ = false;
   FileDescriptor wake_event_;
   std::thread thread_;

@@ -12,26 +12,42 @@ constexpr std::uint32_t kNoPacketLimit = UINT32_MAX;
 constexpr std::uint32_t kStartWindowSize = 32 << 10;
 constexpr std::chrono::milliseconds kRestartIdleTime{100};
 
+// Longer writes need a second round trip anyway. With this, a receiver's default socket buffers
+// hold the requests of 4,000 senders.
+constexpr std::uint32_t kRequestSize = 4 << 10;
+
+// A pause grows with the number of senders, so this bounds the rate of all their queries.
+constexpr std::int64_t kMaxQueriesPerPause = 64;
+
 }  // namespace
 
 WindowLimiter::WindowLimiter(transport::Endpoint& endpoint,
                              const transport::TransportConfig& config)
     : endpoint_(endpoint),
       start_packet_count_((kStartWindowSize - 1) / config.mtu + 1),
+      request_packet_count_((kRequestSize - 1) / config.mtu + 1),
       // A paused connection has no timer that would notice the receiver's death.
       max_pause_time_(config.timeout / 4) {}
 
-void WindowLimiter::record_post(NicId peer, WallTime now) {
+void WindowLimiter::record_post(NicId peer, std::uint64_t size, WallTime now) {
   connections_.resize(std::max<std::size_t>(connections_.size(), peer + 1));
   Connection& connection = connections_[peer];
   if (connection.write_count++ == 0 && now >= connection.restart_time) {
+    connection.start_size = 0;
     set_state(peer, State::kStarting, start_packet_count_);
+  }
+  connection.start_size += size;
+  if (connection.state == State::kStarting && connection.start_size > kStartWindowSize) {
+    set_state(peer, State::kStarting, request_packet_count_);
   }
 }
 
 void WindowLimiter::record_completion(NicId peer, WallTime now) {
   Connection& connection = connections_[peer];
   if (--connection.write_count == 0) {
+    if (!connection.was_paused) {
+      connection.min_query_interval = Picoseconds{0};
+    }
     connection.restart_time =
         std::exchange(connection.was_paused, false) ? now : now + kRestartIdleTime;
     if (connection.state != State::kOpen) {
@@ -52,12 +68,16 @@ void WindowLimiter::handle_command(const FlowCommand& command, Picoseconds now) 
     return;
   }
   Connection& connection = connections_[peer];
-  connection.was_paused = true;
+  if (!std::exchange(connection.was_paused, true)) {
+    connection.min_query_interval = Picoseconds{0};
+  }
   if (command.is_admitted) {
     set_state(peer, State::kOpen, kNoPacketLimit);
   } else if (command.pause_time == Picoseconds{0}) {
     set_state(peer, State::kStarting, start_packet_count_);
   } else {
+    connection.min_query_interval = std::clamp(command.pause_time / kMaxQueriesPerPause,
+                                               connection.min_query_interval, max_pause_time_ / 4);
     set_state(peer, State::kPaused, 0);
     connection.pause_end_time = now + std::min(command.pause_time, max_pause_time_);
     pauses_.emplace(connection.pause_end_time, peer);
@@ -76,7 +96,8 @@ void WindowLimiter::set_state(NicId peer, State state, std::uint32_t packet_limi
   if (std::exchange(connection.state, state) == State::kPaused) {
     pauses_.erase({connection.pause_end_time, peer});
   }
-  endpoint_.limit_window(peer, packet_limit);
+  endpoint_.limit_flow(
+      peer, {packet_limit, state == State::kOpen ? Picoseconds{0} : connection.min_query_interval});
 }
 
 }  // namespace spray::udp

@@ -16,8 +16,9 @@ class WindowLimiter {
   // `endpoint` must outlive the limiter.
   WindowLimiter(transport::Endpoint& endpoint, const transport::TransportConfig& config);
 
-  // Follows each Endpoint::post_write. The protocol's clock does not count idle time.
-  void record_post(NicId peer, WallTime now);
+  // Follows each Endpoint::post_write of `size` bytes. The protocol's clock does not count idle
+  // time.
+  void record_post(NicId peer, std::uint64_t size, WallTime now);
   void record_completion(NicId peer, WallTime now);
   // `peer` has reported that data arrived. A pause would have come first.
   void record_acknowledgement(NicId peer);
@@ -36,13 +37,16 @@ class WindowLimiter {
     std::uint32_t write_count = 0;  // Outstanding.
     WallTime restart_time;          // From then on, a post on the idle connection starts small.
     Picoseconds pause_end_time{0};
-    bool was_paused = false;  // Since it was last idle.
+    Picoseconds min_query_interval{0};  // From the longest pause of its latest writes.
+    std::uint64_t start_size = 0;       // Bytes posted since it last started small.
+    bool was_paused = false;            // Since it was last idle.
   };
 
   void set_state(NicId peer, State state, std::uint32_t packet_limit);
 
   transport::Endpoint& endpoint_;
   std::uint32_t start_packet_count_;
+  std::uint32_t request_packet_count_;
   Picoseconds max_pause_time_;
   std::vector<Connection> connections_;             // By peer.
   std::set<std::pair<Picoseconds, NicId>> pauses_;  // By end time.

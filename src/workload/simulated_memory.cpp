@@ -8,6 +8,7 @@ namespace spray::workload {
 
 SimulatedMemory::SimulatedMemory(const Scenario& scenario, const TrafficPlan& plan, NicId nic)
     : halves_(plan.get_incoming_count(nic)),
+      first_placement_times_(halves_.size(), kNever),
       buffers_(scenario.job.payload == PayloadMode::kBytes ? halves_.size() : 0),
       scenario_(&scenario),
       plan_(&plan),
@@ -19,11 +20,13 @@ void SimulatedMemory::start_step(std::uint32_t step) {
   delivery_count_ = 0;
   for (std::uint32_t index = 0; index < halves_.size(); ++index) {
     const PlannedWrite write = plan_->get_incoming_write(step, nic_, index);
-    std::uint32_t flags = halves_[index].flags & ReceiverHalf::kAfterFailure;
-    if (write.repetition != 0 && scenario_->traffic[write.traffic_block].overlaps) {
-      flags |= ReceiverHalf::kOverlapsPrevious;
-    }
-    halves_[index] = {.size = write.size, .missing_size = write.size, .flags = flags};
+    ReceiverHalf half(write.size);
+    half.set_flag(ReceiverHalf::kAfterFailure,
+                  halves_[index].has_flag(ReceiverHalf::kAfterFailure));
+    half.set_flag(ReceiverHalf::kOverlapsPrevious,
+                  write.repetition != 0 && scenario_->traffic[write.traffic_block].overlaps);
+    halves_[index] = half;
+    first_placement_times_[index] = kNever;
   }
 }
 
@@ -33,7 +36,7 @@ void SimulatedMemory::record_boundary_placement(std::uint32_t index, std::uint64
   if (half.is_placed()) {
     throw_violation(index, "a duplicate was placed into a complete buffer", now);
   }
-  if (size > half.missing_size) {
+  if (size > half.get_missing_size()) {
     throw_violation(index, "more bytes were placed than the write has", now);
   }
   if (!half.has_placement()) {
@@ -46,13 +49,13 @@ void SimulatedMemory::record_boundary_placement(std::uint32_t index, std::uint64
           plan_->get_config(traffic_block).window == 0) {
         throw_violation(index, kOverlapViolation, now);
       }
-      half.flags |= ReceiverHalf::kOvertookOverlap;
+      half.set_flag(ReceiverHalf::kOvertookOverlap, true);
     }
-    half.first_placement_time = now;
-    half.last_placement_time = now;
+    first_placement_times_[index] = now;
+    half.begin_placement(now);
   }
-  add_placement(half, offset, size, now);
-  if (half.missing_size == 0 && half.coverage_hash != hash_offset(half.size) - hash_offset(0)) {
+  half.add_placement(offset, size, now);
+  if (half.get_missing_size() == 0 && !half.end_placement()) {
     throw_violation(index, "its placements overlap and leave a gap", now);
   }
 }
@@ -72,7 +75,7 @@ bool SimulatedMemory::place_irregular_payload(const transport::Placement& placem
   auto index = static_cast<std::uint32_t>(buffer_index);
   if (repetition != 0) {
     if (index + repetition >= halves_.size() ||
-        (halves_[index + repetition].flags & ReceiverHalf::kOverlapsPrevious) == 0) {
+        !halves_[index + repetition].has_flag(ReceiverHalf::kOverlapsPrevious)) {
       throw_violation(index, "its buffer received another write's payload", now);
     }
     index += repetition;
@@ -103,8 +106,8 @@ bool SimulatedMemory::place_irregular_payload(const transport::Placement& placem
 }
 
 bool SimulatedMemory::is_range_settled(std::uint32_t index) const {
-  while ((halves_[index].flags & ReceiverHalf::kOverlapsPrevious) != 0) {
-    if (halves_[--index].size != 0) {
+  while (halves_[index].has_flag(ReceiverHalf::kOverlapsPrevious)) {
+    if (!halves_[--index].has_flag(ReceiverHalf::kEmpty)) {
       return halves_[index].is_placed();
     }
   }
@@ -113,17 +116,16 @@ bool SimulatedMemory::is_range_settled(std::uint32_t index) const {
 
 // An error leaves the range undefined until the next connection writes to it.
 bool SimulatedMemory::expects_stale_packets(std::uint32_t index) const {
-  return (halves_[index].flags & ReceiverHalf::kAfterFailure) != 0 &&
-         !halves_[index].has_placement();
+  return halves_[index].has_flag(ReceiverHalf::kAfterFailure) && !halves_[index].has_placement();
 }
 
 void SimulatedMemory::copy_payload(std::uint32_t index, std::uint64_t offset,
                                    std::span<const std::byte> bytes, Picoseconds now) {
   const ReceiverHalf& half = halves_[index];
   const PagedBuffer::Layout layout{.source_address = get_expected_source_address(index),
-                                   .size = half.size,
+                                   .size = plan_->get_incoming_write(step_, nic_, index).size,
                                    .mtu = scenario_->transport.mtu};
-  if ((half.flags & ReceiverHalf::kJoined) == 0 &&
+  if (!half.has_flag(ReceiverHalf::kJoined) &&
       !buffers_[index].copy_packet(layout, offset, bytes)) {
     throw_violation(index, "its bytes differ from the source buffer", now);
   }
@@ -141,26 +143,25 @@ bool SimulatedMemory::deliver_write(std::uint32_t index, NicId source, std::uint
     return false;
   }
   ReceiverHalf& half = halves_[index];
-  if (half.delivery_order != 0) {
+  if (half.get_delivery_order() != 0) {
     throw_violation(index, "it was delivered twice", now);
   }
   if (!half.is_placed()) {
     throw_violation(index, "it was delivered before all its bytes were placed", now);
   }
-  if (size != half.size || source != plan_->get_incoming_write(step_, nic_, index).source) {
+  if (const PlannedWrite write = plan_->get_incoming_write(step_, nic_, index);
+      size != write.size || source != write.source) {
     throw_violation(index, fmt::format("it was delivered as {} bytes from NIC {}", size, source),
                     now);
   }
   SPRAY_CHECK(buffers_.empty() || !buffers_[index].has_open_page());
-  half.delivery_time = now;
-  half.delivery_order = ++delivery_count_;
+  half.record_delivery(++delivery_count_, now);
   return true;
 }
 
 void SimulatedMemory::close_write(std::uint32_t index, bool is_ok) {
-  std::uint32_t& flags = halves_[index].flags;
-  flags = (flags & ReceiverHalf::kOverlapsPrevious) | ReceiverHalf::kJoined |
-          (is_ok ? 0U : ReceiverHalf::kAfterFailure);
+  halves_[index].set_flag(ReceiverHalf::kJoined, true);
+  halves_[index].set_flag(ReceiverHalf::kAfterFailure, !is_ok);
   if (!buffers_.empty()) {
     buffers_[index] = PagedBuffer();
   }

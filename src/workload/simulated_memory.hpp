@@ -11,35 +11,10 @@
 #include "transport/work.hpp"
 #include "workload/address.hpp"
 #include "workload/paged_buffer.hpp"
+#include "workload/receiver_half.hpp"
 #include "workload/traffic_plan.hpp"
 
 namespace spray::workload {
-
-// The receiver's half of a write's record: one cache line.
-struct alignas(64) ReceiverHalf {
-  static constexpr std::uint8_t kJoined = 1;
-  // A write into this buffer failed, and none has succeeded since, so its packets may still arrive.
-  static constexpr std::uint8_t kAfterFailure = 2;
-  static constexpr std::uint8_t kOverlapsPrevious = 4;  // Uses the buffer of the previous index.
-  // Its first bytes were placed while an earlier write to the same buffer was incomplete.
-  static constexpr std::uint8_t kOvertookOverlap = 8;
-
-  [[nodiscard]] bool has_placement() const { return first_placement_time != kNever; }
-  [[nodiscard]] bool is_placed() const { return has_placement() && missing_size == 0; }
-
-  std::uint64_t size = 0;
-  std::uint64_t missing_size = 0;
-  // The sum of hash(end) - hash(begin) over the placements. It telescopes to hash(size) - hash(0)
-  // exactly if they tile the buffer, in whatever order they came.
-  std::uint64_t coverage_hash = 0;
-  Picoseconds first_placement_time = kNever;
-  Picoseconds last_placement_time{0};
-  Picoseconds max_gap{0};
-  Picoseconds delivery_time = kNever;
-  std::uint32_t delivery_order = 0;  // Among the NIC's deliveries in the step, from 1.
-  std::uint32_t flags = 0;
-};
-static_assert(sizeof(ReceiverHalf) == 64);
 
 inline constexpr std::string_view kOverlapViolation =
     "it was placed before an earlier write to the same range";
@@ -97,10 +72,19 @@ class SimulatedMemory {
 
   [[nodiscard]] std::span<const ReceiverHalf> get_halves() const { return halves_; }
 
+  // kNever before the first placement.
+  [[nodiscard]] Picoseconds get_first_placement_time(std::uint32_t index) const {
+    return first_placement_times_[index];
+  }
+
+  void prefetch_write(std::uint32_t index) const {
+    prefetch_line(&halves_[index]);
+    prefetch_line(&first_placement_times_[index]);
+  }
   void prefetch_buffer(std::uint64_t address) const {
     const std::uint64_t index = address >> kOffsetBits;
     if (index < halves_.size()) {
-      prefetch_object(halves_[index]);
+      prefetch_line(&halves_[index]);
     }
   }
 
@@ -110,7 +94,8 @@ class SimulatedMemory {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(halves_, step_source_address_, step_, delivery_count_, buffers_);
+    archive(halves_, first_placement_times_, step_source_address_, step_, delivery_count_,
+            buffers_);
   }
 
  private:
@@ -121,25 +106,11 @@ class SimulatedMemory {
   [[gnu::always_inline]] void record_placement(std::uint32_t index, std::uint64_t offset,
                                                std::uint32_t size, Picoseconds now) {
     ReceiverHalf& half = halves_[index];
-    if (!half.has_placement() || size >= half.missing_size) [[unlikely]] {
+    if (!half.is_inner_placement(size)) [[unlikely]] {
       record_boundary_placement(index, offset, size, now);
       return;
     }
-    add_placement(half, offset, size, now);
-  }
-
-  // Bijective, in half the instructions of mix_bits.
-  static std::uint64_t hash_offset(std::uint64_t offset) {
-    const std::uint64_t product = offset * 0x9e3779b97f4a7c15;
-    return (product ^ product >> 32) * 0xbf58476d1ce4e5b9;
-  }
-
-  [[gnu::always_inline]] static void add_placement(ReceiverHalf& half, std::uint64_t offset,
-                                                   std::uint32_t size, Picoseconds now) {
-    half.missing_size -= size;
-    half.coverage_hash += hash_offset(offset + size) - hash_offset(offset);
-    half.max_gap = select_max_time(half.max_gap, now - half.last_placement_time);
-    half.last_placement_time = now;
+    half.add_placement(offset, size, now);
   }
 
   // The first or last placement of a write, or one too many.
@@ -158,6 +129,7 @@ class SimulatedMemory {
   std::uint64_t step_source_address_ = 0;
   std::uint32_t step_ = 0;
   std::uint32_t delivery_count_ = 0;
+  std::vector<Picoseconds> first_placement_times_;  // By incoming index.
   std::vector<PagedBuffer> buffers_;  // By incoming index; empty with synthetic payloads.
   const Scenario* scenario_;
   const TrafficPlan* plan_;

@@ -60,6 +60,17 @@ TEST_F(ContractTest, PlacesWriteWhileReceiverMakesNoCall) {
   EXPECT_TRUE(std::ranges::equal(memory.subspan(7, 100'001), std::span(source_).first(100'001)));
 }
 
+TEST_F(ContractTest, SendsDeferredAcknowledgementsWithoutAnotherCall) {
+  receiver_.endpoint.defer_acknowledgements();
+  for (std::uint32_t index = 0; index < 20; ++index) {
+    EXPECT_FALSE(receiver_.has_completion());  // Keeps the receiver's progress thread in standby.
+    sender_.endpoint.post_write(make_prefix_write(0, 10, index));
+
+    EXPECT_EQ(receiver_.wait_for_completions(1).front().immediate, index);
+    EXPECT_THAT(sender_.wait_for_statuses(1), ElementsAre(SPRAY_WRITE_OK));
+  }
+}
+
 TEST_F(ContractTest, HighPriorityKeepsThePostingOrderAndImpliesNoImmediate) {
   std::array writes{make_prefix_write(0, 100'000, 1), make_prefix_write(100'000, 10, 2),
                     make_prefix_write(200'000, 10, 3)};

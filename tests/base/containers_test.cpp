@@ -6,9 +6,31 @@
 #include "base/flat_array.hpp"
 #include "base/flat_map.hpp"
 #include "base/hash.hpp"
+#include "base/key_index.hpp"
 
 namespace spray {
 namespace {
+
+TEST(KeyIndexTest, FindsEveryElementWhileTheArrayGrows) {
+  struct Element {
+    std::uint32_t key;
+
+    [[nodiscard]] std::uint32_t get_key() const { return key; }
+  };
+  std::vector<Element> elements;
+  KeyIndex<Element> index;
+  for (std::uint32_t count = 0; count < 1000; ++count) {
+    ASSERT_EQ(index.find(elements, count * count), nullptr);
+    elements.push_back({count * count});
+    ASSERT_EQ(index.insert_last(elements), count);
+  }
+  index.reserve(elements, 5000);
+  for (std::uint32_t expected = 0; expected < elements.size(); ++expected) {
+    const std::uint32_t* actual = index.find(elements, elements[expected].key);
+    ASSERT_NE(actual, nullptr);
+    EXPECT_EQ(*actual, expected);
+  }
+}
 
 TEST(IndexHeapTest, PopsByKeyAndThenIndexAtEverySize) {
   for (std::uint32_t size = 1; size <= 40; ++size) {

@@ -11,6 +11,7 @@ from pathlib import Path
 from test_bed import Cluster, TestBed, Violation, wait_until
 
 WORKER_COUNT = 4
+RELAYING_WORKER_COUNT = 12  # The scenario has 6 leaves, so the others relay or are spares.
 MAX_RUN_COUNT = 20
 INTERRUPTED_STATUS = 3
 WORKER_TIMEOUT_SECONDS = 0.5
@@ -109,6 +110,7 @@ class BatchFaults:
     def __init__(self, cluster: Cluster) -> None:
         self._cluster = cluster
         self._bed = cluster.bed
+        self._worker_count = len(cluster.workers)
         self.is_fault_confirmed = False
 
     def _restart_worker(self, index: int, erases_disk: bool) -> None:
@@ -122,14 +124,14 @@ class BatchFaults:
         time.sleep(WORKER_TIMEOUT_SECONDS * self._bed.random.uniform(0.5, 2))
 
     def kill_worker(self) -> None:
-        self._restart_worker(self._bed.random.randrange(WORKER_COUNT), erases_disk=False)
+        self._restart_worker(self._bed.random.randrange(self._worker_count), erases_disk=False)
 
     def erase_two_workers(self) -> None:
-        for index in self._bed.random.sample(range(WORKER_COUNT), 2):
+        for index in self._bed.random.sample(range(self._worker_count), 2):
             self._restart_worker(index, erases_disk=True)
 
     def restore_old_disk(self) -> None:
-        index = self._bed.random.randrange(WORKER_COUNT)
+        index = self._bed.random.randrange(self._worker_count)
         worker = self._cluster.workers[index]
         disk, old_disk = (self._bed.directory / name for name in (f"state{index}", "old-state"))
         worker.send_signal(signal.SIGSTOP)
@@ -151,8 +153,16 @@ class BatchFaults:
         self._hold_fault()
         process.send_signal(signal.SIGCONT)
 
+    def throttle_worker(self) -> None:
+        worker = self._bed.random.choice(self._cluster.workers)
+        for _ in range(30):
+            worker.send_signal(signal.SIGSTOP)
+            time.sleep(0.02)
+            worker.send_signal(signal.SIGCONT)
+            time.sleep(0.002)
+
     def cut_off_worker(self) -> None:
-        host = self._cluster.get_host(self._bed.random.randrange(WORKER_COUNT))
+        host = self._cluster.get_host(self._bed.random.randrange(self._worker_count))
         self._bed.set_filter_rules(f"ip {self._bed.random.choice(('saddr', 'daddr'))} {host} drop")
         self._hold_fault()
         self._bed.set_filter_rules()
@@ -168,32 +178,37 @@ class BatchFaults:
     def interrupt_coordinator(self) -> None:
         self._cluster.coordinator.send_signal(signal.SIGINT)
         if self._cluster.coordinator.wait() == INTERRUPTED_STATUS:
-            for index in range(WORKER_COUNT):
+            for index in range(self._worker_count):
                 self._restart_worker(index, erases_disk=False)
             self._cluster.start_coordinator("--resume")
 
     def inject_fault_and_kill_coordinator(self) -> None:
         # After a rollback to time 0, the fault must still start after the finished steps.
-        for index in range(self._bed.random.choice((0, 1, WORKER_COUNT))):
+        for index in range(self._bed.random.choice((0, 1, self._worker_count))):
             self._restart_worker(index, erases_disk=True)
         self.is_fault_confirmed = self._cluster.start_injection(INJECTED_FAULT).wait() == 0
         self.kill_coordinator()
 
 
-def check_batch_run(bed: TestBed, fired_counts: Counter[str]) -> Counter[str]:
+def check_batch_run(bed: TestBed, has_relays: bool, fired_counts: Counter[str]) -> Counter[str]:
     """Fires the faults that `fired_counts` lacks, as far as the run lasts. Returns their counts."""
+    worker_count = RELAYING_WORKER_COUNT if has_relays else WORKER_COUNT
+    routings = ["dragonfly"] if has_relays else ["direct", "grid", "cube"]
     cluster = Cluster(
-        *(bed, draw_scenario(bed), WORKER_COUNT, "run", "--checkpoint-interval=50ms"),
+        *(bed, draw_scenario(bed), worker_count, "run", "--checkpoint-interval=50ms"),
         f"--worker-timeout={WORKER_TIMEOUT_SECONDS}s",
-        f"--routing={bed.random.choice(('direct', 'grid', 'cube'))}",
-        f"--spares={bed.random.choice((0, 1))}",
+        f"--routing={bed.random.choice(routings)}",
+        f"--spares={bed.random.choice((2, 4) if has_relays else (0, 1))}",
+        *(["--use-all-workers"] if has_relays else []),
         f"--recovery={bed.random.choice(('replay', 'replay', 'replicas', 'rollback'))}",
+        has_host_names=has_relays,
     )
     faults = BatchFaults(cluster)
     actions = [faults.kill_worker, faults.erase_two_workers, faults.pause_process]
     actions += [faults.kill_coordinator, faults.inject_fault_and_kill_coordinator]
     actions += [faults.interrupt_coordinator, faults.restore_old_disk]
     actions += [faults.cut_off_worker] if bed.has_filter else []
+    actions += [faults.throttle_worker] if has_relays else []
     actions = [action for action in actions if action.__name__ not in fired_counts]
     counts: Counter[str] = Counter()
     for action in bed.random.sample(actions, len(actions)):
@@ -219,15 +234,18 @@ def check_batch_run(bed: TestBed, fired_counts: Counter[str]) -> Counter[str]:
     return counts
 
 
-def check_batch_process_faults(bed: TestBed) -> Counter[str]:
+def check_batch_process_faults(bed: TestBed, has_relays: bool = False) -> Counter[str]:
     """A run can finish before the last fault, so further runs take the remaining ones."""
     counts: Counter[str] = Counter()
     for _ in range(MAX_RUN_COUNT):
-        run_counts = check_batch_run(bed, counts)
+        run_counts = check_batch_run(bed, has_relays, counts)
         missed_count = run_counts.pop("missed_faults")
         counts.update(run_counts, runs=1)
         if missed_count == 0:
-            return counts
+            return counts + Counter(
+                handovers=bed.count_log_matches("spray", "has handed rank"),
+                epochs_with_relays=bed.count_log_matches("spray", r"[1-9]\d* dedicated relays"),
+            )
         bed.stop_processes()
         for name in "results", "expected":
             shutil.rmtree(bed.directory / name)

@@ -1,30 +1,26 @@
-"""Judges the record directories that machine_load.py left on several machines."""
+"""Judges the record directories of machine_load.py or provider_machine_load.py."""
 
 import argparse
-import json
 import math
 import signal
 import sys
 from collections import Counter, defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 import machine_record
 from client_load import LIBRARY_ERROR_STATUS, SPRAY_ERROR_SYSTEM
+from machine_record import FaultPeriods, overlaps_fault, read_lines
+from provider_machine_record import SCHEDULE_NAME, MergedJobs
 from record_checker import count_outcomes, find_violations
 from record_model import Event, MemorySummary, Record
-
-
-def read_lines(path: Path) -> list[Any]:
-    """Leaves out a last line that a kill cut short."""
-    return [json.loads(line) for line in path.read_text().split("\n")[:-1]]
 
 
 class MergedRecord:
     """An error is a violation unless its stream overlaps one of `fault_periods`."""
 
-    def __init__(self, directories: list[Path], fault_periods: Sequence[Sequence[float]]) -> None:
+    def __init__(self, directories: list[Path], fault_periods: FaultPeriods) -> None:
         self._machine_count = len(directories)
         self._fault_periods = fault_periods
         self._load_events: defaultdict[str, list[Any]] = defaultdict(list)
@@ -40,8 +36,10 @@ class MergedRecord:
                 client_events += [
                     Event(client_id, kind, tuple(values)) for kind, *values in read_lines(path)
                 ]
-        [self._seed] = {seed for [seed] in self._load_events["seed"]}
-        self.record = Record(machine_record.generate_payload(self._seed), events=client_events)
+        [self._workload] = {
+            machine_record.Workload(*values) for values in self._load_events["workload"]
+        }
+        self.record = Record(self._workload.generate_payload(), events=client_events)
         self._add_streams()
         for write_id, checksum in self._load_events["read"]:
             stream_id = write_id // machine_record.WRITE_IDS_PER_STREAM
@@ -49,7 +47,7 @@ class MergedRecord:
             self.record.events.append(Event(sender, "read", (write_id, checksum)))
 
     def _overlaps_fault(self, start_time: float, end_time: float) -> bool:
-        return any(start <= end_time and start_time <= end for start, end in self._fault_periods)
+        return overlaps_fault(self._fault_periods, start_time, end_time)
 
     def _add_streams(self) -> None:
         start_times, end_times, summaries = (
@@ -57,7 +55,7 @@ class MergedRecord:
         )
         for client, kind, values in self.record.events:
             if kind == "register":
-                stream = machine_record.generate_stream(self._seed, values[0])
+                stream = self._workload.generate_stream(values[0])
                 stream.receiver = client
                 stream.memory = MemorySummary(*summaries[stream.id])
                 stream.may_fail = self._overlaps_fault(
@@ -98,7 +96,11 @@ def main() -> int:
         help="Unix times between which errors are allowed; repeatable",
     )
     options = parser.parse_args()
-    merged_record = MergedRecord(options.directories, options.fault_period)
+    merged_record: MergedJobs | MergedRecord
+    if (options.directories[0] / SCHEDULE_NAME).exists():
+        merged_record = MergedJobs(options.directories, options.fault_period)
+    else:
+        merged_record = MergedRecord(options.directories, options.fault_period)
     violations = list(merged_record.find_violations())
     counts = merged_record.count_outcomes()
     print(*violations, f"{len(violations)} violations", sep="\n")

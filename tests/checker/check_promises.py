@@ -29,9 +29,12 @@ CHECKS: dict[str, Callable[[TestBed], Counter[str]]] = {
     "serve_host_faults": client_checks.check_serve_host_faults,
     "serve_process_faults": client_checks.check_serve_process_faults,
     "batch_process_faults": batch_checks.check_batch_process_faults,
+    "batch_relay_faults": partial(batch_checks.check_batch_process_faults, has_relays=True),
     "machine_records": machine_checks.check_machine_records,
+    "libfabric_machine_records": machine_checks.check_libfabric_machine_records,
     "libfabric_udp": partial(provider_checks.check_udp_faults, FabricLoad),
     "libfabric_serve": partial(provider_checks.check_serve_faults, FabricLoad),
+    "libfabric_rollbacks": provider_checks.check_rollbacks,
     "mpi_udp": partial(provider_checks.check_udp_faults, MpiLoad),
     "mpi_serve": partial(provider_checks.check_serve_faults, MpiLoad),
 }

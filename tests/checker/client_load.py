@@ -19,6 +19,10 @@ LIBRARY_ERROR_STATUS = 10
 SPRAY_ERROR_SYSTEM = 4
 
 
+def list_client_arguments(seed: int, client_id: int) -> list[str]:
+    return ["payload", *(["--defer-acknowledgements"] if (seed + client_id) % 2 == 0 else [])]
+
+
 @dataclass(eq=False)
 class Client:
     id: int
@@ -50,7 +54,8 @@ class ClientLoad:
 
     def _start_client(self, slot: int) -> Client:
         process = self.bed.start_program(
-            *(f"client{len(self.clients)}", "recording_client", "payload"),
+            *(f"client{len(self.clients)}", "recording_client"),
+            *list_client_arguments(self.bed.seed, len(self.clients)),
             variables=self._get_variables(slot),
             has_pipes=True,
         )

@@ -1,7 +1,7 @@
 // A libfabric client that exchanges tagged messages with every other one, and records each post and
 // completion. Usage: fabric_client DIRECTORY ID SEED
 //
-// It publishes DIRECTORY/name-ID, and sends to the clients 0, 1, ... as their names appear, until
+// It publishes DIRECTORY/name-ID, and sends to every client whose name appears there, until
 // DIRECTORY/stop exists. It receives until it is killed. The lines of DIRECTORY/record-ID are
 //
 //   post PEER INDEX SIZE HASH
@@ -30,6 +30,7 @@ namespace {
 
 constexpr int kLostClusterStatus = 4;
 constexpr int kMaxSizeBitCount = 19;
+constexpr std::chrono::milliseconds kScanInterval{20};
 constexpr std::size_t kMaxOpenSendCount = 8;
 constexpr std::size_t kReceiveCount = 6;  // Fewer than the sends, so some messages are unexpected.
 
@@ -56,14 +57,14 @@ class FabricClient {
 
   [[noreturn]] void exchange_messages() {
     for (;;) {
-      insert_next_peer();
+      insert_new_peers();
       if (!is_stopped_ && std::filesystem::exists(directory_ / "stop")) {
         is_stopped_ = true;
         record_event("stopped");
       }
-      for (std::size_t peer_id = 0; peer_id < peers_.size() && !is_stopped_; ++peer_id) {
-        if (const Peer& peer = peers_[peer_id];
-            peer_id != id_ && !peer.has_failed && peer.open_count < kMaxOpenSendCount) {
+      for (const auto& [peer_id, peer] : peers_) {
+        if (!is_stopped_ && peer_id != id_ && !peer.has_failed &&
+            peer.open_count < kMaxOpenSendCount) {
           post_send(peer_id);
         }
       }
@@ -95,10 +96,24 @@ class FabricClient {
     record_ << '\n' << std::flush;
   }
 
-  void insert_next_peer() {
-    if (std::ifstream file(get_path("name", peers_.size())); file) {
-      const std::string name(std::istreambuf_iterator<char>(file), {});
-      peers_.push_back({.address = node_.insert_name(name.data())});
+  void insert_new_peers() {
+    const auto now = std::chrono::steady_clock::now();
+    if (now < next_scan_time_) {
+      return;
+    }
+    next_scan_time_ = now + kScanInterval;
+    constexpr std::string_view kPrefix = "name-";
+    for (const auto& entry : std::filesystem::directory_iterator(directory_)) {
+      const std::string file_name = entry.path().filename();
+      if (!file_name.starts_with(kPrefix)) {
+        continue;
+      }
+      if (const std::size_t peer_id = std::stoul(file_name.substr(kPrefix.size()));
+          !peers_.contains(peer_id)) {
+        std::ifstream file(entry.path());
+        const std::string name(std::istreambuf_iterator<char>(file), {});
+        peers_[peer_id] = {.address = node_.insert_name(name.data())};
+      }
     }
   }
 
@@ -175,7 +190,8 @@ class FabricClient {
   std::uint64_t id_;
   std::mt19937_64 random_;
   std::ofstream record_;
-  std::vector<Peer> peers_;
+  std::map<std::size_t, Peer> peers_;
+  std::chrono::steady_clock::time_point next_scan_time_;
   std::map<void*, std::unique_ptr<Send>> sends_;  // By context.
   std::array<std::string, kReceiveCount> receive_buffers_;
   FabricNode node_{find_info(*make_hints(FI_TAGGED))};

@@ -9,6 +9,7 @@ import argparse
 import contextlib
 import json
 import os
+import random
 import select
 import signal
 import socket
@@ -20,6 +21,7 @@ from pathlib import Path
 from typing import Any
 
 import machine_record
+from client_load import list_client_arguments
 from machine_record import MAX_CLIENT_COUNT, STREAM_IDS_PER_CLIENT, WRITE_IDS_PER_STREAM
 from record_model import Role, Status, Stream
 from stream_generator import format_command
@@ -37,6 +39,7 @@ class Peer:
     socket_address: tuple[str, int]
     stream: Stream | None = None
     request_deadline: float | None = None  # None once the region is granted.
+    next_request_time: float = 0
     is_last_stream: bool = False
     is_drained: bool = False
 
@@ -50,9 +53,10 @@ class ClientProcess:
         if self.id >= MAX_CLIENT_COUNT:
             raise RuntimeError(f"client id {self.id} is not below {MAX_CLIENT_COUNT}")
         path = options.record_directory / f"client{self.id}.jsonl"
+        arguments = list_client_arguments(options.seed, self.id)
         with path.open("ab") as record_file:
             self.process = subprocess.Popen(
-                [options.binary_directory.resolve() / "recording_client", "payload"],
+                [options.binary_directory.resolve() / "recording_client", *arguments],
                 cwd=options.region_directory,
                 stdin=subprocess.PIPE,
                 stdout=record_file,
@@ -95,10 +99,10 @@ class MachineLoad:
         del self._peers[options.index]
         for directory in options.record_directory, options.region_directory:
             directory.mkdir(parents=True, exist_ok=True)
-        payload = machine_record.generate_payload(options.seed)
-        (options.region_directory / "payload").write_bytes(payload)
+        self._workload = machine_record.Workload(options.seed, options.write_sizes)
+        (options.region_directory / "payload").write_bytes(self._workload.generate_payload())
         self._log = (options.record_directory / machine_record.LOAD_LOG_NAME).open("a", buffering=1)
-        self._log_event("seed", options.seed)
+        self._log_event("workload", *self._workload)
         self._client = ClientProcess(options)
 
     def _log_event(self, *values: object) -> None:
@@ -112,13 +116,16 @@ class MachineLoad:
         return next((p for p in self._peers if p.stream and p.stream.id == stream_id), None)
 
     def _request_regions(self) -> None:
+        now = time.monotonic()
         for peer in self._peers:
-            is_expired = peer.request_deadline and peer.request_deadline < time.monotonic()
-            if peer.is_drained or (peer.stream and not is_expired):
+            is_expired = peer.request_deadline and peer.request_deadline < now
+            is_early = now < peer.next_request_time and not self.is_draining
+            if peer.is_drained or is_early or (peer.stream and not is_expired):
                 continue
+            peer.next_request_time = now + random.uniform(0, 2 * self._options.stream_interval)
             stream_id = next(self._client.stream_ids)
-            peer.stream = machine_record.generate_stream(self._options.seed, stream_id)
-            peer.request_deadline = time.monotonic() + REQUEST_TIMEOUT_SECONDS
+            peer.stream = self._workload.generate_stream(stream_id)
+            peer.request_deadline = now + REQUEST_TIMEOUT_SECONDS
             peer.is_last_stream = self.is_draining
             self._log_event("request", stream_id, round(time.time(), 3))
             self._send_message(peer.socket_address, "request", stream_id)
@@ -126,7 +133,7 @@ class MachineLoad:
     def _handle_message(self, source: tuple[str, int], kind: str, values: list[int]) -> None:
         client = self._client
         if kind == "request" and client.address:
-            stream = machine_record.generate_stream(self._options.seed, values[0])
+            stream = self._workload.generate_stream(values[0])
             with contextlib.suppress(FileExistsError):  # The network duplicated the request.
                 stream.create_region(self._options.region_directory)
                 client.incoming_streams[stream.id] = stream, source
@@ -217,7 +224,7 @@ class MachineLoad:
     def summarize_regions(self) -> None:
         for path in self._options.region_directory.glob("region*"):
             stream_id = int(path.name.removeprefix("region"))
-            stream = machine_record.generate_stream(self._options.seed, stream_id)
+            stream = self._workload.generate_stream(stream_id)
             self._log_event("memory", stream_id, stream.summarize_memory(path.read_bytes()))
 
 
@@ -226,16 +233,33 @@ def parse_address(text: str) -> tuple[str, int]:
     return socket.gethostbyname(host), int(port)
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
+def make_parser(description: str) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(description=description)
     parser.add_argument(
         "machines", nargs="+", type=parse_address, help="UDP HOST:PORT of every machine's load"
     )
     parser.add_argument("--index", type=int, required=True, help="this machine's, in the list")
     parser.add_argument("--seed", type=int, required=True, help="the same on every machine")
     parser.add_argument("--record-directory", type=Path, required=True)
-    parser.add_argument("--region-directory", type=Path, required=True)
     parser.add_argument("--binary-directory", type=Path, default=Path("build/bin"))
+    return parser
+
+
+def main() -> None:
+    parser = make_parser(__doc__)
+    parser.add_argument("--region-directory", type=Path, required=True)
+    parser.add_argument(
+        "--write-sizes",
+        choices=machine_record.SHAPE_WEIGHTS,
+        default="mixed",
+        help="up to 8 MiB, up to 32 KiB, or 1 to 64 MB; the same on every machine",
+    )
+    parser.add_argument(
+        "--stream-interval",
+        type=float,
+        default=0,
+        help="mean seconds between streams to a peer, which bounds the regions' disk space",
+    )
     load = MachineLoad(parser.parse_args())
     signal.signal(signal.SIGUSR1, lambda *_: setattr(load, "is_draining", True))
     signal.signal(signal.SIGTERM, lambda *_: setattr(load, "is_stopping", True))

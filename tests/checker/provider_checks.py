@@ -88,17 +88,18 @@ def list_cluster_faults(cluster: Cluster, seconds: float) -> dict[str, Fault]:
     }
 
 
-def list_fatal_cluster_faults(cluster: Cluster) -> dict[str, Fault]:
-    def replace_worker(_load: Load) -> None:
-        cluster.workers[2].kill()
-        cluster.workers[2].wait()
-        shutil.rmtree(cluster.bed.directory / "state2", ignore_errors=True)
-        cluster.workers[2] = cluster.start_worker(2)
+def replace_worker(cluster: Cluster, index: int, _load: Load) -> None:
+    cluster.workers[index].kill()
+    cluster.workers[index].wait()
+    shutil.rmtree(cluster.bed.directory / f"state{index}", ignore_errors=True)
+    cluster.workers[index] = cluster.start_worker(index)
 
+
+def list_fatal_cluster_faults(cluster: Cluster) -> dict[str, Fault]:
     return {
         **list_cluster_faults(cluster, LONG_FAULT_SECONDS),
         "kill a client": kill_client,
-        "replace a worker": replace_worker,
+        "replace a worker": partial(replace_worker, cluster, 2),
         "kill the coordinator": lambda _: cluster.coordinator.kill(),
     }
 
@@ -122,3 +123,14 @@ def check_serve_faults(load_type: type[Load], bed: TestBed) -> Counter[str]:
     faults = list_fatal_cluster_faults(cluster)
     name = sorted(faults)[bed.seed % len(faults)]
     return counts + run_load(bed, load_type(bed, get_variables), {name: faults[name]}, True)
+
+
+def check_rollbacks(bed: TestBed) -> Counter[str]:
+    """With six clients, a rollback often fails a connection while its reverse one delivers."""
+    cluster, get_variables = client_checks.start_serve_cluster(bed, LONG_TIMEOUT_MS)
+    counts: Counter[str] = Counter()
+    for index in range(WORKER_COUNT):
+        faults: dict[str, Fault] = {"replace a worker": partial(replace_worker, cluster, index)}
+        load = FabricLoad(bed, get_variables, len(client_checks.SLOT_NICS))
+        counts += run_load(bed, load, faults, may_fail=True)
+    return counts

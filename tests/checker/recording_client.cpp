@@ -1,7 +1,7 @@
 // A program on libspray's C API that executes commands from standard input, and prints one JSON
 // line for each post and completion. It judges nothing: record_checker.py does.
 //
-// Usage: recording_client PAYLOAD_FILE. The commands are
+// Usage: recording_client PAYLOAD_FILE [--defer-acknowledgements]. The commands are
 //   receive STREAM        registers the stream's region file
 //   send STREAM ADDRESS KEY
 //   revoke STREAM_ID
@@ -316,12 +316,17 @@ void print_address(spray_endpoint* endpoint) {
 }  // namespace
 
 int main(int argument_count, char** arguments) {
-  if (argument_count != 2) {
-    std::cerr << "usage: recording_client PAYLOAD_FILE\n";
+  const bool defers_acknowledgements =
+      argument_count == 3 && std::string(arguments[2]) == "--defer-acknowledgements";
+  if (argument_count != 2 && !defers_acknowledgements) {
+    std::cerr << "usage: recording_client PAYLOAD_FILE [--defer-acknowledgements]\n";
     return 2;
   }
   spray_endpoint* endpoint = nullptr;
   check_result(spray_open_endpoint(nullptr, &endpoint));
+  if (defers_acknowledgements) {
+    check_result(spray_defer_acknowledgements(endpoint));
+  }
   print_address(endpoint);
 
   Client client(endpoint, map_file(arguments[1]));

@@ -13,9 +13,18 @@ class LoadShape(NamedTuple):
     client_count: int
     stream_length: int
     max_write_size: int
+    min_write_size: int = 0
 
     def draw_payload(self, random: Random) -> bytes:
         return random.randbytes(2 * self.max_write_size + GUARD_SIZE)
+
+    def draw_size(self, random: Random) -> int:
+        if self.min_write_size:
+            size_ratio = self.max_write_size / self.min_write_size
+            return int(self.min_write_size * size_ratio ** random.random())
+        return random.choice(
+            (random.choice(BOUNDARY_SIZES), int(self.max_write_size ** random.random()))
+        )
 
 
 LOAD_SHAPES = (LoadShape(3, 24, 1 << 19), LoadShape(6, 32, 1 << 14), LoadShape(2, 16, 1 << 23))
@@ -33,9 +42,7 @@ def draw_stream(
             offset, size = writes[-1].offset, writes[-1].size
         else:
             offset = end_offset + random.choice((0, 1, 64))
-            size = random.choice(
-                (random.choice(BOUNDARY_SIZES), int(shape.max_write_size ** random.random()))
-            )
+            size = shape.draw_size(random)
             end_offset = offset + size
         role = Role(random.choices(range(3), (2, 2, 0 if is_last else 1))[0])
         payload_offset = random.randint(0, 2 * shape.max_write_size + GUARD_SIZE - size)

@@ -3,6 +3,7 @@
 import os
 import random
 import re
+import shutil
 import socket
 import subprocess
 import time
@@ -87,8 +88,17 @@ class TestBed:
 class Cluster:
     """A coordinator and its workers. Each process reaches the coordinator at its own address."""
 
-    def __init__(self, bed: TestBed, scenario: str, worker_count: int, *arguments: str) -> None:
+    def __init__(
+        self,
+        bed: TestBed,
+        scenario: str,
+        worker_count: int,
+        *arguments: str,
+        has_host_names: bool = False,
+    ) -> None:
+        """Workers with their own host names count as machines, whose speeds are compared."""
         self.bed = bed
+        self._has_host_names = has_host_names and bed.has_filter
         (bed.directory / "job.toml").write_text(scenario)
         # The socket keeps the port from other programs; spray binds it too, with SO_REUSEADDR.
         self._port_holder = socket.socket()
@@ -113,8 +123,13 @@ class Cluster:
 
     def start_worker(self, index: int) -> subprocess.Popen[bytes]:
         host = self.get_host(index)
+        script = f'hostname worker{index} && exec "$@"'
+        launcher = [str(shutil.which("unshare")), "--uts", "sh", "-c", script, "sh"]
         return self.bed.start_program(
-            *(f"worker{index}", "spray", "worker", f"--join={host}:{self.port}", "--threads=1"),
+            f"worker{index}",
+            *(launcher if self._has_host_names else []),
+            str(self.bed.binary_directory / "spray"),
+            *("worker", f"--join={host}:{self.port}", "--threads=1"),
             *(f"--listen={host}:0", f"--advertise={host}", f"--state-dir=state{index}"),
         )
 

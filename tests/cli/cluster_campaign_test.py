@@ -123,3 +123,6 @@ class SlowCampaignTest(ClusterTestCase):
 
     def test_cube_routing(self) -> None:
         self.check_every_failure("cube")
+
+    def test_dragonfly_routing(self) -> None:
+        self.check_every_failure("dragonfly")

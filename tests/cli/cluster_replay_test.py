@@ -19,14 +19,19 @@ SCENARIO = SMALL_SCENARIO.replace("nics_per_leaf = 4", "nics_per_leaf = 2\nspine
 
 class SlowReplayTest(ClusterTestCase):
     def start_cluster(
-        self, spare_count: int, *options: str, interval: str = "50ms", timeout: str = "120s"
+        self,
+        spare_count: int,
+        *options: str,
+        interval: str = "50ms",
+        timeout: str = "120s",
+        routing: str = "cube",
     ) -> None:
         """Worker i owns rank i, for i below OWNER_COUNT."""
         self.write_file("job.toml", SCENARIO)
         worker_count = OWNER_COUNT + spare_count
         self.coordinator = self.start_coordinator(
             worker_count,
-            *("--routing=cube", f"--worker-timeout={timeout}", *options),
+            *(f"--routing={routing}", f"--worker-timeout={timeout}", *options),
             checkpoint_interval=interval,
         )
         self.workers = []
@@ -50,6 +55,21 @@ class SlowReplayTest(ClusterTestCase):
         for worker in self.workers[2:4]:
             worker.send_signal(signal.SIGKILL)
         self.assert_no_rollback(2)
+
+    def test_dedicated_relays_are_killed_and_paused(self) -> None:
+        self.start_cluster(9, "--spares=3", routing="dragonfly", timeout="20s")
+        self.coordinator.wait_for_log(r"8 owners, 3 spares, dragonfly .* 6 dedicated relays")
+        self.coordinator.wait_for_log(CHECKPOINT)
+        relay_ids = re.findall(r" relay .* pid (\d+)", self.query_status())
+        relays = [worker for worker in self.workers if str(worker.process.pid) in relay_ids]
+        relays[0].send_signal(signal.SIGSTOP)
+        self.coordinator.wait_for_log(REPLAY_END)
+        relays[0].send_signal(signal.SIGCONT)
+        self.coordinator.wait_for_log("answers again")
+        self.coordinator.wait_for_log(CHECKPOINT)
+        for worker in (relays[1], self.workers[0]):
+            worker.send_signal(signal.SIGKILL)
+        self.assert_no_rollback(3)
 
     def test_a_replay_starts_from_time_zero_without_a_checkpoint(self) -> None:
         self.start_cluster(1, interval="0s")

@@ -19,6 +19,7 @@ RECOVERY_OPTIONS = {
     "direct": ["--spares=8", "--recovery=replicas"],
     "grid": ["--spares=5", "--recovery=replay"],
     "cube": ["--spares=5", "--recovery=replicas"],
+    "dragonfly": ["--spares=2", "--recovery=replay"],
 }
 
 

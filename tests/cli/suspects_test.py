@@ -24,7 +24,8 @@ class SuspectsTest(CliTestCase):
 
     def diagnose_faults(self, faults: list[str], *options: str) -> list[str]:
         self.write_file("job.toml", ALL_TO_ALL)
-        tables = ", ".join(f"{{{fault}, at='50us', silent=true}}" for fault in faults)
+        faults = [fault if " at=" in fault else f"{fault}, at='50us'" for fault in faults]
+        tables = ", ".join(f"{{{fault}, silent=true}}" for fault in faults)
         return self.list_suspects("job.toml", f"--set=fault=[{tables}]", *options)
 
     def test_names_each_symptom_of_a_link(self) -> None:
@@ -35,12 +36,19 @@ class SuspectsTest(CliTestCase):
             ("'corrupt', probability=0.1", "lossy"),
             ("'degrade', rate='25Gbps'", "slow"),
             ("'delay', extra_delay='30us'", "delayed"),
+            ("'delay', extra_delay='2us'", "delayed"),
         ):
-            size = "8MB" if symptom == "flapping" else "3MB"  # The link must be used again.
+            # A flapping link must be used again, and a short delay needs many sampled packets.
+            size = "12MB" if "2us" in kind else "8MB" if symptom == "flapping" else "3MB"
             suspects = self.diagnose_faults([f"{LINK}, kind={kind}"], f"--set=traffic.size={size}")
             self.assertEqual(suspects, [f"fabric-link,3,1,5,,{symptom}"])
             [row] = self.read_rows("last/suspects.csv")
             self.assertIn(int(row["first_seen_ns"]), range(50_000, 150_000))
+
+    def test_late_packets_name_a_delay_in_one_direction(self) -> None:
+        fault = "target='nic-link', nic=9, plane=3, kind='delay', extra_delay='10us'"
+        suspects = self.diagnose_faults([f"{fault}, direction='up'"])
+        self.assertEqual(suspects, ["nic-link,3,,,9,delayed"])
 
     def test_dead_switches_do_not_hide_a_gray_link_of_their_plane(self) -> None:
         faults = [
@@ -51,6 +59,26 @@ class SuspectsTest(CliTestCase):
         self.assertEqual(
             self.diagnose_faults(faults, "--set=fabric.hosts=24", "--set=traffic.size=1MB"),
             ["leaf,3,0,,,down", "spine,3,,2,,down", "fabric-link,3,1,5,,lossy"],
+        )
+
+    def test_dead_spine_does_not_absorb_its_earlier_gray_link(self) -> None:
+        faults = [
+            f"{LINK}, kind='drop', probability=0.3, at='0us'",
+            "target='spine', plane=3, spine=5, kind='down', at='300us'",
+        ]
+        self.assertEqual(
+            self.diagnose_faults(faults, "--set=fabric.hosts=64", "--set=traffic.size=600kB"),
+            ["spine,3,,5,,down", "fabric-link,3,1,5,,lossy"],
+        )
+        spine, link = (int(row["first_seen_ns"]) for row in self.read_rows("last/suspects.csv"))
+        self.assertIn(spine, range(300_000, 330_000))
+        self.assertLess(link, 100_000)
+
+    def test_late_senders_behind_a_dead_plane_name_no_link(self) -> None:
+        fault = "target='plane', plane=4, kind='down', at='200us', duration='1ms'"
+        traffic = "--set=traffic=[{pattern='permutation', size=['1MB', '16MB'], jitter='2ms'}]"
+        self.assertEqual(
+            self.diagnose_faults([fault], traffic, "--set=fabric.hosts=64"), ["plane,4,,,,down"]
         )
 
     def test_two_leaves_give_candidates(self) -> None:

@@ -58,8 +58,9 @@ class VerdictTest(CliTestCase):
         verdict, evidence = self.judge_promise("P3", FAILOVER + PLANTED_STALL)
         self.assertEqual(verdict, "inconclusive")
         self.assertRegex(evidence, r"NIC \d+, from .* spray run scenario.toml --control")
-        verdict, _ = self.judge_promise("P3", FAILOVER + PLANTED_STALL, "--control")
+        verdict, evidence = self.judge_promise("P3", FAILOVER + PLANTED_STALL, "--control")
         self.assertEqual(verdict, "broken")
+        self.assertIn("Another fault had started by then and may cause the dip", evidence)
 
     def test_dip_that_the_control_shares_is_not_broken(self) -> None:
         options = [
@@ -68,7 +69,9 @@ class VerdictTest(CliTestCase):
             "--control",
             "--set=fault.0={target='nic-link', nic=15, kind='down', at='100us'}",
         ]
-        self.assertEqual(self.judge_promise("P3", FAILOVER, *options)[0], "inconclusive")
+        verdict, evidence = self.judge_promise("P3", FAILOVER, *options)
+        self.assertEqual(verdict, "inconclusive")
+        self.assertNotIn("may cause the dip", evidence)
 
     def test_leaf_without_any_event_is_judged(self) -> None:
         self.write_file("writes.csv", "src,dst,bytes,start_ns\n0,4,40MB,0\n8,12,10MB,0\n")

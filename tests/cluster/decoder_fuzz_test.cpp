@@ -172,16 +172,13 @@ TEST_F(DecoderFuzzTest, AnExchangeRefusesMessagesOutsideItsGrid) {
                                   [](const std::vector<Bytes>&) { return Bytes{}; },
                                   {}};
   Exchange(routing, 0, handlers).submit_round({{}, {{1, make_bytes(3, 1)}, {4, {}}, {2, {}}}});
-  DetourRouter router(routing, 1,
-                      {[](auto, const auto&) {}, [](auto) { return false; }, [](const auto&) {}});
-  EXPECT_LT(
-      count_accepted_mutants(corpus,
-                             [&](const Bytes& input) {
-                               if (const auto message = router.route_inbound_message(0, input)) {
-                                 Exchange(routing, 1, handlers).handle_message(*message);
-                               }
-                             }),
-      kMutantCount);
+  corpus.push_back(serialize_values(HopHeader{0, 0, 2, 0}));  // A request for a copy.
+  const auto handle_input = [&](const Bytes& input) {
+    Exchange exchange(routing, 1, handlers);
+    DetourRouter(exchange, {[](auto, const auto&) {}, [](auto, const auto&) {}, Clock::now})
+        .handle_message(0, input);
+  };
+  EXPECT_LT(count_accepted_mutants(corpus, handle_input), kMutantCount);
 }
 
 }  // namespace

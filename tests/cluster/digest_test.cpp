@@ -60,7 +60,8 @@ TEST_P(WorkerDigestTest, OneTwoAndFiveWorkersGiveTheResultsOfOneProcess) {
     const test::TemporaryDirectory actual;
     const CoordinatorResult result =
         run_on_workers(model, actual, worker_count,
-                       GetParam() % 2 == 0 ? RoutingMode::kDirect : RoutingMode::kCube);
+                       std::array{RoutingMode::kDirect, RoutingMode::kCube,
+                                  RoutingMode::kDragonfly}[GetParam() % 3]);
     EXPECT_EQ(result.failed_write_count, writer.get_failed_write_count());
     EXPECT_EQ(find_digest(actual), find_digest(expected));
     for (const char* name : kComparedFileNames) {

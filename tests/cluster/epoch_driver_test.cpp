@@ -88,6 +88,17 @@ TEST_F(IncompleteCheckpointTest, IsUsedWhenItsHolderReturnsAfterEarlierCheckpoin
   EXPECT_EQ(directory.get_record().checkpoint.time, 100us);
 }
 
+TEST_F(IncompleteCheckpointTest, DoesNotInterruptClientsWhenItsHolderReturns) {
+  driver.enable_clients();
+  take_checkpoint(10us);
+  const auto epoch = driver.get_plan().epoch;
+
+  join_worker(2);
+
+  EXPECT_EQ(driver.get_plan().epoch, epoch);
+  EXPECT_EQ(directory.get_record().checkpoint.time, 10us);
+}
+
 TEST_F(IncompleteCheckpointTest, OutlastsAFailedRestore) {
   join_worker(2);
   ASSERT_EQ(driver.get_plan().checkpoint.time, 100us);

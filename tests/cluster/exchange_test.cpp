@@ -3,9 +3,11 @@
 #include <gmock/gmock.h>
 
 #include <deque>
+#include <map>
 #include <set>
 
 #include "base/hash.hpp"
+#include "cluster/coordinator/relay_selection.hpp"
 #include "cluster/exchange/detour_router.hpp"
 
 namespace spray::cluster {
@@ -23,64 +25,72 @@ Bytes sum_summaries(const std::vector<Bytes>& summaries) {
 
 using RankPair = std::pair<std::uint32_t, std::uint32_t>;
 
-// Every owner's Exchange and DetourRouter. Messages and checks take effect in a random order.
+// Every rank's Exchange and DetourRouter. Messages arrive in a random order, and take no time.
 class ExchangeNetwork {
  public:
   static constexpr std::uint32_t kRoundCount = 3;
+  static constexpr Milliseconds kStallDuration = std::chrono::hours{1};
 
-  // `stalled_links` deliver nothing. `slow_links` look stalled, but deliver.
-  explicit ExchangeNetwork(const Routing& routing, std::set<RankPair> stalled_links = {},
-                           std::set<RankPair> slow_links = {})
+  explicit ExchangeNetwork(const Routing& routing,
+                           std::map<RankPair, Milliseconds> link_delays = {})
       : routing_(routing),
-        stalled_links_(std::move(stalled_links)),
-        slow_links_(std::move(slow_links)),
+        link_delays_(std::move(link_delays)),
         finished_round_counts_(routing.owner_count) {
-    for (std::uint32_t rank = 0; rank < routing.owner_count; ++rank) {
-      const auto is_link_stalled = [this, rank](std::uint32_t peer) {
-        return stalled_links_.contains({rank, peer}) || slow_links_.contains({rank, peer});
-      };
+    for (std::uint32_t rank = 0; rank < routing.get_rank_count(); ++rank) {
+      exchanges_.emplace_back(routing, rank,
+                              ExchangeHandlers{[this, rank](std::vector<HopMessage> messages) {
+                                                 routers_[rank].send_messages(std::move(messages));
+                                               },
+                                               sum_summaries,
+                                               [this, rank](const RoundData& result) {
+                                                 check_result(rank, result);
+                                                 schedule_task(
+                                                     {}, [this, rank] { submit_round(rank); });
+                                               }});
       routers_.emplace_back(
-          routing, rank,
-          DetourHandlers{
-              std::bind_front(&ExchangeNetwork::send_on_link, this, rank), is_link_stalled,
-              [this](std::function<void()> check) { events_.push_back(std::move(check)); }});
-      exchanges_.emplace_back(
-          routing, rank,
-          ExchangeHandlers{std::bind_front(&DetourRouter::send_messages, &routers_.back()),
-                           sum_summaries, [this, rank](const RoundData& result) {
-                             check_result(rank, result);
-                             events_.emplace_back([this, rank] { submit_round(rank); });
-                           }});
+          exchanges_.back(),
+          DetourHandlers{std::bind_front(&ExchangeNetwork::send_on_link, this, rank),
+                         std::bind_front(&ExchangeNetwork::schedule_task, this),
+                         [this] { return Clock::time_point(time_); }});
       neighbors_.push_back(routing.list_neighbors(rank));
-      events_.emplace_back([this, rank] { submit_round(rank); });
+      if (routing.is_owner(rank)) {
+        schedule_task({}, [this, rank] { submit_round(rank); });
+      }
     }
   }
 
-  // Returns the number of messages that were sent on links.
+  // Returns the number of messages that were sent on links, without the requests for copies.
   std::size_t run_rounds() {
-    for (std::uint64_t draw = 0; !events_.empty(); ++draw) {
-      std::swap(events_[mix_bits(draw) % events_.size()], events_.back());
-      const std::function<void()> event = std::move(events_.back());
-      events_.pop_back();
-      event();
+    while (!tasks_.empty() && time_ < 2 * kStallDuration) {
+      const auto entry = tasks_.extract(tasks_.begin());
+      time_ = entry.key().first;
+      entry.mapped()();
     }
     EXPECT_THAT(finished_round_counts_, ::testing::Each(kRoundCount));
     return message_count_;
   }
 
+  [[nodiscard]] Milliseconds get_last_result_time() const { return last_result_time_; }
+  [[nodiscard]] std::size_t count_requests_to(std::uint32_t rank) const {
+    return request_recipients_.count(rank);
+  }
+
  private:
+  void schedule_task(Milliseconds delay, std::function<void()> task) {
+    tasks_.emplace(std::pair(time_ + delay, mix_bits(++task_count_)), std::move(task));
+  }
+
   void send_on_link(std::uint32_t rank, std::uint32_t peer,
                     const std::shared_ptr<const Bytes>& message) {
     EXPECT_TRUE(std::ranges::binary_search(neighbors_[rank], peer));
     EXPECT_TRUE(std::ranges::binary_search(neighbors_[peer], rank));
-    ++message_count_;
-    if (!stalled_links_.contains({rank, peer})) {
-      events_.emplace_back([this, rank, peer, message] {
-        if (const auto own_message = routers_[peer].route_inbound_message(rank, *message)) {
-          exchanges_[peer].handle_message(*own_message);
-        }
-      });
+    if (message->size() != sizeof(HopHeader)) {
+      ++message_count_;
+    } else if (read_hop_header(*message).source == peer) {
+      request_recipients_.insert(peer);
     }
+    schedule_task(link_delays_[{rank, peer}],
+                  [this, rank, peer, message] { routers_[peer].handle_message(rank, *message); });
   }
 
   void submit_round(std::uint32_t rank) {
@@ -90,7 +100,7 @@ class ExchangeNetwork {
       data.parcels.push_back({destination, serialize_values(round, rank, destination)});
     }
     if (round < kRoundCount) {
-      exchanges_[rank].submit_round(std::move(data));
+      routers_[rank].submit_round(std::move(data));
     }
   }
 
@@ -107,20 +117,37 @@ class ExchangeNetwork {
     for (const Parcel& parcel : result.parcels) {
       contents.push_back(parcel.contents);
     }
+    last_result_time_ = time_;
+    EXPECT_LT(time_, kStallDuration);
     EXPECT_EQ(result.summary, serialize_values(expected_sum));
     EXPECT_TRUE(std::ranges::is_permutation(contents, expected_contents));
   }
 
   Routing routing_;
-  std::set<RankPair> stalled_links_;
-  std::set<RankPair> slow_links_;
-  std::deque<DetourRouter> routers_;
+  std::map<RankPair, Milliseconds> link_delays_;
   std::deque<Exchange> exchanges_;
+  std::deque<DetourRouter> routers_;
   std::vector<std::vector<std::uint32_t>> neighbors_;
-  std::vector<std::function<void()>> events_;
+  std::map<std::pair<Milliseconds, std::uint64_t>, std::function<void()>> tasks_;
+  std::uint64_t task_count_ = 0;
+  Milliseconds time_{0};
+  Milliseconds last_result_time_{0};
+  std::multiset<std::uint32_t> request_recipients_;  // As sources, not as witnesses.
   std::vector<std::uint32_t> finished_round_counts_;
   std::size_t message_count_ = 0;
 };
+
+Routing plan_dragonfly_with_relays(std::uint32_t owner_count, std::uint32_t idle_count) {
+  Plan plan;
+  plan.routing = plan_routing(owner_count, RoutingMode::kDragonfly);
+  std::vector<double> compute_times(owner_count + idle_count);
+  for (std::uint32_t rank = 0; rank < owner_count; ++rank) {
+    compute_times[rank] = static_cast<double>(mix_bits(rank));
+  }
+  select_relays(std::vector<WorkerCapacity>(compute_times.size()), compute_times, 0, plan);
+  plan.routing.validate_shape(compute_times.size());
+  return plan.routing;
+}
 
 // Of a cube of 27 owners.
 constexpr std::size_t kCubeMessageCount = std::size_t{27} * 6 * ExchangeNetwork::kRoundCount;
@@ -131,6 +158,9 @@ TEST(ExchangeTest, DeliversEveryParcelOnceInEveryLayout) {
     for (const RoutingMode mode : {RoutingMode::kDirect, RoutingMode::kGrid, RoutingMode::kCube}) {
       ExchangeNetwork(plan_routing(owner_count, mode)).run_rounds();
     }
+    for (const std::uint32_t idle_count : {0U, 3U, owner_count}) {
+      ExchangeNetwork(plan_dragonfly_with_relays(owner_count, idle_count)).run_rounds();
+    }
   }
 }
 
@@ -139,30 +169,67 @@ TEST(DetourTest, SendsNoCopyWithoutAStall) {
 }
 
 TEST(DetourTest, RoundsFinishWhileAnyOneLinkIsStalled) {
-  for (const auto& [owner_count, mode] :
-       {std::pair{4U, RoutingMode::kDirect}, {9U, RoutingMode::kGrid}, {27U, RoutingMode::kCube}}) {
-    const Routing routing = plan_routing(owner_count, mode);
-    for (const std::uint32_t peer : routing.list_neighbors(1)) {
-      ExchangeNetwork(routing, {{1, peer}, {peer, 1}}).run_rounds();
+  for (const Routing& routing :
+       {plan_routing(4, RoutingMode::kDirect), plan_routing(9, RoutingMode::kGrid),
+        plan_routing(27, RoutingMode::kCube), plan_dragonfly_with_relays(24, 18),
+        plan_dragonfly_with_relays(36, 0)}) {
+    for (const std::uint32_t rank : {1U, routing.get_rank_count() - 1}) {
+      for (const std::uint32_t peer : routing.list_neighbors(rank)) {
+        SCOPED_TRACE(::testing::Message() << routing.owner_count << ": " << rank << ", " << peer);
+        ExchangeNetwork(routing, {{{rank, peer}, ExchangeNetwork::kStallDuration},
+                                  {{peer, rank}, ExchangeNetwork::kStallDuration}})
+            .run_rounds();
+      }
     }
   }
 }
 
 TEST(DetourTest, TheSecondCopyOfAMessageIsIgnored) {
-  const std::set<RankPair> slow_links{{0, 1}, {4, 7}, {13, 22}};
-  EXPECT_EQ(ExchangeNetwork(plan_routing(27, RoutingMode::kCube), {}, slow_links).run_rounds(),
-            kCubeMessageCount + 2 * slow_links.size() * ExchangeNetwork::kRoundCount);
+  // One link of each hop, and the copies that its receiver sends back once it has seen the stall. A
+  // copy takes two messages.
+  const std::map<RankPair, std::size_t> reverse_copy_counts{
+      {{0, 1}, 1}, {{4, 7}, 2}, {{13, 22}, 1}};
+  for (const auto& [link, reverse_copy_count] : reverse_copy_counts) {
+    const std::map<RankPair, Milliseconds> link_delays{{link, 3 * DetourRouter::kStallTimeout / 2}};
+    EXPECT_EQ(ExchangeNetwork(plan_routing(27, RoutingMode::kCube), link_delays).run_rounds(),
+              kCubeMessageCount + 2 * (ExchangeNetwork::kRoundCount + reverse_copy_count))
+        << link.first;
+  }
 }
 
-TEST(DetourTest, ASlowOwnerNeitherSendsNorReceivesCopies) {
+TEST(DetourTest, AStallDelaysOnlyTheFirstMessageInEitherDirection) {
+  const Routing routing = plan_dragonfly_with_relays(24, 18);
+  const std::uint32_t relay = routing.group_relays[1][0];
+  ExchangeNetwork network(routing, {{{1, relay}, ExchangeNetwork::kStallDuration},
+                                    {{relay, 1}, ExchangeNetwork::kStallDuration}});
+  network.run_rounds();
+  EXPECT_EQ(network.get_last_result_time(), DetourRouter::kStallTimeout);
+}
+
+TEST(DetourTest, ALateOwnerGetsNoRequestsAndCausesNoCopies) {
   const Routing routing = plan_routing(27, RoutingMode::kCube);
-  std::set<RankPair> slow_links;
+  std::map<RankPair, Milliseconds> link_delays;
   for (const std::uint32_t peer : routing.list_neighbors(13)) {
-    slow_links.insert({{13, peer}, {peer, 13}});
+    link_delays[{13, peer}] = 15 * DetourRouter::kStallTimeout / 2;
   }
-  // Each of its 6 neighbors hands one copy a round to a third owner, which drops it.
-  EXPECT_EQ(ExchangeNetwork(routing, {}, slow_links).run_rounds(),
-            kCubeMessageCount + std::size_t{6} * ExchangeNetwork::kRoundCount);
+  ExchangeNetwork network(routing, link_delays);
+  EXPECT_EQ(network.run_rounds(), kCubeMessageCount);
+  EXPECT_EQ(network.count_requests_to(13), 0);
+}
+
+TEST(RoutingTest, TheLeastBusyOwnersOfADragonflyRelay) {
+  Plan plan;
+  plan.routing = plan_routing(12, RoutingMode::kDragonfly);
+  // Members 12 to 15 own no leaves. One is too slow to relay, and the fastest stays a spare.
+  std::vector<WorkerCapacity> capacities(16);
+  capacities[12].thread_speed = 0.3;
+  capacities[13].thread_speed = 1.2;
+  const std::vector<double> compute_times{3, 1, 9, 1, 2, 2, 2, 9, 1, 3, 1, 2, 0, 0, 0, 0};
+  select_relays(capacities, compute_times, 1, plan);
+  EXPECT_EQ(plan.routing.group_relays,
+            (std::vector<std::vector<std::uint32_t>>{{12, 8}, {13, 1}, {10, 6}, {3, 11}}));
+  EXPECT_EQ(plan.get_owner(12).member, 14);
+  EXPECT_EQ(plan.get_owner(13).member, 15);
 }
 
 TEST(RoutingTest, EveryOwnerCountHasAValidShapeWithFewNeighbors) {
@@ -173,7 +240,8 @@ TEST(RoutingTest, EveryOwnerCountHasAValidShapeWithFewNeighbors) {
       EXPECT_LE(routing.list_neighbors(rank).size(), 40) << owner_count;
     }
   }
-  EXPECT_THAT(plan_routing(512, RoutingMode::kAuto).radices, ::testing::ElementsAre(8, 8, 8));
+  EXPECT_THAT(plan_routing(512, RoutingMode::kCube).radices, ::testing::ElementsAre(8, 8, 8));
+  EXPECT_THAT(plan_routing(512, RoutingMode::kAuto).radices, ::testing::ElementsAre(7, 8, 10));
 }
 
 }  // namespace

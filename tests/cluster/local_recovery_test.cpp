@@ -141,6 +141,46 @@ TEST_F(LocalRecoveryTest, ADirectiveRestartsAReplayThatLacksIt) {
   EXPECT_EQ(channels[5]->plan.directives.size(), 1);
 }
 
+// The workers are on separate machines. Worker 2 has computed for twice as long as the others.
+class HandoverTest : public LocalRecoveryTest {
+ protected:
+  void SetUp() override {
+    LocalRecoveryTest::SetUp();
+    send_report(0, IssuedDirective{12, request_checkpoint()});
+    for (std::uint32_t id = 0; id < 4; ++id) {
+      membership.get_worker(id).description.machine_id = id + 1;
+      send_report(id, WorkerProgress{.round_count = 13,
+                                     .elapsed_seconds = 4.0,
+                                     .compute_seconds = id == 2 ? 2.0 : 1.0});
+      CheckpointSaved report;
+      report.checkpoint.sequence = 1;
+      report.images.push_back({id, id, {id, 5}});
+      send_report(id, report);
+    }
+    ASSERT_THAT(list_members(2), ElementsAre(2, 4));
+  }
+};
+
+TEST_F(HandoverTest, ASpareTakesTheRankOnceItHasCaughtUp) {
+  EXPECT_THAT(channels[4]->plan.image_holders[2], ElementsAre(5, 2));
+  send_report(4, ReplayFinished{});
+  EXPECT_THAT(list_members(2), ElementsAre(4));
+  EXPECT_EQ(directory.get_record().restart_count, 0);
+}
+
+TEST_F(HandoverTest, TheOwnerKeepsTheRankIfTheSpareIsLost) {
+  lose_worker(4);
+  EXPECT_TRUE(driver.is_running());
+  EXPECT_THAT(list_members(2), ElementsAre(2));
+}
+
+TEST_F(HandoverTest, ALossOfTheOwnerDuringTheHandoverCountsAsARestart) {
+  lose_worker(2);
+  send_report(4, ReplayFinished{});
+  EXPECT_THAT(list_members(2), ElementsAre(4));
+  EXPECT_EQ(directory.get_record().restart_count, 1);
+}
+
 TEST(MessageLogTest, DropsWholeRoundsToMeetItsLimit) {
   MessageLog log(5);
   for (std::uint64_t round = 5; round < 9; ++round) {

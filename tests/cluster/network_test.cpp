@@ -75,37 +75,6 @@ TEST(NetworkTest, ReportsAPeerThatStopsAnswering) {
   EXPECT_EQ(reasons.wait_for_value({}), CloseReason::kTimeout);
 }
 
-TEST(NetworkTest, DataIsUnacknowledgedUntilThePeerReadsIt) {
-  Mailbox<bool> arrivals;
-  Mailbox<bool> releases;
-  Network server(make_credentials(""));
-  const Address address =
-      server.listen_at({"127.0.0.1", 0}, [&](const ChannelPointer& channel, const Bytes&) {
-        channel->set_handlers({[&](const Bytes&) { arrivals.push_value(true); }, {}});
-        channel->track_acknowledgements();
-        arrivals.push_value(true);
-        releases.wait_for_value({});  // Blocks the server's network thread.
-      });
-  Mailbox<Clock::duration> ages;
-  Network client(make_credentials(""));
-  const ChannelPointer channel = client.connect_to(address, {}, {[](const Bytes&) {}, {}});
-  const auto query_age = [&] {
-    client.post_task([&] { ages.push_value(channel->get_unacknowledged_age()); });
-    return ages.wait_for_value({}).value();
-  };
-  channel->track_acknowledgements();
-  channel->send_message(make_bytes(1, 1));
-  arrivals.wait_for_value({});
-
-  channel->send_message(Bytes(std::size_t{32} << 20));  // More than a receive buffer takes.
-  const Clock::duration first_age = query_age();
-  EXPECT_GT(first_age, Clock::duration{0});
-  releases.push_value(true);
-  arrivals.wait_for_value({});
-  while (query_age() != Clock::duration{0}) {
-  }
-}
-
 TEST(HandshakeTest, AProofIsValidInOneDirectionOfOneConnection) {
   const Credentials credentials = make_credentials("secret");
   const Greeting client_greeting = make_greeting(credentials);

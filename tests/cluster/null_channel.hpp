@@ -9,8 +9,6 @@ class NullChannel : public Channel {
   void send_shared_message(std::shared_ptr<const Bytes> /*message*/) override {}
   void set_liveness(const Liveness& /*liveness*/) override {}
   void set_handlers(ChannelHandlers /*handlers*/) override {}
-  void track_acknowledgements() override {}
-  [[nodiscard]] Clock::duration get_unacknowledged_age() override { return {}; }
   void close() override {}
   [[nodiscard]] std::string get_remote_host() const override { return {}; }
 };

@@ -66,6 +66,21 @@ TEST_F(PlannerTest, TheFastestWorkersOwnTheLeaves) {
   EXPECT_THAT(list_leaf_owner_ids(make_plan()), ElementsAre(1, 3, 4, 6));
 }
 
+TEST_F(PlannerTest, SurvivorsDoNotFillTheirMemoryMargin) {
+  constexpr std::uint64_t kLeafSize = 100;
+  for (const std::uint64_t id : {1, 2}) {
+    add_worker(id);
+    membership.get_worker(id).description.memory_size = kLeafCount * kLeafSize;
+  }
+  const Planner large_planner{
+      membership, {std::vector<LeafDemand>(kLeafCount, {1.0, kLeafSize, {}}), 0, 0}, kRunId, {}};
+  const Plan plan = large_planner.propose_plan({}, {}, now).value();
+  membership.remove_worker(2, CloseReason::kDisconnected);
+
+  EXPECT_FALSE(large_planner.propose_plan({}, plan, now));
+  EXPECT_TRUE(large_planner.propose_plan({}, {}, now));
+}
+
 TEST_F(PlannerTest, TheSpareThatHoldsTheImageTakesOver) {
   for (std::uint64_t id = 1; id <= 8; ++id) {
     add_worker(id);

@@ -33,7 +33,7 @@ class ScriptedFabric {
       for (std::uint32_t index = 0; index < model_.plan.get_incoming_count(nic); ++index) {
         const workload::PlannedWrite write = model_.plan.get_incoming_write(0, nic, index);
         transfers_.push_back({write, 0.0});
-        halves_.back().push_back({.size = write.size, .missing_size = write.size});
+        halves_.back().emplace_back(write.size);
       }
     }
     for (std::uint32_t leaf = 0; leaf < model_.topology.get_leaf_count(); ++leaf) {
@@ -88,10 +88,13 @@ class ScriptedFabric {
     transport::PacketHeader header{};
     header.source = write.source;
     transfer.packet_credit += time >= write.start ? port_count * kPortPacketRate : 0.0;
-    for (; transfer.packet_credit >= 1 && half.missing_size != 0; --transfer.packet_credit) {
-      half.missing_size -= 4096;
-      half.first_placement_time = std::min(half.first_placement_time, time);
-      sender.record_transmission(source.index, write.destination, 4160);
+    for (; transfer.packet_credit >= 1 && half.get_missing_size() != 0; --transfer.packet_credit) {
+      half.add_placement(write.size - half.get_missing_size(), 4096, time);
+      if (half.get_missing_size() == 0) {
+        EXPECT_TRUE(half.end_placement());
+      }
+      sender.record_transmission(source.index, write.destination, 4160, 1);
+      sender.record_acknowledgement(source.index, 0);
       receiver.record_placement(destination.index, header, 0, 4096, time + 500ns);
     }
   }
@@ -181,6 +184,22 @@ TEST(BacklogTrackerTest, DividesWhatLostThePlaneByTheSendersOtherPlanes) {
   backlogs.add_incoming_size(0, 2, 7 * 12'500 * 100);
   backlogs.add_incoming_size(1, 2, 7 * 12'500 * 100);
   EXPECT_NEAR(test::to_microseconds(backlogs.sample_drain_time(faults, 100us)), 200, 0.01);
+}
+
+TEST(BacklogTrackerTest, CountsSentBytesUntilHalfARoundTripBeforeTheirAck) {
+  const test::MeasuredScenario model(std::string(test::kSmallRing).append(kPlaneFailure), {});
+  const FaultList faults{model.scenario.faults.data()};
+  BacklogTracker backlogs({&model.scenario, &model.topology, &model.plan, 0});
+  backlogs.begin_period(find_failure_period(faults, model.scenario.fabric, 100us), faults);
+  // Each window of 4 us sends 10 packets, whose ACKs come five windows later.
+  constexpr std::int64_t kWindowSize = 7 * 12'500 * 4;
+  backlogs.record_post(0, 2, 20 * kWindowSize);
+  for (std::uint32_t window = 1; window <= 20; ++window) {
+    backlogs.record_transmission(0, 2, kWindowSize, 10);
+    backlogs.set_unacknowledged_count(0, 10 * std::min(window, 5U));
+    EXPECT_NEAR(test::to_microseconds(backlogs.sample_drain_time(faults, 100us)),
+                window <= 5 ? 80 : 80 - 4 * (window - 4), 0.01);
+  }
 }
 
 TEST(PaceTest, OwesAWriteFromOneRoundTripAfterItsPost) {

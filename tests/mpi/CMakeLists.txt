@@ -6,7 +6,8 @@ if(NOT OPEN_MPI_FOUND OR NOT TARGET spray-fi)
   return()
 endif()
 
-foreach(source IN ITEMS mpi_check.cpp ${PROJECT_SOURCE_DIR}/bench/mpi/mpi_benchmark.cpp)
+foreach(source IN ITEMS mpi_check.cpp mpi_lost_send.cpp
+                        ${PROJECT_SOURCE_DIR}/bench/mpi/mpi_benchmark.cpp)
   get_filename_component(name ${source} NAME_WE)
   add_executable(${name} ${source})
   target_compile_definitions(${name} PRIVATE OMPI_SKIP_MPICXX)
@@ -14,8 +15,11 @@ foreach(source IN ITEMS mpi_check.cpp ${PROJECT_SOURCE_DIR}/bench/mpi/mpi_benchm
   add_dependencies(${name} spray-fi)
 endforeach()
 
+add_library(pmi_rendezvous MODULE ${PROJECT_SOURCE_DIR}/bench/mpi/pmi_rendezvous.cpp)
+target_link_libraries(pmi_rendezvous PRIVATE spray_socket)
+
 # Open MPI cannot load a provider that was built with a sanitizer; "Slow" excludes it.
-foreach(name IN ITEMS SlowCollectiveTest SlowPyTorchTest)
+foreach(name IN ITEMS SlowCollectiveTest SlowLostSendTest SlowPyTorchTest)
   add_test(NAME mpi.${name}
            COMMAND Python3::Interpreter -B -m unittest --verbose mpi_test.${name}
            WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})

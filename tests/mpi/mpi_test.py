@@ -1,6 +1,7 @@
 """Unmodified Open MPI on the provider, between network namespaces, while faults are injected."""
 
 import os
+import signal
 import subprocess
 import tempfile
 import threading
@@ -49,16 +50,17 @@ class MpiTestCase(unittest.TestCase):
         output = process.communicate()[0]
         self.assertEqual(process.returncode, 0, output)
 
-    def start_cluster(self) -> None:
+    def start_cluster(self, *options: str) -> subprocess.Popen[str]:
         cluster = self.hosts[0].start_program(
             *(PROGRAM, "serve", str(SOURCE_DIRECTORY / "scenarios/serve.toml"), "--threads=1"),
-            *(f"--listen={self.cluster_address}", "--worker-timeout=60s"),
+            *(f"--listen={self.cluster_address}", "--worker-timeout=60s", *options),
             variables=self.variables,
         )
         self.addCleanup(cluster.wait)
         self.addCleanup(cluster.terminate)
         self.wait_for_line(cluster, "SPRAY_CLUSTER=")
         self.variables["SPRAY_CLUSTER"] = self.cluster_address
+        return cluster
 
     def fail_simulated_plane(self) -> None:
         fault = ("target=plane", "plane=3", "kind=down", "silent=true")
@@ -98,6 +100,40 @@ class SlowCollectiveTest(MpiTestCase):
     def test_simulated_cluster_while_a_plane_fails(self) -> None:
         self.start_cluster()
         self.check_collectives(self.fail_simulated_plane)
+
+
+class SlowLostSendTest(MpiTestCase):
+    """A rollback fails every rank's send, and no rank is waiting for that send's request."""
+
+    def check_job_ends_with_error(self, operation: str, expected_error: str) -> None:
+        cluster = self.start_cluster("--workers=2")
+        start_file = Path(self.enterContext(tempfile.TemporaryDirectory())) / "start"
+        program = str(BUILD_DIRECTORY / "bin/mpi_lost_send")
+        job = self.start_ranks("spray", program, operation, str(start_file))
+        for _ in self.hosts:
+            self.wait_for_line(job, "connected")
+        worker_id = int(subprocess.check_output(["pgrep", "--newest", f"--parent={cluster.pid}"]))
+        os.kill(worker_id, signal.SIGSTOP)
+        try:
+            start_file.touch()
+            for _ in self.hosts:
+                self.wait_for_line(job, "posted")
+        finally:
+            os.kill(worker_id, signal.SIGKILL)
+
+        output = job.communicate()[0]
+        self.assertIn(expected_error, output)
+        self.assertNotIn("Segmentation fault", output)
+        self.assertNotEqual(job.returncode, 0)
+
+    def test_probe_from_any_source(self) -> None:
+        self.check_job_ends_with_error("probe", "Error returned by request error callback")
+
+    def test_receive_from_any_source(self) -> None:
+        self.check_job_ends_with_error("receive", "MPI_Recv has failed")
+
+    def test_injected_send(self) -> None:
+        self.check_job_ends_with_error("inject", "fi_cq_read: Input/output error")
 
 
 @unittest.skipUnless(TORCH_PYTHON, "needs SPRAY_TORCH_PYTHON, an interpreter with torch and mpi4py")

@@ -35,6 +35,7 @@ struct RecordList {
   bool record_post(const auto&... /*arguments*/) { return false; }
   void record_post_notice(const auto&... /*arguments*/) {}
   void record_transmission(const auto&... /*arguments*/) {}
+  void record_acknowledgement(const auto&... /*arguments*/) {}
   void record_final_packet(const auto&... /*arguments*/) {}
   void record_unplaced_packet(const auto&... /*arguments*/) {}
   void record_placement(const auto&... /*arguments*/) {}

@@ -83,6 +83,38 @@ TEST(DegradedComponentTest, LossyLinkBetweenTwoLeavesIsRetiredByAllSenders) {
             measure_outcome(kText, {"transport.path_selection=oblivious"}).lost_count);
 }
 
+// The port's queue drops packets, which must not wait for twice its delay of 212 us.
+TEST(DegradedComponentTest, DropsOfASlowPortDoNotStallARing) {
+  EXPECT_LE(compare_with_dead(R"(
+    fabric = { hosts = 32, nics_per_host = 1, nics_per_leaf = 16, trimming = false }
+    transport = { path_label = "entropy" }
+    traffic = [{ pattern = "ring", size = "3MiB", rounds = 30, placement = "random" }])",
+                              R"(target = "nic-link", silent = true)",
+                              R"(kind = "degrade", rate = "5Gbps")"),
+            1.1);
+}
+
+// The ideal time is about 347 us. Detours to random spines take 1.29 times that.
+TEST(DetourTest, UsesTheUplinksThatDeadFarLinksRelieve) {
+  EXPECT_LE(measure_outcome(R"(
+    fabric = { hosts = 32 }
+    traffic = [{ pattern = "all-to-all", size = "1MiB" }]
+    fault = [{ target = "fabric-link", kind = "down", count = 205 }])")
+                .completion_time,
+            347us * 1.24);
+}
+
+// The surviving links are fully loaded, and their short buffers stay full.
+TEST(DetourTest, FullQueuesRetireNoneOfFewLinks) {
+  // The ideal time is 544 us.
+  EXPECT_LE(measure_outcome(R"(
+    fabric = { hosts = 8, planes = 2, nics_per_leaf = 8, link_rate = "400Gbps" }
+    traffic = [{ pattern = "permutation", size = "50MB" }]
+    fault = [{ target = "spine", kind = "down", at = "91us" }])")
+                .completion_time,
+            544us * 1.04);
+}
+
 constexpr std::string_view kPermutation = R"(
   fabric = { hosts = 16 }
   traffic = [{ pattern = "permutation", size = "16MiB" }])";
@@ -95,6 +127,14 @@ TEST(MeasuredRttTest, DeepBuffersDoNotDelayAFailover) {
                  R"(fault.0={ target = "plane", kind = "down", at = "100us", silent = true })"})
                 .completion_time,
             189us * 1.25);
+}
+
+TEST(MeasuredRttTest, IncastIntoDeepBuffersCausesFewSpuriousRetransmissions) {
+  EXPECT_LE(measure_outcome(R"(
+    fabric = { hosts = 128, port_buffer = "64MiB" }
+    traffic = [{ pattern = "incast", size = "1MiB", senders = 512 }])")
+                .spurious_share,
+            0.005);
 }
 
 TEST(MeasuredRttTest, UnequalDelaysCauseFewSpuriousRetransmissions) {

@@ -38,18 +38,24 @@ struct Side {
 
   std::vector<std::byte> buffer = std::vector<std::byte>(100'000);
   FileDescriptor control;
-  FabricNode node;
+  FabricNode node{find_info(*make_hints(FI_MSG | FI_DIRECTED_RECV))};
   fi_addr_t peer = 0;
 };
 
-// The exit status is the error of a large send after the pause.
-[[noreturn]] void run_paused_side(int socket, bool has_earlier_contact) noexcept {
+// The exit status is the error of the operation after the pause: a large send or, if `is_receiver`,
+// a receive from any source, which sends nothing to the other side.
+[[noreturn]] void run_paused_side(int socket, bool has_earlier_contact, bool is_receiver) noexcept {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   Side side(socket);
   if (has_earlier_contact) {
     side.complete_send(1);
   }
   raise(SIGSTOP);
+  if (is_receiver) {
+    fi_recv(side.node.endpoint, side.buffer.data(), side.buffer.size(), nullptr, FI_ADDR_UNSPEC,
+            nullptr);
+    _exit(side.node.wait_for_entry().err);
+  }
   _exit(side.complete_send(side.buffer.size()));
 }
 
@@ -61,7 +67,8 @@ int wait_for_process(pid_t process) {
   return status;
 }
 
-class PausedPeerTest : public testing::TestWithParam<bool> {};
+// The parameters are those of run_paused_side.
+class PausedPeerTest : public testing::TestWithParam<std::tuple<bool, bool>> {};
 
 TEST_P(PausedPeerTest, LearnsOfTimeoutAtOtherSide) {
   if (std::getenv("SPRAY_CLUSTER") != nullptr) {
@@ -72,7 +79,7 @@ TEST_P(PausedPeerTest, LearnsOfTimeoutAtOtherSide) {
   ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM, 0, sockets.data()), 0);
   const pid_t process = fork();
   if (process == 0) {
-    run_paused_side(sockets[1], GetParam());
+    run_paused_side(sockets[1], std::get<0>(GetParam()), std::get<1>(GetParam()));
   }
   close(sockets[1]);
   Side side(sockets[0]);
@@ -84,7 +91,8 @@ TEST_P(PausedPeerTest, LearnsOfTimeoutAtOtherSide) {
   EXPECT_EQ(wait_for_process(process), W_EXITCODE(FI_ETIMEDOUT, 0));
 }
 
-INSTANTIATE_TEST_SUITE_P(EarlierContact, PausedPeerTest, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(ContactAndOperation, PausedPeerTest,
+                         testing::Combine(testing::Bool(), testing::Bool()));
 
 }  // namespace
 }  // namespace spray::test

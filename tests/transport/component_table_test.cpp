@@ -15,7 +15,7 @@ using RouteNoticeTest = NicFixture;
 
 void retire_component(ComponentTable& table, NicContext& nic, Component component) {
   table.update_entry(nic, component, 0us, [](ComponentTable::Entry& entry) {
-    entry.weight.record_failure(RouteWeight::Evidence::kLoss, 0us);
+    entry.health.record_failure(ComponentHealth::Evidence::kLoss, 0us);
   });
 }
 
@@ -45,15 +45,32 @@ TEST_F(ComponentTableTest, FullTableKeepsLocalComponents) {
 
 TEST_F(DetourLimiterTest, MarksStopTheDetoursOfTheirPlaneOnly) {
   DetourLimiter limiter;
-  EXPECT_EQ(limiter.draw_detours(get_nic(), 0b11), 0);
+  limiter.allocate_state(get_profile());
+  const auto draw_detours = [&] {
+    const int first_plane = limiter.admit_detour(get_nic(), 0, 0) ? 0b01 : 0;
+    return first_plane | (limiter.admit_detour(get_nic(), 1, 0) ? 0b10 : 0);
+  };
+  EXPECT_EQ(draw_detours(), 0);
   for (int index = 0; index < 100; ++index) {
-    static_cast<void>(limiter.draw_detours(get_nic(), 0b11));
+    draw_detours();
   }
-  EXPECT_EQ(limiter.draw_detours(get_nic(), 0b11), 0b11);
+  EXPECT_EQ(draw_detours(), 0b11);
   for (int index = 0; index < 20; ++index) {
-    limiter.record_queues(0xff, 0b10);
+    limiter.record_marks(0, 0xff, 0b10);
   }
-  EXPECT_EQ(limiter.draw_detours(get_nic(), 0b11), 0b01);
+  EXPECT_EQ(draw_detours(), 0b01);
+}
+
+TEST_F(DetourLimiterTest, UnusedSlotAdmitsOneDetourOnItsUplink) {
+  DetourLimiter limiter;
+  limiter.allocate_state(get_profile());
+  limiter.record_unused_slots(5, 0b100);
+  EXPECT_EQ(limiter.find_spine(get_nic(), 2, [](std::uint32_t) { return true; }), 5);
+  EXPECT_EQ(limiter.find_spine(get_nic(), 2, [](std::uint32_t spine) { return spine == 7; }), 7);
+  EXPECT_EQ(limiter.find_spine(get_nic(), 2, [](std::uint32_t) { return false; }), kNoIndex);
+  EXPECT_TRUE(limiter.admit_detour(get_nic(), 2, 5));
+  limiter.record_marks(0, 0xff, 0b100);
+  EXPECT_FALSE(limiter.admit_detour(get_nic(), 2, 5));
 }
 
 TEST_F(RouteNoticeTest, NeedsThreeEarlierReportsThatTheFarLeafHasNotAnswered) {

@@ -98,7 +98,62 @@ TEST(HostNetworkTest, WaitsAMeasuredRoundTripForTheReplyToAQuery) {
 
   ASSERT_TRUE(network.run_until_idle(1s));
   EXPECT_EQ(network.get_endpoint(0).get_counters().retransmitted_packets, 1);
-  EXPECT_EQ(query_count, 2);  // One query, on two planes.
+  EXPECT_EQ(query_count, 1);
+}
+
+// The time of a write of one stripe, whose member `member_index` is lost once, and its queries.
+std::pair<Picoseconds, int> measure_repair(std::uint32_t member_index) {
+  TestNetwork network = make_host_network();
+  bool drops_data = false;
+  int query_count = 0;
+  network.set_filter([&](TestPacket& packet) {
+    packet.delay = 1ms;
+    query_count += packet.stripe.header.kind == PacketKind::kQuery ? 1 : 0;
+    return !packet.is_data() || packet.member.index != member_index ||
+           !std::exchange(drops_data, false);
+  });
+  post_writes(network, 1);
+  EXPECT_TRUE(network.run_until_idle(1s));
+  const Picoseconds start_time = network.get_time();
+  drops_data = true;
+  network.post_write(0, TestNetwork::make_request(1, 0, std::uint64_t{8} * 1392));
+  EXPECT_TRUE(network.run_until_idle(1s));
+  EXPECT_EQ(network.get_endpoint(0).get_counters().retransmitted_packets, 1);
+  return {network.get_time() - start_time, query_count};
+}
+
+TEST(HostNetworkTest, RepairsAGapInOneRoundTripAndALastMemberInTwo) {
+  EXPECT_THAT(measure_repair(3), testing::Pair(testing::Lt(4200us), 0));
+  EXPECT_THAT(measure_repair(7), testing::Pair(testing::Lt(6200us), 1));
+}
+
+// The retransmissions in the second of two transfers, of whose packets 360 are late.
+std::uint64_t count_later_retransmissions(const std::function<bool(const TestPacket&)>& is_late) {
+  TestNetwork network = make_host_network();
+  network.set_filter([&](TestPacket& packet) {
+    packet.delay = is_late(packet) ? 2ms : 100us;
+    return true;
+  });
+  const Counters& counters = network.get_endpoint(0).get_counters();
+  std::uint64_t earlier_count = 0;
+  for (int round = 0; round < 2; ++round) {
+    earlier_count = counters.retransmitted_packets;
+    post_writes(network, 40);
+    EXPECT_TRUE(network.run_until_idle(1s));
+  }
+  return counters.retransmitted_packets - earlier_count;
+}
+
+TEST(HostNetworkTest, LearnsTheDelayOfOnePlane) {
+  EXPECT_EQ(count_later_retransmissions(
+                [](const TestPacket& packet) { return packet.member.plane == 3; }),
+            0);
+}
+
+TEST(HostNetworkTest, LearnsTheReorderingWithinAPlane) {
+  EXPECT_LT(count_later_retransmissions(
+                [](const TestPacket& packet) { return packet.member.index == 3; }),
+            36);
 }
 
 TEST(HostNetworkTest, AvoidsALossyPlaneUnlessAllPlanesAreLossy) {

@@ -22,7 +22,7 @@ class HostWindowTest : public testing::Test {
       now_ += Picoseconds{static_cast<std::int64_t>(round_trip)};
       window_.handle_feedback(profile_,
                               {.send_time = send_time,
-                               .queueing_delay = round_trip,
+                               .queueing_delay = hides_queue_ ? base_round_trip_ : round_trip,
                                .in_flight_count = static_cast<std::uint32_t>(in_flight),
                                .arrived_count = static_cast<std::uint32_t>(accepted),
                                .dropped_count = static_cast<std::uint32_t>(in_flight - accepted),
@@ -36,6 +36,7 @@ class HostWindowTest : public testing::Test {
   float random_loss_share_ = 0;
   float demand_ = 1e6F;
   bool is_marking_ = false;
+  bool hides_queue_ = false;  // One packet of each round finds the queue empty.
   Profile profile_{{.mtu = 1392}, HostNetwork{.plane_count = 8}, 1};
   HostWindow window_{profile_};
   Picoseconds now_{0};
@@ -78,6 +79,13 @@ TEST_F(HostWindowTest, RecoversAfterRouteBecomesLonger) {
   base_round_trip_ = convert_to_float(8ms);
   run_rounds(150);
   EXPECT_NEAR(window_.get_size(), 1000, 30);
+}
+
+TEST_F(HostWindowTest, FollowsTheDeliveryRateIfTheDelayHidesTheQueue) {
+  hides_queue_ = true;
+  run_rounds(12);
+  EXPECT_GT(window_.get_size(), kTargetSize);
+  EXPECT_LT(window_.get_size(), 1.5 * kTargetSize);
 }
 
 TEST_F(HostWindowTest, DoesNotGrowWhileUnused) {

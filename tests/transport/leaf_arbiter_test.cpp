@@ -23,7 +23,8 @@ class LeafArbiterTest : public testing::Test {
   void exchange_reports(const std::vector<LeafDemand>& demands, bool is_arbiter_reachable = true) {
     now_ += profile_.demand_report_interval;
     for (std::size_t id = 0; id < demands.size(); ++id) {
-      nics_[id].arbiter.send_report(nics_[id].context, {demands[id], {}}, 1, now_);
+      nics_[id].arbiter.send_report(nics_[id].context, {demands[id], {}, unsent_sizes_.at(id)}, 1,
+                                    now_);
     }
     if (is_arbiter_reachable) {
       deliver_packets();
@@ -31,6 +32,7 @@ class LeafArbiterTest : public testing::Test {
       deliver_packets();
     }
   }
+  void set_unsent_sizes(const std::array<float, 8>& sizes) { unsent_sizes_ = sizes; }
   [[nodiscard]] const ShareFields& get_shares(NicId id) const {
     return nics_[id].context.leaf_shares;
   }
@@ -48,6 +50,7 @@ class LeafArbiterTest : public testing::Test {
   Topology topology_{{.host_count = 2, .nics_per_leaf = 8, .spine_count = 2}};
   Profile profile_{TransportConfig{}, topology_, 1};
   std::vector<Nic> nics_;
+  std::array<float, 8> unsent_sizes_{};
   Picoseconds now_{0};
 };
 
@@ -90,6 +93,13 @@ TEST_F(LeafArbiterTest, NicNearItsEndKeepsItsShare) {
   exchange_reports(std::vector(4, kFullDemand));
   exchange_reports({kFullDemand, kFullDemand, kFullDemand, {1e3F, 1, 0xff}});
   EXPECT_EQ(get_shares(3).outgoing, get_shares(1).outgoing);
+}
+
+TEST_F(LeafArbiterTest, OnlyALagOfOverARoundTripRaisesAShare) {
+  set_unsent_sizes({4e7F, 4e7F, 4.33e7F, 4.9e7F});
+  exchange_reports(std::vector(4, LeafDemand{1e8F, 1, 0xff}));
+  EXPECT_EQ(get_shares(2).outgoing, get_shares(1).outgoing);
+  EXPECT_NEAR(get_shares(3).outgoing / get_shares(1).outgoing, 4.9 / 4.3, 0.02);
 }
 
 TEST_F(LeafArbiterTest, CountsThePlanesThatWorkForHalfOfTheNics) {

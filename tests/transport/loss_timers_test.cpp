@@ -35,7 +35,7 @@ TEST_F(LossTimersTest, RetransmissionsHaveNoFixedPeriodWithoutTrimming) {
     SendConnection connection;
     SentStripe lost_stripe = {.lost = 1};
     SentStripe retransmission = {.planes = 1, .outstanding = 1};
-    LossRecovery::take_lost_packets(get_nic(), connection, lost_stripe, retransmission);
+    recovery.take_lost_packets(get_nic(), connection, lost_stripe, retransmission);
     const std::uint32_t stripe_id = recovery.add_stripe(connection, retransmission);
     Picoseconds now{0};
     for (MemberMask lost = 0; lost == 0;) {

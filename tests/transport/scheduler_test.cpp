@@ -81,6 +81,32 @@ class SchedulerTest : public testing::Test {
   Scheduler scheduler_;
 };
 
+TEST_F(SchedulerTest, HintedWriteKeepsTheWeightOfAPartlySentOne) {
+  post_write({.destination = 4, .size = 1 << 24});
+
+  scheduler_.reduce_backlog(4, 1 << 22);
+  post_write(make_hinted_write(kSource, 4));
+  EXPECT_NEAR(scheduler_.get_advertised_size(profile_, 4).decode() / (4096 * 4160), 1.25, 0.002);
+}
+
+TEST_F(SchedulerTest, NewWriteDoesNotWaitUntilAnAllToAllHasCaughtUp) {
+  post_write(make_hinted_write(kSource, 4));
+  take_turns(8);
+  post_write(make_hinted_write(kSource, 5));
+  post_write({.destination = 7, .size = 1 << 22});
+  EXPECT_THAT(take_turns(4), ElementsAre(5, 7, 5, 7));
+}
+
+TEST_F(SchedulerTest, AdvertisedSizeRisesFor64RoundTripsAfterAPost) {
+  post_write({.destination = 4, .size = 1 << 24});
+  for (const auto& [round_trip_count, expected_share] :
+       {std::pair{0, 1.0 / 64}, {31, 0.5}, {500, 1.0}}) {
+    scheduler_.advance_time((1000 + round_trip_count) * profile_.round_trip);
+    EXPECT_NEAR(scheduler_.get_advertised_size(profile_, 4).decode() / (4096 * 4160),
+                expected_share, 0.002);
+  }
+}
+
 TEST_F(SchedulerTest, ServesPeersCyclicallyInAnyPostingOrder) {
   for (const NicId peer : {1, 7, 4, 2}) {
     post_write({.destination = peer, .size = 1 << 20});

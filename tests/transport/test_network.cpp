@@ -43,7 +43,11 @@ bool TestNetwork::run_until_idle(Picoseconds timeout) {
     now_ = std::max(now_, time);
     run_events();
   }
-  return find_next_event_time() == kNever;
+  const bool is_idle = find_next_event_time() == kNever;
+  for (const Endpoint& endpoint : endpoints_) {
+    SPRAY_CHECK(!is_idle || endpoint.get_unacknowledged_count() == 0);
+  }
+  return is_idle;
 }
 
 bool TestNetwork::is_range_copied(NicId source, NicId destination, std::uint64_t offset,
@@ -83,11 +87,16 @@ void TestNetwork::run_events() {
   for (NicId nic = 0; nic < endpoints_.size(); ++nic) {
     Stripe stripe{};
     while (endpoints_[nic].poll_stripe(now_, stripe)) {
+      const bool shares_plane = !profile_.has_bounded_delay && is_data_class(stripe.header);
+      if (shares_plane) {
+        shared_plane_ = find_next_plane(stripe.header.plane_mask, shared_plane_ + 1);
+        endpoints_[nic].set_shared_plane(stripe.header, shared_plane_);
+      }
       std::uint8_t index = 0;
       for (PlaneMask planes = stripe.header.plane_mask; planes != 0; planes &= planes - 1) {
-        TestPacket packet = {stripe,
-                             {index++, static_cast<std::uint8_t>(find_lowest_bit(planes)), 0},
-                             profile_.round_trip / 2};
+        const std::uint32_t plane = shares_plane ? shared_plane_ : find_lowest_bit(planes);
+        TestPacket packet = {
+            stripe, {index++, static_cast<std::uint8_t>(plane), 0}, profile_.round_trip / 2};
         if (filter_(packet)) {
           inject_packet(packet);
         }

@@ -32,7 +32,8 @@ class TestNetwork {
   static constexpr std::uint64_t kMemorySize = 4 << 20;
 
   // Two NICs on each of `leaf_count` leaves.
-  // With `host_network`, the endpoints do not know the fabric.
+  // With `host_network`, the endpoints do not know the fabric, and each data stripe takes one of
+  // its planes, as on UDP.
   explicit TestNetwork(const TransportConfig& config = {}, std::uint32_t leaf_count = 2,
                        const std::optional<HostNetwork>& host_network = std::nullopt);
 
@@ -75,6 +76,7 @@ class TestNetwork {
   std::multimap<Picoseconds, TestPacket> packets_;
   std::function<bool(TestPacket&)> filter_ = [](TestPacket&) { return true; };
   Picoseconds now_{0};
+  std::uint32_t shared_plane_ = 0;  // Of the latest data stripe.
 };
 
 }  // namespace spray::transport

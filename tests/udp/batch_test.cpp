@@ -1,6 +1,9 @@
 #include <gmock/gmock.h>
 #include <poll.h>
 
+#include <set>
+
+#include "support/api_host.hpp"
 #include "udp/driver.hpp"
 #include "udp/relay.hpp"
 
@@ -12,7 +15,7 @@ using ::testing::ElementsAre;
 constexpr std::uint32_t kMtu = 256;
 
 // Sends control packets on plane 0, from sockets that no driver reads.
-class ControlBatchTest : public ::testing::Test {
+class BatchTest : public ::testing::Test {
  protected:
   static backend::Options make_options() {
     spray_options options{};
@@ -26,7 +29,7 @@ class ControlBatchTest : public ::testing::Test {
     stripe.header.plane_mask = 1;
     stripe.header.label = label;
     for (int index = 0; index < count; ++index) {
-      sender.add_stripe(stripe, peer);
+      sender.add_control_stripe(stripe.header, peer);
     }
   }
 
@@ -56,33 +59,56 @@ class ControlBatchTest : public ::testing::Test {
   LoopbackSocket socket;
 };
 
-TEST_F(ControlBatchTest, FillsDatagramsUpToTheSizeOfADataPacket) {
+TEST_F(BatchTest, FillsDatagramsUpToTheSizeOfADataPacket) {
   add_probes(add_socket_peer(2), 12);
   sender.send_batch({});
   EXPECT_THAT(receive_packet_counts(3), ElementsAre(5, 5, 2));
 }
 
-TEST_F(ControlBatchTest, HoldsOneOffloadedMessageForEachOfFourPeers) {
-  const std::array<std::byte, kMtu> payload{};
+TEST_F(BatchTest, StripesToOnePeerStayOnOnePlaneForABurst) {
+  const std::array<std::byte, std::size_t{8} * kMtu> payload{};
   transport::Stripe stripe{};
-  stripe.header.kind = transport::PacketKind::kData;
-  stripe.header.plane_mask = 1;
+  stripe.header.plane_mask = 0xff;
+  stripe.header.data = {};
+  stripe.header.data.write_size = sizeof(payload);
   stripe.source_address = reinterpret_cast<std::uintptr_t>(payload.data());
-  const auto count_stripes = [&](std::size_t peer_count) {
-    std::size_t stripe_count = 0;
-    for (; !sender.is_full(); ++stripe_count) {
-      sender.add_stripe(stripe, add_socket_peer(2 + stripe_count % peer_count));
+  std::array<std::vector<std::uint32_t>, 2> burst_planes;  // By peer.
+  std::size_t stripe_count = 0;
+  for (; burst_planes[1].size() < 4; ++stripe_count) {
+    ASSERT_FALSE(sender.is_full());
+    std::vector<std::uint32_t>& planes = burst_planes.at(stripe_count % 2);
+    const std::uint32_t plane =
+        sender.add_data_stripe(stripe, add_socket_peer(2 + stripe_count % 2), 1000);
+    if (planes.empty() || planes.back() != plane) {
+      planes.push_back(plane);
     }
-    sender.send_batch({});
-    return stripe_count;
-  };
+  }
 
-  EXPECT_EQ(count_stripes(3), 3 * 64);
-  EXPECT_EQ(count_stripes(9), 4 * 64);
-  EXPECT_EQ(count_stripes(1), 64);
+  EXPECT_EQ(stripe_count, 2 * (3 * 15 + 1));
+  for (const std::vector<std::uint32_t>& planes : burst_planes) {
+    EXPECT_EQ(std::set(planes.begin(), planes.end()).size(), 4);
+  }
 }
 
-TEST_F(ControlBatchTest, StartsADatagramForAnotherPeerPortOrBatch) {
+TEST(PlaneRotationTest, BalancesBytesAndGivesAnAvoidedPlaneNoCredit) {
+  PlaneRotation rotation;
+  const auto send_bursts = [&](PlaneMask planes) {
+    std::array<double, 3> sizes{};
+    for (int index = 0; index < 600; ++index) {
+      const std::uint32_t plane = rotation.select_plane(planes);
+      const std::uint32_t size = index % 6 == 0 ? 1000 : 100;
+      rotation.record_send(plane, size);
+      sizes.at(plane) += size;
+    }
+    return sizes;
+  };
+  using ::testing::DoubleNear;
+
+  EXPECT_THAT(send_bursts(0b101), ElementsAre(DoubleNear(75e3, 1e3), 0, DoubleNear(75e3, 1e3)));
+  EXPECT_THAT(send_bursts(0b111), ::testing::Each(DoubleNear(50e3, 2e3)));
+}
+
+TEST_F(BatchTest, StartsADatagramForAnotherPeerPortOrBatch) {
   Peer& second_peer = add_socket_peer(3);
   add_probes(add_socket_peer(2), 2);
   add_probes(second_peer, 1);
@@ -93,7 +119,27 @@ TEST_F(ControlBatchTest, StartsADatagramForAnotherPeerPortOrBatch) {
   EXPECT_THAT(receive_packet_counts(4), ElementsAre(2, 1, 3, 1));
 }
 
-TEST_F(ControlBatchTest, ADriverAnswersEveryPacketOfADatagram) {
+TEST_F(BatchTest, EachOfManyPeersGetsItsOwnControlPackets) {
+  constexpr std::uint16_t kPeerCount = 40;
+  for (std::uint16_t identity = 2; identity < 2 + kPeerCount; ++identity) {
+    add_probes(add_socket_peer(identity), 2, /*label=*/identity);
+  }
+  sender.send_batch({});
+
+  for (int index = 0; index < kPeerCount; ++index) {
+    struct {
+      Envelope envelope;
+      std::array<std::array<std::byte, kHeaderSize>, 2> headers;
+    } datagram{};
+    ASSERT_EQ(recv(socket.get_descriptor(), &datagram, sizeof(datagram), 0), sizeof(datagram));
+    for (const auto& bytes : datagram.headers) {
+      EXPECT_EQ(transport::decode_packet(bytes, {}, kMtu).value().header.label,
+                datagram.envelope.destination);
+    }
+  }
+}
+
+TEST_F(BatchTest, ADriverAnswersEveryPacketOfADatagram) {
   Driver driver(make_options());
   add_probes(peers.get_peer(peers.add_peer(decode_address(driver.get_address()).value())), 12);
   sender.send_batch({});
@@ -106,6 +152,84 @@ TEST_F(ControlBatchTest, ADriverAnswersEveryPacketOfADatagram) {
 
   EXPECT_EQ(driver.get_counters().control_packets, 12);
   EXPECT_EQ(driver.get_counters().malformed_datagrams, 0);
+}
+
+TEST_F(BatchTest, AReplyCarriesTheDeferredAck) {
+  Driver client(make_options());
+  Driver server(make_options());
+  ASSERT_TRUE(client.register_region(1, {}) && server.register_region(1, {}));
+  const auto post_write = [](Driver& source, const Driver& destination) {
+    source.post_writes(
+        std::array{test::make_write(source.connect_peer(destination.get_address()), 1, 0, {})});
+  };
+  post_write(client, server);
+  while (!server.has_completion()) {
+    server.make_progress(/*defers_sending=*/true);
+  }
+  const std::span client_sockets = client.get_poll_descriptors();
+  std::vector descriptors(client_sockets.begin(), client_sockets.end());
+  EXPECT_EQ(poll(descriptors.data(), descriptors.size(), 0), 0);
+
+  post_write(server, client);
+
+  EXPECT_EQ(poll(descriptors.data(), descriptors.size(), 10'000), 1);
+  std::array<spray_completion, 2> completions{};
+  for (std::size_t count = 0; count < completions.size(); client.make_progress()) {
+    count += client.take_completions(std::span(completions).subspan(count));
+  }
+  EXPECT_THAT(completions,
+              ::testing::Each(::testing::Field(&spray_completion::status, SPRAY_WRITE_OK)));
+  EXPECT_EQ(client.get_counters().malformed_datagrams, 0);
+}
+
+TEST_F(BatchTest, ADriverAnswersAllPeersOfARoundBeforeTheNext) {
+  Driver driver(make_options());
+  const EndpointAddress driver_address = decode_address(driver.get_address()).value();
+  transport::PacketHeader probe{};
+  probe.kind = transport::PacketKind::kProbe;
+  probe.plane_mask = 1;
+  struct {
+    Envelope envelope;
+    std::array<std::byte, kHeaderSize> header;
+  } datagram{};
+  transport::encode_header(probe, 0, {}, datagram.header);
+  for (EndpointAddress address = sockets.get_address(); address.identity <= 150;
+       ++address.identity) {
+    static_cast<void>(driver.connect_peer(encode_address(address)));
+    datagram.envelope = {driver_address.identity, address.identity};
+    socket.send_datagram(std::as_bytes(std::span(&datagram, 1)), driver_address.ports[0]);
+  }
+
+  pollfd descriptor = driver.get_poll_descriptors().front();
+  while (driver.get_counters().control_packets < 150) {
+    ASSERT_EQ(poll(&descriptor, 1, 10'000), 1);
+    driver.make_progress();
+    ASSERT_EQ(driver.get_next_deadline(), WallTime::max());
+  }
+}
+
+TEST_F(BatchTest, AQueryDoesNotOvertakeTheDatagramsOfAnotherPlane) {
+  Driver driver(make_options());
+  const EndpointAddress address = decode_address(driver.get_address()).value();
+  // More than two rounds take from one plane, if the socket buffer holds them.
+  for (int count = 0; count < 1000; ++count) {
+    socket.send_datagram(std::array<std::byte, 1>{}, address.ports[1]);
+  }
+  transport::PacketHeader query{};
+  query.kind = transport::PacketKind::kQuery;
+  query.plane_mask = 1;
+  sender.add_control_stripe(query, peers.get_peer(peers.add_peer(address)));
+  sender.send_batch({});
+
+  while (driver.get_counters().control_packets == 0) {
+    driver.make_progress();
+  }
+  const std::uint64_t read_count = driver.get_counters().malformed_datagrams;
+  while (driver.make_progress()) {
+  }
+
+  EXPECT_GT(read_count, 0);
+  EXPECT_EQ(driver.get_counters().malformed_datagrams, read_count);
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "udp/flow_control.hpp"
 
 #include <gmock/gmock.h>
+#include <poll.h>
 
 #include <atomic>
 
@@ -88,7 +89,7 @@ TEST(WindowLimiterTest, AnExpiredPauseSendsOnePacketAndAnAdmissionTheWindow) {
     return endpoint.get_counters().data_packets;
   };
   endpoint.post_write({.destination = 1, .size = 1 << 20}, 0ms);
-  limiter.record_post(1, {});
+  limiter.record_post(1, 1 << 20, {});
   limiter.handle_command({1, false, 1h}, 0ms);
 
   EXPECT_EQ(count_packets_until(999ms), 0);
@@ -125,6 +126,76 @@ TEST(FlowControlTest, DropsOnlyOldRequestsAndOnlyWhileSendersWait) {
   EXPECT_TRUE(is_dropped(transport::PacketKind::kProbe, 1h));
   EXPECT_FALSE(is_dropped(transport::PacketKind::kQuery, -1h));
   EXPECT_FALSE(is_dropped(transport::PacketKind::kAck, 1h));
+}
+
+// A sender with a long write, whose peer acknowledges nothing.
+class WaitingSenderTest : public testing::Test {
+ protected:
+  WaitingSenderTest() {
+    endpoint_.post_write({.destination = peer_, .size = 1 << 20}, now_);
+    flow_control_.get_window_limiter().record_post(peer_, 1 << 20, {});
+  }
+
+  void run_for(Picoseconds duration) {
+    const Picoseconds end_time = now_ + duration;
+    for (transport::Stripe stripe{}; endpoint_.get_next_deadline() <= end_time;) {
+      now_ = std::max(now_, endpoint_.get_next_deadline());
+      if (endpoint_.poll_stripe(now_, stripe) && transport::is_data_class(stripe.header)) {
+        endpoint_.set_shared_plane(stripe.header, 0);
+      }
+    }
+    now_ = end_time;
+  }
+
+  void receive_notice(DatagramKind kind, std::uint32_t value) {
+    flow_control_.handle_notice(peer_, {{}, kind, {}, 1, value, 0}, now_);
+  }
+
+  const PlaneSockets sockets_{backend::resolve_options({}), 1};
+  PeerTable peers_{sockets_.get_address()};
+  const NicId peer_ = peers_.add_peer(sockets_.get_address());
+  const transport::Profile profile_{
+      {.mtu = 1392, .timeout = 4s}, transport::HostNetwork{.plane_count = 8}, 1};
+  transport::Endpoint endpoint_{profile_, 0};
+  FlowControl flow_control_{sockets_, peers_, endpoint_, profile_.config};
+  Picoseconds now_{0};
+};
+
+TEST_F(WaitingSenderTest, TimesOutOnlyAfterTheKeepalivesEnd) {
+  while (now_ < 60s) {
+    run_for(3s);
+    receive_notice(DatagramKind::kKeepalive, 0);
+  }
+  EXPECT_FALSE(endpoint_.has_completion());
+
+  run_for(4100ms);
+  EXPECT_EQ(endpoint_.poll_completion().value().status, transport::WriteStatus::kTimeout);
+}
+
+TEST_F(WaitingSenderTest, SendsAShortRequestAndDefersQueriesInALongPause) {
+  run_for(1ms);
+  receive_notice(DatagramKind::kPause, 20'000);
+  run_for(200ms);
+  EXPECT_EQ(endpoint_.get_counters().data_packets, 3);
+  EXPECT_EQ(endpoint_.get_counters().control_packets, 0);
+
+  run_for(100ms);
+  EXPECT_EQ(endpoint_.get_counters().control_packets, 1);
+}
+
+TEST_F(WaitingSenderTest, GetsEightKeepalivesInATimeout) {
+  for (auto time = 0ms; time < 4s; time += 10ms) {
+    flow_control_.send_keepalive(peer_, 0, WallTime{time});
+  }
+  sockets_.send_notice(peers_.get_peer(peer_), 0, DatagramKind::kAdmission, 0, 0);
+
+  pollfd descriptor{sockets_.get_socket(0, 0), POLLIN, 0};
+  for (int index = 0; index <= 8; ++index) {
+    Notice notice{};
+    ASSERT_EQ(poll(&descriptor, 1, 10'000), 1);
+    ASSERT_EQ(recv(descriptor.fd, &notice, sizeof(notice), 0), sizeof(notice));
+    EXPECT_EQ(notice.kind, index < 8 ? DatagramKind::kKeepalive : DatagramKind::kAdmission);
+  }
 }
 
 TEST(IncastTest, CompletesWhenNoticesAreLostOrLate) {

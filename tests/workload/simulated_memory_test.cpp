@@ -69,9 +69,14 @@ TEST(SimulatedMemoryTest, RecordsPlacementTimesInAnyOrder) {
   fixture.place_packet(0, 1, 1, 19us);
   const ReceiverHalf& half = fixture.memory.get_halves()[1];
   EXPECT_TRUE(half.is_placed());
-  EXPECT_EQ(half.first_placement_time, 10us);
-  EXPECT_EQ(half.last_placement_time, 19us);
-  EXPECT_EQ(half.max_gap, 7us);
+  EXPECT_EQ(half.get_delivery_time(), kNever);
+  EXPECT_TRUE(fixture.deliver_write(1));
+  EXPECT_EQ(half.get_delivery_order(), 1);
+  EXPECT_NE(half.get_delivery_time(), kNever);
+  EXPECT_EQ(half.get_missing_size(), 0);
+  EXPECT_EQ(fixture.memory.get_first_placement_time(1), 10us);
+  EXPECT_EQ(half.get_last_placement_time(), 19us);
+  EXPECT_EQ(half.get_max_gap(), 7us);
 }
 
 TEST(SimulatedMemoryTest, ComparesRealBytesWithTheSource) {

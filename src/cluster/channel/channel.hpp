@@ -55,13 +55,6 @@ class Channel {
   virtual void set_liveness(const Liveness& liveness) = 0;
   virtual void set_handlers(ChannelHandlers handlers) = 0;
 
-  // Makes this end acknowledge data as soon as it is read, and enables get_unacknowledged_age.
-  virtual void track_acknowledgements() = 0;
-
-  // How long ago the oldest frame that the peer's kernel has not acknowledged was sent; 0 if there
-  // is none. Requires track_acknowledgements at both ends. For the network thread only.
-  [[nodiscard]] virtual Clock::duration get_unacknowledged_age() = 0;
-
   // Discards the messages that are still queued.
   virtual void close() = 0;
 

@@ -2,9 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <linux/sockios.h>
 #include <netinet/tcp.h>
-#include <sys/ioctl.h>
 
 #include <asio/connect.hpp>
 #include <asio/dispatch.hpp>
@@ -160,11 +158,6 @@ void TcpChannel::finish_handshake() {
 void TcpChannel::read_frames() {
   const auto deliver_messages = [this](std::size_t size) {
     silent_duration_ = {};
-    if (tracks_acknowledgements_) {
-      const int is_enabled = 1;  // The kernel clears the option again.
-      setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_QUICKACK, &is_enabled,
-                 sizeof(is_enabled));
-    }
     try {
       for (Bytes& message : decoder_->decode_messages(ByteSpan(read_buffer_).first(size))) {
         // The copy keeps a handler alive while it replaces the handlers or closes the channel.
@@ -179,6 +172,11 @@ void TcpChannel::read_frames() {
       read_buffer_.resize(std::min(2 * size, kMaxReadSize));
     }
     if (!is_closed_) {
+      // The next message carries the ACK: on a virtual machine, a packet costs more than its bytes.
+      // The kernel sets the option again whenever its timer for a delayed ACK expires.
+      const int is_enabled = 0;
+      setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_QUICKACK, &is_enabled,
+                 sizeof(is_enabled));
       read_frames();
     }
   };
@@ -189,7 +187,6 @@ void TcpChannel::write_frames() {
   if (!encoder_ || !write_buffer_.empty() || queued_messages_.empty()) {
     return;
   }
-  drop_acknowledged_frames();
   while (!queued_messages_.empty() && write_buffer_.size() < kMaxFramePayloadSize) {
     const ByteSpan message = *queued_messages_.front();
     framed_size_ += encoder_->append_frame(message.subspan(framed_size_), write_buffer_);
@@ -197,10 +194,6 @@ void TcpChannel::write_frames() {
       queued_messages_.pop_front();
       framed_size_ = 0;
     }
-  }
-  encoded_size_ += write_buffer_.size();
-  if (tracks_acknowledgements_) {
-    unacknowledged_frames_.push_back({encoded_size_, Clock::now()});
   }
   const auto write_next_frames = [this](std::size_t) {
     write_buffer_.clear();
@@ -212,30 +205,6 @@ void TcpChannel::write_frames() {
   };
   asio::async_write(socket_, asio::buffer(write_buffer_), get_max_write_size,
                     make_completion_handler(write_next_frames));
-}
-
-void TcpChannel::drop_acknowledged_frames() {
-  int queued_size = 0;
-  if (unacknowledged_frames_.empty() ||
-      ioctl(socket_.native_handle(), SIOCOUTQ, &queued_size) != 0) {  // NOLINT(*-vararg)
-    return;
-  }
-  // An upper bound: the kernel may have taken a part of write_buffer_.
-  const std::uint64_t unacknowledged_size = write_buffer_.size() + queued_size;
-  while (!unacknowledged_frames_.empty() &&
-         unacknowledged_frames_.front().end_offset + unacknowledged_size <= encoded_size_) {
-    unacknowledged_frames_.pop_front();
-  }
-}
-
-Clock::duration TcpChannel::get_unacknowledged_age() {
-  drop_acknowledged_frames();
-  return unacknowledged_frames_.empty() ? Clock::duration{0}
-                                        : Clock::now() - unacknowledged_frames_.front().send_time;
-}
-
-void TcpChannel::track_acknowledgements() {
-  dispatch_if_open([this] { tracks_acknowledgements_ = true; });
 }
 
 void TcpChannel::schedule_liveness_check() {

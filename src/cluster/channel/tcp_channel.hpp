@@ -26,17 +26,10 @@ class TcpChannel final : public Channel, public std::enable_shared_from_this<Tcp
   void send_shared_message(std::shared_ptr<const Bytes> message) override;
   void set_liveness(const Liveness& liveness) override;
   void set_handlers(ChannelHandlers handlers) override;
-  void track_acknowledgements() override;
-  [[nodiscard]] Clock::duration get_unacknowledged_age() override;
   void close() override;
   [[nodiscard]] std::string get_remote_host() const override { return remote_host_; }
 
  private:
-  struct SentFrames {
-    std::uint64_t end_offset;  // In the stream of frames.
-    Clock::time_point send_time;
-  };
-
   // Wraps `continuation` as an Asio completion handler that closes the channel on an error.
   template <typename Continuation>
   auto make_completion_handler(Continuation continuation);
@@ -48,7 +41,6 @@ class TcpChannel final : public Channel, public std::enable_shared_from_this<Tcp
   void finish_handshake();
   void read_frames();
   void write_frames();
-  void drop_acknowledged_frames();
   void schedule_liveness_check();
   void close_with_error(CloseReason reason, const std::string& description);
 
@@ -76,10 +68,6 @@ class TcpChannel final : public Channel, public std::enable_shared_from_this<Tcp
   std::size_t framed_size_ = 0;  // Of the first queued message.
   Bytes write_buffer_;           // Not empty while a write is in progress.
   bool has_sent_since_check_ = false;
-
-  bool tracks_acknowledgements_ = false;
-  std::uint64_t encoded_size_ = 0;  // Of all frames so far.
-  std::deque<SentFrames> unacknowledged_frames_;
 };
 
 }  // namespace spray::cluster

@@ -83,10 +83,17 @@ void EpochDriver::adopt_plan(Plan plan, Clock::time_point now) {
 }
 
 // To the user, an epoch is a period with fixed owners. The plan keeps its id and its connections.
-void EpochDriver::handle_takeover(const Replica& previous_owner) {
+void EpochDriver::handle_takeover(const Replica& previous_owner, bool has_failed) {
   const auto leaf = std::ranges::find(plan_.leaf_owners, previous_owner.rank);
-  if (checkpoints_.awaits_image(static_cast<std::uint32_t>(leaf - plan_.leaf_owners.begin()))) {
+  if (leaf != plan_.leaf_owners.end() &&
+      checkpoints_.awaits_image(static_cast<std::uint32_t>(leaf - plan_.leaf_owners.begin()))) {
     checkpoints_.abandon_checkpoint();
+  }
+  if (!has_failed) {
+    log_event(fmt::format("{} is slow, and has handed rank {} over",
+                          replicas_.get_worker(previous_owner.member).format_name(),
+                          previous_owner.rank));
+    return;
   }
   Picoseconds time = plan_.checkpoint.time;
   for (const Replica& replica : plan_.replicas) {
@@ -168,6 +175,10 @@ void EpochDriver::handle_worker_join(Clock::time_point now) {
     for (const WorkerRecord* worker : membership_.list_connected_workers()) {
       replicas_.add_worker(*worker);
     }
+  }
+  // A jump to a later checkpoint would fail the clients' outstanding writes.
+  if (is_running_ && serves_clients_) {
+    return;
   }
   if (incomplete_checkpoint_.sequence != 0) {
     const std::optional<Plan> plan = planner_.propose_plan(incomplete_checkpoint_, plan_, now);
@@ -335,6 +346,11 @@ bool EpochDriver::rebalance_leaves(double checkpoint_seconds, Clock::time_point 
   checkpoints_until_rebalance_ -= is_backing_off ? 1 : 0;
   std::optional<Plan> plan = propose_plan(now);
   if (!plan || plan->checkpoint.sequence == 0) {
+    return false;
+  }
+  // Unless many more workers would own leaves, spares can give the gain without a rollback.
+  if (plan_.routing.owner_count > kRebalanceThreshold * plan->routing.owner_count &&
+      replicas_.replace_slow_workers()) {
     return false;
   }
   const double ratio = planner_.estimate_round_ratio(plan_, *plan);

@@ -60,7 +60,7 @@ class EpochDriver {
   void judge_failed_links(Clock::time_point now);
   void add_failed_link(std::uint32_t member, std::uint32_t peer_member,
                        const std::string& description);
-  void handle_takeover(const Replica& previous_owner);
+  void handle_takeover(const Replica& previous_owner, bool has_failed);
   void send_to_members(const Order& order);
   [[nodiscard]] std::optional<Plan> propose_plan(Clock::time_point now) const;
 

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "cluster/channel/authentication.hpp"
+#include "cluster/coordinator/relay_selection.hpp"
 #include "engine/estimate.hpp"
 
 namespace spray::cluster {
@@ -56,6 +57,15 @@ std::vector<WorkerCapacity> reserve_spares(std::vector<WorkerCapacity> capacitie
       capacities[index].memory_size = 0;
       --spare_count;
     }
+  }
+  return capacities;
+}
+
+// Checkpoint images, messages and decoded batches add a fifth to the memory of an owner's leaves.
+std::vector<WorkerCapacity> subtract_memory_margin(std::vector<WorkerCapacity> capacities) {
+  constexpr std::uint64_t kMemoryPerMarginByte = 6;
+  for (WorkerCapacity& capacity : capacities) {
+    capacity.memory_size -= capacity.memory_size / kMemoryPerMarginByte;
   }
   return capacities;
 }
@@ -156,8 +166,12 @@ std::optional<Plan> Planner::propose_plan_for(const Workers& workers, const Chec
   for (std::size_t leaf = 0; leaf < holders.size(); ++leaf) {
     std::ranges::copy(holders[leaf], std::back_inserter(leaves[leaf].preferred_workers));
   }
-  const std::optional<Assignment> assignment =
-      assign_leaves_with_spares(leaves, compute_capacities(workers));
+  std::optional<Assignment> assignment =
+      assign_leaves_with_spares(leaves, subtract_memory_margin(compute_capacities(workers)));
+  // A run may start without the margin. Survivors that used it would run out of memory in turn.
+  if (!assignment && workers.size() >= previous_plan.routing.owner_count) {
+    assignment = assign_leaves_with_spares(leaves, compute_capacities(workers));
+  }
   if (!assignment) {
     return std::nullopt;
   }
@@ -185,7 +199,21 @@ std::optional<Plan> Planner::propose_plan_for(const Workers& workers, const Chec
   if (!holders.empty()) {
     plan.checkpoint = checkpoint;
   }
+  const std::vector<WorkerCapacity> capacities = compute_member_capacities(plan);
+  select_relays(capacities, estimate_worker_times(demand_.leaves, capacities, plan.leaf_owners),
+                policy_.recovery_mode == RecoveryMode::kReplicas
+                    ? workers.size()
+                    : count_reserved_spares(workers.size()),
+                plan);
   return plan;
+}
+
+std::size_t Planner::count_reserved_spares(std::size_t worker_count) const {
+  const bool needs_spares =
+      !policy_.uses_all_workers && policy_.recovery_mode != RecoveryMode::kRollback;
+  return std::min<std::size_t>(
+      policy_.spare_count.value_or(needs_spares ? worker_count / kWorkersPerSpare : 0),
+      worker_count - 1);
 }
 
 std::optional<Assignment> Planner::assign_leaves_with_spares(
@@ -198,11 +226,7 @@ std::optional<Assignment> Planner::assign_leaves_with_spares(
     return assignment;
   };
   std::optional<Assignment> full_assignment = assign_to(capacities);
-  const bool needs_spares =
-      !policy_.uses_all_workers && policy_.recovery_mode != RecoveryMode::kRollback;
-  std::size_t spare_count = std::min<std::size_t>(
-      policy_.spare_count.value_or(needs_spares ? capacities.size() / kWorkersPerSpare : 0),
-      capacities.size() - 1);
+  std::size_t spare_count = count_reserved_spares(capacities.size());
   for (; full_assignment && spare_count != 0; spare_count /= 2) {
     std::optional<Assignment> assignment = assign_to(reserve_spares(capacities, spare_count));
     if (assignment && (policy_.spare_count ||
@@ -293,7 +317,7 @@ Planner::Workers Planner::list_workers_by_rank(const Plan& plan) const {
 }
 
 std::vector<LeafDemand> Planner::sum_rank_demands(const Plan& plan) const {
-  std::vector<LeafDemand> demands(plan.routing.owner_count, {0.0, 0, {}});
+  std::vector<LeafDemand> demands(plan.routing.get_rank_count(), {0.0, 0, {}});
   for (std::size_t leaf = 0; leaf < plan.leaf_owners.size(); ++leaf) {
     demands[plan.leaf_owners[leaf]].load += demand_.leaves[leaf].load;
     demands[plan.leaf_owners[leaf]].memory_size += demand_.leaves[leaf].memory_size;
@@ -313,12 +337,12 @@ double Planner::estimate_round_ratio(const Plan& plan, const Plan& next_plan) co
   // A replay does not wait, so only the oldest replica knows the duration of a round.
   const WorkerProgress& oldest =
       get_progress(std::ranges::max(plan.replicas, {}, [&](const Replica& replica) {
-        return get_progress(replica).elapsed_seconds;
+        return plan.routing.is_owner(replica.rank) ? get_progress(replica).elapsed_seconds : 0.0;
       }));
   std::vector<double> busy_shares(plan.routing.owner_count, 1.0);
   for (const Replica& replica : plan.replicas) {
     const WorkerProgress& progress = get_progress(replica);
-    if (progress.round_count != 0) {
+    if (plan.routing.is_owner(replica.rank) && progress.round_count != 0) {
       const double busy_seconds = (progress.compute_seconds + progress.packing_seconds) *
                                   static_cast<double>(oldest.round_count) /
                                   static_cast<double>(progress.round_count);

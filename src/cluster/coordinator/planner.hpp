@@ -85,6 +85,7 @@ class Planner {
   [[nodiscard]] std::optional<Plan> propose_plan_for(const Workers& workers,
                                                      const Checkpoint& checkpoint,
                                                      const Plan& previous_plan) const;
+  [[nodiscard]] std::size_t count_reserved_spares(std::size_t worker_count) const;
   [[nodiscard]] std::uint32_t count_owner_threads(const Plan& plan) const;
   [[nodiscard]] Workers list_members(const Plan& plan) const;
   [[nodiscard]] Workers list_workers_by_rank(const Plan& plan) const;

@@ -26,15 +26,18 @@ constexpr std::uint32_t kMaxReplayCount = 3;
 // Beside live replicas, for a rank that loses all of its own.
 constexpr std::size_t kMembersPerIdleSpare = 256;
 
+// Of a spare that replaces a healthy worker. Smaller differences change within seconds.
+constexpr double kMinReplacementSpeedup = 1.15;
+
 }  // namespace
 
 void ReplicaSet::start_epoch() {
-  const std::uint32_t owner_count = plan_.routing.owner_count;
-  const auto spare_count = static_cast<std::uint32_t>(plan_.members.size() - owner_count);
+  const std::uint32_t rank_count = plan_.routing.get_rank_count();
+  const auto spare_count = static_cast<std::uint32_t>(plan_.members.size() - rank_count);
   const RecoveryMode mode = planner_.get_policy().recovery_mode;
   // Clients' commands arrive at no fixed round, so a replay could not repeat them.
   plan_.recovers_locally = mode != RecoveryMode::kRollback && !plan_.serves_clients &&
-                           owner_count > 1 && spare_count != 0;
+                           plan_.routing.owner_count > 1 && spare_count != 0;
   runs_live_replicas_ = plan_.recovers_locally && mode == RecoveryMode::kReplicas;
 
   member_indices_.clear();
@@ -44,8 +47,8 @@ void ReplicaSet::start_epoch() {
   report_tags_.assign(plan_.members.size(), plan_.get_report_tag());
   capacities_ = planner_.compute_member_capacities(plan_);
   rank_demands_ = planner_.sum_rank_demands(plan_);
-  replay_counts_.assign(owner_count, 0);
-  next_replica_id_ = owner_count;
+  replay_counts_.assign(rank_count, 0);
+  next_replica_id_ = rank_count;
   states_.clear();
   add_live_replicas();
   for (Replica& replica : plan_.replicas) {
@@ -55,7 +58,9 @@ void ReplicaSet::start_epoch() {
   }
   for (std::uint32_t member = 0; member < plan_.members.size(); ++member) {
     const Replica* const replica = plan_.find_member_replica(member);
-    const LeafDemand& demand = rank_demands_[replica != nullptr ? replica->rank : 0];
+    const LeafDemand& demand =
+        rank_demands_[replica != nullptr && plan_.routing.is_owner(replica->rank) ? replica->rank
+                                                                                  : 0];
     plan_.members[member].prefault_size =
         std::min({kPrefaultPerLeafByte * demand.memory_size, kMaxPrefaultSize,
                   capacities_[member].memory_size / 2});
@@ -132,7 +137,7 @@ bool ReplicaSet::remove_worker(std::uint64_t worker_id) {
   return true;
 }
 
-bool ReplicaSet::remove_replica(Replica replica) {
+bool ReplicaSet::remove_replica(Replica replica, bool has_failed) {
   const std::vector<Replica> replicas = list_replicas(replica.rank);
   const bool has_healthy_successor = std::ranges::any_of(replicas, [&](const Replica& other) {
     return other.id != replica.id && !states_.at(other.id).is_suspected;
@@ -145,7 +150,7 @@ bool ReplicaSet::remove_replica(Replica replica) {
   send_to_replicas(RemoveReplica{replica.id});
   send_role(replica.member);
   if (replicas.front().id == replica.id) {
-    handle_takeover_(replica);
+    handle_takeover_(replica, has_failed);
   }
   return true;
 }
@@ -213,15 +218,47 @@ void ReplicaSet::handle_finished_replay(const Replica& replica) {
       fmt::format("{} has replayed {} rounds of rank {} after {:.2f} s, {:.2f} s of it set-up",
                   worker.format_name(), worker.progress.round_count, replica.rank,
                   Seconds(Clock::now() - state.start_time).count(), worker.progress.setup_seconds));
+  if (const Replica& owner = plan_.get_owner(replica.rank);
+      owner.id != replica.id && states_.at(owner.id).is_slow) {
+    SPRAY_CHECK(remove_replica(owner, /*has_failed=*/is_suspected(owner.member)));
+  }
 }
 
 void ReplicaSet::handle_checkpoint() {
-  replay_counts_.assign(plan_.routing.owner_count, 0);
+  replay_counts_.assign(plan_.routing.get_rank_count(), 0);
   capacities_ = planner_.compute_member_capacities(plan_);
   send_to_replicas(TruncateLog{plan_.replay_point.round});
   for (const std::uint32_t member : add_live_replicas()) {
     send_role(member);
   }
+}
+
+bool ReplicaSet::replace_slow_workers() {
+  if (!plan_.recovers_locally || runs_live_replicas_) {
+    return false;
+  }
+  capacities_ = planner_.compute_member_capacities(plan_);
+  std::vector<Replica> replicas = plan_.replicas;
+  std::ranges::stable_sort(replicas, {}, [this](const Replica& replica) {
+    return capacities_[replica.member].thread_speed;
+  });
+  const std::vector<std::uint32_t> spares = list_spares();
+  std::size_t used_count = 0;
+  // Half of the spares stay free for failures.
+  for (const Replica& replica :
+       std::span(replicas).first(std::min(replicas.size(), spares.size() / 2))) {
+    const std::uint32_t spare = spares[used_count];
+    const WorkerCapacity& capacity = capacities_[replica.member];
+    if (capacities_[spare].thread_speed >= kMinReplacementSpeedup * capacity.thread_speed &&
+        capacities_[spare].thread_count >= capacity.thread_count && can_run(spare, replica.rank) &&
+        list_replicas(replica.rank).size() == 1 && update_image_holders(replica.rank)) {
+      states_.at(replica.id).is_slow = true;
+      add_replica(replica.rank, spare);
+      send_role(spare);
+      ++used_count;
+    }
+  }
+  return used_count != 0;
 }
 
 std::vector<std::uint32_t> ReplicaSet::list_spares() const {
@@ -269,6 +306,10 @@ bool ReplicaSet::update_image_holders(std::uint32_t rank) {
         }
       }
     }
+    // Sending an image would delay a replica's round.
+    std::ranges::stable_partition(holders, [this](std::uint32_t member) {
+      return plan_.find_member_replica(member) == nullptr;
+    });
     has_holders &= !holders.empty();
   }
   return has_holders;

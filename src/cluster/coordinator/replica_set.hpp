@@ -13,11 +13,12 @@
 namespace spray::cluster {
 
 // The members of the running epoch and the replicas that they run. It starts a replica on a spare
-// when a rank has no healthy one, and sends the orders for every change of roles.
+// when a rank has no healthy one or a slow one, and sends the orders for every change of roles.
 class ReplicaSet {
  public:
   // Called after `owner` is removed and another replica of its rank has become the owner.
-  using TakeoverHandler = std::function<void(const Replica& owner)>;
+  // `has_failed` is false if `owner` was only slow.
+  using TakeoverHandler = std::function<void(const Replica& owner, bool has_failed)>;
 
   // This object updates the members and replicas of `plan`, and new replicas start from the
   // checkpoint that `plan` has at the time.
@@ -52,7 +53,7 @@ class ReplicaSet {
 
   // These return false if a rank would be left without a replica; the epoch must then end.
   [[nodiscard]] bool remove_worker(std::uint64_t worker_id);
-  [[nodiscard]] bool remove_replica(Replica replica);
+  [[nodiscard]] bool remove_replica(Replica replica, bool has_failed = true);
 
   void handle_silence(const Replica& reporter, const PeerSilence& report);
   // Starts a replay for each rank whose replicas have all fallen silent, and removes the surplus
@@ -61,6 +62,9 @@ class ReplicaSet {
   void handle_finished_replay(const Replica& replica);
   // Call when `plan` has a new checkpoint.
   void handle_checkpoint();
+  // Starts a replay of each of the slowest workers' ranks on a clearly faster spare, which takes
+  // the rank over once it has caught up. No round waits for that. Returns whether any has started.
+  bool replace_slow_workers();
 
  private:
   struct ReplicaState {
@@ -68,6 +72,7 @@ class ReplicaSet {
     Clock::time_point start_time;
     bool has_caught_up = false;
     bool is_suspected = false;
+    bool is_slow = false;  // It is removed when another replica of its rank has caught up.
     std::set<std::uint32_t> silence_reporters;  // Replica ids.
   };
 

@@ -63,7 +63,8 @@ std::string format_worker_table(const Membership& membership, const Plan& plan) 
     const WorkerProgress& progress = worker->progress;
     const Replica* const replica = plan.find_member_replica(member);
     if (replica != nullptr) {
-      role = plan.get_owner(replica->rank).id == replica->id ? "owner" : "replica";
+      const std::string_view first_role = plan.routing.is_owner(replica->rank) ? "owner" : "relay";
+      role = plan.get_owner(replica->rank).id == replica->id ? first_role : "replica";
     }
     if (role == "owner") {
       owner_total.elapsed_seconds += progress.elapsed_seconds;
@@ -84,6 +85,18 @@ std::string format_worker_table(const Membership& membership, const Plan& plan) 
                             compute_time_shares(owner_total).format_columns());
 }
 
+std::string describe_routing(const Routing& routing) {
+  if (routing.is_dragonfly()) {
+    return fmt::format("dragonfly routing ({} groups with {} relays each, {} dedicated relays)",
+                       routing.group_relays.size(), routing.radices.front(),
+                       routing.dedicated_relay_count);
+  }
+  return routing.get_hop_count() == 1
+             ? "direct routing"
+             : fmt::format("{} routing ({})", routing.get_hop_count() == 2 ? "grid" : "cube",
+                           fmt::join(routing.radices, " x "));
+}
+
 }  // namespace
 
 std::string describe_roles(const Plan& plan, const Membership& membership) {
@@ -95,14 +108,10 @@ std::string describe_roles(const Plan& plan, const Membership& membership) {
                        ? 1
                        : 0;
   }
-  const std::size_t replica_count = plan.replicas.size() - routing.owner_count;
-  return fmt::format(
-      "{} owners, {}{} spares, {}", routing.owner_count,
-      replica_count == 0 ? "" : fmt::format("{} replicas, ", replica_count), spare_count,
-      routing.get_hop_count() == 1
-          ? "direct routing"
-          : fmt::format("{} routing ({})", routing.get_hop_count() == 2 ? "grid" : "cube",
-                        fmt::join(routing.radices, " x ")));
+  const std::size_t replica_count = plan.replicas.size() - routing.get_rank_count();
+  return fmt::format("{} owners, {}{} spares, {}", routing.owner_count,
+                     replica_count == 0 ? "" : fmt::format("{} replicas, ", replica_count),
+                     spare_count, describe_routing(routing));
 }
 
 std::string format_status_report(std::string_view state, const RunDirectory& directory,

@@ -7,6 +7,7 @@
 #include "cluster/channel/serialization.hpp"
 #include "engine/model.hpp"
 #include "engine/round.hpp"
+#include "fabric/buffer.hpp"
 
 // The packets that cross between workers, as bytes. StripeFormat defines most of them.
 namespace spray::cluster {
@@ -36,12 +37,6 @@ class BatchDecoder {
   struct Extras {
     std::vector<fabric::Attachment> attachments;
     std::vector<fabric::LossNotice> loss_notices;
-    std::vector<nic::LeafMessage> messages;
-  };
-
-  struct Extent {
-    std::size_t stripe_count;
-    std::size_t packet_count;
   };
 
   // Returns the bytes after the batch.
@@ -51,9 +46,9 @@ class BatchDecoder {
 
   const engine::Model& model_;
   std::vector<engine::Batch> batches_;
-  std::vector<Extent> extents_;
-  std::vector<transport::Stripe> stripes_;
-  std::vector<fabric::Packet> packets_;
+  fabric::Buffer<transport::Stripe> stripes_;
+  fabric::Buffer<fabric::Packet> packets_;
+  fabric::Buffer<nic::LeafMessage> messages_;
   std::deque<Extras> extras_;
 };
 

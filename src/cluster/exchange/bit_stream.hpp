@@ -1,9 +1,11 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cstdint>
 #include <cstring>
+#include <utility>
 
 #include "cluster/channel/serialization.hpp"
 
@@ -17,11 +19,30 @@ static_assert(std::endian::native == std::endian::little);
 
 inline constexpr unsigned kMaxFieldWidth = 56;
 
+// The low `width` bits of `value`.
+struct BitField {
+  std::uint32_t value;
+  unsigned width;
+};
+
 template <typename Derived>
 class BitStream {
  public:
   [[gnu::always_inline]] bool transfer_flag(bool value) {
     return static_cast<Derived&>(*this).transfer_bits(value ? 1 : 0, 1) != 0;
+  }
+
+  // Requires widths that sum to at most kMaxFieldWidth. Returns an array of the truncated values.
+  template <typename... Fields>
+  [[gnu::always_inline]] auto transfer_fields(Fields... fields) {
+    const auto get_mask = [](BitField field) { return (std::uint64_t{1} << field.width) - 1; };
+    std::uint64_t bits = 0;
+    unsigned width = 0;
+    ((bits |= (fields.value & get_mask(fields)) << width, width += fields.width), ...);
+    bits = static_cast<Derived&>(*this).transfer_bits(bits, width);
+    return std::array{static_cast<std::uint32_t>(
+        (Derived::kIsReader ? std::exchange(bits, bits >> fields.width) : fields.value) &
+        get_mask(fields))...};
   }
 
   // One bit if `value` is 0.
@@ -43,6 +64,29 @@ class BitStream {
       result |= stream.transfer_bits(value >> shift & 0xff, 8) << shift;
     }
     return result;
+  }
+
+  // Turns the prediction that `result` holds into `actual`. One bit if they are equal.
+  template <typename Object>
+  [[gnu::always_inline]] void transfer_correction(const Object& actual, Object& result) {
+    using Words = std::array<std::uint64_t, sizeof(Object) / sizeof(std::uint64_t)>;
+    const auto actual_words = std::bit_cast<Words>(actual);
+    auto words = std::bit_cast<Words>(result);
+    std::uint64_t mask = 0;
+    if constexpr (!Derived::kIsReader) {
+      for (std::size_t index = 0; index < words.size(); ++index) {
+        mask |= actual_words[index] != words[index] ? 1U << index : 0;
+      }
+    }
+    if (!transfer_flag(mask != 0)) {
+      return;
+    }
+    for (mask = static_cast<Derived&>(*this).transfer_bits(mask, words.size()); mask != 0;
+         mask &= mask - 1) {
+      const auto index = static_cast<std::size_t>(std::countr_zero(mask));
+      words[index] ^= transfer_sparse_word(actual_words[index] ^ words[index]);
+    }
+    result = std::bit_cast<Object>(words);
   }
 };
 

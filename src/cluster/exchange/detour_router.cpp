@@ -5,63 +5,97 @@
 
 namespace spray::cluster {
 
-DetourRouter::DetourRouter(Routing routing, std::uint32_t rank, DetourHandlers handlers)
-    : routing_(std::move(routing)),
-      rank_(rank),
+DetourRouter::DetourRouter(Exchange& exchange, DetourHandlers handlers)
+    : exchange_(exchange),
       handlers_(std::move(handlers)),
-      neighbors_(routing_.list_neighbors(rank)) {}
+      neighbors_(exchange.get_routing().list_neighbors(exchange.get_rank())) {}
 
 void DetourRouter::send_messages(std::vector<HopMessage> messages) {
-  for (const HopMessage& message : messages) {
+  // This rank has started a round, so every other one has started the round before it.
+  while (!sent_messages_.empty() &&
+         sent_messages_.front().header.round + 1 < exchange_.get_round()) {
+    sent_messages_.pop_front();
+  }
+  for (HopMessage& message : messages) {
     handlers_.send_on_link(message.target, message.contents);
-  }
-  std::erase_if(messages, [](const HopMessage& message) {
-    return message.contents->size() > kMaxCopiedSize;
-  });
-  // A stall can outlast several rounds, so a link may be stalled already.
-  messages = copy_stalled_messages(std::move(messages));
-  if (!messages.empty()) {
-    handlers_.schedule_check(
-        [this, messages = std::move(messages)] { copy_stalled_messages(messages); });
-  }
-}
-
-std::vector<HopMessage> DetourRouter::copy_stalled_messages(std::vector<HopMessage> messages) {
-  const auto stalled_messages = std::ranges::partition(messages, [this](const HopMessage& message) {
-    return !handlers_.is_link_stalled(message.target);
-  });
-  // If most links look stalled, this machine or the whole network is slow, and copies add load.
-  if (2 * stalled_messages.size() <= messages.size()) {
-    for (const HopMessage& message : stalled_messages) {
-      send_copy(message);
-    }
-    messages.erase(stalled_messages.begin(), messages.end());
-  }
-  return messages;
-}
-
-void DetourRouter::send_copy(const HopMessage& message) {
-  for (std::size_t offset = 0; offset < neighbors_.size(); ++offset) {
-    const std::uint32_t peer = neighbors_[(rank_ + copy_count_ + offset) % neighbors_.size()];
-    if (routing_.share_line(peer, message.target) && !handlers_.is_link_stalled(peer)) {
-      handlers_.send_on_link(peer, message.contents);
-      ++copy_count_;
-      return;
+    if (message.contents->size() <= kMaxCopiedSize) {
+      if (const auto entry = detours_.find(message.target);
+          entry != detours_.end() && handlers_.get_time() < entry->second.end_time) {
+        handlers_.send_on_link(entry->second.witness, message.contents);
+      }
+      sent_messages_.push_back(
+          {read_hop_header(*message.contents), handlers_.get_time(), std::move(message.contents)});
     }
   }
 }
 
-std::optional<Bytes> DetourRouter::route_inbound_message(std::uint32_t peer, Bytes message) {
+void DetourRouter::submit_round(RoundData data) {
+  exchange_.submit_round(std::move(data));
+  watch_missing_message();
+}
+
+void DetourRouter::handle_message(std::uint32_t peer, Bytes message) {
   const HopHeader header = read_hop_header(message);
-  if (header.target == rank_) {
-    return message;
+  const bool is_request = message.size() == sizeof(HopHeader);
+  const std::uint32_t sender = is_request ? header.target : header.source;
+  const std::uint32_t recipient = is_request ? header.source : header.target;
+  if (recipient != exchange_.get_rank()) {
+    SPRAY_CHECK(sender == peer && std::ranges::binary_search(neighbors_, recipient));
+    if (!is_request || exchange_.has_received(header)) {
+      handlers_.send_on_link(recipient, std::make_shared<const Bytes>(std::move(message)));
+    }
+  } else if (is_request) {
+    send_copy(peer, header);
+  } else {
+    if (peer != header.source && !exchange_.has_received(header)) {
+      start_detour(header.source, peer);
+    }
+    exchange_.handle_message(message);
+    watch_missing_message();
   }
-  SPRAY_CHECK(header.source == peer && std::ranges::binary_search(neighbors_, header.target));
-  // If this link is stalled too, the target is slow, and a copy would add to its load.
-  if (!handlers_.is_link_stalled(header.target)) {
-    handlers_.send_on_link(header.target, std::make_shared<const Bytes>(std::move(message)));
+}
+
+void DetourRouter::start_detour(std::uint32_t peer, std::uint32_t witness) {
+  detours_[peer] = {witness, handlers_.get_time() + kDetourDuration};
+}
+
+void DetourRouter::watch_missing_message() {
+  if (const auto header = exchange_.find_last_missing_message();
+      header && std::exchange(watched_header_, header) != header) {
+    schedule_request(*header, Milliseconds{0});
   }
-  return std::nullopt;
+}
+
+void DetourRouter::schedule_request(const HopHeader& header, Milliseconds waited_duration) {
+  constexpr int kWaitPerRequestInterval = 8;
+  const Milliseconds delay = std::max(kStallTimeout, waited_duration / kWaitPerRequestInterval);
+  handlers_.schedule_task(delay, [this, header, total_duration = waited_duration + delay] {
+    if (!exchange_.has_received(header)) {
+      send_request(header);
+      schedule_request(header, total_duration);
+    }
+  });
+}
+
+void DetourRouter::send_request(const HopHeader& header) {
+  std::vector<std::uint32_t> witnesses =
+      exchange_.get_routing().list_targets(header.source, static_cast<std::uint32_t>(header.hop));
+  std::erase_if(witnesses, [&](std::uint32_t rank) {
+    return rank == header.source || !std::ranges::binary_search(neighbors_, rank);
+  });
+  if (!witnesses.empty()) {
+    handlers_.send_on_link(witnesses[(header.target + request_count_++) % witnesses.size()],
+                           std::make_shared<const Bytes>(serialize_values(header)));
+  }
+}
+
+void DetourRouter::send_copy(std::uint32_t witness, const HopHeader& header) {
+  const auto message = std::ranges::find(sent_messages_, header, &SentMessage::header);
+  if (message != sent_messages_.end() &&
+      handlers_.get_time() >= message->send_time + kStallTimeout) {
+    handlers_.send_on_link(witness, message->contents);
+    start_detour(header.target, witness);
+  }
 }
 
 }  // namespace spray::cluster

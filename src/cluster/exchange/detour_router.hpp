@@ -1,11 +1,13 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <functional>
+#include <map>
 #include <memory>
-#include <optional>
 #include <vector>
 
+#include "cluster/channel/channel.hpp"
 #include "cluster/exchange/exchange.hpp"
 
 namespace spray::cluster {
@@ -13,39 +15,63 @@ namespace spray::cluster {
 struct DetourHandlers {
   // Sends on the reliable link to a neighbor.
   std::function<void(std::uint32_t peer, std::shared_ptr<const Bytes> message)> send_on_link;
-  // Whether the link holds a message that is overdue for its acknowledgement.
-  std::function<bool(std::uint32_t peer)> is_link_stalled;
-  // Calls `check` once a message that is sent now would be overdue.
-  std::function<void(std::function<void()> check)> schedule_check;
+  std::function<void(Milliseconds delay, std::function<void()> task)> schedule_task;
+  std::function<Clock::time_point()> get_time;
 };
 
-// Sends an Exchange's messages, and a copy through a third owner if their link stalls. A round
+// Carries an Exchange's messages, and gets a copy through a third rank if a link stalls. A round
 // waits for the last of thousands of messages, so it would otherwise pay for every retransmission
-// timeout and pacing delay in the cluster. A copy may be dropped, since the original is reliable.
+// timeout and pacing delay in the cluster.
+//
+// A rank that lacks only one message of a hop sends that message's header to a witness: another
+// target of the same source. The source is usually just late, and the witness then drops the
+// request. If the witness has its own message, it passes the request to the source, and the copy
+// back. A stall lasts for several rounds, mostly in both directions, so both ends then send copies
+// unasked for a while. Requests and copies may be dropped, since the original is reliable.
 class DetourRouter {
  public:
   // A longer message takes long enough on a healthy link to look stalled.
   static constexpr std::size_t kMaxCopiedSize = std::size_t{256} * 1024;
+  // Several round trips of a data center's network, with both ends' cores busy.
+  static constexpr Milliseconds kStallTimeout{6};
+  // For how long a link counts as stalled after a request, or after a copy has arrived first.
+  static constexpr Milliseconds kDetourDuration{300};
 
-  DetourRouter(Routing routing, std::uint32_t rank, DetourHandlers handlers);
+  // `exchange` must outlive this object, and this object the tasks that it schedules.
+  DetourRouter(Exchange& exchange, DetourHandlers handlers);
 
-  // This object must outlive the checks that it schedules.
+  // For ExchangeHandlers::send_messages.
   void send_messages(std::vector<HopMessage> messages);
 
-  // Takes a message from the link to `peer`. Returns it if it is for this owner, else forwards it
-  // and returns nothing. Throws RunError if `peer` may not send it.
-  std::optional<Bytes> route_inbound_message(std::uint32_t peer, Bytes message);
+  void submit_round(RoundData data);
+  // Takes a message from the link to `peer`. Throws RunError if `peer` may not send it.
+  void handle_message(std::uint32_t peer, Bytes message);
 
  private:
-  // Sends copies of the messages on stalled links, and returns the other messages.
-  std::vector<HopMessage> copy_stalled_messages(std::vector<HopMessage> messages);
-  void send_copy(const HopMessage& message);
+  struct SentMessage {
+    HopHeader header;
+    Clock::time_point send_time;
+    std::shared_ptr<const Bytes> contents;
+  };
 
-  Routing routing_;
-  std::uint32_t rank_;
+  struct Detour {
+    std::uint32_t witness = 0;
+    Clock::time_point end_time;
+  };
+
+  void start_detour(std::uint32_t peer, std::uint32_t witness);
+  void watch_missing_message();
+  void schedule_request(const HopHeader& header, Milliseconds waited_duration);
+  void send_request(const HopHeader& header);
+  void send_copy(std::uint32_t witness, const HopHeader& header);
+
+  Exchange& exchange_;
   DetourHandlers handlers_;
   std::vector<std::uint32_t> neighbors_;
-  std::uint64_t copy_count_ = 0;  // Rotates the choice of the third owner.
+  std::map<std::uint32_t, Detour> detours_;  // By the other end of the link.
+  std::deque<SentMessage> sent_messages_;    // Of the last two rounds.
+  std::optional<HopHeader> watched_header_;  // Of the last message that had a request scheduled.
+  std::uint64_t request_count_ = 0;          // Rotates the choice of the witness.
 };
 
 }  // namespace spray::cluster

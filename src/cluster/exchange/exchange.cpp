@@ -4,6 +4,8 @@
 #include <iterator>
 #include <utility>
 
+#include "base/hash.hpp"
+
 namespace spray::cluster {
 namespace {
 
@@ -45,8 +47,29 @@ Exchange::Exchange(Routing routing, std::uint32_t rank, ExchangeHandlers handler
   }
 }
 
+bool Exchange::has_received(const HopHeader& header) const {
+  const HopKey key{header.round, header.hop};
+  const auto entry = collections_.find(key);
+  return key < HopKey{round_, hop_} ||
+         (entry != collections_.end() &&
+          std::ranges::count(entry->second.sources, header.source) != 0);
+}
+
+std::optional<HopHeader> Exchange::find_last_missing_message() const {
+  std::optional<HopHeader> missing_header;
+  for (const std::uint32_t source : hop_sources_[hop_]) {
+    if (const HopHeader header{round_, hop_, source, rank_}; !has_received(header)) {
+      if (missing_header || source == rank_) {
+        return std::nullopt;
+      }
+      missing_header = header;
+    }
+  }
+  return missing_header;
+}
+
 void Exchange::submit_round(RoundData data) {
-  SPRAY_CHECK(rank_ < routing_.owner_count && submitted_count_ == round_);
+  SPRAY_CHECK(routing_.is_owner(rank_) && submitted_count_ == round_);
   ++submitted_count_;
   send_current_hop(std::move(data));
   finish_complete_hops();
@@ -57,21 +80,21 @@ void Exchange::handle_message(ByteSpan message) {
   SPRAY_CHECK(header.target == rank_ && header.source != rank_);
   SPRAY_CHECK(header.hop < hop_sources_.size() &&
               std::ranges::binary_search(hop_sources_[header.hop], header.source));
-  const HopKey key{header.round, header.hop};
-  if (key < HopKey{round_, hop_} ||
-      std::ranges::count(collections_[key].sources, header.source) != 0) {
+  if (has_received(header)) {
     return;  // Another copy was faster.
   }
   RoundData data;
   deserialize_values(message, header, data);
+  const std::uint32_t prefix = routing_.get_prefix(rank_, static_cast<std::uint32_t>(header.hop));
   for (const Parcel& parcel : data.parcels) {
     SPRAY_CHECK(parcel.destination < routing_.owner_count);
     for (std::uint32_t hop = 0; hop <= header.hop; ++hop) {
-      SPRAY_CHECK(routing_.get_digit(parcel.destination, hop) == routing_.get_digit(rank_, hop));
+      SPRAY_CHECK(routing_.get_digit(parcel.destination, hop) == routing_.get_digit(prefix, hop));
     }
   }
-  collections_[key].add_data(header.source, std::move(data));
-  collections_[key].received_size += message.size();
+  Collection& collection = collections_[{header.round, header.hop}];
+  collection.add_data(header.source, std::move(data));
+  collection.received_size += message.size();
   backlog_size_ += message.size();
   finish_complete_hops();
 }
@@ -83,9 +106,10 @@ void Exchange::send_current_hop(RoundData data) {
     digit_parcels[routing_.get_digit(parcel.destination, hop_)].push_back(std::move(parcel));
   }
   std::vector<HopMessage> messages;
-  // Each owner starts after its own digit, so that no target gets every first or last message.
-  for (std::uint32_t offset = 1; offset <= radix; ++offset) {
-    const std::uint32_t digit = (routing_.get_digit(rank_, hop_) + offset) % radix;
+  // Each rank starts at another digit, so that no target gets every first or last message.
+  const std::uint64_t first_digit = mix_bits(rank_) % radix;
+  for (std::uint32_t offset = 0; offset < radix; ++offset) {
+    const auto digit = static_cast<std::uint32_t>((first_digit + offset) % radix);
     RoundData share{data.summary, std::move(digit_parcels[digit])};
     const std::optional<std::uint32_t> target = routing_.find_target(rank_, hop_, digit);
     if (target == rank_) {
@@ -98,8 +122,8 @@ void Exchange::send_current_hop(RoundData data) {
 }
 
 void Exchange::finish_complete_hops() {
-  // A collection lacks this owner's own share until the hop before it is complete.
-  while (collections_[{round_, hop_}].sources.size() == hop_sources_[hop_].size()) {
+  while ((submitted_count_ > round_ || !routing_.is_owner(rank_)) &&
+         collections_[{round_, hop_}].sources.size() == hop_sources_[hop_].size()) {
     Collection collection = std::move(collections_.extract({round_, hop_}).mapped());
     backlog_size_ -= collection.received_size;
     RoundData data{handlers_.merge_summaries(collection.summaries), std::move(collection.parcels)};
@@ -108,7 +132,9 @@ void Exchange::finish_complete_hops() {
     } else {
       hop_ = 0;
       ++round_;
-      handlers_.deliver_result(std::move(data));
+      if (routing_.is_owner(rank_)) {
+        handlers_.deliver_result(std::move(data));
+      }
     }
   }
 }

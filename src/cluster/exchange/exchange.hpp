@@ -39,6 +39,8 @@ struct HopHeader {
   std::uint64_t hop = 0;
   std::uint32_t source = 0;  // Ranks of this hop's ends.
   std::uint32_t target = 0;
+
+  bool operator==(const HopHeader&) const = default;
 };
 
 // Throws RunError if `message` is too short.
@@ -57,19 +59,26 @@ struct ExchangeHandlers {
   std::function<void(RoundData result)> deliver_result;
 };
 
-// One owner's part in the rounds of an epoch, without I/O. A round is an all-to-all of parcels, an
+// One rank's part in the rounds of an epoch, without I/O. A round is an all-to-all of parcels, an
 // all-reduce of summaries and a barrier, in the hops of a Routing.
 class Exchange {
  public:
   Exchange(Routing routing, std::uint32_t rank, ExchangeHandlers handlers,
            std::uint64_t first_round = 0);
 
+  [[nodiscard]] const Routing& get_routing() const { return routing_; }
+  [[nodiscard]] std::uint32_t get_rank() const { return rank_; }
   // The first round without a result.
   [[nodiscard]] std::uint64_t get_round() const { return round_; }
   // Bytes of the messages that wait for their hop. They add up while this replica lags.
   [[nodiscard]] std::uint64_t get_backlog_size() const { return backlog_size_; }
 
-  // Call first, and then once after each result.
+  // Whether this rank has had its message from `header.source` in that round and hop.
+  [[nodiscard]] bool has_received(const HopHeader& header) const;
+  // Returns nothing unless the current hop waits for exactly one message.
+  [[nodiscard]] std::optional<HopHeader> find_last_missing_message() const;
+
+  // Call first, and then once after each result. A dedicated relay has neither data nor results.
   void submit_round(RoundData data);
 
   // Throws RunError if `message` is malformed or not one that its source may send.

@@ -27,14 +27,20 @@ class StripeFormat {
   StripeFormat(const engine::Model& model, std::uint32_t source_leaf,
                std::uint32_t destination_leaf)
       : model_(model),
-        nic_order_(get_index_width(model.scenario.fabric.nics_per_leaf)),
+        nic_width_(get_index_width(get_nic_stride(model) == 0
+                                       ? model.scenario.fabric.get_nic_count()
+                                       : get_nic_stride(model))),
+        first_source_(source_leaf * get_nic_stride(model)),
+        first_destination_(destination_leaf * get_nic_stride(model)),
         spine_order_(get_index_width(model.scenario.fabric.spine_count)),
+        label_width_(model.network.has_entropy_labels ? 16 : spine_order_),
         plane_width_(get_index_width(model.scenario.fabric.plane_count)),
-        time_unit_(std::max<std::int64_t>(1, model.network.header_duration.count())) {
+        time_unit_(std::clamp<std::int64_t>(model.network.header_duration.count(), 1,
+                                            1 << kMemberDelayWidth)),
+        fraction_width_(
+            static_cast<unsigned>(std::bit_width(static_cast<std::uint64_t>(time_unit_)))) {
     const std::uint32_t plane_count = model.scenario.fabric.plane_count;
     for (transport::Stripe& stripe : last_stripes_) {
-      stripe.header.source = source_leaf * model.scenario.fabric.nics_per_leaf;
-      stripe.header.destination = destination_leaf * model.scenario.fabric.nics_per_leaf;
       stripe.header.plane_mask = ~PlaneMask{0} >> (kMaxPlaneCount - plane_count);
     }
     transport::AckFields ack{};
@@ -52,10 +58,15 @@ class StripeFormat {
     transport::Stripe& result = last_stripes_[std::min(kind, last_stripes_.size() - 1)];
     transport::PacketHeader& header = result.header;
     header.kind = static_cast<transport::PacketKind>(kind);
-    transfer_change(stream, stripe.header.source, header.source, nic_order_);
-    transfer_change(stream, stripe.header.destination, header.destination, nic_order_);
-    transfer_field(stream, stripe.header.label, header.label, spine_order_);
-    transfer_change(stream, stripe.header.flags, header.flags, 4);
+    const auto [source, destination, flags] =
+        stream.transfer_fields(BitField{stripe.header.source - first_source_, nic_width_},
+                               BitField{stripe.header.destination - first_destination_, nic_width_},
+                               BitField{stripe.header.flags, 8});
+    header.source = first_source_ + source;
+    header.destination = first_destination_ + destination;
+    header.flags = static_cast<std::uint8_t>(flags);
+    header.label = static_cast<std::uint16_t>(
+        stream.transfer_fields(BitField{stripe.header.label, label_width_})[0]);
     const std::uint32_t last_sequence = header.sequence;
     transfer_change(stream, stripe.header.sequence, header.sequence, 8);
     if (header.kind == transport::PacketKind::kData) {
@@ -63,7 +74,7 @@ class StripeFormat {
     } else if (header.kind == transport::PacketKind::kAck) {
       transfer_ack_fields(stream, stripe.header, header);
     }
-    transfer_remainder(stream, stripe, result);
+    stream.transfer_correction(stripe, result);
     return result;
   }
 
@@ -86,49 +97,44 @@ class StripeFormat {
     const bool is_data = transport::is_data_class(header);
     const std::uint64_t salt =
         stream.transfer_bits(get_packet(0).key & fabric::kSaltMask, fabric::kSaltBitCount);
+    first_key_ = advance_key(
+        first_key_, transfer_signed(stream, get_time_difference(get_packet(0).key, first_key_),
+                                    kStripeTimeOrder));
     fabric::Packet packet{
-        .key = (first_key_ & ~fabric::kSaltMask) | salt,
+        .key = first_key_ | salt,
         .stripe = 0,
         .plane = 0,
         .flags = is_data ? fabric::PacketFlags::kFullSize : fabric::PacketFlags::kControl,
         .port = header.label};
-    const bool is_irregular =
-        stream.transfer_flag(has_surprise(packets, packet, header.plane_mask));
-    PlaneMask planes = header.plane_mask;
-    for (std::uint64_t index = 0; index < count; ++index) {
-      const fabric::Packet actual = get_packet(index);
-      packet.plane = static_cast<std::uint8_t>(std::countr_zero(planes));
-      if (is_data) {
-        packet.flags = static_cast<std::uint8_t>(
-            (packet.flags & ~fabric::PacketFlags::kEcn) |
-            stream.transfer_bits(actual.flags & fabric::PacketFlags::kEcn, 1));
+    if (stream.transfer_flag(count != member_count || count > transport::kMaxStripeSize ||
+                             has_surprise(packets, packet, header.plane_mask))) {
+      PlaneMask planes = header.plane_mask;
+      for (std::uint64_t index = 0; index < count; ++index) {
+        packet.plane = static_cast<std::uint8_t>(std::countr_zero(planes));
+        transfer_irregular_packet(stream, get_packet(index), packet);
+        planes &= ~PlaneMask{1} << (packet.plane % kMaxPlaneCount);
+        handle_packet(packet);
       }
-      if (is_irregular) {
-        transfer_rare_change(stream, actual.plane, packet.plane, plane_width_);
-        transfer_rare_change(stream, actual.flags, packet.flags, 8);
-        transfer_rare_change(stream, actual.port, packet.port, spine_order_);
-        packet.key ^=
-            stream.transfer_rare_number((actual.key ^ packet.key) & fabric::kSaltMask, 15);
-      }
-      const std::int64_t delay = get_time_difference(actual.key, packet.key);
-      if (index == 0) {
-        first_key_ = advance_key(packet.key, transfer_signed(stream, delay, kStripeTimeOrder));
-        packet.key = first_key_;
-      } else {
-        packet.key = advance_key(packet.key, transfer_member_delay(stream, delay));
-      }
-      handle_packet(packet);
-      planes &= ~PlaneMask{1} << (packet.plane % kMaxPlaneCount);
+      return;
     }
+    SPRAY_CHECK(count <= transport::kMaxStripeSize);
+    transfer_regular_packets(stream, packets, static_cast<unsigned>(count), header.plane_mask,
+                             packet, handle_packet);
   }
 
  private:
-  using StripeWords = std::array<std::uint64_t, sizeof(transport::Stripe) / sizeof(std::uint64_t)>;
-
-  // Orders of the differences of times, in picoseconds or in units of time_unit_.
+  // Orders of the differences of times, in picoseconds.
   static constexpr unsigned kStripeTimeOrder = 22;
   static constexpr unsigned kMemberTimeOrder = 18;
-  static constexpr unsigned kMemberUnitOrder = 4;
+  // A regular stripe's members arrive within 2^kMemberDelayWidth ps of the first.
+  static constexpr unsigned kMemberDelayWidth = 28;
+
+  // The distance between the first NICs of consecutive leaves, or 0 if a leaf's NICs are not
+  // consecutive.
+  static std::uint32_t get_nic_stride(const engine::Model& model) {
+    const FabricConfig& fabric = model.scenario.fabric;
+    return fabric.cabling == Cabling::kSequential ? fabric.nics_per_leaf : 0;
+  }
 
   static unsigned get_index_width(std::uint32_t count) {
     return static_cast<unsigned>(std::bit_width(count - 1));
@@ -145,8 +151,8 @@ class StripeFormat {
     return key + (delay << fabric::kSaltBitCount);
   }
 
-  // Whether `packets` differ from `prototype` in more than the time, the ECN mark and the planes of
-  // `planes` in ascending order.
+  // Whether `packets` differ from `prototype` in more than a short delay, the ECN mark and the
+  // planes of `planes` in ascending order.
   [[gnu::always_inline]] static bool has_surprise(std::span<const fabric::Packet> packets,
                                                   const fabric::Packet& prototype,
                                                   PlaneMask planes) {
@@ -157,7 +163,10 @@ class StripeFormat {
       difference |= ((packet.key ^ prototype.key) & fabric::kSaltMask) |
                     static_cast<unsigned>(packet.plane ^ std::countr_zero(planes)) |
                     ((packet.flags ^ prototype.flags) & ~free_flags) |
-                    static_cast<unsigned>(packet.port ^ prototype.port);
+                    static_cast<unsigned>(packet.port ^ prototype.port) |
+                    static_cast<std::uint64_t>(get_time_difference(packet.key, prototype.key) +
+                                               (1 << kMemberDelayWidth)) >>
+                        (kMemberDelayWidth + 1);
       planes &= planes - 1;
     }
     return difference != 0;
@@ -190,19 +199,63 @@ class StripeFormat {
     return code >> 1 ^ -(code & 1);
   }
 
-  // Members leave together and mostly queue behind whole packets, whose durations are multiples of
-  // a header's.
   template <typename Stream>
-  [[gnu::always_inline]] std::uint64_t transfer_member_delay(Stream& stream,
-                                                             std::int64_t delay) const {
-    const std::int64_t unit_count = delay / time_unit_;
-    // All ones or 0. The choice is unpredictable, so it selects by masks.
-    const std::int64_t mask = -static_cast<std::int64_t>(
-        stream.transfer_bits(unit_count * time_unit_ == delay ? 1 : 0, 1));
-    const auto order =
-        static_cast<unsigned>(kMemberTimeOrder - ((kMemberTimeOrder - kMemberUnitOrder) & mask));
-    return transfer_signed(stream, delay + ((unit_count - delay) & mask), order) *
-           static_cast<std::uint64_t>(1 + ((time_unit_ - 1) & mask));
+  [[gnu::always_inline]] void transfer_irregular_packet(Stream& stream,
+                                                        const fabric::Packet& actual,
+                                                        fabric::Packet& packet) const {
+    transfer_rare_change(stream, actual.plane, packet.plane, plane_width_);
+    transfer_rare_change(stream, actual.flags, packet.flags, 1);
+    transfer_rare_change(stream, actual.port, packet.port, spine_order_);
+    packet.key ^= stream.transfer_rare_number((actual.key ^ packet.key) & fabric::kSaltMask, 15);
+    packet.key = advance_key(
+        packet.key,
+        transfer_signed(stream, get_time_difference(actual.key, packet.key), kMemberTimeOrder));
+  }
+
+  // Members leave together and mostly queue behind whole packets, whose durations are multiples of
+  // a header's. Each delay is a count of those units, all of one width, and a rare fraction.
+  // `packet` is the first one, without its ECN mark.
+  template <typename Stream, typename Function>
+  [[gnu::always_inline]] void transfer_regular_packets(Stream& stream,
+                                                       std::span<const fabric::Packet> packets,
+                                                       unsigned count, PlaneMask planes,
+                                                       fabric::Packet packet,
+                                                       Function handle_packet) const {
+    static_assert(fabric::PacketFlags::kEcn == 1);
+    const auto unit = static_cast<std::int32_t>(time_unit_);
+    std::array<std::uint32_t, transport::kMaxStripeSize> unit_codes{};  // In zigzag order.
+    std::array<std::uint32_t, transport::kMaxStripeSize> fractions{};
+    std::uint32_t ecn_mask = Stream::kIsReader ? 0 : packets[0].flags & 1U;
+    std::uint32_t fraction_mask = 0;
+    std::uint32_t code_bits = 0;
+    for (unsigned index = 1; index < packets.size(); ++index) {
+      const auto delay = static_cast<std::int32_t>((packets[index].key - packets[index - 1].key) >>
+                                                   fabric::kSaltBitCount);
+      const std::int32_t unit_count = delay / unit + (delay % unit >> 31);
+      unit_codes[index] = static_cast<std::uint32_t>(unit_count << 1 ^ unit_count >> 31);
+      fractions[index] = static_cast<std::uint32_t>(delay - unit_count * unit);
+      code_bits |= unit_codes[index];
+      fraction_mask |= (fractions[index] != 0 ? 1U : 0U) << (index - 1);
+      ecn_mask |= (packets[index].flags & 1U) << index;
+    }
+    const auto [marks, has_fractions, width] = stream.transfer_fields(
+        BitField{ecn_mask, count}, BitField{fraction_mask, count - 1},
+        BitField{static_cast<std::uint32_t>(std::bit_width(code_bits)), count == 1 ? 0U : 5U});
+    for (std::uint32_t mask = has_fractions; mask != 0; mask &= mask - 1) {
+      std::uint32_t& fraction = fractions[std::countr_zero(mask) + 1];
+      fraction = static_cast<std::uint32_t>(stream.transfer_bits(fraction, fraction_width_));
+    }
+    const std::uint8_t flags = packet.flags;
+    for (unsigned index = 0; index < count; ++index, planes &= planes - 1) {
+      if (index != 0) {
+        const std::uint64_t code = stream.transfer_bits(unit_codes[index], width);
+        packet.key =
+            advance_key(packet.key, (code >> 1 ^ -(code & 1)) * time_unit_ + fractions[index]);
+      }
+      packet.plane = static_cast<std::uint8_t>(std::countr_zero(planes));
+      packet.flags = static_cast<std::uint8_t>(flags | (marks >> index & 1U));
+      handle_packet(packet);
+    }
   }
 
   template <typename Stream>
@@ -234,51 +287,34 @@ class StripeFormat {
   [[gnu::always_inline]] void transfer_ack_fields(Stream& stream,
                                                   const transport::PacketHeader& actual,
                                                   transport::PacketHeader& header) const {
-    const unsigned plane = std::countr_zero(actual.plane_mask) & ((1U << plane_width_) - 1);
-    header.plane_mask = PlaneMask{1} << stream.transfer_bits(plane, plane_width_);
+    const auto [plane, hold_time_bits, last_member, marked] = stream.transfer_fields(
+        BitField{static_cast<std::uint32_t>(std::countr_zero(actual.plane_mask)), plane_width_},
+        BitField{actual.ack.hold_time_ns.bits, 14}, BitField{actual.ack.last_member, 3},
+        BitField{actual.ack.marked, 8});
+    header.plane_mask = PlaneMask{1} << plane;
     transport::AckFields& ack = header.ack;
+    ack.hold_time_ns.bits = static_cast<std::uint16_t>(hold_time_bits);
+    ack.last_member = last_member & 7U;
+    ack.marked = static_cast<transport::MemberMask>(marked);
     const auto lead = static_cast<std::int32_t>(actual.ack.stripe_sequence - actual.sequence);
     ack.stripe_sequence =
         header.sequence + static_cast<std::uint32_t>(transfer_signed(stream, lead, 4));
     transfer_field(stream, actual.ack.stripe_id, ack.stripe_id, 6);
-    ack.hold_time_ns = transport::CompactNumber::encode(static_cast<float>(stream.transfer_number(
-        static_cast<std::uint32_t>(actual.ack.hold_time_ns.decode_integer()), 10)));
     const int divisor_change = actual.ack.share_divisor.bits - ack.share_divisor.bits;
     ack.share_divisor.bits +=
         static_cast<std::uint16_t>(transfer_signed(stream, divisor_change, 5));
     transfer_rare_change(stream, actual.ack.sender_count, ack.sender_count, 4);
-    ack.marked =
-        static_cast<transport::MemberMask>(stream.transfer_rare_number(actual.ack.marked, 8));
-    transfer_change(stream, actual.ack.leaf_plane_count, ack.leaf_plane_count, 5);
-  }
-
-  template <typename Stream>
-  [[gnu::always_inline]] static void transfer_remainder(Stream& stream,
-                                                        const transport::Stripe& actual,
-                                                        transport::Stripe& result) {
-    const auto actual_words = std::bit_cast<StripeWords>(actual);
-    auto words = std::bit_cast<StripeWords>(result);
-    std::uint64_t mask = 0;
-    if constexpr (!Stream::kIsReader) {
-      for (std::size_t index = 0; index < words.size(); ++index) {
-        mask |= actual_words[index] != words[index] ? 1U << index : 0;
-      }
-    }
-    if (!stream.transfer_flag(mask != 0)) {
-      return;
-    }
-    for (mask = stream.transfer_bits(mask, words.size()); mask != 0; mask &= mask - 1) {
-      const auto index = static_cast<std::size_t>(std::countr_zero(mask));
-      words[index] ^= stream.transfer_sparse_word(actual_words[index] ^ words[index]);
-    }
-    result = std::bit_cast<transport::Stripe>(words);
   }
 
   const engine::Model& model_;
-  unsigned nic_order_;
+  unsigned nic_width_;
+  NicId first_source_;
+  NicId first_destination_;
   unsigned spine_order_;
+  unsigned label_width_;
   unsigned plane_width_;
   std::int64_t time_unit_;
+  unsigned fraction_width_;
   std::array<transport::Stripe, 3> last_stripes_{};  // Data, ACK, any other kind.
   fabric::OrderKey first_key_ = 0;                   // Of the last stripe's packets.
 };

@@ -1,8 +1,30 @@
 #include "cluster/protocol/plan.hpp"
 
 #include <algorithm>
+#include <numeric>
 
 namespace spray::cluster {
+namespace {
+
+// The members without leaves that store the owners' images, if there are enough of them. Every
+// round waits for a relay, so the others are preferred.
+std::vector<std::uint32_t> list_dedicated_holders(const Plan& plan) {
+  constexpr std::size_t kMaxOwnersPerSpare = 8;
+  const std::uint32_t owner_count = plan.routing.owner_count;
+  std::vector<std::uint32_t> holders(plan.members.size() - owner_count);
+  if (2 * holders.size() < owner_count) {
+    return {};
+  }
+  std::iota(holders.begin(), holders.end(), owner_count);
+  std::vector<std::uint32_t> spares = holders;
+  std::erase_if(spares, [&](std::uint32_t member) {
+    const Replica* const replica = plan.find_member_replica(member);
+    return replica != nullptr && !plan.routing.is_owner(replica->rank);
+  });
+  return kMaxOwnersPerSpare * spares.size() >= owner_count ? spares : holders;
+}
+
+}  // namespace
 
 const Replica* Plan::find_replica(std::uint32_t id) const {
   const auto replica = std::ranges::find(replicas, id, &Replica::id);
@@ -37,12 +59,11 @@ std::vector<std::uint32_t> Plan::list_members_by_rank() const {
 std::vector<std::uint32_t> Plan::list_copy_targets(std::uint32_t member) const {
   constexpr std::size_t kMaxTargetCount = 3;
   const auto member_count = static_cast<std::uint32_t>(members.size());
-  const std::uint32_t idle_count = member_count - routing.owner_count;
+  const std::vector<std::uint32_t> holders = list_dedicated_holders(*this);
   // A holder without leaves can take a leaf over with no transfer. Otherwise the holder is half the
   // ranks away, because machines that join together tend to fail together.
-  const std::uint32_t first_target = 2 * idle_count >= routing.owner_count
-                                         ? routing.owner_count + member % idle_count
-                                         : member + member_count / 2;
+  const std::uint32_t first_target =
+      holders.empty() ? member + member_count / 2 : holders[member % holders.size()];
   std::vector<std::uint32_t> targets;
   for (const bool allows_same_machine : {false, true}) {
     for (std::uint32_t offset = 0; offset < member_count; ++offset) {
@@ -68,7 +89,7 @@ Liveness compute_link_liveness(const Liveness& own_liveness, const Liveness& pee
 void Plan::validate_roles() const {
   routing.validate_shape(members.size());
   for (const Replica& replica : replicas) {
-    SPRAY_CHECK(replica.rank < routing.owner_count && replica.member < members.size());
+    SPRAY_CHECK(replica.rank < routing.get_rank_count() && replica.member < members.size());
   }
 }
 

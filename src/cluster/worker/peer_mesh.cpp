@@ -10,9 +10,6 @@ namespace {
 
 constexpr Milliseconds kMinRetryDelay{5};
 
-// Several round trips of a data center's network, with both ends' cores busy.
-constexpr Milliseconds kStallTimeout{12};
-
 // A peer is silent after 0.6 to 0.75 s by default. Hypervisors withhold a core for up to 0.2 s.
 constexpr int kTicksPerKeepalive = 10;
 constexpr int kSilenceInTicks = 5;
@@ -33,15 +30,14 @@ PeerMesh::PeerMesh(Network& network, std::shared_ptr<const Plan> plan, const Rep
       liveness_(plan_->members[replica.member].liveness),
       neighbors_(plan_->routing.list_neighbors(replica.rank)),
       handlers_(std::move(handlers)),
-      router_(plan_->routing, replica.rank,
-              {std::bind_front(&PeerMesh::send_to_rank, this),
-               std::bind_front(&PeerMesh::is_rank_stalled, this),
-               std::bind_front(&PeerMesh::schedule_task, this, kStallTimeout)}),
       exchange_(plan_->routing, replica.rank,
                 {std::bind_front(&PeerMesh::send_hop, this), handlers_.merge_summaries,
                  handlers_.deliver_result},
                 plan_->replay_point.round),
-      log_(plan_->replay_point.round) {
+      router_(exchange_, {std::bind_front(&PeerMesh::send_to_rank, this),
+                          std::bind_front(&PeerMesh::schedule_task, this), Clock::now}),
+      log_(plan_->replay_point.round),
+      is_relay_replaying_(plan_->revision != 0 && !plan_->routing.is_owner(replica.rank)) {
   for (const Replica& peer : plan_->replicas) {
     if (std::ranges::binary_search(neighbors_, peer.rank)) {
       links_[peer.id].rank = peer.rank;
@@ -110,7 +106,6 @@ void PeerMesh::establish_link(std::uint32_t peer, const LinkPosition& peer_posit
   Link& link = links_.at(peer);
   link.is_established = true;
   link.peer_round = peer_position.round;
-  link.channel->track_acknowledgements();
   link.channel->set_handlers(
       {std::bind_front(&PeerMesh::handle_link_message, shared_from_this(), peer),
        [self = shared_from_this(), peer](CloseReason, const std::string& description) {
@@ -141,8 +136,11 @@ void PeerMesh::handle_link_message(std::uint32_t peer, Bytes message) {
     link.peer_round = std::max(link.peer_round, header.round);
   }
   advance_leading_round(header.round);
-  if (const auto own_message = router_.route_inbound_message(link.rank, std::move(message))) {
-    exchange_.handle_message(*own_message);
+  router_.handle_message(link.rank, std::move(message));
+  if (is_relay_replaying_ && exchange_.get_round() >= leading_round_) {
+    is_relay_replaying_ = false;
+    handlers_.send_report(
+        ReplayFinished{{.round_count = exchange_.get_round() - plan_->replay_point.round}});
   }
   if (header.round > exchange_.get_round() + kMaxRoundLead &&
       exchange_.get_backlog_size() > replica_.buffer_size) {
@@ -185,14 +183,6 @@ void PeerMesh::send_to_rank(std::uint32_t rank, const std::shared_ptr<const Byte
       link.channel->send_shared_message(message);
     }
   }
-}
-
-bool PeerMesh::is_rank_stalled(std::uint32_t rank) {
-  return std::ranges::none_of(links_, [rank](const auto& entry) {
-    const Link& link = entry.second;
-    return link.rank == rank && link.is_established &&
-           link.channel->get_unacknowledged_age() < kStallTimeout;
-  });
 }
 
 void PeerMesh::schedule_task(Milliseconds delay, std::function<void()> task) {

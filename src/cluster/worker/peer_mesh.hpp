@@ -37,7 +37,7 @@ class PeerMesh : public std::enable_shared_from_this<PeerMesh> {
   // Throws RunError unless `request` is from a neighbor in this epoch that has not connected yet.
   void accept_link(const ChannelPointer& channel, const OpenLink& request);
 
-  void submit_round(RoundData data) { exchange_.submit_round(std::move(data)); }
+  void submit_round(RoundData data) { router_.submit_round(std::move(data)); }
 
   void remove_peer(std::uint32_t peer);
   void truncate_log(std::uint64_t first_round) { first_needed_round_ = first_round; }
@@ -65,7 +65,6 @@ class PeerMesh : public std::enable_shared_from_this<PeerMesh> {
 
   void send_hop(std::vector<HopMessage> messages);
   void send_to_rank(std::uint32_t rank, const std::shared_ptr<const Bytes>& message);
-  bool is_rank_stalled(std::uint32_t rank);
   void schedule_task(Milliseconds delay, std::function<void()> task);
   // Sends heartbeats on idle links, and reports the silent ones.
   void handle_tick();
@@ -76,14 +75,15 @@ class PeerMesh : public std::enable_shared_from_this<PeerMesh> {
   Liveness liveness_;
   std::vector<std::uint32_t> neighbors_;  // Ranks.
   MeshHandlers handlers_;
-  DetourRouter router_;
   Exchange exchange_;
+  DetourRouter router_;
   MessageLog log_;
   std::map<std::uint32_t, Link> links_;  // By peer.
   std::set<std::uint32_t> removed_peers_;
   std::uint64_t first_needed_round_ = 0;
   std::uint64_t leading_round_ = 0;
   Clock::time_point start_time_;
+  bool is_relay_replaying_;  // An owner's simulation thread reports the end of its replay.
   bool has_replay_failed_ = false;
   bool is_closed_ = false;
 };

@@ -26,7 +26,7 @@ WorkerEpoch::WorkerEpoch(const WorkerServices& services, ChannelPointer coordina
   }
   if (replica == nullptr) {
     if (context_->plan->members[member].machine_id != context_->plan->members[0].machine_id) {
-      probe_thread_ = std::jthread(std::bind_front(&WorkerEpoch::probe_machine, this));
+      background_thread_ = std::jthread(std::bind_front(&WorkerEpoch::probe_machine, this));
     }
     return;
   }
@@ -38,6 +38,10 @@ WorkerEpoch::WorkerEpoch(const WorkerServices& services, ChannelPointer coordina
     progress_ = progress;
   };
   start_mesh();
+  if (!context_->plan->routing.is_owner(replica->rank)) {
+    background_thread_ = std::jthread(std::bind_front(prefault_heap, prefault_size_));
+    return;
+  }
   start_watchdog();
   simulation_thread_ =
       std::jthread([this, scenario = std::move(scenario)](const std::stop_token& stop_token) {

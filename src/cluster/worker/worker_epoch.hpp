@@ -67,7 +67,7 @@ class WorkerEpoch {
   std::atomic<bool> has_simulation_ended_ = false;
   std::optional<Watchdog> watchdog_;  // Outlives the simulation thread, so it guards the join too.
   std::jthread simulation_thread_;
-  std::jthread probe_thread_;  // Of a spare.
+  std::jthread background_thread_;  // Of a spare or a dedicated relay.
 };
 
 }  // namespace spray::cluster

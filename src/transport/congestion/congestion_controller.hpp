@@ -18,7 +18,7 @@ class CongestionController {
   void add_connection(const Profile& profile) {
     if (profile.grants_rates) {
       pacers_.emplace_back();
-    } else if (profile.topology == nullptr) {
+    } else if (!profile.has_bounded_delay) {
       host_windows_.push_back(HostWindow(profile));
     } else {
       nscc_windows_.push_back(NsccWindow(profile));
@@ -67,6 +67,9 @@ class CongestionController {
     }
   }
 
+  [[nodiscard]] Picoseconds get_min_query_interval(std::uint32_t index) const {
+    return host_windows_.empty() ? Picoseconds{0} : host_windows_[index].get_min_query_interval();
+  }
   HostWindow& get_host_window(std::uint32_t index) { return host_windows_.at(index); }
 
   [[nodiscard]] bool has_overload_since(std::uint32_t index, Picoseconds time) const {

@@ -1,5 +1,6 @@
 #include "transport/congestion/leaf_arbiter.hpp"
 
+#include "transport/congestion_feedback.hpp"
 #include "transport/scheduling/share_table.hpp"
 
 namespace spray::transport {
@@ -65,12 +66,17 @@ void LeafArbiter::handle_packet(NicContext& nic, const PacketHeader& header, Pic
 
 void LeafArbiter::apply_shares(NicContext& nic, const ShareFields& shares, Picoseconds now) {
   // Neighbors that pause between two writes return without notice, and a silent drop then costs
-  // more than their shares have gained.
-  constexpr float kMaxUntrimmedGrowth = 1.03F;
-  float outgoing = shares.outgoing == 0 ? nic.leaf_shares.outgoing : shares.outgoing;
+  // more than their shares have gained. Like slow start, growth is fast until the first overshoot.
+  constexpr float kInitialGrowth = 1.25F;
+  constexpr float kLaterGrowth = 1.03F;
+  const float earlier_share = nic.leaf_shares.outgoing;
+  const float equal_share = nic.profile->equal_uplink_share;
+  float outgoing = shares.outgoing == 0 ? earlier_share : shares.outgoing;
   if (nic.leaf_shares.is_granted() && !nic.profile->has_trimming) {
-    outgoing = std::min(outgoing, std::max(kMaxUntrimmedGrowth * nic.leaf_shares.outgoing,
-                                           nic.profile->equal_uplink_share));
+    has_overshot_ = has_overshot_ || earlier_share > kInitialGrowth * outgoing;
+    outgoing = std::min(
+        outgoing,
+        std::max((has_overshot_ ? kLaterGrowth : kInitialGrowth) * earlier_share, equal_share));
   }
   nic.leaf_shares = {outgoing, shares.incoming, shares.plane_count};
   expiry_time_ = compute_expiry_time(*nic.profile, now);
@@ -96,14 +102,16 @@ void LeafArbiter::send_replies(NicContext& nic, Picoseconds now) {
   reply_time_ = kNever;
   std::erase_if(reports_, [&](const Report& report) { return report.expiry_time <= now; });
   const std::uint32_t plane_count = count_working_planes(nic.location.plane_mask);
-  const Allocation outgoing = allocate_links(profile, &DemandFields::outgoing);
-  const Allocation incoming = allocate_links(profile, &DemandFields::incoming);
-  for (Report& report : reports_) {
+  const FlatArray<DemandFields> all_demands = compute_demands(profile);
+  const Allocation outgoing = allocate_links(profile, all_demands, &DemandFields::outgoing);
+  const Allocation incoming = allocate_links(profile, all_demands, &DemandFields::incoming);
+  for (std::uint32_t index = 0; index < reports_.size(); ++index) {
+    Report& report = reports_[index];
     const PlaneMask planes = std::exchange(report.reply_planes, 0);
     if (planes == 0) {
       continue;
     }
-    const DemandFields& demands = report.demands;
+    const DemandFields& demands = all_demands[index];
     const ShareFields shares = {
         demands.outgoing.weight == 0 ? 0 : outgoing.get_share(demands.outgoing),
         demands.incoming.weight == 0 ? 1 : incoming.get_share(demands.incoming), plane_count};
@@ -133,13 +141,36 @@ std::uint32_t LeafArbiter::count_working_planes(PlaneMask planes) const {
   return plane_count;
 }
 
+// A NIC that lags behind the others by over a round trip gets the weight with which it would finish
+// with them. A smaller lag is left alone: equal NICs keep equal rates, and thereby their phases.
+FlatArray<DemandFields> LeafArbiter::compute_demands(const Profile& profile) const {
+  constexpr float kMaxWeightFactor = 4;
+  const float tolerance =
+      convert_to_float(profile.round_trip) * profile.byte_rate * profile.equal_uplink_share;
+  FlatArray<DemandFields> all_demands;
+  float weight_sum = 0;
+  float unsent_sum = 1;
+  for (const Report& report : reports_) {
+    all_demands.push_back(report.demands);
+    weight_sum += report.demands.outgoing.weight;
+    unsent_sum += report.demands.unsent_size;
+  }
+  for (DemandFields& demands : all_demands) {
+    float& weight = demands.outgoing.weight;
+    weight = std::max(weight, std::min((demands.unsent_size - tolerance) * weight_sum / unsent_sum,
+                                       kMaxWeightFactor * weight));
+  }
+  return all_demands;
+}
+
 // Weighted max-min fairness: what a NIC does not demand goes to the others.
 LeafArbiter::Allocation LeafArbiter::allocate_links(const Profile& profile,
-                                                    LeafDemand DemandFields::*direction) const {
+                                                    std::span<const DemandFields> demands,
+                                                    LeafDemand DemandFields::*direction) {
   float weight_sum = 0;
   float nic_count = 0;
-  for (const Report& report : reports_) {
-    if (const LeafDemand& demand = report.demands.*direction; demand.weight != 0) {
+  for (const DemandFields& fields : demands) {
+    if (const LeafDemand& demand = fields.*direction; demand.weight != 0) {
       weight_sum += demand.weight;
       ++nic_count;
     }
@@ -155,8 +186,8 @@ LeafArbiter::Allocation LeafArbiter::allocate_links(const Profile& profile,
     float free_capacity = capacity;
     float limited_weight = 0;
     float demanded_level = 0;
-    for (const Report& report : reports_) {
-      const LeafDemand& demand = report.demands.*direction;
+    for (const DemandFields& fields : demands) {
+      const LeafDemand& demand = fields.*direction;
       if (demand.weight == 0) {
         continue;
       }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+
 #include "transport/nic_context.hpp"
 
 namespace spray::transport {
@@ -30,7 +32,7 @@ class LeafArbiter {
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(reply_time_, next_report_time_, expiry_time_, outgoing_weight_, incoming_weight_,
-            reports_);
+            has_overshot_, reports_);
   }
 
  private:
@@ -54,8 +56,10 @@ class LeafArbiter {
   void record_report(const NicContext& nic, const Report& report, Picoseconds now);
   void apply_shares(NicContext& nic, const ShareFields& shares, Picoseconds now);
   [[nodiscard]] std::uint32_t count_working_planes(PlaneMask planes) const;
-  [[nodiscard]] Allocation allocate_links(const Profile& profile,
-                                          LeafDemand DemandFields::*direction) const;
+  [[nodiscard]] FlatArray<DemandFields> compute_demands(const Profile& profile) const;
+  [[nodiscard]] static Allocation allocate_links(const Profile& profile,
+                                                 std::span<const DemandFields> demands,
+                                                 LeafDemand DemandFields::*direction);
 
   Picoseconds reply_time_ = kNever;
   Picoseconds next_report_time_{0};
@@ -63,6 +67,7 @@ class LeafArbiter {
   // The largest weights since the NIC last had none.
   float outgoing_weight_ = 0;
   float incoming_weight_ = 0;
+  bool has_overshot_ = false;  // A reply has cut the outgoing share steeply.
   FlatArray<Report> reports_;  // At the arbiter.
 };
 

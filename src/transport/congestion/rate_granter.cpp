@@ -72,12 +72,14 @@ CompactNumber RateGranter::get_grant_divisor(const NicContext& nic, const Entry&
   const float capacity_share = get_capacity_share(nic);
   float share = shares_.get_share(entry.share) * controller_.get_multiple() * capacity_share;
   if (!entry.is_remote && capacity_share < port_share_) [[unlikely]] {
-    // Senders on the NIC's own leaf divide what the others leave of its ports.
+    // Senders on the NIC's own leaf divide what the others leave of its ports. That can be nothing
+    // if none of them is active.
     const float size = entry.share.size.decode();
     const float local_size =
         std::max({shares_.get_size_sum() - static_cast<float>(remote_weight_), size, 1.0F});
-    share = std::max(shares_.get_share(entry.share), size / local_size) *
-            controller_.get_multiple() * (port_share_ - capacity_share * get_remote_share());
+    const float spare_share = port_share_ - capacity_share * get_remote_share();
+    share = std::max(share, std::max(shares_.get_share(entry.share), size / local_size) *
+                                controller_.get_multiple() * spare_share);
   }
   return share >= port_share_ ? CompactNumber{} : CompactNumber::encode(1 / share);
 }

@@ -23,8 +23,12 @@ class UplinkPacer {
   // Whether a plane has been missing for so long that the arbiters know if it is a whole leaf's.
   [[nodiscard]] bool has_settled_planes() const;
 
-  // The posted sizes of the connections to other leaves have changed by `size`.
-  void add_weight(std::int64_t size) { weight_ += size; }
+  // Takes changes of the posted and the unsent bytes of the connections to other leaves.
+  void add_demand(std::int64_t posted_size, std::int64_t backlog) {
+    weight_ += posted_size;
+    backlog_ += backlog;
+  }
+  [[nodiscard]] float get_backlog() const { return static_cast<float>(backlog_); }
   [[nodiscard]] bool has_demand() const { return weight_ != 0; }
   [[nodiscard]] LeafDemand take_demand(const Profile& profile);
 
@@ -37,6 +41,7 @@ class UplinkPacer {
  private:
   Picoseconds next_send_time_ = -kNever;
   std::int64_t weight_ = 0;
+  std::int64_t backlog_ = 0;
   DeliveryPlanes planes_;
   std::uint32_t lacking_score_ = 0;  // Rises with each demand that follows a missing plane.
   bool lacks_plane_ = false;         // Since the last demand.

@@ -15,10 +15,10 @@ std::span<const ComponentTable::Entry> ComponentTable::find_planes(Component com
           })};
 }
 
-RouteWeight ComponentTable::get_weight(Component component) const {
+ComponentHealth ComponentTable::get_health(Component component) const {
   const auto entry = std::ranges::lower_bound(entries_, component.key, {}, get_entry_key);
-  return entry != entries_.end() && entry->component.key == component.key ? entry->weight
-                                                                          : RouteWeight{};
+  return entry != entries_.end() && entry->component.key == component.key ? entry->health
+                                                                          : ComponentHealth{};
 }
 
 void ComponentTable::record_event(NicContext& nic, Component component, bool is_retired,
@@ -41,10 +41,10 @@ ComponentTable::Entry& ComponentTable::open_entry(NicContext& nic, Component com
   if (entries_.size() == kMaxEntryCount) {
     // A local component is on the routes to all peers.
     const auto evicted = std::ranges::min_element(entries_, {}, [&](const Entry& other) {
-      return std::tuple(other.weight.is_retired(), other.component.is_local(nic),
-                        other.weight.get_due_time());
+      return std::tuple(other.health.is_retired(), other.component.is_local(nic),
+                        other.health.get_due_time());
     });
-    apply_update(nic, *evicted, now, [](Entry& other) { other.weight = {}; });
+    apply_update(nic, *evicted, now, [](Entry& other) { other.health = {}; });
     entries_.erase(evicted);
     update_summary(nic);
     entry = std::ranges::lower_bound(entries_, component.key, {}, get_entry_key);
@@ -58,14 +58,14 @@ void ComponentTable::update_summary(const NicContext& nic) {
   std::size_t advertised_count = 0;
   for (const Entry& entry : entries_) {
     const Component component = entry.component;
-    const bool is_retired = entry.weight.is_retired();
-    if (!is_retired && entry.weight.has_penalty()) {
+    const bool is_retired = entry.health.is_retired();
+    if (!is_retired && entry.health.has_penalty()) {
       ++summary_.penalty_count;
     }
     if (component.is_port()) {
       summary_.advertisement.retired_planes |=
           is_retired && component.is_local(nic) ? component.get_plane_bit() : 0;
-    } else if (!entry.weight.is_healthy()) {
+    } else if (!entry.health.is_healthy()) {
       summary_.spine_filter |= std::uint64_t{1} << (component.get_spine() % 64);
       if (is_retired) {
         ++summary_.retired_link_count;

@@ -3,7 +3,7 @@
 #include <span>
 
 #include "transport/nic_context.hpp"
-#include "transport/path/route_weight.hpp"
+#include "transport/path/component_health.hpp"
 
 namespace spray::transport {
 
@@ -39,12 +39,8 @@ class ComponentTable {
 
   struct Entry {
     Component component;
-    RouteWeight weight{};
+    ComponentHealth health{};
     NicId probe_target = 0;  // A NIC behind the component, unless that is local.
-    // Of a port: its losses, without those that share another component with the previous one.
-    std::uint16_t last_loss_label = 0;
-    std::uint8_t last_loss_leaf = 0;  // Modulo 256.
-    std::uint8_t loss_count = 0;
   };
 
   // What a hot path needs to know without a search.
@@ -62,8 +58,8 @@ class ComponentTable {
   [[nodiscard]] std::span<const Entry> get_entries() const { return entries_; }
   // The entries that differ from `component` at most in their plane.
   [[nodiscard]] std::span<const Entry> find_planes(Component component) const;
-  // Returns a healthy weight if `component` has no entry.
-  [[nodiscard]] RouteWeight get_weight(Component component) const;
+  // Returns the default if `component` has no entry.
+  [[nodiscard]] ComponentHealth get_health(Component component) const;
 
   // Calls `update` with the entry of `component`, which is added if there is none.
   template <typename Update>
@@ -79,7 +75,7 @@ class ComponentTable {
       bool is_kept = true;
       apply_update(nic, entry, now, [&](Entry& /*entry*/) {
         is_kept = update(entry);
-        entry.weight = is_kept ? entry.weight : RouteWeight{};
+        entry.health = is_kept ? entry.health : ComponentHealth{};
       });
       return !is_kept;
     });
@@ -99,13 +95,13 @@ class ComponentTable {
   // is out of date.
   template <typename Update>
   static bool apply_update(NicContext& nic, Entry& entry, Picoseconds now, Update update) {
-    const RouteWeight earlier = entry.weight;
+    const ComponentHealth earlier = entry.health;
     update(entry);
-    if (entry.weight.is_retired() != earlier.is_retired()) {
-      record_event(nic, entry.component, entry.weight.is_retired(), now);
+    if (entry.health.is_retired() != earlier.is_retired()) {
+      record_event(nic, entry.component, entry.health.is_retired(), now);
     }
-    return entry.weight.get_state() != earlier.get_state() ||
-           entry.weight.has_penalty() != earlier.has_penalty();
+    return entry.health.get_state() != earlier.get_state() ||
+           entry.health.has_penalty() != earlier.has_penalty();
   }
   static void record_event(NicContext& nic, Component component, bool is_retired, Picoseconds now);
   Entry& open_entry(NicContext& nic, Component component, Picoseconds now);

@@ -4,37 +4,88 @@
 
 namespace spray::transport {
 
-// Decides whether a port whose spine is retired takes another spine, or idles for that slot.
-// Detours use spare capacity, but at full load they build a queue that never drains. Each plane's
-// share of detours therefore rises with its retired slots, and falls with its marks and trims.
+// Decides whether a port whose route is retired takes another spine, and which. A slot that the NIC
+// leaves unused on an uplink is credit for one detour there, so detours fill exactly the links that
+// retired routes and local peers relieve. Detours without credit use what other NICs leave, but at
+// full load they build a queue that never drains. Each plane's share of those therefore rises with
+// its retired slots, and falls with its marks and trims.
 class DetourLimiter {
  public:
-  // Takes a slot in which the spine is retired in `planes`, and returns those that take a detour.
-  [[nodiscard]] PlaneMask draw_detours(NicContext& nic, PlaneMask planes) {
-    planes_ |= planes;
-    const float threshold = kMargin + nic.draw_fraction();
-    PlaneMask detour_planes = 0;
-    visit_planes(planes, [&](std::uint32_t plane) {
-      shares_[plane] = std::min(shares_[plane] + nic.profile->detour_gain, 1 + kMargin);
-      detour_planes |= PlaneMask{shares_[plane] > threshold} << plane;
-    });
-    return detour_planes;
+  // Until this is called, nothing is recorded and no detour is admitted.
+  void allocate_state(const Profile& profile) {
+    shares_.resize(profile.plane_count);
+    credits_.resize(std::size_t{profile.plane_count} * profile.label_count);
   }
 
-  // The `members` of a stripe on `stripe_planes` were marked or trimmed.
-  void record_queues(PlaneMask stripe_planes, MemberMask members) {
-    if (planes_ != 0) [[unlikely]] {
-      visit_planes(get_member_planes(stripe_planes, members) & planes_,
-                   [&](std::uint32_t plane) { shares_[plane] *= 1 - kMargin; });
+  // The rotation has given `spine` to the ports of `planes`, and they send nothing through it.
+  void record_unused_slots(std::uint32_t spine, PlaneMask planes) {
+    if (!shares_.empty()) [[unlikely]] {
+      visit_planes(planes, [&](std::uint32_t plane) { add_credit(plane, spine, kDetourCost); });
     }
   }
 
+  // The `members` of a stripe through `spine` on `stripe_planes` were marked or trimmed.
+  void record_marks(std::uint32_t spine, PlaneMask stripe_planes, MemberMask members) {
+    if (!shares_.empty()) [[unlikely]] {
+      visit_planes(get_member_planes(stripe_planes, members), [&](std::uint32_t plane) {
+        shares_[plane] *= 1 - kMargin;
+        add_credit(plane, spine, -1);
+      });
+    }
+  }
+
+  // Returns the spine with the most credit in `plane` for which `is_usable` holds, or kNoIndex.
+  template <typename Predicate>
+  [[nodiscard]] std::uint32_t find_spine(NicContext& nic, std::uint32_t plane,
+                                         Predicate is_usable) const {
+    std::uint32_t best_spine = kNoIndex;
+    int best_credit = kMinCredit - 1;
+    std::uint32_t spine = nic.draw_label();
+    for (std::uint32_t count = 0; count < nic.profile->label_count; ++count) {
+      const int credit = shares_.empty() ? 0 : credits_[spine * shares_.size() + plane];
+      if (credit > best_credit && is_usable(spine)) {
+        best_spine = spine;
+        best_credit = credit;
+      }
+      spine = (spine + nic.profile->port_stride) % nic.profile->label_count;
+    }
+    return best_spine;
+  }
+
+  // Takes a slot whose route is retired in `plane`, and returns whether it may use `spine`.
+  [[nodiscard]] bool admit_detour(NicContext& nic, std::uint32_t plane, std::uint32_t spine) {
+    if (shares_.empty()) {
+      return false;
+    }
+    shares_[plane] = std::min(shares_[plane] + nic.profile->detour_gain, 1 + kMargin);
+    const bool is_admitted = credits_[spine * shares_.size() + plane] > 0 ||
+                             shares_[plane] > kMargin + nic.draw_fraction();
+    add_credit(plane, spine, is_admitted ? -kDetourCost : 0);
+    return is_admitted;
+  }
+
+  [[nodiscard]] std::size_t get_memory_size() const {
+    return shares_.get_memory_size() + credits_.get_memory_size();
+  }
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(shares_, credits_);
+  }
+
  private:
+  static constexpr int kDetourCost = 2;  // In marks.
+  static constexpr int kMinCredit = -2 * kDetourCost;
   // Added to each share, since a short queue marks only a few packets.
   static constexpr float kMargin = 0.25F;
 
-  PlaneMask planes_ = 0;  // That have had a retired slot.
-  std::array<float, kMaxPlaneCount> shares_{};
+  void add_credit(std::uint32_t plane, std::uint32_t spine, int amount) {
+    std::int8_t& credit = credits_[spine * shares_.size() + plane];
+    credit = static_cast<std::int8_t>(std::clamp(credit + amount, kMinCredit, INT8_MAX));
+  }
+
+  FlatArray<float> shares_;         // By plane.
+  FlatArray<std::int8_t> credits_;  // By spine, then plane.
 };
 
 }  // namespace spray::transport

@@ -4,11 +4,6 @@
 
 namespace spray::transport {
 
-float LabelQueue::compute_packet_share(const Profile& profile) const {
-  return std::max(packet_interval_, convert_to_float(profile.packet_time)) /
-         (convert_to_float(profile.round_trip) + mean_delay_);
-}
-
 // Copies alone would leave ever fewer distinct labels, and never find an unused link.
 std::uint16_t LabelQueue::create_label(NicContext& nic) {
   constexpr float kRandomShare = 0.125F;
@@ -30,19 +25,12 @@ void LabelQueue::insert_entry(Entry entry) {
 
 std::uint16_t LabelQueue::take_label(NicContext& nic, Picoseconds now) {
   constexpr float kIntervalGain = 0.125F;
-  constexpr float kMaxAgePacketCount = 64;
   if (last_send_time_ != kNever) {
     const float interval = convert_to_float(
         std::clamp(now - last_send_time_, Picoseconds{1}, nic.profile->single_label_interval));
     packet_interval_ += (packet_interval_ == 0 ? 1 : kIntervalGain) * (interval - packet_interval_);
   }
   last_send_time_ = now;
-  // A lower rate or a shorter round trip leaves surplus labels, which would delay the feedback.
-  // Those that a short pause between writes leaves are still balanced, and stay.
-  const float max_age = 2 * mean_hold_time_ + kMaxAgePacketCount * packet_interval_;
-  if (entries_.get_size() > 2 && entries_[1].compute_age(now) > max_age) {
-    entries_.pop_front();
-  }
   // The label of a packet that arrived earlier may still wait for the other members of its stripe.
   const float min_age = 0.75F * mean_hold_time_ + 0.5F * packet_interval_;
   if (entries_.is_empty() || entries_[0].compute_age(now) < min_age) {
@@ -55,8 +43,7 @@ std::uint16_t LabelQueue::take_label(NicContext& nic, Picoseconds now) {
 
 // With a replacement gain of 1, the labels of a link would remove its excess queue in a round trip.
 void LabelQueue::return_label(NicContext& nic, const Sample& sample) {
-  constexpr float kAveragesPerRoundTrip = 5;
-  constexpr float kMaxAverageGain = 0.15F;
+  constexpr float kMinAverageGain = 0.15F;
   constexpr float kInitialGainDecay = 0.75F;
   constexpr float kReplacementGain = 0.6F;
   constexpr float kPostponementGain = 0.25F;
@@ -66,10 +53,8 @@ void LabelQueue::return_label(NicContext& nic, const Sample& sample) {
   constexpr float kAgePenalty = 0.75F;
   const Profile& profile = *nic.profile;
   const float packet_time = convert_to_float(profile.packet_time);
-  const float gain =
-      std::max(std::min(kAveragesPerRoundTrip * compute_packet_share(profile), kMaxAverageGain),
-               initial_gain_);
-  initial_gain_ = std::max(kInitialGainDecay * initial_gain_, kMinShare);
+  const float gain = average_gain_;
+  average_gain_ = std::max(kInitialGainDecay * gain, kMinAverageGain);
   mean_delay_ += gain * (sample.delay - mean_delay_);
   fastest_delay_ += kAgePenalty * packet_time;
   if (!sample.is_trimmed) {

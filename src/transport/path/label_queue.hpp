@@ -44,7 +44,7 @@ class LabelQueue {
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(entries_, last_send_time_, packet_interval_, mean_delay_, mean_hold_time_,
-            initial_gain_, replacement_credit_, fastest_delay_, fastest_label_, retired_labels_);
+            average_gain_, replacement_credit_, fastest_delay_, fastest_label_, retired_labels_);
   }
 
  private:
@@ -77,8 +77,6 @@ class LabelQueue {
 
   std::uint16_t create_label(NicContext& nic);
   void insert_entry(Entry entry);
-  // The part of a round trip between two packets.
-  [[nodiscard]] float compute_packet_share(const Profile& profile) const;
   [[nodiscard]] std::size_t compute_max_retired_count(const Profile& profile) const;
 
   RingQueue<Entry> entries_;  // Oldest first.
@@ -87,7 +85,7 @@ class LabelQueue {
   float packet_interval_ = 0;
   float mean_delay_ = 0;
   float mean_hold_time_ = 0;
-  float initial_gain_ = 1;  // Lower bound on the gain of the last two; falls with each sample.
+  float average_gain_ = 1;  // Of the last two; falls with the first samples.
   float replacement_credit_ = 0.5F;
   // The best recent sample, or kNoDelay once its label is copied or lost.
   float fastest_delay_ = kNoDelay;

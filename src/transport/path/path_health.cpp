@@ -1,5 +1,6 @@
 #include "transport/path/path_health.hpp"
 
+#include <functional>
 #include <utility>
 
 #include "transport/congestion_feedback.hpp"
@@ -7,12 +8,10 @@
 namespace spray::transport {
 namespace {
 
-using Evidence = RouteWeight::Evidence;
+using Evidence = ComponentHealth::Evidence;
 
 // This many consecutive symptoms in a plane implicate the port that their routes share.
 constexpr std::uint32_t kPortRunLength = 3;
-// So do this many lossy routes.
-constexpr std::uint32_t kLossyPortRouteCount = 2;
 
 // Bounds the first hold-down of a link, in round trips.
 constexpr std::uint32_t kMaxSiblingCount = 256;
@@ -39,10 +38,8 @@ void PathHealth::visit_links(const NicContext& nic, std::uint32_t leaf, std::uin
   }
 }
 
-void PathHealth::prepare_stripe(NicContext& nic, PeerPaths& paths, Picoseconds slack) const {
+void PathHealth::prepare_stripe(const NicContext& nic, PeerPaths& paths, Picoseconds slack) const {
   paths.slack = CompactNumber::encode(convert_to_float(slack));
-  paths.weight_threshold =
-      nic.draw_below(RouteWeight::kFullWeight) & (RouteWeight::kFullWeight - 1U);
   paths.has_port_entries = false;
   const Picoseconds min_rtt = get_min_rtt(*nic.profile);
   PlaneMask retired_planes = 0;
@@ -51,13 +48,13 @@ void PathHealth::prepare_stripe(NicContext& nic, PeerPaths& paths, Picoseconds s
   Picoseconds max_delay{0};
   visit_ports(nic, paths.peer, [&](const Entry& entry) {
     const PlaneMask plane_bit = entry.component.get_plane_bit();
-    if (!entry.component.is_local(nic) && !entry.weight.is_healthy()) {
+    if (!entry.component.is_local(nic) && !entry.health.is_healthy()) {
       paths.has_port_entries = true;
-      retired_planes |= entry.weight.is_retired() ? plane_bit : 0;
+      retired_planes |= entry.health.is_retired() ? plane_bit : 0;
     }
-    penalized_planes |= entry.weight.get_penalty(min_rtt) > slack ? plane_bit : 0;
-    late_planes |= entry.weight.get_excess_delay() > slack ? plane_bit : 0;
-    max_delay = std::max(max_delay, entry.weight.get_excess_delay());
+    penalized_planes |= entry.health.get_penalty(min_rtt) > slack ? plane_bit : 0;
+    late_planes |= entry.health.get_excess_delay() > slack ? plane_bit : 0;
+    max_delay = std::max(max_delay, entry.health.get_excess_delay());
   });
   const PlaneMask planes =
       get_usable_planes(nic) & ~(retired_planes | paths.advertisement.retired_planes);
@@ -76,9 +73,8 @@ PlaneMask PathHealth::find_avoided_links(const NicContext& nic, const PeerPaths&
                                          std::uint32_t label) const {
   PlaneMask planes = 0;
   visit_links(nic, paths.leaf, label, [&](const Entry& entry) {
-    if (entry.weight.get_weight() <= paths.weight_threshold ||
-        convert_to_float(entry.weight.get_penalty(get_min_rtt(*nic.profile))) >
-            paths.slack.decode()) {
+    if (entry.health.is_retired() || convert_to_float(entry.health.get_penalty(
+                                         get_min_rtt(*nic.profile))) > paths.slack.decode()) {
       planes |= entry.component.get_plane_bit();
     }
   });
@@ -90,7 +86,7 @@ Picoseconds PathHealth::find_excess_delay(const NicContext& nic, const PeerPaths
   Picoseconds delay{0};
   const auto include_entry = [&](const Entry& entry) {
     if ((planes & entry.component.get_plane_bit()) != 0) {
-      delay = std::max(delay, entry.weight.get_excess_delay());
+      delay = std::max(delay, entry.health.get_excess_delay());
     }
   };
   visit_ports(nic, paths.peer, include_entry);
@@ -98,34 +94,40 @@ Picoseconds PathHealth::find_excess_delay(const NicContext& nic, const PeerPaths
   return delay;
 }
 
-RouteWeight::Scale PathHealth::get_scale(const Profile& profile, Component component) const {
+ComponentHealth::Scale PathHealth::get_scale(const Profile& profile, Component component) const {
   return {.min_rtt = get_min_rtt(profile),
           .sibling_count = component.is_port() ? profile.port_count
                                                : std::min(profile.port_count * profile.label_count,
                                                           kMaxSiblingCount),
-          .max_excess_delay = profile.max_excess_delay};
+          .max_excess_delay = profile.max_excess_delay,
+          .has_paired_probes = component.is_port()};
 }
 
-template <typename Update>
-void PathHealth::update_weight(NicContext& nic, Component component, NicId probe_target,
-                               Picoseconds now, Update update) {
+template <typename Update, typename... Arguments>
+void PathHealth::update_health(NicContext& nic, Component component, NicId probe_target,
+                               Picoseconds now, Update update, Arguments... arguments) {
   table_.update_entry(nic, component, now, [&](Entry& entry) {
     entry.probe_target = probe_target;
-    update(entry.weight, get_scale(*nic.profile, component));
-    next_timer_time_ = std::min(next_timer_time_, entry.weight.get_due_time());
+    std::invoke(update, entry.health, get_scale(*nic.profile, component), arguments..., now);
+    next_timer_time_ = std::min(next_timer_time_, entry.health.get_due_time());
   });
 }
 
 std::optional<Component> PathHealth::extend_runs(const NicContext& nic, PeerPaths& paths,
-                                                 std::uint32_t plane) {
+                                                 const SentRoute& route) {
   const Profile& profile = *nic.profile;
-  if (profile.port_count == 1) {
+  const std::uint32_t plane = route.plane;
+  // After a write's last timely packet, all symptoms of one bad link are consecutive.
+  const Component link = Component::make_link(paths.leaf, route.label, plane);
+  const Component last_link = std::exchange(last_symptom_link_, link);
+  const bool is_same_link = last_link.key == link.key && profile.retires_links &&
+                            profile.label_count > 1 && paths.leaf != nic.location.leaf;
+  if (profile.port_count == 1 || is_same_link) {
     return std::nullopt;
   }
   // Entropy labels keep hashing to a bad link, so short runs happen by chance.
   const std::uint32_t length = profile.balances_labels ? SymptomRuns::kMaxLength : kPortRunLength;
-  if (std::exchange(last_symptom_leaf_, paths.leaf) != paths.leaf &&
-      symptom_runs_.record_symptom(plane) >= length) {
+  if (last_link.get_node() != paths.leaf && symptom_runs_.record_symptom(plane) >= length) {
     return Component::make_port(nic.id, plane);
   }
   if (paths.symptom_runs.record_symptom(plane) >= std::min(length, profile.label_count)) {
@@ -135,31 +137,20 @@ std::optional<Component> PathHealth::extend_runs(const NicContext& nic, PeerPath
   return std::nullopt;
 }
 
-// A packet with `label` was lost, and its route is not down. Such losses on different routes show
-// that the port which they share is lossy.
-void PathHealth::count_port_losses(NicContext& nic, PeerPaths& paths, std::uint32_t plane,
-                                   std::uint32_t label, Picoseconds now) {
-  const Profile& profile = *nic.profile;
-  const auto leaf = static_cast<std::uint8_t>(paths.leaf);
-  bool has_new_penalty = false;
+// A packet was lost, and its route is not down. Two such losses show that the peer's port is lossy,
+// or the NIC's own if they were to different leaves.
+void PathHealth::record_port_loss(NicContext& nic, PeerPaths& paths, std::uint32_t plane,
+                                  Picoseconds now) {
+  const bool had_penalty = find_penalized_port(nic, paths, plane).has_value();
+  const bool is_other_leaf = std::exchange(last_loss_leaf_, paths.leaf) != paths.leaf;
   for (const NicId node : {nic.id, paths.peer}) {
-    table_.update_entry(nic, Component::make_port(node, plane), now, [&](Entry& entry) {
-      if (entry.loss_count == 0 ||
-          (entry.last_loss_label != label && (entry.last_loss_leaf != leaf || node != nic.id))) {
-        entry.loss_count = std::min<std::uint8_t>(entry.loss_count + 1, kLossyPortRouteCount);
-        entry.last_loss_label = static_cast<std::uint16_t>(label);
-        entry.last_loss_leaf = leaf;
-      }
-      entry.weight.retain_until(now + profile.hold_down_time);
-      if (entry.loss_count >= kLossyPortRouteCount) {
-        has_new_penalty = has_new_penalty || entry.weight.is_healthy();
-        paths.has_port_entries = true;
-        entry.weight.record_sporadic_loss(get_scale(profile, entry.component), now);
-      }
-      next_timer_time_ = std::min(next_timer_time_, entry.weight.get_due_time());
-    });
+    if (node != nic.id || is_other_leaf) {
+      update_health(nic, Component::make_port(node, plane), node, now,
+                    &ComponentHealth::record_sporadic_loss);
+    }
   }
-  if (has_new_penalty) {
+  paths.has_port_entries = true;
+  if (!had_penalty && find_penalized_port(nic, paths, plane)) {
     forget_links(nic, plane, std::nullopt, now);
   }
 }
@@ -172,7 +163,7 @@ void PathHealth::forget_links(NicContext& nic, std::uint32_t plane,
     const Component link = entry.component;
     const bool is_explained = dead_leaf
                                   ? *dead_leaf == nic.location.leaf || *dead_leaf == link.get_node()
-                                  : entry.weight.get_state() != RouteWeight::State::kDown;
+                                  : entry.health.get_state() != ComponentHealth::State::kDown;
     return link.is_port() || link.get_plane() != plane || !is_explained;
   });
 }
@@ -181,11 +172,10 @@ void PathHealth::record_loss(NicContext& nic, PeerPaths& paths, const SentRoute&
                              bool is_certain, Picoseconds now) {
   const Profile& profile = *nic.profile;
   const PlaneMask plane_bit = PlaneMask{1} << route.plane;
-  PlaneMask explained_planes = ~nic.up_planes | paths.advertisement.retired_planes |
-                               find_advertised_links(paths, route.label);
+  PlaneMask explained_planes = ~nic.up_planes | find_advertised_links(paths, route.label);
   // So does an outage that has ended since.
   const auto include_entry = [&](const Entry& entry) {
-    if (entry.weight.is_retired() || route.send_time < entry.weight.get_change_time()) {
+    if (entry.health.is_retired() || route.send_time < entry.health.get_change_time()) {
       explained_planes |= entry.component.get_plane_bit();
     }
   };
@@ -194,10 +184,17 @@ void PathHealth::record_loss(NicContext& nic, PeerPaths& paths, const SentRoute&
   if (!profile.retires_planes || (explained_planes & plane_bit) != 0) {
     return;
   }
+  // The peer advertises each outage of its port, but not that the port flaps.
+  if ((paths.advertisement.retired_planes & plane_bit) != 0) {
+    if (paths.symptom_runs.record_symptom(route.plane) == 1) {
+      record_port_loss(nic, paths, route.plane, now);
+    }
+    return;
+  }
   const bool starts_run =
       ((symptom_runs_.get_suspect_planes() | paths.symptom_runs.get_suspect_planes()) &
        plane_bit) == 0;
-  if (const std::optional<Component> port = extend_runs(nic, paths, route.plane)) {
+  if (const std::optional<Component> port = extend_runs(nic, paths, route)) {
     record_failure(nic, *port, paths.peer, Evidence::kLoss, now);
     forget_links(nic, route.plane, port->is_local(nic) ? nic.location.leaf : paths.leaf, now);
     paths.avoided_planes |= plane_bit;
@@ -208,7 +205,7 @@ void PathHealth::record_loss(NicContext& nic, PeerPaths& paths, const SentRoute&
   // The losses of a run count once, since they may be the start of an outage. Those of a link count
   // when it answers a probe.
   if (profile.port_count > 1 && is_certain && starts_run && (!has_link || is_port_suspect)) {
-    count_port_losses(nic, paths, route.plane, route.label, now);
+    record_port_loss(nic, paths, route.plane, now);
   }
   // Probes and reports about the only route would just add to its load.
   if (has_link && profile.port_count * profile.label_count > 1) {
@@ -219,18 +216,15 @@ void PathHealth::record_loss(NicContext& nic, PeerPaths& paths, const SentRoute&
 
 void PathHealth::record_failure(NicContext& nic, Component component, NicId probe_target,
                                 Evidence evidence, Picoseconds now) {
-  update_weight(nic, component, probe_target, now, [&](RouteWeight& weight, const auto& /*scale*/) {
-    weight.record_failure(evidence, now);
-  });
+  update_health(nic, component, probe_target, now,
+                [&](ComponentHealth& health, auto&&...) { health.record_failure(evidence, now); });
 }
 
 void PathHealth::cancel_loss(NicContext& nic, const PeerPaths& paths, const SentRoute& route,
                              Picoseconds now) {
   const Component link = Component::make_link(paths.leaf, route.label, route.plane);
-  if (nic.profile->retires_links && !link.is_local(nic) && !table_.get_weight(link).is_healthy()) {
-    update_weight(nic, link, paths.peer, now, [&](RouteWeight& weight, const auto& scale) {
-      weight.cancel_failure(scale, now);
-    });
+  if (nic.profile->retires_links && !link.is_local(nic) && !table_.get_health(link).is_healthy()) {
+    update_health(nic, link, paths.peer, now, &ComponentHealth::withdraw_failure);
   }
 }
 
@@ -239,7 +233,7 @@ std::optional<Component> PathHealth::find_penalized_port(const NicContext& nic,
                                                          std::uint32_t plane) const {
   for (const NicId node : {paths.peer, nic.id}) {
     const Component port = Component::make_port(node, plane);
-    if (!table_.get_weight(port).is_healthy()) {
+    if (!table_.get_health(port).is_healthy()) {
       return port;
     }
   }
@@ -247,46 +241,40 @@ std::optional<Component> PathHealth::find_penalized_port(const NicContext& nic,
 }
 
 void PathHealth::record_delay(NicContext& nic, PeerPaths& paths, const SentRoute& route,
-                              Picoseconds excess_delay, Picoseconds tolerance, bool is_marked,
-                              Picoseconds now) {
+                              Picoseconds excess_delay, bool is_marked, Picoseconds now) {
+  const Profile& profile = *nic.profile;
   std::optional<Component> port = find_penalized_port(nic, paths, route.plane);
   if (!port) {
-    port = extend_runs(nic, paths, route.plane);
+    port = extend_runs(nic, paths, route);
     if (port) {
       forget_links(nic, route.plane, std::nullopt, now);
     }
   }
+  const Component link = Component::make_link(paths.leaf, route.label, route.plane);
   if (port) {
-    update_weight(nic, *port, paths.peer, now, [&](RouteWeight& weight, const auto& scale) {
-      weight.record_delay(scale, excess_delay, now);
-    });
-  } else if (nic.profile->retires_links && paths.leaf != nic.location.leaf) {
-    update_weight(
-        nic, Component::make_link(paths.leaf, route.label, route.plane), paths.peer, now,
-        [&](RouteWeight& weight, const auto& scale) {
-          // A queue that one link at its full rate explains is left to congestion control.
-          const bool is_overloaded =
-              excess_delay > std::min(nic.profile->drain_time, 4 * scale.min_rtt) * 3 / 2 &&
-              (is_marked ||
-               (weight.has_penalty() && excess_delay > weight.get_excess_delay() + tolerance));
-          if (!weight.is_retired()) {
-            weight.record_delay(scale, excess_delay, now);
-          }
-          if (is_overloaded) {
-            weight.record_overload(scale, route.send_time, now);
-          }
-        });
+    update_health(nic, *port, paths.peer, now, &ComponentHealth::record_delay, excess_delay);
+  } else if (profile.retires_links && !link.is_local(nic) &&
+             !table_.get_health(link).is_retired()) {
+    update_health(nic, link, paths.peer, now, &ComponentHealth::record_delay, excess_delay);
+    // A queue that a link at its full rate explains is left to congestion control. A wrong
+    // retirement overloads the other links, so with few of them the threshold is higher.
+    const float queue_count =
+        1.5F + 16.0F / static_cast<float>(get_scale(profile, link).sibling_count);
+    if (is_marked &&
+        excess_delay > std::min(profile.drain_time, 4 * get_min_rtt(profile)) * queue_count) {
+      update_health(nic, link, paths.peer, now, &ComponentHealth::hold_down);
+    }
   }
 }
 
 void PathHealth::report_loss(NicContext& nic, const PeerPaths& paths, const SentRoute& route,
                              Picoseconds now) {
-  const RouteWeight weight =
-      table_.get_weight(Component::make_link(paths.leaf, route.label, route.plane));
+  const ComponentHealth health =
+      table_.get_health(Component::make_link(paths.leaf, route.label, route.plane));
   // A loss that a wider component explains by now needs no report, and a second one within a round
   // trip is rarely a second faulty link.
-  if (!nic.profile->retires_links || !weight.is_retired() || now < next_report_time_ ||
-      table_.get_weight(Component::make_link(nic.location.leaf, route.label, route.plane))
+  if (!nic.profile->retires_links || !health.is_retired() || now < next_report_time_ ||
+      table_.get_health(Component::make_link(nic.location.leaf, route.label, route.plane))
           .is_retired()) {
     return;
   }
@@ -296,7 +284,7 @@ void PathHealth::report_loss(NicContext& nic, const PeerPaths& paths, const Sent
         LinkArbiter::find_arbiter(*nic.profile->topology, near_leaf, route.plane, route.label);
     send_link_packet(nic, PacketKind::kLossReport, arbiter,
                      {route.plane, route.label, near_nic, far_leaf},
-                     weight.is_probed() ? HeaderFlags::kIsRouteDown : 0);
+                     health.is_probed() ? HeaderFlags::kIsRouteDown : 0);
   };
   send_report(nic.location.leaf, nic.id, paths.leaf);
   send_report(paths.leaf, paths.peer, nic.location.leaf);
@@ -336,7 +324,7 @@ void PathHealth::handle_link_packet(NicContext& nic, const PacketHeader& header,
   const Component local_link = Component::make_link(nic.location.leaf, fields.spine, fields.plane);
   const Component link = Component::make_link(fields.far_leaf, fields.spine, fields.plane);
   for (const Component component : {port, local_link, link}) {
-    if (table_.get_weight(component).get_state() != RouteWeight::State::kInUse) {
+    if (table_.get_health(component).get_state() != ComponentHealth::State::kInUse) {
       return;
     }
   }
@@ -348,29 +336,19 @@ void PathHealth::handle_link_packet(NicContext& nic, const PacketHeader& header,
       }
     }
   }
-  // Several lossy links of one switch are rather a lossy port or switch.
-  const auto lossy_count = std::ranges::count_if(table_.get_entries(), [&](const Entry& entry) {
-    return entry.component.get_plane() == fields.plane &&
-           entry.component.get_node() == fields.far_leaf &&
-           entry.weight.get_state() == RouteWeight::State::kHeld;
-  });
   const NicId target =
       LinkArbiter::find_arbiter(*profile.topology, fields.far_leaf, fields.plane, fields.spine);
-  const Evidence loss_evidence =
-      lossy_count <= kLossyPortRouteCount ? Evidence::kLoss : Evidence::kDoubtfulLoss;
   record_failure(
       nic, link, target,
-      (header.flags & HeaderFlags::kIsRouteDown) != 0 ? Evidence::kOutage : loss_evidence, now);
+      (header.flags & HeaderFlags::kIsRouteDown) != 0 ? Evidence::kOutage : Evidence::kLoss, now);
 }
 
 void PathHealth::handle_link_signal(NicContext& nic, std::uint32_t plane, bool is_up,
                                     Picoseconds now) {
+  const Component port = Component::make_port(nic.id, plane);
   if (nic.profile->balances_planes) {
-    update_weight(nic, Component::make_port(nic.id, plane), nic.id, now,
-                  [&](RouteWeight& weight, const auto& scale) {
-                    is_up ? static_cast<void>(weight.record_answer(scale, now))
-                          : weight.record_failure(Evidence::kOutage, now);
-                  });
+    is_up ? update_health(nic, port, nic.id, now, &ComponentHealth::record_answer)
+          : record_failure(nic, port, nic.id, Evidence::kOutage, now);
   }
 }
 
@@ -386,26 +364,30 @@ void PathHealth::handle_probe_reply(NicContext& nic, PeerPaths* paths, const Pac
       paths != nullptr && find_penalized_port(nic, *paths, plane).has_value();
   bool is_route_lossy = false;
   const auto record_answer = [&](Component component) {
-    const RouteWeight earlier = table_.get_weight(component);
+    const ComponentHealth earlier = table_.get_health(component);
     // The packet that restored a port may have met only a part of its new delay.
     const bool updates_delay =
         is_delayed && component.is_port() && earlier.get_excess_delay().count() != 0;
-    if (!earlier.is_probed() && !updates_delay && !(was_silent && earlier.is_retired())) {
+    if (!earlier.is_probed() && !earlier.is_unconfirmed() && !updates_delay &&
+        !(was_silent && earlier.is_retired())) {
       return;
     }
-    update_weight(nic, component, header.source, now, [&](RouteWeight& weight, const auto& scale) {
-      if (was_silent || (earlier.get_state() == RouteWeight::State::kSuspect && is_port_suspect)) {
-        weight.cancel_failure(scale, now);
-      } else if (!is_delayed) {
-        is_route_lossy |=
-            weight.record_answer(scale, now) && !component.is_port() && !component.is_local(nic);
-      } else if (component.is_port()) {
-        weight.record_delay(scale, excess_delay, now);
-      } else {
-        // The probes of a link's many users can be the queue that delays them.
-        weight.hold_down(scale, now);
-      }
-    });
+    const bool is_lossy_link = !component.is_port() && earlier.is_lossy_if_answered();
+    // A port with a penalty explains the loss on a link that answers at once.
+    if (was_silent ||
+        (is_port_suspect &&
+         (is_lossy_link || earlier.get_state() == ComponentHealth::State::kSuspect))) {
+      update_health(nic, component, header.source, now, &ComponentHealth::cancel_failure);
+    } else if (!is_delayed) {
+      is_route_lossy |= is_lossy_link && !earlier.has_penalty() && !component.is_local(nic);
+      update_health(nic, component, header.source, now, &ComponentHealth::record_answer);
+    } else if (component.is_port()) {
+      update_health(nic, component, header.source, now, &ComponentHealth::record_delay,
+                    excess_delay);
+    } else {
+      // The probes of a link's many users can be the queue that delays them.
+      update_health(nic, component, header.source, now, &ComponentHealth::hold_down);
+    }
   };
   record_answer(Component::make_port(nic.id, plane));
   record_answer(Component::make_port(header.source, plane));
@@ -415,7 +397,7 @@ void PathHealth::handle_probe_reply(NicContext& nic, PeerPaths* paths, const Pac
   }
   if (paths != nullptr) {
     if (is_route_lossy && profile.port_count > 1) {
-      count_port_losses(nic, *paths, plane, header.label, now);
+      record_port_loss(nic, *paths, plane, now);
     }
     min_rtt_.handle_probe_reply(nic, paths->rtt, header, now);
     record_deliveries(nic, *paths, PlaneMask{1} << plane);
@@ -432,15 +414,17 @@ void PathHealth::send_probe(NicContext& nic, const Entry& entry, Picoseconds now
   if (component.is_local(nic)) {
     // A peer on the same leaf would not show that the leaf's uplinks work.
     target = remote_peer_ != nic.id || !component.is_port() ? remote_peer_ : recent_peer_;
-  } else if (!component.is_port() && !entry.weight.needs_initial_probe() &&
+  } else if (!component.is_port() && !entry.health.needs_initial_probe() &&
              nic.draw_below(2) == 0) {
     // The fault may be the target's own port.
     target = LinkArbiter::find_arbiter(*nic.profile->topology, component.get_node(),
                                        component.get_plane(), nic.draw_below(kNoIndex));
   }
   if (target != nic.id && (nic.up_planes & component.get_plane_bit()) != 0) {
-    nic.queue_probe(target, component.get_plane_bit(),
-                    component.is_port() ? nic.draw_label() : component.get_spine(), now);
+    const std::uint32_t label = component.is_port() ? nic.draw_label() : component.get_spine();
+    for (int count = component.is_port() ? 2 : 1; count != 0; --count) {
+      nic.queue_probe(target, component.get_plane_bit(), label, now);
+    }
   }
 }
 
@@ -452,23 +436,23 @@ void PathHealth::run_timers(NicContext& nic, NicId sender, Picoseconds now) {
   }
   const Picoseconds min_interval =
       kHeaderSlotsPerRouteProbe * profile.header_time *
-      std::ranges::count_if(table_.get_entries(), &RouteWeight::is_probed, &Entry::weight);
+      std::ranges::count_if(table_.get_entries(), &ComponentHealth::is_probed, &Entry::health);
   Picoseconds next_time = kNever;
   table_.update_entries(nic, now, [&](Entry& entry) {
-    RouteWeight& weight = entry.weight;
-    if (weight.get_due_time() <= now && weight.is_probed()) {
+    ComponentHealth& health = entry.health;
+    if (health.get_due_time() <= now && health.is_probed()) {
       send_probe(nic, entry, now);
       // A retired port costs more than a retired link.
       const Picoseconds interval =
           entry.component.is_port() ? profile.plane_probe_interval : profile.probe_interval;
-      weight.record_probe(now + (weight.needs_initial_probe() && !entry.component.is_port()
+      health.record_probe(now + (health.needs_initial_probe() && !entry.component.is_port()
                                      ? get_min_rtt(profile)
                                      : std::max(interval, min_interval)));
-    } else if (weight.get_due_time() <= now &&
-               !weight.expire(get_scale(profile, entry.component), now)) {
+    } else if (health.get_due_time() <= now &&
+               !health.expire(get_scale(profile, entry.component), now)) {
       return false;
     }
-    next_time = std::min(next_time, weight.get_due_time());
+    next_time = std::min(next_time, health.get_due_time());
     return true;
   });
   // The table is scanned a few times in each interval, however many entries are probed.

@@ -16,14 +16,14 @@ struct SentRoute {
 };
 
 // Decides which routes a NIC uses. It attributes each lost, late or trimmed packet to the narrowest
-// component that explains the symptoms so far, whose RouteWeight then responds. Probes are sent
+// component that explains the symptoms so far, whose ComponentHealth then responds. Probes are sent
 // only beside other traffic, so an idle NIC has no timer.
 class PathHealth {
  public:
   PathHealth(const Profile& profile, NicId nic)
       : recent_peer_(nic), remote_peer_(nic), min_rtt_(profile) {}
 
-  // Never empty: when every port is retired, the weights carry no information.
+  // Never empty: when every port is retired, their states carry no information.
   [[nodiscard]] PlaneMask get_usable_planes(const NicContext& nic) const {
     return select_nonempty(nic.up_planes & ~table_.get_summary().advertisement.retired_planes,
                            select_nonempty(nic.up_planes, nic.location.plane_mask));
@@ -34,7 +34,8 @@ class PathHealth {
     return paths.has_port_entries || paths.avoided_planes != 0 || has_penalties();
   }
   // Sets the routes that the next two functions allow to a stripe that can be `slack` late.
-  [[gnu::noinline]] void prepare_stripe(NicContext& nic, PeerPaths& paths, Picoseconds slack) const;
+  [[gnu::noinline]] void prepare_stripe(const NicContext& nic, PeerPaths& paths,
+                                        Picoseconds slack) const;
   // The subset of `planes` that reaches the peer. Never empty if `planes` is not.
   [[nodiscard]] static PlaneMask get_usable_planes(const PeerPaths& paths, PlaneMask planes) {
     return select_nonempty(planes & ~(paths.avoided_planes | paths.advertisement.retired_planes),
@@ -106,10 +107,9 @@ class PathHealth {
   // It was not: tells the arbiters of the route that it retired.
   void report_loss(NicContext& nic, const PeerPaths& paths, const SentRoute& route,
                    Picoseconds now);
-  // A packet arrived `excess_delay` after its siblings, of which chance explains `tolerance`.
+  // A packet arrived `excess_delay` after its siblings.
   void record_delay(NicContext& nic, PeerPaths& paths, const SentRoute& route,
-                    Picoseconds excess_delay, Picoseconds tolerance, bool is_marked,
-                    Picoseconds now);
+                    Picoseconds excess_delay, bool is_marked, Picoseconds now);
 
   void handle_link_signal(NicContext& nic, std::uint32_t plane, bool is_up, Picoseconds now);
   // `paths` is null if there is no connection to the source of the reply. If that peer
@@ -131,8 +131,8 @@ class PathHealth {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(next_timer_time_, symptom_runs_, recent_peer_, remote_peer_, last_symptom_leaf_, table_,
-            min_rtt_, next_report_time_, arbiter_);
+    archive(next_timer_time_, symptom_runs_, recent_peer_, remote_peer_, last_loss_leaf_,
+            last_symptom_link_, table_, min_rtt_, next_report_time_, arbiter_);
   }
 
  private:
@@ -158,21 +158,20 @@ class PathHealth {
                                                             const PeerPaths& paths,
                                                             std::uint32_t label) const;
 
-  [[nodiscard]] RouteWeight::Scale get_scale(const Profile& profile, Component component) const;
-  // Calls `update` with the weight of `component` and its scale.
-  template <typename Update>
-  void update_weight(NicContext& nic, Component component, NicId probe_target, Picoseconds now,
-                     Update update);
+  [[nodiscard]] ComponentHealth::Scale get_scale(const Profile& profile, Component component) const;
+  // Invokes `update` with the health of `component`, its scale, `arguments` and `now`.
+  template <typename Update, typename... Arguments>
+  void update_health(NicContext& nic, Component component, NicId probe_target, Picoseconds now,
+                     Update update, Arguments... arguments);
   [[nodiscard]] std::optional<Component> find_penalized_port(const NicContext& nic,
                                                              const PeerPaths& paths,
                                                              std::uint32_t plane) const;
   // Counts a symptom in `plane`, and returns the port that a run of them implicates.
   std::optional<Component> extend_runs(const NicContext& nic, PeerPaths& paths,
-                                       std::uint32_t plane);
+                                       const SentRoute& route);
   void record_failure(NicContext& nic, Component component, NicId probe_target,
-                      RouteWeight::Evidence evidence, Picoseconds now);
-  void count_port_losses(NicContext& nic, PeerPaths& paths, std::uint32_t plane,
-                         std::uint32_t label, Picoseconds now);
+                      ComponentHealth::Evidence evidence, Picoseconds now);
+  void record_port_loss(NicContext& nic, PeerPaths& paths, std::uint32_t plane, Picoseconds now);
   void forget_links(NicContext& nic, std::uint32_t plane, std::optional<std::uint32_t> dead_leaf,
                     Picoseconds now);
   void send_probe(NicContext& nic, const Entry& entry, Picoseconds now) const;
@@ -183,10 +182,11 @@ class PathHealth {
   SymptomRuns symptom_runs_;  // Counts only those to a different leaf than the one before.
   NicId recent_peer_;         // Probe targets that answered lately; this NIC if there is none.
   NicId remote_peer_;
-  std::uint32_t last_symptom_leaf_ = kNoIndex;
+  std::uint32_t last_loss_leaf_ = kNoIndex;
   ComponentTable table_;
   MinRttEstimator min_rtt_;
   Picoseconds next_report_time_{0};
+  Component last_symptom_link_ = Component::make_link(kNoIndex, 0);
   LinkArbiter arbiter_;
 };
 

@@ -49,8 +49,7 @@ struct PeerPaths {
   std::uint16_t verified_label = 0;
   std::uint8_t verified_plane = 0;
   bool has_verified_route : 1 = false;
-  bool has_port_entries : 1 = false;      // In the ComponentTable.
-  std::uint8_t weight_threshold : 4 = 0;  // The next stripe takes only routes with a higher weight.
+  bool has_port_entries : 1 = false;  // In the ComponentTable.
 };
 
 }  // namespace spray::transport

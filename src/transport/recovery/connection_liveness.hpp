@@ -39,7 +39,7 @@ struct ConnectionLiveness {
   // grow exponentially in that count. The evidence expires with each probe and each timely ACK.
   // On a host network the cause is rather a paused peer.
   void record_progress(const Profile& profile, Picoseconds now) {
-    if (is_stalled(profile, now) && profile.topology != nullptr) {
+    if (is_stalled(profile, now) && profile.has_bounded_delay) {
       fast_probe_count = kFastProbeCount;
     } else if (is_flapping()) {
       --fast_probe_count;
@@ -57,12 +57,9 @@ struct ConnectionLiveness {
   }
   // The interval of its probes and queries. A long outage costs few, and lasts an eighth longer.
   [[nodiscard]] Picoseconds get_backoff(Picoseconds now) const { return get_stall_time(now) / 8; }
-  // Whether data has made no progress for too long, even if the peer answers. Unless trimmed
-  // headers arrive, other senders can lock a connection out of a full queue until they finish.
+  // Whether data has made no progress for too long, even if the peer answers.
   [[nodiscard]] bool has_progress_timeout(const Profile& profile, Picoseconds now) const {
-    const bool allows_lockout =
-        (!profile.has_trimming || profile.has_scarce_control_buffer) && profile.topology != nullptr;
-    return get_stall_time(now) / (allows_lockout ? 16 : 2) >= profile.config.timeout;
+    return get_stall_time(now) / profile.stall_timeout_count >= profile.config.timeout;
   }
 };
 

@@ -3,10 +3,10 @@
 namespace spray::transport {
 namespace {
 
-// Calls `visit` with the SentRoute of each of `members`.
+// Calls `visit` with each SentRoute that carries one of `members`.
 template <typename Visitor>
 void visit_routes(const SentStripe& stripe, MemberMask members, Visitor visit) {
-  visit_members(stripe.planes, members, [&](std::uint32_t /*index*/, std::uint32_t plane) {
+  visit_planes(stripe.get_planes(members), [&](std::uint32_t plane) {
     visit(SentRoute{plane, stripe.label, stripe.send_time});
   });
 }
@@ -15,7 +15,7 @@ void visit_routes(const SentStripe& stripe, MemberMask members, Visitor visit) {
 // retransmission of one packet could meet such a drop.
 std::uint8_t draw_timer_jitter(NicContext& nic) {
   const Profile& profile = *nic.profile;
-  if (profile.has_trimming || profile.topology == nullptr) {
+  if (profile.has_trimming || !profile.has_bounded_delay) {
     return 0;
   }
   constexpr std::int64_t kMaxJitter = 16;
@@ -30,8 +30,8 @@ SentStripe* LossRecovery::find_lost_stripe(SendConnection& connection) {
   while (connection.flight.has_lost_packets()) {
     const std::uint32_t stripe_id = connection.flight.first_lost_stripe;
     SentStripe& stripe = stripes_[stripe_id];
-    stripe.lost &=
-        static_cast<MemberMask>(~connection.writes.find_acknowledged_members(stripe.sequence));
+    resolve_members(connection, stripe,
+                    stripe.lost & connection.writes.find_acknowledged_members(stripe.sequence));
     if (stripe.lost != 0) {
       return &stripe;
     }
@@ -55,7 +55,9 @@ void LossRecovery::take_lost_packets(NicContext& nic, SendConnection& connection
   sent.write_index = lost_stripe.write_index;
   sent.sequence = lost_stripe.sequence + first_member;
   sent.timer_jitter = draw_timer_jitter(nic);
-  lost_stripe.lost &= static_cast<MemberMask>(~(make_member_mask(packet_count) << first_member));
+  resolve_members(
+      connection, lost_stripe,
+      lost_stripe.lost & static_cast<MemberMask>(make_member_mask(packet_count) << first_member));
   nic.counters.retransmitted_packets += packet_count;
 }
 
@@ -64,6 +66,7 @@ void LossRecovery::remove_stripes(SendConnection& connection, std::uint32_t conn
     SentStripe& stripe = stripes_[stripe_id];
     if (stripe.connection_index == connection_index &&
         (stripe.get_unresolved_members() != 0 || stripe.is_in_lost_list)) {
+      unacknowledged_count_ -= count_bits(stripe.outstanding | stripe.lost);
       stripe.outstanding = stripe.lost = stripe.suspected = 0;
       stripe.is_in_lost_list = false;
       stripes_.release_stripe(stripe_id);
@@ -112,12 +115,27 @@ LossRecovery::AckResult LossRecovery::measure_ack(const Context& context,
   const MemberMask late = arrived != 0 ? record_rtt(context, ack, has_nic_backlog, result) : 0;
   result.min_rtt = health.get_min_rtt(nic, paths);
   health.record_deliveries(nic, paths,
-                           get_member_planes(stripe.planes, (arrived | trimmed) & ~late));
+                           stripe.get_planes(static_cast<MemberMask>((arrived | trimmed) & ~late)));
   return result;
 }
 
-// Sets the queueing delay of `result`, and returns the members that were late. Their delay is a
-// property of their routes, and must reach neither the timers nor the congestion control.
+void LossRecovery::record_late_ack(const Profile& profile, const PacketHeader& header,
+                                   bool was_stalled, Picoseconds now) {
+  const AckFields& ack = header.ack;
+  if (!profile.has_bounded_delay) {
+    if (ack.arrived != 0 && (header.flags & HeaderFlags::kHasNewBytes) == 0) {
+      rtt_.record_duplicate(profile, now);
+    }
+  } else if (ack.trimmed != 0 || (was_stalled && ack.arrived != 0)) {
+    // A deadline that expires before the ACKs come leaves the sender without round-trip samples
+    // and congestion reports, and its repeats then keep the queues full.
+    rtt_.back_off(profile, now);
+    stripes_.set_expiry_age(rtt_.get_query_timeout());
+  }
+}
+
+// Sets the queueing delay of `result`, and returns the members that were late. The known delay
+// of their routes must reach neither the timers nor the congestion control.
 MemberMask LossRecovery::record_rtt(const Context& context, const AckFields& ack,
                                     bool has_nic_backlog, AckResult& result) {
   const auto& [nic, health, connection, now] = context;
@@ -129,7 +147,7 @@ MemberMask LossRecovery::record_rtt(const Context& context, const AckFields& ack
   float rtt = std::max(convert_to_float(result.arrival_time - stripe.send_time), 1.0F);
   // The member that completes a stripe is acknowledged at once, unless the receiver is paused.
   float skew = 0;
-  if (profile.topology == nullptr) {
+  if (!profile.has_bounded_delay) {
     // A long pause of a host must not stretch the timers of later losses up to the timeout.
     rtt = std::min(rtt, convert_to_float(profile.config.timeout / 16));
   } else if ((stripe.outstanding & ~(arrived | result.outcomes.trimmed)) == 0) {
@@ -140,7 +158,9 @@ MemberMask LossRecovery::record_rtt(const Context& context, const AckFields& ack
   // The slowest members, and their delay beyond that of their siblings.
   MemberMask slowest = arrived;
   float excess_delay = 0;
-  if (stripe.first_rtt != 0) {
+  if (stripe.has_shared_plane) {
+    // Its members are apart only if a host has paused, which says nothing of reordering.
+  } else if (stripe.first_rtt != 0) {
     slowest = is_majority ? MemberMask{0} : arrived;
     excess_delay = skew += rtt - stripe.first_rtt;
   } else if (arrived_count > 1) {
@@ -151,13 +171,17 @@ MemberMask LossRecovery::record_rtt(const Context& context, const AckFields& ack
   }
   const float tolerance = rtt_.get_skew_tolerance(convert_to_float(health.get_min_rtt(profile)));
   const bool is_late = excess_delay > tolerance && profile.weighs_delays;
-  if (is_late) [[unlikely]] {
-    attribute_delay(context, stripe, slowest, ack.marked, excess_delay, tolerance);
-  }
   if (is_late || (arrived_count == 1 && health.has_penalties())) [[unlikely]] {
-    const float route_delay = convert_to_float(health.find_excess_delay(
-        nic, connection.paths, get_member_planes(stripe.planes, slowest), stripe.label));
-    skew = std::max(skew - route_delay, 0.0F);
+    const auto find_route_delay = [&] {
+      return convert_to_float(context.health.find_excess_delay(
+          context.nic, context.connection.paths, stripe.get_planes(slowest), stripe.label));
+    };
+    // The timers must allow for a delay that was not known.
+    skew = std::max(skew - find_route_delay(), 0.0F);
+    if (is_late) {
+      attribute_delay(context, stripe, slowest, ack.marked, excess_delay);
+    }
+    const float route_delay = find_route_delay();
     // Without a timely sibling, the ACK has returned on the same route.
     // A delay that one queue can explain is left to the congestion control.
     if (slowest == arrived && route_delay > convert_to_float(profile.drain_time)) {
@@ -182,8 +206,11 @@ MemberMask LossRecovery::record_rtt(const Context& context, const AckFields& ack
       {.first_rtt = stripe.first_rtt,
        .skew = skew,
        .queueing_delay = std::max(stripe.first_rtt - min_rtt, 0.0F),
-       .remaining_count = is_draining ? stripes_.get_count() : RttEstimator::kPeakSampleCount});
-  stripes_.set_expiry_age(rtt_.get_query_timeout());
+       .remaining_count = is_draining ? stripes_.get_count() : RttEstimator::kPeakSampleCount,
+       // One window of a host can have several times kPeakSampleCount stripes.
+       .keeps_peaks = stripe.has_shared_plane && rtt_.is_backing_off(now)});
+  stripes_.set_expiry_age(stripe.has_shared_plane ? rtt_.get_early_query_timeout(min_rtt)
+                                                  : rtt_.get_query_timeout());
   return is_late ? slowest : MemberMask{0};
 }
 
@@ -213,23 +240,17 @@ MemberMask LossRecovery::apply_ack(const Context& context, const AckFields& ack,
   }
   if (stripe.outstanding == 0) {
     release_if_resolved(ack.stripe_id);
+  } else if (!profile.has_bounded_delay) {
+    handle_host_report(context, ack);
   } else if (profile.has_trimming && stripe.has_congestion) {
     stripe.has_sibling = false;  // A trimmed sibling skipped the queue that the others wait in.
-  } else if (count_bits(ack.placed) >= count_bits(stripe.outstanding) ||
-             !profile.has_control_priority) {
+  } else if (count_bits(ack.placed) >= count_bits(stripe.outstanding)) {
     // A minority would prove nothing: one plane with shorter queues is the likelier cause.
     stripe.has_sibling = true;
-    // A query without priority has followed the data by a reorder timeout already.
-    const Picoseconds age = result.arrival_time - stripe.send_time;
-    const Picoseconds timeout = !profile.has_control_priority && (ack.arrived | ack.corrupt) == 0
-                                    ? age + profile.ack_delay
-                                    : rtt_.get_reorder_timeout(age) + profile.reorder_margin;
-    // A host that has just resumed reports a stripe as it works through its backlog, at any age.
-    stripes_.set_timer(
-        ack.stripe_id,
-        stripe.send_time + (profile.topology == nullptr
-                                ? timeout
-                                : std::min(timeout, rtt_.get_loss_timeout(profile))));
+    const Picoseconds timeout =
+        rtt_.get_reorder_timeout(result.arrival_time - stripe.send_time) + profile.reorder_margin;
+    stripes_.set_timer(ack.stripe_id,
+                       stripe.send_time + std::min(timeout, rtt_.get_loss_timeout(profile)));
   }
   return unplaced;
 }
@@ -242,6 +263,7 @@ void LossRecovery::resolve_members(SendConnection& connection, SentStripe& strip
   if (stripe.is_delayed) [[unlikely]] {
     flight.delayed_count = static_cast<std::uint16_t>(flight.delayed_count - count);
   }
+  unacknowledged_count_ -= count_bits((stripe.outstanding | stripe.lost) & members);
   stripe.outstanding &= static_cast<MemberMask>(~members);
   stripe.lost &= static_cast<MemberMask>(~members);
 }
@@ -261,6 +283,7 @@ void LossRecovery::mark_lost(const Context& context, std::uint32_t stripe_id, Me
   }
   resolve_members(context.connection, stripe, members);
   stripe.lost |= members;
+  unacknowledged_count_ += count_bits(members);
   stripe.has_lost_member = true;
   if (!stripe.is_in_lost_list) {
     stripe.is_in_lost_list = true;
@@ -314,12 +337,11 @@ void LossRecovery::cancel_losses(const Context& context, SentStripe& stripe, con
 }
 
 void LossRecovery::attribute_delay(const Context& context, const SentStripe& stripe,
-                                   MemberMask members, MemberMask marked, float excess_delay,
-                                   float tolerance) {
+                                   MemberMask members, MemberMask marked, float excess_delay) {
   visit_routes(stripe, members, [&](const SentRoute& route) {
     context.health.record_delay(context.nic, context.connection.paths, route,
-                                convert_to_duration(excess_delay), convert_to_duration(tolerance),
-                                (marked & members) != 0, context.now);
+                                convert_to_duration(excess_delay), (marked & members) != 0,
+                                context.now);
     context.nic.record_route_observation(
         {context.connection.paths.peer, PlaneMask{1} << route.plane, stripe.label,
          RouteObservation::Kind::kLate,

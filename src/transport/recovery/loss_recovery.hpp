@@ -25,6 +25,7 @@ class LossRecovery {
     bool is_nic_idle = false;             // No connection can send.
     bool is_receiver_overloaded = false;  // Since the stripe was sent.
     bool may_overflow = false;  // A full queue may have dropped the packet with no other sign.
+    Picoseconds min_query_interval{0};  // Of FlowLimit.
     // In which the granted rate delivers the packets in flight. A deep buffer can hold them all.
     Picoseconds flight_time{0};
   };
@@ -43,6 +44,7 @@ class LossRecovery {
     bool is_congestion_loss = false;
     bool is_route_loss = false;
     std::uint8_t query_plane_count = 0;  // 0 if no query is due.
+    bool follows_stripe = false;         // The query takes the stripe's shared plane and label.
     bool begins_silence = false;
     bool has_timed_out = false;
   };
@@ -51,12 +53,14 @@ class LossRecovery {
       : rtt_(profile), stripes_(rtt_.get_query_timeout()) {}
 
   [[nodiscard]] const SentStripes& get_stripes() const { return stripes_; }
+  // The outstanding and the lost members of all stripes.
+  [[nodiscard]] std::uint32_t get_unacknowledged_count() const { return unacknowledged_count_; }
   [[nodiscard]] const RttEstimator& get_rtt_estimator() const { return rtt_; }
-  // These two are those of RttEstimator.
-  void back_off(const Profile& profile, Picoseconds now) {
-    rtt_.back_off(profile, now);
-    stripes_.set_expiry_age(rtt_.get_query_timeout());
-  }
+  // The stripe of the ACK `header` is no longer recorded. `was_stalled`: its connection had
+  // stalled.
+  void record_late_ack(const Profile& profile, const PacketHeader& header, bool was_stalled,
+                       Picoseconds now);
+  // That of RttEstimator.
   void record_slow_route(const Profile& profile, Picoseconds rtt) {
     rtt_.record_slow_route(profile, rtt);
     stripes_.set_expiry_age(rtt_.get_query_timeout());
@@ -66,13 +70,18 @@ class LossRecovery {
   std::uint32_t add_stripe(SendConnection& connection, const SentStripe& stripe) {
     connection.flight.packet_count =
         static_cast<std::uint16_t>(connection.flight.packet_count + count_bits(stripe.outstanding));
+    unacknowledged_count_ += count_bits(stripe.outstanding);
     return stripes_.add_stripe(stripe);
+  }
+  void set_shared_plane(std::uint32_t stripe_id, std::uint32_t plane) {
+    stripes_[stripe_id].has_shared_plane = true;
+    stripes_[stripe_id].shared_plane = static_cast<std::uint8_t>(plane);
   }
   // The connection's oldest stripe with a member to retransmit, or null.
   SentStripe* find_lost_stripe(SendConnection& connection);
   // Gives `sent` the first lost packets of `lost_stripe`, one for each of its planes.
-  static void take_lost_packets(NicContext& nic, SendConnection& connection,
-                                SentStripe& lost_stripe, SentStripe& sent);
+  void take_lost_packets(NicContext& nic, SendConnection& connection, SentStripe& lost_stripe,
+                         SentStripe& sent);
   void remove_stripes(SendConnection& connection, std::uint32_t connection_index);
   // Call after each change of the packets in flight.
   void track_cumulative_sequence(SendConnection& connection, std::uint32_t connection_index,
@@ -95,14 +104,14 @@ class LossRecovery {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(rtt_, stripes_, fault_end_time_, next_stalled_query_time_);
+    archive(rtt_, unacknowledged_count_, stripes_, fault_end_time_, next_stalled_query_time_);
   }
 
  private:
   // loss_recovery.cpp
   MemberMask record_rtt(const Context& context, const AckFields& ack, bool has_nic_backlog,
                         AckResult& result);
-  static void resolve_members(SendConnection& connection, SentStripe& stripe, MemberMask members);
+  void resolve_members(SendConnection& connection, SentStripe& stripe, MemberMask members);
   void release_if_resolved(std::uint32_t stripe_id);
   void mark_lost(const Context& context, std::uint32_t stripe_id, MemberMask members);
   [[gnu::noinline]] void attribute_losses(const Context& context, const SentStripe& stripe,
@@ -113,7 +122,7 @@ class LossRecovery {
                                               const AckFields& ack);
   [[gnu::noinline]] static void attribute_delay(const Context& context, const SentStripe& stripe,
                                                 MemberMask members, MemberMask marked,
-                                                float excess_delay, float tolerance);
+                                                float excess_delay);
 
   // loss_timers.cpp
   void confirm_losses(const Context& context, SentStripe& stripe, const Load& load);
@@ -122,13 +131,18 @@ class LossRecovery {
                                       const Load& load);
   TimeoutResult handle_lost_stripe(const Context& context, std::uint32_t stripe_id,
                                    const Load& load);
-  TimeoutResult handle_host_timeout(const Context& context, std::uint32_t stripe_id);
   [[nodiscard]] std::uint8_t admit_query(const Context& context, const SentStripe& stripe,
                                          const Load& load);
   void suspect_members(const Context& context, std::uint32_t stripe_id);
   MemberMask declare_lost(const Context& context, std::uint32_t stripe_id);
 
+  // host_timers.cpp
+  [[gnu::noinline]] void handle_host_report(const Context& context, const AckFields& ack);
+  TimeoutResult handle_host_timeout(const Context& context, std::uint32_t stripe_id,
+                                    Picoseconds min_interval);
+
   RttEstimator rtt_;
+  std::uint32_t unacknowledged_count_ = 0;
   SentStripes stripes_;
   Picoseconds fault_end_time_{0};
   Picoseconds next_stalled_query_time_{0};

@@ -44,8 +44,18 @@ LossRecovery::TimeoutResult LossRecovery::handle_timeout(const Context& context,
       (is_past_timeout || stripe.query_count > 1)) {
     return {.has_timed_out = true};
   }
-  if (profile.topology == nullptr) {
-    return handle_host_timeout(context, stripe_id);
+  if (!profile.has_bounded_delay) {
+    return handle_host_timeout(context, stripe_id, load.min_query_interval);
+  }
+  // Other stripes may have widened the reorder window since this timer was set. Half of its
+  // margin covers a small change.
+  if (const Picoseconds due_time =
+          stripe.send_time + std::min(convert_to_duration(stripe.first_rtt) +
+                                          rtt_.get_reorder_window() + profile.ack_delay,
+                                      rtt_.get_loss_timeout(profile));
+      stripe.has_sibling && due_time > now) {
+    stripes_.set_timer(stripe_id, due_time);
+    return {};
   }
   return is_past_timeout ? handle_lost_stripe(context, stripe_id, load)
                          : handle_overdue_stripe(context, stripe_id, load);
@@ -69,9 +79,13 @@ bool LossRecovery::await_delayed_routes(const Context& context, std::uint32_t st
       stripe.label);
   // While the connection has slack, a wait costs nothing. After that a retransmission is faster.
   const SendConnection& connection = context.connection;
-  const Picoseconds slack = connection.writes.has_unsent_packets()
-                                ? convert_to_duration(connection.paths.slack.decode())
-                                : Picoseconds{0};
+  Picoseconds slack = connection.writes.has_unsent_packets()
+                          ? convert_to_duration(connection.paths.slack.decode())
+                          : Picoseconds{0};
+  // Each new write renews the slack, but not for the packets of an earlier one.
+  if (stripe.write_index != connection.writes.get_current_index()) {
+    slack = std::max(slack - (context.now - stripe.send_time), Picoseconds{0});
+  }
   const Picoseconds due_time =
       std::min(stripe.send_time + 2 * excess_delay, context.now + slack) +
       (stripe.is_delayed && slack < rtt_.get_query_timeout() ? -slack : rtt_.get_query_timeout());
@@ -118,7 +132,10 @@ LossRecovery::TimeoutResult LossRecovery::handle_overdue_stripe(const Context& c
   }
   // Behind deep buffers the loss timeout is far longer than any measured round trip.
   const Picoseconds age = now - stripe.send_time;
-  const bool may_be_queued = age < std::min(2 * load.flight_time, profile.drain_time);
+  // Queues that together have exceeded one buffer can grow further.
+  const Picoseconds queueing_delay = rtt_.get_query_timeout() - reply_timeout;
+  const bool may_be_queued = age < std::min(2 * std::max(load.flight_time, queueing_delay),
+                                            std::max(profile.drain_time, queueing_delay * 5 / 4));
   if (is_reported_missing && !has_overflow && !may_be_queued &&
       age >= kMaxQueryTimeoutCount * rtt_.get_query_timeout() &&
       liveness.get_stall_time(now) < age / 2) {
@@ -157,7 +174,9 @@ LossRecovery::TimeoutResult LossRecovery::handle_lost_stripe(const Context& cont
     stripe.has_congestion = result.is_congestion_loss = true;
   } else if (!is_stalled) {
     // A stall says nothing about one route, and reports and route probes could prolong it.
-    attribute_losses(context, stripe, stripe.outstanding, load.may_overflow);
+    // Without trimming, the excess delay of a route may be a full queue.
+    attribute_losses(context, stripe, stripe.outstanding,
+                     load.may_overflow || (stripe.is_delayed && !profile.has_trimming));
     result.is_route_loss = true;
     if (stripe.has_sibling) {
       // It may be only their ACK that was lost.
@@ -174,47 +193,6 @@ LossRecovery::TimeoutResult LossRecovery::handle_lost_stripe(const Context& cont
     result.begins_silence = true;
   }
   result.lost = declare_lost(context, stripe_id);
-  return result;
-}
-
-// A host's delay has no bound, since the peer may not be running. A packet is therefore lost only
-// if the peer has reported it missing, and either was asked or has been answering since.
-LossRecovery::TimeoutResult LossRecovery::handle_host_timeout(const Context& context,
-                                                              std::uint32_t stripe_id) {
-  const Profile& profile = *context.nic.profile;
-  const Picoseconds now = context.now;
-  SentStripe& stripe = stripes_[stripe_id];
-  const Picoseconds silent_time = now - context.connection.liveness.last_answer_time;
-  if (stripe.has_sibling && (stripe.query_count != 0 || silent_time < profile.ack_delay)) {
-    attribute_losses(context, stripe, stripe.outstanding, false);
-    return {.lost = declare_lost(context, stripe_id), .is_congestion_loss = true};
-  }
-  // A stripe's timer backs off from the measured round trip to a sixteenth of the timeout.
-  const Picoseconds query_timeout = rtt_.get_query_timeout();
-  const Picoseconds loss_timeout = rtt_.get_loss_timeout(profile);
-  const Picoseconds interval = std::clamp((now - stripe.send_time) / 2, query_timeout,
-                                          std::max(loss_timeout, profile.config.timeout / 16));
-  const bool is_answering =
-      stripe.has_sibling ||
-      silent_time <=
-          (stripe.query_count == 0 ? query_timeout / 2 : interval + now - stripe.due_time);
-  stripes_.set_timer(stripe_id, now + interval);
-  stripe.has_sibling = false;
-  stripe.query_count = std::min<std::uint8_t>(stripe.query_count + 1, kMaxQueryCount);
-  // Silence suppresses queries, so after an answer it waits until every timer has expired once.
-  TimeoutResult result = {.query_plane_count = admit_query(context, stripe, {}),
-                          .begins_silence = !is_answering && silent_time >= 2 * loss_timeout};
-  // A peer that does not answer is probably overloaded. All stripes then share one query, at an
-  // interval that grows sixteenfold up to the loss deadline.
-  std::uint8_t& query_count = context.connection.liveness.unanswered_query_count;
-  if (!is_answering && result.query_plane_count != 0) {
-    result.query_plane_count = 0;
-    if (silent_time >= std::min(query_timeout / 2 * (1 << std::min(4 * query_count, 8)),
-                                query_timeout / 2 + query_count * profile.loss_deadline)) {
-      ++query_count;
-      result.query_plane_count = 2;
-    }
-  }
   return result;
 }
 
@@ -262,9 +240,11 @@ void LossRecovery::suspect_members(const Context& context, std::uint32_t stripe_
 MemberMask LossRecovery::declare_lost(const Context& context, std::uint32_t stripe_id) {
   const SentStripe& stripe = stripes_[stripe_id];
   const MemberMask members = stripe.outstanding;
-  context.nic.record_route_observation({context.connection.paths.peer,
-                                        get_member_planes(stripe.planes, members), stripe.label,
-                                        RouteObservation::Kind::kLost});
+  // An observation counts one packet on each of its planes.
+  for (auto count = stripe.has_shared_plane ? count_bits(members) : 1; count != 0; --count) {
+    context.nic.record_route_observation({context.connection.paths.peer, stripe.get_planes(members),
+                                          stripe.label, RouteObservation::Kind::kLost});
+  }
   mark_lost(context, stripe_id, members);
   return members;
 }

@@ -18,12 +18,12 @@ RttEstimator::RttEstimator(const Profile& profile)
     : ack_margin_(profile.ack_delay + profile.reorder_margin / 2),
       peak_rtt_(convert_to_float(profile.round_trip) + compute_initial_queueing_delay(profile) / 2),
       // Only a source route makes the members of a stripe meet the same traffic.
-      peak_skew_(profile.config.path_label == PathLabel::kEntropy && profile.topology != nullptr
-                     ? compute_initial_queueing_delay(profile)
+      peak_skew_(profile.config.path_label == PathLabel::kEntropy && profile.has_bounded_delay
+                     ? compute_initial_queueing_delay(profile) / 2
                      : 0),
       max_skew_step_(profile.weighs_delays ? compute_initial_queueing_delay(profile) / 2
                                            : convert_to_float(kNever)),
-      is_unmeasured_(profile.topology == nullptr) {
+      is_unmeasured_(!profile.has_bounded_delay) {
   // The first answer of a host can take long: it may be meeting thousands of senders.
   if (is_unmeasured_) {
     peak_rtt_ = convert_to_float(std::min(2 * profile.loss_deadline, profile.config.timeout / 16));
@@ -36,9 +36,10 @@ void RttEstimator::record_sample(const Sample& sample) {
   // One slow link must not hide behind the skew that it causes. A frequent skew counts in steps.
   const float skew = std::min(sample.skew, std::max(max_skew_step_, kMaxSkewGrowth * peak_skew_));
   // The queues drain at the end of a step, when few samples are left to show it.
-  const float decay = 2 * sample.remaining_count >= kPeakSampleCount
-                          ? 1.0F / kPeakSampleCount
-                          : 0.5F / static_cast<float>(sample.remaining_count);
+  float decay = 2 * sample.remaining_count >= kPeakSampleCount
+                    ? 1.0F / kPeakSampleCount
+                    : 0.5F / static_cast<float>(sample.remaining_count);
+  decay = sample.keeps_peaks ? 0 : decay;
   if (is_unmeasured_) [[unlikely]] {
     is_unmeasured_ = false;
     peak_rtt_ = 0;
@@ -53,6 +54,14 @@ void RttEstimator::record_sample(const Sample& sample) {
 void RttEstimator::record_slow_route(const Profile& profile, Picoseconds rtt) {
   // The reply to a long-delayed duplicate must not stretch the timers past the timeout.
   peak_rtt_ = std::max(peak_rtt_, convert_to_float(std::min(rtt, profile.config.timeout / 8)));
+}
+
+// A stripe that was declared lost gives no sample, so nothing else would show its delay.
+void RttEstimator::record_duplicate(const Profile& profile, Picoseconds now) {
+  next_backoff_time_ = now + 4 * profile.loss_deadline;
+  const float max_delay = convert_to_float(profile.loss_deadline) / 2;
+  peak_rtt_ = std::max(peak_rtt_, std::min(1.5F * peak_rtt_, max_delay));
+  peak_skew_ = std::min(1.125F * peak_skew_ + convert_to_float(profile.ack_delay) / 4, max_delay);
 }
 
 void RttEstimator::back_off(const Profile& profile, Picoseconds now) {

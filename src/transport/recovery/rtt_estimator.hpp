@@ -16,6 +16,7 @@ class RttEstimator {
     float queueing_delay;
     // Samples that are still to come; only a small count matters.
     std::uint32_t remaining_count = kPeakSampleCount;
+    bool keeps_peaks = false;  // The maxima do not decay.
   };
   // A maximum forgets its excess over the samples within about this many of them.
   static constexpr std::uint32_t kPeakSampleCount = 256;
@@ -27,10 +28,18 @@ class RttEstimator {
   void record_slow_route(const Profile& profile, Picoseconds rtt);
   // An ACK came after its stripe was declared lost. Acts once in a loss timeout.
   void back_off(const Profile& profile, Picoseconds now);
+  // A packet has arrived twice, so it was late when it was declared lost.
+  void record_duplicate(const Profile& profile, Picoseconds now);
+  [[nodiscard]] bool is_backing_off(Picoseconds now) const { return now < next_backoff_time_; }
 
   // The age at which a stripe without an ACK is queried.
   [[nodiscard]] Picoseconds get_query_timeout() const {
     return convert_to_duration(peak_rtt_) + ack_margin_;
+  }
+  // The same for a query that follows the stripe on its route, and so cannot come too early.
+  [[nodiscard]] Picoseconds get_early_query_timeout(float min_rtt) const {
+    return convert_to_duration(std::min(peak_rtt_, 2 * (min_rtt + smoothed_queueing_delay_))) +
+           ack_margin_;
   }
   // Added to a round trip, for the receiver's ACK delay.
   [[nodiscard]] Picoseconds get_ack_margin() const { return ack_margin_; }
@@ -39,10 +48,13 @@ class RttEstimator {
     // Longer round trips than the queues allow come from a delay fault or a loaded host.
     return std::max(profile.loss_deadline, convert_to_duration(1.25F * peak_rtt_) + ack_margin_);
   }
+  // The time by which a member may follow its siblings.
+  [[nodiscard]] Picoseconds get_reorder_window() const {
+    return convert_to_duration(2 * peak_skew_);
+  }
   // The age at which a member is lost, if its siblings had `sibling_rtt`.
   [[nodiscard]] Picoseconds get_reorder_timeout(Picoseconds sibling_rtt) const {
-    return std::max(sibling_rtt + convert_to_duration(2 * peak_skew_),
-                    convert_to_duration(peak_rtt_));
+    return std::max(sibling_rtt + get_reorder_window(), convert_to_duration(peak_rtt_));
   }
   // The skew between siblings that unequal cables and queues explain.
   [[nodiscard]] float get_skew_tolerance(float min_rtt) const {

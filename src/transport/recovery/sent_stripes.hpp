@@ -29,9 +29,16 @@ struct alignas(64) SentStripe {
   bool has_sibling : 1 = false;     // Most members are placed, so the others' delay is predictable.
   bool has_congestion : 1 = false;  // A full queue explains a missing member.
   bool has_lost_member : 1 = false;
-  bool is_attributed : 1 = false;  // PathHealth knows of the loss of `suspected`.
-  bool is_delayed : 1 = false;     // `outstanding` waits for routes with a known excess delay.
+  bool is_attributed : 1 = false;     // PathHealth knows of the loss of `suspected`.
+  bool is_delayed : 1 = false;        // `outstanding` waits for routes with a known excess delay.
+  bool has_shared_plane : 1 = false;  // All members travel on `shared_plane`, in order.
+  std::uint8_t shared_plane = 0;
 
+  // The planes that carry `members`.
+  [[nodiscard]] PlaneMask get_planes(MemberMask members) const {
+    return has_shared_plane ? PlaneMask{members != 0} << shared_plane
+                            : get_member_planes(planes, members);
+  }
   [[nodiscard]] MemberMask get_unresolved_members() const { return outstanding | lost | suspected; }
 };
 
@@ -58,6 +65,7 @@ class SentStripes {
     return static_cast<std::uint32_t>(stripes_.get_live_count());
   }
 
+  [[nodiscard]] Picoseconds get_expiry_age() const { return expiry_age_; }
   // Takes effect with the next release or expiry.
   void set_expiry_age(Picoseconds age) { expiry_age_ = age; }
   void set_timer(std::uint32_t stripe_id, Picoseconds due_time);

@@ -22,6 +22,7 @@ void Scheduler::add_write(const Profile& profile, NicId source, std::uint32_t in
                           float unacknowledged_size) {
   Entry& entry = entries_[index];
   const AllToAllHint& hint = request.all_to_all;
+  post_time_ = kNever;
   if (shares_.get_count() == 0) {
     collective_ = {};
   }
@@ -41,13 +42,17 @@ void Scheduler::add_write(const Profile& profile, NicId source, std::uint32_t in
   const std::uint32_t packet_count = profile.count_packets(request.size);
   const float total_packet_count =
       entry.backlog / entry.packet_size.decode() + static_cast<float>(packet_count);
-  set_backlog(entry, entry.backlog + static_cast<float>(request.size +
-                                                        std::uint64_t{packet_count} * kHeaderSize));
+  const auto wire_size =
+      static_cast<float>(request.size + std::uint64_t{packet_count} * kHeaderSize);
+  set_backlog(entry, entry.backlog + wire_size);
   entry.packet_size = CompactNumber::encode(compute_mean_wire_size(request.size, packet_count));
-  // A short write must not take the share of the packets that may need a retransmission.
-  entry.posted_size = CompactNumber::encode(
-      std::min(std::max(entry.backlog, std::min(unacknowledged_size, entry.posted_size.decode())),
-               profile.max_weight));
+  // A short write must not take the share of the packets that may need a retransmission. That of an
+  // all-to-all adds to the weight, so that a round takes equally long on every member.
+  const float min_size = hint.group_size != 0 && entry.share.is_active
+                             ? std::min(entry.posted_size.decode() + wire_size, 2 * entry.backlog)
+                             : std::min(entry.posted_size.decode(), unacknowledged_size);
+  entry.posted_size =
+      CompactNumber::encode(std::min(std::max(entry.backlog, min_size), profile.max_weight));
   const float earlier_weight =
       entry.state == State::kQueued ? entry.share.size.decode() : shares_.get_size_sum();
   const bool was_high_priority = entry.share.is_high_priority;
@@ -67,7 +72,10 @@ void Scheduler::add_write(const Profile& profile, NicId source, std::uint32_t in
   if (total_packet_count <= static_cast<float>(profile.stripe_size)) {
     phase *= 0x1p-10F;  // A single stripe keeps only its order.
   }
-  const std::uint64_t key = (hint.group_size != 0 ? collective_.start_time : virtual_time_) +
+  // Another write does not wait until they have.
+  const std::uint64_t current_key =
+      queue_.is_empty() ? virtual_time_ : std::min(virtual_time_, queue_.get_first().key);
+  const std::uint64_t key = (hint.group_size != 0 ? collective_.start_time : current_key) +
                             convert_to_key(phase * compute_interval(entry));
   ++scheduled_count_;
   entry.state = State::kQueued;

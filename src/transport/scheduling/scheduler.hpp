@@ -36,6 +36,8 @@ class Scheduler {
 
   // Queues the connections whose wait has ended.
   void advance_time(Picoseconds now) {
+    post_time_ = std::min(post_time_, now);
+    time_since_post_ = now - post_time_;
     if (has_stale_keys_) [[unlikely]] {
       update_keys();
     }
@@ -52,7 +54,7 @@ class Scheduler {
 
   [[nodiscard]] bool has_queued_connection() const { return !queue_.is_empty(); }
   // The connection whose turn it is. This and the next three require has_queued_connection().
-  [[nodiscard]] std::uint32_t get_first() const { return queue_.get_first(); }
+  [[nodiscard]] std::uint32_t get_first() const { return queue_.get_first().index; }
   // It has used `turn_share` of a full turn.
   void finish_turn(float turn_share);
   void suspend_first() {
@@ -67,9 +69,21 @@ class Scheduler {
   [[nodiscard]] State get_state(std::uint32_t index) const { return entries_[index].state; }
   // Wire bytes that were never sent.
   [[nodiscard]] float get_backlog(std::uint32_t index) const { return entries_[index].backlog; }
-  // The backlog at the latest post.
-  [[nodiscard]] CompactNumber get_posted_size(std::uint32_t index) const {
-    return entries_[index].posted_size;
+  // The size by which the receiver weighs the connection: the backlog at its latest post, reduced
+  // while the NIC's latest post is recent. Senders that meet at a receiver are then served rather
+  // in their order, and the first moves on sooner (journal/scheduling.md).
+  [[nodiscard]] CompactNumber get_advertised_size(const Profile& profile,
+                                                  std::uint32_t index) const {
+    constexpr std::int64_t kRampRoundTripCount = 64;
+    const Picoseconds age = time_since_post_ + profile.round_trip;
+    const Picoseconds ramp_time = kRampRoundTripCount * profile.round_trip;
+    const CompactNumber size = entries_[index].posted_size;
+    if (age >= ramp_time || collective_.start_time != 0) {
+      return size;
+    }
+    // A size of 1 would release the share.
+    return CompactNumber::encode(
+        std::max(size.decode() * convert_to_float(age) / convert_to_float(ramp_time), 2.0F));
   }
   // The packets that a connection may send until its receiver first answers. A short write beside a
   // long one sends its raised share for only half a round trip, since it may be part of an incast.
@@ -82,8 +96,10 @@ class Scheduler {
                : share * profile.max_window;
   }
   // The posted size, or 0 once all of it is sent.
-  [[nodiscard]] std::uint64_t get_active_size(std::uint32_t index) const {
-    return entries_[index].share.is_active ? entries_[index].posted_size.decode_integer() : 0;
+  [[nodiscard]] std::int64_t get_active_size(std::uint32_t index) const {
+    return entries_[index].share.is_active
+               ? static_cast<std::int64_t>(entries_[index].posted_size.decode_integer())
+               : 0;
   }
   [[nodiscard]] float get_share(std::uint32_t index) const {
     return shares_.get_share(entries_[index].share);
@@ -113,8 +129,8 @@ class Scheduler {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(virtual_time_, backlog_sum_, shares_, scheduled_count_, has_stale_keys_, collective_,
-            entries_, queue_, waiting_);
+    archive(virtual_time_, backlog_sum_, shares_, scheduled_count_, has_stale_keys_, post_time_,
+            time_since_post_, collective_, entries_, queue_, waiting_);
   }
 
  private:
@@ -150,6 +166,8 @@ class Scheduler {
   ShareTable shares_;
   std::uint32_t scheduled_count_ = 0;
   bool has_stale_keys_ = false;
+  Picoseconds post_time_{0};  // Of the first advance_time() after the latest post.
+  Picoseconds time_since_post_{0};
   Collective collective_;
   FlatArray<Entry> entries_;
   TurnQueue queue_;

@@ -13,8 +13,8 @@ class TurnQueue {
   [[nodiscard]] bool is_empty() const { return ordered_.is_empty() && unordered_.is_empty(); }
 
   // The connection with the lowest key. Requires !is_empty().
-  [[nodiscard]] std::uint32_t get_first() const {
-    return is_first_ordered() ? ordered_[0].index : unordered_.get_top().index;
+  [[nodiscard]] const Entry& get_first() const {
+    return is_first_ordered() ? ordered_[0] : unordered_.get_top();
   }
 
   // Calls `visit` with connections that are likely to have one of the next `turn_count` turns.

@@ -1,4 +1,6 @@
-#include "transport/path/route_weight.hpp"
+#include "transport/path/component_health.hpp"
+
+#include <utility>
 
 namespace spray::transport {
 namespace {
@@ -15,18 +17,18 @@ constexpr float kDelayDecay = 1.0F / 64;
 
 // A failure delays a write by about a round trip and the penalty. Doing without one of n like
 // components costs the same in n times that.
-Picoseconds RouteWeight::compute_hold_time(const Scale& scale, std::uint32_t level) const {
+Picoseconds ComponentHealth::compute_hold_time(const Scale& scale, std::uint32_t level) const {
   const Picoseconds max_time = kMaxHoldRttCount * scale.min_rtt;
   const Picoseconds break_even_time =
       std::min((scale.min_rtt + get_penalty(scale.min_rtt)) * scale.sibling_count, max_time);
   return std::min(break_even_time, max_time / (1 << 2 * level)) * (1 << 2 * level);
 }
 
-void RouteWeight::count_failure() {
+void ComponentHealth::count_failure() {
   failure_count_ = std::min<std::uint8_t>(failure_count_ + 1, kMaxFailureCount);
 }
 
-void RouteWeight::resume_use(const Scale& scale, Picoseconds now) {
+void ComponentHealth::resume_use(const Scale& scale, Picoseconds now) {
   if (is_retired()) {
     change_time_ = now;
   }
@@ -34,13 +36,13 @@ void RouteWeight::resume_use(const Scale& scale, Picoseconds now) {
   due_time_ = now + compute_hold_time(scale, failure_count_);
 }
 
-void RouteWeight::hold_down(const Scale& scale, Picoseconds now) {
+void ComponentHealth::hold_down(const Scale& scale, Picoseconds now) {
   failure_count_ = std::max<std::uint8_t>(failure_count_, 2);
   state_ = State::kHeld;
   due_time_ = now + compute_hold_time(scale, failure_count_ - 2U);
 }
 
-void RouteWeight::record_failure(Evidence evidence, Picoseconds now) {
+void ComponentHealth::record_failure(Evidence evidence, Picoseconds now) {
   if (state_ == State::kInUse) {
     count_failure();
     state_ = evidence == Evidence::kDoubtfulLoss ? State::kSuspect : State::kDown;
@@ -50,14 +52,23 @@ void RouteWeight::record_failure(Evidence evidence, Picoseconds now) {
   }
 }
 
-void RouteWeight::cancel_failure(const Scale& scale, Picoseconds now) {
+void ComponentHealth::cancel_failure(const Scale& scale, Picoseconds now) {
   if (state_ != State::kInUse) {
     failure_count_ = 0;
     resume_use(scale, now);
   }
 }
 
-void RouteWeight::record_probe(Picoseconds due_time) {
+void ComponentHealth::withdraw_failure(const Scale& scale, Picoseconds now) {
+  if (is_probed()) {
+    failure_count_ = 0;
+    evidence_ = Evidence::kDoubtfulLoss;
+  } else {
+    cancel_failure(scale, now);
+  }
+}
+
+void ComponentHealth::record_probe(Picoseconds due_time) {
   due_time_ = due_time;
   probe_count_ = std::min<std::uint8_t>(probe_count_ + 1, kInitialProbeCount + 1);
   if (probe_count_ > kInitialProbeCount) {
@@ -65,58 +76,53 @@ void RouteWeight::record_probe(Picoseconds due_time) {
   }
 }
 
-bool RouteWeight::record_answer(const Scale& scale, Picoseconds now) {
+void ComponentHealth::record_answer(const Scale& scale, Picoseconds now) {
   if (!is_probed()) {
-    return false;
+    is_lossy_ = is_lossy_ && !is_unconfirmed_;
+    is_unconfirmed_ = false;
+    return;
   }
-  const bool was_down = probe_count_ > kInitialProbeCount;
-  if (!was_down && evidence_ == Evidence::kOutage && scale.sibling_count >= kMinDispensableCount) {
+  if (probe_count_ <= kInitialProbeCount && evidence_ == Evidence::kOutage &&
+      scale.sibling_count >= kMinDispensableCount) {
     --failure_count_;
     resume_use(scale, now);
-    return false;
+    return;
   }
   // Probes cannot show that a rare loss or a series of outages has ended.
-  const bool is_unreliable = failure_count_ > 1 || (!was_down && evidence_ == Evidence::kLoss);
+  const bool is_unreliable = failure_count_ > 1 || is_lossy_if_answered();
   if (is_unreliable && scale.sibling_count >= kMinDispensableCount) {
     hold_down(scale, now);
   } else {
-    is_lossy_ = is_lossy_ || is_unreliable;
+    // A component that loses most packets looks down too, and answers one probe sooner or later.
+    is_unconfirmed_ =
+        scale.has_paired_probes && evidence_ == Evidence::kLoss && !is_lossy_ && !is_unreliable;
+    is_lossy_ = is_lossy_ || is_unreliable || is_unconfirmed_;
     resume_use(scale, now);
   }
-  return is_unreliable && !was_down;
 }
 
-void RouteWeight::record_sporadic_loss(const Scale& scale, Picoseconds now) {
+void ComponentHealth::record_sporadic_loss(const Scale& scale, Picoseconds now) {
   if (state_ == State::kInUse) {
-    is_lossy_ = true;
-    due_time_ = now + compute_hold_time(scale, failure_count_ + 1U);
+    is_lossy_ = is_lossy_ || has_sporadic_loss_;
+    has_sporadic_loss_ = true;
+    is_unconfirmed_ = false;
+    due_time_ = now + compute_hold_time(scale, failure_count_ + (is_lossy_ ? 1U : 2U));
   }
 }
 
-void RouteWeight::record_delay(const Scale& scale, Picoseconds excess_delay, Picoseconds now) {
+void ComponentHealth::record_delay(const Scale& scale, Picoseconds excess_delay, Picoseconds now) {
   const auto sample =
       static_cast<float>(std::min(excess_delay, 2 * scale.max_excess_delay).count());
   excess_delay_ = std::max(sample, excess_delay_ + kDelayDecay * (sample - excess_delay_));
   if (excess_delay > scale.max_excess_delay) {
     hold_down(scale, now);
-  } else if (weight_ != 0) {
+  } else {
     cancel_failure(scale, now);
     due_time_ = now + compute_hold_time(scale, failure_count_ + 1U);
   }
 }
 
-void RouteWeight::record_overload(const Scale& scale, Picoseconds send_time, Picoseconds now) {
-  if (state_ == State::kInUse && send_time >= change_time_) {
-    change_time_ = now;
-    // One of many like components adds too little capacity to be worth further losses.
-    weight_ = static_cast<std::uint8_t>(weight_ / (2 + scale.sibling_count / kFullWeight));
-    if (weight_ == 0) {
-      hold_down(scale, now);
-    }
-  }
-}
-
-bool RouteWeight::expire(const Scale& scale, Picoseconds now) {
+bool ComponentHealth::expire(const Scale& scale, Picoseconds now) {
   if (is_healthy()) {
     return false;
   }
@@ -124,9 +130,8 @@ bool RouteWeight::expire(const Scale& scale, Picoseconds now) {
   if (state_ == State::kInUse) {
     count_failure();
     excess_delay_ = 0;
-    is_lossy_ = false;
+    is_lossy_ = is_unconfirmed_ = false;
   }
-  weight_ = kFullWeight;
   resume_use(scale, now);
   return true;
 }

@@ -7,12 +7,10 @@
 
 namespace spray::transport {
 
-// The health of one component of a route: a NIC's port or a fabric link. It has two outputs. The
-// weight is the share of its slots that the component may carry. The penalty is the time by which
-// it can delay a packet, so that only packets with more slack than that take it.
-class RouteWeight {
+// The health of one component of a route: a NIC's port or a fabric link. It is retired, or has a
+// penalty: the time by which it can delay a packet, so that only packets with more slack take it.
+class ComponentHealth {
  public:
-  static constexpr std::uint8_t kFullWeight = 16;
   // Probes sent a round trip apart. If none is answered, the component is down rather than lossy.
   static constexpr std::uint8_t kInitialProbeCount = 2;
 
@@ -32,50 +30,52 @@ class RouteWeight {
   // What scales the times of one component.
   struct Scale {
     Picoseconds min_rtt;
-    std::uint32_t sibling_count;   // Like components that share the NIC's traffic with it.
-    Picoseconds max_excess_delay;  // A component with more would stall a connection.
+    std::uint32_t sibling_count;     // Like components that share the NIC's traffic with it.
+    Picoseconds max_excess_delay;    // A component with more would stall a connection.
+    bool has_paired_probes = false;  // Two probes are sent at a time.
   };
 
   void record_failure(Evidence evidence, Picoseconds now);
-  // The packet of the latest failure was delivered after all.
+  // The component has delivered a packet since its latest failure, which was none.
   void cancel_failure(const Scale& scale, Picoseconds now);
+  // The packet of the latest failure is placed, but perhaps by its retransmission. Only the answer
+  // to a probe restores the component.
+  void withdraw_failure(const Scale& scale, Picoseconds now);
   // A probe has been sent; the next is due at `due_time`.
   void record_probe(Picoseconds due_time);
-  // A probe was answered, or the link signal is back. Returns whether that shows the component to
-  // be lossy. If so, or if it has relapsed, it is held down or gets a penalty.
-  bool record_answer(const Scale& scale, Picoseconds now);
-  // The component loses some packets, and stays in use for those with the slack to be sent again.
+  // A probe was answered, or the link signal is back. If that shows the component to be lossy, or
+  // if it has relapsed, it is held down or gets a penalty.
+  void record_answer(const Scale& scale, Picoseconds now);
+  // With the second such loss the component is lossy. It stays in use for the packets that have the
+  // slack to be sent again.
   void record_sporadic_loss(const Scale& scale, Picoseconds now);
   // A packet arrived `excess_delay` later than by other routes.
   void record_delay(const Scale& scale, Picoseconds excess_delay, Picoseconds now);
-  // The component's queue grew, or overflowed, with a packet of `send_time`. Lowers the weight,
-  // once in a round trip.
-  void record_overload(const Scale& scale, Picoseconds send_time, Picoseconds now);
   // Retires the component for a time that grows with its relapses.
   void hold_down(const Scale& scale, Picoseconds now);
   // Ends a hold-down or a penalty. Returns false if nothing is left to remember.
   [[nodiscard]] bool expire(const Scale& scale, Picoseconds now);
-  // Keeps a component without a penalty from expiring before `time`.
-  void retain_until(Picoseconds time) {
-    due_time_ = is_healthy() ? std::max(due_time_, time) : due_time_;
-  }
 
   [[nodiscard]] State get_state() const { return state_; }
   [[nodiscard]] bool is_retired() const { return state_ == State::kDown || state_ == State::kHeld; }
   [[nodiscard]] bool is_probed() const {
     return state_ == State::kSuspect || state_ == State::kDown;
   }
+  [[nodiscard]] bool is_lossy_if_answered() const {
+    return probe_count_ <= kInitialProbeCount &&
+           (failure_count_ > 1 || evidence_ == Evidence::kLoss) && evidence_ != Evidence::kOutage;
+  }
+  [[nodiscard]] bool is_unconfirmed() const { return is_unconfirmed_; }
   [[nodiscard]] bool has_penalty() const { return is_lossy_ || excess_delay_ != 0; }
   [[nodiscard]] bool is_healthy() const { return state_ == State::kInUse && !has_penalty(); }
   [[nodiscard]] bool needs_initial_probe() const { return probe_count_ < kInitialProbeCount; }
-  // From 0 to kFullWeight.
-  [[nodiscard]] std::uint32_t get_weight() const { return is_retired() ? 0 : weight_; }
   [[nodiscard]] Picoseconds get_excess_delay() const {
     return Picoseconds{static_cast<std::int64_t>(excess_delay_)};
   }
-  // A loss is detected and repaired within two round trips.
+  // A loss is detected and repaired within two round trips. A component that keeps failing also
+  // loses ACKs and retransmissions.
   [[nodiscard]] Picoseconds get_penalty(Picoseconds min_rtt) const {
-    return get_excess_delay() + (is_lossy_ ? 2 : 0) * min_rtt;
+    return get_excess_delay() + (is_lossy_ ? std::max<int>(failure_count_, 2) : 0) * min_rtt;
   }
   // The outcome of an earlier packet says nothing about the present state.
   [[nodiscard]] Picoseconds get_change_time() const { return change_time_; }
@@ -93,8 +93,9 @@ class RouteWeight {
   State state_ : 2 = State::kInUse;
   Evidence evidence_ : 2 = Evidence::kLoss;
   bool is_lossy_ : 1 = false;
-  std::uint8_t weight_ = kFullWeight;
-  std::uint8_t failure_count_ = 0;  // Since the component was last healthy for a hold time.
+  bool has_sporadic_loss_ : 1 = false;
+  bool is_unconfirmed_ : 1 = false;  // Lossy only until the next answer.
+  std::uint8_t failure_count_ = 0;   // Since the component was last healthy for a hold time.
   std::uint8_t probe_count_ = 0;
 };
 

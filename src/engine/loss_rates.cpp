@@ -1,0 +1,75 @@
+#include "engine/loss_rates.hpp"
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+namespace spray::engine {
+namespace {
+
+// The expected number of the links of `target` on a route through its plane.
+double estimate_crossing_count(FaultTarget target, const Topology& topology) {
+  const FabricConfig& config = topology.get_config();
+  switch (target) {
+    case FaultTarget::kPlane:
+      return 4.0;
+    case FaultTarget::kLeaf:
+      return 4.0 / topology.get_leaf_count();
+    case FaultTarget::kSpine:
+      return 2.0 / config.spine_count;
+    case FaultTarget::kFabricLink:
+      return 2.0 / config.spine_count / topology.get_leaf_count();
+    default:
+      return 2.0 / config.get_nic_count();
+  }
+}
+
+bool has_random_losses(const Fault& fault) {
+  return fault.kind == FaultKind::kDrop || fault.kind == FaultKind::kCorrupt;
+}
+
+struct RateChange {
+  Picoseconds time;
+  double difference;
+  const Fault* fault;
+};
+
+// In time order; at one time, the ends of faults come first.
+std::vector<RateChange> list_rate_changes(std::span<const Fault> faults, const Topology& topology) {
+  std::vector<RateChange> changes;
+  for (const Fault& fault : faults) {
+    if (has_random_losses(fault) || fault.kind == FaultKind::kDown ||
+        fault.kind == FaultKind::kFlap) {
+      const double rate = estimate_crossing_count(fault.target, topology) *
+                          (has_random_losses(fault) ? fault.probability : 1.0);
+      changes.push_back({fault.start, rate, &fault});
+      changes.push_back({fault.end, -rate, &fault});
+    }
+  }
+  std::ranges::sort(changes, {}, [](const RateChange& change) {
+    return std::pair(change.time, change.difference);
+  });
+  return changes;
+}
+
+}  // namespace
+
+LossRates estimate_loss_rates(std::span<const Fault> faults, const Topology& topology) {
+  const std::uint32_t plane_count = topology.get_config().plane_count;
+  LossRates peaks;
+  double mean_rate = 0.0;
+  std::vector<double> random_rates(plane_count);
+  for (const auto& [time, difference, fault] : list_rate_changes(faults, topology)) {
+    for (std::uint32_t plane = 0; plane < plane_count; ++plane) {
+      if (plane == fault->plane || fault->target == FaultTarget::kNic) {
+        mean_rate += difference / plane_count;
+        random_rates[plane] += has_random_losses(*fault) ? difference : 0.0;
+      }
+    }
+    peaks = {.mean = std::max(peaks.mean, mean_rate),
+             .unavoidable = std::max(peaks.unavoidable, std::ranges::min(random_rates))};
+  }
+  return peaks;
+}
+
+}  // namespace spray::engine

@@ -1,0 +1,347 @@
+#include "report/symptom_classifier.hpp"
+
+#include <algorithm>
+
+namespace spray::report {
+namespace {
+
+using metrics::EvidenceKind;
+
+// Shares of a component's nominal traffic. Senders avoid a faulty one, which overloads others.
+constexpr double kMinOverloadedTrafficShare = 1.015;
+constexpr double kMaxAvoidedTrafficShare = 0.9;
+// A suspect has this many times the events of the same component in the median other plane.
+constexpr double kMinPlaneRatio = 5.0;
+constexpr double kMinAvoidedPlaneRatio = 3.0;
+// One overflow of a queue can cause fewer events than this.
+constexpr double kBurstEventCount = 16.0;
+constexpr std::size_t kMinIndependentRouteCount = 3;
+// Queues and long cables make some packets late, and a queue delays one direction. A suspect has
+// this share of its packets late if it is avoided or delays both directions, or else most of one.
+constexpr double kMinLateShare = 0.05;
+constexpr double kMinOneWayLateShare = 0.3;
+// A NIC paces its own ports, so less suffices there: packets of several connections that
+// are late by about a round trip, and far fewer in the other planes.
+constexpr double kMinPortLateRoundTrips = 0.75;
+constexpr double kMinPortLatePlaneRatio = 40.0;
+// A component with fewer ECN marks than this share of its packets was not congested.
+constexpr double kMinCongestedMarkShare = 0.01;
+// A slow link has this many times the share of ECN marks that it has across all planes.
+constexpr double kMinSlowMarkRatio = 1.5;
+// The shares of a link's losses that fall into outages, if it is flapping and if it is down.
+constexpr double kMinFlappingOutageShare = 0.05;
+constexpr double kMinDownOutageShare = 0.3;
+// A lossy link that most senders have retired is silent too, but then loses single packets.
+constexpr std::uint64_t kMinOutageLossCount = 4;
+// Congestion can reach the other planes this many detection times earlier or later.
+constexpr int kCongestionDetectionTimes = 8;
+// ECN marks on the packets of a lasting queue, and on those around an overflow.
+constexpr double kMinStandingQueueMarkShare = 0.5;
+constexpr double kMinOverflowMarkShare = 0.35;
+// In units of the least excess delay. A queue can rise by a small step too, but then the other
+// planes have queues as well.
+constexpr double kMinSmallStep = 1.25;
+constexpr double kMinLargeStep = 3.0;
+constexpr double kMinSkewPlaneRatio = 15.0;
+constexpr double kSkewSamplingError = 6.0;  // In sampled packets of another plane.
+// Fewer sampled packets give no share.
+constexpr double kMinSampledPacketCount = 4;
+
+double divide_counts(std::uint64_t count, std::uint64_t total_count) {
+  return static_cast<double>(count) / static_cast<double>(std::max<std::uint64_t>(total_count, 1));
+}
+
+}  // namespace
+
+void EventTotals::add_route(const SampledRoute& route) {
+  const auto kind = static_cast<std::size_t>(route.kind);
+  counts.at(kind) += route.estimate_count();
+  excess_delays_ns.at(kind) += route.scale * static_cast<double>(route.excess_delay_ns);
+  if (route.kind == EvidenceKind::kPortDown &&
+      (!down_ports.emplace(route.observer, route.plane).second || route.count > 1)) {
+    has_repeated_port_outage = true;
+  }
+  if (route.kind == EvidenceKind::kLate) {
+    first_late_time = std::min(first_late_time, route.first_time);
+  }
+  if (route.kind != EvidenceKind::kDuplicate) {
+    observers.insert(route.kind == EvidenceKind::kSkewed ? route.peer : route.observer);
+  }
+}
+
+double EventTotals::get_loss_count() const {
+  return std::max(get_count(EvidenceKind::kLost) + get_count(EvidenceKind::kStripeLost) -
+                      get_count(EvidenceKind::kDuplicate),
+                  0.0) +
+         get_count(EvidenceKind::kCorrupt);
+}
+
+EvidenceKind EventTotals::get_late_kind() const {
+  return get_count(EvidenceKind::kLate) >= get_count(EvidenceKind::kSkewed) ? EvidenceKind::kLate
+                                                                            : EvidenceKind::kSkewed;
+}
+
+double EventTotals::get_mean_excess_delay_ns() const {
+  return excess_delays_ns.at(static_cast<std::size_t>(get_late_kind())) /
+         std::max(get_count(get_late_kind()), 1.0);
+}
+
+SymptomClassifier::SymptomClassifier(const Scenario& scenario, const ComponentIndex& components,
+                                     const StripeSample& stripes, const ArrivalSkews& skews,
+                                     const RouteIndex& duplicates)
+    : components_(&components),
+      topology_(&components.get_topology()),
+      stripes_(&stripes),
+      skews_(&skews),
+      duplicates_(&duplicates),
+      max_skew_(compute_max_cable_skew(scenario) + scenario.hardware.nic_latency.max -
+                scenario.hardware.nic_latency.min) {}
+
+double SymptomClassifier::compute_mark_share(std::uint32_t number) const {
+  const metrics::LinkTraffic traffic = components_->sum_traffic(components_->get_component(number));
+  return divide_counts(traffic.marked_packets, traffic.data_packets);
+}
+
+double SymptomClassifier::compute_usual_count(std::uint32_t number, TimeSpan span,
+                                              const RouteIndex& index) const {
+  const std::uint32_t all_planes = components_->get_all_planes(number);
+  std::vector<double> counts;
+  for (std::uint32_t plane = 0; plane < topology_->get_config().plane_count; ++plane) {
+    if (number != all_planes && number != all_planes + 1 + plane) {
+      counts.push_back(index.count_events(all_planes + 1 + plane, span));
+    }
+  }
+  std::ranges::sort(counts);
+  return counts.empty() ? 0.0 : counts[counts.size() / 2];
+}
+
+// A wide component has events before its fault too: about as many as in the other planes.
+Picoseconds SymptomClassifier::find_onset_time(std::uint32_t number,
+                                               std::span<const SampledRoute> routes,
+                                               const RouteIndex& index) const {
+  if (routes.front().kind == EvidenceKind::kSkewed) {
+    return routes.front().first_time;
+  }
+  // The minimum of a cumulative sum, among the events 0, 1, 2, 4 and so on.
+  std::size_t onset = 0;
+  double min_surplus = 0.0;
+  for (std::size_t count = 1; 2 * count < routes.size(); count *= 2) {
+    const double surplus =
+        static_cast<double>(count) -
+        kMinAvoidedPlaneRatio *
+            compute_usual_count(number, {routes.front().first_time, routes[count].first_time},
+                                index);
+    if (surplus < min_surplus) {
+      min_surplus = surplus;
+      onset = count;
+    }
+  }
+  return routes[onset].first_time;
+}
+
+bool SymptomClassifier::is_faulty(std::uint32_t number, std::span<const SampledRoute> routes,
+                                  const RouteIndex& index) const {
+  const EvidenceKind kind = routes.front().kind;
+  if (!components_->is_hardware(number) || is_port_event(kind) || kind == EvidenceKind::kCorrupt) {
+    return components_->is_hardware(number);
+  }
+  const double count = sum_events(routes);
+  const FabricConfig& fabric = topology_->get_config();
+  const std::uint32_t all_planes = components_->get_all_planes(number);
+  const Component component = components_->get_component(number);
+  if (number == all_planes || fabric.plane_count == 1 || fabric.nic_ports == NicPorts::kOnePlane) {
+    // No other plane carries the same traffic.
+    const auto uncongested_count = std::ranges::count_if(
+        routes, [&](const SampledRoute& route) { return is_uncongested(route.peer); });
+    return (kind == EvidenceKind::kLost || kind == EvidenceKind::kStripeLost) &&
+           count > 4 * duplicates_->count_events(number) &&
+           (2 * uncongested_count > std::ssize(routes) ||
+            (fabric.trimming && classify_losses(component) == Symptom::kDown));
+  }
+  if (kind == EvidenceKind::kStripeLost ||
+      (component.nic == Component::kAny && has_common_receiver(routes, count, index))) {
+    return false;
+  }
+  const Picoseconds margin = kCongestionDetectionTimes * get_detection_time(fabric);
+  const double usual_count = compute_usual_count(
+      number, {routes.front().first_time - margin, routes.back().first_time + margin}, index);
+  const double traffic_share =
+      static_cast<double>(components_->sum_traffic(component).data_packets) /
+      components_->get_nominal_traffic(number);
+  if (kind == EvidenceKind::kSkewed) {
+    const double plane_ratio = count / (usual_count + kSkewSamplingError * routes.front().scale);
+    return has_delay_step(number, routes, plane_ratio, traffic_share);
+  }
+  if (kind == EvidenceKind::kLate) {
+    return traffic_share < kMinOverloadedTrafficShare && count >= kMinPlaneRatio * usual_count &&
+           is_delaying(component, routes, usual_count, traffic_share < kMaxAvoidedTrafficShare);
+  }
+  // A few losses on one or two routes are one late ACK or one overflow.
+  if (routes.size() < kMinIndependentRouteCount && count < kBurstEventCount) {
+    return false;
+  }
+  // The queue of a slow link overflows too, but again and again, although senders avoid it.
+  if (!fabric.trimming && (traffic_share >= kMaxAvoidedTrafficShare || count < kBurstEventCount) &&
+      find_concurrent_mark_share(number, routes) >= kMinOverflowMarkShare) {
+    return false;
+  }
+  if (traffic_share < kMaxAvoidedTrafficShare) {
+    return count >= kMinAvoidedPlaneRatio * usual_count;
+  }
+  // Duplicates show that the packets were only late.
+  const bool has_queue = compute_mark_share(number) >= kMinCongestedMarkShare ||
+                         2 * duplicates_->count_events(number) >= count;
+  const bool is_overloaded = traffic_share >= kMinOverloadedTrafficShare;
+  const bool may_be_overflow = count < kBurstEventCount + duplicates_->count_events(number)
+                                   ? has_queue || is_overloaded
+                                   : has_queue && is_overloaded && !fabric.trimming;
+  return kind == EvidenceKind::kLost &&
+         count >= kMinPlaneRatio * (fabric.trimming ? usual_count : 2 * usual_count) &&
+         !may_be_overflow;
+}
+
+bool SymptomClassifier::has_common_receiver(std::span<const SampledRoute> routes, double count,
+                                            const RouteIndex& index) const {
+  const NicId receiver = routes.front().peer;
+  return index.count_events(components_->get_nic_number(receiver)) > kMinPlaneRatio * count &&
+         std::ranges::all_of(routes,
+                             [&](const SampledRoute& route) { return route.peer == receiver; });
+}
+
+bool SymptomClassifier::is_uncongested(NicId receiver) const {
+  const metrics::LinkTraffic traffic =
+      components_->sum_traffic({.target = FaultTarget::kNic, .nic = receiver});
+  return divide_counts(traffic.marked_packets, traffic.data_packets) < kMinCongestedMarkShare;
+}
+
+std::optional<double> SymptomClassifier::find_concurrent_mark_share(
+    std::uint32_t number, std::span<const SampledRoute> routes) const {
+  const Component component = components_->get_component(number);
+  const Picoseconds detection_time = get_detection_time(topology_->get_config());
+  std::array<Picoseconds, 2> next_times{};  // By direction; each stripe counts once.
+  double packet_count = 0.0;
+  double marked_count = 0.0;
+  for (const SampledRoute& route : routes) {
+    const bool direction = components_->is_outbound(component, route.observer, route.peer);
+    const Picoseconds next_time =
+        std::exchange(next_times.at(direction ? 1 : 0), route.first_time + Picoseconds{1});
+    for (const std::uint32_t index : stripes_->find_stripes(
+             number, {std::max(route.first_time - detection_time, next_time), route.first_time})) {
+      const metrics::SampledStripe& stripe = *stripes_->get_stripes()[index];
+      if (stripe.has_arrived(component.plane) &&
+          components_->is_outbound(component, stripe.source, stripe.destination) == direction) {
+        packet_count += 1;
+        marked_count += stripe.marked >> stripe.get_member_index(component.plane) & 1;
+      }
+    }
+  }
+  return packet_count < kMinSampledPacketCount ? std::nullopt
+                                               : std::optional(marked_count / packet_count);
+}
+
+bool SymptomClassifier::has_delay_step(std::uint32_t number, std::span<const SampledRoute> routes,
+                                       double plane_ratio, double traffic_share) const {
+  const bool is_avoided = traffic_share < kMaxAvoidedTrafficShare;
+  if (plane_ratio < kMinAvoidedPlaneRatio ||
+      (!is_avoided && find_concurrent_mark_share(number, routes) >= kMinStandingQueueMarkShare)) {
+    return false;
+  }
+  const ArrivalSkews::DelayStep step = skews_->find_delay_step(number);
+  const std::chrono::duration<double> unit = skews_->get_min_excess_delay();
+  const double level = step.level / unit;
+  const double rise = std::min(step.rise / unit, level);
+  const bool is_overloaded = traffic_share >= kMinOverloadedTrafficShare;
+  if (plane_ratio >= kMinSkewPlaneRatio) {
+    return is_overloaded ? rise >= kMinLargeStep
+                         : level >= kMinLargeStep || (level >= kMinSmallStep && rise >= 1);
+  }
+  return !is_overloaded && rise >= (is_avoided ? kMinSmallStep : kMinLargeStep);
+}
+
+bool SymptomClassifier::is_delaying(const Component& component,
+                                    std::span<const SampledRoute> routes, double usual_count,
+                                    bool is_avoided) const {
+  EventTotals events;
+  double outbound_count = 0.0;
+  std::set<std::pair<NicId, NicId>> connections;
+  for (const SampledRoute& route : routes) {
+    events.add_route(route);
+    connections.emplace(route.observer, route.peer);
+    outbound_count += components_->is_outbound(component, route.observer, route.peer)
+                          ? route.estimate_count()
+                          : 0.0;
+  }
+  const double count = events.get_count(EvidenceKind::kLate);
+  const auto packet_count = static_cast<double>(components_->sum_traffic(component).data_packets);
+  // One connection that does not avoid the component keeps whatever queue it once had there.
+  const FabricConfig& fabric = topology_->get_config();
+  const Picoseconds max_queueing_delay = fabric.link_rate.compute_serialization_delay(
+      connections.size() == 1 && !is_avoided ? fabric.port_buffer_size / 2 : 0);
+  const std::chrono::duration<double, std::nano> excess_delay{events.get_mean_excess_delay_ns()};
+  if (excess_delay <= max_skew_ + max_queueing_delay) {
+    return false;
+  }
+  const bool is_one_way = (component.nic != Component::kAny || component.leaf != Component::kAny) &&
+                          std::min(outbound_count, count - outbound_count) < kBurstEventCount;
+  // A port also carries less if a fault at its peers is avoided.
+  const bool is_link_avoided = is_avoided && component.spine != Component::kAny;
+  return count >= (is_one_way && !is_link_avoided ? kMinOneWayLateShare : kMinLateShare) *
+                      packet_count ||
+         (component.nic != Component::kAny && connections.size() > 2 &&
+          outbound_count >= kBurstEventCount &&
+          count >= kMinPortLatePlaneRatio * std::max(usual_count, 1.0) &&
+          excess_delay >= kMinPortLateRoundTrips * fabric.get_unloaded_round_trip());
+}
+
+Symptom SymptomClassifier::classify_losses(const Component& component) const {
+  metrics::LinkOutages sum;
+  std::uint64_t link_count = 0;
+  const std::vector<metrics::LinkId> links = components_->list_links(component);
+  for (const metrics::LinkId& link : links) {
+    const metrics::LinkOutages& outages = components_->get_outages(link);
+    sum.merge(outages);
+    link_count += outages.outage_count != 0 ? 1 : 0;
+  }
+  const double outage_share = divide_counts(sum.outage_loss_count, sum.loss_count);
+  // The outage of one plane is none of a NIC or a host.
+  if (sum.outage_loss_count < kMinOutageLossCount * sum.outage_count ||
+      (component.plane == Component::kAny && 2 * link_count <= links.size())) {
+    return Symptom::kLossy;
+  }
+  if (outage_share >= kMinDownOutageShare && 2 * sum.outage_count < 3 * link_count) {
+    return Symptom::kDown;
+  }
+  return outage_share >= kMinFlappingOutageShare ? Symptom::kFlapping : Symptom::kLossy;
+}
+
+Symptom SymptomClassifier::classify_events(std::uint32_t number, const EventTotals& events) const {
+  if (events.get_count(EvidenceKind::kPortDown) > 0) {
+    return events.has_repeated_port_outage ? Symptom::kFlapping : Symptom::kDown;
+  }
+  if (events.get_count(EvidenceKind::kPortSlow) > 0) {
+    return Symptom::kSlow;
+  }
+  // The queue of a slow link overflows too, but causes no outage.
+  const Component component = components_->get_component(number);
+  // The links' own counts include the outages of wider faults.
+  const bool has_own_outage =
+      component.plane == Component::kAny || events.get_count(EvidenceKind::kOutage) > 0;
+  const Symptom loss_symptom = has_own_outage ? classify_losses(component) : Symptom::kLossy;
+  if (events.get_loss_count() >
+      events.get_count(EvidenceKind::kDuplicate) +
+          (loss_symptom == Symptom::kLossy ? events.get_count(EvidenceKind::kLate) : 0.0)) {
+    // A NIC that is down observes nothing itself.
+    const bool is_silent =
+        component.plane == Component::kAny &&
+        std::ranges::none_of(components_->list_links(component), [&](const metrics::LinkId& link) {
+          return events.observers.contains(link.node);
+        });
+    return is_silent ? Symptom::kDown : loss_symptom;
+  }
+  const double usual_share =
+      std::max(compute_mark_share(components_->get_all_planes(number)), kMinCongestedMarkShare);
+  return compute_mark_share(number) >= kMinSlowMarkRatio * usual_share ? Symptom::kSlow
+                                                                       : Symptom::kDelayed;
+}
+
+}  // namespace spray::report

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <set>
+#include <span>
+#include <unordered_set>
+#include <utility>
+
+#include "report/arrival_skew.hpp"
+#include "report/suspects.hpp"
+
+namespace spray::report {
+
+// The events of all kinds on some routes.
+struct EventTotals {
+  std::array<double, metrics::kEvidenceKindCount> counts{};
+  std::array<double, metrics::kEvidenceKindCount> excess_delays_ns{};
+  std::set<std::pair<NicId, std::uint8_t>> down_ports;
+  bool has_repeated_port_outage = false;
+  Picoseconds first_late_time = kNever;
+  std::unordered_set<NicId> observers;
+
+  void add_route(const SampledRoute& route);
+  [[nodiscard]] double get_count(metrics::EvidenceKind kind) const {
+    return counts.at(static_cast<std::size_t>(kind));
+  }
+  // Without the packets that arrived after all.
+  [[nodiscard]] double get_loss_count() const;
+  // Both ends can find one packet late. Returns the kind of the end that found more.
+  [[nodiscard]] metrics::EvidenceKind get_late_kind() const;
+  [[nodiscard]] double get_mean_excess_delay_ns() const;
+};
+
+// Tells a faulty component from a congested one, and names its symptom. A `number` is that of the
+// ComponentIndex. `routes` are those of one source, in time order, and `index` has all of their
+// kind.
+class SymptomClassifier {
+ public:
+  // The arguments must outlive the classifier.
+  SymptomClassifier(const Scenario& scenario, const ComponentIndex& components,
+                    const StripeSample& stripes, const ArrivalSkews& skews,
+                    const RouteIndex& duplicates);
+
+  // Whether congestion does not explain `routes`.
+  [[nodiscard]] bool is_faulty(std::uint32_t number, std::span<const SampledRoute> routes,
+                               const RouteIndex& index) const;
+  [[nodiscard]] Picoseconds find_onset_time(std::uint32_t number,
+                                            std::span<const SampledRoute> routes,
+                                            const RouteIndex& index) const;
+  // kDown, kFlapping or kLossy.
+  [[nodiscard]] Symptom classify_losses(const Component& component) const;
+  [[nodiscard]] Symptom classify_events(std::uint32_t number, const EventTotals& events) const;
+
+ private:
+  [[nodiscard]] double compute_mark_share(std::uint32_t number) const;
+  // The median count of the same component in the other planes; 0 if there is none.
+  [[nodiscard]] double compute_usual_count(std::uint32_t number, TimeSpan span,
+                                           const RouteIndex& index) const;
+  // Whether the `count` events of `routes` are a small part of those of one NIC, as in an incast.
+  [[nodiscard]] bool has_common_receiver(std::span<const SampledRoute> routes, double count,
+                                         const RouteIndex& index) const;
+  [[nodiscard]] bool is_uncongested(NicId receiver) const;
+  // The share of ECN marks on the sampled packets that took the component at the times of `routes`,
+  // in their direction. Nothing if too few did.
+  [[nodiscard]] std::optional<double> find_concurrent_mark_share(
+      std::uint32_t number, std::span<const SampledRoute> routes) const;
+  // `plane_ratio` compares the skewed `routes` with those of the other planes, and `traffic_share`
+  // the component's traffic with the nominal.
+  [[nodiscard]] bool has_delay_step(std::uint32_t number, std::span<const SampledRoute> routes,
+                                    double plane_ratio, double traffic_share) const;
+  [[nodiscard]] bool is_delaying(const Component& component, std::span<const SampledRoute> routes,
+                                 double usual_count, bool is_avoided) const;
+
+  const ComponentIndex* components_;
+  const Topology* topology_;
+  const StripeSample* stripes_;
+  const ArrivalSkews* skews_;
+  const RouteIndex* duplicates_;
+  std::chrono::duration<double, std::nano> max_skew_;  // Between healthy routes without queues.
+};
+
+}  // namespace spray::report

@@ -1,0 +1,45 @@
+#include "engine/estimate.hpp"
+
+#include <gtest/gtest.h>
+
+#include <string>
+
+#include "scenario/parser.hpp"
+
+namespace spray::engine {
+namespace {
+
+Scenario make_faulty_scenario(const std::string& faults) {
+  return parse_scenario(R"(
+    fabric = { hosts = 64, planes = 2 }
+    traffic = [{ pattern = "ring", size = "16MiB" }]
+    fault = [)" + faults +
+                        "]");
+}
+
+TEST(EstimateTest, LossesAreUnavoidableOnlyWhileEveryPlaneHasThem) {
+  const auto estimate_rates = [](const std::string& start) {
+    return Model(make_faulty_scenario(R"(
+      { target = "plane", plane = 0, kind = "drop", probability = 0.01, duration = "1ms" },
+      { target = "plane", plane = 1, kind = "corrupt", probability = 0.02, at = ")" +
+                                      start + "\" }"))
+        .loss_rates;
+  };
+  EXPECT_DOUBLE_EQ(estimate_rates("999us").unavoidable, 0.04);
+  EXPECT_DOUBLE_EQ(estimate_rates("999us").mean, 0.06);
+  EXPECT_DOUBLE_EQ(estimate_rates("1ms").unavoidable, 0.0);
+  EXPECT_DOUBLE_EQ(estimate_rates("1ms").mean, 0.04);
+}
+
+TEST(EstimateTest, WideLossesRaiseTheMemoryEstimate) {
+  const auto estimate_size = [](const std::string& fault) {
+    return estimate_memory_size(Model(make_faulty_scenario(fault)), /*thread_count=*/1);
+  };
+  const std::uint64_t link_size = estimate_size(R"({ target = "fabric-link", kind = "down" })");
+  EXPECT_GT(estimate_size(R"({ target = "plane", kind = "down" })"), link_size * 3 / 2);
+  EXPECT_GT(estimate_size(R"({ target = "plane", count = 2, kind = "drop", probability = 0.03 })"),
+            link_size * 3);
+}
+
+}  // namespace
+}  // namespace spray::engine
