@@ -63,6 +63,7 @@ def run_check(name: str, bed: TestBed) -> Counter[str]:
     finally:
         bed.stop_processes()
     bed.check_logs()
+    bed.check_exit_statuses()
     return counts
 
 

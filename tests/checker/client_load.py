@@ -236,7 +236,8 @@ class ClientLoad:
             client.process.stdin.close()
         self.record_until(lambda: not self._selector.get_map(), "16: a client did not close")
         for client in self.clients:
-            if (status := client.process.wait()) not in (0, LIBRARY_ERROR_STATUS, -9):
+            # TestBed.check_exit_statuses judges a death by a signal.
+            if (status := client.process.wait()) > 0 and status != LIBRARY_ERROR_STATUS:
                 raise Violation(f"16: client {client.id} exited with status {status}")
         for stream in self.record.streams:
             memory = stream.get_region_path(self.bed.directory).read_bytes()

@@ -126,7 +126,8 @@ def check_libfabric_machine_records(bed: TestBed) -> Counter[str]:
     loads = [start_load(index) for index in range(MACHINE_COUNT)]
     try:
         wait_for_streams(permutations(range(MACHINE_COUNT), 2), has_outcome)
-        os.killpg(loads[0].pid, signal.SIGKILL)
+        loads[0].kill()
+        os.killpg(loads[0].pid, signal.SIGKILL)  # Its clients.
         loads[0].wait()
         loads[0] = start_load(0)
         live_ids = range(1, MACHINE_COUNT + 1)

@@ -9,6 +9,7 @@ import subprocess
 import time
 from collections.abc import Callable, Mapping
 from pathlib import Path
+from typing import Any
 
 # Only a hang reaches it; no check depends on speed.
 HANG_TIMEOUT_SECONDS = 200.0
@@ -27,6 +28,32 @@ def wait_until(condition: Callable[[], object], failure: str, interval: float = 
         time.sleep(interval)
 
 
+class Program(subprocess.Popen[bytes]):
+    """A process whose waits have a deadline, and which records the signals that it was sent."""
+
+    def __init__(self, command: list[str | Path], **options: Any) -> None:
+        super().__init__(command, **options)
+        self._sent_signals: set[int] = set()
+
+    def send_signal(self, signal_number: int) -> None:
+        if self.poll() is None:
+            self._sent_signals.add(signal_number)
+            super().send_signal(signal_number)
+
+    def wait(self, timeout: float | None = None) -> int:
+        if timeout is not None:
+            return super().wait(timeout)
+        try:
+            return super().wait(HANG_TIMEOUT_SECONDS)
+        except subprocess.TimeoutExpired as error:
+            raise Violation(f"16: {error}") from None
+
+    def check_exit_status(self) -> None:
+        status = self.wait()
+        if status < 0 and -status not in self._sent_signals:
+            raise Violation(f"16: {self.args!r} died of signal {-status}, which no check sent")
+
+
 class TestBed:
     def __init__(self, binary_directory: Path, directory: Path, seed: int, has_filter: bool):
         self.binary_directory = binary_directory
@@ -34,7 +61,7 @@ class TestBed:
         self.seed = seed
         self.random = random.Random(seed)
         self.has_filter = has_filter
-        self.processes: list[subprocess.Popen[bytes]] = []
+        self.processes: list[Program] = []
         self._secret = os.urandom(16).hex()
 
     def start_program(
@@ -46,7 +73,7 @@ class TestBed:
     ) -> subprocess.Popen[bytes]:
         environment = {key: value for key, value in os.environ.items() if "SPRAY_" not in key}
         with (self.directory / f"{log_name}.log").open("ab") as log:
-            process = subprocess.Popen(
+            process = Program(
                 [self.binary_directory / command[0], *command[1:]],
                 cwd=self.directory,
                 env={**environment, "SPRAY_TOKEN": self._secret, **(variables or {})},
@@ -69,7 +96,9 @@ class TestBed:
         """Replaces the nftables rules for the namespace's incoming packets."""
         chain = "\n".join(["type filter hook input priority 0;", *rules])
         script = f"flush table ip faults\ntable ip faults {{\nchain input {{\n{chain}\n}}\n}}\n"
-        subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True)
+        subprocess.run(
+            ["nft", "-f", "-"], input=script, text=True, check=True, timeout=HANG_TIMEOUT_SECONDS
+        )
 
     def stop_processes(self) -> None:
         for process in self.processes:
@@ -77,6 +106,10 @@ class TestBed:
             process.wait()
         if self.has_filter:
             self.set_filter_rules()
+
+    def check_exit_statuses(self) -> None:
+        for process in self.processes:
+            process.check_exit_status()
 
     def check_logs(self) -> None:
         """A killed process has no exit status that could carry a sanitizer's report."""
