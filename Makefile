@@ -19,8 +19,10 @@ demo: configure
 	$(BUILD) --target spray-demo
 	build/bin/spray-demo
 
-test: configure
-	@scripts/install-dependencies test
+# CMake leaves out the tests whose packages it does not find, so they are installed first.
+test:
+	@scripts/install-dependencies build test
+	$(CONFIGURE)
 	$(BUILD)
 	ctest --preset release --parallel $(JOBS)
 

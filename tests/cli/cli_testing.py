@@ -7,13 +7,16 @@ import subprocess
 import tempfile
 import time
 import unittest
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any
 
 PROGRAM = os.environ["SPRAY_PROGRAM"]
 SCENARIO_DIRECTORY = Path(__file__).resolve().parents[2] / "scenarios"
 CASE_DIRECTORY = SCENARIO_DIRECTORY.parent / "bench" / "transport" / "cases"
+
+# Only a hang reaches it; no test depends on speed.
+PROGRAM_TIMEOUT_SECONDS = 600
 
 # 16 NICs on 4 leaves.
 SMALL_FABRIC = """
@@ -48,6 +51,16 @@ def wait_until(condition: Callable[[], bool], timeout_seconds: float = 300) -> N
         time.sleep(0.01)
 
 
+def run_program(
+    command: Sequence[str | Path], directory: Path | None = None, **options: Any
+) -> subprocess.CompletedProcess[str]:
+    """Captures the output as text, unless `options` of subprocess.run redirect it."""
+    options = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, **options}
+    return subprocess.run(
+        command, cwd=directory, text=True, timeout=PROGRAM_TIMEOUT_SECONDS, **options
+    )
+
+
 class CliTestCase(unittest.TestCase):
     """Runs each test in a new directory that holds SMALL_SCENARIO as job.toml."""
 
@@ -69,9 +82,7 @@ class CliTestCase(unittest.TestCase):
 
     def run_spray(self, *arguments: str, expected_status: int = 0) -> str:
         """Returns standard output if `expected_status` is 0 or 1, else standard error."""
-        result = subprocess.run(
-            [PROGRAM, *arguments], cwd=self.directory, capture_output=True, text=True, check=False
-        )
+        result = run_program([PROGRAM, *arguments], self.directory)
         self.assertEqual(result.returncode, expected_status, result.stdout + result.stderr)
         return result.stdout if expected_status <= 1 else result.stderr
 
