@@ -1,6 +1,9 @@
 #include "engine/thread_pool.hpp"
 
+#include <fmt/format.h>
+
 #include <chrono>
+#include <system_error>
 #include <utility>
 
 #include "base/machine.hpp"
@@ -17,12 +20,25 @@ ThreadPool::ThreadPool(std::uint32_t thread_count)
     : thread_count_(thread_count),
       has_spare_cores_(thread_count <= get_usable_core_count()),
       queues_(thread_count) {
-  for (std::uint32_t thread = 1; thread < thread_count; ++thread) {
-    workers_.emplace_back([this, thread] { run_worker(thread); });
+  // The destructor does not run after an exception, but that of workers_ joins the threads.
+  try {
+    for (std::uint32_t thread = 1; thread < thread_count; ++thread) {
+      workers_.emplace_back([this, thread] { run_worker(thread); });
+    }
+  } catch (const std::system_error& error) {
+    stop_workers();
+    throw std::system_error(error.code(),
+                            fmt::format("cannot start thread {} of {}; pass a lower --threads",
+                                        workers_.size() + 2, thread_count));
+  } catch (...) {
+    stop_workers();
+    throw;
   }
 }
 
-ThreadPool::~ThreadPool() {
+ThreadPool::~ThreadPool() { stop_workers(); }
+
+void ThreadPool::stop_workers() {
   is_stopping_ = true;
   ++started_batch_count_;
   started_batch_count_.notify_all();

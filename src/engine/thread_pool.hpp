@@ -39,6 +39,7 @@ class ThreadPool {
     std::vector<std::uint32_t> tasks;
   };
 
+  void stop_workers();
   void run_worker(std::uint32_t thread);
   void drain_queues(std::uint32_t thread);
   // Returns once `value` differs from `old_value`.
