@@ -23,7 +23,7 @@ inline double read_clock_seconds(clockid_t clock) {
 enum class CloseReason : std::uint8_t {
   kDisconnected,  // Not reachable, closed by the peer, or an invalid frame or message.
   kTimeout,       // Nothing arrived for Liveness::timeout.
-  kRefused        // Another secret, build or program: connecting again cannot succeed.
+  kRefused        // Another secret, user, build or program: connecting again cannot succeed.
 };
 
 struct Liveness {

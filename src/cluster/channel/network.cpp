@@ -10,6 +10,7 @@
 #include <mutex>
 #include <thread>
 
+#include "cluster/channel/handshake_limiter.hpp"
 #include "cluster/channel/log.hpp"
 #include "cluster/channel/tcp_channel.hpp"
 
@@ -103,12 +104,14 @@ class Listener : public std::enable_shared_from_this<Listener> {
     };
     channel->set_handlers({hand_over, log_refusal});
     channel->start_accepted(std::move(socket));
+    handshakes_.add_channel(channel);
   }
 
   Network& network_;
   ChannelRegistry& channels_;
   tcp::acceptor acceptor_;
   Network::AcceptHandler handle_accept_;
+  HandshakeLimiter handshakes_;
   std::int64_t refusal_count_ = 0;
 };
 

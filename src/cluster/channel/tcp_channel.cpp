@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <netinet/tcp.h>
+#include <unistd.h>
 
 #include <asio/connect.hpp>
 #include <asio/dispatch.hpp>
@@ -10,6 +11,8 @@
 #include <asio/read.hpp>
 #include <asio/write.hpp>
 #include <utility>
+
+#include "cluster/channel/socket_owner.hpp"
 
 namespace spray::cluster {
 namespace {
@@ -113,6 +116,30 @@ void TcpChannel::exchange_greetings() {
   asio::async_write(socket_, get_buffer(local_greeting_), make_completion_handler(read_greeting));
 }
 
+bool TcpChannel::check_peer_user() {
+  if (credentials_.has_secret) {
+    return true;
+  }
+  std::string problem;
+  try {
+    const std::optional<uid_t> user = find_peer_user(socket_);
+    if (!user) {
+      close_with_error(CloseReason::kDisconnected, "connection closed");
+      return false;
+    }
+    if (*user == geteuid()) {
+      return true;
+    }
+    problem =
+        fmt::format("the peer belongs to user {} and this process to user {}", *user, geteuid());
+  } catch (const std::system_error& error) {
+    problem = fmt::format("the peer's user is unknown ({})", error.what());
+  }
+  close_with_error(CloseReason::kRefused,
+                   problem + "; give both ends a secret (SPRAY_TOKEN or --token-file)");
+  return false;
+}
+
 void TcpChannel::exchange_proofs() {
   try {
     keys_ =
@@ -124,6 +151,9 @@ void TcpChannel::exchange_proofs() {
   silent_duration_ = {};
   const auto finish = make_completion_handler([this](std::size_t) { finish_handshake(); });
   if (is_connecting_end_) {
+    if (!check_peer_user()) {
+      return;
+    }
     const auto read_proof = [this, finish](std::size_t) {
       asio::async_read(socket_, get_buffer(remote_proof_), finish);
     };
@@ -133,6 +163,8 @@ void TcpChannel::exchange_proofs() {
     const auto write_proof = [this, finish](std::size_t) {
       if (!verify_proof(keys_, remote_proof_)) {
         keys_.outbound.proof = {};  // Reports the refusal, and reveals nothing about the secret.
+      } else if (!check_peer_user()) {
+        return;
       }
       asio::async_write(socket_, get_buffer(keys_.outbound.proof), finish);
     };

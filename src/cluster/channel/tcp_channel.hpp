@@ -23,6 +23,9 @@ class TcpChannel final : public Channel, public std::enable_shared_from_this<Tcp
   void start_connecting(const Address& address);
   void start_accepted(asio::ip::tcp::socket socket);
 
+  // On the network thread: whether the channel is open and its peer has not been accepted yet.
+  [[nodiscard]] bool is_in_handshake() const { return !is_closed_ && !decoder_; }
+
   void send_shared_message(std::shared_ptr<const Bytes> message) override;
   void set_liveness(const Liveness& liveness) override;
   void set_handlers(ChannelHandlers handlers) override;
@@ -37,6 +40,9 @@ class TcpChannel final : public Channel, public std::enable_shared_from_this<Tcp
   void dispatch_if_open(Function function);
 
   void exchange_greetings();
+  // Without a secret, only this user's processes are trusted. Returns false after closing the
+  // channel. Each end calls it while its peer waits for a proof, and so still holds its socket.
+  bool check_peer_user();
   void exchange_proofs();
   void finish_handshake();
   void read_frames();
