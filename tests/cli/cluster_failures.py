@@ -56,8 +56,11 @@ class MachineCluster:
         self.processes[machine] = SprayProcess(command, self.directory, SECRET)
 
     def kill_processes(self, *machines: int) -> None:
-        for machine in machines or self.processes:
-            self.processes[machine].kill_process()
+        processes = [self.processes[machine] for machine in machines or self.processes]
+        for process in processes:
+            process.send_signal(signal.SIGKILL)
+        for process in processes:
+            process.wait_for_exit()
 
     def restart_exited_processes(self) -> None:
         for machine, process in self.processes.items():

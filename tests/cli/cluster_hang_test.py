@@ -59,7 +59,7 @@ class SlowHangTest(ClusterTestCase):
         process_id = coordinator.wait_for_log(RESTART)[2]
         coordinator.wait_for_log("has joined")
 
-        coordinator.process.kill()
+        coordinator.send_signal(signal.SIGKILL)
 
         wait_until(lambda: not is_running(process_id))
 

@@ -5,6 +5,7 @@ import re
 import shutil
 import signal
 
+from cli_testing import wait_until
 from cluster_testing import RESUMED_EPOCH, ClusterTestCase, SprayProcess
 
 CHECKPOINT = r"checkpoint \d+ at .* copies: 2"
@@ -70,8 +71,8 @@ class SlowWorkerLossTest(ClusterTestCase):
         coordinator.wait_for_log(CHECKPOINT)
         # Rounds continue without the spare, but a checkpoint waits for its copy of rank 2's image.
         workers[4].send_signal(signal.SIGSTOP)
-        while len(list(self.directory.glob("state3/*.leaf"))) < 4:  # Two images of two checkpoints.
-            self.assertIsNone(coordinator.process.poll())
+        # Two images of two checkpoints.
+        wait_until(lambda: len(list(self.directory.glob("state3/*.leaf"))) >= 4)
         workers[0].kill_process()
         workers[4].kill_process()
         coordinator.wait_for_log(RESUMED_EPOCH)

@@ -10,7 +10,7 @@ import subprocess
 import threading
 from pathlib import Path
 
-from cli_testing import PROGRAM, SMALL_SCENARIO, CliTestCase
+from cli_testing import PROGRAM, SMALL_SCENARIO, CliTestCase, wait_until
 
 # Long enough for several checkpoints and failures; each step lasts a few milliseconds.
 LONG_SCENARIO = SMALL_SCENARIO + "\n[job]\nsteps = 250\n"
@@ -33,10 +33,11 @@ class SprayProcess:
             text=True,
         )
         self.log = ""
+        self._sent_signals: set[int] = set()
         self._search_offset = 0
         self._has_log_ended = False
         self._condition = threading.Condition()
-        self._reader = threading.Thread(target=self._read_log)
+        self._reader = threading.Thread(target=self._read_log, daemon=True)
         self._reader.start()
 
     def _read_log(self) -> None:
@@ -65,15 +66,22 @@ class SprayProcess:
         return match
 
     def wait_for_exit(self) -> int:
+        """Fails if the process has died of a signal that send_signal did not send."""
         status = self.process.wait(WAIT_TIMEOUT_SECONDS)
-        self._reader.join()
+        self._reader.join(WAIT_TIMEOUT_SECONDS)
+        if self._reader.is_alive():
+            raise AssertionError(f"a child outlives the process and holds its log:\n{self.log}")
+        if status < 0 and -status not in self._sent_signals:
+            raise AssertionError(f"the process died of signal {-status}:\n{self.log}")
         return status
 
     def send_signal(self, signal_number: signal.Signals) -> None:
-        self.process.send_signal(signal_number)
+        if self.process.poll() is None:
+            self._sent_signals.add(signal_number)
+            self.process.send_signal(signal_number)
 
     def kill_process(self) -> None:
-        self.process.kill()
+        self.send_signal(signal.SIGKILL)
         self.wait_for_exit()
 
 
@@ -108,11 +116,12 @@ class TcpProxy:
     ) -> None:
         client = self._listener.accept()[0]
         try:
-            server = socket.create_connection(self._target)
+            server = socket.create_connection(self._target, WAIT_TIMEOUT_SECONDS)
         except OSError:
             client.close()
             return
         for connection in (client, server):
+            connection.settimeout(WAIT_TIMEOUT_SECONDS)
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         peers.update({client: server, server: client})
         clients.add(client)
@@ -203,8 +212,7 @@ class ClusterTestCase(CliTestCase):
         return self.run_spray("status", self.address, "--token-file=token")
 
     def wait_for_status(self, text: str) -> None:
-        while text not in self.query_status():
-            pass
+        wait_until(lambda: text in self.query_status())
 
     def assert_undisturbed_results(
         self, coordinator: SprayProcess, min_restart_count: int, scenario: str = "job.toml"

@@ -1,9 +1,8 @@
 """spray init, check and sweep, and the help texts."""
 
 import re
-import subprocess
 
-from cli_testing import PROGRAM, SCENARIO_DIRECTORY, SMALL_SCENARIO, CliTestCase
+from cli_testing import PROGRAM, SCENARIO_DIRECTORY, SMALL_SCENARIO, CliTestCase, run_program
 
 
 class HelpTest(CliTestCase):
@@ -107,7 +106,7 @@ class SweepTest(CliTestCase):
     def test_the_scenario_is_read_once(self) -> None:
         command = [PROGRAM, "sweep", "/dev/stdin", "--output=out", "--seeds=1-2"]
 
-        subprocess.run(command, cwd=self.directory, input=SMALL_SCENARIO, text=True, check=True)
+        run_program(command, self.directory, input=SMALL_SCENARIO, check=True)
 
         self.assertEqual([row["status"] for row in self.read_rows("out/sweep.csv")], ["ok"] * 2)
 

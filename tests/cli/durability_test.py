@@ -3,11 +3,10 @@
 import os
 import re
 import shutil
-import subprocess
 import unittest
 from pathlib import Path
 
-from cli_testing import PROGRAM, SMALL_FABRIC, CliTestCase
+from cli_testing import PROGRAM, SMALL_FABRIC, CliTestCase, run_program
 
 TRACED_CALLS = "/^(open|creat$|write|pwrite|ftruncate|f(data)?sync|rename|mkdir|unlink|rmdir)"
 CSV_NAMES = ("writes.csv", "throughput.csv")
@@ -96,13 +95,11 @@ class DurabilityTest(CliTestCase):
     def assert_durable_at_exit(self, *arguments: str, expected_file_count: int) -> DiskModel:
         disk = DiskModel(self.directory)
         input_paths = set(disk.existing_paths)
-        trace = subprocess.run(
+        trace = run_program(
             ["strace", "-fyzqq", "-s0", "-o/dev/stderr", f"-etrace={TRACED_CALLS}", PROGRAM]
             + list(arguments),
-            cwd=self.directory,
+            self.directory,
             env={**os.environ, "ASAN_OPTIONS": "detect_leaks=0"},  # It needs ptrace itself.
-            capture_output=True,
-            text=True,
             check=True,
         ).stderr
         for name, call_arguments in re.findall(r"^\d+ +(\w+)\((.*)$", trace, re.MULTILINE):

@@ -2,7 +2,7 @@
 
 import subprocess
 
-from cli_testing import PROGRAM, SMALL_FABRIC, CliTestCase
+from cli_testing import PROGRAM, SMALL_FABRIC, CliTestCase, run_program
 
 HEADER = "src,dst,bytes,start_ns\n"
 MATRIX_OPTIONS = ("--set=traffic.0.format=htsim", "--set=traffic.0.start_unit=us")
@@ -13,7 +13,7 @@ class ListInputTest(CliTestCase):
         self.write_file("list.toml", SMALL_FABRIC + '[[traffic]]\npattern = "list"\nfile = "list"\n')
         self.write_file("list", text)
         command = [PROGRAM, "check", "list.toml", *options]
-        return subprocess.run(command, cwd=self.directory, capture_output=True, text=True)
+        return run_program(command, self.directory)
 
     def assert_refusal(self, expected_message: str, text: str, *options: str) -> None:
         result = self.check_list(text, *options)

@@ -3,19 +3,20 @@
 import contextlib
 import os
 import shutil
-import subprocess
 from collections.abc import Iterable
+
+from cli_testing import run_program
 
 
 def can_create_namespaces() -> bool:
     if os.geteuid() != 0 or not all(map(shutil.which, ("ip", "nft", "unshare"))):
         return False
     command = ["unshare", "--net", "--mount", "--uts", "nft", "list", "tables"]
-    return subprocess.run(command, check=False).returncode == 0
+    return run_program(command).returncode == 0
 
 
 def run_script(command_line: str, *lines: str) -> None:
-    subprocess.run(command_line.split(), input="\n".join([*lines, ""]), text=True, check=True)
+    run_program(command_line.split(), input="\n".join([*lines, ""]), stderr=None, check=True)
 
 
 def get_address(machine: int, host_number: int = 2) -> str:

@@ -1,10 +1,9 @@
 """spray perf, with both ends in one process on loopback."""
 
 import shutil
-import subprocess
 import unittest
 
-from cli_testing import PROGRAM, CliTestCase
+from cli_testing import PROGRAM, CliTestCase, run_program
 
 
 def parse_rows(output: str) -> list[list[str]]:
@@ -27,7 +26,7 @@ class PerfTest(CliTestCase):
         for options, batch_size in ((), 256), (("--batch=8",), 8), (("--depth=4",), 4):
             command = [PROGRAM, "perf", "--size=1000", "--iterations=512", "--tcp", *options]
             tracer = ["strace", "--trace=sendto", f"--output={self.directory / 'calls'}"]
-            subprocess.run([*tracer, *command], capture_output=True, check=False)
+            run_program([*tracer, *command])
 
             call_count = self.read_file("calls").count(f", {batch_size * 1000}, MSG_NOSIGNAL")
             self.assertEqual(call_count, 512 // batch_size)

@@ -3,12 +3,11 @@
 import os
 import re
 import shutil
-import subprocess
 import unittest
 from collections import Counter
 from pathlib import Path
 
-from cli_testing import CASE_DIRECTORY, SCENARIO_DIRECTORY, CliTestCase
+from cli_testing import CASE_DIRECTORY, SCENARIO_DIRECTORY, CliTestCase, run_program
 
 BROWSER = shutil.which("chromium") or shutil.which("google-chrome")
 BROWSER_OPTIONS = [
@@ -27,11 +26,8 @@ BROWSER_OPTIONS = [
 def render_page(test: CliTestCase, path: Path) -> str:
     """Returns the DOM of `path` after its scripts ran, without those scripts."""
     profile = f"--user-data-dir={test.directory / 'profile'}"
-    result = subprocess.run(
-        [str(BROWSER), *BROWSER_OPTIONS, profile, "--dump-dom", path.as_uri()],
-        capture_output=True,
-        text=True,
-        check=True,
+    result = run_program(
+        [str(BROWSER), *BROWSER_OPTIONS, profile, "--dump-dom", path.as_uri()], check=True
     )
     # A script error and a blocked request both print to the console.
     test.assertNotIn(":CONSOLE", result.stderr)

@@ -2,10 +2,11 @@
 
 import os
 import pty
+import select
 import signal
 import subprocess
 
-from cli_testing import PROGRAM, SMALL_FABRIC, SMALL_SCENARIO, CliTestCase, wait_until
+from cli_testing import PROGRAM, PROGRAM_TIMEOUT_SECONDS, SMALL_FABRIC, SMALL_SCENARIO, CliTestCase, run_program, wait_until
 
 ENDLESS_RUN = [
     PROGRAM,
@@ -178,13 +179,7 @@ class RunTest(CliTestCase):
 
     def test_a_full_disk_leaves_whole_steps(self) -> None:
         script = 'trap "" XFSZ; ulimit -f 3000; exec "$@"'
-        result = subprocess.run(
-            ["sh", "-c", script, "sh", *ENDLESS_RUN],
-            cwd=self.directory,
-            capture_output=True,
-            text=True,
-            check=False,
-        )
+        result = run_program(["sh", "-c", script, "sh", *ENDLESS_RUN], self.directory)
 
         summary = self.read_summary("out")
         self.assertEqual((result.returncode, summary["status"]), (3, "failed"))
@@ -198,14 +193,14 @@ class RunTest(CliTestCase):
         self.addCleanup(os.close, writer)
         command = [PROGRAM, "run", "job.toml", "--output=out", "--workers=1"]
 
-        subprocess.run(command, cwd=self.directory, stdout=writer, stderr=writer, check=True)
+        run_program(command, self.directory, stdout=writer, stderr=writer, check=True)
 
         self.assertEqual(self.read_summary("out")["status"], "finished")
 
     def test_output_to_a_full_disk_is_an_error(self) -> None:
         command = [PROGRAM, "check", "job.toml", "--print-scenario"]
         with open("/dev/full", "wb") as output:
-            result = subprocess.run(command, cwd=self.directory, stdout=output, check=False)
+            result = run_program(command, self.directory, stdout=output)
 
         self.assertEqual(result.returncode, 3)
 
@@ -214,9 +209,10 @@ class RunTest(CliTestCase):
         with subprocess.Popen(ENDLESS_RUN, cwd=self.directory, stderr=subprocess.PIPE) as process:
             try:
                 wait_until(lambda: writes_path.exists() and writes_path.stat().st_size > 1000)
-            finally:
                 process.send_signal(signal.SIGINT)
-            _, message = process.communicate()
+                _, message = process.communicate(timeout=PROGRAM_TIMEOUT_SECONDS)
+            finally:
+                process.kill()
 
         step_count = len(self.read_summary("out")["steps"])
         self.assertEqual(process.returncode, 3)
@@ -228,7 +224,10 @@ class RunTest(CliTestCase):
         self.addCleanup(os.close, controller)
         with subprocess.Popen(ENDLESS_RUN, cwd=self.directory, stderr=terminal) as process:
             os.close(terminal)
-            line = os.read(controller, 1000).decode()
-            process.terminate()
+            try:
+                self.assertTrue(select.select([controller], [], [], PROGRAM_TIMEOUT_SECONDS)[0])
+                line = os.read(controller, 1000).decode()
+            finally:
+                process.kill()
 
         self.assertRegex(line, r"\[[#.]{20}\] +\d+%  step \d+/1000000")

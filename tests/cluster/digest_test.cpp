@@ -1,10 +1,12 @@
 #include <gtest/gtest.h>
 
+#include <asio/io_context.hpp>
+#include <asio/ip/tcp.hpp>
 #include <future>
 
-#include "cluster/channel/network.hpp"
 #include "cluster/coordinator/coordinator.hpp"
 #include "fuzz/scenario_generator.hpp"
+#include "support/deadline.hpp"
 #include "support/temporary_directory.hpp"
 
 namespace spray::cluster {
@@ -16,10 +18,15 @@ constexpr std::array kComparedFileNames{"writes.csv", "throughput.csv"};
 CoordinatorResult run_on_workers(const engine::Model& model,
                                  const test::TemporaryDirectory& directory,
                                  std::uint32_t worker_count, RoutingMode routing_mode) {
+  const test::Deadline deadline;
   CoordinatorOptions options;
   options.output_directory = directory.get_path();
-  // No other test binds this loopback address, so the port stays free.
-  options.listen_address = Network(make_credentials("")).listen_at({"127.0.1.77", 0}, {});
+  // The socket keeps the port from other programs; the coordinator binds it too, with SO_REUSEADDR.
+  asio::io_context context;
+  asio::ip::tcp::socket port_holder(context, asio::ip::tcp::v4());
+  port_holder.set_option(asio::socket_base::reuse_address(true));
+  port_holder.bind({asio::ip::address_v4::loopback(), 0});
+  options.listen_address = Address{"127.0.0.1", port_holder.local_endpoint().port()};
   options.expected_worker_count = worker_count;
   options.plan_policy.routing_mode = routing_mode;
   options.checkpoint_interval = Milliseconds{1};

@@ -5,6 +5,7 @@
 #include "cluster/channel/mailbox.hpp"
 #include "cluster/channel/request.hpp"
 #include "cluster/cluster_testing.hpp"
+#include "support/deadline.hpp"
 
 namespace spray::cluster {
 namespace {
@@ -29,6 +30,7 @@ class EchoServer {
   }
 
  private:
+  test::Deadline deadline_;
   Network network_;
   Address address_;
 };
@@ -64,6 +66,7 @@ TEST(NetworkTest, RequiresASecretToListenBeyondLoopback) {
 }
 
 TEST(NetworkTest, ReportsAPeerThatStopsAnswering) {
+  const test::Deadline deadline;
   Network server(make_credentials(""));
   const Address address = server.listen_at({"127.0.0.1", 0}, {});
   server.stop_thread();

@@ -15,3 +15,5 @@ endforeach()
 add_test(NAME example.single_write COMMAND single_write)
 add_test(NAME example.ring_all_reduce COMMAND ring_all_reduce 16 100003 3)
 add_test(NAME example.ring_all_reduce_with_empty_chunks COMMAND ring_all_reduce 5 3 20)
+set_tests_properties(example.single_write example.ring_all_reduce
+                     example.ring_all_reduce_with_empty_chunks PROPERTIES TIMEOUT 300)

@@ -127,7 +127,7 @@ class ReceiverKillTest(NamespaceTestCase):
         client_process = self.start_perf_client("--size=1MiB", "--duration=100s", timeout_ms=2000)
         self.wait_for_traffic(0)
         server_process.kill()
-        server_process.wait()
+        server_process.wait(TIMEOUT)
         return client_process
 
     def check_failure(self, client_process: subprocess.Popen[str]) -> None:

@@ -4,6 +4,7 @@
 
 #include "perf/server.hpp"
 #include "perf/statistics.hpp"
+#include "support/deadline.hpp"
 
 namespace spray::perf {
 namespace {
@@ -26,6 +27,7 @@ TEST(StatisticsTest, ReportsHalfOfRoundTrip) {
 }
 
 TEST(VerificationTest, ServerRejectsOneWrongByte) {
+  const test::Deadline deadline;
   TcpListener listener("127.0.0.1", "0");
   TcpStream control = TcpStream::connect_to("127.0.0.1", std::to_string(listener.get_port()), 0s);
   auto server = std::async(std::launch::async, [&] {

@@ -83,7 +83,11 @@ class ReceiverProcess {
   };
 
   void wait_for_phase(Phase phase) const {
+    const auto deadline = std::chrono::steady_clock::now() + test::kTestTimeout;
     while (shared_->phase != phase) {
+      if (std::chrono::steady_clock::now() > deadline) {
+        throw std::runtime_error("the other process did not reach the next phase in time");
+      }
       std::this_thread::sleep_for(1ms);
     }
   }
@@ -92,6 +96,13 @@ class ReceiverProcess {
     prctl(PR_SET_PDEATHSIG, SIGKILL);
     wait_for_phase(Phase::kOpening);
     spray_options options = make_options();
+    // No other process binds this address, so a killed receiver's port stays free for its
+    // successor.
+    const pid_t test_id = getppid();
+    const std::string address = "127." + std::to_string(128 + (test_id >> 16)) + "." +
+                                std::to_string((test_id >> 8) & 255) + "." +
+                                std::to_string(test_id & 255);
+    options.addresses = address.c_str();
     options.port = shared_->port;
     Endpoint endpoint(options);
     const Region region = endpoint.register_memory(shared_->memory, kKey);

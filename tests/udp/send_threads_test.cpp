@@ -5,11 +5,13 @@
 #include <latch>
 
 #include "support/api_host.hpp"
+#include "support/deadline.hpp"
 
 namespace spray::test {
 namespace {
 
 TEST(SendThreadsTest, RunsEachTaskOnceBeforeReturning) {
+  const Deadline deadline;
   udp::SendThreads threads(4);
   for (std::uint32_t round = 0; round < 2000; ++round) {
     const std::uint32_t task_count = 1 + round % 8;
@@ -20,6 +22,7 @@ TEST(SendThreadsTest, RunsEachTaskOnceBeforeReturning) {
 }
 
 TEST(SendThreadsTest, RunsTasksConcurrently) {
+  const Deadline deadline;
   udp::SendThreads threads(3);
   std::latch started_tasks(3);
   threads.run_tasks(3, [&](std::uint32_t /*index*/) { started_tasks.arrive_and_wait(); });
