@@ -40,7 +40,6 @@ void HistoryModel::record_receiver_restart() {
   regions_.clear();
   for (Write& write : writes_) {
     write.spans_restart = write.spans_restart || write.is_open;
-    write.may_be_rejected = write.may_be_rejected || write.is_open;
   }
 }
 
@@ -70,9 +69,6 @@ void HistoryModel::record_post(NicId sender, const transport::WriteRequest& requ
   const auto previous_index = std::exchange(senders_[sender].last_posted_index, get_write_count());
   if (previous_index && writes_[*previous_index].incarnation == incarnation) {
     write.previous_index = previous_index;
-    // A restart can fail every write that is queued behind one of those that it interrupted.
-    write.spans_restart =
-        writes_[*previous_index].is_open && writes_[*previous_index].spans_restart;
   }
   writes_.push_back(write);
 }
@@ -82,8 +78,8 @@ void HistoryModel::record_placement(std::uint32_t write_index,
   Write& write = writes_.at(write_index);
   check_contract(has_region(write.key), write_index, "was placed without a region");
   check_contract(!is_rejection(write.status), write_index, "was placed after its rejection");
-  check_contract(write.status != transport::WriteStatus::kFlushed || write.spans_restart,
-                 write_index, "was placed after it was flushed");
+  check_contract(write.status != transport::WriteStatus::kFlushed, write_index,
+                 "was placed after it was flushed");
   check_contract(write.placed_addresses.insert(placement.address).second, write_index,
                  "had a packet placed twice");
   const std::uint32_t registration_index = regions_.at(write.key).registration_index;
@@ -124,7 +120,10 @@ void HistoryModel::record_completion(std::uint32_t write_index, transport::Write
   if (status == transport::WriteStatus::kOk) {
     check_contract(write.is_delivered && !follows_error, write_index,
                    "succeeded without a delivery, or after an error");
-  } else if (status != transport::WriteStatus::kTimeout && !write.spans_restart) {
+  } else if (status == transport::WriteStatus::kHostCrashed) {
+    check_contract(write.spans_restart || previous_status == status, write_index,
+                   "ended as host_crashed without a restart");
+  } else if (status != transport::WriteStatus::kTimeout) {
     check_contract(!write.is_delivered, write_index, "was rejected or flushed after its delivery");
     check_contract(!is_rejection(status) || write.placed_size == 0 || write.spans_revocation,
                    write_index, "was rejected after it changed bytes");

@@ -124,6 +124,7 @@ class HistoryRunner {
         random_.draw_integer(0, kRegionSize - static_cast<std::uint32_t>(request.size));
     request.source_address = request.context * kRegionSize;
     request.has_immediate = true;
+    request.peer_boot_count = endpoints_[kReceiver].get_boot_count();
     log_event(fmt::format("NIC {} posts write {}: key {}, offset {}, size {}", sender,
                           request.context, request.key, request.remote_offset, request.size));
     model_.record_post(sender, request, endpoints_[sender].post_write(request, now_));

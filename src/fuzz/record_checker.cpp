@@ -74,6 +74,9 @@ class RecordChecker {
                     row.first_placement_time <= row.placement_time &&
                     row.placement_time <= row.delivery_time && row.completion_time != kNever,
                 row, "a write's times are out of order");
+    require_row(row.delivery_time == kNever || row.is_ok() || row.status == "timeout" ||
+                    row.status == "host_crashed",
+                row, "a rejected or flushed write was delivered");
     if (row.is_ok()) {
       require_row(row.delivery_time <= row.completion_time, row,
                   "a write succeeded before its delivery");
@@ -119,12 +122,10 @@ class RecordChecker {
   void check_first_error(const WriteRow& row) const {
     if (row.status == "host_crashed") {
       require_row(
-          has_crash_within(row.source, row.completion_time, row.completion_time + kRowResolution),
-          row, "a write ended as host_crashed on a running host");
-    } else if (row.status == "invalid_key") {
-      require_row(
-          has_crash_within(row.destination, row.post_time, row.completion_time + kRowResolution),
-          row, "a valid key was rejected");
+          has_crash_within(row.source, row.completion_time, row.completion_time + kRowResolution) ||
+              has_crash_within(row.destination, row.post_time,
+                               row.completion_time + kRowResolution),
+          row, "a write ended as host_crashed between running hosts");
     } else {
       require_row(row.status == "timeout", row, "no fault explains the connection's first error");
       check_timeout(row);

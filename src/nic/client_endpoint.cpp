@@ -22,7 +22,7 @@ void ClientEndpoint::handle_input(const ClientInput& input, std::uint64_t epoch,
     detach_client();
     client_ = input.client;
     epoch_ = epoch;
-    key_mask_ = compute_key_mask(client_, id_, now);
+    start_boot(now);
     is_answering_ = true;
   }
   std::span<const std::byte> payload = input.payload;
@@ -43,6 +43,18 @@ transport::MemoryKey ClientEndpoint::compute_key_mask(ClientId client, NicId nic
                                                       Picoseconds now) const {
   return static_cast<transport::MemoryKey>(
       hash_values(epoch_, client, environment_->host_schedule.get_restart_count(nic, now)));
+}
+
+// It rises with each restart of the host of `nic`, and with each new client.
+std::uint32_t ClientEndpoint::compute_boot_count(ClientId client, NicId nic,
+                                                 Picoseconds now) const {
+  return static_cast<std::uint32_t>(client +
+                                    environment_->host_schedule.get_restart_count(nic, now));
+}
+
+void ClientEndpoint::start_boot(Picoseconds now) {
+  key_mask_ = compute_key_mask(client_, id_, now);
+  endpoint_.set_boot_count(compute_boot_count(client_, id_, now));
 }
 
 void ClientEndpoint::detach_client() {
@@ -96,7 +108,7 @@ void ClientEndpoint::post_write(const ClientCommand& command, bool is_host_crash
   const std::size_t slot = free_slots_.back();
   free_slots_.pop_back();
   writes_[slot] = {std::exchange(uploaded_source_, {}), command.peer, command.peer_nic,
-                   command.generation, now};
+                   command.generation};
 
   const auto failure = failed_generations_.find(command.peer);
   if (failure != failed_generations_.end() && command.generation <= failure->second) {
@@ -118,12 +130,13 @@ void ClientEndpoint::post_write(const ClientCommand& command, bool is_host_crash
        .has_immediate = (command.flags & ClientCommand::kHasImmediate) != 0,
        .priority = (command.flags & ClientCommand::kHasHighPriority) != 0
                        ? transport::Priority::kHigh
-                       : transport::Priority::kNormal},
+                       : transport::Priority::kNormal,
+       .peer_boot_count = compute_boot_count(command.peer, command.peer_nic, now)},
       now);
   if (!std::exchange(has_posted_, true)) {
     output_.first_incarnation = incarnation;
   }
-  drain_completions(now);
+  drain_completions();
 }
 
 void ClientEndpoint::complete_write(std::size_t slot, std::uint32_t status) {
@@ -135,25 +148,16 @@ void ClientEndpoint::complete_write(std::size_t slot, std::uint32_t status) {
   }
 }
 
-// A restarted receiver also rejects the repeats of a write that it had placed or delivered. Only a
-// timeout leaves that outcome open; a rejection or a flush would deny it.
-transport::WriteStatus ClientEndpoint::choose_status(const transport::Completion& completion,
-                                                     Picoseconds now) const {
-  const Write& write = writes_[completion.context];
-  const workload::HostSchedule& schedule = environment_->host_schedule;
-  return completion.status != transport::WriteStatus::kOk &&
-                 schedule.get_restart_count(write.peer_nic, write.post_time) !=
-                     schedule.get_restart_count(write.peer_nic, now)
-             ? transport::WriteStatus::kTimeout
-             : completion.status;
-}
-
-void ClientEndpoint::drain_completions(Picoseconds now) {
+void ClientEndpoint::drain_completions() {
   evidence_.drain_observations(endpoint_);
   while (const std::optional<transport::Completion> completion = endpoint_.poll_completion()) {
     if (completion->kind == transport::CompletionKind::kSend) {
-      complete_write(completion->context,
-                     static_cast<std::uint32_t>(choose_status(*completion, now)));
+      // The C API reports a peer's restart as a timeout, as on UDP.
+      const transport::WriteStatus status =
+          completion->status == transport::WriteStatus::kHostCrashed
+              ? transport::WriteStatus::kTimeout
+              : completion->status;
+      complete_write(completion->context, static_cast<std::uint32_t>(status));
     } else {
       output_.deliveries.push_back(
           {completion->size, completion->immediate, completion->peer, completion->incarnation, 0});
@@ -201,7 +205,7 @@ void ClientEndpoint::handle_packet(transport::PacketHeader header, transport::Me
     }
     output_.payload.insert(output_.payload.end(), payload.begin(), payload.end());
   }
-  drain_completions(now);
+  drain_completions();
 }
 
 void ClientEndpoint::handle_link_signal(std::uint32_t plane, bool is_up, Picoseconds now) {
@@ -226,7 +230,7 @@ void ClientEndpoint::handle_host_crash() {
 
 void ClientEndpoint::handle_host_restart(Picoseconds now) {
   endpoint_.reset();
-  key_mask_ = compute_key_mask(client_, id_, now);
+  start_boot(now);
   for (const auto& [key, size] : region_sizes_) {
     SPRAY_CHECK(endpoint_.register_region(key ^ key_mask_, 0, size));
   }
@@ -239,7 +243,7 @@ bool ClientEndpoint::poll_stripe(Picoseconds now, transport::Stripe& stripe) {
     stripe.header.incarnation |= kClientPacketBit;
     evidence_.count_sent_stripe(stripe.header);
   } else {
-    drain_completions(now);
+    drain_completions();
   }
   return has_stripe;
 }

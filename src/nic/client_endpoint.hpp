@@ -90,18 +90,17 @@ class ClientEndpoint {
     ClientId peer = 0;  // 0 if the slot is free.
     NicId peer_nic = 0;
     std::uint32_t generation = 0;
-    Picoseconds post_time{0};
   };
 
   [[nodiscard]] transport::MemoryKey compute_key_mask(ClientId client, NicId nic,
                                                       Picoseconds now) const;
+  [[nodiscard]] std::uint32_t compute_boot_count(ClientId client, NicId nic, Picoseconds now) const;
+  void start_boot(Picoseconds now);
   void detach_client();
   void apply_command(const ClientCommand& command, bool is_host_crashed, Picoseconds now);
   void post_write(const ClientCommand& command, bool is_host_crashed, Picoseconds now);
   void complete_write(std::size_t slot, std::uint32_t status);
-  void drain_completions(Picoseconds now);
-  [[nodiscard]] transport::WriteStatus choose_status(const transport::Completion& completion,
-                                                     Picoseconds now) const;
+  void drain_completions();
   [[nodiscard]] bool poll_stripe(Picoseconds now, transport::Stripe& stripe);
   void occupy_ports(const transport::PacketHeader& header, Picoseconds now);
 

@@ -76,9 +76,9 @@ struct ClientDelivery {
   ClientId source;  // The NIC leaves this 0: a packet names only its source NIC.
 };
 
-// A transport::WriteStatus, or this.
+// For a client, this status means that its own host has crashed.
 inline constexpr std::uint32_t kHostCrashedStatus =
-    static_cast<std::uint32_t>(transport::WriteStatus::kFlushed) + 1;
+    static_cast<std::uint32_t>(transport::WriteStatus::kHostCrashed);
 
 // Ends the oldest outstanding write to `peer`.
 struct ClientCompletion {

@@ -42,6 +42,7 @@ class ClockedEndpoint : private Endpoint {
   using Endpoint::reserve_connections;
   using Endpoint::reset;
   using Endpoint::revoke_region;
+  using Endpoint::set_boot_count;
   using Endpoint::visit_state;
 
   std::uint32_t post_write(const transport::WriteRequest& request, Picoseconds now) {

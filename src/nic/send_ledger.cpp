@@ -14,8 +14,8 @@ namespace {
 using workload::PlannedWrite;
 
 WriteOutcome convert_to_outcome(transport::WriteStatus status) {
-  static_assert(static_cast<int>(transport::WriteStatus::kFlushed) ==
-                static_cast<int>(WriteOutcome::kFlushed));
+  static_assert(static_cast<int>(transport::WriteStatus::kHostCrashed) ==
+                static_cast<int>(WriteOutcome::kHostCrashed));
   return static_cast<WriteOutcome>(status);
 }
 
@@ -147,7 +147,8 @@ transport::WriteRequest SendLedger::make_request(const PlannedWrite& write, Pico
           .immediate = write.incoming_index,
           .has_immediate = true,
           .priority = block.priority,
-          .all_to_all = environment.plan.get_all_to_all_hint(write)};
+          .all_to_all = environment.plan.get_all_to_all_hint(write),
+          .peer_boot_count = environment.host_schedule.get_restart_count(write.destination, now)};
 }
 
 void SendLedger::close_connection(Connection& connection) {

@@ -5,8 +5,10 @@
 namespace spray::serve {
 namespace {
 
-CompletionGate::Entry revoke_success(CompletionGate::Entry entry) {
-  if (entry.completion.status == static_cast<std::uint32_t>(transport::WriteStatus::kOk)) {
+// The receiver may still apply the placements that it has not confirmed. That rules out a rejection
+// or a flush as well as a success.
+CompletionGate::Entry convert_to_timeout(CompletionGate::Entry entry) {
+  if (entry.completion.status != nic::kHostCrashedStatus) {
     entry.completion.status = static_cast<std::uint32_t>(transport::WriteStatus::kTimeout);
   }
   return entry;
@@ -41,7 +43,7 @@ std::vector<CompletionGate::Entry> CompletionGate::take_released_entries() {
     if (!is_confirmed && !is_closed_) {
       break;
     }
-    entries.push_back(is_confirmed ? entry : revoke_success(entry));
+    entries.push_back(is_confirmed ? entry : convert_to_timeout(entry));
   }
   return entries;
 }

@@ -24,7 +24,7 @@ class CompletionGate {
   void record_output(const nic::ClientOutput& output);
   // Throws RunError if no output is unconfirmed.
   void record_confirmation();
-  // The receiver confirms nothing more: an unconfirmed success becomes a timeout.
+  // The receiver confirms nothing more: an unconfirmed completion becomes a timeout.
   void close_gate() { is_closed_ = true; }
 
   // Requires that every output of the completion's round and of earlier rounds is recorded.

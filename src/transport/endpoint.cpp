@@ -151,6 +151,7 @@ std::optional<RouteObservation> Endpoint::poll_route_observation() {
 void Endpoint::reset() {
   Endpoint restarted(*nic_.profile, nic_.id);
   restarted.sender_ = Sender(*nic_.profile, sender_.get_unused_incarnation());
+  restarted.set_boot_count(get_boot_count() + 1);
   restarted.nic_.up_planes = nic_.up_planes;
   restarted.nic_.counters = nic_.counters;
   restarted.nic_.ports = nic_.ports;

@@ -106,8 +106,12 @@ class Endpoint {
   [[nodiscard]] Picoseconds get_next_deadline() const { return next_deadline_; }
 
   // A crash: drops connections, regions, writes and completions, and reports none of them. Keeps
-  // the counters, the link signals and the incarnation counter (a boot count).
+  // the counters, the link signals and the incarnation counter, and increments the boot count.
   void reset();
+  // Peers learn the boot count together with the keys, and pass it in WriteRequest. It starts at 0.
+  [[nodiscard]] std::uint32_t get_boot_count() const { return receiver_.get_boot_count(); }
+  // For a driver that numbers the boots itself. Call after reset().
+  void set_boot_count(std::uint32_t boot_count) { receiver_.set_boot_count(boot_count); }
 
   // Cache hints, with no effect on results: for about `turn_count` stripes each way, and for the
   // arrival of a packet with `header`.

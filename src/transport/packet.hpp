@@ -74,13 +74,18 @@ struct PathAdvertisement {
 };
 inline constexpr PathAdvertisement kEmptyAdvertisement = {0, {kNoLink, kNoLink, kNoLink, kNoLink}};
 
+inline constexpr int kWriteSizeBitCount = 37;
+inline constexpr int kBootCountBitCount = 11;
+inline constexpr std::uint32_t kBootCountMask = (1U << kBootCountBitCount) - 1;
+
 struct DataFields {
-  static constexpr std::uint64_t kWriteSizeMask = (std::uint64_t{1} << 48) - 1;
+  static constexpr std::uint64_t kWriteSizeMask = (std::uint64_t{1} << kWriteSizeBitCount) - 1;
 
   std::uint64_t remote_offset;  // Of the write's first byte, in the region of `key`.
-  std::uint64_t write_size : 48;
-  std::uint64_t weight_bits : 16;  // Of a CompactNumber, as in QueryFields.
-  std::uint32_t packet_index;      // Of member 0, in the write.
+  std::uint64_t write_size : kWriteSizeBitCount;
+  std::uint64_t boot_count : kBootCountBitCount;  // The low bits of WriteRequest::peer_boot_count.
+  std::uint64_t weight_bits : 16;                 // Of a CompactNumber, as in QueryFields.
+  std::uint32_t packet_index;                     // Of member 0, in the write.
   MemoryKey key;
   std::uint32_t immediate;
   std::uint16_t unacknowledged_count;  // `sequence` minus the sender's cumulative sequence.

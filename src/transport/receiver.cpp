@@ -56,8 +56,11 @@ std::optional<WriteStatus> Receiver::validate_write(const Profile& profile,
     has_rejections_ = !rejections_.is_empty();
     return std::nullopt;
   }
-  const WriteStatus status =
-      region == nullptr ? WriteStatus::kInvalidKey : WriteStatus::kOutOfBounds;
+  WriteStatus status = region == nullptr ? WriteStatus::kInvalidKey : WriteStatus::kOutOfBounds;
+  // An earlier boot may have delivered the write, and lost the ACKs.
+  if (header.data.boot_count != (boot_count_ & kBootCountMask)) {
+    status = WriteStatus::kHostCrashed;
+  }
   reject_write(header.source, get_write_sequences(profile, header), status);
   return status;
 }

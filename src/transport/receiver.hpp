@@ -27,6 +27,9 @@ class Receiver {
  public:
   explicit Receiver(const Profile& profile) : tracker_(profile.sequence_range) {}
 
+  [[nodiscard]] std::uint32_t get_boot_count() const { return boot_count_; }
+  void set_boot_count(std::uint32_t boot_count) { boot_count_ = boot_count; }
+
   [[nodiscard]] bool register_region(MemoryKey key, std::uint64_t base_address, std::uint64_t size,
                                      RegionLifetime lifetime);
   bool revoke_region(MemoryKey key);
@@ -79,7 +82,7 @@ class Receiver {
     archive(connections_, regions_, acks_, extra_ack_delay_, tracker_, deliveries_, senders_,
             next_expiry_time_, trim_share_, next_ack_plane_, announced_planes_, announcement_slot_,
             next_announcement_time_, port_weights_);
-    archive(rejections_, started_writes_);
+    archive(rejections_, started_writes_, boot_count_);
     has_rejections_ = !rejections_.is_empty();
     recent_region_.reset();
   }
@@ -182,6 +185,7 @@ class Receiver {
   FlatMap<Region> regions_;
   RejectionTable rejections_;
   StartedWrites started_writes_;
+  std::uint32_t boot_count_ = 0;
 };
 
 // The path of every data packet is inlined into the driver's loop.

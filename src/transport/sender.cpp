@@ -114,10 +114,12 @@ void Sender::complete_writes(NicContext& nic, std::uint32_t connection_index) {
 void Sender::fail_connection(NicContext& nic, std::uint32_t connection_index, WriteStatus status) {
   SendConnection& connection = connections_[connection_index];
   recovery_.remove_stripes(connection, connection_index);
+  // A timeout or a crash leaves the outcome of every write unknown. A rejection is only the first
+  // one's error, and the receiver refuses the others.
+  const bool is_rejection = status != WriteStatus::kTimeout && status != WriteStatus::kHostCrashed;
   while (!connection.writes.is_empty()) {
     report_completion(nic, connection, connection.writes.pop_oldest(writes_), status);
-    // A timeout is every write's own error; a rejection is only the first one's.
-    status = status == WriteStatus::kTimeout ? status : WriteStatus::kFlushed;
+    status = is_rejection ? WriteStatus::kFlushed : status;
   }
   connection.writes = WriteQueue(nic.profile->config.initial_sequence);
   clear_backlog(connection_index);

@@ -501,6 +501,7 @@ void Sender::emit_stripe(NicContext& nic, const SentStripe& sent, Stripe& stripe
       .sequence = sent.sequence,
       .data = {.remote_offset = write.remote_offset,
                .write_size = write.size & DataFields::kWriteSizeMask,
+               .boot_count = write.peer_boot_count,
                .weight_bits = encode_weight(profile, sent.connection_index, write).bits,
                .packet_index = packet_index,
                .key = write.key,

@@ -48,7 +48,8 @@ bool has_valid_fields(const PacketHeader& header, std::uint32_t member_index, st
                  std::max<std::uint64_t>(header.data.write_size, 1);
     case PacketKind::kAck:
       return header.ack.sender_count != 0 && header.ack.last_member < kMaxStripeSize &&
-             header.ack.status <= static_cast<std::uint8_t>(WriteStatus::kOutOfBounds);
+             (header.ack.status <= static_cast<std::uint8_t>(WriteStatus::kOutOfBounds) ||
+              header.ack.status == static_cast<std::uint8_t>(WriteStatus::kHostCrashed));
     case PacketKind::kQuery:
       return header.query.member_count <= kMaxStripeSize;
     case PacketKind::kProbe:

@@ -30,17 +30,19 @@ struct WriteRequest {
   bool has_immediate = false;  // The receiver gets a completion only if this is set.
   Priority priority = Priority::kNormal;
   AllToAllHint all_to_all{};
+  std::uint32_t peer_boot_count = 0;  // That of the destination when it registered `key`.
 };
 
 enum class WriteStatus : std::uint8_t {
   kOk,
   kTimeout,      // The peer did not answer for TransportConfig::timeout.
-  kInvalidKey,   // The key is unknown or revoked, or the receiver restarted.
+  kInvalidKey,   // The key is unknown or revoked.
   kOutOfBounds,  // The range is not inside the region.
   kFlushed,      // An earlier write on the connection failed.
+  kHostCrashed,  // The receiver restarted. It may have delivered the write before its crash.
 };
 
-// The name in output files: "ok", "timeout", "invalid_key", "out_of_bounds" or "flushed".
+// The name in output files, such as "ok" or "invalid_key".
 std::string_view get_status_name(WriteStatus status);
 
 enum class CompletionKind : std::uint8_t { kSend, kReceive };

@@ -9,14 +9,15 @@ bool continues_run(const QueuedWrite& previous, const QueuedWrite& write) {
   const bool is_repeat = previous.source_address == write.source_address &&
                          previous.remote_offset == write.remote_offset &&
                          previous.size == write.size;
-  return previous.key == write.key &&
+  return previous.key == write.key && previous.peer_boot_count == write.peer_boot_count &&
          (is_repeat || previous.remote_offset + previous.size <= write.remote_offset);
 }
 
 bool has_overlap(const QueuedWrite& first, const QueuedWrite& second) {
-  return first.key == second.key &&
-         std::max(first.remote_offset, second.remote_offset) <
-             std::min(first.remote_offset + first.size, second.remote_offset + second.size);
+  return first.peer_boot_count != second.peer_boot_count ||
+         (first.key == second.key &&
+          std::max(first.remote_offset, second.remote_offset) <
+              std::min(first.remote_offset + first.size, second.remote_offset + second.size));
 }
 
 }  // namespace
@@ -24,19 +25,20 @@ bool has_overlap(const QueuedWrite& first, const QueuedWrite& second) {
 std::uint32_t WriteQueue::push(WritePool& pool, const WriteRequest& request,
                                std::uint32_t packet_count) {
   const std::uint32_t index = pool.allocate();
-  pool[index] = {.remote_offset = request.remote_offset,
-                 .source_address = request.source_address,
-                 .size = request.size & QueuedWrite::kSizeMask,
-                 .has_immediate = request.has_immediate,
-                 .status = WriteStatus::kOk,
-                 .priority = request.priority,
-                 .context = request.context,
-                 .key = request.key,
-                 .immediate = request.immediate,
-                 .first_sequence = 0,
-                 .packet_count = packet_count,
-                 .next = kNoIndex,
-                 .spines = {}};
+  pool[index] = QueuedWrite{.remote_offset = request.remote_offset,
+                            .source_address = request.source_address,
+                            .size = request.size & DataFields::kWriteSizeMask,
+                            .peer_boot_count = request.peer_boot_count & kBootCountMask,
+                            .has_immediate = request.has_immediate,
+                            .priority = request.priority,
+                            .status = WriteStatus::kOk,
+                            .context = request.context,
+                            .key = request.key,
+                            .immediate = request.immediate,
+                            .first_sequence = 0,
+                            .packet_count = packet_count,
+                            .next = kNoIndex,
+                            .spines = {}};
   priority_ = std::max(priority_, request.priority);
   if (is_empty()) {
     oldest_ = index;

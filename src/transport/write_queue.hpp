@@ -20,16 +20,15 @@ struct SpineSequence {
 };
 
 struct QueuedWrite {
-  static constexpr int kSizeBitCount = 40;
-  static constexpr std::uint64_t kSizeMask = (std::uint64_t{1} << kSizeBitCount) - 1;
-  static_assert(kMaxWriteSize <= kSizeMask);
+  static_assert(kMaxWriteSize <= DataFields::kWriteSizeMask);
 
   std::uint64_t remote_offset;
   std::uint64_t source_address;
-  std::uint64_t size : kSizeBitCount;
-  bool has_immediate;
+  std::uint64_t size : kWriteSizeBitCount;
+  std::uint64_t peer_boot_count : kBootCountBitCount;
+  bool has_immediate : 1;
+  Priority priority : 1;
   WriteStatus status;
-  Priority priority;
   std::uint64_t context;
   MemoryKey key;
   std::uint32_t immediate;
@@ -138,7 +137,8 @@ class WriteQueue {
     return oldest_ != current_ && compute_distance(acknowledged_sequence_, run_sequence_) > 0;
   }
   // A write waits for the earlier ones that it overlaps, so that their retransmissions cannot
-  // overwrite it.
+  // overwrite it. It also waits for those to an earlier boot of the receiver: if that boot has
+  // rejected one, the write is flushed, and the later boot would not know that it must refuse it.
   [[nodiscard]] bool overlaps_earlier_write(const WritePool& pool) const;
 
   std::uint32_t oldest_ = kNoIndex;

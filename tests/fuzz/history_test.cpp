@@ -55,5 +55,17 @@ TEST(HistoryModelTest, RefusesRejectionOfAValidWrite) {
               throws_violation("without a cause"));
 }
 
+TEST(HistoryModelTest, RefusesRejectionOfAWriteThatWasDeliveredBeforeARestart) {
+  HistoryModel model;
+  model.record_registration(5, 8);
+  model.record_post(1, {.key = 5, .size = 8}, 0);
+  model.record_placement(0, {0, 8});
+  model.record_delivery(0);
+  model.record_revocation(5);
+  model.record_receiver_restart();
+  EXPECT_THAT([&] { model.record_completion(0, transport::WriteStatus::kInvalidKey); },
+              throws_violation("after its delivery"));
+}
+
 }  // namespace
 }  // namespace spray::fuzz

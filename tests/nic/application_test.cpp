@@ -108,7 +108,7 @@ TEST(ApplicationTest, ReceiverRestartChangesMemoryKey) {
   const auto records = run_scenario(make_list_scenario(
       {{0, 1, 4 << 20, 0us}, {0, 1, 100, 500us}},
       R"(fault = [{ target = "host", kind = "crash", host = 1, at = "20us", duration = "1ns" }])"));
-  EXPECT_THAT(get_column(records, &WriteRecord::outcome), ElementsAre(kInvalidKey, kOk));
+  EXPECT_THAT(get_column(records, &WriteRecord::outcome), ElementsAre(kHostCrashed, kOk));
   EXPECT_NE(records[0].first_placement_time, kNever);
   EXPECT_EQ(records[0].placement_time, kNever);
 }
@@ -250,7 +250,7 @@ TEST(ApplicationTest, OverlappingWriteCanFollowAFailedOne) {
     traffic = [{ pattern = "all-to-all", hosts = "0-1", size = 1, writes = 2, overlap = true, window = 1 }]
     fault = [{ target = "host", kind = "crash", host = 1, duration = "1us" }])"));
   EXPECT_THAT(get_column(select_writes(records, 0), &WriteRecord::outcome),
-              ElementsAre(kInvalidKey, kOk));
+              ElementsAre(kHostCrashed, kOk));
 }
 
 TEST(ApplicationTest, BlockStartsAfterItsPredecessorsAndItsComputeTime) {

@@ -73,8 +73,21 @@ TEST_P(NoFalseSuccessTest, ReceiverCrashGivesErrors) {
   expect_errors_after(run_scenario(make_scenario(text)), 16us, "timeout");
   for (const std::string duration : {"1ns", "20us", "1ms"}) {
     expect_errors_after(run_scenario(make_scenario(text, {"fault.0.duration=" + duration})), 16us,
-                        "invalid_key");
+                        "host_crashed");
   }
+}
+
+// The receiver delivers writes while its ACKs are lost, and then restarts.
+TEST_P(NoFalseSuccessTest, DeliveredWriteIsNeitherRejectedNorFlushedAfterARestart) {
+  const fuzz::RunRecord record = run_scenario(make_scenario(R"(
+    fabric = { hosts = 2, nics_per_host = 2 }
+    traffic = [{ pattern = "incast", senders = 1, size = "10kB", writes = 40 }]
+    fault = [
+      { target = "nic", nic = 0, kind = "down", direction = "up", silent = true, duration = "50us" },
+      { target = "host", host = 0, kind = "crash", at = "40us", duration = "50us" },
+    ])"));
+  EXPECT_NE(record.writes.front().delivery_time, kNever);
+  EXPECT_EQ(std::ranges::count(record.writes, "host_crashed", &fuzz::WriteRow::status), 40);
 }
 
 const std::string kOutage = R"(

@@ -95,7 +95,7 @@ TEST(ErrorTest, ReceiverRestartFailsOnlyWritesWithTheOldKey) {
     ASSERT_TRUE(network.run_until_idle());
 
     EXPECT_THAT(network.get_statuses(kSender),
-                ElementsAre(crash_time == 8us ? WriteStatus::kInvalidKey : WriteStatus::kOk,
+                ElementsAre(crash_time == 8us ? WriteStatus::kHostCrashed : WriteStatus::kOk,
                             WriteStatus::kOk));
   }
 }

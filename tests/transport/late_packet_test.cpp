@@ -161,5 +161,37 @@ TEST_F(LatePacketTest, DuplicateAtARestartedReceiverFailsNoWritePostedBeforeItsL
   EXPECT_THAT(network_.get_statuses(kSender), ElementsAre(WriteStatus::kOk, WriteStatus::kOk));
 }
 
+TEST_F(LatePacketTest, RestartedReceiverPlacesNoWriteThatItsPredecessorHasFlushed) {
+  filter_ = [](TestPacket& packet) {
+    const bool is_second_write = packet.is_data() && packet.stripe.header.data.immediate != 0;
+    packet.delay += is_second_write ? 50us : 0us;
+    return true;
+  };
+  post_write(0, kOtherKey + 1);
+  network_.run_for(7us);  // The rejection is in flight.
+  network_.get_endpoint(kReceiver).reset();
+  register_region(kOtherKey, 0);
+  WriteRequest request = TestNetwork::make_request(kReceiver, kWriteSize, kWriteSize);
+  request.key = kOtherKey;
+  request.peer_boot_count = 1;
+  network_.post_write(kSender, request);
+  const std::vector<std::uint8_t> expected_memory = network_.get_memory(kReceiver);
+  ASSERT_TRUE(network_.run_until_idle());
+
+  EXPECT_THAT(network_.get_statuses(kSender),
+              ElementsAre(WriteStatus::kInvalidKey, WriteStatus::kFlushed));
+  EXPECT_TRUE(network_.get_memory(kReceiver) == expected_memory);
+}
+
+TEST_F(LatePacketTest, RestartedReceiverRejectsAWrongKeyOfItsOwnBoot) {
+  network_.get_endpoint(kReceiver).reset();
+  WriteRequest request = TestNetwork::make_request(kReceiver, 0, kWriteSize);
+  request.peer_boot_count = 1;
+  network_.post_write(kSender, request);
+  ASSERT_TRUE(network_.run_until_idle());
+
+  EXPECT_THAT(network_.get_statuses(kSender), ElementsAre(WriteStatus::kInvalidKey));
+}
+
 }  // namespace
 }  // namespace spray::transport
