@@ -2,18 +2,19 @@
 
 #include "transport/path/peer_paths.hpp"
 #include "transport/recovery/connection_liveness.hpp"
+#include "transport/sequence_heap.hpp"
 #include "transport/write_queue.hpp"
 
 namespace spray::transport {
 
 // A connection's part of LossRecovery.
 struct PacketsInFlight {
-  std::uint32_t first_lost_stripe = kNoIndex;  // The list of those with members to retransmit.
-  std::uint32_t last_lost_stripe = kNoIndex;
+  // Those with members to retransmit. A write must not wait for the retransmissions of later ones.
+  SequenceHeap lost_stripes;
   std::uint16_t packet_count = 0;
   std::uint16_t delayed_count = 0;  // Of those, the overdue ones on routes with an excess delay.
 
-  [[nodiscard]] bool has_lost_packets() const { return first_lost_stripe != kNoIndex; }
+  [[nodiscard]] bool has_lost_packets() const { return !lost_stripes.is_empty(); }
 };
 
 // The sender's state of one connection.

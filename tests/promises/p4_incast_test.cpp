@@ -65,6 +65,24 @@ TEST_P(IncastTest, FlowsFinishInTimeUnderFaults) {
   ])");
 }
 
+// The first burst also loses packets of the second write.
+TEST_P(IncastTest, FirstWriteDoesNotWaitForTheRetransmissionsOfTheSecond) {
+  const Scenario scenario = make_scenario(R"(
+    fabric = { hosts = 513, nics_per_host = 2 }
+    traffic = [{ pattern = "incast", senders = 512, size = "32KiB" },
+               { pattern = "incast", senders = 512, size = "512KiB" }]
+  )");
+  std::vector<Picoseconds> completion_times;
+  for (const fuzz::WriteRow& write : run_scenario(scenario).writes) {
+    EXPECT_TRUE(write.is_ok());
+    if (write.traffic_block == 0) {
+      completion_times.push_back(write.completion_time);
+    }
+  }
+  std::ranges::sort(completion_times);
+  EXPECT_LE(completion_times.at(kSenderCount * 99 / 100), 3 * compute_fair_share_time(scenario));
+}
+
 SPRAY_INSTANTIATE_PROMISE_TEST(IncastTest);
 
 }  // namespace

@@ -28,14 +28,14 @@ std::uint8_t draw_timer_jitter(NicContext& nic) {
 
 SentStripe* LossRecovery::find_lost_stripe(SendConnection& connection) {
   while (connection.flight.has_lost_packets()) {
-    const std::uint32_t stripe_id = connection.flight.first_lost_stripe;
+    const std::uint32_t stripe_id = connection.flight.lost_stripes.get_first_index();
     SentStripe& stripe = stripes_[stripe_id];
     resolve_members(connection, stripe,
                     stripe.lost & connection.writes.find_acknowledged_members(stripe.sequence));
     if (stripe.lost != 0) {
       return &stripe;
     }
-    connection.flight.first_lost_stripe = stripe.next_lost_stripe;
+    connection.flight.lost_stripes.pop_first(stripes_);
     stripe.is_in_lost_list = false;
     release_if_resolved(stripe_id);
   }
@@ -287,16 +287,7 @@ void LossRecovery::mark_lost(const Context& context, std::uint32_t stripe_id, Me
   stripe.has_lost_member = true;
   if (!stripe.is_in_lost_list) {
     stripe.is_in_lost_list = true;
-    // A packet that is lost again must not wait for all later ones: its write cannot complete.
-    if (flight.has_lost_packets() &&
-        compute_distance(stripe.sequence, stripes_[flight.first_lost_stripe].sequence) > 0) {
-      stripe.next_lost_stripe = std::exchange(flight.first_lost_stripe, stripe_id);
-      return;
-    }
-    stripe.next_lost_stripe = kNoIndex;
-    (flight.has_lost_packets() ? stripes_[flight.last_lost_stripe].next_lost_stripe
-                               : flight.first_lost_stripe) = stripe_id;
-    flight.last_lost_stripe = stripe_id;
+    flight.lost_stripes.push_record(stripes_, stripe_id);
   }
 }
 

@@ -5,6 +5,7 @@
 #include "base/flat_array.hpp"
 #include "transport/bits.hpp"
 #include "transport/prefetch_level.hpp"
+#include "transport/sequence_heap.hpp"
 
 namespace spray::transport {
 
@@ -16,8 +17,8 @@ struct alignas(64) SentStripe {
   std::uint32_t write_index = 0;
   std::uint32_t sequence = 0;
   PlaneMask planes = 0;
-  std::uint32_t next_lost_stripe = kNoIndex;  // In the connection's list.
-  float first_rtt = 0;                        // Of the members that arrived first; 0 until then.
+  HeapLinks links{};    // In PacketsInFlight::lost_stripes.
+  float first_rtt = 0;  // Of the members that arrived first; 0 until then.
   std::uint16_t label = 0;
   std::uint16_t generation = 0;
   MemberMask outstanding = 0;
