@@ -1,5 +1,8 @@
 #include <fmt/core.h>
 
+#include <map>
+#include <numeric>
+
 #include "promises/fabric_variants.hpp"
 
 // P4: under 512-to-1 incast every flow makes progress, and p99 completion is within 3x the ideal
@@ -84,6 +87,31 @@ TEST_P(IncastTest, FirstWriteDoesNotWaitForTheRetransmissionsOfTheSecond) {
 }
 
 SPRAY_INSTANTIATE_PROMISE_TEST(IncastTest);
+
+// An idle connection starts a later step with its full credit.
+TEST(ShortWriteIncastTest, OnePacketWritesKeepToTheirGrantsInALaterStep) {
+  const Scenario scenario = parse_scenario(R"(
+    fabric = { hosts = 65 }
+    job = { steps = 2 }
+    traffic = [{ pattern = "incast", size = "4KiB", writes = 160 }]
+  )");
+  const fuzz::RunRecord record = fuzz::record_run(scenario);
+  EXPECT_EQ(fuzz::check_record(scenario, record), std::nullopt);
+  std::map<std::pair<std::uint32_t, NicId>, std::vector<Picoseconds>> placement_times;
+  for (const fuzz::WriteRow& write : record.writes) {
+    placement_times.try_emplace({write.step, write.source}, 1, write.post_time)
+        .first->second.push_back(write.placement_time);
+  }
+  Picoseconds max_stall_time{0};
+  for (auto& [flow, times] : placement_times) {
+    std::ranges::sort(times);
+    std::adjacent_difference(times.begin(), times.end(), times.begin());
+    max_stall_time = std::max(max_stall_time, *std::max_element(times.begin() + 1, times.end()));
+  }
+  EXPECT_LE(max_stall_time, std::chrono::milliseconds{1});
+  // The first burst of step 0 has no grant.
+  EXPECT_LT(record.totals.counters.retransmitted_packets, record.totals.counters.data_packets);
+}
 
 }  // namespace
 }  // namespace spray::promises

@@ -14,6 +14,17 @@ Picoseconds convert_to_wait(const Profile& profile, float picoseconds) {
   return convert_to_duration(std::min(picoseconds, convert_to_float(profile.config.timeout) / 16));
 }
 
+// A grant is uncertain after a round trip. Later credit grows by half as much again, so that the
+// turns of a NIC with hundreds of peers, which are near their grants, stay whole and in order.
+float convert_wait_to_credit(float wait, float round_trip) {
+  return wait + std::max(wait - round_trip, 0.0F) / 2;
+}
+
+// The inverse. Unused credit is kept as a wait, and must not earn that bonus with every stripe.
+float convert_credit_to_wait(float credit, float round_trip) {
+  return credit - std::max(credit - round_trip, 0.0F) / 3;
+}
+
 }  // namespace
 
 SendLimit GrantPacer::get_limit(const Profile& profile, std::uint32_t in_flight_count,
@@ -43,10 +54,8 @@ GrantPacer::Usage GrantPacer::record_transmission(const Profile& profile,
   const float max_credit =
       std::max(round_trip * kMinCredit, static_cast<float>(profile.stripe_size) * packet_time -
                                             kMaxStripeInterval * round_trip);
-  // A grant is uncertain after a round trip. Later credit grows by half as much again, so that the
-  // turns of a NIC with hundreds of peers, which are near their grants, stay whole and in order.
   const float wait = convert_to_float(now - next_send_time_);
-  const float credit = std::min(wait + std::max(wait - round_trip, 0.0F) / 2, max_credit);
+  const float credit = std::min(convert_wait_to_credit(wait, round_trip), max_credit);
   float debt = transmission.wire_size * byte_time - credit;
   // A short remainder does not wait as long as a whole stripe.
   const float remaining_time =
@@ -56,7 +65,7 @@ GrantPacer::Usage GrantPacer::record_transmission(const Profile& profile,
   if (remaining_time > 0) {
     debt = std::min(debt, remaining_time);
   }
-  next_send_time_ = now + convert_to_wait(profile, debt);
+  next_send_time_ = now + convert_to_wait(profile, -convert_credit_to_wait(-debt, round_trip));
 
   // More packets in flight than a loaded round trip holds are partly lost.
   const bool is_finishing =
