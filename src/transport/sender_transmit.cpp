@@ -243,6 +243,13 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
     detour_planes_ = route.skipped_planes;
     detour_connection_index_ = connection_index;
   }
+  if (uses_turn) {
+    const QueuedWrite& write =
+        writes_[repair == nullptr ? connection.writes.get_current_index() : repair->write_index];
+    scheduler_.record_slots(connection_index,
+                            compute_mean_wire_size(write.size, write.packet_count), slot_count,
+                            std::max<int>(connection.turn_slot_count, 0));
+  }
   const bool is_turn_finished = uses_turn && connection.use_slots(slot_count, turn_size);
   if (is_turn_finished) {
     writes_[connection.writes.get_current_index()].spines.advance(profile.label_count);

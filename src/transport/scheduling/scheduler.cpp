@@ -44,8 +44,10 @@ void Scheduler::add_write(const Profile& profile, NicId source, std::uint32_t in
       entry.backlog / entry.packet_size.decode() + static_cast<float>(packet_count);
   const auto wire_size =
       static_cast<float>(request.size + std::uint64_t{packet_count} * kHeaderSize);
+  if (entry.backlog == 0) {
+    entry.packet_size = CompactNumber::encode(compute_mean_wire_size(request.size, packet_count));
+  }
   set_backlog(entry, entry.backlog + wire_size);
-  entry.packet_size = CompactNumber::encode(compute_mean_wire_size(request.size, packet_count));
   // A short write must not take the share of the packets that may need a retransmission. That of an
   // all-to-all adds to the weight, so that a round takes equally long on every member.
   const float min_size = hint.group_size != 0 && entry.share.is_active

@@ -25,6 +25,17 @@ class Scheduler {
   void add_write(const Profile& profile, NicId source, std::uint32_t index,
                  const WriteRequest& request, Priority priority, float unacknowledged_size);
   void set_priority(std::uint32_t index, Priority priority);
+  // The connection has used `slot_count` slots of its turn for packets of `packet_size` wire bytes,
+  // after `earlier_count` others. The turn is charged for its mean packet size.
+  void record_slots(std::uint32_t index, float packet_size, std::uint32_t slot_count,
+                    std::uint32_t earlier_count) {
+    CompactNumber& mean_size = entries_[index].packet_size;
+    if (earlier_count != 0) {
+      packet_size += (mean_size.decode() - packet_size) * static_cast<float>(earlier_count) /
+                     static_cast<float>(earlier_count + slot_count);
+    }
+    mean_size = CompactNumber::encode(packet_size);
+  }
   // `wire_size` bytes were sent for the first time, and more are left.
   void reduce_backlog(std::uint32_t index, float wire_size) {
     set_backlog(entries_[index], std::max(entries_[index].backlog - wire_size, 1.0F));
@@ -138,7 +149,7 @@ class Scheduler {
     std::uint32_t key = 0;  // The low bits of the virtual time of the turn that it last left.
     float backlog = 0;
     CompactNumber posted_size{};
-    CompactNumber packet_size{};  // The mean of the backlog, on the wire.
+    CompactNumber packet_size{};  // The mean of the latest turn, on the wire.
     [[no_unique_address]] ShareTable::Entry share;
     State state = State::kIdle;
   };
