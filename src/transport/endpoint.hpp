@@ -75,7 +75,7 @@ class Endpoint {
   // The driver sends all members of the data stripe `header` on `plane`, and not on their own
   // planes. Must precede the next call that takes a time.
   void set_shared_plane(const PacketHeader& header, std::uint32_t plane) {
-    sender_.set_shared_plane(header.data.stripe_id, plane);
+    sender_.set_shared_plane(header, plane);
   }
   // Whether `source` is known to have posted a write that is not yet placed here.
   [[nodiscard]] bool has_incomplete_write(NicId source) const {

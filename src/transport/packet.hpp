@@ -89,7 +89,7 @@ struct DataFields {
   MemoryKey key;
   std::uint32_t immediate;
   std::uint16_t unacknowledged_count;  // `sequence` minus the sender's cumulative sequence.
-  std::uint16_t stripe_id;
+  std::uint16_t stripe_id;             // The low bits of the index of the sender's record.
 };
 
 // PacketHeader::sequence of an ACK is the cumulative sequence: every earlier packet is placed.

@@ -113,7 +113,7 @@ void Sender::complete_writes(NicContext& nic, std::uint32_t connection_index) {
 
 void Sender::fail_connection(NicContext& nic, std::uint32_t connection_index, WriteStatus status) {
   SendConnection& connection = connections_[connection_index];
-  recovery_.remove_stripes(connection, connection_index);
+  recovery_.abandon_packets(connection);
   // A timeout or a crash leaves the outcome of every write unknown. A rejection is only the first
   // one's error, and the receiver refuses the others.
   const bool is_rejection = status != WriteStatus::kTimeout && status != WriteStatus::kHostCrashed;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/error.hpp"
 #include "base/key_index.hpp"
 #include "transport/congestion/congestion_controller.hpp"
 #include "transport/congestion/uplink_balancer.hpp"
@@ -29,7 +30,10 @@ class Sender {
     return congestion_.get_host_window(*connection_indices_.find(connections_, peer));
   }
   void record_keepalive(NicId peer, Picoseconds now);
-  void set_shared_plane(std::uint32_t stripe_id, std::uint32_t plane) {
+  void set_shared_plane(const PacketHeader& header, std::uint32_t plane) {
+    const std::uint32_t stripe_id =
+        find_stripe(header, header.destination, header.data.stripe_id, header.sequence);
+    SPRAY_CHECK(stripe_id != kNoIndex);
     recovery_.set_shared_plane(stripe_id, plane);
   }
   void reserve_connections(const Profile& profile, std::uint32_t count);
@@ -174,10 +178,13 @@ class Sender {
   void emit_stripe(NicContext& nic, const SentStripe& sent, Stripe& stripe);
 
   // sender_feedback.cpp
-  void handle_stripe_ack(NicContext& nic, PathHealth& health, const PacketHeader& header,
-                         Picoseconds now);
-  [[gnu::noinline]] void update_labels(NicContext& nic, const PacketHeader& header,
-                                       MemberOutcomes outcomes, const CongestionFeedback& feedback);
+  [[nodiscard]] std::uint32_t find_stripe(const PacketHeader& header, NicId peer,
+                                          std::uint16_t header_id, std::uint32_t sequence) const;
+  void handle_stripe_ack(NicContext& nic, PathHealth& health, std::uint32_t stripe_id,
+                         const PacketHeader& header, Picoseconds now);
+  [[gnu::noinline]] void update_labels(NicContext& nic, std::uint32_t stripe_id,
+                                       const PacketHeader& header, MemberOutcomes outcomes,
+                                       const CongestionFeedback& feedback);
   void handle_congestion(NicContext& nic, std::uint32_t connection_index,
                          const CongestionFeedback& feedback, Picoseconds now);
 
@@ -197,8 +204,8 @@ class Sender {
                                          const Route& route, PlaneMask sent_planes, float wire_size,
                                          const SendOpportunity& opportunity);
   [[gnu::noinline]] void balance_uplinks(NicContext& nic, const PathHealth& health,
-                                         const PacketHeader& header, MemberOutcomes outcomes,
-                                         float queueing_delay);
+                                         const SentStripe& stripe, const PacketHeader& header,
+                                         MemberOutcomes outcomes, float queueing_delay);
 
   // sender_timers.cpp
   void handle_stripe_timeout(NicContext& nic, PathHealth& health, std::uint32_t stripe_id,

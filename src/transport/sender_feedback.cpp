@@ -8,18 +8,24 @@ float decode_share(std::uint8_t share) { return static_cast<float>(share) * (1.0
 
 }  // namespace
 
+// Returns the id of the stripe to `peer` that `header` names, or kNoIndex if it is resolved.
+std::uint32_t Sender::find_stripe(const PacketHeader& header, NicId peer, std::uint16_t header_id,
+                                  std::uint32_t sequence) const {
+  return recovery_.get_stripes().find_stripe(header_id, [&](const SentStripe& stripe) {
+    return stripe.sequence == sequence && stripe.incarnation == header.incarnation &&
+           ((stripe.generation ^ header.flags) & HeaderFlags::kGenerationMask) == 0 &&
+           connections_[stripe.connection_index].paths.peer == peer;
+  });
+}
+
 void Sender::handle_ack(NicContext& nic, PathHealth& health, const PacketHeader& header,
                         Picoseconds now) {
   // The stripe's record usually names the connection, which saves a hash lookup.
   const AckFields& ack = header.ack;
-  const SentStripes& stripes = recovery_.get_stripes();
-  const SentStripe* stripe =
-      ack.stripe_id < stripes.get_id_bound() ? &stripes[ack.stripe_id] : nullptr;
-  const bool is_stripe_known =
-      stripe != nullptr && stripe->get_unresolved_members() != 0 &&
-      stripe->sequence == ack.stripe_sequence &&
-      ((stripe->generation ^ header.flags) & HeaderFlags::kGenerationMask) == 0 &&
-      connections_[stripe->connection_index].paths.peer == header.source;
+  const std::uint32_t stripe_id =
+      find_stripe(header, header.source, ack.stripe_id, ack.stripe_sequence);
+  const bool is_stripe_known = stripe_id != kNoIndex;
+  const SentStripe* stripe = is_stripe_known ? &recovery_.get_stripes()[stripe_id] : nullptr;
   const std::uint32_t* found_index = is_stripe_known
                                          ? &stripe->connection_index
                                          : connection_indices_.find(connections_, header.source);
@@ -53,7 +59,7 @@ void Sender::handle_ack(NicContext& nic, PathHealth& health, const PacketHeader&
     connection.paths.has_verified_route = false;
   }
   if (is_stripe_known) {
-    handle_stripe_ack(nic, health, header, now);
+    handle_stripe_ack(nic, health, stripe_id, header, now);
   } else {
     congestion_.record_late_arrivals(index, count_bits(ack.arrived));
     recovery_.record_late_ack(*nic.profile, header, was_stalled, now);
@@ -71,14 +77,15 @@ void Sender::handle_ack(NicContext& nic, PathHealth& health, const PacketHeader&
   schedule_connection(index);
 }
 
-void Sender::handle_stripe_ack(NicContext& nic, PathHealth& health, const PacketHeader& header,
-                               Picoseconds now) {
+void Sender::handle_stripe_ack(NicContext& nic, PathHealth& health, std::uint32_t stripe_id,
+                               const PacketHeader& header, Picoseconds now) {
   const Profile& profile = *nic.profile;
   const AckFields& ack = header.ack;
-  const SentStripe& stripe = recovery_.get_stripes()[ack.stripe_id];
+  const SentStripe& stripe = recovery_.get_stripes()[stripe_id];
   SendConnection& connection = connections_[stripe.connection_index];
   const LossRecovery::Context context = {nic, health, connection, now};
-  const LossRecovery::AckResult result = recovery_.measure_ack(context, header, !is_draining());
+  const LossRecovery::AckResult result =
+      recovery_.measure_ack(context, stripe_id, ack, !is_draining());
   const auto [arrived, trimmed, corrupt] = result.outcomes;
   const CongestionFeedback feedback = {
       .send_time = stripe.send_time,
@@ -95,12 +102,13 @@ void Sender::handle_stripe_ack(NicContext& nic, PathHealth& health, const Packet
       .trim_share = decode_share(ack.trim_share)};
   handle_congestion(nic, stripe.connection_index, feedback, now);
   if (connection.is_uplink_paced) {
-    balance_uplinks(nic, health, header, {arrived, trimmed, corrupt}, feedback.queueing_delay);
+    balance_uplinks(nic, health, stripe, header, {arrived, trimmed, corrupt},
+                    feedback.queueing_delay);
   }
   path_selector_.get_detour_limiter().record_marks(stripe.label, stripe.planes,
                                                    ack.marked | trimmed);
   if (profile.balances_labels || profile.recycles_labels) {
-    update_labels(nic, header, {arrived, trimmed, corrupt}, feedback);
+    update_labels(nic, stripe_id, header, {arrived, trimmed, corrupt}, feedback);
   }
   const std::uint32_t write_index = stripe.write_index;
   const auto status = static_cast<WriteStatus>(ack.status);
@@ -109,18 +117,18 @@ void Sender::handle_stripe_ack(NicContext& nic, PathHealth& health, const Packet
   }
 }
 
-void Sender::update_labels(NicContext& nic, const PacketHeader& header, MemberOutcomes outcomes,
-                           const CongestionFeedback& feedback) {
+void Sender::update_labels(NicContext& nic, std::uint32_t stripe_id, const PacketHeader& header,
+                           MemberOutcomes outcomes, const CongestionFeedback& feedback) {
   const Profile& profile = *nic.profile;
   const AckFields& ack = header.ack;
-  const SentStripe& stripe = recovery_.get_stripes()[ack.stripe_id];
+  const SentStripe& stripe = recovery_.get_stripes()[stripe_id];
   if (profile.balances_labels) {
     label_balancer_.record_report(
-        nic, ack.stripe_id, stripe,
+        nic, stripe_id, stripe,
         {.arrived = outcomes.arrived,
          .trimmed = feedback.is_dropped_at_last_hop ? MemberMask{0} : outcomes.trimmed,
          .delays = extract_member_delays(profile, header, feedback.queueing_delay)});
-    label_balancer_.replace_labels(nic, ack.stripe_id, stripe, outcomes.corrupt);
+    label_balancer_.replace_labels(nic, stripe_id, stripe, outcomes.corrupt);
   } else if (outcomes.corrupt != 0) {
     path_selector_.record_loss(profile, stripe.connection_index, stripe.send_time);
   } else if (outcomes.arrived != 0 && (stripe.outstanding & ~ack.placed) == 0 &&

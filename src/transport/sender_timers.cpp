@@ -53,6 +53,10 @@ void Sender::handle_stripe_timeout(NicContext& nic, PathHealth& health, std::uin
   const SentStripe& stripe = recovery_.get_stripes()[stripe_id];
   const std::uint32_t index = stripe.connection_index;
   SendConnection& connection = connections_[index];
+  if (stripe.incarnation != connection.incarnation) {
+    recovery_.discard_stripe(stripe_id);
+    return;
+  }
   const LossRecovery::Load load = {
       .is_nic_idle = count_sending_connections() == 0,
       .is_receiver_overloaded = congestion_.has_overload_since(index, stripe.send_time),
@@ -65,6 +69,7 @@ void Sender::handle_stripe_timeout(NicContext& nic, PathHealth& health, std::uin
       recovery_.handle_timeout({nic, health, connection, now}, stripe_id, load);
   if (result.has_timed_out) {
     fail_connection(nic, index, WriteStatus::kTimeout);
+    recovery_.discard_stripe(stripe_id);  // It has no timer now.
     return;
   }
   if (result.is_congestion_loss) {

@@ -203,8 +203,7 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
   if (limit.time > opportunity.now && must_wait_for_grant(nic, connection, limit, opportunity)) {
     return Turn::kPaced;
   }
-  if (!recovery_.get_stripes().can_add_stripe(repair != nullptr) ||
-      (is_paced && uplink_pacer_.get_next_send_time() > opportunity.now)) {
+  if (is_paced && uplink_pacer_.get_next_send_time() > opportunity.now) {
     return Turn::kWaiting;
   }
   if (health.needs_slack(connection.paths)) [[unlikely]] {
@@ -234,6 +233,7 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
   SentStripe sent;
   sent.send_time = opportunity.now;
   sent.connection_index = connection_index;
+  sent.incarnation = connection.incarnation;
   sent.planes = take_planes(connection, route.planes, max_count);
   sent.label = static_cast<std::uint16_t>(route.label);
   const std::uint32_t packet_count = count_bits(sent.planes);

@@ -92,9 +92,9 @@ float Sender::charge_uplinks(const NicContext& nic, const SendConnection& connec
   return size;
 }
 
-void Sender::balance_uplinks(NicContext& nic, const PathHealth& health, const PacketHeader& header,
-                             MemberOutcomes outcomes, float queueing_delay) {
-  const SentStripe& stripe = recovery_.get_stripes()[header.ack.stripe_id];
+void Sender::balance_uplinks(NicContext& nic, const PathHealth& health, const SentStripe& stripe,
+                             const PacketHeader& header, MemberOutcomes outcomes,
+                             float queueing_delay) {
   const PeerPaths& paths = connections_[stripe.connection_index].paths;
   if ((outcomes.arrived | outcomes.trimmed) == 0) {
     return;

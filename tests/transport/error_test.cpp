@@ -62,6 +62,30 @@ TEST(ErrorTest, SilentPeerTimesOutAfterFewProbesAndBlocksNoOtherPeer) {
   EXPECT_LT(network.get_endpoint(kSender).get_counters().control_packets, 2000);
 }
 
+// Their stripes outnumber the ids that a header can hold.
+TEST(ErrorTest, ManyDeadPeersBlockNoOtherPeer) {
+  constexpr std::uint32_t kDeadPeerCount = 4000;
+  TestNetwork network({.timeout = 5s}, 1, HostNetwork{.plane_count = 8});
+  bool has_dropped = false;
+  network.set_filter([&](TestPacket& packet) {
+    return packet.stripe.header.destination <= 1 &&
+           (!packet.is_data() || std::exchange(has_dropped, true));
+  });
+  for (std::uint32_t index = 0; index < 24 * kDeadPeerCount; ++index) {
+    network.post_write(0, TestNetwork::make_request(2 + index % kDeadPeerCount, 8 * index, 8));
+  }
+  network.run_for(1ms);
+  EXPECT_GT(network.get_endpoint(0).get_unacknowledged_count(), 1U << 16);
+  network.post_write(0, TestNetwork::make_request(1, 0, kMebibyte));
+  network.run_for(500ms);
+  EXPECT_THAT(network.get_statuses(0), ElementsAre(WriteStatus::kOk));
+  EXPECT_TRUE(network.is_range_copied(0, 1, 0, kMebibyte));
+
+  ASSERT_TRUE(network.run_until_idle(6s));
+  EXPECT_EQ(std::ranges::count(network.get_statuses(0), WriteStatus::kTimeout),
+            24 * kDeadPeerCount);
+}
+
 TEST(ErrorTest, OutageJustShorterThanTheTimeoutCausesNoError) {
   TestNetwork network;
   network.set_filter([&](TestPacket&) { return network.get_time() > 99'950us; });

@@ -7,8 +7,9 @@
 namespace spray::transport {
 
 // `ack` has left members of its stripe outstanding.
-void LossRecovery::handle_host_report(const Context& context, const AckFields& ack) {
-  SentStripe& stripe = stripes_[ack.stripe_id];
+void LossRecovery::handle_host_report(const Context& context, std::uint32_t stripe_id,
+                                      const AckFields& ack) {
+  SentStripe& stripe = stripes_[stripe_id];
   const bool is_query_reply = (ack.arrived | ack.corrupt) == 0;
   const bool is_overtaken = ack.placed > stripe.outstanding;
   if (stripe.has_sibling) {
@@ -16,9 +17,9 @@ void LossRecovery::handle_host_report(const Context& context, const AckFields& a
   }
   if (is_query_reply || is_overtaken) {
     stripe.has_sibling = true;
-    stripes_.set_timer(ack.stripe_id, context.now + rtt_.get_reorder_window());
+    stripes_.set_timer(stripe_id, context.now + rtt_.get_reorder_window());
   } else if (stripe.query_count == 0) {
-    stripes_.set_timer(ack.stripe_id, context.now);
+    stripes_.set_timer(stripe_id, context.now);
   }
 }
 

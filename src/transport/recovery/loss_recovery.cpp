@@ -61,18 +61,22 @@ void LossRecovery::take_lost_packets(NicContext& nic, SendConnection& connection
   nic.counters.retransmitted_packets += packet_count;
 }
 
-void LossRecovery::remove_stripes(SendConnection& connection, std::uint32_t connection_index) {
-  for (std::uint32_t stripe_id = 0; stripe_id < stripes_.get_id_bound(); ++stripe_id) {
+void LossRecovery::abandon_packets(SendConnection& connection) {
+  unacknowledged_count_ -= connection.flight.packet_count;
+  while (connection.flight.has_lost_packets()) {
+    const std::uint32_t stripe_id = connection.flight.lost_stripes.pop_first(stripes_);
     SentStripe& stripe = stripes_[stripe_id];
-    if (stripe.connection_index == connection_index &&
-        (stripe.get_unresolved_members() != 0 || stripe.is_in_lost_list)) {
-      unacknowledged_count_ -= count_bits(stripe.outstanding | stripe.lost);
-      stripe.outstanding = stripe.lost = stripe.suspected = 0;
-      stripe.is_in_lost_list = false;
-      stripes_.release_stripe(stripe_id);
-    }
+    unacknowledged_count_ -= count_bits(std::exchange(stripe.lost, 0));
+    stripe.is_in_lost_list = false;
+    release_if_resolved(stripe_id);
   }
   connection.flight = {};
+}
+
+void LossRecovery::discard_stripe(std::uint32_t stripe_id) {
+  SentStripe& stripe = stripes_[stripe_id];
+  stripe.outstanding = stripe.suspected = 0;
+  stripes_.release_stripe(stripe_id);
 }
 
 // Only the cumulative sequence completes a write. It stalls although every packet was acknowledged
@@ -81,12 +85,13 @@ void LossRecovery::remove_stripes(SendConnection& connection, std::uint32_t conn
 void LossRecovery::track_cumulative_sequence(SendConnection& connection,
                                              std::uint32_t connection_index, Picoseconds now) {
   if (connection.flight.packet_count != 0 || !connection.writes.has_unacknowledged_packets() ||
-      find_lost_stripe(connection) != nullptr || !stripes_.can_add_stripe(true)) {
+      find_lost_stripe(connection) != nullptr) {
     return;
   }
   SentStripe stripe;
   stripe.send_time = now;
   stripe.connection_index = connection_index;
+  stripe.incarnation = connection.incarnation;
   stripe.write_index = connection.writes.get_oldest_index();
   stripe.sequence = connection.writes.get_acknowledged_sequence();
   stripe.planes = 1;
@@ -95,12 +100,10 @@ void LossRecovery::track_cumulative_sequence(SendConnection& connection,
   add_stripe(connection, stripe);
 }
 
-LossRecovery::AckResult LossRecovery::measure_ack(const Context& context,
-                                                  const PacketHeader& header,
-                                                  bool has_nic_backlog) {
+LossRecovery::AckResult LossRecovery::measure_ack(const Context& context, std::uint32_t stripe_id,
+                                                  const AckFields& ack, bool has_nic_backlog) {
   const auto& [nic, health, connection, now] = context;
-  const AckFields& ack = header.ack;
-  SentStripe& stripe = stripes_[ack.stripe_id];
+  SentStripe& stripe = stripes_[stripe_id];
   PeerPaths& paths = connection.paths;
   // Duplicates of this ACK, or of a member, count once.
   const auto arrived = static_cast<MemberMask>(ack.arrived & stripe.get_unresolved_members());
@@ -108,7 +111,9 @@ LossRecovery::AckResult LossRecovery::measure_ack(const Context& context,
   const auto corrupt = static_cast<MemberMask>(ack.corrupt & stripe.outstanding & ~arrived);
   const Picoseconds hold_time = std::chrono::nanoseconds{
       static_cast<std::uint32_t>(std::min(ack.hold_time_ns.decode(), 0x1p31F))};
-  AckResult result = {.outcomes = {arrived, trimmed, corrupt}, .arrival_time = now - hold_time};
+  AckResult result = {.stripe_id = stripe_id,
+                      .outcomes = {arrived, trimmed, corrupt},
+                      .arrival_time = now - hold_time};
   if (stripe.suspected != 0) [[unlikely]] {
     cancel_losses(context, stripe, ack);
   }
@@ -140,7 +145,7 @@ MemberMask LossRecovery::record_rtt(const Context& context, const AckFields& ack
                                     bool has_nic_backlog, AckResult& result) {
   const auto& [nic, health, connection, now] = context;
   const Profile& profile = *nic.profile;
-  SentStripe& stripe = stripes_[ack.stripe_id];
+  SentStripe& stripe = stripes_[result.stripe_id];
   const MemberMask arrived = result.outcomes.arrived;
   const std::uint32_t arrived_count = count_bits(arrived);
   const bool is_majority = 2 * arrived_count > count_bits(stripe.planes);
@@ -218,7 +223,7 @@ MemberMask LossRecovery::apply_ack(const Context& context, const AckFields& ack,
                                    const AckResult& result) {
   const Profile& profile = *context.nic.profile;
   SendConnection& connection = context.connection;
-  SentStripe& stripe = stripes_[ack.stripe_id];
+  SentStripe& stripe = stripes_[result.stripe_id];
   const auto [arrived, trimmed, corrupt] = result.outcomes;
   // Without trimming, a sibling that waited in a nearly full queue shows that it may have
   // overflowed.
@@ -236,12 +241,12 @@ MemberMask LossRecovery::apply_ack(const Context& context, const AckFields& ack,
       attribute_losses(context, stripe, corrupt, false);
       report_losses(context, stripe, corrupt);
     }
-    mark_lost(context, ack.stripe_id, refused);
+    mark_lost(context, result.stripe_id, refused);
   }
   if (stripe.outstanding == 0) {
-    release_if_resolved(ack.stripe_id);
+    release_if_resolved(result.stripe_id);
   } else if (!profile.has_bounded_delay) {
-    handle_host_report(context, ack);
+    handle_host_report(context, result.stripe_id, ack);
   } else if (profile.has_trimming && stripe.has_congestion) {
     stripe.has_sibling = false;  // A trimmed sibling skipped the queue that the others wait in.
   } else if (count_bits(ack.placed) >= count_bits(stripe.outstanding)) {
@@ -249,7 +254,7 @@ MemberMask LossRecovery::apply_ack(const Context& context, const AckFields& ack,
     stripe.has_sibling = true;
     const Picoseconds timeout =
         rtt_.get_reorder_timeout(result.arrival_time - stripe.send_time) + profile.reorder_margin;
-    stripes_.set_timer(ack.stripe_id,
+    stripes_.set_timer(result.stripe_id,
                        stripe.send_time + std::min(timeout, rtt_.get_loss_timeout(profile)));
   }
   return unplaced;

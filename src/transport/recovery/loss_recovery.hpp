@@ -32,6 +32,7 @@ class LossRecovery {
 
   // What one ACK is the first to report. Times are in picoseconds.
   struct AckResult {
+    std::uint32_t stripe_id;
     MemberOutcomes outcomes;
     Picoseconds arrival_time;  // Of the ACK, without its hold time.
     float min_rtt = 0;
@@ -82,14 +83,17 @@ class LossRecovery {
   // Gives `sent` the first lost packets of `lost_stripe`, one for each of its planes.
   void take_lost_packets(NicContext& nic, SendConnection& connection, SentStripe& lost_stripe,
                          SentStripe& sent);
-  void remove_stripes(SendConnection& connection, std::uint32_t connection_index);
+  // Ends the incarnation's packets in flight. Their stripes remain until their timers expire.
+  void abandon_packets(SendConnection& connection);
+  // Requires a stripe of an incarnation that has ended.
+  void discard_stripe(std::uint32_t stripe_id);
   // Call after each change of the packets in flight.
   void track_cumulative_sequence(SendConnection& connection, std::uint32_t connection_index,
                                  Picoseconds now);
 
   // An ACK of a known stripe takes these two calls. Between them the stripe is still unchanged.
-  [[nodiscard]] AckResult measure_ack(const Context& context, const PacketHeader& header,
-                                      bool has_nic_backlog);
+  [[nodiscard]] AckResult measure_ack(const Context& context, std::uint32_t stripe_id,
+                                      const AckFields& ack, bool has_nic_backlog);
   // Returns the members that the receiver has not placed.
   MemberMask apply_ack(const Context& context, const AckFields& ack, const AckResult& result);
 
@@ -137,7 +141,8 @@ class LossRecovery {
   MemberMask declare_lost(const Context& context, std::uint32_t stripe_id);
 
   // host_timers.cpp
-  [[gnu::noinline]] void handle_host_report(const Context& context, const AckFields& ack);
+  [[gnu::noinline]] void handle_host_report(const Context& context, std::uint32_t stripe_id,
+                                            const AckFields& ack);
   TimeoutResult handle_host_timeout(const Context& context, std::uint32_t stripe_id,
                                     Picoseconds min_interval);
 

@@ -7,7 +7,7 @@ std::uint32_t SentStripes::add_stripe(const SentStripe& stripe) {
   const auto generation = static_cast<std::uint16_t>(stripes_[stripe_id].generation + 1);
   stripes_[stripe_id] = stripe;
   stripes_[stripe_id].generation = generation;
-  send_order_.append() = {static_cast<std::uint16_t>(stripe_id), generation};
+  send_order_.append() = {stripe_id, generation};
   next_deadline_ = std::min(next_deadline_, stripe.send_time + expiry_age_);
   return stripe_id;
 }

@@ -14,6 +14,7 @@ struct alignas(64) SentStripe {
   Picoseconds send_time{0};
   Picoseconds due_time = kNever;  // Of its own timer; kNever while it is not late.
   std::uint32_t connection_index = 0;
+  std::uint32_t incarnation = 0;  // A stripe of an earlier one is released when its timer expires.
   std::uint32_t write_index = 0;
   std::uint32_t sequence = 0;
   PlaneMask planes = 0;
@@ -42,6 +43,7 @@ struct alignas(64) SentStripe {
   }
   [[nodiscard]] MemberMask get_unresolved_members() const { return outstanding | lost | suspected; }
 };
+static_assert(sizeof(SentStripe) == 64);
 
 // The sent stripes of one NIC and their timers. Until a stripe gets a timer of its own, it expires
 // at a common age, so the stripes that are not late need no heap.
@@ -49,14 +51,23 @@ class SentStripes {
  public:
   explicit SentStripes(Picoseconds expiry_age) : expiry_age_(expiry_age) {}
 
-  // Stripe ids have 16 bits. Half of them are left for retransmissions, which split stripes.
-  [[nodiscard]] bool can_add_stripe(bool is_retransmission) const {
-    return get_count() < (is_retransmission ? 0x10000 : 0x8000);
-  }
-  // Returns the id of `stripe`.
+  // Returns the id of `stripe`. Only its connections' windows limit a NIC's stripes, since dead
+  // peers would use up any common limit.
   std::uint32_t add_stripe(const SentStripe& stripe);
   // Requires that the stripe has no unresolved member.
   void release_stripe(std::uint32_t stripe_id);
+
+  // Returns the id of the unresolved stripe for which `is_match` is true, or kNoIndex. A header has
+  // only the low bits of an id, `header_id`.
+  template <typename Predicate>
+  [[nodiscard]] std::uint32_t find_stripe(std::uint16_t header_id, Predicate is_match) const {
+    for (std::uint32_t stripe_id = header_id; stripe_id < get_id_bound(); stripe_id += 1U << 16) {
+      if (stripes_[stripe_id].get_unresolved_members() != 0 && is_match(stripes_[stripe_id])) {
+        return stripe_id;
+      }
+    }
+    return kNoIndex;
+  }
 
   SentStripe& operator[](std::uint32_t stripe_id) { return stripes_[stripe_id]; }
   const SentStripe& operator[](std::uint32_t stripe_id) const { return stripes_[stripe_id]; }
@@ -86,8 +97,8 @@ class SentStripes {
 
  private:
   struct StripeReference {
-    std::uint16_t stripe_id;
-    std::uint16_t generation;
+    std::uint32_t stripe_id;
+    std::uint32_t generation;
   };
 
   // Drops the references and timers that no longer apply.
