@@ -162,8 +162,8 @@ Receiver::Connection* Receiver::open_connection(NicContext& nic, const PacketHea
     return nullptr;
   }
   if (incarnation_distance > 0) {
-    while (connection->last_delivery != kNoIndex) {
-      pop_delivery(*connection);
+    while (!connection->deliveries.is_empty()) {
+      deliveries_.release(connection->deliveries.pop_first(deliveries_));
     }
     tracker_.reset(connection->placed, acknowledged_sequence);
     connection->incarnation = header.incarnation;
@@ -239,41 +239,13 @@ void Receiver::adapt_ack_delay(const Profile& profile, bool is_split) {
 void Receiver::queue_delivery(Connection& connection, const Delivery& delivery) {
   const std::uint32_t index = deliveries_.allocate();
   deliveries_[index] = delivery;
-  const auto is_earlier = [&](std::uint32_t other) {
-    return compute_distance(deliveries_[other].end_sequence, delivery.end_sequence) > 0;
-  };
-  std::uint32_t previous = connection.last_delivery;
-  if (previous == kNoIndex) {
-    deliveries_[index].next = index;
-    connection.last_delivery = index;
-    return;
-  }
-  if (is_earlier(previous)) {
-    connection.last_delivery = index;
-  } else {
-    while (is_earlier(deliveries_[previous].next)) {
-      previous = deliveries_[previous].next;
-    }
-  }
-  deliveries_[index].next = deliveries_[previous].next;
-  deliveries_[previous].next = index;
-}
-
-std::uint32_t Receiver::pop_delivery(Connection& connection) {
-  Delivery& last = deliveries_[connection.last_delivery];
-  const std::uint32_t first = last.next;
-  last.next = deliveries_[first].next;
-  if (first == connection.last_delivery) {
-    connection.last_delivery = kNoIndex;
-  }
-  deliveries_.release(first);
-  return first;
+  connection.deliveries.push_record(deliveries_, index);
 }
 
 void Receiver::deliver_writes(NicContext& nic, NicId source, Connection& connection) {
-  while (connection.last_delivery != kNoIndex) {
-    const Delivery& delivery = deliveries_[deliveries_[connection.last_delivery].next];
-    if (compute_distance(connection.placed.cumulative, delivery.end_sequence) > 0) {
+  while (!connection.deliveries.is_empty()) {
+    const Delivery& delivery = deliveries_[connection.deliveries.get_first_index()];
+    if (compute_distance(connection.placed.cumulative, delivery.sequence) > 0) {
       return;
     }
     nic.completions.append() = {.kind = CompletionKind::kReceive,
@@ -283,7 +255,7 @@ void Receiver::deliver_writes(NicContext& nic, NicId source, Connection& connect
                                 .immediate = delivery.immediate,
                                 .context = 0,
                                 .size = delivery.size};
-    pop_delivery(connection);
+    deliveries_.release(connection.deliveries.pop_first(deliveries_));
   }
 }
 

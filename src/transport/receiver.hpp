@@ -10,6 +10,7 @@
 #include "transport/path/port_weights.hpp"
 #include "transport/prefetch_level.hpp"
 #include "transport/rejection_table.hpp"
+#include "transport/sequence_heap.hpp"
 #include "transport/sequence_tracker.hpp"
 #include "transport/started_writes.hpp"
 
@@ -102,8 +103,8 @@ class Receiver {
   struct alignas(32) Connection {
     SequenceSet placed;
     std::uint32_t incarnation = 0;
-    std::uint32_t end_sequence = 0;          // Follows the last packet that is known to be posted.
-    std::uint32_t last_delivery = kNoIndex;  // Tail of a circular list, in sequence order.
+    std::uint32_t end_sequence = 0;  // Follows the last packet that is known to be posted.
+    SequenceHeap deliveries{};
     RateGranter::Entry sender{};
 
     [[nodiscard]] bool has_incomplete_write() const {
@@ -117,12 +118,12 @@ class Receiver {
     CompactNumber weight;
   };
 
-  // A completion that waits for the packets before `end_sequence`.
+  // A completion that waits for the packets before `sequence`, the end of its write.
   struct Delivery {
     std::uint64_t size;
-    std::uint32_t end_sequence;
+    std::uint32_t sequence;
     std::uint32_t immediate;
-    std::uint32_t next;
+    HeapLinks links;
   };
 
   // Returns null for a packet of an earlier incarnation or beyond the sequence range.
@@ -148,7 +149,6 @@ class Receiver {
   // Whether the cumulative sequence covers `write`, or a later incarnation has replaced it.
   [[nodiscard]] bool has_ended(const StartedWrite& write) const;
   void queue_delivery(Connection& connection, const Delivery& delivery);
-  std::uint32_t pop_delivery(Connection& connection);
   void deliver_writes(NicContext& nic, NicId source, Connection& connection);
   // Whether a sender's share is less than a stripe in a round trip.
   [[nodiscard]] bool has_many_senders(const Profile& profile) const {
@@ -204,7 +204,7 @@ class Receiver {
   const std::uint32_t sequence = header.sequence + member.index;
   // Only the packet at the cumulative sequence can release a completion.
   if (connection.incarnation != header.incarnation ||
-      (connection.last_delivery != kNoIndex && sequence == connection.placed.cumulative) ||
+      (!connection.deliveries.is_empty() && sequence == connection.placed.cumulative) ||
       !SequenceTracker::try_insert(connection.placed, sequence)) [[unlikely]] {
     return PlainResult::kRefused;
   }
@@ -294,9 +294,9 @@ class Receiver {
   tracker_.insert(connection.placed, sequence);
   ack.flags |= HeaderFlags::kHasNewBytes;
   if (write_offset + size == data.write_size && (header.flags & HeaderFlags::kHasImmediate) != 0) {
-    queue_delivery(connection, {data.write_size, sequence + 1, data.immediate, kNoIndex});
+    queue_delivery(connection, {data.write_size, sequence + 1, data.immediate, {}});
   }
-  if (connection.last_delivery != kNoIndex) {
+  if (!connection.deliveries.is_empty()) {
     deliver_writes(nic, header.source, connection);
   }
   placement = {region->base_address + data.remote_offset + write_offset, size};
