@@ -68,10 +68,10 @@ TEST_P(IncastTest, FlowsFinishInTimeUnderFaults) {
   ])");
 }
 
-// The first burst also loses packets of the second write.
+// Every NIC of the other hosts sends both writes. The first burst also loses packets of the second.
 TEST_P(IncastTest, FirstWriteDoesNotWaitForTheRetransmissionsOfTheSecond) {
   const Scenario scenario = make_scenario(R"(
-    fabric = { hosts = 513, nics_per_host = 2 }
+    fabric = { hosts = 257, nics_per_host = 2 }
     traffic = [{ pattern = "incast", senders = 512, size = "32KiB" },
                { pattern = "incast", senders = 512, size = "512KiB" }]
   )");

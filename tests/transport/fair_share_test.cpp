@@ -82,7 +82,7 @@ TEST_F(FairShareTest, DeadSenderLosesItsShare) {
 }
 
 // Beside a long write, a short one has 5/16 of the rate, or 15/16 with high priority.
-TEST(FairShareTest, SmallWriteBehindALargeOneDoesNotChangeTheShares) {
+TEST(SenderShareTest, SmallWriteBehindALargeOneDoesNotChangeTheShares) {
   for (const Priority priority : {Priority::kNormal, Priority::kHigh}) {
     TestNetwork network({}, 3);
     network.post_write(kSender, TestNetwork::make_request(kReceiver, 0, 4 * kMebibyte - 8));
@@ -92,7 +92,7 @@ TEST(FairShareTest, SmallWriteBehindALargeOneDoesNotChangeTheShares) {
     network.post_write(kSender, request);
     const Profile& profile = network.get_profile();
     const double share = priority == Priority::kHigh ? 15.0 / 16 : 5.0 / 16;
-    const double turn_count = profile.count_packets(request.size) / profile.stripe_size / share + 2;
+    const double turn_count = profile.count_packets(request.size) / share / profile.stripe_size + 2;
     network.run_for(profile.round_trip + static_cast<int>(turn_count) * profile.packet_time);
     EXPECT_EQ(network.get_completions(kSender).size(), 1);
     EXPECT_EQ(network.get_completions(4).size(), 1);
