@@ -71,7 +71,7 @@ TEST_P(IncastTest, FlowsFinishInTimeUnderFaults) {
 // Every NIC of the other hosts sends both writes. The first burst also loses packets of the second.
 TEST_P(IncastTest, FirstWriteDoesNotWaitForTheRetransmissionsOfTheSecond) {
   const Scenario scenario = make_scenario(R"(
-    fabric = { hosts = 257, nics_per_host = 2 }
+    fabric = { hosts = 513, nics_per_host = 1 }
     traffic = [{ pattern = "incast", senders = 512, size = "32KiB" },
                { pattern = "incast", senders = 512, size = "512KiB" }]
   )");
