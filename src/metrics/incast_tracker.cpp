@@ -15,6 +15,24 @@ namespace {
 constexpr Picoseconds kMinStallLimit = std::chrono::milliseconds{1};
 constexpr double kStallPacketCount = 40;
 
+bool is_incast(const LeafContext& context, const WriteRecord& write) {
+  return context.scenario->traffic[write.traffic_block].pattern == TrafficPattern::kIncast;
+}
+
+// The union of `intervals`, as disjoint intervals in time order.
+std::vector<IncastTracker::Gap> merge_intervals(std::vector<IncastTracker::Gap> intervals) {
+  std::ranges::sort(intervals, {}, &IncastTracker::Gap::start);
+  std::vector<IncastTracker::Gap> merged;
+  for (const IncastTracker::Gap& interval : intervals) {
+    if (merged.empty() || interval.start > merged.back().end) {
+      merged.push_back(interval);
+    } else {
+      merged.back().end = std::max(merged.back().end, interval.end);
+    }
+  }
+  return merged;
+}
+
 void sort_by_post(std::vector<WriteRecord>& writes) {
   std::ranges::sort(writes, {}, [](const WriteRecord& write) {
     return std::tuple(write.post_time, write.connection, write.message);
@@ -194,6 +212,26 @@ void IncastTracker::record_placement(const transport::PacketHeader& header, Pico
     connection.leading_gaps.push_back(gap);
   } else if (gap.get_duration() > connection.longest_gap.get_duration()) {
     connection.longest_gap = gap;
+  }
+}
+
+void IncastTracker::add_transfer_times(KeyedTable<std::uint32_t, TransferTime>& times) const {
+  std::map<std::uint32_t, std::vector<Gap>> open_intervals;
+  for (const auto& [nic, receiver] : receivers_) {
+    for (const auto& [source, connection] : receiver.connections) {
+      for (const WriteRecord& write : connection.writes) {
+        if (is_incast(context_, write) && write.outcome == WriteOutcome::kOk) {
+          open_intervals[write.traffic_block].push_back({write.post_time, write.completion_time});
+        }
+      }
+    }
+  }
+  for (auto& [block, intervals] : open_intervals) {
+    Picoseconds duration{0};
+    for (const Gap& interval : merge_intervals(std::move(intervals))) {
+      duration += interval.get_duration();
+    }
+    times[block].merge({.max_nic_duration = duration, .rings = {}});
   }
 }
 

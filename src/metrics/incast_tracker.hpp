@@ -23,6 +23,8 @@ class IncastTracker {
     receivers_[record.destination].connections[record.source].writes.push_back(record);
   }
 
+  // Adds how long each incast block had an open write. Call before end_step.
+  void add_transfer_times(KeyedTable<std::uint32_t, TransferTime>& times) const;
   void end_step(Picoseconds start_time, Picoseconds next_start_time, Totals& totals);
 
   template <typename Archive>

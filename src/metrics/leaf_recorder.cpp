@@ -40,6 +40,7 @@ LeafRecorder::LeafRecorder(const Scenario& scenario, const fabric::Network& netw
       endpoints_(progress_.size()),
       chains_(context_, network),
       throughput_(context_),
+      transfers_(context_),
       recovery_(context_),
       pace_(context_),
       incasts_(context_),
@@ -69,6 +70,8 @@ ResultChunk LeafRecorder::end_step(Picoseconds next_start_time) {
   losses_ = {};
   chunk_.totals.evidence = evidence_.end_step();
   pace_.end_step(chunk_.totals);
+  transfers_.end_step(chunk_.transfer_times);
+  incasts_.add_transfer_times(chunk_.transfer_times);
   incasts_.end_step(chunk_.start_time, next_start_time, chunk_.totals);
 
   LeafRows rows{context_.leaf,

@@ -13,6 +13,7 @@
 #include "metrics/recovery_tracker.hpp"
 #include "metrics/result_chunk.hpp"
 #include "metrics/throughput_tracker.hpp"
+#include "metrics/transfer_timer.hpp"
 #include "metrics/write_rows.hpp"
 #include "transport/packet.hpp"
 #include "transport/work.hpp"
@@ -38,11 +39,27 @@ class LeafRecorder {
   // starts, or would start; no placement so far may be later.
   [[nodiscard]] ResultChunk end_step(Picoseconds next_start_time);
 
-  // Takes the windows, the posts, the transmissions and the drain samples.
+  // Takes the windows, the transmissions and the drain samples.
   [[nodiscard]] PaceTracker& get_pace_tracker() { return pace_; }
   [[nodiscard]] const PaceTracker& get_pace_tracker() const { return pace_; }
   // Takes what the endpoints observe.
   [[nodiscard]] EvidenceCollector& get_evidence_collector() { return evidence_; }
+
+  // At the sender. Returns whether the receiver's leaf needs record_post_notice, because it cannot
+  // derive the post from the plan.
+  [[nodiscard]] bool record_post(std::uint32_t nic_index, const workload::PlannedWrite& write,
+                                 Picoseconds time) {
+    transfers_.record_post(nic_index, write.outgoing_index, time);
+    return pace_.record_post(nic_index, write, time);
+  }
+  // At the receiver, in time order and less than a round trip after the post.
+  void record_post_notice(std::uint32_t nic_index, std::uint32_t incoming_index, Picoseconds time) {
+    pace_.record_post_notice(nic_index, incoming_index, time);
+  }
+  // Takes the sender's completion of its write `outgoing_index`.
+  void record_completion(std::uint32_t nic_index, std::uint32_t outgoing_index, Picoseconds time) {
+    transfers_.record_completion(nic_index, outgoing_index, time);
+  }
 
   // Takes the first placement of member `member_index` of `header`, with `size` payload bytes.
   [[gnu::always_inline]] void record_placement(std::uint32_t nic_index,
@@ -116,7 +133,7 @@ class LeafRecorder {
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(chunk_, progress_, endpoints_, sampled_writes_, first_posts_, chains_, throughput_,
-            recovery_, pace_, incasts_, evidence_, losses_);
+            transfers_, recovery_, pace_, incasts_, evidence_, losses_);
   }
 
  private:
@@ -152,6 +169,7 @@ class LeafRecorder {
   FirstPostTable first_posts_;
   ChainRecorder chains_;
   ThroughputTracker throughput_;
+  TransferTimer transfers_;
   RecoveryTracker recovery_;
   PaceTracker pace_;
   IncastTracker incasts_;

@@ -37,11 +37,9 @@ class PaceTracker {
   // Takes the merged sample of all leaves, between any two windows.
   void record_drain_sample(const DrainSample& sample);
 
-  // At the sender. Returns whether the receiver's leaf needs record_post_notice, because it cannot
-  // derive the post from the plan.
+  // These two are as in LeafRecorder.
   [[nodiscard]] bool record_post(std::uint32_t nic_index, const workload::PlannedWrite& write,
                                  Picoseconds time);
-  // At the receiver, in time order and less than a round trip after the post.
   void record_post_notice(std::uint32_t nic_index, std::uint32_t incoming_index, Picoseconds time);
 
   // Takes the wire bytes and the packets of a first transmission.

@@ -146,6 +146,19 @@ void IdealBound::merge(const IdealBound& other) {
   }
 }
 
+void TransferTime::merge(const TransferTime& other) {
+  update_maximum(max_nic_duration, other.max_nic_duration);
+  rings.merge(other.rings);
+}
+
+Picoseconds TransferTime::compute_duration() const {
+  Picoseconds duration = max_nic_duration;
+  for (const auto& [ring, span] : rings) {
+    update_maximum(duration, span.end_time - span.last_start_time);
+  }
+  return duration;
+}
+
 void ResultChunk::merge(ResultChunk&& other) {
   if (other.leaf_count == 0) {
     return;
@@ -159,6 +172,7 @@ void ResultChunk::merge(ResultChunk&& other) {
   ideal.merge(other.ideal);
   fault_free_ideal.merge(other.fault_free_ideal);
   block_ideals.merge(other.block_ideals);
+  transfer_times.merge(std::move(other.transfer_times));
   link_bounds.merge(other.link_bounds);
   totals.merge(std::move(other.totals));
   placed_size += other.placed_size;

@@ -274,6 +274,32 @@ struct BlockIdeal {
   }
 };
 
+// The time that one block's transfer takes in one step, without the skew between its NICs' starts.
+struct TransferTime {
+  // The NICs of one ring that has several rounds.
+  struct RingSpan {
+    Picoseconds last_start_time = kUnset;  // The latest of their first posts.
+    Picoseconds end_time = kUnset;
+
+    void merge(const RingSpan& other) {
+      last_start_time = std::max(last_start_time, other.last_start_time);
+      end_time = std::max(end_time, other.end_time);
+    }
+  };
+
+  Picoseconds max_nic_duration{0};  // Of a sender, or of the receiver of an incast.
+  KeyedTable<std::uint32_t, RingSpan> rings;
+
+  void merge(const TransferTime& other);
+  // Requires the results of all leaves.
+  [[nodiscard]] Picoseconds compute_duration() const;
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(max_nic_duration, rings);
+  }
+};
+
 // The CSV rows of one leaf, formatted by its owner, and its records for the critical path.
 struct LeafRows {
   std::uint32_t leaf = 0;
@@ -296,7 +322,8 @@ struct ResultChunk {
   IdealBound ideal;
   IdealBound fault_free_ideal;
   KeyedTable<std::uint32_t, BlockIdeal> block_ideals;
-  KeyedTable<std::uint32_t, LeafLinkBounds> link_bounds;  // By leaf.
+  KeyedTable<std::uint32_t, TransferTime> transfer_times;  // By traffic block.
+  KeyedTable<std::uint32_t, LeafLinkBounds> link_bounds;   // By leaf.
   Totals totals;
   std::uint64_t placed_size = 0;
   std::uint64_t receiver_count = 0;
@@ -309,8 +336,8 @@ struct ResultChunk {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(step, leaf_count, start_time, ideal, fault_free_ideal, block_ideals, link_bounds,
-            totals, placed_size, receiver_count, busiest_receivers, goodput, rows);
+    archive(step, leaf_count, start_time, ideal, fault_free_ideal, block_ideals, transfer_times,
+            link_bounds, totals, placed_size, receiver_count, busiest_receivers, goodput, rows);
   }
 };
 

@@ -83,7 +83,7 @@ class BasicLeafNics {
     bool has_activation = false;
     for (const LeafMessage& event : events) {
       if (event.trigger_id == kPostNotice) {
-        recorder_->get_pace_tracker().record_post_notice(
+        recorder_->record_post_notice(
             state_->environment->topology->get_location(event.half.destination).index,
             event.half.incoming_index, event.time);
       } else {

@@ -335,7 +335,7 @@ class BasicSimulatedNic {
       if (host_state_ == workload::HostState::kCrashed) {
         ledger_.record_post(write, std::nullopt, now);
       } else {
-        if (recorder_->get_pace_tracker().record_post(index_, write, now)) {
+        if (recorder_->record_post(index_, write, now)) {
           ledger_.emit_post_notice(write, now);
         }
         ledger_.record_post(write, endpoint_.post_write(ledger_.make_request(write, now), now),
@@ -414,6 +414,7 @@ class BasicSimulatedNic {
     }
     if (completion->kind == transport::CompletionKind::kSend) {
       ledger_.handle_send_completion(*completion, now);
+      recorder_->record_completion(index_, static_cast<std::uint32_t>(completion->context), now);
     } else if (memory_.deliver_write(completion->immediate, completion->peer, completion->size,
                                      now)) {
       recorder_->record_delivery(index_, completion->immediate);

@@ -37,44 +37,60 @@ std::size_t count_list_senders(const TrafficBlock& block) {
   return sender_count;
 }
 
-// A collective of nccl-tests: busbw = algbw * bus_factor, and busbw is the payload rate of each of
-// `nic_count` NICs.
+// A collective of nccl-tests: busbw = algbw * bus_factor.
 struct Collective {
   std::string_view name;
-  double nic_count;
   double bus_factor;
 };
 
-Collective classify_block(const TrafficBlock& block, std::uint32_t nics_per_host) {
-  const std::uint32_t host_count = block.hosts.get_host_count();
+Collective classify_block(const TrafficBlock& block) {
   const std::uint32_t rank_count = block.get_full_group_size();
-  const double nic_count = static_cast<double>(host_count) * nics_per_host;
   const double peer_share = (rank_count - 1.0) / rank_count;
   switch (block.pattern) {
     case TrafficPattern::kAllToAll:
-      return {"alltoall", nic_count, peer_share};
+      return {"alltoall", peer_share};
     case TrafficPattern::kIncast:
-      return {"gather", 1.0, block.sender_count / (block.sender_count + 1.0)};
-    case TrafficPattern::kList:
-      return {"sendrecv", static_cast<double>(count_list_senders(block)), 1.0};
+      return {"gather", block.sender_count / (block.sender_count + 1.0)};
     case TrafficPattern::kAllReduce:
-      return {"all_reduce", nic_count, 2 * peer_share};
+      return {"all_reduce", 2 * peer_share};
     case TrafficPattern::kAllGather:
-      return {"all_gather", nic_count, peer_share};
+      return {"all_gather", peer_share};
     case TrafficPattern::kReduceScatter:
-      return {"reduce_scatter", nic_count, peer_share};
+      return {"reduce_scatter", peer_share};
     case TrafficPattern::kRing:
       if (block.round_count == 2 * (rank_count - 1)) {
-        return {"all_reduce", nic_count, 2 * peer_share};
+        return {"all_reduce", 2 * peer_share};
       }
       if (block.round_count > 1 && block.round_count == rank_count - 1) {
-        return {"all_gather", nic_count, peer_share};
+        return {"all_gather", peer_share};
       }
       break;
+    case TrafficPattern::kList:
     case TrafficPattern::kPermutation:
       break;
   }
-  return {"sendrecv", nic_count, 1.0};
+  return {"sendrecv", 1.0};
+}
+
+// The payload bytes, in all steps, of one rank: the mean over the senders of the full groups, or
+// those that the receiver of an incast gets.
+double compute_rank_payload(const TrafficBlock& block, const metrics::WriteTotals& writes,
+                            std::size_t step_count) {
+  const auto total_size = static_cast<double>(writes.ok_size);
+  if (block.pattern == TrafficPattern::kIncast) {
+    return total_size;
+  }
+  if (block.pattern == TrafficPattern::kList) {
+    return total_size / static_cast<double>(count_list_senders(block));
+  }
+  if (block.is_collective()) {
+    return static_cast<double>(block.min_size) * static_cast<double>(step_count) *
+           classify_block(block).bus_factor;
+  }
+  const double peer_count =
+      block.pattern == TrafficPattern::kAllToAll ? block.get_full_group_size() - 1 : 1;
+  return total_size / static_cast<double>(writes.get_ok_count()) * peer_count * block.round_count *
+         block.write_count * static_cast<double>(step_count);
 }
 
 }  // namespace
@@ -108,15 +124,10 @@ std::optional<BlockBandwidth> compute_bandwidth(const Scenario& scenario, const 
     return std::nullopt;
   }
   const TrafficBlock& block = scenario.traffic[block_index];
-  std::chrono::duration<double> duration{0.0};
-  for (const StepResult& step : results.steps) {
-    const bool has_fixed_start = block.predecessors.empty() && block.compute.is_zero();
-    duration += step.block_slowest_times[block_index] -
-                (has_fixed_start ? block.start : step.block_ideals[block_index].start_time);
-  }
-  const Collective collective = classify_block(block, scenario.fabric.nics_per_host);
+  const std::chrono::duration<double> duration = results.transfer_durations.at(block_index);
+  const Collective collective = classify_block(block);
   const double bus_bandwidth =
-      static_cast<double>(writes.ok_size) / collective.nic_count / duration.count();
+      compute_rank_payload(block, writes, results.steps.size()) / duration.count();
   return BlockBandwidth{collective.name, bus_bandwidth / collective.bus_factor, bus_bandwidth};
 }
 

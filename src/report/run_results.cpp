@@ -20,6 +20,10 @@ void RunResults::add_step(metrics::ResultChunk chunk, std::size_t block_count) {
   for (const auto& [block, ideal] : chunk.block_ideals) {
     step.block_ideals.at(block) = ideal;
   }
+  transfer_durations.resize(block_count);
+  for (const auto& [block, time] : chunk.transfer_times) {
+    transfer_durations.at(block) += time.compute_duration();
+  }
   for (const auto& [block, writes] : chunk.totals.blocks) {
     step.block_slowest_times.at(block) = writes.slowest_time;
     step.slowest_time = std::max(step.slowest_time, writes.slowest_time);

@@ -47,6 +47,7 @@ struct StepDetail {
 struct RunResults {
   std::vector<StepResult> steps;
   metrics::Totals totals;
+  std::vector<Picoseconds> transfer_durations;  // By traffic block: the sum over the steps.
   std::vector<StepDetail> first_steps;
   StepDetail slowest_step;
   std::uint64_t write_row_count = 0;
@@ -64,7 +65,7 @@ struct RunResults {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(steps, totals, first_steps, slowest_step, write_row_count);
+    archive(steps, totals, transfer_durations, first_steps, slowest_step, write_row_count);
   }
 };
 

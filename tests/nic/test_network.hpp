@@ -34,6 +34,7 @@ struct RecordList {
   void attach_memory(const auto&... /*arguments*/) {}
   bool record_post(const auto&... /*arguments*/) { return false; }
   void record_post_notice(const auto&... /*arguments*/) {}
+  void record_completion(const auto&... /*arguments*/) {}
   void record_transmission(const auto&... /*arguments*/) {}
   void record_acknowledgement(const auto&... /*arguments*/) {}
   void record_final_packet(const auto&... /*arguments*/) {}

@@ -21,8 +21,10 @@ Picoseconds compute_one_departure(const std::vector<metrics::SenderExposure::Ver
 BlockBandwidth compute_one_bandwidth(const std::vector<std::string>& overrides) {
   const Scenario scenario = parse_scenario(test::kSmallRing, overrides);
   RunResults results;
-  results.steps.emplace_back().block_slowest_times = {1ms};
-  results.totals.blocks[0].outcome_counts[0] = 4;
+  results.steps.emplace_back();
+  results.transfer_durations = {1ms};
+  results.totals.blocks[0].outcome_counts[0] =
+      workload::TrafficPlan(scenario, Topology(scenario.fabric)).get_write_count();
   results.totals.blocks[0].ok_size = 4 * 6'000'000;
   return *compute_bandwidth(scenario, results, 0);
 }
