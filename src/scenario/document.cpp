@@ -13,26 +13,20 @@
 #include <optional>
 
 #include "base/error.hpp"
+#include "scenario/names.hpp"
 #include "scenario/quantity.hpp"
 #include "scenario/text.hpp"
+#include "scenario/toml_source.hpp"
 
 namespace spray {
 namespace {
 
 using Kind = DocumentNode::Kind;
 
-// The TOML library recurses once for each part of a dotted key, with no limit of its own.
-constexpr std::ptrdiff_t kMaxPeriodsPerLine = 256;
+constexpr std::size_t kMaxKeyPartCount = 256;
 
-void check_key_depth(std::string_view text, const std::string& file_name) {
-  for (std::size_t line_number = 1; !text.empty(); ++line_number) {
-    const std::string_view line = pop_line(text);
-    if (std::count(line.begin(), line.end(), '.') > kMaxPeriodsPerLine) {
-      throw InputError(fmt::format("{}:{}: line has more than {} periods", file_name, line_number,
-                                   kMaxPeriodsPerLine));
-    }
-  }
-}
+// Their values are text, which stays as typed even if it reads as a number or a date.
+constexpr auto kTextKeys = make_names("name", "after", "file");
 
 std::string format_scalar(const toml::node& node) {
   if (const auto* value = node.as_string()) {
@@ -50,7 +44,7 @@ std::string format_scalar(const toml::node& node) {
   return "<date or time>";
 }
 
-DocumentNode convert_node(const toml::node& source, std::string_view key,
+DocumentNode convert_node(const toml::node& source, std::string_view key, TomlSource& text,
                           const std::string& location, bool has_line_numbers) {
   DocumentNode node;
   node.key = convert_to_lowercase(key);
@@ -58,31 +52,35 @@ DocumentNode convert_node(const toml::node& source, std::string_view key,
       has_line_numbers ? fmt::format("{}:{}", location, source.source().begin.line) : location;
   if (const toml::table* table = source.as_table()) {
     for (const auto& [child_key, child] : *table) {
-      node.children.push_back(convert_node(child, child_key, location, has_line_numbers));
+      node.children.push_back(convert_node(child, child_key, text, location, has_line_numbers));
     }
   } else if (const toml::array* array = source.as_array()) {
     node.kind = Kind::kArray;
     for (const toml::node& child : *array) {
-      node.children.push_back(convert_node(child, key, location, has_line_numbers));
+      node.children.push_back(convert_node(child, key, text, location, has_line_numbers));
     }
   } else {
     node.kind = Kind::kScalar;
-    node.text = format_scalar(source);
+    const toml::source_position& start = source.source().begin;
+    const bool is_literal = !source.is_string() && std::ranges::count(kTextKeys, node.key) != 0;
+    node.text = is_literal ? std::string(text.find_literal(start.line, start.column))
+                           : format_scalar(source);
   }
   return node;
 }
 
 DocumentNode make_node(Kind kind, std::string_view key, const std::string& location,
                        std::string_view text = {}) {
-  return {kind, std::string(key), location, std::string(text), {}};
+  return {kind, std::string(key), location, std::string(text), {}, {}};
 }
 
 // A shell removes quotes, so text that is not a TOML value is a string or an array of strings.
 DocumentNode parse_value(std::string_view text, std::string_view key, const std::string& location) {
   check_key_depth(text, location);
+  const std::string document = fmt::format("value = {}", text);
+  TomlSource source(document);
   try {
-    return convert_node(toml::parse(fmt::format("value = {}", text)).at("value"), key, location,
-                        false);
+    return convert_node(toml::parse(document).at("value"), key, source, location, false);
   } catch (const toml::parse_error&) {
     if (!text.starts_with('[') || !text.ends_with(']')) {
       return make_node(Kind::kScalar, key, location, text);
@@ -127,7 +125,8 @@ DocumentNode parse_document(std::string_view text, const std::string& file_name,
   check_key_depth(text, file_name);
   DocumentNode root;
   try {
-    root = convert_node(toml::parse(text), "", file_name, true);
+    TomlSource source(text);
+    root = convert_node(toml::parse(text), "", source, file_name, true);
   } catch (const toml::parse_error& error) {
     std::string_view line;
     for (std::size_t index = 0; index < error.source().begin.line; ++index) {
@@ -156,27 +155,37 @@ void apply_assignment(DocumentNode& root, std::string_view assignment,
                       const std::string& location) {
   const std::size_t separator = assignment.find('=');
   const std::string dotted_key = convert_to_lowercase(assignment.substr(0, separator));
-  check_key_depth(dotted_key, location);
   const std::vector<std::string_view> parts = split_tokens(dotted_key, ". ");
-  if (separator == std::string_view::npos || parts.empty()) {
+  if (separator == std::string_view::npos || parts.empty() || parts.size() > kMaxKeyPartCount) {
     throw InputError(fmt::format("{}: expected KEY=VALUE", location));
   }
   DocumentNode* parent = nullptr;
   DocumentNode* node = &root;
+  bool is_new = false;
   for (const std::string_view part : parts) {
     if (node->kind == Kind::kArray && node->children.size() == 1 && !parse_decimal(part)) {
       node = node->children.data();
     }
     parent = node;
+    const std::size_t child_count = parent->children.size();
     const std::size_t index = find_or_append_child(*parent, part, location);
+    is_new = index == child_count;
     node = &parent->children[index];
   }
   const std::string_view value = trim_whitespace(assignment.substr(separator + 1));
-  if (value.empty()) {
-    parent->children.erase(parent->children.begin() + (node - parent->children.data()));
-  } else {
+  if (!value.empty()) {
     *node = parse_value(value, node->key, location);
+    return;
   }
+  const std::ptrdiff_t index = node - parent->children.data();
+  if (is_new && parent->kind == Kind::kArray) {
+    throw InputError(fmt::format("{}: {} has {} elements, which count from 0, so none has index {}",
+                                 location, parent->key, index, index));
+  }
+  if (is_new) {
+    parent->absent_children.push_back(std::move(*node));
+  }
+  parent->children.erase(parent->children.begin() + index);
 }
 
 }  // namespace spray

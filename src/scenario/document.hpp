@@ -18,6 +18,8 @@ struct DocumentNode {
   std::string location;  // "step.toml:12", or the command-line argument.
   std::string text;      // Of a scalar.
   std::vector<DocumentNode> children;
+  // Keys that an assignment removed although the table lacked them; they must be known keys too.
+  std::vector<DocumentNode> absent_children;
 };
 
 // Throws InputError on a syntax error. Each table at the top level whose key is in `block_keys`

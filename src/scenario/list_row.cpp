@@ -14,7 +14,12 @@ void ListRowReader::throw_error(std::string_view reason) const {
 }
 
 void ListRowReader::throw_error(const ListField& field, std::string_view reason) const {
-  throw_error(fmt::format("{} = {}: {}", field.name, quote_text(field.text), reason));
+  throw InputError(format_error(field, reason));
+}
+
+std::string ListRowReader::format_error(const ListField& field, std::string_view reason) const {
+  return fmt::format("{}:{}: {} = {}: {}", file_name_, line_number_, field.name,
+                     quote_text(field.text), reason);
 }
 
 void ListRowReader::check_row_size(std::size_t size) const {

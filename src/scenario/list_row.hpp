@@ -28,6 +28,7 @@ class ListRowReader {
 
   [[noreturn]] void throw_error(std::string_view reason) const;
   [[noreturn]] void throw_error(const ListField& field, std::string_view reason) const;
+  [[nodiscard]] std::string format_error(const ListField& field, std::string_view reason) const;
 
   // Refuses a row of `size` bytes past the limit, before its fields take many times that memory.
   void check_row_size(std::size_t size) const;

@@ -135,12 +135,16 @@ TableReader::TableReader(const ValueReader& table, std::span<const std::string_v
   if (table_->kind != Kind::kTable) {
     table.throw_error(fmt::format("expected a table, [{}]", table_->key));
   }
-  for (const DocumentNode& child : table_->children) {
+  const auto check_key = [&](const DocumentNode& child) {
     if (std::find(known_keys.begin(), known_keys.end(), child.key) == known_keys.end()) {
       throw InputError(fmt::format("{}: unknown key {} in {}; the nearest known key is \"{}\"",
                                    child.location, quote_text(child.key), describe_table(*table_),
                                    find_nearest_name(child.key, known_keys)));
     }
+  };
+  std::ranges::for_each(table_->absent_children, check_key);
+  for (const DocumentNode& child : table_->children) {
+    check_key(child);
     if (&require_value(child.key).get_node() != &child) {
       ValueReader(child).throw_error("the key appears twice, in different letter case");
     }

@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <array>
 
+#include "scenario/limits.hpp"
+#include "scenario/list_numbers.hpp"
 #include "scenario/list_row.hpp"
 #include "scenario/names.hpp"
 #include "scenario/quantity.hpp"
@@ -17,13 +19,13 @@ namespace {
 constexpr auto kColumnNames = make_names("src", "dst", "bytes", "start_ns");
 constexpr std::string_view kSeparators = ",;\t|";
 constexpr std::size_t kMaxTitleLineCount = 1000;
-constexpr std::size_t kMaxNumberLength = 64;
 
 // Splits lines into CSV records; a quoted field may span lines.
 class RecordSplitter {
  public:
-  explicit RecordSplitter(char separator) : separator_(separator) {
+  explicit RecordSplitter(char separator, char quote = '"') : separator_(separator) {
     csv_init(&parser_, CSV_REPALL_NL);
+    csv_set_quote(&parser_, quote);
     csv_set_delim(&parser_, separator);
   }
   RecordSplitter(const RecordSplitter&) = delete;
@@ -130,69 +132,75 @@ Header pop_header(std::string_view& text, ListRowReader& reader) {
       fmt::join(kColumnNames, ","), quote_text(first_line)));
 }
 
-bool is_digit(char character) { return character >= '0' && character <= '9'; }
+bool starts_with_number(std::string_view field) {
+  const std::size_t position = field.find_first_not_of('"');
+  return position != std::string_view::npos && field[position] >= '0' && field[position] <= '9';
+}
 
-// Whether `number` is 1 to 3 digits, then groups of `mark` and 3 digits, as in "1,048,576".
-bool has_digit_groups(std::string_view number, char mark) {
-  if (number.size() < 5 || number.size() % 4 == 0 || number.front() == '0') {
+// Whether `fields` has a number in each of the header's four columns.
+bool has_row_numbers(const std::vector<std::string>& fields, const Header& header) {
+  return std::ranges::all_of(header.column_indices, [&](std::size_t index) {
+    return index < fields.size() && starts_with_number(fields[index]);
+  });
+}
+
+// A stray quote joins lines into one record. Two that are rows by themselves are not one field.
+void check_multiline_record(std::string_view record, const Header& header,
+                            const ListRowReader& reader) {
+  RecordSplitter splitter(header.separator, '\0');
+  std::size_t row_count = 0;
+  while (!record.empty()) {
+    const std::string_view line = pop_line(record);
+    splitter.add_line(line);
+    if (has_row_numbers(splitter.get_fields(), header) && ++row_count == 2) {
+      reader.throw_error(fmt::format(
+          "a quote in this row is still open in the row {}; quote whole fields, and double the "
+          "quotes inside them",
+          quote_text(line)));
+    }
+  }
+}
+
+// What a spreadsheet saves for a failed formula: "#N/A", "#REF!", "#NAME?" and their translations.
+bool is_error_value(std::string_view cell) {
+  const auto is_lowercase = [](char character) { return character >= 'a' && character <= 'z'; };
+  return std::ranges::none_of(cell, is_lowercase) &&
+         (cell.ends_with('!') || cell.ends_with('?') || cell.starts_with("#N/") || cell == "#NV");
+}
+
+// Refuses a line that could be a comment or a row whose first cell starts with "#".
+bool is_comment(std::string_view line, const Header& header, const ListRowReader& reader) {
+  if (!line.starts_with('#') || line.starts_with("# ")) {
+    return line.starts_with('#');
+  }
+  RecordSplitter splitter(header.separator);
+  splitter.add_line(line.substr(0, kMaxListRowSize));
+  const std::vector<std::string>& fields = splitter.get_fields();
+  if (fields.size() <= std::ranges::max(header.column_indices)) {
+    return true;
+  }
+  if (is_error_value(fields.front())) {
     return false;
   }
-  for (std::size_t index = 0; index < number.size(); ++index) {
-    const char character = number[number.size() - 1 - index];
-    if (index % 4 == 3 ? character != mark : !is_digit(character)) {
-      return false;
-    }
+  if (has_row_numbers(fields, header)) {
+    reader.throw_error(fmt::format(
+        R"(line {} may be a comment or a row; start a comment with "# ", or quote the first field)",
+        quote_text(line)));
   }
   return true;
 }
 
-// Rewrites a spreadsheet's number with no thousands separators and with a decimal point.
-void normalize_number(std::string& number, std::string_view column_name, char separator,
-                      const ListRowReader& reader) {
-  if (std::all_of(number.begin(), number.end(), is_digit)) {
-    return;
-  }
-  for (const std::string_view no_break_space : {"\u00a0", "\u202f"}) {
-    for (std::size_t position = number.find(no_break_space); position < kMaxNumberLength;
-         position = number.find(no_break_space)) {
-      number.replace(position, no_break_space.size(), " ");
-    }
-  }
-  const std::size_t last_position = number.find_last_of(",.");
-  for (const char mark : {',', '.', ' ', '\''}) {
-    const bool has_fraction = last_position != std::string::npos && number[last_position] != mark;
-    const std::string_view integer_part =
-        std::string_view(number).substr(0, has_fraction ? last_position : number.size());
-    if (!has_digit_groups(integer_part, mark)) {
-      continue;
-    }
-    // "1.500" and "1,500" may be 1.5 or 1500, unless the fraction would be invalid.
-    const bool may_be_fraction = number.size() == last_position + 4 && number.size() < 8 &&
-                                 (column_name == "start_ns" || number.ends_with("000"));
-    if (may_be_fraction && mark == '.' && separator == ',') {
-      return;
-    }
-    if (may_be_fraction) {
-      reader.throw_error({column_name, number},
-                         fmt::format("'{}' may be a decimal mark or a thousands separator; write "
-                                     "the number with no separator and not with 3 decimals",
-                                     mark));
-    }
-    std::erase(number, mark);
-    break;
-  }
-  std::replace(number.begin(), number.end(), ',', '.');
-}
-
 ListedWrite parse_row(std::vector<std::string>& fields, const Header& header,
-                      const ListRowReader& reader) {
+                      const ListRowReader& reader, NumberNormalizer& normalizer) {
   // An unquoted "1,024" shifts the later columns, which shows as a field past the header's last.
-  while (fields.size() > header.field_count && fields.back().empty()) {
+  // That field may be empty, but then a number has moved into an ignored column.
+  const auto& indices = header.column_indices;
+  const std::size_t min_field_count = std::ranges::max(indices) + 1;
+  while (fields.size() > header.field_count && fields.back().empty() &&
+         !(header.separator == ',' && starts_with_number(fields[min_field_count]))) {
     fields.pop_back();
   }
-  const auto& indices = header.column_indices;
-  if (fields.size() > header.field_count ||
-      fields.size() <= *std::max_element(indices.begin(), indices.end())) {
+  if (fields.size() > header.field_count || fields.size() < min_field_count) {
     reader.throw_error(fmt::format(
         "row {} has {} fields, but the header has {}",
         quote_text(fmt::to_string(fmt::join(fields, fmt::string_view(&header.separator, 1)))),
@@ -200,7 +208,7 @@ ListedWrite parse_row(std::vector<std::string>& fields, const Header& header,
   }
   const auto get_field = [&](std::size_t column) {
     std::string& text = fields[indices[column]];
-    normalize_number(text, kColumnNames[column], header.separator, reader);
+    normalizer.normalize_field(text, kColumnNames[column]);
     return ListField{kColumnNames[column], text};
   };
   return {.source = reader.read_nic(get_field(0)),
@@ -216,31 +224,36 @@ std::vector<ListedWrite> parse_write_list(std::string_view text, const std::stri
   ListRowReader reader(file_name, topology);
   const Header header = pop_header(text, reader);
   RecordSplitter splitter(header.separator);
+  NumberNormalizer normalizer(header.separator, reader);
   std::vector<ListedWrite> writes;
   const std::size_t header_line_number = reader.get_line_number();
   bool is_record_complete = true;
-  std::size_t record_size = 0;
+  std::string_view record;
   for (std::size_t line_number = header_line_number + 1; !text.empty(); ++line_number) {
     const std::string_view line = pop_line(text);
     if (is_record_complete) {
       reader.set_line_number(line_number);
-      if (line.starts_with('#')) {
+      if (is_comment(line, header, reader)) {
         continue;
       }
-      record_size = 0;
+      record = line;
     }
-    record_size += line.size() + 1;
-    reader.check_row_size(record_size);
+    record = {record.begin(), line.end()};
+    reader.check_row_size(record.size() + 1);
     is_record_complete = splitter.add_line(line);
+    if (is_record_complete && record.size() != line.size()) {
+      check_multiline_record(record, header, reader);
+    }
     std::vector<std::string>& fields = splitter.get_fields();
     if (is_record_complete &&
         !std::all_of(fields.begin(), fields.end(), [](auto& field) { return field.empty(); })) {
-      reader.append_write(parse_row(fields, header, reader), writes);
+      reader.append_write(parse_row(fields, header, reader, normalizer), writes);
     }
   }
   if (!is_record_complete) {
     reader.throw_error("a quoted field has no closing quote");
   }
+  normalizer.check_consistency();
   if (writes.empty()) {
     reader.set_line_number(header_line_number);
     reader.throw_error("no row follows the header; a list needs at least one write");

@@ -42,6 +42,52 @@ TEST(ParserTest, AppliesOverridesOfEveryType) {
   EXPECT_EQ(scenario.output.write_share, 0.25);
 }
 
+TEST(ParserTest, ARemovalNeedsAKnownKeyOrAnExistingTable) {
+  EXPECT_EQ(parse_with_overrides({"fabric.planes=", "job.steps=", "output="}),
+            parse_with_overrides({}));
+  for (const char* assignment : {"traffic.0.strid=", "faults=", "job.step="}) {
+    EXPECT_THAT(capture_input_error([&] { parse_with_overrides({assignment}); }),
+                HasSubstr("unknown key"));
+  }
+  EXPECT_THAT(capture_input_error([] { parse_with_overrides({"traffic.1="}); }),
+              HasSubstr("none has index 1"));
+}
+
+TEST(ParserTest, ANameStaysAsTyped) {
+  for (const std::string name : {"3.10", "1e3", "0x10", "1_000", "2027-01-08"}) {
+    const std::string second_block =
+        "{pattern='ring', size=1, name='\u00e9', after=[" + name + "]}";
+    const Scenario scenario =
+        parse_with_overrides({"traffic.name=" + name, "traffic.1=" + second_block});
+    EXPECT_EQ(scenario.traffic.at(0).name, name);
+    EXPECT_EQ(parse_scenario(std::string(kBaseScenario) + "name = " + name + " # a\n",
+                             {"traffic.1=" + second_block}),
+              scenario);
+  }
+}
+
+TEST(ParserTest, PeriodsInStringsAndCommentsHaveNoLimit) {
+  const std::string periods(300, '.');
+  std::vector<std::string> overrides;
+  std::string names;
+  for (int index = 0; index < 80; ++index) {
+    const std::string name = "'model.layers." + std::to_string(index) + ".mlp.grad'";
+    overrides.push_back("traffic." + std::to_string(index) +
+                        "={pattern='ring', size=1, name=" + name + "}");
+    names += name + ",";
+  }
+  overrides.push_back("traffic.80={pattern='ring', size=1, after=[" + names + "]}");
+  const Scenario scenario = parse_scenario(std::string(kBaseScenario) + "#" + periods, overrides);
+  EXPECT_EQ(write_and_reload(scenario), scenario);
+
+  for (const char* text : {R"("\"")", R"('\')", R"("""a"""")", "'''\n#'''", R"("")"}) {
+    EXPECT_THAT(
+        capture_input_error([&] { parse_scenario("a = {b = " + (text + (", c" + periods)), {}); }),
+        HasSubstr("more than 256 periods"))
+        << text;
+  }
+}
+
 TEST(ParserTest, OverridesAppendAndRemoveTables) {
   EXPECT_EQ(parse_with_overrides({"traffic.1.pattern=ring", "traffic.1.size=0"}).traffic.size(), 2);
   EXPECT_EQ(parse_with_overrides({"fault.0.target=plane", "fault.0.kind=down"}).faults.size(), 1);

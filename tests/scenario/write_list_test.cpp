@@ -71,6 +71,76 @@ TEST(WriteListTest, RefusesBadRowsWithLineAndValue) {
   }
 }
 
+TEST(WriteListTest, ReadsMarksInSizesAsTheFileUsesThem) {
+  const std::vector<std::pair<std::string, std::uint64_t>> cases{
+      {"src,dst,bytes,start_ns\n0,1,1.500 kB,0", 1500},
+      {"src,dst,bytes,start_ns\n0,1,\"1,024 B\",0", 1024},
+      {"src,dst,bytes,start_ns\n0,1,\"1,024.5 kB\",0", 1'024'500},
+      {"src,dst,bytes,start_ns\n0,1,\"1,048,576kB\",0", 1'048'576'000},
+      {"src,dst,bytes,start_ns\n0,1,512.000,0.000", 512},
+      {"src;dst;bytes;start_ns\n0;1;1 024\u00a0kB;0", 1'024'000},
+      {"src;dst;bytes;start_ns\n0;1;1,5 MB;0", 1'500'000},
+      {"src;dst;bytes;start_ns\n0;1;4.096;0", 4096},
+      {"src;dst;bytes;start_ns\n0;1;4,096;2.5", 4096},
+      {"src\tdst\tbytes\tstart_ns\n0\t1\t4,096\t0", 4096},
+      {"src\tdst\tbytes\tstart_ns\n0\t1\t4.096\t2,5", 4096},
+  };
+  for (const auto& [contents, expected_size] : cases) {
+    EXPECT_EQ(load_list(contents, {}).traffic.at(0).listed_writes.at(0).size, expected_size)
+        << contents;
+  }
+}
+
+TEST(WriteListTest, RefusesSizesWithTwoReadings) {
+  for (const char* contents : {
+           "src,dst,bytes,start_ns\n0,1,\"1,024 kB\",0",
+           "src,dst,bytes,start_ns\n0,1,\"+2,000KiB\",0",
+           "src,dst,bytes,start_ns\n0,1,341.333,0",
+           "src,dst,bytes,start_ns\n0,1,512.000,0\n0,2,1.048.576,0",
+           "src,dst,bytes,start_ns\n0,1,\"341,333\",\"0,000\"",
+           "src;dst;bytes;start_ns\n0;1;1.500 kB;0",
+           "src;dst;bytes;start_ns\n0;1;341,333;0",
+           "src;dst;bytes;start_ns\n0;1;341.333;0\n0;2;4096.000;0",
+           "src dst bytes start_ns\n0 1 341.333 0",
+       }) {
+    EXPECT_THAT(capture_input_error([&] { load_list(contents, {}); }),
+                HasSubstr("list.txt:2: bytes = "))
+        << contents;
+  }
+}
+
+TEST(WriteListTest, DropsNoRowAsAComment) {
+  const std::string header = "label,src,dst,bytes,start_ns\n";
+  EXPECT_EQ(
+      load_list(header + "#N/A,0,9,1048576,0\n# a,0,1,5,0\n#note\n#DIV/0!,1200,3,4096,2.5", {}),
+      load_list(std::string(kCleanList) + "#0,1,5,0\n", {}));
+  EXPECT_THAT(capture_input_error([&] { load_list(header + "#7,0,1,5,0", {}); }),
+              HasSubstr("may be a comment or a row"));
+  EXPECT_THAT(capture_input_error([] { load_list(std::string(kCleanList) + "#REF!,1,5,0", {}); }),
+              HasSubstr(R"(list.txt:4: src = "#REF!")"));
+}
+
+TEST(WriteListTest, AStrayQuoteHidesNoRow) {
+  for (const char* contents : {
+           "src,dst,bytes,start_ns,note\n0,1,5,0,\"hot\" flow\n0,2,5,0,\n0,3,5,0,the \"cold\"",
+           "note\tsrc\tdst\tbytes\tstart_ns\n\"\t0\t1\t5\t0\n\"\t0\t2\t5\t0",
+       }) {
+    EXPECT_THAT(capture_input_error([&] { load_list(contents, {}); }),
+                HasSubstr("list.txt:2: a quote in this row is still open"));
+  }
+  EXPECT_EQ(
+      load_list("a,src,dst,bytes,start_ns\n\"b\nc\",0,9,1048576,0\n5\" d,1200,3,4096,2.5", {}),
+      load_list(kCleanList, {}));
+}
+
+TEST(WriteListTest, AnEmptyLastFieldHidesNoShift) {
+  const std::string header = "src,dst,bytes,start_ns,note\n";
+  EXPECT_THAT(capture_input_error([&] { load_list(header + "1,10,65,536,0,", {}); }),
+              HasSubstr("has 6 fields, but the header has 5"));
+  EXPECT_EQ(load_list(header + "0,9,1048576,0,a,\n1200,3,4096,2.5,,", {}),
+            load_list(kCleanList, {}));
+}
+
 TEST(WriteListTest, RefusesRowAcrossPlanes) {
   EXPECT_THAT(capture_input_error([] { load_list(kCleanList, {"fabric.nic_ports=one-plane"}); }),
               HasSubstr("list.txt:2: NICs 0 and 9 are in different planes"));
