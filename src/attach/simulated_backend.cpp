@@ -93,6 +93,10 @@ class SimulatedBackend final : public backend::Backend {
       return false;
     }
     send_request(lock, {.kind = CommandKind::kRegister, .key = key, .size = memory.size()});
+    if (failure_) {
+      regions_.erase(key);
+      std::rethrow_exception(failure_);
+    }
     return true;
   }
 
@@ -122,6 +126,7 @@ class SimulatedBackend final : public backend::Backend {
           fmt::format("NIC {} and the peer's NIC {} share no plane", address_->nic, peer.nic));
     }
     const Lock lock(mutex_);
+    check_failure();
     writes_.add_peer(peer.client, peer.nic);
     writes_.clear_error_state(peer.client);
     return peer.client;
@@ -129,6 +134,7 @@ class SimulatedBackend final : public backend::Backend {
 
   void reset_peer(spray_peer peer) override {
     const Lock lock(mutex_);
+    check_failure();
     check_peer(peer);
     writes_.clear_error_state(peer);
   }

@@ -103,7 +103,13 @@ void WriteTracker::handle_completion(const nic::ClientCompletion& completion) {
   Peer& peer = entry->second;
   --peer.admitted_count;
   peer.admitted_size -= get_charged_size(peer.writes.front().request);
-  complete_oldest_write(peer, static_cast<spray_write_status>(completion.status));
+  // The gateway can turn a success into a timeout, and then the NIC has not flushed the next
+  // writes.
+  const bool is_flushed = peer.writes.front().generation < peer.live_generation &&
+                          (completion.status == SPRAY_WRITE_INVALID_KEY ||
+                           completion.status == SPRAY_WRITE_OUT_OF_BOUNDS);
+  complete_oldest_write(
+      peer, is_flushed ? SPRAY_WRITE_FLUSHED : static_cast<spray_write_status>(completion.status));
   admit_writes(peer);
   admit_writes(peers_.at(peer_nics_.at(peer.nic).latest_client));
 }

@@ -15,7 +15,7 @@ constexpr int kStallTimeoutCount = 4;
 }  // namespace
 
 StepController::StepController(const Scenario& scenario)
-    : scenario_(&scenario), window_duration_(get_window_duration(scenario.fabric)) {
+    : scenario_(&scenario), window_duration_(engine::get_window_duration(scenario.fabric)) {
   state_.fault_count = scenario.faults.size();
 }
 
@@ -46,7 +46,9 @@ RoundCommand StepController::select_round(Picoseconds time_limit) {
         kMaxStalledWindowCount +
         static_cast<std::uint64_t>(kStallTimeoutCount * scenario_->transport.timeout /
                                    window_duration_);
-    if (event_time == kNever || state_.stalled_window_count > stall_limit) {
+    // Clients cause windows that say nothing about the step, and they can do so without end.
+    if (event_time == kNever ||
+        (time_limit == kNever && state_.stalled_window_count > stall_limit)) {
       return {RoundKind::kStuck, state_.step, state_.time};
     }
     return plan_window(window_start, time_limit);
@@ -57,7 +59,8 @@ RoundCommand StepController::select_round(Picoseconds time_limit) {
   const Picoseconds settled_time =
       status.last_completion_time + scenario_->fabric.get_unloaded_round_trip();
   const Picoseconds next_start =
-      std::max(settled_time, state_.step_start + scenario_->job.step_period);
+      std::max({settled_time, state_.step_start + scenario_->job.step_period,
+                state_.step + 1 == delayed_step_ ? min_step_start_ : Picoseconds{0}});
   const bool has_blocked_writes = status.blocked_count != 0;
   if (window_start <= (has_blocked_writes ? settled_time : next_start) - window_duration_) {
     return plan_window(window_start, time_limit);

@@ -18,12 +18,18 @@ class StepController {
   // starts after the limit, and a window starts at the limit if that is in the future and no event
   // is earlier.
   [[nodiscard]] RoundCommand plan_round(Picoseconds time_limit = kNever);
+  // `step` starts no earlier than `time`, unless its predecessor has ended already.
+  void set_min_step_start(std::uint32_t step, Picoseconds time) {
+    delayed_step_ = step;
+    min_step_start_ = time;
+  }
   // Takes the merged status of all leaves after the planned round.
   void handle_status(const RoundStatus& status);
 
   // Every NIC has run up to this time.
   [[nodiscard]] Picoseconds get_time() const { return state_.time; }
   [[nodiscard]] std::uint32_t get_step() const { return state_.step; }
+  [[nodiscard]] Picoseconds get_window_duration() const { return window_duration_; }
   [[nodiscard]] const RoundStatus& get_status() const { return state_.status; }
   // The earliest start of a fault that is added now.
   [[nodiscard]] Picoseconds get_fault_horizon() const;
@@ -52,6 +58,8 @@ class StepController {
 
   const Scenario* scenario_;
   Picoseconds window_duration_;
+  std::uint32_t delayed_step_ = 0;
+  Picoseconds min_step_start_{0};
   State state_;
 };
 

@@ -15,6 +15,7 @@
 #include "cluster/worker/clock_pacer.hpp"
 #include "serve/completion_gate.hpp"
 #include "serve/nic_allocator.hpp"
+#include "serve/upload_holds.hpp"
 
 namespace spray::serve {
 namespace {
@@ -22,13 +23,20 @@ namespace {
 using cluster::ChannelPointer;
 using CommandKind = nic::ClientCommand::Kind;
 
-constexpr int kKeepalivesPerTimeout = 6;
+// A running client can be silent for two keepalive intervals before it is stopped, and for longer
+// if its timer is late. That time does not count towards `client_timeout`.
+cluster::Liveness compute_liveness(cluster::Milliseconds client_timeout) {
+  constexpr int kKeepalivesPerTimeout = 24;
+  const cluster::Milliseconds keepalive_interval = client_timeout / kKeepalivesPerTimeout;
+  return {keepalive_interval, client_timeout + 3 * keepalive_interval};
+}
 
 // The latest client of a NIC. It stays after it has left, for the writes that were sent to it.
 struct Client {
   nic::ClientId id = 0;
   NicId nic = 0;
   ChannelPointer channel;  // Null once the client has left.
+  bool has_crashed = false;
   std::map<transport::MemoryKey, std::uint64_t> region_sizes;
   std::uint64_t request_number = attach::kAttachRequestNumber;
   std::uint32_t restart_count = 0;
@@ -41,9 +49,7 @@ struct Client {
 class Gateway final : public cluster::ClientService {
  public:
   Gateway(const Topology& topology, cluster::Milliseconds client_timeout)
-      : topology_(topology),
-        allocator_(topology),
-        liveness_{client_timeout / kKeepalivesPerTimeout, client_timeout} {}
+      : topology_(topology), allocator_(topology), liveness_(compute_liveness(client_timeout)) {}
 
   bool accept_client(const ChannelPointer& channel, cluster::ByteSpan first_message) override {
     attach::AttachRequest request;
@@ -76,15 +82,18 @@ class Gateway final : public cluster::ClientService {
     owners_ = std::move(owners);
     pending_rounds_.clear();
     next_round_number_ = 0;
-    uploading_nics_.clear();
+    upload_holds_ = {};
     // Rank 0 starts the clock once it knows of no input in transit, so it hears of all at once.
-    input_count_ = attached_count_;
+    input_count_ =
+        static_cast<std::uint64_t>(std::ranges::count_if(clients_, [](const auto& entry) {
+          return entry.second.channel || entry.second.has_crashed;
+        }));
     for (auto& [nic, client] : clients_) {
       client.gate.discard_completions();
       client.first_incarnation = nic::ClientOutput::kNoIncarnation;
       client.uploaded_size = 0;
       ++client.restart_count;
-      if (client.channel) {
+      if (client.channel || client.has_crashed) {
         send_message(client, attach::NicRestarted{});
         send_order(get_owner_rank(nic), make_attach_input(client), /*is_active=*/false);
       }
@@ -160,7 +169,8 @@ class Gateway final : public cluster::ClientService {
     std::exchange(client.channel, nullptr)->close();
     allocator_.release_nic(client.nic);
     --attached_count_;
-    uploading_nics_.erase(client.nic);
+    upload_holds_.end_hold(client.nic);
+    client.has_crashed = kind == CommandKind::kCrash;
     client.region_sizes.clear();
     client.gate.close_gate();
     release_completions(client);
@@ -171,6 +181,9 @@ class Gateway final : public cluster::ClientService {
     nic::ClientInput input{client.id, client.nic, client.request_number, {}, {}};
     for (const auto& [key, size] : client.region_sizes) {
       input.commands.push_back({.kind = CommandKind::kRegister, .key = key, .size = size});
+    }
+    if (client.has_crashed) {
+      input.commands.push_back({.kind = CommandKind::kCrash});
     }
     return input;
   }
@@ -204,9 +217,9 @@ class Gateway final : public cluster::ClientService {
     }
     SPRAY_CHECK(payload_size == batch.payload.size());
     if (batch.has_successor) {
-      uploading_nics_.insert(client.nic);
+      upload_holds_.extend_hold(client.nic, cluster::Clock::now());
     } else {
-      uploading_nics_.erase(client.nic);
+      upload_holds_.end_hold(client.nic);
     }
     send_input({client.id, client.nic, 0, std::move(batch.commands), std::move(batch.payload)});
   }
@@ -343,13 +356,14 @@ class Gateway final : public cluster::ClientService {
   }
 
   void send_order(std::uint32_t rank, nic::ClientInput input, bool is_active) {
+    const cluster::Clock::time_point now = cluster::Clock::now();
     if (is_active) {
-      next_activity_time_ = cluster::Clock::now() + cluster::ClockPacer::kGracePeriod / 10;
+      next_activity_time_ = now + cluster::ClockPacer::kGracePeriod / 10;
     }
     const cluster::GatewayStatus status{.input_count = input_count_,
                                         .client_time = time_,
                                         .is_active = is_active ? 1U : 0U,
-                                        .is_uploading = uploading_nics_.empty() ? 0U : 1U};
+                                        .upload_hold = upload_holds_.get_remaining_duration(now)};
     if (const ChannelPointer& owner = owners_[rank]) {
       owner->send_message(cluster::encode_message<cluster::Order>(
           cluster::ClientOrder{epoch_, status, std::move(input)}));
@@ -369,7 +383,7 @@ class Gateway final : public cluster::ClientService {
   std::vector<std::uint32_t> leaf_owners_;
   std::vector<ChannelPointer> owners_;
   std::uint64_t input_count_ = 0;
-  std::set<NicId> uploading_nics_;
+  UploadHolds upload_holds_;
   cluster::Clock::time_point next_activity_time_;  // Rank 0 needs no reminder before this.
   std::map<std::uint64_t, std::vector<cluster::ClientReport>> pending_rounds_;
   std::uint64_t next_round_number_ = 0;

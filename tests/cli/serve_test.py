@@ -4,13 +4,15 @@ import os
 import re
 import signal
 import subprocess
+import threading
 import time
 import unittest
 from pathlib import Path
 
-from cli_testing import PROGRAM, SMALL_FABRIC, CliTestCase
+from cli_testing import PROGRAM, SMALL_FABRIC, CliTestCase, wait_until
 
 BINARY_DIRECTORY = Path(PROGRAM).parent
+PROCESS_TIMEOUT_SECONDS = 600
 
 # Every NIC also carries this traffic, which must not notice the clients' errors.
 BACKGROUND_SCENARIO = (
@@ -27,25 +29,42 @@ size = "64KiB"
 )
 
 
+def kill_process_group(process: "subprocess.Popen[str]") -> None:
+    if process.poll() is None:
+        os.killpg(process.pid, signal.SIGKILL)
+
+
 class ServeTest(CliTestCase):
-    def start_cluster(self, *options: str) -> "subprocess.Popen[str]":
+    def limit_lifetime(self, process: "subprocess.Popen[str]") -> None:
+        """Ends every wait for `process`, at the end of the test or after a timeout."""
+        timer = threading.Timer(PROCESS_TIMEOUT_SECONDS, kill_process_group, [process])
+        timer.start()
+        self.addCleanup(kill_process_group, process)
+        self.addCleanup(timer.cancel)
+
+    def start_cluster(
+        self, *options: str, scenario: str = BACKGROUND_SCENARIO
+    ) -> "subprocess.Popen[str]":
         """Sets `self.address`."""
-        self.write_file("job.toml", BACKGROUND_SCENARIO)
+        self.write_file("job.toml", scenario)
         process = self.enterContext(
             subprocess.Popen(
                 [PROGRAM, "serve", "job.toml", "--threads=1", *options],
                 cwd=self.directory,
                 stdout=subprocess.PIPE,
+                process_group=0,
                 text=True,
             )
         )
+        self.limit_lifetime(process)
+        self.addCleanup(process.wait)
         self.addCleanup(process.terminate)
         assert process.stdout is not None
         self.address = process.stdout.readline().strip().removeprefix("SPRAY_CLUSTER=")
         return process
 
     def start_client(self, name: str, *arguments: str, token: str = "") -> "subprocess.Popen[str]":
-        return self.enterContext(
+        process = self.enterContext(
             subprocess.Popen(
                 [BINARY_DIRECTORY / name, *arguments],
                 env={**os.environ, "SPRAY_CLUSTER": self.address, "SPRAY_TOKEN": token},
@@ -55,6 +74,13 @@ class ServeTest(CliTestCase):
                 text=True,
             )
         )
+        self.limit_lifetime(process)
+        return process
+
+    def query_count(self, label: str) -> int:
+        match = re.search(rf"{label}: (\d+)", self.run_spray("status", self.address))
+        assert match is not None
+        return int(match[1])
 
     def finish_client(self, process: "subprocess.Popen[str]", expected_status: int = 0) -> str:
         output = process.communicate()[0]
@@ -94,6 +120,25 @@ class ServeTest(CliTestCase):
 
         self.assertIn("every sum is correct", self.finish_client(client))
         self.assertIsNone(cluster.poll())
+
+    def test_steps_stay_in_order_after_rollback(self) -> None:
+        # Steps run back to back, so the client's writes delay them. The rollback omits them.
+        scenario = BACKGROUND_SCENARIO.replace('"1ms"', '"1us"').replace("64KiB", "4MiB")
+        cluster = self.start_cluster(
+            "--workers=2", "--output=results", "--checkpoint-interval=0s", scenario=scenario
+        )
+        self.finish_client(self.start_client("spray", "perf", "--size=4MiB", "--iterations=8"))
+        worker_ids = re.findall(r"pid (\d+)", self.run_spray("status", self.address))
+        os.kill(int(worker_ids[1]), signal.SIGKILL)
+        wait_until(lambda: self.query_count("restarts") == 1)
+        step_count = self.query_count("finished steps")
+        wait_until(lambda: self.query_count("finished steps") > step_count)
+        cluster.terminate()
+        self.assertEqual(cluster.wait(), 0)
+
+        steps = self.read_summary("results")["steps"]
+        for step, next_step in zip(steps, steps[1:]):
+            self.assertGreaterEqual(next_step["start_ns"], step["start_ns"] + step["slowest_ns"])
 
     def test_perf_measures_simulated_time(self) -> None:
         self.start_cluster()

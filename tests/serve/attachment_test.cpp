@@ -1,7 +1,5 @@
 #include <gmock/gmock.h>
 
-#include <thread>
-
 #include "attach/protocol.hpp"
 #include "cluster/channel/mailbox.hpp"
 #include "cluster/channel/network.hpp"
@@ -76,11 +74,27 @@ TEST(AttachmentTest, AdvancesIdleClockAtWallSpeedAtMost) {
   const auto start_time = std::chrono::steady_clock::now();
   const ServeProcess cluster;
   const Endpoint endpoint(cluster.make_options());
-  while (endpoint.get_time() < 200ms) {
-    std::this_thread::sleep_for(1ms);
-  }
+  wait_until([&] { return endpoint.get_time() >= 200ms; });
   const std::chrono::nanoseconds time = endpoint.get_time();
   EXPECT_LE(time, std::chrono::steady_clock::now() - start_time);
+}
+
+// A client is silent for up to two keepalive intervals while it runs.
+TEST(AttachmentTest, ToleratesWorkerTimeoutBeyondSilenceOfRunningClient) {
+  const ServeProcess cluster("", {"--worker-timeout=6s"});
+  cluster::Mailbox<cluster::Bytes> messages;
+  cluster::Network network(cluster::make_library_credentials(""));
+  network
+      .connect_to(cluster::parse_address(cluster.get_address(), ""), {},
+                  {[&](cluster::Bytes message) { messages.push_value(std::move(message)); }, {}})
+      ->send_message(cluster::serialize_values(attach::AttachRequest{}));
+
+  attach::AttachReply reply;
+  cluster::deserialize_values(
+      messages.wait_for_value({}, cluster::Clock::now() + kTestTimeout).value_or(cluster::Bytes{}),
+      reply);
+  EXPECT_GE(reply.liveness.timeout - 2 * reply.liveness.keepalive_interval, 6s);
+  EXPECT_LE(reply.liveness.timeout + reply.liveness.keepalive_interval, 7s);
 }
 
 TEST(AttachmentTest, EndsOnlyConnectionOfMalformedBatch) {

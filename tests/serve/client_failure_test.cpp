@@ -32,9 +32,7 @@ class ClientFailureTest : public testing::Test {
   void post_to_paused_receiver() {
     receiver_.process->pause_process();
     sender_.endpoint.post_write(make_slot_write(0));
-    while (sender_.endpoint.get_counters().data_packets < kWriteSize / 4096) {
-      std::this_thread::sleep_for(1ms);
-    }
+    wait_until([&] { return sender_.endpoint.get_counters().data_packets >= kWriteSize / 4096; });
   }
 
   const std::vector<std::byte> source_ = generate_bytes(kWriteSize * kWriteCount, 1);
@@ -91,6 +89,17 @@ TEST_F(ClientFailureTest, FailsAcknowledgedWriteIfReceiverStaysSilent) {
   EXPECT_TRUE(is_zero(receiver_.memory));
 }
 
+TEST_F(ClientFailureTest, ReportsNoRejectionBehindTimeout) {
+  post_to_paused_receiver();
+  sender_.endpoint.post_write(make_write(peer_, ReceiverProcess::kKey + 1, 0, {}));
+  wait_until([&] { return sender_.endpoint.get_counters().data_packets > kWriteSize / 4096; });
+  receiver_.process->kill_process();
+
+  EXPECT_THAT(sender_.wait_for_statuses(2),
+              testing::ElementsAre(SPRAY_WRITE_TIMEOUT,
+                                   testing::AnyOf(SPRAY_WRITE_TIMEOUT, SPRAY_WRITE_FLUSHED)));
+}
+
 TEST_F(ClientFailureTest, KeepsWritesToEarlierClientFromSuccessorWithSameKey) {
   ASSERT_EQ(sender_.complete_write(make_slot_write(0)), SPRAY_WRITE_OK);
   receiver_.process->kill_process();
@@ -115,6 +124,22 @@ TEST_F(ClientFailureTest, FailsWritesAndCallsWhenClusterEnds) {
   EXPECT_EQ(sender_.wait_for_statuses(1).front(), SPRAY_WRITE_HOST_CRASHED);
   const spray_write write = make_slot_write(0);
   EXPECT_EQ(spray_post_writes(sender_.endpoint.get_handle(), &write, 1), SPRAY_ERROR_SYSTEM);
+  EXPECT_EQ(spray_reset_peer(sender_.endpoint.get_handle(), peer_), SPRAY_ERROR_SYSTEM);
+  EXPECT_EQ(spray_connect_peer(sender_.endpoint.get_handle(), &receiver_.address, &peer_),
+            SPRAY_ERROR_SYSTEM);
+}
+
+TEST_F(ClientFailureTest, FailsRegistrationThatWaitsWhenClusterEnds) {
+  cluster_.pause_worker(0);
+  cluster_.pause_worker(1);
+  // A call that starts after the end must fail too, so the delay needs no precision.
+  const std::jthread thread([&] {
+    std::this_thread::sleep_for(100ms);
+    cluster_.kill_process();
+  });
+  spray_key key = 0;
+  EXPECT_EQ(spray_register_memory(sender_.endpoint.get_handle(), nullptr, 0, &key),
+            SPRAY_ERROR_SYSTEM);
 }
 
 }  // namespace

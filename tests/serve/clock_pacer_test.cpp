@@ -43,9 +43,26 @@ TEST_F(ClockPacerTest, WaitsForActiveClientsUnlessWriteIsOpen) {
 }
 
 TEST_F(ClockPacerTest, HoldsBusyTimeForUploadButNotForStalledOne) {
-  start_waiting({.is_active = 1, .is_uploading = 1}, kTime);
+  start_waiting({.is_active = 1, .upload_hold = ClockPacer::kGracePeriod}, kTime);
   EXPECT_LT(compute_step(0ms), 0ms);
   EXPECT_EQ(compute_step(ClockPacer::kGracePeriod), 0ms);
+}
+
+TEST_F(ClockPacerTest, EndsGracePeriodThatActivityWithoutWritesProlongs) {
+  start_waiting({.is_active = 1}, kNever);
+  Clock::duration delay{0};
+  for (; delay < ClockPacer::kMaxGraceDuration + ClockPacer::kTick; delay += 1ms) {
+    ASSERT_EQ(compute_step(delay), 0ms);
+    pacer_.handle_gateway_status({.is_active = 1}, kStart + delay);
+  }
+  EXPECT_EQ(compute_step(delay), ClockPacer::kTick);
+}
+
+TEST_F(ClockPacerTest, RunsTimerOfOpenWriteAlthoughInputsAreAlwaysInTransit) {
+  start_waiting({}, kTime + 3ms, 1);
+  pacer_.handle_gateway_status({.input_count = 1, .is_active = 1}, kStart);
+  EXPECT_EQ(compute_step(3ms), 0ms);
+  EXPECT_EQ(compute_step(3ms + ClockPacer::kTick), 3ms);
 }
 
 TEST_F(ClockPacerTest, HoldsUntilOwnersHaveAttachedClients) {

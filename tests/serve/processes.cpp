@@ -9,6 +9,7 @@
 #include <csignal>
 #include <fstream>
 #include <iterator>
+#include <thread>
 
 #include "base/error.hpp"
 #include "socket/file_descriptor.hpp"
@@ -35,7 +36,29 @@ std::string read_first_output(std::optional<ChildProcess>& process,
   return output;
 }
 
+// The alarm survives execv, and ends the program.
+std::string start_program(std::optional<ChildProcess>& process,
+                          std::vector<std::string> arguments) {
+  std::vector<char*> pointers(arguments.size() + 1);
+  std::ranges::transform(arguments, pointers.begin(),
+                         [](std::string& argument) { return argument.data(); });
+  return read_first_output(process, [&] {
+    alarm(4 * kTestTimeout.count());
+    execv(pointers.front(), pointers.data());
+  });
+}
+
 }  // namespace
+
+void wait_until(const std::function<bool()>& is_finished) {
+  const auto deadline = std::chrono::steady_clock::now() + kTestTimeout;
+  while (!is_finished()) {
+    if (std::chrono::steady_clock::now() > deadline) {
+      throw std::runtime_error("the condition is still false after kTestTimeout");
+    }
+    std::this_thread::sleep_for(std::chrono::milliseconds{1});
+  }
+}
 
 ChildProcess::ChildProcess(const std::function<void()>& run_child)
     : id_(check_system_call(fork(), "fork")) {
@@ -70,11 +93,7 @@ ServeProcess::ServeProcess(const std::string& scenario_text, std::vector<std::st
       "[fabric]\nhosts = 8\nnics_per_host = 2\nplanes = 2\nnics_per_leaf = 4\n" + scenario_text);
   arguments.insert(arguments.begin(), {SPRAY_PROGRAM, "serve", scenario_path, "--threads=1",
                                        "--output", directory_.get_path() / "results"});
-  std::vector<char*> pointers(arguments.size() + 1);
-  std::ranges::transform(arguments, pointers.begin(),
-                         [](std::string& argument) { return argument.data(); });
-  const std::string line =
-      read_first_output(process_, [&] { execv(pointers.front(), pointers.data()); });
+  const std::string line = start_program(process_, std::move(arguments));
   constexpr std::string_view kPrefix = "SPRAY_CLUSTER=";
   SPRAY_CHECK(line.starts_with(kPrefix) && line.ends_with('\n'));
   address_ = line.substr(kPrefix.size(), line.size() - kPrefix.size() - 1);
@@ -87,10 +106,30 @@ spray_options ServeProcess::make_options(const char* nic) const {
   return options;
 }
 
-void ServeProcess::signal_worker(std::size_t index, int signal_number) const {
+pid_t ServeProcess::get_worker_id(std::size_t index) const {
   std::ifstream file(fmt::format("/proc/{0}/task/{0}/children", process_->get_id()));
   const std::vector<pid_t> worker_ids{std::istream_iterator<pid_t>(file), {}};
-  check_system_call(kill(worker_ids.at(index), signal_number), "kill");
+  return worker_ids.at(index);
+}
+
+void ServeProcess::signal_worker(std::size_t index, int signal_number) const {
+  check_system_call(kill(get_worker_id(index), signal_number), "kill");
+}
+
+void ServeProcess::pause_worker(std::size_t index) const {
+  signal_worker(index, SIGSTOP);
+  wait_until([path = fmt::format("/proc/{}/stat", get_worker_id(index))] {
+    std::string line;
+    std::getline(std::ifstream(path), line);
+    return line.find(") T ") != std::string::npos;
+  });
+}
+
+std::string ServeProcess::run_command(const std::string& command,
+                                      std::vector<std::string> arguments) const {
+  arguments.insert(arguments.begin(), {SPRAY_PROGRAM, command, address_});
+  std::optional<ChildProcess> process;
+  return start_program(process, std::move(arguments));
 }
 
 ReceiverProcess::ReceiverProcess(const spray_options& options, std::size_t memory_size)

@@ -12,6 +12,9 @@
 
 namespace spray::test {
 
+// Throws if `is_finished` stays false for kTestTimeout.
+void wait_until(const std::function<bool()>& is_finished);
+
 // A forked process, which is killed on destruction or with its parent.
 class ChildProcess {
  public:
@@ -31,7 +34,8 @@ class ChildProcess {
   pid_t id_;
 };
 
-// `spray serve` on loopback, with 16 NICs on 4 leaves and one thread for each worker.
+// `spray serve` on loopback, with 16 NICs on 4 leaves and one thread for each worker. It ends
+// after 4 * kTestTimeout, which also ends every libspray call that has no deadline of its own.
 class ServeProcess {
  public:
   // `scenario_text` continues the [fabric] table.
@@ -44,9 +48,18 @@ class ServeProcess {
 
   // `index` counts the workers that have not been reaped.
   void signal_worker(std::size_t index, int signal_number) const;
+  // Returns when the signal has taken effect.
+  void pause_worker(std::size_t index) const;
   void kill_process() { process_->kill_process(); }
+  [[nodiscard]] pid_t get_process_id() const { return process_->get_id(); }
+
+  // Runs `spray COMMAND ADDRESS ARGUMENTS`, and returns the start of its output.
+  [[nodiscard]] std::string run_command(const std::string& command,
+                                        std::vector<std::string> arguments = {}) const;
 
  private:
+  [[nodiscard]] pid_t get_worker_id(std::size_t index) const;
+
   TemporaryDirectory directory_;
   std::optional<ChildProcess> process_;
   std::string address_;

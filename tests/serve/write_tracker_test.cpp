@@ -54,6 +54,17 @@ TEST_F(WriteTrackerTest, BlocksOnlyPeerWhoseWindowIsFull) {
   EXPECT_THAT(upload_writes(), ElementsAre(1));
 }
 
+TEST_F(WriteTrackerTest, FlushesRejectedWriteBehindTimeout) {
+  tracker_.add_peer(1, kNic);
+  post_write(1);
+  post_write(1);
+  EXPECT_THAT(upload_writes(), ElementsAre(1, 1));
+
+  tracker_.handle_completion({1, kNic, SPRAY_WRITE_TIMEOUT});
+  tracker_.handle_completion({1, kNic, SPRAY_WRITE_OUT_OF_BOUNDS});
+  EXPECT_THAT(list_statuses(), ElementsAre(SPRAY_WRITE_TIMEOUT, SPRAY_WRITE_FLUSHED));
+}
+
 TEST_F(WriteTrackerTest, KeepsFailureAtEarlierClientFromFlushingWritesToSuccessor) {
   tracker_.add_peer(1, kNic);
   post_write(1);

@@ -63,6 +63,7 @@ bool EpochDriver::start_epoch(Clock::time_point now) {
 
 void EpochDriver::adopt_plan(Plan plan, Clock::time_point now) {
   const bool is_recovery = !is_running_ && plan.checkpoint.sequence != 0;
+  plan.min_step_start = plan_.min_step_start;
   plan_ = std::move(plan);
   plan_.serves_clients = serves_clients_;
   plan_.injected_faults = directory_.get_record().injected_faults;
@@ -260,6 +261,7 @@ void EpochDriver::handle_body(const Replica& replica, StepFinished report) {
     if (step + 1 == directory_.get_scenario().job.step_count) {
       log_event("the last step's results have arrived");
     }
+    plan_.min_step_start = rank_reports.front().next_step_start;
     directory_.commit_step(std::move(rank_reports));
     plan_.committed_step_count = step + 1;
     replicas_.send_to_replicas(StepsCommitted{step + 1});

@@ -173,8 +173,8 @@ struct RemoveRunImages {
 struct GatewayStatus {
   std::uint64_t input_count = 0;   // Sent to all owners in this epoch.
   Picoseconds client_time{0};      // The latest time that a client has been told.
-  std::uint32_t is_active = 0;     // A client has just made a request or received a write.
-  std::uint32_t is_uploading = 0;  // A client has announced more writes.
+  std::uint64_t is_active = 0;     // A client has just made a request or received a write.
+  Clock::duration upload_hold{0};  // How long to wait for the writes that clients have announced.
 };
 
 struct ClientOrder {
@@ -233,10 +233,11 @@ struct StepFinished {
   Picoseconds fault_horizon{0};  // No fault that starts at or after this changes the step.
   std::vector<LeafResult> results;
   WorkerProgress progress;
+  Picoseconds next_step_start{0};
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(step, fault_horizon, results, progress);
+    archive(step, fault_horizon, results, progress, next_step_start);
   }
 };
 

@@ -107,6 +107,9 @@ struct Plan {
   std::vector<IssuedDirective> directives;  // Since the checkpoint, in order.
   std::vector<Fault> injected_faults;       // Without those of `directives`.
   std::uint32_t committed_step_count = 0;
+  // Of the first uncommitted step. A rollback repeats the committed ones without the clients'
+  // traffic, so they can end earlier than their results say.
+  Picoseconds min_step_start{0};
   bool serves_clients = false;
   bool recovers_locally = false;  // Replicas log their messages and report silent neighbors.
 
@@ -136,7 +139,7 @@ struct Plan {
   void visit_state(Archive& archive) {
     archive(epoch, revision, run_id, members, replicas, routing, leaf_owners, checkpoint,
             image_holders, replay_point, directives, injected_faults, committed_step_count,
-            serves_clients, recovers_locally);
+            min_step_start, serves_clients, recovers_locally);
   }
 };
 

@@ -17,8 +17,10 @@ namespace spray::cluster {
 struct ClientSummary {
   std::uint64_t input_count = 0;
   std::uint64_t open_write_count = 0;
+  std::uint64_t crashed_write_count = 0;
   std::uint64_t reporter_count = 0;  // Owners that send a ClientReport for the round.
   Picoseconds time_limit = kNever;   // From rank 0.
+  Picoseconds client_time{0};        // From rank 0.
 
   void merge(const ClientSummary& other);
 };
@@ -34,6 +36,11 @@ class AttachedNics {
   // For StepController::plan_round.
   [[nodiscard]] Picoseconds get_time_limit() const { return time_limit_; }
 
+  // The latest time that a client has seen; the same on every rank.
+  [[nodiscard]] Picoseconds get_client_time() const { return client_time_; }
+  // On rank 0: whether get_client_time covers the earlier epochs.
+  [[nodiscard]] bool knows_client_time() const { return pacer_ && pacer_->is_ready(); }
+
   // One round: before the partition runs `command`; after it; and with the merged summary, once
   // the controller has the merged status.
   void apply_orders(const engine::RoundCommand& command, const std::stop_token& stop_token);
@@ -41,7 +48,8 @@ class AttachedNics {
   [[nodiscard]] std::optional<ClientReport> finish_round(const ClientSummary& merged);
 
  private:
-  void apply_order(const ClientOrder& order, Picoseconds time);
+  void apply_order(ClientOrder order, Picoseconds time);
+  void apply_input(const nic::ClientInput& input, Picoseconds time);
 
   engine::Partition& partition_;
   const engine::StepController& controller_;
@@ -49,8 +57,13 @@ class AttachedNics {
   std::uint64_t epoch_;
   std::optional<ClockPacer> pacer_;
   std::map<NicId, nic::ClientEndpoint*> endpoints_;
-  std::uint64_t input_count_ = 0;
+  // After a rollback, a write would meet the faults of a time that its client has left behind. It
+  // waits until `resume_time_`, and the later inputs of its NIC wait behind it.
+  std::map<NicId, std::vector<nic::ClientInput>> deferred_inputs_;
+  Picoseconds resume_time_{0};
+  std::uint64_t input_count_ = 0;  // Applied or deferred.
   Picoseconds time_limit_{-1};
+  Picoseconds client_time_{0};
   bool is_waiting_ = false;  // In this round.
 
   std::optional<ClientReport> report_;  // Of this round.

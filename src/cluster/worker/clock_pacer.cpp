@@ -7,16 +7,32 @@ namespace spray::cluster {
 void ClockPacer::handle_gateway_status(const GatewayStatus& status, Clock::time_point now) {
   gateway_ = status;
   has_gateway_status_ = true;
+  upload_end_ = now + status.upload_hold;
   if (status.is_active != 0) {
-    grace_end_ = now + kGracePeriod;
+    if (now >= activity_end_) {
+      max_grace_end_ = now + kMaxGraceDuration;
+    }
+    activity_end_ = now + kGracePeriod;
   }
 }
 
 void ClockPacer::handle_round(const RoundState& state, bool has_waited, Clock::time_point now) {
-  round_ = state;
-  if (!has_waited || !is_ready_) {
-    last_run_time_ = now;
+  if (!is_ready_ || (!has_waited && !has_waiting_client())) {
+    paced_time_ = now;
+  } else if (!has_waited) {
+    // The windows of other clients' writes leave the wall time that a waiting client has earned.
+    const auto advance = std::chrono::ceil<Clock::duration>(state.time - round_.time);
+    const auto max_lag = std::chrono::ceil<Clock::duration>(kTick + state.window_duration);
+    paced_time_ = std::clamp(paced_time_ + advance, now - max_lag, now);
   }
+  if (round_.open_write_count != 0 || state.open_write_count != 0) {
+    max_grace_end_ = now + kMaxGraceDuration;
+  }
+  if (state.crashed_write_count != 0) {
+    retry_end_ = now + kGracePeriod;
+  }
+  is_retrying_ = now < retry_end_;
+  round_ = state;
   is_ready_ |= has_gateway_status_ && !has_input_in_transit();
 }
 
@@ -24,7 +40,8 @@ Clock::time_point ClockPacer::get_hold_end() const {
   if (!is_ready_) {
     return Clock::time_point::max();
   }
-  return gateway_.is_uploading != 0 ? grace_end_ : Clock::time_point::min();
+  // No write reaches a NIC before the simulation is back at the clients' time.
+  return round_.time < gateway_.client_time ? Clock::time_point::min() : upload_end_;
 }
 
 Picoseconds ClockPacer::get_idle_step() const {
@@ -39,10 +56,11 @@ Clock::time_point ClockPacer::get_idle_end() const {
   if (step == Picoseconds{0} || round_.time < gateway_.client_time) {
     return Clock::time_point::min();
   }
-  // An open write in an idle fabric waits for a timer, which other clients must not delay.
   const Clock::time_point start =
-      round_.open_write_count != 0 ? last_run_time_ : std::max(last_run_time_, grace_end_);
-  return start + std::chrono::ceil<Clock::duration>(step);
+      has_waiting_client() ? paced_time_
+                           : std::max(paced_time_, std::min(activity_end_, max_grace_end_));
+  // The round runs the window in which the step ends.
+  return start + std::chrono::ceil<Clock::duration>(step + round_.window_duration);
 }
 
 Clock::time_point ClockPacer::get_wake_time(Clock::time_point now) const {
@@ -56,8 +74,9 @@ Picoseconds ClockPacer::compute_time_limit(Picoseconds time, bool is_waiting,
   if (now < get_hold_end()) {
     return time - Picoseconds{1};
   }
-  return is_waiting && !has_input_in_transit() && now >= get_idle_end() ? time + get_idle_step()
-                                                                        : time;
+  // An input in transit delays the step by a tick at most, because the next one may follow at once.
+  const Clock::time_point step_time = has_input_in_transit() ? now - kTick : now;
+  return is_waiting && step_time >= get_idle_end() ? time + get_idle_step() : time;
 }
 
 }  // namespace spray::cluster

@@ -13,6 +13,8 @@ class ClockPacer {
   static constexpr Milliseconds kTick{10};
   // How long the clock waits for clients after their last activity.
   static constexpr Milliseconds kGracePeriod{100};
+  // How long activity can prolong that wait if no write enters the fabric.
+  static constexpr Milliseconds kMaxGraceDuration{1000};
 
   // The state of all owners after a round.
   struct RoundState {
@@ -20,6 +22,8 @@ class ClockPacer {
     Picoseconds next_event_time = kNever;
     std::uint64_t input_count = 0;  // Applied in this epoch.
     std::uint64_t open_write_count = 0;
+    std::uint64_t crashed_write_count = 0;  // Ended in the round, because their host is down.
+    Picoseconds window_duration{0};
   };
 
   void handle_gateway_status(const GatewayStatus& status, Clock::time_point now);
@@ -27,6 +31,7 @@ class ClockPacer {
 
   // Whether the gateway has attached its clients in this epoch.
   [[nodiscard]] bool is_ready() const { return is_ready_; }
+  [[nodiscard]] Picoseconds get_client_time() const { return gateway_.client_time; }
   // When a RoundKind::kWait round should end, unless an order arrives first.
   [[nodiscard]] Clock::time_point get_wake_time(Clock::time_point now) const;
   // For StepController::plan_round, after a round that ends at `time`.
@@ -36,6 +41,11 @@ class ClockPacer {
  private:
   [[nodiscard]] bool has_input_in_transit() const {
     return round_.input_count < gateway_.input_count;
+  }
+  // In an idle fabric, an open write waits for a timer, and a client on a crashed host for its
+  // restart. No activity may delay either.
+  [[nodiscard]] bool has_waiting_client() const {
+    return round_.open_write_count != 0 || is_retrying_;
   }
   // Not even busy time advances before this.
   [[nodiscard]] Clock::time_point get_hold_end() const;
@@ -47,8 +57,12 @@ class ClockPacer {
   RoundState round_;
   bool has_gateway_status_ = false;
   bool is_ready_ = false;
-  Clock::time_point grace_end_;
-  Clock::time_point last_run_time_;  // Of a round that did not wait.
+  Clock::time_point upload_end_;
+  Clock::time_point activity_end_;  // kGracePeriod after the latest activity.
+  Clock::time_point max_grace_end_;
+  Clock::time_point retry_end_;  // Until then, a client is taken to wait for its host's restart.
+  bool is_retrying_ = false;
+  Clock::time_point paced_time_;  // Wall time up to this is spent; later time pays for idle steps.
 };
 
 }  // namespace spray::cluster

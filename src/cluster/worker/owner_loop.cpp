@@ -92,6 +92,7 @@ void OwnerLoop::run_rounds() {
   initial_data_packet_count_ = controller_.get_status().packets.delivered_data;
   progress_.setup_seconds = get_seconds_since(std::exchange(start_time_, Clock::now()));
   if (plan_.serves_clients) {
+    controller_.set_min_step_start(plan_.committed_step_count, plan_.min_step_start);
     attached_nics_.emplace(partition_, controller_, context_.client_orders, plan_.epoch,
                            context_.replica.rank);
   }
@@ -181,7 +182,7 @@ bool OwnerLoop::run_round(const engine::RoundCommand& command) {
   }
 
   // The step's results go first, so that a checkpoint never lies beyond uncommitted output.
-  if (command.kind == engine::RoundKind::kEndStep && !report_step(command.step)) {
+  if (command.kind == engine::RoundKind::kEndStep && !report_step(command.step, command.time)) {
     return false;
   }
   for (const Bytes& directive : summary.directives) {
@@ -192,7 +193,7 @@ bool OwnerLoop::run_round(const engine::RoundCommand& command) {
 }
 
 std::vector<Bytes> OwnerLoop::issue_directives() {
-  if (context_.replica.rank != 0) {
+  if (context_.replica.rank != 0 || (attached_nics_ && !attached_nics_->knows_client_time())) {
     return {};
   }
   const auto issued = std::ranges::find(plan_.directives, progress_.round, &IssuedDirective::round);
@@ -245,13 +246,13 @@ void OwnerLoop::unpack_parcels(const std::vector<Parcel>& parcels) {
   progress_.packing_seconds += get_seconds_since(start_time);
 }
 
-bool OwnerLoop::report_step(std::uint32_t step) {
+bool OwnerLoop::report_step(std::uint32_t step, Picoseconds next_step_start) {
   std::vector<metrics::ResultChunk> chunks = partition_.take_results();
   if (step < plan_.committed_step_count) {
     return true;
   }
   SPRAY_CHECK(chunks.size() == leaves_.size());
-  StepFinished report{step, controller_.get_fault_horizon(), {}, {}};
+  StepFinished report{step, controller_.get_fault_horizon(), {}, {}, next_step_start};
   report.results.resize(chunks.size());
   run_in_parallel(chunks.size(), context_.thread_count, [&](std::size_t index) {
     report.results[index] = {leaves_[index], compress_value(std::move(chunks[index]))};
@@ -309,8 +310,10 @@ std::optional<RoundData> OwnerLoop::wait_for_result() {
 }
 
 void OwnerLoop::apply_directive(InjectFaults directive) {
+  // After a rollback, the clients have seen a later time than the controller's.
   const Picoseconds min_start = std::chrono::ceil<std::chrono::microseconds>(
-      std::max(directive.min_start, controller_.get_fault_horizon()));
+      std::max({directive.min_start, controller_.get_fault_horizon(),
+                attached_nics_ ? attached_nics_->get_client_time() : Picoseconds{0}}));
   for (Fault& fault : directive.faults) {
     const Picoseconds delay = std::max(min_start - get_first_effect_time(fault), Picoseconds{0});
     fault.start += delay;

@@ -51,7 +51,7 @@ class OwnerLoop {
   // These return false if the epoch cannot continue.
   bool restore_checkpoint();
   bool run_round(const engine::RoundCommand& command);
-  bool report_step(std::uint32_t step);
+  bool report_step(std::uint32_t step, Picoseconds next_step_start);
 
   // The directives that this replica adds to the summary of the current round.
   std::vector<Bytes> issue_directives();

@@ -1,0 +1,88 @@
+// No client stops the simulated clock or ends the run, and the idle clock keeps to wall speed.
+
+#include <gtest/gtest.h>
+
+#include "attach/protocol.hpp"
+#include "cluster/channel/network.hpp"
+#include "cluster/worker/clock_pacer.hpp"
+#include "engine/step_controller.hpp"
+#include "serve/processes.hpp"
+#include "serve/upload_holds.hpp"
+
+namespace spray::test {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST(ClockTest, RestartsHostOfClientThatRetries) {
+  const ServeProcess cluster(
+      "[[fault]]\ntarget = 'host'\nhost = 0\nkind = 'crash'\nduration = '1s'\n");
+  Host sender(0, cluster.make_options("0"));
+  Host other_host(0, cluster.make_options("15"));
+  const spray_key key = other_host.region.get_key();
+
+  // The other host's writes alone would advance the clock by microseconds.
+  wait_until([&] {
+    other_host.endpoint.post_write(make_write(other_host.connect_to(other_host), key, 0, {}));
+    return sender.complete_write(make_write(sender.connect_to(other_host), key, 0, {})) ==
+           SPRAY_WRITE_OK;
+  });
+  EXPECT_GE(sender.endpoint.get_time(), 1s);
+}
+
+TEST(ClockTest, CompletesWritesBesideClientThatStopsDuringUpload) {
+  const ServeProcess cluster;
+  Host host(0, cluster.make_options("0"));
+  cluster::Network network(cluster::make_library_credentials(""));
+  const cluster::ChannelPointer channel = network.connect_to(
+      cluster::parse_address(cluster.get_address(), ""), {}, {[](const cluster::Bytes&) {}, {}});
+  channel->send_message(cluster::serialize_values(attach::AttachRequest{}));
+  channel->send_message(
+      cluster::encode_message<attach::ClientMessage>(attach::WriteBatch{0, true, {}, {}}));
+  const spray_write write = make_write(host.connect_to(host), host.region.get_key(), 0, {});
+
+  for (int index = 0; index < 20; ++index) {
+    host.endpoint.post_write(write);
+    int completion_count = 0;
+    wait_until([&] {
+      const Region region = host.endpoint.register_memory(host.memory);  // Counts as activity.
+      completion_count += host.has_completion() ? 1 : 0;
+      return completion_count == 2;
+    });
+  }
+}
+
+TEST(ClockTest, LimitsHoldOfUploadThatNeverEnds) {
+  serve::UploadHolds holds;
+  const cluster::Clock::time_point start_time{1h};
+  holds.extend_hold(0, start_time);
+  EXPECT_EQ(holds.get_remaining_duration(start_time), cluster::ClockPacer::kGracePeriod);
+
+  const cluster::Clock::time_point end_time = start_time + serve::UploadHolds::kMaxDuration;
+  holds.extend_hold(0, end_time);
+  EXPECT_EQ(holds.get_remaining_duration(end_time), 0ms);
+}
+
+TEST(ClockTest, AdvancesIdleClockAtWallSpeedAtMostWithLongWindows) {
+  const auto start_time = std::chrono::steady_clock::now();
+  const ServeProcess cluster("link_delay = '50ms'\n[transport]\ntimeout = '10s'\n");
+  const Endpoint endpoint(cluster.make_options());
+  wait_until([&] { return endpoint.get_time() >= 1500ms; });
+  const std::chrono::nanoseconds time = endpoint.get_time();
+  EXPECT_LE(time, std::chrono::steady_clock::now() - start_time);
+}
+
+TEST(ClockTest, CountsNoWindowOfClientsAsStallOfStep) {
+  Scenario scenario;
+  scenario.transport.timeout = 1ms;
+  engine::StepController controller(scenario);
+  ASSERT_EQ(controller.plan_round(0s).kind, engine::RoundKind::kStartStep);
+  for (int window = 0; window < 1'100'000; ++window) {
+    controller.handle_status(
+        {.next_event_time = controller.get_time(), .open_count = 1, .packets = {}});
+    ASSERT_EQ(controller.plan_round(controller.get_time()).kind, engine::RoundKind::kRunWindow);
+  }
+}
+
+}  // namespace
+}  // namespace spray::test
