@@ -172,25 +172,38 @@ class Converter {
     if (!transfer.pattern || transfer.pattern == TrafficPattern::kRing) {
       return layout.gpus_per_host > 1 ? 1.0 : 0.0;
     }
-    return (transfer.pattern == TrafficPattern::kAllReduce ? 2 : 1) *
-           (1.0 - 1.0 / layout.gpus_per_host);
+    const double local_share = 1.0 - 1.0 / layout.gpus_per_host;
+    if (transfer.pattern == TrafficPattern::kAllToAll) {
+      return local_share;
+    }
+    const double ring_share = 1.0 - 1.0 / (layout.gpus_per_host * layout.host_count);
+    return (transfer.pattern == TrafficPattern::kAllReduce ? 2 : 1) * ring_share *
+           (layout.host_count == 1 ? 1.0 : local_share);
   }
 
-  // The `size` key of the block. The GPUs that a group has on one host divide a collective's buffer
-  // between their NICs, and each takes the all-to-all data for all of them from one remote GPU.
+  // The `size` key of the block, for a group with m GPUs on each of h hosts. Each takes the
+  // all-to-all data for all m from one remote GPU. A collective is m rings through all n = m h
+  // GPUs, one for each NIC, so a NIC sends (n - 1) / n of 1 / m of the buffer in each pass; the
+  // block's ring of h hosts sends (h - 1) / h of its size.
   [[nodiscard]] std::uint64_t compute_block_size(const Layer& layer, const Transfer& transfer,
                                                  const GroupLayout& layout) const {
     const bool is_collective = transfer.pattern >= TrafficPattern::kAllReduce;
-    const std::uint64_t divisor =
-        transfer.pattern == TrafficPattern::kAllToAll ? layout.host_count : layout.gpus_per_host;
-    const std::uint64_t size = (transfer.size + divisor - 1) / divisor;
+    const std::uint64_t gpus_per_host = layout.gpus_per_host;
+    const __uint128_t multiplier = is_collective ? gpus_per_host * layout.host_count - 1 : 1;
+    std::uint64_t divisor = gpus_per_host;
+    if (is_collective) {
+      divisor *= gpus_per_host * (layout.host_count - 1);
+    } else if (transfer.pattern == TrafficPattern::kAllToAll) {
+      divisor = layout.host_count;
+    }
+    const __uint128_t size = (transfer.size * multiplier + divisor - 1) / divisor;
     if (size > transport::kMaxWriteSize * (is_collective ? layout.host_count : 1)) {
       workload_->throw_error(
           layer.line_number,
           fmt::format("a collective of {} bytes needs writes above the limit of {}", transfer.size,
                       format_size(transport::kMaxWriteSize)));
     }
-    return size;
+    return static_cast<std::uint64_t>(size);
   }
 
   void write_block(const Layer& layer, const std::string& name, const Transfer& transfer,

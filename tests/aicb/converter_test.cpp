@@ -60,7 +60,8 @@ TEST(ConverterTest, KeepsTheOrderTheComputeTimesAndTheOverlap) {
   EXPECT_THAT(compute_times, ElementsAre(1000ns, 7ns + 10ns + 20ns, 5ns + 30ns, 35ns + 5000ns));
   // Nothing waits for a weight gradient.
   EXPECT_THAT(predecessors, ElementsAre(IsEmpty(), ElementsAre(0), ElementsAre(1), ElementsAre(1)));
-  EXPECT_THAT(sum_sizes(scenario, 0, 3), ElementsAre(Pair(11, 800 / 16)));
+  // 15 / 16 of the buffer leaves the host, over 8 NICs; 93.75 is rounded up.
+  EXPECT_THAT(sum_sizes(scenario, 0, 3), ElementsAre(Pair(11, 94)));
   EXPECT_THAT(sum_sizes(scenario, 2, 3), ElementsAre(Pair(19, 128)));
 }
 
@@ -76,7 +77,20 @@ TEST(ConverterTest, BuildsTheGroupsOfEachParallelism) {
   EXPECT_THAT(sum_sizes(scenario, 1, 33), ElementsAre(Pair(65, 500)));
   EXPECT_THAT(sum_sizes(scenario, 2, 33), ElementsAre(Pair(1, 500)));
   EXPECT_THAT(sum_sizes(scenario, 3, 33), ElementsAre(Pair(49, 3200 / 2)));
-  EXPECT_THAT(sum_sizes(scenario, 4, 57), ElementsAre(Pair(33, 3 * 1600 / 16)));
+  EXPECT_THAT(sum_sizes(scenario, 4, 57), ElementsAre(Pair(33, 1600 * 15 / 16 / 4)));
+}
+
+TEST(ConverterTest, AnAllReduceSendsTheBytesOfARingThroughAllRanks) {
+  const std::string text =
+      make_file("2 all_gpus: 16", {"a -1 0 NONE 0 0 NONE 0 0 ALLREDUCE 8388608 0"});
+  for (const std::uint32_t gpus_per_host : {2, 4, 8}) {
+    ImportOptions options;
+    options.gpus_per_host = gpus_per_host;
+    // 2 (n - 1) / n of the buffer leaves each host, over the NICs that the group of 8 has there.
+    const double expected_size = 8388608 * 2.0 * 7 / 8 / (gpus_per_host / 2.0);
+    const std::uint64_t size = sum_sizes(import_text(text, options), 0, 0).at(gpus_per_host);
+    EXPECT_NEAR(static_cast<double>(size), expected_size, 4.0);  // Chunks are whole bytes.
+  }
 }
 
 TEST(ConverterTest, TrafficInsideAHostCanCountAsCompute) {
