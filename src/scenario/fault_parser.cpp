@@ -111,6 +111,10 @@ void FaultParser::add_fault(const ValueReader& value) {
       duration && !duration->is_word("forever")) {
     fault.end = fault.start + duration->read_duration(kMinDuration, kMaxRunTime);
   }
+  // Peers cannot tell the two apart, and only a crash gives the host's own writes a status.
+  if (fault.kind == FaultKind::kPause && fault.end == kNever) {
+    fault.kind = FaultKind::kCrash;
+  }
   const TargetSet targets(table, fault.target, *topology_);
   std::uint32_t count = 1;
   table.read_integer("count", count, 0, kMaxFaultCount);

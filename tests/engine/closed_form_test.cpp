@@ -122,9 +122,18 @@ TEST(ClosedFormTest, IdleTimeAndIdleFlappingCostNoRounds) {
   EXPECT_LT(summary.round_count, 10 * 50);
 }
 
+TEST(ClosedFormTest, AnEndlessPauseFailsTheHostsWrites) {
+  const RunSummary summary = run_staged(
+      make_single_write(5, 1000, {"job.steps=2"},
+                        R"(fault = [{ target = "host", host = 0, kind = "pause", at = "1us" }])"));
+  EXPECT_EQ(summary.sum_writes().get_write_count(), 2);
+  EXPECT_EQ(summary.sum_writes().get_ok_count(), 0);
+}
+
 TEST(ClosedFormTest, StuckRunNamesItsOpenWrites) {
-  const Scenario scenario = make_single_write(
+  Scenario scenario = make_single_write(
       5, 1000, {}, R"(fault = [{ target = "host", host = 0, kind = "pause", at = "1us" }])");
+  scenario.faults.at(0).kind = FaultKind::kPause;  // No file can give an endless one.
   EXPECT_THAT(
       [&] { run_staged(scenario); },
       testing::ThrowsMessage<RunError>(testing::ContainsRegex("step 0 cannot progress.*5")));

@@ -97,6 +97,7 @@ TEST_F(RecordCheckerTest, RejectsStallAfterFaultsStop) {
 
 TEST_F(RecordCheckerTest, ReportsStuckRun) {
   add_fault({"target=host", "host=1", "kind=pause"});
+  scenario.faults.back().kind = FaultKind::kPause;  // No file can give an endless one.
   EXPECT_THAT(check_scenario(scenario).violation.value_or(""), HasSubstr("cannot progress"));
 }
 
