@@ -317,5 +317,24 @@ TEST(LoadSharingTest, SendersLearnOfADeadPortBeforeTheirTurn) {
   EXPECT_LT(record.totals.faults.get_value(0).lost_packets, 248 * 8 * 3 / 4);
 }
 
+TEST(LoadSharingTest, SmallWritesToAnotherPeerDoNotLowerASendersShares) {
+  const std::string_view text = R"(
+    fabric = { hosts = 33, nics_per_host = 1, nics_per_leaf = 8 }
+    traffic = [{ pattern = "all-to-all", hosts = "0-31", size = ["3MB", "5MB"] }]
+  )";
+  Scenario scenario = parse_scenario(text);
+  TrafficBlock& block = scenario.traffic.emplace_back();
+  block.pattern = TrafficPattern::kList;
+  for (int index = 1; index < 60; ++index) {
+    ListedWrite& write = block.listed_writes.emplace_back();
+    write.destination = 32;
+    write.size = 64;
+    write.start = index * 20us;
+  }
+  const fuzz::RunRecord record = fuzz::record_run(scenario);
+  EXPECT_LE(std::ranges::max(record.writes, {}, &fuzz::WriteRow::completion_time).completion_time,
+            measure_completions(text, {}).second * 1.05);
+}
+
 }  // namespace
 }  // namespace spray::promises

@@ -22,7 +22,6 @@ void Scheduler::add_write(const Profile& profile, NicId source, std::uint32_t in
                           float unacknowledged_size) {
   Entry& entry = entries_[index];
   const AllToAllHint& hint = request.all_to_all;
-  post_time_ = kNever;
   if (shares_.get_count() == 0) {
     collective_ = {};
   }
@@ -48,6 +47,7 @@ void Scheduler::add_write(const Profile& profile, NicId source, std::uint32_t in
     entry.packet_size = CompactNumber::encode(compute_mean_wire_size(request.size, packet_count));
   }
   set_backlog(entry, entry.backlog + wire_size);
+  old_backlog_share_ *= std::max(1 - wire_size / static_cast<float>(backlog_sum_), 0.0F);
   // A short write must not take the share of the packets that may need a retransmission. That of an
   // all-to-all adds to the weight, so that a round takes equally long on every member.
   const float min_size = hint.group_size != 0 && entry.share.is_active

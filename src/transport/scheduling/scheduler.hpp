@@ -1,5 +1,7 @@
 #pragma once
 
+#include <utility>
+
 #include "transport/congestion_feedback.hpp"
 #include "transport/profile.hpp"
 #include "transport/scheduling/share_table.hpp"
@@ -47,7 +49,10 @@ class Scheduler {
 
   // Queues the connections whose wait has ended.
   void advance_time(Picoseconds now) {
-    post_time_ = std::min(post_time_, now);
+    if (old_backlog_share_ != 1) {
+      post_time_ = now - convert_to_duration(std::exchange(old_backlog_share_, 1) *
+                                             convert_to_float(now - post_time_));
+    }
     time_since_post_ = now - post_time_;
     if (has_stale_keys_) [[unlikely]] {
       update_keys();
@@ -81,7 +86,7 @@ class Scheduler {
   // Wire bytes that were never sent.
   [[nodiscard]] float get_backlog(std::uint32_t index) const { return entries_[index].backlog; }
   // The size by which the receiver weighs the connection: the backlog at its latest post, reduced
-  // while the NIC's latest post is recent. Senders that meet at a receiver are then served rather
+  // while the NIC's backlog is recent. Senders that meet at a receiver are then served rather
   // in their order, and the first moves on sooner (journal/scheduling.md).
   [[nodiscard]] CompactNumber get_advertised_size(const Profile& profile,
                                                   std::uint32_t index) const {
@@ -141,7 +146,7 @@ class Scheduler {
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(virtual_time_, backlog_sum_, shares_, scheduled_count_, has_stale_keys_, post_time_,
-            time_since_post_, collective_, entries_, queue_, waiting_);
+            old_backlog_share_, time_since_post_, collective_, entries_, queue_, waiting_);
   }
 
  private:
@@ -177,7 +182,8 @@ class Scheduler {
   ShareTable shares_;
   std::uint32_t scheduled_count_ = 0;
   bool has_stale_keys_ = false;
-  Picoseconds post_time_{0};  // Of the first advance_time() after the latest post.
+  Picoseconds post_time_{0};  // Each post moves it towards the present by its share of the backlog.
+  float old_backlog_share_ = 1;  // What was posted before the latest advance_time().
   Picoseconds time_since_post_{0};
   Collective collective_;
   FlatArray<Entry> entries_;
