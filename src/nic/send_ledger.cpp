@@ -327,6 +327,9 @@ void SendLedger::activate_trigger(std::uint32_t traffic_block, std::uint32_t tri
   if (trigger == kNoTrigger) {
     return;
   }
+  // A write can be delivered after its timeout. The next step must not start while the activation
+  // is in transit.
+  leaf_->progress.last_completion_time = std::max(leaf_->progress.last_completion_time, now);
   const workload::TriggerTable& triggers = leaf_->environment->triggers;
   const std::uint32_t trigger_id = triggers.get_trigger_id(traffic_block, trigger);
   for (const TriggerCounters::Release& release :
