@@ -126,6 +126,10 @@ SPRAY_FLATTEN bool Endpoint::run_due_events(Picoseconds now, Stripe& stripe) {
       health_.run_timers(nic_, nic_.id, now);
     }
   }
+  if (profile.paces_uplinks && has_stripe &&
+      (is_data_class(stripe.header) || stripe.header.kind == PacketKind::kAck)) {
+    leaf_arbiter_.record_traffic();
+  }
   if (nic_.control_packets.is_empty()) {
     receiver_.announce_planes(nic_, health_, now);
   }

@@ -249,5 +249,28 @@ TEST(RegressionTest, ProbesDoNotFillDegradedLink) {
     fault = [{ target = "plane", kind = "degrade", rate = "2083333333bps", silent = true }])");
 }
 
+TEST(RegressionTest, LeafReportsDoNotFillSlowPort) {
+  for (const std::string fault : {R"(target = "nic", nic = 4)", R"(target = "plane", plane = 0)",
+                                  R"(target = "nic", nic = 3)", R"(target = "nic", nic = 0)"}) {
+    const RunRecord record = record_run(parse_scenario(R"(
+      fabric = { hosts = 5, nics_per_host = 1, planes = 1, nics_per_leaf = 3, spines = 2 }
+      traffic = [{ pattern = "incast", size = 4096, senders = 4 }]
+      fault = [{ kind = "degrade", rate = "10Mbps", )" +
+                                                       fault + " }]"));
+    EXPECT_TRUE(std::ranges::all_of(record.writes, &WriteRow::is_ok)) << fault;
+  }
+}
+
+// The minimized scenario that `spray fuzz` 0.2.0 saved for `seed`.
+void expect_no_violation_for_seed(const std::string& seed) {
+  const std::string directory = SPRAY_SOURCE_DIRECTORY "/tests/fuzz/scenarios/seed-" + seed;
+  EXPECT_EQ(check_scenario(load_scenario(directory + "/scenario.toml")).violation, std::nullopt)
+      << seed;
+}
+
+TEST(RegressionTest, StepWaitsForTheActivationOfAWriteThatIsDeliveredAfterItsTimeout) {
+  expect_no_violation_for_seed("610447");
+}
+
 }  // namespace
 }  // namespace spray::fuzz

@@ -44,6 +44,7 @@ void LeafArbiter::send_report(NicContext& nic, DemandFields demands, PlaneMask p
   if (const NicId arbiter = find_leaf_arbiter(nic); arbiter == nic.id) {
     record_report(nic, {demands, compute_expiry_time(profile, now), nic.id, planes}, now);
   } else {
+    ++report_count_;
     nic.queue_control_packet(PacketKind::kLeafDemand, arbiter,
                              nic.ports.take_in_rotation(planes, 1), 0)
         .demands = demands;

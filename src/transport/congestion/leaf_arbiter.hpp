@@ -15,9 +15,12 @@ class LeafArbiter {
                                    Picoseconds now) const {
     const bool has_changed =
         has_outgoing != (outgoing_weight_ != 0) || has_incoming != (incoming_weight_ != 0);
-    return now + (has_changed ? profile.demand_report_interval : Picoseconds{0}) >=
-           next_report_time_;
+    return report_count_ < kMaxReportCount &&
+           now + (has_changed ? profile.demand_report_interval : Picoseconds{0}) >=
+               next_report_time_;
   }
+  // The NIC has sent data or an ACK.
+  void record_traffic() { report_count_ = 0; }
   // Sends `demands` on one of `planes`, unless the NIC has none and had none.
   void send_report(NicContext& nic, DemandFields demands, PlaneMask planes, Picoseconds now);
   // Takes a report, or the reply that sets NicContext::leaf_shares.
@@ -32,10 +35,13 @@ class LeafArbiter {
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(reply_time_, next_report_time_, expiry_time_, outgoing_weight_, incoming_weight_,
-            has_overshot_, reports_);
+            has_overshot_, report_count_, reports_);
   }
 
  private:
+  // Reports have priority, so on a slow port they and their replies could displace all data.
+  static constexpr std::uint8_t kMaxReportCount = 4;
+
   struct Report {
     DemandFields demands;
     Picoseconds expiry_time;
@@ -67,8 +73,9 @@ class LeafArbiter {
   // The largest weights since the NIC last had none.
   float outgoing_weight_ = 0;
   float incoming_weight_ = 0;
-  bool has_overshot_ = false;  // A reply has cut the outgoing share steeply.
-  FlatArray<Report> reports_;  // At the arbiter.
+  bool has_overshot_ = false;      // A reply has cut the outgoing share steeply.
+  std::uint8_t report_count_ = 0;  // Since record_traffic().
+  FlatArray<Report> reports_;      // At the arbiter.
 };
 
 }  // namespace spray::transport
