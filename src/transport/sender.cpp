@@ -103,6 +103,7 @@ void Sender::complete_writes(NicContext& nic, std::uint32_t connection_index) {
     if (!writes.is_oldest_acknowledged(writes_)) {
       return;
     }
+    overlaps_.remove_oldest(connection_index, writes, writes_);
     const QueuedWrite& write = writes.pop_oldest(writes_);
     report_completion(nic, connection, write, WriteStatus::kOk);
     if (write.priority > writes.get_priority()) {
@@ -114,6 +115,7 @@ void Sender::complete_writes(NicContext& nic, std::uint32_t connection_index) {
 void Sender::fail_connection(NicContext& nic, std::uint32_t connection_index, WriteStatus status) {
   SendConnection& connection = connections_[connection_index];
   recovery_.abandon_packets(connection);
+  overlaps_.remove_connection(connection_index);
   // A timeout or a crash leaves the outcome of every write unknown. A rejection is only the first
   // one's error, and the receiver refuses the others.
   const bool is_rejection = status != WriteStatus::kTimeout && status != WriteStatus::kHostCrashed;

@@ -4,6 +4,7 @@
 #include "base/key_index.hpp"
 #include "transport/congestion/congestion_controller.hpp"
 #include "transport/congestion/uplink_balancer.hpp"
+#include "transport/overlap_index.hpp"
 #include "transport/path/label_balancer.hpp"
 #include "transport/path_selector.hpp"
 #include "transport/prefetch_level.hpp"
@@ -85,7 +86,7 @@ class Sender {
     archive(next_send_time_, port_ready_time_, has_latin_square_, detour_planes_,
             detour_connection_index_, congestion_, connections_, writes_, scheduler_, repair_queue_,
             local_queue_, recovery_, prober_, data_pause_, path_selector_, label_balancer_,
-            uplink_balancer_, uplink_pacer_, connection_indices_, first_incarnation_,
+            uplink_balancer_, uplink_pacer_, connection_indices_, overlaps_, first_incarnation_,
             unused_incarnation_);
   }
 
@@ -140,6 +141,7 @@ class Sender {
         (scheduler_.get_advertised_size(profile, connection_index).bits & ~1U) |
         (write.next != kNoIndex ? 1U : 0U))};
   }
+  [[nodiscard]] bool must_hold_new_data(const Profile& profile, std::uint32_t connection_index);
   [[nodiscard]] bool awaits_first_grant(const Profile& profile,
                                         std::uint32_t connection_index) const;
   [[nodiscard]] bool must_wait_for_grant(const NicContext& nic, const SendConnection& connection,
@@ -236,6 +238,7 @@ class Sender {
   UplinkPacer uplink_pacer_;
   UplinkBalancer uplink_balancer_;
   KeyIndex<SendConnection> connection_indices_;
+  OverlapIndex overlaps_;
   std::uint32_t first_incarnation_;
   std::uint32_t unused_incarnation_;  // Above every incarnation so far.
 };

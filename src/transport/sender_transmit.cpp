@@ -196,8 +196,7 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
   const std::uint32_t max_count =
       std::min(count_next_packets(profile, connection, writes_, repair), limit.packet_count);
   if (max_count == 0 || connection.liveness.is_silent() ||
-      (connection.is_starting && repair == nullptr &&
-       awaits_first_grant(profile, connection_index))) {
+      (repair == nullptr && must_hold_new_data(profile, connection_index))) {
     return Turn::kBlocked;
   }
   if (limit.time > opportunity.now && must_wait_for_grant(nic, connection, limit, opportunity)) {
@@ -298,6 +297,12 @@ Sender::Turn Sender::skip_slots(const NicContext& nic, SendConnection& connectio
   return turn_size != 0 && connection.use_slots(count_bits(route.idle_planes), turn_size)
              ? Turn::kIdled
              : Turn::kNoPort;
+}
+
+bool Sender::must_hold_new_data(const Profile& profile, std::uint32_t connection_index) {
+  const SendConnection& connection = connections_[connection_index];
+  return overlaps_.is_write_blocked(connection_index, connection.writes, writes_) ||
+         (connection.is_starting && awaits_first_grant(profile, connection_index));
 }
 
 // In an incast, most of what is sent before the first grant is trimmed. A later write that began in

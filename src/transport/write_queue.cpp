@@ -5,13 +5,19 @@ namespace {
 
 // A repeat of `previous` carries the same bytes, since a source does not change while a write from
 // it is outstanding. The order in which the two are placed is therefore immaterial.
-bool continues_run(const QueuedWrite& previous, const QueuedWrite& write) {
-  const bool is_repeat = previous.source_address == write.source_address &&
-                         previous.remote_offset == write.remote_offset &&
-                         previous.size == write.size;
+bool is_repeat(const QueuedWrite& previous, const QueuedWrite& write) {
   return previous.key == write.key && previous.peer_boot_count == write.peer_boot_count &&
-         (is_repeat || previous.remote_offset + previous.size <= write.remote_offset);
+         previous.source_address == write.source_address &&
+         previous.remote_offset == write.remote_offset && previous.size == write.size;
 }
+
+bool continues_run(const QueuedWrite& previous, const QueuedWrite& write) {
+  return is_repeat(previous, write) ||
+         (previous.key == write.key && previous.peer_boot_count == write.peer_boot_count &&
+          previous.remote_offset + previous.size <= write.remote_offset);
+}
+
+}  // namespace
 
 bool has_overlap(const QueuedWrite& first, const QueuedWrite& second) {
   return first.peer_boot_count != second.peer_boot_count ||
@@ -19,8 +25,6 @@ bool has_overlap(const QueuedWrite& first, const QueuedWrite& second) {
           std::max(first.remote_offset, second.remote_offset) <
               std::min(first.remote_offset + first.size, second.remote_offset + second.size));
 }
-
-}  // namespace
 
 std::uint32_t WriteQueue::push(WritePool& pool, const WriteRequest& request,
                                std::uint32_t packet_count) {
@@ -85,6 +89,7 @@ void WriteQueue::start_write(WritePool& pool, std::uint32_t previous_index, std:
   }
   QueuedWrite& write = pool[index];
   write.first_sequence = next_sequence_;
+  is_repeat_ = previous_index != kNoIndex && is_repeat(pool[previous_index], write);
   if (previous_index == kNoIndex || !continues_run(pool[previous_index], write)) {
     run_sequence_ = next_sequence_;
   } else if (compute_distance(run_sequence_, acknowledged_sequence_) > 0) {
@@ -98,20 +103,6 @@ bool WriteQueue::is_next_write_blocked(const WritePool& pool) const {
   }
   const QueuedWrite& write = pool[current_];
   return has_overlap(write, pool[write.next]) && !continues_run(write, pool[write.next]);
-}
-
-bool WriteQueue::overlaps_earlier_write(const WritePool& pool) const {
-  const QueuedWrite& write = pool[current_];
-  if (next_sequence_ != write.first_sequence) {
-    return false;
-  }
-  for (std::uint32_t index = oldest_;
-       compute_distance(pool[index].first_sequence, run_sequence_) > 0; index = pool[index].next) {
-    if (has_overlap(pool[index], write)) {
-      return true;
-    }
-  }
-  return false;
 }
 
 }  // namespace spray::transport

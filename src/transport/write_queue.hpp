@@ -41,6 +41,11 @@ struct QueuedWrite {
 };
 static_assert(sizeof(QueuedWrite) == 56);
 
+// A write waits for the earlier ones that it overlaps, so that their retransmissions cannot
+// overwrite it. It also waits for those to an earlier boot of the receiver: if that boot has
+// rejected one, the write is flushed, and the later boot would not know that it must refuse it.
+[[nodiscard]] bool has_overlap(const QueuedWrite& first, const QueuedWrite& second);
+
 using WritePool = Pool<QueuedWrite>;
 
 // One connection's incomplete writes, in posting order, and the sequence numbers that they take.
@@ -55,17 +60,24 @@ class WriteQueue {
   // Returns the index of the write in `pool`.
   std::uint32_t push(WritePool& pool, const WriteRequest& request, std::uint32_t packet_count);
 
-  // Packets of the current write that may be sent for the first time now.
+  // Packets of the current write that may be sent for the first time now, unless OverlapIndex
+  // blocks it.
   [[nodiscard]] std::uint32_t count_sendable_packets(const WritePool& pool,
                                                      std::uint32_t sequence_range) const {
-    if (current_ == kNoIndex || is_stopped_ ||
-        (has_overlap_candidates() && overlaps_earlier_write(pool))) {
+    if (current_ == kNoIndex || is_stopped_) {
       return 0;
     }
     const std::uint32_t unacknowledged_count = next_sequence_ - acknowledged_sequence_;
     return unacknowledged_count + 2 * kMaxStripeSize > sequence_range
                ? 0
                : pool[current_].get_end_sequence() - next_sequence_;
+  }
+
+  // Whether the current write has not begun, and may overlap an incomplete one.
+  [[nodiscard]] bool has_overlap_candidates(const WritePool& pool) const {
+    return oldest_ != current_ && current_ != kNoIndex &&
+           compute_distance(acknowledged_sequence_, run_sequence_) > 0 &&
+           next_sequence_ == pool[current_].first_sequence && !is_repeat_;
   }
 
   [[nodiscard]] std::uint32_t count_current_packets(const WritePool& pool) const {
@@ -133,13 +145,6 @@ class WriteQueue {
 
  private:
   void start_write(WritePool& pool, std::uint32_t previous_index, std::uint32_t index);
-  [[nodiscard]] bool has_overlap_candidates() const {
-    return oldest_ != current_ && compute_distance(acknowledged_sequence_, run_sequence_) > 0;
-  }
-  // A write waits for the earlier ones that it overlaps, so that their retransmissions cannot
-  // overwrite it. It also waits for those to an earlier boot of the receiver: if that boot has
-  // rejected one, the write is flushed, and the later boot would not know that it must refuse it.
-  [[nodiscard]] bool overlaps_earlier_write(const WritePool& pool) const;
 
   std::uint32_t oldest_ = kNoIndex;
   std::uint32_t current_ = kNoIndex;  // The first write with an unsent packet.
@@ -148,6 +153,7 @@ class WriteQueue {
   std::uint32_t acknowledged_sequence_ = 0;
   // Start of the latest run of repeated writes or writes to ascending addresses; none conflict.
   std::uint32_t run_sequence_ = 0;
+  bool is_repeat_ = false;  // The current write repeats the previous one, which has begun.
   bool is_stopped_ = false;
   Priority priority_ = Priority::kNormal;
 };

@@ -168,5 +168,36 @@ TEST(DeliveryTest, RestoredEndpointContinues) {
   EXPECT_EQ(network.get_endpoint(kSender).get_counters().retransmitted_packets, 0);
 }
 
+// Behind a lost packet, each write arrives after those that follow it in its group of eight. A
+// search of the waiting deliveries for each would make 10^10 comparisons.
+TEST(WaitingDeliveryTest, ReorderedWritesBehindALostOneAreDeliveredInOrder) {
+  const Profile profile({.mtu = 256}, HostNetwork{.buffer_size = 1 << 30}, 1);
+  const std::uint32_t round_size = profile.sequence_range - kMaxStripeSize;
+  Endpoint receiver(profile, 0);
+  ASSERT_TRUE(receiver.register_region(1, 0, 8, RegionLifetime::kUntilReset));
+  const auto receive_write = [&](std::uint32_t first_sequence, std::uint32_t index) {
+    PacketHeader header{};
+    header.source = 1;
+    header.plane_mask = 1;
+    header.flags = HeaderFlags::kHasImmediate;
+    header.sequence = first_sequence + index;
+    header.data = {};
+    header.data.key = 1;
+    header.data.immediate = header.sequence;
+    header.data.unacknowledged_count = static_cast<std::uint16_t>(index);
+    return receiver.handle_packet(header, {0, 0, 0}, Picoseconds{0}).has_value();
+  };
+  for (std::uint32_t first = 0; first < 20 * round_size; first += round_size) {
+    for (std::uint32_t index = 8; index < round_size + 8; ++index) {
+      ASSERT_TRUE(receive_write(first, (index % round_size) ^ 7));
+    }
+    for (std::uint32_t index = 0; index < round_size; ++index) {
+      ASSERT_EQ(receiver.poll_completion().value().immediate, first + index);
+    }
+    for (Stripe ack{}; receiver.poll_stripe(Picoseconds{0}, ack);) {
+    }
+  }
+}
+
 }  // namespace
 }  // namespace spray::transport
