@@ -25,18 +25,22 @@ std::optional<std::uint64_t> read_number(const std::string& path, std::string_vi
   return file >> value ? std::optional{value} : std::nullopt;
 }
 
-// The directories of this process's control group (version 2) and of its ancestors.
-std::vector<std::string> list_control_groups() {
+// The directories of this process's control group and of its ancestors, in the hierarchy of
+// version 1 for `controller`, or in that of version 2 if `controller` is empty.
+std::vector<std::string> list_control_groups(const std::string& controller = {}) {
+  const std::string root = "/sys/fs/cgroup/" + controller;
+  const std::string prefix = ":" + controller + ":";
   std::vector<std::string> directories;
   std::ifstream file("/proc/self/cgroup");
   for (std::string line; std::getline(file, line);) {
-    if (line.starts_with("0::/")) {
-      for (std::string group = line.substr(3); !group.empty(); group.erase(group.rfind('/'))) {
-        directories.push_back("/sys/fs/cgroup" + group);
+    if (line.erase(0, line.find(':')).starts_with(prefix + "/")) {
+      for (std::string group = line.substr(prefix.size()); !group.empty();
+           group.erase(group.rfind('/'))) {
+        directories.push_back(root + group);
       }
     }
   }
-  directories.emplace_back("/sys/fs/cgroup");
+  directories.push_back(root);
   return directories;
 }
 
@@ -56,20 +60,25 @@ std::uint32_t get_usable_core_count() {
   return static_cast<std::uint32_t>(count);
 }
 
-std::uint64_t get_available_memory_size() {
+std::uint64_t get_available_memory_size(bool counts_swap) {
   rlimit address_space{};
   getrlimit(RLIMIT_AS, &address_space);
   std::uint64_t size = address_space.rlim_cur;
   if (const auto kibibytes = read_number("/proc/meminfo", "MemAvailable:")) {
-    size = std::min(size, *kibibytes * 1024);
+    const auto swap_kibibytes = counts_swap ? read_number("/proc/meminfo", "SwapFree:") : 0;
+    size = std::min(size, (*kibibytes + swap_kibibytes.value_or(0)) * 1024);
   }
-  for (const std::string& directory : list_control_groups()) {
-    if (const auto limit = read_number(directory + "/memory.max")) {
-      // The rest of the group's usage is page cache, which the kernel reclaims.
-      const std::uint64_t used = read_number(directory + "/memory.stat", "anon").value_or(0);
-      size = std::min(size, *limit - std::min(*limit, used));
+  const auto apply_limits = [&](const char* controller, const char* limit_name, const char* key) {
+    for (const std::string& directory : list_control_groups(controller)) {
+      if (const auto limit = read_number(directory + "/" + limit_name)) {
+        // The rest of the group's usage is page cache, which the kernel reclaims.
+        const std::uint64_t used = read_number(directory + "/memory.stat", key).value_or(0);
+        size = std::min(size, *limit - std::min(*limit, used));
+      }
     }
-  }
+  };
+  apply_limits("", "memory.max", "anon");
+  apply_limits("memory", "memory.limit_in_bytes", "total_rss");
   return size;
 }
 

@@ -9,7 +9,7 @@ namespace spray {
 std::uint32_t get_usable_core_count();
 
 // Bytes that the process can still allocate and touch without swapping.
-std::uint64_t get_available_memory_size();
+std::uint64_t get_available_memory_size(bool counts_swap = false);
 
 std::uint64_t get_peak_rss_size();
 

@@ -30,7 +30,15 @@ constexpr double kMaxSplitLossRate = 0.2;
 constexpr double kEvidenceBytesPerLoss = 700.0;
 constexpr double kMaxEvidenceSize = 60 << 20;
 constexpr double kThreadBytesPerPacket = 60.0;
-constexpr double kBytesPerRow = 200.0;  // Of writes.csv: the record, then its text.
+constexpr double kBytesPerRow = 200.0;        // Of writes.csv: the record, then its text.
+constexpr double kBytesPerWatchedBin = 60.0;  // Of throughput.csv, held for a step.
+constexpr double kBytesPerLeafBin = 32.0;
+constexpr double kBytesPerTotalBin = 200.0;  // The report keeps those of five steps.
+// The results, and then their tree and text for summary.json.
+constexpr double kBytesPerStep = 2500.0;
+constexpr double kBytesPerCriticalPath = 2700.0;
+constexpr double kBytesPerStepAndBlock = 50.0;
+constexpr double kBytesPerFault = 2500.0;
 constexpr double kBytesPerPort = 24.0;
 constexpr std::uint64_t kLeafBaseSize = 16 << 10;
 constexpr std::uint64_t kThreadBaseSize = 3 << 19;  // Most heaps have a partly used huge page.
@@ -86,6 +94,49 @@ double estimate_evidence_size(const Model& model, std::uint32_t leaf) {
                   kMaxEvidenceSize / model.topology.get_leaf_count());
 }
 
+// The output bins of one step in which `nic` places a packet.
+double estimate_bin_count(const Model& model, NicId nic) {
+  const FabricConfig& config = model.scenario.fabric;
+  const workload::TrafficPlan& plan = model.environment.plan;
+  const workload::TrafficLoad load = plan.compute_incoming_load({&nic, 1});
+  const double port_count = config.nic_ports == NicPorts::kAllPlanes ? config.plane_count : 1;
+  const double oversubscription = std::max(1.0, 1.0 * config.nics_per_leaf / config.spine_count);
+  const auto busy_time =
+      load.packet_count * oversubscription / port_count * model.network.full_packet_duration;
+  // A write that waits for another may have a bin of its own.
+  const auto gap_count =
+      static_cast<double>(metrics::has_critical_path(plan) ? load.write_count : 1);
+  return std::min(load.packet_count, busy_time / model.scenario.output.bin + gap_count);
+}
+
+double estimate_throughput_size(const Model& model, std::uint32_t leaf) {
+  const OutputConfig& output = model.scenario.output;
+  double watched_count = 0.0;
+  double max_count = 0.0;
+  for (const NicId nic : model.topology.get_leaf_nics(leaf)) {
+    const double count = estimate_bin_count(model, nic);
+    max_count = std::max(max_count, count);
+    if (output.watches_all_nics || std::ranges::binary_search(output.watched_nics, nic)) {
+      watched_count += count;
+    }
+  }
+  return kBytesPerWatchedBin * watched_count + kBytesPerLeafBin * max_count;
+}
+
+// Of what the process that writes the output keeps until the run's end.
+double estimate_result_size(const Model& model) {
+  const Scenario& scenario = model.scenario;
+  double bin_count = 0.0;
+  for (NicId nic = 0; nic < scenario.fabric.get_nic_count(); ++nic) {
+    bin_count = std::max(bin_count, estimate_bin_count(model, nic));
+  }
+  const double step_size =
+      kBytesPerStep + kBytesPerStepAndBlock * static_cast<double>(scenario.traffic.size()) +
+      (metrics::has_critical_path(model.environment.plan) ? kBytesPerCriticalPath : 0.0);
+  return step_size * scenario.job.step_count + kBytesPerTotalBin * bin_count +
+         kBytesPerFault * static_cast<double>(scenario.faults.size());
+}
+
 }  // namespace
 
 double estimate_leaf_load(const Model& model, std::uint32_t leaf) {
@@ -113,7 +164,7 @@ std::uint64_t estimate_leaf_memory_size(const Model& model, std::uint32_t leaf) 
          nic::estimate_memory_size(model.environment, model.topology.get_leaf_nics(leaf)) +
          static_cast<std::uint64_t>(
              kBytesPerPort * port_count + estimate_evidence_size(model, leaf) +
-             estimate_hardware_memory_size(model, leaf) +
+             estimate_hardware_memory_size(model, leaf) + estimate_throughput_size(model, leaf) +
              estimate_bytes_per_packet(model, leaf) * estimate_window_packet_count(model, leaf));
 }
 
@@ -135,6 +186,7 @@ std::uint64_t estimate_thread_memory_size(const Model& model) {
 std::uint64_t estimate_memory_size(const Model& model, std::uint32_t thread_count) {
   const std::uint32_t leaf_count = model.topology.get_leaf_count();
   std::uint64_t size = estimate_model_memory_size(model) +
+                       static_cast<std::uint64_t>(estimate_result_size(model)) +
                        std::min(thread_count, leaf_count) * estimate_thread_memory_size(model);
   for (std::uint32_t leaf = 0; leaf < leaf_count; ++leaf) {
     size += estimate_leaf_memory_size(model, leaf);

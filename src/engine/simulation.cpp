@@ -7,6 +7,8 @@
 #include <vector>
 
 #include "base/error.hpp"
+#include "base/machine.hpp"
+#include "base/memory_guard.hpp"
 #include "engine/partition.hpp"
 #include "engine/step_controller.hpp"
 
@@ -17,6 +19,9 @@ RunOutcome run_simulation(const Model& model, const RunOptions& options) {
   std::iota(leaves.begin(), leaves.end(), 0);
   Partition partition(model, leaves, options.thread_count);
   StepController controller(model.scenario);
+  constexpr std::chrono::milliseconds kMemoryCheckInterval{20};
+  MemoryGuard memory_guard;
+  auto memory_check_time = std::chrono::steady_clock::now() + kMemoryCheckInterval;
   for (RoundCommand command = controller.plan_round(); command.kind != RoundKind::kFinished;
        command = controller.plan_round()) {
     if (command.kind == RoundKind::kStuck) {
@@ -25,6 +30,10 @@ RunOutcome run_simulation(const Model& model, const RunOptions& options) {
     }
     if (options.interrupt_flag != nullptr && *options.interrupt_flag) {
       return RunOutcome::kInterrupted;
+    }
+    if (const auto now = std::chrono::steady_clock::now(); now >= memory_check_time) {
+      memory_guard.check_available_size(get_available_memory_size(/*counts_swap=*/true));
+      memory_check_time = now + kMemoryCheckInterval;
     }
     const RoundStatus status = partition.run_round(command);
     controller.handle_status(status);

@@ -4,6 +4,8 @@
 
 #include <string>
 
+#include "base/error.hpp"
+#include "base/memory_guard.hpp"
 #include "scenario/parser.hpp"
 
 namespace spray::engine {
@@ -39,6 +41,15 @@ TEST(EstimateTest, WideLossesRaiseTheMemoryEstimate) {
   EXPECT_GT(estimate_size(R"({ target = "plane", kind = "down" })"), link_size * 3 / 2);
   EXPECT_GT(estimate_size(R"({ target = "plane", count = 2, kind = "drop", probability = 0.03 })"),
             link_size * 3);
+}
+
+TEST(MemoryGuardTest, StopsARunBeforeItsGrowthExhaustsTheMemory) {
+  MemoryGuard steady_guard;
+  for (const std::uint64_t mebibytes : {40'000, 300, 250, 200, 150, 110, 80, 60, 45, 35, 30}) {
+    EXPECT_NO_THROW(steady_guard.check_available_size(mebibytes << 20));
+  }
+  EXPECT_THROW(steady_guard.check_available_size(15 << 20), RunError);
+  EXPECT_THROW(MemoryGuard().check_available_size(1 << 20), RunError);
 }
 
 }  // namespace

@@ -1,0 +1,89 @@
+"""The memory estimate against the measured peak, and runs that lack memory."""
+
+import re
+import subprocess
+import unittest
+
+from cli_testing import PROGRAM, PROGRAM_TIMEOUT_SECONDS, CliTestCase, run_program, wait_until
+from machine_network import can_create_namespaces
+
+SCENARIO = """
+fabric = { hosts = 16, nics_per_host = 2 }
+output = { writes = false }
+traffic = [{ pattern = "ring", size = "1KiB" }]
+"""
+FAULT_PROCESS = '{ target="fabric-link", kind="down", per_hour=10000, repair_time="5ms" }'
+# A child's peak starts at that of the process that forks it, so a small one does.
+PEAK_SCRIPT = """
+import resource, subprocess, sys
+subprocess.run(sys.argv[1:], stdout=subprocess.DEVNULL, check=True)
+print(resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss * 1024)
+"""
+
+
+class SlowMemoryEstimateTest(CliTestCase):
+    def check_estimate(self, *assignments: str) -> int:
+        """Returns the peak RSS in bytes."""
+        self.write_file("job.toml", SCENARIO)
+        arguments = ["job.toml", "--threads=1", *(f"--set={text}" for text in assignments)]
+        estimate = re.findall(r"memory +([\d.]+) MiB", self.run_spray("check", *arguments))[0]
+        command = ["python3", "-c", PEAK_SCRIPT, PROGRAM, "run", "--output=out", *arguments]
+        peak_size = int(run_program(command, self.directory, check=True).stdout)
+
+        self.assertGreater(peak_size, 50 << 20)
+        self.assertLess(abs(float(estimate) * 2**20 / peak_size - 1), 0.5, (estimate, peak_size))
+        return peak_size
+
+    def test_many_steps(self) -> None:
+        self.check_estimate("fabric.hosts=2", "job.steps=30000")
+
+    def test_many_steps_with_a_critical_path(self) -> None:
+        self.check_estimate("fabric.hosts=2", "job.steps=15000", "traffic.rounds=3")
+
+    def test_small_bins_of_every_nic(self) -> None:
+        bins = ("output.bin=100ns", "output.watch_nics=all")
+        self.check_estimate("traffic.size=512MiB", "hardware.preset=typical", *bins)
+
+    def test_many_faults(self) -> None:
+        self.check_estimate("job.steps=120", f"fault_process=[{FAULT_PROCESS}]")
+
+
+@unittest.skipUnless(can_create_namespaces(), "needs root and namespaces")
+class ControlGroupTest(CliTestCase):
+    """A private mount shows the directory "groups" as /sys/fs/cgroup."""
+
+    def make_command(self, *options: str) -> list[str]:
+        script = 'mount --bind groups /sys/fs/cgroup && exec "$@"'
+        launcher = ["unshare", "--mount", "sh", "-c", script, "sh"]
+        return [*launcher, PROGRAM, "run", "job.toml", "--output=out", "--threads=1", *options]
+
+    def set_limit(self, name: str) -> None:
+        path = self.directory / "groups" / name
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_text("1000000\n")
+
+    def test_a_limit_of_version_1_refuses_the_run(self) -> None:
+        self.set_limit("memory/memory.limit_in_bytes")
+
+        result = run_program(self.make_command(), self.directory)
+
+        self.assertEqual(result.returncode, 2)
+        self.assertIn("the run needs about", result.stderr)
+
+    def test_a_run_that_exhausts_its_memory_keeps_its_steps(self) -> None:
+        (self.directory / "groups").mkdir()
+        path = self.directory / "out/writes.csv"
+        command = self.make_command("--set=job.steps=80000")
+        process = self.enterContext(
+            subprocess.Popen(command, cwd=self.directory, stderr=subprocess.PIPE, text=True)
+        )
+        self.addCleanup(process.kill)
+        wait_until(lambda: path.exists() and path.stat().st_size > 100_000)
+
+        self.set_limit("memory.max")
+
+        self.assertIn("out of memory", process.communicate(timeout=PROGRAM_TIMEOUT_SECONDS)[1])
+        self.assertEqual(process.returncode, 3)
+        step_count = len(self.read_summary("out")["steps"])
+        self.assertGreater(step_count, 0)
+        self.assertEqual(len(self.read_rows("out/writes.csv")), step_count * 16 * 7)
