@@ -176,7 +176,7 @@ int AddressVector::remove_names(fid_av* handle, fi_addr_t* addresses, std::size_
       return -FI_EINVAL;
     }
     run_operation([&] {
-      vector.domain_->remove_peer(*name);
+      vector.domain_->remove_peer(*name, vector);
       return 0;
     });
     vector.names_[address].reset();

@@ -2,7 +2,20 @@
 
 #include <utility>
 
+#include "base/error.hpp"
+#include "provider/object.hpp"
+
 namespace spray::provider {
+
+template <typename Function>
+void Channel::run_or_fail(Function function) {
+  try {
+    function();
+  } catch (...) {
+    convert_current_exception();
+    fail_channel();
+  }
+}
 
 void Channel::send_greeting(spray_key peer_contact_key, spray_key local_contact_key) {
   if (!writes_.has_contact_key()) {
@@ -24,10 +37,10 @@ bool Channel::post_transmit(const Operation& operation, RmaTarget target) {
   } else if (operation.remote_data && sender_.has_backlog()) {
     is_accepted = false;  // Its completion at the peer would overtake those of the backlog.
   } else {
-    writes_.post_rma_write(operation, target);
+    is_accepted = writes_.post_rma_write(operation, target);
   }
   if (is_accepted) {
-    context_.begin_transmit(operation);
+    writes_.begin_transmit(operation);
   }
   has_retried_operation_ |= !is_accepted;
   return is_accepted;
@@ -35,19 +48,21 @@ bool Channel::post_transmit(const Operation& operation, RmaTarget target) {
 
 void Channel::handle_completion(const spray_completion& completion) {
   if (completion.kind == SPRAY_COMPLETION_SEND) {
-    writes_.handle_completion(completion.status);
+    run_or_fail([&] { writes_.handle_completion(completion.status); });
     return;
   }
   const auto kind =
       static_cast<NotificationKind>(completion.immediate >> kNotificationValueBitCount);
   const std::uint32_t upper_bits = has_upper_bits(kind) ? upper_bits_ : 0;
-  handle_notification({kind, upper_bits << kNotificationValueBitCount |
-                                 (completion.immediate & kNotificationValueMask)},
-                      completion.size);
-  // A peer that was only paused or partitioned does not know of the failure.
-  if (has_failed()) {
-    writes_.report_failure();
-  }
+  run_or_fail([&] {
+    handle_notification({kind, upper_bits << kNotificationValueBitCount |
+                                   (completion.immediate & kNotificationValueMask)},
+                        completion.size);
+    // A peer that was only paused or partitioned does not know of the failure.
+    if (has_failed()) {
+      writes_.report_failure();
+    }
+  });
 }
 
 void Channel::handle_notification(Notification notification, std::uint64_t size) {
@@ -61,8 +76,10 @@ void Channel::handle_notification(Notification notification, std::uint64_t size)
       upper_bits_ = value;
       break;
     case kRingRequest:
-      receive_ring_.emplace(context_, writes_);
-      is_ring_recalled_ = false;
+      if (!has_failed()) {
+        receive_ring_.emplace(context_, writes_);
+        is_ring_recalled_ = false;
+      }
       break;
     case kRingSize:
       ring_writer_.handle_size(value);
@@ -109,15 +126,13 @@ void Channel::handle_notification(Notification notification, std::uint64_t size)
 }
 
 void Channel::handle_records(std::size_t offset, std::size_t size) {
-  if (!receive_ring_) {
-    return;  // The peer was removed, and the channel has failed.
-  }
+  SPRAY_CHECK(receive_ring_.has_value());
   for (auto bytes = receive_ring_->consume_bytes(offset, size); !bytes.empty();) {
     const Record record = take_record(bytes);
     if (record.header.kind == RecordKind::kGrant) {
       sender_.handle_grant(record.header);
     } else if (record.header.kind == RecordKind::kReadRequest) {
-      reads_.answer_request(record.header);
+      reads_.handle_request(record.header);
     } else {
       handle_message(record);
     }
@@ -137,36 +152,40 @@ void Channel::handle_message(const Record& message) {
 // The connection is ordered, so grants go before payloads: behind one, a grant would keep the
 // opposite direction idle.
 void Channel::flush_writes() {
-  if (has_failed()) {
+  if (!has_failed()) {
+    run_or_fail([this] {
+      receiver_.flush_receipts();
+      receiver_.flush_grants();
+      ring_writer_.flush_requests();
+      sender_.flush_sends();
+      reads_.flush_replies();
+      writes_.flush_entries();
+    });
+  } else if (is_failure_handled_) {
+    writes_.flush_entries();
     fail_waiting_operations(writes_.get_failure());
-    if (is_ring_recalled_) {
+    if (is_ring_recalled_ && receive_ring_ && !receive_ring_->may_have_record()) {
       receive_ring_.reset();
-    } else if (receive_ring_) {
-      receive_ring_->revoke_region();
     }
-  } else {
-    receiver_.flush_receipts();
-    ring_writer_.flush_requests();
-    sender_.flush_sends();
   }
-  writes_.flush_entries();
 }
 
-void Channel::check_liveness() {
+bool Channel::check_liveness() {
   if (has_failed()) {
     if (peer_use_ == PeerUse::kNamed) {
-      writes_.report_failure();
+      run_or_fail([this] { writes_.report_failure(); });
     }
-    return;
+    return false;
   }
   const bool depends_on_peer = std::exchange(has_retried_operation_, false) ||
                                matcher_.has_receive(peer_) || sender_.is_waiting() ||
                                receiver_.is_waiting() || reads_.is_waiting() ||
                                (is_ring_recalled_ && receive_ring_);
-  if (depends_on_peer && writes_.is_empty()) {
-    writes_.append_notification({NotificationKind::kPeerStatus, 0});
-    flush_writes();
+  if (!depends_on_peer || !writes_.is_empty()) {
+    return false;
   }
+  writes_.append_notification({NotificationKind::kPeerStatus, 0});
+  return true;
 }
 
 void Channel::remove_peer() {
@@ -178,8 +197,12 @@ void Channel::remove_peer() {
 }
 
 void Channel::revoke_regions() {
-  fail_waiting_operations(SPRAY_WRITE_FLUSHED);
-  receive_ring_.reset();
+  is_failure_handled_ = has_failed();
+  if (receive_ring_) {
+    receive_ring_->revoke_region();
+  }
+  receiver_.revoke_regions();
+  reads_.revoke_regions();
 }
 
 void Channel::fail_waiting_operations(spray_write_status status) {

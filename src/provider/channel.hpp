@@ -9,6 +9,10 @@ namespace spray::provider {
 
 // Both directions of the protocol with one peer. Once the peer is unreachable, every operation that
 // involves it ends with an error. The writes that a call causes leave in flush_writes.
+//
+// A failure has three steps, so that no message is dropped whose send has succeeded:
+// revoke_regions, then handle_completion for all that libspray has queued, and then flush_writes,
+// which fails the operations that still wait.
 class Channel {
  public:
   Channel(ChannelContext& context, Matcher& matcher, spray_peer peer)
@@ -27,15 +31,17 @@ class Channel {
     receiver_.deliver_message(message.sequence, {message.header, message.payload}, receive);
   }
 
-  // Takes a completion of libspray that concerns the peer.
+  // Takes a completion of libspray that concerns the peer. In this function and the next two, an
+  // exception is logged, and causes fail_channel.
   void handle_completion(const spray_completion& completion);
 
   void flush_writes();
 
-  // If an operation depends on the peer and no write is outstanding, posts one, so that a dead
+  // If an operation depends on the peer and no write is outstanding, appends one, so that a dead
   // peer causes a timeout instead of an endless wait. After a failure it repeats the report to the
   // peer, whose receives may wait for the lost messages. Called periodically.
-  void check_liveness();
+  // Returns whether flush_writes is due.
+  bool check_liveness();
 
   // A directed FI_PEEK has found no message, so the application may be polling for one.
   void record_empty_peek() { has_retried_operation_ = true; }
@@ -46,8 +52,23 @@ class Channel {
   // Frees both sides' rings once the peer agrees or has failed. A later message gets a new ring.
   void remove_peer();
 
-  // Prepares for the endpoint's close. Only the destructor may follow.
+  // For a failure of this process or its endpoint.
+  void fail_channel() { writes_.fail_queue(SPRAY_WRITE_HOST_CRASHED); }
+
+  // Makes the peer's further records, payloads and replies fail. For a failure or a close.
   void revoke_regions();
+
+  // Whether the channel has failed, and revoke_regions has not been called since.
+  [[nodiscard]] bool needs_revocation() const { return has_failed() && !is_failure_handled_; }
+
+  [[nodiscard]] bool has_outstanding_writes() const { return !writes_.is_empty(); }
+  [[nodiscard]] bool has_unobserved_work() const { return writes_.has_unobserved_work(); }
+
+  // Whether flush_writes has left writes of the protocol for a later call.
+  [[nodiscard]] bool has_unposted_writes() const {
+    return !has_failed() &&
+           (writes_.has_deferred_entries() || ring_writer_.has_requests() || reads_.has_replies());
+  }
 
   [[nodiscard]] spray_peer get_peer() const { return peer_; }
 
@@ -64,6 +85,9 @@ class Channel {
  private:
   enum class PeerUse : std::uint8_t { kUnnamed, kNamed, kRemoved };
 
+  template <typename Function>
+  void run_or_fail(Function function);
+
   void handle_notification(Notification notification, std::uint64_t size);
   void handle_records(std::size_t offset, std::size_t size);
   void handle_message(const Record& message);
@@ -79,6 +103,7 @@ class Channel {
   bool has_retried_operation_ = false;  // A refused post or an empty peek, since check_liveness.
   bool is_ring_recalled_ = false;
   bool has_peer_failed_ = false;
+  bool is_failure_handled_ = false;
   WriteQueue writes_{context_, peer_};
   RingWriter ring_writer_{writes_};
   std::optional<ReceiveRing> receive_ring_;

@@ -87,11 +87,9 @@ ssize_t CompletionQueue::read_entries(fid_cq* handle, void* buffer, std::size_t 
     CompletionQueue& queue = convert_handle(handle);
     CompletionList& entries = queue.entries_;
     const auto lock = queue.domain_->lock_objects();
-    if (entries.empty() || count == 0) {
-      queue.domain_->make_progress();
-    }
+    const int error = entries.empty() || count == 0 ? queue.domain_->make_progress() : 0;
     if (entries.empty()) {
-      return -FI_EAGAIN;
+      return error != 0 ? error : -FI_EAGAIN;
     }
     if (fi_cq_err_entry& entry = entries.front(); entry.err != 0) {
       const bool fails_read = (entry.flags & kFailsQueueRead) != 0;

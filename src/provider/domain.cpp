@@ -86,12 +86,16 @@ Domain::Domain(Fabric& fabric, void* context) : Object(FI_CLASS_DOMAIN, context)
   mr = &memory_operations;
 }
 
-void Domain::add_messenger(Messenger& messenger) {
+void Domain::add_messenger(Messenger& messenger, const AddressVector& address_vector) {
   for (const auto& [key, region] : regions_) {
     messenger.expose_region(key, region.memory, region.access);
   }
   messenger.expect_peers(peer_count_);
-  messengers_.push_back(&messenger);
+  endpoints_.push_back({&messenger, &address_vector});
+}
+
+void Domain::remove_messenger(Messenger& messenger) {
+  std::erase_if(endpoints_, [&](const EnabledEndpoint& endpoint) { return endpoint.messenger == &messenger; });
 }
 
 spray_key Domain::add_region(std::span<std::byte> memory, std::uint64_t access) {
@@ -100,8 +104,8 @@ spray_key Domain::add_region(std::span<std::byte> memory, std::uint64_t access) 
     key = backend::draw_secret<spray_key>();
   } while (!regions_.emplace(key, ExposedRegion{memory, access}).second);
   try {
-    for (Messenger* messenger : messengers_) {
-      messenger->expose_region(key, memory, access);
+    for (const EnabledEndpoint& endpoint : endpoints_) {
+      endpoint.messenger->expose_region(key, memory, access);
     }
   } catch (...) {
     remove_region(key);
@@ -111,25 +115,49 @@ spray_key Domain::add_region(std::span<std::byte> memory, std::uint64_t access) 
 }
 
 void Domain::remove_region(spray_key key) {
-  for (Messenger* messenger : messengers_) {
-    messenger->revoke_region(key);
+  for (const EnabledEndpoint& endpoint : endpoints_) {
+    endpoint.messenger->revoke_region(key);
   }
   regions_.erase(key);
 }
 
 void Domain::expect_peers(std::size_t count) {
   peer_count_ = std::max(peer_count_, count);
-  for (Messenger* messenger : messengers_) {
-    messenger->expect_peers(count);
+  for (const EnabledEndpoint& endpoint : endpoints_) {
+    endpoint.messenger->expect_peers(count);
   }
 }
 
-void Domain::remove_peer(const Name& name) {
-  for (Messenger* messenger : messengers_) {
-    messenger->remove_peer(name);
+void Domain::remove_peer(const Name& name, const AddressVector& address_vector) {
+  for (const EnabledEndpoint& endpoint : endpoints_) {
+    if (endpoint.address_vector == &address_vector) {
+      endpoint.messenger->remove_peer(name);
+    }
   }
 }
 
-void Domain::make_progress() { std::ranges::for_each(messengers_, &Messenger::make_progress); }
+int Domain::make_progress() {
+  progress_thread_.record_application_poll();
+  int result = 0;
+  for (const EnabledEndpoint& endpoint : endpoints_) {
+    result = run_operation([&] {
+      endpoint.messenger->make_progress();
+      return result;
+    });
+  }
+  return result;
+}
+
+bool Domain::make_background_progress() {
+  const auto lock = lock_objects();
+  bool has_completion = false;
+  for (const EnabledEndpoint& endpoint : endpoints_) {
+    run_operation([&] {
+      has_completion |= endpoint.messenger->needs_progress() && endpoint.messenger->make_progress();
+      return 0;
+    });
+  }
+  return has_completion;
+}
 
 }  // namespace spray::provider

@@ -20,13 +20,14 @@ inline constexpr std::size_t kMaxRingSize = 512 << 10;
 constexpr std::size_t compute_max_eager_size(std::size_t ring_size) { return ring_size / 4; }
 
 // Bytes of one peer's eager messages that an endpoint buffers until receives match them. Beyond
-// that, the peer uses the rendezvous protocol for every size.
+// that, the peer uses the rendezvous protocol for every size, except in inject calls.
 inline constexpr std::size_t kMaxBufferedSize = 4 << 20;
 inline constexpr std::size_t kBufferCreditThreshold = kMaxBufferedSize / 4;
 
 inline constexpr std::size_t kMaxInjectSize = compute_max_eager_size(kMinRingSize);
 
-// Outstanding operations of an endpoint, in each direction.
+// Outstanding transmits of an endpoint. Sends and receives that wait for a match have no limit: a
+// refused operation could be the one on which all the others depend.
 inline constexpr std::size_t kQueueSize = 65'536;
 
 }  // namespace spray::provider

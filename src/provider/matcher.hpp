@@ -41,8 +41,6 @@ class Matcher {
   // `message` is a result of find_message.
   [[nodiscard]] UnexpectedMessage take_message(const UnexpectedMessage& message);
 
-  [[nodiscard]] std::size_t get_receive_count() const { return receives_.size(); }
-
  private:
   // The second part of a key is the posting order.
   using ReceiveMap = std::map<std::pair<SourceFilter, std::uint64_t>, Operation>;

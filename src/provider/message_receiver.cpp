@@ -22,12 +22,7 @@ void MessageReceiver::deliver_message(std::uint64_t sequence, const Record& mess
     entry = make_receive_entry(*receive, header);
   }
   if (header.kind == RecordKind::kAnnouncement) {
-    granted_receives_.push_back(
-        {header.id, sequence, receive, context_.endpoint.register_memory(destination)});
-    ring_.queue_request({.kind = RecordKind::kGrant,
-                         .id = header.id,
-                         .size = destination.size(),
-                         .destination_key = granted_receives_.back().region.get_key()});
+    matched_receives_.push_back({header.id, sequence, receive, destination, header.tag});
     if (receive) {
       pending_completions_[sequence].entry = entry;
     }
@@ -60,19 +55,38 @@ void MessageReceiver::handle_remote_write(std::uint64_t size, std::uint32_t remo
   add_ready_completion(next_sequence_++, entry);
 }
 
+// A closing endpoint has discarded its receives, so it confirms nothing.
 void MessageReceiver::flush_receipts() {
-  if (unreported_receipt_count_ != 0) {
-    const std::uint32_t count = std::exchange(unreported_receipt_count_, 0);
-    writes_.append_notification({NotificationKind::kReceipt, count})
-        .attach_counter(context_.unobserved_count);
+  if (unreported_receipt_count_ != 0 && !context_.is_closing) {
+    writes_.append_receipts(std::exchange(unreported_receipt_count_, 0));
+  }
+}
+
+void MessageReceiver::flush_grants() {
+  while (!matched_receives_.empty() && !context_.is_closing) {
+    GrantedReceive& receive = matched_receives_.front();
+    receive.region = context_.endpoint.register_memory(receive.destination);
+    ring_.queue_request({.kind = RecordKind::kGrant,
+                         .id = receive.id,
+                         .size = receive.destination.size(),
+                         .destination_key = receive.region.get_key()});
+    granted_receives_.splice(granted_receives_.end(), matched_receives_, matched_receives_.begin());
+  }
+}
+
+void MessageReceiver::revoke_regions() {
+  for (GrantedReceive& receive : granted_receives_) {
+    receive.region = {};
   }
 }
 
 void MessageReceiver::fail_receives(spray_write_status status) {
+  granted_receives_.splice(granted_receives_.end(), matched_receives_);
   for (const GrantedReceive& receive : std::exchange(granted_receives_, {})) {
     if (receive.operation) {
-      pending_completions_[receive.sequence] = {make_status_entry(*receive.operation, status),
-                                                true};
+      fi_cq_err_entry entry = make_status_entry(*receive.operation, status);
+      entry.tag = receive.message_tag;
+      pending_completions_[receive.sequence] = {entry, true};
     }
   }
   report_completions();

@@ -18,7 +18,7 @@ class MessageReceiver {
   // message before flush_receipts.
   [[nodiscard]] std::uint64_t accept_message(const RecordHeader& header);
 
-  // Discards the message if there is no `receive`.
+  // Discards the message if there is no `receive`. It makes no call of libspray, which could fail.
   void deliver_message(std::uint64_t sequence, const Record& message,
                        const std::optional<Operation>& receive);
 
@@ -26,18 +26,25 @@ class MessageReceiver {
   void handle_remote_write(std::uint64_t size, std::uint32_t remote_data);
 
   void flush_receipts();
+  // Registers the buffers of the announced messages that have matched, and queues their grants.
+  void flush_grants();
+
+  // Fails the peer's further payloads. Those that are placed can still be handled.
+  void revoke_regions();
 
   // Ends every receive that waits for a payload.
   void fail_receives(spray_write_status status);
 
-  [[nodiscard]] bool is_waiting() const { return !granted_receives_.empty(); }
+  [[nodiscard]] bool is_waiting() const { return !matched_receives_.empty() || !granted_receives_.empty(); }
 
  private:
   struct GrantedReceive {
     std::uint32_t id;
     std::uint64_t sequence;
     std::optional<Operation> operation;
-    Region region;
+    std::span<std::byte> destination;
+    std::uint64_t message_tag;
+    Region region = {};
   };
 
   struct PendingCompletion {
@@ -51,6 +58,7 @@ class MessageReceiver {
   ChannelContext& context_;
   WriteQueue& writes_;
   RingWriter& ring_;
+  std::list<GrantedReceive> matched_receives_;  // These wait for flush_grants.
   std::list<GrantedReceive> granted_receives_;  // In the order in which the payloads arrive.
   std::map<std::uint64_t, PendingCompletion> pending_completions_;  // By sequence number.
   std::uint64_t next_sequence_ = 0;

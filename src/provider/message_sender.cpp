@@ -33,22 +33,28 @@ void MessageSender::flush_sends() {
 }
 
 bool MessageSender::append_message(const Operation& operation) {
-  const RecordHeader header{.size = operation.buffer.size(),
-                            .flags = (operation.is_tagged() ? RecordHeader::kIsTagged : 0) |
-                                     (operation.remote_data ? RecordHeader::kHasRemoteData : 0),
+  const int flags = (operation.is_tagged() ? RecordHeader::kIsTagged : 0) |
+                    (operation.remote_data ? RecordHeader::kHasRemoteData : 0);
+  const RecordHeader header{.flags = static_cast<std::uint16_t>(flags),
+                            .size = operation.buffer.size(),
                             .remote_data = operation.remote_data.value_or(0),
                             .tag = operation.tag};
+  // An inject call has ended for the application, which may close the endpoint before any match.
+  const bool has_ended = operation.is_injected && !operation.reports_success;
   // A rendezvous ends in the receive buffer, which satisfies every completion level.
-  const bool is_eager = operation.level != CompletionLevel::kMatch &&
-                        header.size <= compute_max_eager_size(ring_.get_ring_size()) &&
-                        buffered_size_ + sizeof(header) + header.size <= kMaxBufferedSize;
+  const bool is_eager =
+      has_ended || (operation.level != CompletionLevel::kMatch &&
+                    header.size <= compute_max_eager_size(ring_.get_ring_size()) &&
+                    buffered_size_ + sizeof(header) + header.size <= kMaxBufferedSize);
   return is_eager ? append_eager_message(operation, header)
                   : append_announcement(operation, header);
 }
 
 bool MessageSender::append_eager_message(const Operation& operation, RecordHeader header) {
   const bool needs_receipt = operation.level == CompletionLevel::kDelivery;
-  header.flags |= needs_receipt ? RecordHeader::kNeedsReceipt : 0;
+  if (needs_receipt) {
+    header.flags |= RecordHeader::kNeedsReceipt;
+  }
   WriteQueue::Entry* entry = ring_.append_record(header, operation.buffer);
   if (entry == nullptr) {
     return false;
@@ -73,26 +79,28 @@ bool MessageSender::append_announcement(const Operation& operation, RecordHeader
   }
   const auto copied_bytes = operation.buffer.first(operation.is_injected ? header.size : 0);
   announced_sends_[header.id] = {operation, {copied_bytes.begin(), copied_bytes.end()}};
+  ++context_.announced_count;
   return true;
 }
 
 void MessageSender::append_payload(const RecordHeader& grant) {
   const auto node = announced_sends_.extract(grant.id);
   SPRAY_CHECK(!node.empty() && grant.size <= node.mapped().operation.buffer.size());
+  --context_.announced_count;
   auto& [operation, injected_bytes] = node.mapped();
+  std::size_t& write_count = unconfirmed_sends_.emplace_back(UnconfirmedSend{operation}).write_count;
   WriteQueue::Entry& entry =
       writes_.append_payload(grant.destination_key, operation.buffer.first(grant.size),
-                             {NotificationKind::kPayload, grant.id});
+                             {NotificationKind::kPayload, grant.id}, write_count);
   injected_bytes.resize(operation.is_injected ? grant.size : 0);
   entry.staged_bytes = std::move(injected_bytes);
-  entry.attach_counter(unconfirmed_sends_.emplace_back(UnconfirmedSend{operation}).write_count);
 }
 
 void MessageSender::finish_unconfirmed_sends(spray_write_status failure) {
   while (!unconfirmed_sends_.empty() && unconfirmed_sends_.front().write_count == 0 &&
          (receipt_count_ != 0 || failure != SPRAY_WRITE_OK)) {
     const bool has_receipt = receipt_count_ != 0;
-    context_.finish_transmit(unconfirmed_sends_.front().operation,
+    writes_.finish_transmit(unconfirmed_sends_.front().operation,
                              has_receipt ? SPRAY_WRITE_OK : failure);
     unconfirmed_sends_.pop_front();
     receipt_count_ -= has_receipt ? 1 : 0;
@@ -101,12 +109,13 @@ void MessageSender::finish_unconfirmed_sends(spray_write_status failure) {
 
 void MessageSender::fail_sends(spray_write_status status) {
   grants_.clear();
+  context_.announced_count -= announced_sends_.size();
   for (const auto& [id, send] : std::exchange(announced_sends_, {})) {
-    context_.finish_transmit(send.operation, status);
+    writes_.finish_transmit(send.operation, status);
   }
   finish_unconfirmed_sends(status);
   for (const Operation& operation : std::exchange(backlog_, {})) {
-    context_.finish_transmit(operation, status);
+    writes_.finish_transmit(operation, status);
   }
 }
 

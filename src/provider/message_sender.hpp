@@ -13,7 +13,7 @@ class MessageSender {
       : context_(context), writes_(writes), ring_(ring) {}
 
   // A send waits in a backlog while the ring is absent or full. An injected one is refused instead,
-  // because its application has no reason to poll until the backlog has left.
+  // since its buffer is valid only during the call.
   [[nodiscard]] bool post_send(const Operation& operation);
 
   // Ends the confirmed sends. Appends the backlog as far as the ring has space, and then the

@@ -1,5 +1,7 @@
 #include "provider/messenger.hpp"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 
 #include "base/error.hpp"
@@ -10,16 +12,24 @@ namespace {
 
 constexpr std::chrono::milliseconds kLivenessPeriod{500};
 
-// A closing endpoint abandons its injected operations when none has ended for this long.
-constexpr std::chrono::milliseconds kLingerTimeout{500};
+// The longest poll of a call that waits, between two checks of its condition.
+constexpr std::chrono::milliseconds kWaitPeriod{10};
+
+// A closing endpoint abandons its unobserved operations when no transmit has ended for this long.
+// It is libspray's default timeout, within which a silent peer is not considered dead.
+constexpr std::chrono::seconds kLingerTimeout{5};
+
+// No more completions than this can precede a given one in libspray's queue: docs/api.md#limits.
+constexpr std::size_t kMaxDrainCount = std::size_t{4} * SPRAY_MAX_OUTSTANDING_WRITES;
 
 }  // namespace
 
 Messenger::Messenger(const spray_options& options, CompletionList& transmit_completions,
-                     CompletionList& receive_completions, bool has_directed_receive)
+                     CompletionList& receive_completions, ProgressThread& progress_thread, bool has_directed_receive)
     : endpoint_(std::in_place, options),
       context_{*endpoint_, transmit_completions, receive_completions},
       contact_region_(endpoint_->register_memory({})),
+      progress_thread_(progress_thread),
       has_directed_receive_(has_directed_receive) {
   endpoint_->defer_acknowledgements();
 }
@@ -29,6 +39,7 @@ Messenger::Messenger(const spray_options& options, CompletionList& transmit_comp
 Messenger::~Messenger() {
   const std::size_t transmit_entry_count = context_.transmit_completions.size();
   const std::size_t receive_entry_count = context_.receive_completions.size();
+  context_.is_closing = true;
   matcher_ = {};
   run_operation([this] {
     linger_before_close();
@@ -44,13 +55,30 @@ Messenger::~Messenger() {
   context_.receive_completions.resize(receive_entry_count);
 }
 
+// A channel with unobserved work keeps its regions: a rejected write would fail the peer's side,
+// which would then reject that work.
 void Messenger::linger_before_close() {
   using Clock = std::chrono::steady_clock;
   auto deadline = Clock::now() + kLingerTimeout;
-  for (auto now = Clock::now(); context_.unobserved_count != 0 && now < deadline;
-       now = Clock::now()) {
+  while (true) {
+    std::size_t lingering_count = 0;
+    for (auto& [peer, channel] : channels_) {
+      if (channel.has_unobserved_work()) {
+        ++lingering_count;
+      } else {
+        channel.revoke_regions();
+      }
+    }
+    if (lingering_count == 0) {
+      return;
+    }
+    if (Clock::now() >= deadline) {
+      throw RunError(fmt::format(
+          "fi_close discards operations without a completion: {} peers have taken none for {} s",
+          lingering_count, kLingerTimeout.count()));
+    }
     const std::size_t previous_count = context_.transmit_count;
-    poll_endpoint(deadline - now);
+    poll_endpoint(kWaitPeriod);
     if (context_.transmit_count < previous_count) {
       deadline = Clock::now() + kLingerTimeout;
     }
@@ -66,20 +94,24 @@ void Messenger::expose_region(spray_key key, std::span<std::byte> memory, std::u
     writable_regions_.emplace(key, endpoint_->register_memory(memory, key));
   }
   if ((access & FI_REMOTE_READ) != 0) {
-    context_.readable_regions[key].memory = memory;
+    context_.readable_regions[key] = std::make_shared<ReadableRegion>(ReadableRegion{memory});
   }
 }
 
 void Messenger::revoke_region(spray_key key) {
   writable_regions_.erase(key);
-  // New requests do not find the extracted region, and the replies' pointers to it stay valid.
-  const auto region = context_.readable_regions.extract(key);
+  const auto node = context_.readable_regions.extract(key);
+  if (node.empty()) {
+    return;
+  }
+  const std::shared_ptr<ReadableRegion>& region = node.mapped();
   run_operation([&] {
-    while (!region.empty() && region.mapped().reply_count != 0) {
-      poll_endpoint(kLivenessPeriod);
+    while (region.use_count() > 1) {
+      poll_endpoint(kWaitPeriod);
     }
     return 0;
   });
+  region->memory = {};
 }
 
 void Messenger::expect_peers(std::size_t count) {
@@ -96,12 +128,17 @@ void Messenger::remove_peer(const Name& name) {
 
 bool Messenger::post_transmit(const Name& destination, const Operation& operation, RmaTarget target,
                               bool has_successor) {
-  if (context_.transmit_count >= kQueueSize) {
+  if (endpoint_failure_) {
+    std::rethrow_exception(endpoint_failure_);
+  }
+  if (context_.transmit_count - context_.announced_count >= kQueueSize) {
     return false;
   }
   Channel& channel = open_channel(destination);
   const bool is_accepted = channel.post_transmit(operation, target);
-  if (!has_successor) {
+  if (has_successor) {
+    progress_thread_.request_poll();
+  } else {
     flush_channels();
   }
   return is_accepted;
@@ -109,18 +146,14 @@ bool Messenger::post_transmit(const Name& destination, const Operation& operatio
 
 // A grant waits for the next transmit call or poll. In an exchange it then shares a write with the
 // announcement that follows, and the peer can send its own grant ahead of its payload.
-bool Messenger::post_receive(const Operation& receive, const Name* source) {
+void Messenger::post_receive(const Operation& receive, const Name* source) {
   const SourceFilter filter = make_filter(source);
   if (const UnexpectedMessage* match = matcher_.find_message(receive, filter)) {
     const UnexpectedMessage message = matcher_.take_message(*match);
     get_channel(message.source).deliver_message(message, receive);
-    return true;
+  } else {
+    matcher_.add_receive(receive, filter);
   }
-  if (matcher_.get_receive_count() >= kQueueSize) {
-    return false;
-  }
-  matcher_.add_receive(receive, filter);
-  return true;
 }
 
 void Messenger::peek_message(const Operation& receive, const Name* source, std::uint64_t flags) {
@@ -176,21 +209,32 @@ bool Messenger::cancel_receive(void* context) {
   return receive.has_value();
 }
 
-Channel& Messenger::get_channel(spray_peer peer) {
-  Channel& channel = channels_.try_emplace(peer, context_, matcher_, peer).first->second;
-  expect_peers(channels_.size());
+void Messenger::schedule_channel(Channel& channel) {
   if (unflushed_channels_.empty() || unflushed_channels_.back() != &channel) {
     unflushed_channels_.push_back(&channel);
   }
+}
+
+Channel& Messenger::get_channel(spray_peer peer) {
+  Channel& channel = channels_.try_emplace(peer, context_, matcher_, peer).first->second;
+  expect_peers(channels_.size());
+  schedule_channel(channel);
   return channel;
 }
 
 Channel& Messenger::connect_channel(const Name& name) {
-  auto entry = peers_.find(name);
-  if (entry == peers_.end()) {
-    entry = peers_.emplace(name, endpoint_->connect_peer(name.expand_address())).first;
+  if (const auto entry = peers_.find(name); entry != peers_.end()) {
+    return get_channel(entry->second);
   }
-  return get_channel(entry->second);
+  const spray_peer peer = endpoint_->connect_peer(name.expand_address());
+  // That call has cleared the peer's error state. If the peer has opened the channel, a write may
+  // have failed already, and the channel must learn of it before it posts past the gap.
+  if (get_channel(peer).has_outstanding_writes()) {
+    drain_completions();
+    flush_channels();
+  }
+  peers_.emplace(name, peer);
+  return get_channel(peer);
 }
 
 Channel& Messenger::open_channel(const Name& name) {
@@ -212,41 +256,106 @@ spray_write_status Messenger::find_source_failure(SourceFilter source) const {
 }
 
 void Messenger::flush_channels() {
-  for (Channel* channel : unflushed_channels_) {
-    channel->flush_writes();
-    if (channel->is_failed_source()) {
-      failed_sources_.insert(channel->get_peer());
-    } else {
-      failed_sources_.erase(channel->get_peer());
+  while (!unflushed_channels_.empty()) {
+    bool has_revoked = false;
+    for (Channel* channel : unflushed_channels_) {
+      if (channel->needs_revocation()) {
+        channel->revoke_regions();
+        has_revoked = true;
+      }
     }
+    if (has_revoked) {
+      drain_completions();  // It can fail further channels.
+      continue;
+    }
+    for (Channel* channel : unflushed_channels_) {
+      flush_channel(*channel);
+    }
+    std::erase_if(unflushed_channels_,
+                  [](const Channel* channel) { return !channel->needs_revocation(); });
   }
-  unflushed_channels_.clear();
   if (const spray_write_status failure = find_source_failure({}); failure != SPRAY_WRITE_OK) {
     for (const Operation& receive : matcher_.take_receives({})) {
       context_.receive_completions.push_back(make_status_entry(receive, failure));
     }
   }
+  if (std::exchange(has_deferred_acknowledgements_, false)) {
+    // Sends the ACKs that no grant or credit has carried, before the application sees a message.
+    // The next poll repeats an error.
+    spray_post_writes(endpoint_->get_handle(), nullptr, 0);
+  }
+  if (needs_progress()) {
+    progress_thread_.request_poll();
+  }
 }
 
-void Messenger::poll_endpoint(std::chrono::nanoseconds timeout) {
-  flush_channels();
+void Messenger::flush_channel(Channel& channel) {
+  channel.flush_writes();
+  const auto update_set = [&](std::set<spray_peer>& peers, bool is_member) {
+    if (is_member) {
+      peers.insert(channel.get_peer());
+    } else {
+      peers.erase(channel.get_peer());
+    }
+  };
+  update_set(failed_sources_, channel.is_failed_source());
+  update_set(blocked_channels_, channel.has_unposted_writes());
+}
+
+std::size_t Messenger::handle_completions(std::chrono::nanoseconds timeout) {
   std::array<spray_completion, 256> buffer;
-  bool has_received = false;
-  for (const spray_completion& completion : endpoint_->poll_completions(buffer, timeout)) {
-    get_channel(completion.peer).handle_completion(completion);
-    has_received |= completion.kind == SPRAY_COMPLETION_RECEIVE;
+  std::span<const spray_completion> completions;
+  try {
+    completions = endpoint_->poll_completions(buffer, timeout);
+  } catch (const Error&) {
+    if (!std::exchange(endpoint_failure_, std::current_exception())) {
+      for (auto& [peer, channel] : channels_) {
+        channel.fail_channel();
+        schedule_channel(channel);
+      }
+    }
   }
+  if (context_.write_count == SPRAY_MAX_OUTSTANDING_WRITES) {
+    // A completion of any peer makes space for their writes.
+    for (const spray_peer peer : blocked_channels_) {
+      get_channel(peer);
+    }
+  }
+  for (const spray_completion& completion : completions) {
+    get_channel(completion.peer).handle_completion(completion);
+    has_deferred_acknowledgements_ |= completion.kind == SPRAY_COMPLETION_RECEIVE;
+  }
+  return completions.size();
+}
+
+// Without credits the peers' records cease, but their RMA writes need not.
+void Messenger::drain_completions() {
+  for (std::size_t total_count = 0; total_count < kMaxDrainCount;) {
+    const std::size_t count = handle_completions({});
+    if (count == 0) {
+      return;
+    }
+    total_count += count;
+  }
+}
+
+bool Messenger::poll_endpoint(std::chrono::nanoseconds timeout) {
   flush_channels();
-  if (has_received) {
-    // Sends the ACKs that no grant or credit has carried, before the application sees a message.
-    endpoint_->post_writes({});
+  const bool has_completion = handle_completions(timeout) != 0;
+  flush_channels();
+  if (endpoint_failure_) {
+    std::rethrow_exception(endpoint_failure_);
   }
   if (const auto now = std::chrono::steady_clock::now(); now >= next_liveness_check_) {
     next_liveness_check_ = now + kLivenessPeriod;
     for (auto& [peer, channel] : channels_) {
-      channel.check_liveness();
+      if (channel.check_liveness()) {
+        schedule_channel(channel);
+      }
     }
+    flush_channels();
   }
+  return has_completion;
 }
 
 }  // namespace spray::provider

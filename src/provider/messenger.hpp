@@ -1,33 +1,35 @@
 #pragma once
 
 #include <chrono>
+#include <exception>
 #include <set>
 #include <unordered_map>
 
 #include "provider/channel.hpp"
 #include "provider/name.hpp"
+#include "provider/progress_thread.hpp"
 
 namespace spray::provider {
 
-// One libspray endpoint and its channels. Not thread-safe. The post functions return false if the
+// One libspray endpoint and its channels. Not thread-safe. post_transmit returns false if the
 // application must retry.
 class Messenger {
  public:
-  // Both lists must outlive the messenger. With `has_directed_receive`, a receive without a source
+  // Both lists and `progress_thread` must outlive the messenger. With `has_directed_receive`, a receive without a source
   // depends on every peer, and fails if one has. Otherwise it is a buffer that never fails.
   Messenger(const spray_options& options, CompletionList& transmit_completions,
-            CompletionList& receive_completions, bool has_directed_receive);
+            CompletionList& receive_completions, ProgressThread& progress_thread, bool has_directed_receive);
   Messenger(const Messenger&) = delete;
   Messenger& operator=(const Messenger&) = delete;
-  // Discards the outstanding operations, with no completions. It first lingers for injected ones,
-  // since the application cannot know when they end.
+  // Discards the outstanding operations, with no completions. It first lingers for the unobserved
+  // ones, since the application cannot know when they end.
   ~Messenger();
 
   [[nodiscard]] Name get_name() const;
 
   // `access` has FI_REMOTE_READ, FI_REMOTE_WRITE or both.
   void expose_region(spray_key key, std::span<std::byte> memory, std::uint64_t access);
-  // Waits for the replies to reads of the region.
+  // Waits until the replies to reads of the region have been copied.
   void revoke_region(spray_key key);
 
   // Later rings get the share of memory that `count` peers leave each.
@@ -39,7 +41,7 @@ class Messenger {
                                    RmaTarget target, bool has_successor);
 
   // A null `source` stands for every peer.
-  [[nodiscard]] bool post_receive(const Operation& receive, const Name* source);
+  void post_receive(const Operation& receive, const Name* source);
 
   // FI_PEEK, to which `flags` may add FI_CLAIM or FI_DISCARD. Throws InputError if the context of a
   // claim is null or in use.
@@ -51,7 +53,13 @@ class Messenger {
   // Returns false if no unmatched receive has `context`.
   bool cancel_receive(void* context);
 
-  void make_progress() { poll_endpoint({}); }
+  // Returns whether there was a completion. Throws Error if libspray's endpoint has failed.
+  bool make_progress() { return poll_endpoint({}); }
+
+  // Whether a transmit, or an answer that a peer waits for, may depend on make_progress.
+  [[nodiscard]] bool needs_progress() const {
+    return !endpoint_failure_ && (context_.transmit_count != 0 || !blocked_channels_.empty());
+  }
 
  private:
   struct NameHash {
@@ -59,6 +67,7 @@ class Messenger {
   };
 
   // These also schedule the channel for flush_channels.
+  void schedule_channel(Channel& channel);
   Channel& get_channel(spray_peer peer);
   Channel& connect_channel(const Name& name);
   // For an operation that names the peer. Greets the peer at the first contact.
@@ -68,7 +77,13 @@ class Messenger {
   // Returns the status with which an unmatched receive from `source` fails, or SPRAY_WRITE_OK.
   [[nodiscard]] spray_write_status find_source_failure(SourceFilter source) const;
   void flush_channels();
-  void poll_endpoint(std::chrono::nanoseconds timeout);
+  void flush_channel(Channel& channel);
+  // Returns the number of completions. An error of libspray sets `endpoint_failure_`, and fails
+  // every channel.
+  std::size_t handle_completions(std::chrono::nanoseconds timeout);
+  // Handles every completion that libspray has queued before the call, and flushes no channel.
+  void drain_completions();
+  bool poll_endpoint(std::chrono::nanoseconds timeout);
   void linger_before_close();
 
   std::optional<Endpoint> endpoint_;
@@ -80,6 +95,10 @@ class Messenger {
   std::unordered_map<spray_peer, Channel> channels_;
   std::unordered_map<Name, spray_peer, NameHash> peers_;
   std::vector<Channel*> unflushed_channels_;  // May have duplicates.
+  std::set<spray_peer> blocked_channels_;     // Those for which has_unposted_writes holds.
+  ProgressThread& progress_thread_;
+  std::exception_ptr endpoint_failure_;
+  bool has_deferred_acknowledgements_ = false;
   bool has_directed_receive_;
   std::set<spray_peer> failed_sources_;  // The channels for which is_failed_source holds.
   std::chrono::steady_clock::time_point next_liveness_check_;

@@ -41,6 +41,9 @@ struct Operation {
   bool is_injected = false;  // `buffer` is valid only during the call.
 
   [[nodiscard]] bool is_tagged() const { return (completion_flags & FI_TAGGED) != 0; }
+  // Whether the application may close the endpoint while this operation is outstanding, and still
+  // expect its effect.
+  [[nodiscard]] bool is_unobserved() const { return is_injected || !reports_success; }
 };
 
 // The remote range of an RMA operation, whose size is that of the local buffer.

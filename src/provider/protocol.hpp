@@ -8,7 +8,7 @@
 // The records and notifications of the message protocol, which docs/libfabric.md describes.
 namespace spray::provider {
 
-enum class RecordKind : std::uint32_t {
+enum class RecordKind : std::uint16_t {
   kEagerMessage,  // `size` bytes of payload follow the header.
   kAnnouncement,  // A message whose payload waits for a grant.
   kGrant,         // Asks for the first `size` bytes of the announced message `id`.
@@ -17,16 +17,18 @@ enum class RecordKind : std::uint32_t {
 
 // Starts each record of a receive ring. Records are not aligned.
 struct RecordHeader {
-  static constexpr std::uint32_t kIsTagged = 1;
-  static constexpr std::uint32_t kHasRemoteData = 2;
-  static constexpr std::uint32_t kNeedsReceipt = 4;
+  static constexpr std::uint16_t kIsTagged = 1;
+  static constexpr std::uint16_t kHasRemoteData = 2;
+  static constexpr std::uint16_t kNeedsReceipt = 4;
 
   RecordKind kind = RecordKind::kEagerMessage;
+  std::uint16_t flags = 0;  // Messages only.
   std::uint32_t id = 0;  // Returned by the notification of the requested bytes.
   std::uint64_t size = 0;
+  // The ring's key plus the size of its earlier records. It tells a new record from stale bytes.
+  std::uint32_t stream_offset = 0;
 
   // Messages only.
-  std::uint32_t flags = 0;
   std::uint32_t remote_data = 0;
   std::uint64_t tag = 0;
 

@@ -136,9 +136,9 @@ int RdmEndpoint::enable_endpoint() {
     return direction.queue ? (*direction.queue)->get_entries() : unbound_completions_;
   };
   messenger_.emplace(options, get_completions(transmit_), get_completions(receive_),
-                     has_directed_receive_);
+                     domain_->get_progress_thread(), has_directed_receive_);
   try {
-    domain_->add_messenger(*messenger_);
+    domain_->add_messenger(*messenger_, **address_vector_);
   } catch (...) {
     messenger_.reset();
     throw;
@@ -223,7 +223,8 @@ ssize_t RdmEndpoint::post_receive(const fi_msg_tagged& message, std::uint64_t ki
       messenger_->peek_message(*operation, source, flags);
       return 0;
     }
-    return messenger_->post_receive(*operation, source) ? 0 : -FI_EAGAIN;
+    messenger_->post_receive(*operation, source);
+    return 0;
   });
 }
 
@@ -258,8 +259,8 @@ ssize_t RdmEndpoint::post_transmit(const fi_msg_tagged& message, std::uint64_t k
       return 0;
     }
     // Some applications, fi_pingpong among them, retry without reading a completion queue.
-    domain_->make_progress();
-    return -FI_EAGAIN;
+    const int error = domain_->make_progress();
+    return error != 0 ? error : -FI_EAGAIN;
   });
 }
 

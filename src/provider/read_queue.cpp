@@ -1,10 +1,18 @@
 #include "provider/read_queue.hpp"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/error.hpp"
 
 namespace spray::provider {
+namespace {
+
+constexpr std::size_t kMaxReplyPartSize = 256 << 10;
+constexpr std::size_t kMaxStagedReplySize = 4 << 20;  // For each peer.
+constexpr std::size_t kWriteOverhead = 512;  // The memory of a write here and in libspray.
+
+}  // namespace
 
 void ReadQueue::post_read(const Operation& operation, RmaTarget target) {
   const std::uint32_t id = next_id_++ & kNotificationValueMask;
@@ -26,35 +34,63 @@ void ReadQueue::handle_reply(std::uint32_t id) {
   if (reads_.empty() || reads_.front().id != id) {
     return;  // The read has already failed.
   }
-  context_.finish_transmit(reads_.front().operation, std::exchange(next_status_, SPRAY_WRITE_OK));
+  writes_.finish_transmit(reads_.front().operation, std::exchange(next_status_, SPRAY_WRITE_OK));
   reads_.pop_front();
 }
 
-void ReadQueue::fail_reads(spray_write_status status) {
-  for (const Read& read : std::exchange(reads_, {})) {
-    context_.finish_transmit(read.operation, status);
+void ReadQueue::revoke_regions() {
+  for (Read& read : reads_) {
+    read.region = {};
   }
 }
 
-void ReadQueue::answer_request(const RecordHeader& request) {
-  const Notification reply{NotificationKind::kReadReply, request.id};
+void ReadQueue::fail_reads(spray_write_status status) {
+  replies_.clear();
+  for (const Read& read : std::exchange(reads_, {})) {
+    writes_.finish_transmit(read.operation, status);
+  }
+}
+
+void ReadQueue::handle_request(const RecordHeader& request) {
+  const auto region = context_.readable_regions.find(request.region_key);
+  replies_.push_back({request, region == context_.readable_regions.end() ? nullptr : region->second});
+}
+
+void ReadQueue::flush_replies() {
+  while (!replies_.empty() && staged_size_ < kMaxStagedReplySize) {
+    if (append_reply_part(replies_.front())) {
+      replies_.pop_front();
+    }
+  }
+}
+
+bool ReadQueue::append_reply_part(Reply& reply) {
+  const RecordHeader& request = reply.request;
+  const Notification notification{NotificationKind::kReadReply, request.id};
   const auto refuse_request = [&](spray_write_status status) {
     writes_.append_notification({NotificationKind::kReadStatus, status});
-    writes_.append_notification(reply);
+    writes_.append_notification(notification).attach_counter(staged_size_, 2 * kWriteOverhead);
+    return true;
   };
-  const auto region = context_.readable_regions.find(request.region_key);
-  if (region == context_.readable_regions.end()) {
-    refuse_request(SPRAY_WRITE_INVALID_KEY);
-    return;
+  if (!reply.region) {
+    return refuse_request(SPRAY_WRITE_INVALID_KEY);
   }
-  auto& [memory, reply_count] = region->second;
+  const std::span<const std::byte> memory = reply.region->memory;
   if (request.region_offset > memory.size() ||
       request.size > memory.size() - request.region_offset) {
-    refuse_request(SPRAY_WRITE_OUT_OF_BOUNDS);
-    return;
+    return refuse_request(SPRAY_WRITE_OUT_OF_BOUNDS);
   }
-  const auto source = memory.subspan(request.region_offset, request.size);
-  writes_.append_payload(request.destination_key, source, reply).attach_counter(reply_count);
+  const auto part = memory.subspan(request.region_offset + reply.copied_size,
+                                   std::min(request.size - reply.copied_size, kMaxReplyPartSize));
+  const bool is_last = reply.copied_size + part.size() == request.size;
+  std::vector bytes(part.begin(), part.end());
+  WriteQueue::Entry& entry =
+      writes_.append_write({request.destination_key, reply.copied_size}, {},
+                           is_last ? std::optional{notification} : std::nullopt);
+  entry.staged_bytes = std::move(bytes);
+  entry.attach_counter(staged_size_, part.size() + kWriteOverhead);
+  reply.copied_size += part.size();
+  return is_last;
 }
 
 }  // namespace spray::provider

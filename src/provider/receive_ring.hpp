@@ -24,8 +24,14 @@ class ReceiveRing {
   // Returns the bytes of a kRecords write, which are valid until `writes` is flushed.
   [[nodiscard]] std::span<const std::byte> consume_bytes(std::size_t offset, std::size_t size);
 
+  [[nodiscard]] spray_key get_key() const { return region_.get_key(); }
+
   // Fails the peer's further writes. Those that are placed can still be consumed.
   void revoke_region() { region_ = {}; }
+
+  // After revoke_region: false if no further write can be notified. The notification of a placed
+  // write waits for all earlier writes, which a paused peer can supply at any later time.
+  [[nodiscard]] bool may_have_record() const;
 
  private:
   WriteQueue& writes_;
@@ -33,6 +39,7 @@ class ReceiveRing {
   // NOLINTNEXTLINE(modernize-avoid-c-arrays): uninitialized pages take no physical memory.
   std::unique_ptr<std::byte[]> bytes_;
   Region region_;
+  std::uint32_t stream_offset_;  // Of the next record.
   std::size_t offset_ = 0;
   std::size_t unreported_size_ = 0;
 };

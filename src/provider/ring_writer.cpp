@@ -4,7 +4,7 @@
 
 namespace spray::provider {
 
-WriteQueue::Entry* RingWriter::append_record(const RecordHeader& header,
+WriteQueue::Entry* RingWriter::append_record(RecordHeader header,
                                              std::span<const std::byte> payload) {
   if (!std::exchange(is_requested_, true)) {
     writes_.append_notification({NotificationKind::kRingRequest});
@@ -24,6 +24,8 @@ WriteQueue::Entry* RingWriter::append_record(const RecordHeader& header,
         Notification{NotificationKind::kRecords, static_cast<std::uint32_t>(offset)});
     entry->staged_bytes.reserve(size);
   }
+  header.stream_offset = stream_offset_;
+  stream_offset_ += static_cast<std::uint32_t>(size);
   for (const auto bytes : {std::as_bytes(std::span{&header, 1}), payload}) {
     entry->staged_bytes.insert(entry->staged_bytes.end(), bytes.begin(), bytes.end());
   }
@@ -39,7 +41,7 @@ void RingWriter::flush_requests() {
 }
 
 void RingWriter::handle_key(spray_key key) {
-  key_ = key;
+  stream_offset_ = key_ = key;
   ring_size_ = free_size_ = offered_size_;
 }
 

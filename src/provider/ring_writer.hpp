@@ -11,12 +11,13 @@ class RingWriter {
   explicit RingWriter(WriteQueue& writes) : writes_(writes) {}
 
   // Returns the write that carries the record, or null if the ring is absent or lacks the space.
-  [[nodiscard]] WriteQueue::Entry* append_record(const RecordHeader& header,
+  [[nodiscard]] WriteQueue::Entry* append_record(RecordHeader header,
                                                  std::span<const std::byte> payload = {});
 
   // Holds a record without payload until flush_requests finds space for it.
   void queue_request(const RecordHeader& header) { requests_.push_back(header); }
   void flush_requests();
+  [[nodiscard]] bool has_requests() const { return !requests_.empty(); }
 
   void handle_size(std::uint32_t size) { offered_size_ = size; }
   void handle_key(spray_key key);
@@ -38,6 +39,7 @@ class RingWriter {
   std::size_t ring_size_ = 0;
   std::size_t free_size_ = 0;
   std::size_t offset_ = 0;
+  std::uint32_t stream_offset_ = 0;
 };
 
 }  // namespace spray::provider

@@ -9,9 +9,29 @@ namespace {
 // The largest write of a simulated cluster.
 constexpr std::size_t kMaxPayloadWriteSize = 1 << 30;
 
+std::uint32_t encode_notification(Notification notification) {
+  return static_cast<std::uint32_t>(notification.kind) << kNotificationValueBitCount |
+         (notification.value & kNotificationValueMask);
+}
+
+spray_write make_write(spray_peer peer, RmaTarget target, std::span<const std::byte> source,
+                       std::optional<Notification> notification) {
+  spray_write write{};
+  write.peer = peer;
+  write.key = target.key;
+  write.remote_offset = target.offset;
+  write.source = source.data();
+  write.size = source.size();
+  if (notification) {
+    write.flags = SPRAY_WRITE_WITH_IMMEDIATE;
+    write.immediate = encode_notification(*notification);
+  }
+  return write;
+}
+
 bool is_rejected_rma_write(const WriteQueue::Entry& entry, spray_write_status status) {
   return (status == SPRAY_WRITE_INVALID_KEY || status == SPRAY_WRITE_OUT_OF_BOUNDS) &&
-         !entry.operations.empty() && (entry.operations.front().completion_flags & FI_RMA) != 0;
+         entry.rejection == SPRAY_WRITE_OK && !entry.operations.empty() && (entry.operations.front().completion_flags & FI_RMA) != 0;
 }
 
 }  // namespace
@@ -28,27 +48,33 @@ WriteQueue::Entry& WriteQueue::append_write(RmaTarget target, std::span<const st
 
 WriteQueue::Entry& WriteQueue::append_entry(RmaTarget target, std::span<const std::byte> source,
                                             std::optional<Notification> notification) {
-  spray_write write{};
-  write.peer = peer_;
-  write.key = target.key;
-  write.remote_offset = target.offset;
-  write.source = source.data();
-  write.size = source.size();
-  if (notification) {
-    write.flags = SPRAY_WRITE_WITH_IMMEDIATE;
-    write.immediate = static_cast<std::uint32_t>(notification->kind) << kNotificationValueBitCount |
-                      (notification->value & kNotificationValueMask);
-  }
-  return deferred_entries_.emplace_back(Entry{.write = write});
+  return deferred_entries_.emplace_back(
+      Entry{.write = make_write(peer_, target, source, notification)});
 }
 
 WriteQueue::Entry& WriteQueue::append_payload(spray_key key, std::span<const std::byte> source,
-                                              Notification notification) {
+                                              Notification notification, std::size_t& write_count) {
   std::size_t offset = 0;
   for (; source.size() - offset > kMaxPayloadWriteSize; offset += kMaxPayloadWriteSize) {
-    append_write({key, offset}, source.subspan(offset, kMaxPayloadWriteSize), std::nullopt);
+    append_write({key, offset}, source.subspan(offset, kMaxPayloadWriteSize), std::nullopt)
+        .attach_counter(write_count);
   }
-  return append_write({key, offset}, source.subspan(offset), notification);
+  Entry& entry = append_write({key, offset}, source.subspan(offset), notification);
+  entry.attach_counter(write_count);
+  return entry;
+}
+
+void WriteQueue::begin_transmit(const Operation& operation) {
+  ++context_.transmit_count;
+  unobserved_count_ += operation.is_unobserved() ? 1 : 0;
+}
+
+void WriteQueue::finish_transmit(const Operation& operation, spray_write_status status) {
+  --context_.transmit_count;
+  unobserved_count_ -= operation.is_unobserved() ? 1 : 0;
+  if (status != SPRAY_WRITE_OK || operation.reports_success) {
+    context_.transmit_completions.push_back(make_status_entry(operation, status));
+  }
 }
 
 // libspray delays a write by a round trip if it overlaps an outstanding one, unless it repeats the
@@ -63,7 +89,11 @@ WriteQueue::SharedBytes WriteQueue::copy_injected_bytes(std::span<const std::byt
   return std::make_shared<const std::vector<std::byte>>(source.begin(), source.end());
 }
 
-void WriteQueue::post_rma_write(const Operation& operation, RmaTarget target) {
+bool WriteQueue::post_rma_write(const Operation& operation, RmaTarget target) {
+  // The write may need a kUpperBits too.
+  if (get_free_write_count() < deferred_entries_.size() + 2) {
+    return false;
+  }
   std::optional<Notification> notification;
   if (operation.remote_data) {
     notification = {NotificationKind::kRemoteWrite, *operation.remote_data};
@@ -83,6 +113,7 @@ void WriteQueue::post_rma_write(const Operation& operation, RmaTarget target) {
     deferred_entries_.pop_back();
     throw;
   }
+  return true;
 }
 
 void WriteQueue::flush_entries() {
@@ -94,7 +125,8 @@ void WriteQueue::flush_entries() {
 
 void WriteQueue::report_failure() {
   flush_entries();
-  if (report_state_ == ReportState::kRequired && entries_.empty() && has_contact_key()) {
+  if (report_state_ == ReportState::kRequired && entries_.empty() && has_contact_key() &&
+      get_free_write_count() != 0) {
     context_.endpoint.reset_peer(peer_);
     append_notification({NotificationKind::kPeerStatus, 1});
     post_deferred_entries();
@@ -107,25 +139,30 @@ void WriteQueue::handle_failure_report() {
   fail_queue(SPRAY_WRITE_TIMEOUT);
 }
 
-void WriteQueue::post_deferred_entries() {
-  post_entries(deferred_entries_);
-  entries_.splice(entries_.end(), deferred_entries_);
+// No write may overtake those that wait to be posted again. libspray's error state does not ensure
+// that, since spray_connect_peer clears it.
+std::size_t WriteQueue::get_free_write_count() const {
+  return flushed_count_ != 0 ? 0 : SPRAY_MAX_OUTSTANDING_WRITES - context_.write_count;
 }
 
-void WriteQueue::post_entries(const std::list<Entry>& entries) {
-  if (entries.empty()) {
+void WriteQueue::post_deferred_entries() {
+  const std::size_t count = std::min(deferred_entries_.size(), get_free_write_count());
+  if (count == 0) {
     return;
   }
   std::vector<spray_write> writes;
-  writes.reserve(entries.size());
-  for (const Entry& entry : entries) {
-    spray_write& write = writes.emplace_back(entry.write);
-    if (!entry.staged_bytes.empty()) {
-      write.source = entry.staged_bytes.data();
-      write.size = entry.staged_bytes.size();
+  writes.reserve(count);
+  auto entry = deferred_entries_.begin();
+  for (; writes.size() < count; ++entry) {
+    spray_write& write = writes.emplace_back(entry->write);
+    if (!entry->staged_bytes.empty()) {
+      write.source = entry->staged_bytes.data();
+      write.size = entry->staged_bytes.size();
     }
   }
   context_.endpoint.post_writes(writes);
+  context_.write_count += count;
+  entries_.splice(entries_.end(), deferred_entries_, deferred_entries_.begin(), entry);
 }
 
 void WriteQueue::handle_completion(spray_write_status status) {
@@ -134,20 +171,24 @@ void WriteQueue::handle_completion(spray_write_status status) {
     const bool is_final = status == SPRAY_WRITE_OK || status == SPRAY_WRITE_INVALID_KEY;
     report_state_ = is_final ? ReportState::kUnnecessary : ReportState::kRequired;
   }
+  --context_.write_count;
   if (status == SPRAY_WRITE_FLUSHED && failure_ == SPRAY_WRITE_OK) {
     ++flushed_count_;
+  } else if (Entry& entry = *std::next(entries_.begin(), static_cast<std::ptrdiff_t>(flushed_count_));
+             status == SPRAY_WRITE_OK) {
+    finish_first_entry(entries_, entry.rejection);
+  } else if (failure_ == SPRAY_WRITE_OK && is_rejected_rma_write(entry, status)) {
+    entry.write = make_write(peer_, {contact_key_}, {}, Notification{NotificationKind::kPeerStatus});
+    entry.rejection = status;
+    ++flushed_count_;
   } else {
-    const Entry& entry = *std::next(entries_.begin(), static_cast<std::ptrdiff_t>(flushed_count_));
-    if (status != SPRAY_WRITE_OK && !is_rejected_rma_write(entry, status)) {
-      // A peer revokes the protocol's regions when it closes, or has timed out on this endpoint.
-      fail_queue(status == SPRAY_WRITE_INVALID_KEY ? SPRAY_WRITE_TIMEOUT : status);
-      status = failure_;
-    }
-    finish_first_entry(entries_, status);
+    // A peer revokes the protocol's regions when it closes, or has timed out on this endpoint.
+    fail_queue(status == SPRAY_WRITE_INVALID_KEY ? SPRAY_WRITE_TIMEOUT : status);
+    finish_first_entry(entries_, failure_);
   }
-  if (status != SPRAY_WRITE_OK && failure_ == SPRAY_WRITE_OK && flushed_count_ == entries_.size()) {
+  if (flushed_count_ != 0 && flushed_count_ == entries_.size()) {
     context_.endpoint.reset_peer(peer_);
-    post_entries(entries_);
+    deferred_entries_.splice(deferred_entries_.begin(), entries_);
     flushed_count_ = 0;
   }
 }
@@ -164,10 +205,10 @@ void WriteQueue::fail_queue(spray_write_status status) {
 void WriteQueue::finish_first_entry(std::list<Entry>& entries, spray_write_status status) {
   const Entry& entry = entries.front();
   for (const Operation& operation : entry.operations) {
-    context_.finish_transmit(operation, status);
+    finish_transmit(operation, status);
   }
-  if (entry.outstanding_count != nullptr) {
-    --*entry.outstanding_count;
+  if (entry.counter != nullptr) {
+    *entry.counter -= entry.counter_increment;
   }
   entries.pop_front();
 }

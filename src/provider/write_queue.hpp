@@ -14,6 +14,8 @@ namespace spray::provider {
 //
 // When the peer rejects an RMA write of the application, libspray flushes the writes behind it.
 // They are not at fault and the peer has been told of none of them, so the queue posts them again.
+// A closed peer rejects writes too, so a notification takes the place of the rejected write, and its
+// result decides the error.
 class WriteQueue {
  public:
   using SharedBytes = std::shared_ptr<const std::vector<std::byte>>;
@@ -23,9 +25,15 @@ class WriteQueue {
     std::vector<std::byte> staged_bytes = {};  // The source, if it is not empty.
     SharedBytes injected_bytes = {};           // Owns the source of an injected RMA write.
     std::vector<Operation> operations = {};    // They end with this write.
-    std::size_t* outstanding_count = nullptr;  // Decremented when this write ends.
+    spray_write_status rejection = SPRAY_WRITE_OK;  // Of the RMA write that this one replaces.
+    std::size_t* counter = nullptr;  // Includes `counter_increment` until this write ends.
+    std::size_t counter_increment = 0;
 
-    void attach_counter(std::size_t& count) { outstanding_count = &++count; }
+    void attach_counter(std::size_t& count, std::size_t increment = 1) {
+      counter = &count;
+      counter_increment = increment;
+      count += increment;
+    }
   };
 
   WriteQueue(ChannelContext& context, spray_peer peer) : context_(context), peer_(peer) {}
@@ -41,19 +49,29 @@ class WriteQueue {
     return append_write({contact_key_}, {}, notification);
   }
 
-  // Fills the region `key` from `source`, in as many writes as that takes. Returns the last.
+  // Fills the region `key` from `source`, in as many writes as that takes. `write_count` counts
+  // them until they end. Returns the last.
   Entry& append_payload(spray_key key, std::span<const std::byte> source,
-                        Notification notification);
+                        Notification notification, std::size_t& write_count);
+
+  void append_receipts(std::uint32_t count) {
+    append_notification({NotificationKind::kReceipt, count}).attach_counter(unobserved_count_);
+  }
+
+  // Every accepted send, write and read passes through both.
+  void begin_transmit(const Operation& operation);
+  void finish_transmit(const Operation& operation, spray_write_status status);
 
   // Returns null if every entry has been flushed.
   [[nodiscard]] Entry* find_last_deferred_entry() {
     return deferred_entries_.empty() ? nullptr : &deferred_entries_.back();
   }
 
-  // Posts at once. Throws Error, with no completion, if libspray refuses the arguments.
-  void post_rma_write(const Operation& operation, RmaTarget target);
+  // Posts at once, or returns false. Throws Error, with no completion, if libspray refuses the call.
+  [[nodiscard]] bool post_rma_write(const Operation& operation, RmaTarget target);
 
-  // After a failure, it ends the entries' operations instead of posting them.
+  // Posts as many entries as libspray has space for. After a failure, it ends the entries'
+  // operations instead.
   void flush_entries();
 
   // Takes the completion of the oldest outstanding write.
@@ -69,6 +87,10 @@ class WriteQueue {
   void handle_failure_report();
 
   [[nodiscard]] bool is_empty() const { return entries_.empty(); }
+  [[nodiscard]] bool has_deferred_entries() const { return !deferred_entries_.empty(); }
+
+  // Whether a receipt or a transmit is outstanding for which the application cannot wait.
+  [[nodiscard]] bool has_unobserved_work() const { return unobserved_count_ != 0; }
 
   // SPRAY_WRITE_OK while the peer is usable.
   [[nodiscard]] spray_write_status get_failure() const { return failure_; }
@@ -79,7 +101,7 @@ class WriteQueue {
   Entry& append_entry(RmaTarget target, std::span<const std::byte> source,
                       std::optional<Notification> notification);
   [[nodiscard]] SharedBytes copy_injected_bytes(std::span<const std::byte> source) const;
-  void post_entries(const std::list<Entry>& entries);
+  [[nodiscard]] std::size_t get_free_write_count() const;
   void post_deferred_entries();
   void finish_first_entry(std::list<Entry>& entries, spray_write_status status);
 
@@ -93,6 +115,7 @@ class WriteQueue {
   std::list<Entry> deferred_entries_;
   std::list<Entry> entries_;
   std::size_t flushed_count_ = 0;  // The prefix of `entries_` that waits to be posted again.
+  std::size_t unobserved_count_ = 0;
 };
 
 }  // namespace spray::provider

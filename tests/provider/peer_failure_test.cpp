@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "provider/fabric_node.hpp"
+#include "provider/peer_process.hpp"
 
 namespace spray::test {
 namespace {
@@ -97,40 +97,81 @@ TEST_F(ProviderPeerFailureTest, FailsOneQueueReadForSendWithoutContextOrCompleti
   EXPECT_EQ(entry.flags, FI_TAGGED | FI_SEND);
 }
 
-// The receiver's side can fail, and end the receive with an error, until it polls the payload.
-TEST_F(ProviderPeerFailureTest, FailsRendezvousWhosePlacedPayloadIsNeverReceived) {
-  FabricNode receiver(find_directed_info());
-  const fi_addr_t address = node_.insert_peer(receiver);
-  std::vector<char> source(200'000, 'a');
-  std::vector<char> destination(source.size());
-  // The connection is ordered, so every earlier write is placed when an eager send has succeeded.
-  const auto complete_eager_send = [](FabricNode& sender, const FabricNode& peer) {
-    post_send(sender, peer);
-    const fi_cq_err_entry entry = sender.wait_for_entry();
-    return entry.err == 0 && entry.op_context == nullptr;
-  };
-  ASSERT_TRUE(complete_eager_send(receiver, node_));
-  ASSERT_EQ(fi_tsend(node_.endpoint, source.data(), source.size(), nullptr, address, 1, &source),
-            0);
-  ASSERT_TRUE(complete_eager_send(node_, receiver));
-  ASSERT_EQ(complete_receive(receiver, FI_ADDR_UNSPEC), 0);
-  node_.is_polled = false;
-  ASSERT_EQ(fi_trecv(receiver.endpoint, destination.data(), destination.size(), nullptr,
-                     FI_ADDR_UNSPEC, 1, 0, &destination),
-            0);
-  ASSERT_TRUE(complete_eager_send(receiver, node_));  // It follows the grant.
-  receiver.is_polled = false;
-  node_.is_polled = true;
-  ASSERT_EQ(complete_receive(node_, FI_ADDR_UNSPEC), 0);
-  ASSERT_EQ(complete_receive(node_, FI_ADDR_UNSPEC), 0);
+TEST_F(ProviderPeerFailureTest, WriteWithValidKeyFailsThePeer) {
+  FabricNode target(find_directed_info());
+  const fi_addr_t address = node_.insert_peer(target);
+  const std::uint64_t key = target.register_memory({});
+  target.close_endpoint();
+  ASSERT_EQ(fi_write(node_.endpoint, nullptr, 0, nullptr, address, 0, key, nullptr), 0);
 
-  EXPECT_TRUE(complete_eager_send(node_, receiver));  // It follows the payload.
-  receiver.close_endpoint();
+  EXPECT_EQ(node_.wait_for_entry().err, FI_ETIMEDOUT);
+  EXPECT_EQ(complete_receive(node_, address, FI_PEEK), FI_ETIMEDOUT);
+}
+
+TEST_F(ProviderPeerFailureTest, FailedReceiveHasTheTagOfItsMessage) {
+  FabricNode sender(find_directed_info());
+  const fi_msg_tagged message{nullptr, nullptr, 0, sender.insert_peer(node_), 77, 0, nullptr, 0};
+  ASSERT_EQ(fi_tsendmsg(sender.endpoint, &message, FI_MATCH_COMPLETE), 0);
+  post_send(sender, node_);
+  ASSERT_EQ(sender.wait_for_entry().err, 0);
+  sender.close_endpoint();
+  ASSERT_EQ(fi_trecv(node_.endpoint, nullptr, 0, nullptr, FI_ADDR_UNSPEC, 0, UINT64_MAX, nullptr), 0);
+
+  const fi_cq_err_entry entry = node_.wait_for_entry();
+  EXPECT_EQ(entry.err, FI_ETIMEDOUT);
+  EXPECT_EQ(entry.tag, 77);
+}
+
+TEST_F(ProviderPeerFailureTest, RemovalFromAnotherAddressVectorLeavesTheFailure) {
+  ASSERT_EQ(complete_receive(node_, peer_address_), FI_ETIMEDOUT);
+  fi_av_attr attributes{};
+  fid_av* other_vector = nullptr;
+  fi_addr_t address = 0;
+  ASSERT_EQ(fi_av_open(node_.domain, &attributes, &other_vector, nullptr), 0);
+  EXPECT_EQ(fi_av_insert(other_vector, peer_name_.data(), 1, &address, 0, nullptr), 1);
+  EXPECT_EQ(fi_av_remove(other_vector, &address, 1, 0), 0);
+  EXPECT_EQ(fi_close(&other_vector->fid), 0);
+
+  EXPECT_EQ(complete_receive(node_, FI_ADDR_UNSPEC, FI_PEEK), FI_ETIMEDOUT);
+}
+
+// The receiver's side can fail, and end the receive with an error, until it polls the payload.
+// The sender is stopped while the receiver polls, since its thread would answer the grant at once.
+TEST(ProviderPlacedPayloadTest, FailsRendezvousWhosePlacedPayloadIsNeverReceived) {
+  setenv("SPRAY_TIMEOUT_MS", "2000", 1);
+  const std::vector<std::byte> source = generate_bytes(200'000, 4);
+  std::vector<std::byte> destination(source.size());
+  // The connection is ordered, so every earlier write is placed when an eager send has succeeded.
+  const auto complete_eager_send = [](PeerSide& side) {
+    side.post_send({});
+    const fi_cq_err_entry entry = side.node.wait_for_entry();
+    SPRAY_CHECK(entry.err == 0 && entry.op_context == nullptr);
+  };
+  PeerProcess process([&](PeerSide& sender) {
+    sender.post_send(source);
+    complete_eager_send(sender);
+    sender.control.send_value(0);
+    sender.poll_for_value();
+    // The grant precedes the first acknowledgement, and the payload the next send.
+    for (int index = 0; index < 3; ++index) {
+      complete_eager_send(sender);
+    }
+    sender.control.send_value(0);
+    const fi_cq_err_entry entry = sender.node.wait_for_entry();
+    sender.control.send_value(entry.op_context == source.data() ? entry.err : -1);
+  });
+  PeerSide& receiver = *process.side;
+  receiver.poll_for_value();
+  complete_eager_send(receiver);  // It requests the ring for the grant.
+  process.child->pause_process();
+  receiver.post_receive(destination);
+  receiver.node.poll_queue();
+  process.child->resume_process();
+  receiver.wait_for_other_side();
+  receiver.node.close_endpoint();
 
   EXPECT_TRUE(destination == source);
-  const fi_cq_err_entry entry = node_.wait_for_entry();
-  EXPECT_EQ(entry.op_context, &source);
-  EXPECT_EQ(entry.err, FI_ETIMEDOUT);
+  EXPECT_EQ(receiver.control.receive_value<int>(), FI_ETIMEDOUT);
 }
 
 }  // namespace

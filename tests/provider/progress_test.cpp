@@ -1,0 +1,135 @@
+// Posted operations that must end without a later call of their sender, and the close.
+
+#include <gtest/gtest.h>
+
+#include <future>
+#include <thread>
+
+#include "provider/fabric_node.hpp"
+#include "provider/limits.hpp"
+#include "support/api_host.hpp"
+
+namespace spray::test {
+namespace {
+
+using namespace std::chrono_literals;
+
+class ProviderProgressTest : public testing::Test {
+ protected:
+  static constexpr std::size_t kLargeSize = 200'000;
+
+  static void SetUpTestSuite() { setenv("SPRAY_TIMEOUT_MS", "2000", 1); }
+
+  void post_send(std::size_t size, std::uint64_t flags = 0) {
+    const iovec vector{source_.data(), size};
+    const fi_msg message{&vector, nullptr, 1, address_, nullptr, 0};
+    ASSERT_EQ(fi_sendmsg(sender_.endpoint, &message, flags), 0);
+  }
+
+  void post_receive() {
+    ASSERT_EQ(fi_recv(receiver_.endpoint, buffer_.data(), buffer_.size(), nullptr, FI_ADDR_UNSPEC, nullptr), 0);
+  }
+
+  void expect_message(std::size_t size) {
+    post_receive();
+    const fi_cq_err_entry entry = receiver_.wait_for_entry();
+    ASSERT_EQ(entry.err, 0);
+    ASSERT_EQ(entry.len, size);
+    EXPECT_TRUE(std::ranges::equal(std::span(buffer_).first(size), std::span(source_).first(size)));
+  }
+
+  void complete_first_contact() {
+    post_send(0);
+    expect_message(0);
+    ASSERT_EQ(sender_.wait_for_entry().err, 0);
+  }
+
+  std::vector<std::byte> source_ = generate_bytes(kLargeSize, 3);
+  std::vector<std::byte> buffer_ = std::vector<std::byte>(kLargeSize);
+  FabricNode sender_;
+  FabricNode receiver_;
+  fi_addr_t address_ = sender_.insert_peer(receiver_);
+};
+
+TEST_F(ProviderProgressTest, FirstSendNeedsNoLaterCall) {
+  sender_.is_polled = false;
+  post_send(100);
+  expect_message(100);
+}
+
+TEST_F(ProviderProgressTest, RendezvousNeedsNoLaterCall) {
+  complete_first_contact();
+  sender_.is_polled = false;
+  post_send(kLargeSize);
+  expect_message(kLargeSize);
+}
+
+TEST_F(ProviderProgressTest, SendBehindRejectedWriteNeedsNoLaterCall) {
+  complete_first_contact();
+  sender_.is_polled = false;
+  ASSERT_EQ(fi_inject_write(sender_.endpoint, "a", 1, address_, 0, receiver_.register_memory({})), 0);
+  post_send(100);
+  expect_message(100);
+}
+
+TEST_F(ProviderProgressTest, InjectedMessagesBeyondTheBufferLimitOutliveTheirSender) {
+  constexpr std::size_t kSize = provider::kMaxInjectSize;
+  constexpr std::size_t kCount = provider::kMaxBufferedSize / kSize + 100;
+  for (std::size_t index = 0; index < kCount; ++index) {
+    ASSERT_EQ(FabricNode::retry_post([&] { return fi_inject(sender_.endpoint, source_.data(), kSize, address_); }), 0);
+  }
+  sender_.close_endpoint();
+
+  for (std::size_t index = 0; index < kCount; ++index) {
+    ASSERT_NO_FATAL_FAILURE(expect_message(kSize)) << "message " << index;
+  }
+}
+
+// Open MPI acknowledges a synchronous send in this way.
+TEST_F(ProviderProgressTest, CloseWaitsForSendWithoutCompletion) {
+  FabricNode client(find_info(*make_hints()), FI_SELECTIVE_COMPLETION);
+  client.is_polled = false;
+  ASSERT_EQ(fi_send(client.endpoint, source_.data(), 100, nullptr, client.insert_peer(receiver_), nullptr), 0);
+  const auto close = std::async(std::launch::async, [&] { client.close_endpoint(); });
+  std::this_thread::sleep_for(1s);  // The receiver computes.
+
+  expect_message(100);
+}
+
+TEST_F(ProviderProgressTest, ClosingEndpointConfirmsNoDelivery) {
+  complete_first_contact();
+  const fi_addr_t sender_address = receiver_.insert_peer(sender_);
+  const auto inject_message = [&] { return fi_inject(receiver_.endpoint, "", 0, sender_address); };
+  ASSERT_EQ(fi_send(receiver_.endpoint, "", 0, nullptr, sender_address, nullptr), 0);
+  ASSERT_EQ(receiver_.wait_for_entry().err, 0);
+  receiver_.is_polled = false;
+  post_receive();
+  post_send(100, FI_DELIVERY_COMPLETE);
+  post_send(0);
+  ASSERT_EQ(sender_.wait_for_entry().err, 0);  // Both messages are in the ring.
+  ASSERT_EQ(inject_message(), 0);
+  receiver_.close_endpoint();
+
+  // The provider's thread may have filled the receive between the last two calls.
+  const bool is_filled = std::ranges::equal(std::span(buffer_).first(100), std::span(source_).first(100));
+  const int error = sender_.wait_for_entry().err;
+  EXPECT_TRUE(error == FI_ETIMEDOUT || (error == 0 && is_filled)) << error;
+}
+
+TEST_F(ProviderProgressTest, UnmatchedOperationsBeyondTheQueueSizeBlockNoOther) {
+  complete_first_contact();
+  constexpr std::size_t kCount = provider::kQueueSize + 100;
+  const fi_msg message{nullptr, nullptr, 0, address_, nullptr, 0};
+  for (std::size_t index = 0; index < kCount; ++index) {
+    ASSERT_EQ(fi_recv(sender_.endpoint, nullptr, 0, nullptr, FI_ADDR_UNSPEC, nullptr), 0);
+    const auto post = [&] { return fi_sendmsg(sender_.endpoint, &message, FI_MATCH_COMPLETE | FI_MORE); };
+    ASSERT_EQ(FabricNode::retry_post(post), 0);
+  }
+
+  const std::uint64_t key = receiver_.register_memory({});
+  ASSERT_EQ(FabricNode::retry_post([&] { return fi_write(sender_.endpoint, nullptr, 0, nullptr, address_, 0, key, nullptr); }), 0);
+  EXPECT_EQ(sender_.wait_for_entry().flags, FI_RMA | FI_WRITE);
+}
+
+}  // namespace
+}  // namespace spray::test
