@@ -1,5 +1,6 @@
 #include "provider/channel.hpp"
 
+#include <bit>
 #include <utility>
 
 #include "base/error.hpp"
@@ -27,7 +28,8 @@ void Channel::send_greeting(spray_key peer_contact_key, spray_key local_contact_
 bool Channel::post_transmit(const Operation& operation, RmaTarget target) {
   bool is_accepted = true;
   if (has_failed()) {
-    context_.transmit_completions.push_back(make_status_entry(operation, writes_.get_failure()));
+    writes_.begin_transmit(operation);
+    writes_.finish_transmit(operation, get_failure());
     return true;
   }
   if ((operation.completion_flags & FI_SEND) != 0) {
@@ -118,10 +120,18 @@ void Channel::handle_notification(Notification notification, std::uint64_t size)
       reads_.handle_reply(value);
       break;
     case kPeerStatus:
-      if (value != 0) {
-        has_peer_failed_ = true;
-        writes_.handle_failure_report();
-      }
+      handle_peer_status(static_cast<PeerStatus>(value));
+  }
+}
+
+void Channel::handle_peer_status(PeerStatus status) {
+  if (status == PeerStatus::kWaiting) {
+    writes_.append_status(PeerStatus::kAlive);  // A failed side drops it, and reports instead.
+  } else if (status == PeerStatus::kAlive) {
+    unanswered_check_count_ = 0;
+  } else {
+    has_peer_lost_transmit_ |= status == PeerStatus::kLostTransmit;
+    writes_.handle_failure_report();
   }
 }
 
@@ -184,7 +194,13 @@ bool Channel::check_liveness() {
   if (!depends_on_peer || !writes_.is_empty()) {
     return false;
   }
-  writes_.append_notification({NotificationKind::kPeerStatus, 0});
+  // A notification fetches the report of a peer whose side has failed, but stays in the queue of
+  // one that does not poll. Their number therefore grows with the logarithm of the time.
+  if (std::has_single_bit(++unanswered_check_count_)) {
+    writes_.append_status(PeerStatus::kWaiting);
+  } else {
+    writes_.append_empty_write();
+  }
   return true;
 }
 
@@ -206,6 +222,7 @@ void Channel::revoke_regions() {
 }
 
 void Channel::fail_waiting_operations(spray_write_status status) {
+  has_lost_receive_ |= receiver_.is_waiting() || matcher_.has_receive(peer_);
   sender_.fail_sends(status);
   receiver_.fail_receives(status);
   reads_.fail_reads(status);

@@ -76,10 +76,11 @@ class Channel {
   [[nodiscard]] spray_write_status get_failure() const { return writes_.get_failure(); }
 
   // Whether a receive from any source may be waiting for a message that this peer cannot deliver.
-  // A peer that was never named may simply have closed, so it counts only if it reports a failure.
+  // That takes a lost operation: a write of the protocol also fails when a peer has simply closed.
   [[nodiscard]] bool is_failed_source() const {
-    return peer_use_ == PeerUse::kNamed ? has_failed()
-                                        : peer_use_ == PeerUse::kUnnamed && has_peer_failed_;
+    const bool has_lost_operation = writes_.has_lost_transmit() || has_lost_receive_;
+    return (peer_use_ != PeerUse::kRemoved && has_peer_lost_transmit_) ||
+           (peer_use_ == PeerUse::kNamed && has_lost_operation);
   }
 
  private:
@@ -89,6 +90,7 @@ class Channel {
   void run_or_fail(Function function);
 
   void handle_notification(Notification notification, std::uint64_t size);
+  void handle_peer_status(PeerStatus status);
   void handle_records(std::size_t offset, std::size_t size);
   void handle_message(const Record& message);
   void fail_waiting_operations(spray_write_status status);
@@ -99,10 +101,12 @@ class Channel {
   Matcher& matcher_;
   spray_peer peer_;
   std::uint32_t upper_bits_ = 0;  // The value of the peer's latest kUpperBits.
+  std::uint32_t unanswered_check_count_ = 0;
   PeerUse peer_use_ = PeerUse::kUnnamed;
   bool has_retried_operation_ = false;  // A refused post or an empty peek, since check_liveness.
   bool is_ring_recalled_ = false;
-  bool has_peer_failed_ = false;
+  bool has_lost_receive_ = false;
+  bool has_peer_lost_transmit_ = false;
   bool is_failure_handled_ = false;
   WriteQueue writes_{context_, peer_};
   RingWriter ring_writer_{writes_};

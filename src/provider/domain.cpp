@@ -95,7 +95,8 @@ void Domain::add_messenger(Messenger& messenger, const AddressVector& address_ve
 }
 
 void Domain::remove_messenger(Messenger& messenger) {
-  std::erase_if(endpoints_, [&](const EnabledEndpoint& endpoint) { return endpoint.messenger == &messenger; });
+  std::erase_if(endpoints_,
+                [&](const EnabledEndpoint& endpoint) { return endpoint.messenger == &messenger; });
 }
 
 spray_key Domain::add_region(std::span<std::byte> memory, std::uint64_t access) {

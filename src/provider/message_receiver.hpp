@@ -35,7 +35,9 @@ class MessageReceiver {
   // Ends every receive that waits for a payload.
   void fail_receives(spray_write_status status);
 
-  [[nodiscard]] bool is_waiting() const { return !matched_receives_.empty() || !granted_receives_.empty(); }
+  [[nodiscard]] bool is_waiting() const {
+    return !matched_receives_.empty() || !granted_receives_.empty();
+  }
 
  private:
   struct GrantedReceive {

@@ -88,7 +88,8 @@ void MessageSender::append_payload(const RecordHeader& grant) {
   SPRAY_CHECK(!node.empty() && grant.size <= node.mapped().operation.buffer.size());
   --context_.announced_count;
   auto& [operation, injected_bytes] = node.mapped();
-  std::size_t& write_count = unconfirmed_sends_.emplace_back(UnconfirmedSend{operation}).write_count;
+  std::size_t& write_count =
+      unconfirmed_sends_.emplace_back(UnconfirmedSend{operation}).write_count;
   WriteQueue::Entry& entry =
       writes_.append_payload(grant.destination_key, operation.buffer.first(grant.size),
                              {NotificationKind::kPayload, grant.id}, write_count);
@@ -101,13 +102,14 @@ void MessageSender::finish_unconfirmed_sends(spray_write_status failure) {
          (receipt_count_ != 0 || failure != SPRAY_WRITE_OK)) {
     const bool has_receipt = receipt_count_ != 0;
     writes_.finish_transmit(unconfirmed_sends_.front().operation,
-                             has_receipt ? SPRAY_WRITE_OK : failure);
+                            has_receipt ? SPRAY_WRITE_OK : failure);
     unconfirmed_sends_.pop_front();
     receipt_count_ -= has_receipt ? 1 : 0;
   }
 }
 
 void MessageSender::fail_sends(spray_write_status status) {
+  has_failed_ = true;
   grants_.clear();
   context_.announced_count -= announced_sends_.size();
   for (const auto& [id, send] : std::exchange(announced_sends_, {})) {

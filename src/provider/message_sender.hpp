@@ -21,7 +21,8 @@ class MessageSender {
   void flush_sends();
 
   void handle_grant(const RecordHeader& grant) { grants_.push_back(grant); }
-  void handle_receipts(std::uint32_t count) { receipt_count_ += count; }
+  // After fail_sends, a receipt may be that of a send that has already failed.
+  void handle_receipts(std::uint32_t count) { receipt_count_ += has_failed_ ? 0 : count; }
   void handle_buffer_credit(std::uint32_t size) { buffered_size_ -= size; }
 
   // Ends every send that waits for the peer. One whose payload is still being written ends in a
@@ -65,6 +66,7 @@ class MessageSender {
   std::list<RecordHeader> grants_;
   std::size_t buffered_size_ = 0;  // An upper bound of what the peer buffers.
   std::uint32_t last_id_ = 0;
+  bool has_failed_ = false;
 };
 
 }  // namespace spray::provider

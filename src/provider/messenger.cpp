@@ -25,7 +25,8 @@ constexpr std::size_t kMaxDrainCount = std::size_t{4} * SPRAY_MAX_OUTSTANDING_WR
 }  // namespace
 
 Messenger::Messenger(const spray_options& options, CompletionList& transmit_completions,
-                     CompletionList& receive_completions, ProgressThread& progress_thread, bool has_directed_receive)
+                     CompletionList& receive_completions, ProgressThread& progress_thread,
+                     bool has_directed_receive)
     : endpoint_(std::in_place, options),
       context_{*endpoint_, transmit_completions, receive_completions},
       contact_region_(endpoint_->register_memory({})),

@@ -15,10 +15,12 @@ namespace spray::provider {
 // application must retry.
 class Messenger {
  public:
-  // Both lists and `progress_thread` must outlive the messenger. With `has_directed_receive`, a receive without a source
-  // depends on every peer, and fails if one has. Otherwise it is a buffer that never fails.
+  // Both lists and `progress_thread` must outlive the messenger. With `has_directed_receive`, a
+  // receive without a source depends on every peer, and fails if one has. Otherwise it is a buffer
+  // that never fails.
   Messenger(const spray_options& options, CompletionList& transmit_completions,
-            CompletionList& receive_completions, ProgressThread& progress_thread, bool has_directed_receive);
+            CompletionList& receive_completions, ProgressThread& progress_thread,
+            bool has_directed_receive);
   Messenger(const Messenger&) = delete;
   Messenger& operator=(const Messenger&) = delete;
   // Discards the outstanding operations, with no completions. It first lingers for the unobserved

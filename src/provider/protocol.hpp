@@ -23,7 +23,7 @@ struct RecordHeader {
 
   RecordKind kind = RecordKind::kEagerMessage;
   std::uint16_t flags = 0;  // Messages only.
-  std::uint32_t id = 0;  // Returned by the notification of the requested bytes.
+  std::uint32_t id = 0;     // Returned by the notification of the requested bytes.
   std::uint64_t size = 0;
   // The ring's key plus the size of its earlier records. It tells a new record from stale bytes.
   std::uint32_t stream_offset = 0;
@@ -58,7 +58,15 @@ enum class NotificationKind : std::uint8_t {
   kPayload,       // The oldest granted message is placed. Value: its id.
   kReadReply,     // The oldest read has ended. Value: its id.
   kReadStatus,    // Precedes the kReadReply of a refused read. Value: a spray_write_status.
-  kPeerStatus,    // Value: 0 in a liveness check, and 1 if the peer's channel has failed.
+  kPeerStatus,    // Value: a PeerStatus.
+};
+
+// The state of the sender's side of a channel, in ascending order of severity.
+enum class PeerStatus : std::uint8_t {
+  kWaiting,       // A liveness check, which asks for the receiver's status.
+  kAlive,         // The answer of a side that has not failed.
+  kFailed,        // No send, write or read of the application has failed with the channel so far.
+  kLostTransmit,  // One has, so a receive may wait for a message that cannot come.
 };
 
 inline constexpr int kNotificationValueBitCount = 28;

@@ -10,7 +10,7 @@ namespace {
 
 constexpr std::size_t kMaxReplyPartSize = 256 << 10;
 constexpr std::size_t kMaxStagedReplySize = 4 << 20;  // For each peer.
-constexpr std::size_t kWriteOverhead = 512;  // The memory of a write here and in libspray.
+constexpr std::size_t kWriteOverhead = 512;           // The memory of a write here and in libspray.
 
 }  // namespace
 
@@ -53,7 +53,8 @@ void ReadQueue::fail_reads(spray_write_status status) {
 
 void ReadQueue::handle_request(const RecordHeader& request) {
   const auto region = context_.readable_regions.find(request.region_key);
-  replies_.push_back({request, region == context_.readable_regions.end() ? nullptr : region->second});
+  replies_.push_back(
+      {request, region == context_.readable_regions.end() ? nullptr : region->second});
 }
 
 void ReadQueue::flush_replies() {

@@ -5,8 +5,8 @@
 namespace spray::provider {
 
 // RMA reads in both directions with one peer. libspray has only writes, so the target's provider
-// answers a request with a write into the initiator's buffer. The source of that write is a copy, since
-// libspray needs a constant source and the application may change the region at any time.
+// answers a request with a write into the initiator's buffer. The source of that write is a copy,
+// since libspray needs a constant source and the application may change the region at any time.
 class ReadQueue {
  public:
   ReadQueue(ChannelContext& context, WriteQueue& writes, RingWriter& ring)

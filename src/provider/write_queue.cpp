@@ -31,7 +31,8 @@ spray_write make_write(spray_peer peer, RmaTarget target, std::span<const std::b
 
 bool is_rejected_rma_write(const WriteQueue::Entry& entry, spray_write_status status) {
   return (status == SPRAY_WRITE_INVALID_KEY || status == SPRAY_WRITE_OUT_OF_BOUNDS) &&
-         entry.rejection == SPRAY_WRITE_OK && !entry.operations.empty() && (entry.operations.front().completion_flags & FI_RMA) != 0;
+         entry.rejection == SPRAY_WRITE_OK && !entry.operations.empty() &&
+         (entry.operations.front().completion_flags & FI_RMA) != 0;
 }
 
 }  // namespace
@@ -71,6 +72,7 @@ void WriteQueue::begin_transmit(const Operation& operation) {
 
 void WriteQueue::finish_transmit(const Operation& operation, spray_write_status status) {
   --context_.transmit_count;
+  has_lost_transmit_ |= status != SPRAY_WRITE_OK && status == failure_;
   unobserved_count_ -= operation.is_unobserved() ? 1 : 0;
   if (status != SPRAY_WRITE_OK || operation.reports_success) {
     context_.transmit_completions.push_back(make_status_entry(operation, status));
@@ -125,17 +127,18 @@ void WriteQueue::flush_entries() {
 
 void WriteQueue::report_failure() {
   flush_entries();
-  if (report_state_ == ReportState::kRequired && entries_.empty() && has_contact_key() &&
+  const PeerStatus status = has_lost_transmit_ ? PeerStatus::kLostTransmit : PeerStatus::kFailed;
+  if (reported_status_ < status && entries_.empty() && has_contact_key() &&
       get_free_write_count() != 0) {
     context_.endpoint.reset_peer(peer_);
-    append_notification({NotificationKind::kPeerStatus, 1});
+    append_status(status);
     post_deferred_entries();
-    report_state_ = ReportState::kOutstanding;
+    outstanding_report_ = status;
   }
 }
 
 void WriteQueue::handle_failure_report() {
-  report_state_ = ReportState::kUnnecessary;
+  reported_status_ = std::max(reported_status_, PeerStatus::kFailed);
   fail_queue(SPRAY_WRITE_TIMEOUT);
 }
 
@@ -166,19 +169,21 @@ void WriteQueue::post_deferred_entries() {
 }
 
 void WriteQueue::handle_completion(spray_write_status status) {
-  if (report_state_ == ReportState::kOutstanding) {
+  if (const auto report = std::exchange(outstanding_report_, std::nullopt)) {
     // The contact key is invalid only if the peer has closed.
-    const bool is_final = status == SPRAY_WRITE_OK || status == SPRAY_WRITE_INVALID_KEY;
-    report_state_ = is_final ? ReportState::kUnnecessary : ReportState::kRequired;
+    if (status == SPRAY_WRITE_OK || status == SPRAY_WRITE_INVALID_KEY) {
+      reported_status_ = *report;
+    }
   }
   --context_.write_count;
   if (status == SPRAY_WRITE_FLUSHED && failure_ == SPRAY_WRITE_OK) {
     ++flushed_count_;
-  } else if (Entry& entry = *std::next(entries_.begin(), static_cast<std::ptrdiff_t>(flushed_count_));
+  } else if (Entry& entry =
+                 *std::next(entries_.begin(), static_cast<std::ptrdiff_t>(flushed_count_));
              status == SPRAY_WRITE_OK) {
     finish_first_entry(entries_, entry.rejection);
   } else if (failure_ == SPRAY_WRITE_OK && is_rejected_rma_write(entry, status)) {
-    entry.write = make_write(peer_, {contact_key_}, {}, Notification{NotificationKind::kPeerStatus});
+    entry.write = make_write(peer_, {contact_key_}, {}, std::nullopt);
     entry.rejection = status;
     ++flushed_count_;
   } else {

@@ -14,17 +14,17 @@ namespace spray::provider {
 //
 // When the peer rejects an RMA write of the application, libspray flushes the writes behind it.
 // They are not at fault and the peer has been told of none of them, so the queue posts them again.
-// A closed peer rejects writes too, so a notification takes the place of the rejected write, and its
-// result decides the error.
+// A closed peer rejects writes too, so an empty write takes the place of the rejected write, and
+// its result decides the error.
 class WriteQueue {
  public:
   using SharedBytes = std::shared_ptr<const std::vector<std::byte>>;
 
   struct Entry {
     spray_write write;
-    std::vector<std::byte> staged_bytes = {};  // The source, if it is not empty.
-    SharedBytes injected_bytes = {};           // Owns the source of an injected RMA write.
-    std::vector<Operation> operations = {};    // They end with this write.
+    std::vector<std::byte> staged_bytes = {};       // The source, if it is not empty.
+    SharedBytes injected_bytes = {};                // Owns the source of an injected RMA write.
+    std::vector<Operation> operations = {};         // They end with this write.
     spray_write_status rejection = SPRAY_WRITE_OK;  // Of the RMA write that this one replaces.
     std::size_t* counter = nullptr;  // Includes `counter_increment` until this write ends.
     std::size_t counter_increment = 0;
@@ -51,14 +51,20 @@ class WriteQueue {
 
   // Fills the region `key` from `source`, in as many writes as that takes. `write_count` counts
   // them until they end. Returns the last.
-  Entry& append_payload(spray_key key, std::span<const std::byte> source,
-                        Notification notification, std::size_t& write_count);
+  Entry& append_payload(spray_key key, std::span<const std::byte> source, Notification notification,
+                        std::size_t& write_count);
+
+  void append_status(PeerStatus status) {
+    append_notification({NotificationKind::kPeerStatus, static_cast<std::uint32_t>(status)});
+  }
+  // Shows whether the peer's endpoint is open, and gives it no completion.
+  void append_empty_write() { append_write({contact_key_}, {}, std::nullopt); }
 
   void append_receipts(std::uint32_t count) {
     append_notification({NotificationKind::kReceipt, count}).attach_counter(unobserved_count_);
   }
 
-  // Every accepted send, write and read passes through both.
+  // Every accepted send, write and read passes through both, also after a failure.
   void begin_transmit(const Operation& operation);
   void finish_transmit(const Operation& operation, spray_write_status status);
 
@@ -67,7 +73,8 @@ class WriteQueue {
     return deferred_entries_.empty() ? nullptr : &deferred_entries_.back();
   }
 
-  // Posts at once, or returns false. Throws Error, with no completion, if libspray refuses the call.
+  // Posts at once, or returns false. Throws Error, with no completion, if libspray refuses the
+  // call.
   [[nodiscard]] bool post_rma_write(const Operation& operation, RmaTarget target);
 
   // Posts as many entries as libspray has space for. After a failure, it ends the entries'
@@ -80,7 +87,8 @@ class WriteQueue {
   // Ends the use of the peer, with `status` as the cause.
   void fail_queue(spray_write_status status);
 
-  // Tells the peer of the failure, unless it knows or an earlier write is still outstanding.
+  // Tells the peer of the failure and of lost transmits, unless it knows or an earlier write is
+  // still outstanding.
   void report_failure();
 
   // The peer has reported that its side has failed.
@@ -94,10 +102,9 @@ class WriteQueue {
 
   // SPRAY_WRITE_OK while the peer is usable.
   [[nodiscard]] spray_write_status get_failure() const { return failure_; }
+  [[nodiscard]] bool has_lost_transmit() const { return has_lost_transmit_; }
 
  private:
-  enum class ReportState : std::uint8_t { kRequired, kOutstanding, kUnnecessary };
-
   Entry& append_entry(RmaTarget target, std::span<const std::byte> source,
                       std::optional<Notification> notification);
   [[nodiscard]] SharedBytes copy_injected_bytes(std::span<const std::byte> source) const;
@@ -110,7 +117,9 @@ class WriteQueue {
   spray_key contact_key_ = 0;
   std::uint32_t upper_bits_ = 0;  // The value of the latest kUpperBits.
   spray_write_status failure_ = SPRAY_WRITE_OK;
-  ReportState report_state_ = ReportState::kRequired;  // Applies after a failure.
+  bool has_lost_transmit_ = false;
+  PeerStatus reported_status_ = PeerStatus::kAlive;  // What the peer knows of this side.
+  std::optional<PeerStatus> outstanding_report_;
   // A channel's queues are lists because an empty std::deque allocates 576 bytes.
   std::list<Entry> deferred_entries_;
   std::list<Entry> entries_;

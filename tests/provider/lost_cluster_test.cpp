@@ -14,7 +14,7 @@ using namespace std::chrono_literals;
 class ProviderLostClusterTest : public testing::Test {
  protected:
   ProviderLostClusterTest() { setenv("SPRAY_CLUSTER", cluster_.get_address().c_str(), 1); }
-  ~ProviderLostClusterTest() override {
+  void TearDown() override {
     if (outer_cluster_) {
       setenv("SPRAY_CLUSTER", outer_cluster_->c_str(), 1);
     } else {
@@ -45,8 +45,9 @@ class ProviderLostClusterTest : public testing::Test {
     return entries;
   }
 
-  std::optional<std::string> outer_cluster_ =
-      std::getenv("SPRAY_CLUSTER") == nullptr ? std::optional<std::string>{} : std::getenv("SPRAY_CLUSTER");
+  std::optional<std::string> outer_cluster_ = std::getenv("SPRAY_CLUSTER") == nullptr
+                                                  ? std::optional<std::string>{}
+                                                  : std::getenv("SPRAY_CLUSTER");
   ServeProcess cluster_{"", {"--workers=1", "--worker-timeout=60s"}};
 };
 
@@ -85,7 +86,8 @@ TEST_F(ProviderLostClusterTest, ClosesRegionWithOutstandingReplies) {
     side.node.wait_for_entry();
     side.wait_for_other_side();
     for (int index = 0; index < kReadCount; ++index) {
-      fi_read(side.node.endpoint, &side.memory[index], 1, nullptr, side.peer, 0, side.peer_key, nullptr);
+      fi_read(side.node.endpoint, &side.memory[index], 1, nullptr, side.peer, 0, side.peer_key,
+              nullptr);
     }
     side.post_send({});
     side.control.send_value(side.node.wait_for_entry().err);

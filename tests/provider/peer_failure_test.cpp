@@ -97,6 +97,18 @@ TEST_F(ProviderPeerFailureTest, FailsOneQueueReadForSendWithoutContextOrCompleti
   EXPECT_EQ(entry.flags, FI_TAGGED | FI_SEND);
 }
 
+TEST_F(ProviderPeerFailureTest, KeepsReceivesFromAnySourceWhileNoOperationIsLost) {
+  post_receive(node_, FI_ADDR_UNSPEC);
+  int error = 0;
+  poll_until(
+      [&] { return (error = complete_receive(node_, peer_address_, FI_PEEK)) != FI_ENOMSG; });
+  ASSERT_EQ(error, FI_ETIMEDOUT);
+
+  const FabricNode other_peer(find_directed_info());
+  post_send(other_peer, node_);
+  EXPECT_EQ(node_.wait_for_entry().err, 0);
+}
+
 TEST_F(ProviderPeerFailureTest, WriteWithValidKeyFailsThePeer) {
   FabricNode target(find_directed_info());
   const fi_addr_t address = node_.insert_peer(target);
@@ -115,7 +127,8 @@ TEST_F(ProviderPeerFailureTest, FailedReceiveHasTheTagOfItsMessage) {
   post_send(sender, node_);
   ASSERT_EQ(sender.wait_for_entry().err, 0);
   sender.close_endpoint();
-  ASSERT_EQ(fi_trecv(node_.endpoint, nullptr, 0, nullptr, FI_ADDR_UNSPEC, 0, UINT64_MAX, nullptr), 0);
+  ASSERT_EQ(fi_trecv(node_.endpoint, nullptr, 0, nullptr, FI_ADDR_UNSPEC, 0, UINT64_MAX, nullptr),
+            0);
 
   const fi_cq_err_entry entry = node_.wait_for_entry();
   EXPECT_EQ(entry.err, FI_ETIMEDOUT);

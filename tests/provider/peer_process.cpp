@@ -25,11 +25,13 @@ int PeerSide::poll_for_value() {
 void PeerSide::post_send(std::span<const std::byte> buffer, std::uint64_t flags) const {
   const iovec vector{const_cast<std::byte*>(buffer.data()), buffer.size()};
   const fi_msg message{&vector, nullptr, 1, peer, vector.iov_base, 0};
-  SPRAY_CHECK(FabricNode::retry_post([&] { return fi_sendmsg(node.endpoint, &message, flags); }) == 0);
+  SPRAY_CHECK(FabricNode::retry_post([&] { return fi_sendmsg(node.endpoint, &message, flags); }) ==
+              0);
 }
 
 void PeerSide::post_receive(std::span<std::byte> buffer, fi_addr_t source) const {
-  SPRAY_CHECK(fi_recv(node.endpoint, buffer.data(), buffer.size(), nullptr, source, buffer.data()) == 0);
+  SPRAY_CHECK(
+      fi_recv(node.endpoint, buffer.data(), buffer.size(), nullptr, source, buffer.data()) == 0);
 }
 
 PeerProcess::PeerProcess(const std::function<void(PeerSide&)>& run_child) {

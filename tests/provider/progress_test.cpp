@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include <future>
 #include <thread>
 
 #include "provider/fabric_node.hpp"
@@ -27,7 +26,9 @@ class ProviderProgressTest : public testing::Test {
   }
 
   void post_receive() {
-    ASSERT_EQ(fi_recv(receiver_.endpoint, buffer_.data(), buffer_.size(), nullptr, FI_ADDR_UNSPEC, nullptr), 0);
+    ASSERT_EQ(fi_recv(receiver_.endpoint, buffer_.data(), buffer_.size(), nullptr, FI_ADDR_UNSPEC,
+                      nullptr),
+              0);
   }
 
   void expect_message(std::size_t size) {
@@ -67,7 +68,8 @@ TEST_F(ProviderProgressTest, RendezvousNeedsNoLaterCall) {
 TEST_F(ProviderProgressTest, SendBehindRejectedWriteNeedsNoLaterCall) {
   complete_first_contact();
   sender_.is_polled = false;
-  ASSERT_EQ(fi_inject_write(sender_.endpoint, "a", 1, address_, 0, receiver_.register_memory({})), 0);
+  ASSERT_EQ(fi_inject_write(sender_.endpoint, "a", 1, address_, 0, receiver_.register_memory({})),
+            0);
   post_send(100);
   expect_message(100);
 }
@@ -76,7 +78,9 @@ TEST_F(ProviderProgressTest, InjectedMessagesBeyondTheBufferLimitOutliveTheirSen
   constexpr std::size_t kSize = provider::kMaxInjectSize;
   constexpr std::size_t kCount = provider::kMaxBufferedSize / kSize + 100;
   for (std::size_t index = 0; index < kCount; ++index) {
-    ASSERT_EQ(FabricNode::retry_post([&] { return fi_inject(sender_.endpoint, source_.data(), kSize, address_); }), 0);
+    ASSERT_EQ(FabricNode::retry_post(
+                  [&] { return fi_inject(sender_.endpoint, source_.data(), kSize, address_); }),
+              0);
   }
   sender_.close_endpoint();
 
@@ -89,8 +93,10 @@ TEST_F(ProviderProgressTest, InjectedMessagesBeyondTheBufferLimitOutliveTheirSen
 TEST_F(ProviderProgressTest, CloseWaitsForSendWithoutCompletion) {
   FabricNode client(find_info(*make_hints()), FI_SELECTIVE_COMPLETION);
   client.is_polled = false;
-  ASSERT_EQ(fi_send(client.endpoint, source_.data(), 100, nullptr, client.insert_peer(receiver_), nullptr), 0);
-  const auto close = std::async(std::launch::async, [&] { client.close_endpoint(); });
+  ASSERT_EQ(fi_send(client.endpoint, source_.data(), 100, nullptr, client.insert_peer(receiver_),
+                    nullptr),
+            0);
+  const std::jthread closing_thread([&] { client.close_endpoint(); });
   std::this_thread::sleep_for(1s);  // The receiver computes.
 
   expect_message(100);
@@ -111,7 +117,8 @@ TEST_F(ProviderProgressTest, ClosingEndpointConfirmsNoDelivery) {
   receiver_.close_endpoint();
 
   // The provider's thread may have filled the receive between the last two calls.
-  const bool is_filled = std::ranges::equal(std::span(buffer_).first(100), std::span(source_).first(100));
+  const bool is_filled =
+      std::ranges::equal(std::span(buffer_).first(100), std::span(source_).first(100));
   const int error = sender_.wait_for_entry().err;
   EXPECT_TRUE(error == FI_ETIMEDOUT || (error == 0 && is_filled)) << error;
 }
@@ -122,12 +129,17 @@ TEST_F(ProviderProgressTest, UnmatchedOperationsBeyondTheQueueSizeBlockNoOther) 
   const fi_msg message{nullptr, nullptr, 0, address_, nullptr, 0};
   for (std::size_t index = 0; index < kCount; ++index) {
     ASSERT_EQ(fi_recv(sender_.endpoint, nullptr, 0, nullptr, FI_ADDR_UNSPEC, nullptr), 0);
-    const auto post = [&] { return fi_sendmsg(sender_.endpoint, &message, FI_MATCH_COMPLETE | FI_MORE); };
+    const auto post = [&] {
+      return fi_sendmsg(sender_.endpoint, &message, FI_MATCH_COMPLETE | FI_MORE);
+    };
     ASSERT_EQ(FabricNode::retry_post(post), 0);
   }
 
   const std::uint64_t key = receiver_.register_memory({});
-  ASSERT_EQ(FabricNode::retry_post([&] { return fi_write(sender_.endpoint, nullptr, 0, nullptr, address_, 0, key, nullptr); }), 0);
+  ASSERT_EQ(FabricNode::retry_post([&] {
+              return fi_write(sender_.endpoint, nullptr, 0, nullptr, address_, 0, key, nullptr);
+            }),
+            0);
   EXPECT_EQ(sender_.wait_for_entry().flags, FI_RMA | FI_WRITE);
 }
 

@@ -17,11 +17,13 @@ TEST(ProviderReadReplyTest, IsACopyOfTheRegion) {
     side.node.wait_for_entry();
     side.wait_for_other_side();
     std::vector buffer(side.memory.size(), std::byte{2});
-    fi_read(side.node.endpoint, buffer.data(), buffer.size(), nullptr, side.peer, 0, side.peer_key, nullptr);
+    fi_read(side.node.endpoint, buffer.data(), buffer.size(), nullptr, side.peer, 0, side.peer_key,
+            nullptr);
     side.post_send({});
     side.node.wait_for_entry();  // The send follows the request.
     side.control.send_value(0);
-    side.control.send_value(static_cast<int>(side.node.wait_for_entry().err == 0 && is_zero(buffer)));
+    side.control.send_value(
+        static_cast<int>(side.node.wait_for_entry().err == 0 && is_zero(buffer)));
   });
   PeerSide& side = *process.side;
   side.post_receive({});
@@ -51,7 +53,8 @@ TEST(ProviderReadReplyTest, SlowTargetAnswersMoreReadsThanItsWriteQueueHolds) {
   std::deque<FabricNode> readers(kReaderCount);
   unsetenv("SPRAY_PLANES");
   unsetenv("SPRAY_PORTS_PER_PLANE");
-  const std::uint64_t key = target.register_memory(std::as_writable_bytes(std::span(words)), FI_REMOTE_READ);
+  const std::uint64_t key =
+      target.register_memory(std::as_writable_bytes(std::span(words)), FI_REMOTE_READ);
   for (FabricNode& reader : readers) {
     ASSERT_EQ(fi_send(reader.endpoint, "", 0, nullptr, reader.insert_peer(target), nullptr), 0);
     ASSERT_EQ(reader.wait_for_entry().err, 0);

@@ -1,0 +1,111 @@
+// Parts of the provider, in orders of events that a network produces only by chance.
+
+#include <gtest/gtest.h>
+
+#include "provider/fabric_node.hpp"
+#include "provider/message_sender.hpp"
+#include "provider/name.hpp"
+#include "provider/receive_ring.hpp"
+#include "support/api_host.hpp"
+
+namespace spray::provider {
+namespace {
+
+// An endpoint that writes into its own ring.
+class ProviderProtocolTest : public testing::Test {
+ protected:
+  ProviderProtocolTest() {
+    writes_.set_contact_key(contact_region_.get_key());
+    writer_.handle_size(kMaxRingSize);
+    writer_.handle_key(ring_.get_key());
+  }
+
+  spray_completion wait_for_completion() {
+    spray_completion completion{};
+    SPRAY_CHECK(!endpoint_.poll_completions({&completion, 1}, test::kTestTimeout).empty());
+    return completion;
+  }
+
+  // Returns the receive completion of the last write.
+  spray_completion complete_writes() {
+    writes_.flush_entries();
+    spray_completion result{};
+    while (!writes_.is_empty()) {
+      const spray_completion completion = wait_for_completion();
+      if (completion.kind == SPRAY_COMPLETION_SEND) {
+        writes_.handle_completion(completion.status);
+      } else {
+        result = completion;
+      }
+    }
+    return result;
+  }
+
+  CompletionList completions_;
+  Endpoint endpoint_;
+  ChannelContext context_{endpoint_, completions_, completions_};
+  spray_peer peer_ = endpoint_.connect_peer(endpoint_.get_address());
+  Region contact_region_ = endpoint_.register_memory({});
+  WriteQueue offers_{context_, peer_};  // Never flushed.
+  WriteQueue writes_{context_, peer_};
+  ReceiveRing ring_{context_, offers_};
+  RingWriter writer_{writes_};
+};
+
+// A ring may be freed only when no placed record can still be notified.
+TEST_F(ProviderProtocolTest, RingTellsAnUnconsumedRecordFromStaleBytes) {
+  const std::vector<std::byte> payload(kMaxRingSize / 5);
+  for (int index = 0; index < 10; ++index) {  // The ring wraps twice.
+    EXPECT_FALSE(ring_.may_have_record());
+    ASSERT_NE(writer_.append_record({.size = payload.size()}, payload), nullptr);
+    const spray_completion record = complete_writes();
+
+    EXPECT_TRUE(ring_.may_have_record());
+    EXPECT_EQ(ring_.consume_bytes(record.immediate & kNotificationValueMask, record.size).size(),
+              sizeof(RecordHeader) + payload.size());
+    writer_.handle_credit(kMaxRingSize);
+  }
+}
+
+TEST_F(ProviderProtocolTest, LateReceiptOfFailedSendConfirmsNoOther) {
+  MessageSender sender(context_, writes_, writer_);
+  for (const CompletionLevel level : {CompletionLevel::kDelivery, CompletionLevel::kMatch}) {
+    const Operation send{.buffer = {}, .level = level};
+    ASSERT_TRUE(sender.post_send(send));
+    writes_.begin_transmit(send);
+  }
+  sender.handle_grant({.id = 1, .destination_key = contact_region_.get_key()});
+  sender.flush_sends();
+  sender.fail_sends(SPRAY_WRITE_TIMEOUT);  // The second send waits for its payload's write.
+  sender.handle_receipts(1);
+  complete_writes();
+  sender.fail_sends(SPRAY_WRITE_TIMEOUT);
+
+  ASSERT_EQ(completions_.size(), 2);
+  EXPECT_EQ(completions_[1].err, FI_ETIMEDOUT);
+}
+
+// This endpoint stands for a peer that does not poll, and so answers no check.
+TEST_F(ProviderProtocolTest, LivenessChecksLeaveFewCompletionsAtThePeer) {
+  test::FabricNode node(test::find_info(*test::make_hints(FI_MSG | FI_DIRECTED_RECV)));
+  Name name{.contact_key = std::bit_cast<decltype(Name::contact_key)>(contact_region_.get_key())};
+  const spray_address address = endpoint_.get_address();
+  std::size_t size = 0;
+  ASSERT_EQ(spray_compress_address(&address, name.address.data(), &size), SPRAY_SUCCESS);
+  name.address_size = static_cast<std::uint8_t>(size);
+  ASSERT_EQ(fi_recv(node.endpoint, nullptr, 0, nullptr, node.insert_name(&name), nullptr), 0);
+
+  // There is time for at most 7 checks, of which the 1st, 2nd and 4th are notifications.
+  const auto end_time = std::chrono::steady_clock::now() + std::chrono::milliseconds{3200};
+  test::poll_until([&] { return std::chrono::steady_clock::now() > end_time; });
+  std::array<spray_completion, 16> buffer{};
+  node.close_endpoint();
+  const auto is_check = [](const spray_completion& completion) {
+    return completion.immediate >> kNotificationValueBitCount ==
+           static_cast<int>(NotificationKind::kPeerStatus);
+  };
+  EXPECT_LE(std::ranges::count_if(endpoint_.poll_completions(buffer), is_check), 3);
+}
+
+}  // namespace
+}  // namespace spray::provider
