@@ -67,6 +67,12 @@ class Endpoint {
     sender_.record_keepalive(peer, now);
     update_deadline();
   }
+  // For a driver that is about to close: queues an ACK with the cumulative sequence of the
+  // connection from `peer`, if there is one.
+  void repeat_acknowledgement(NicId peer, std::uint32_t plane, Picoseconds now) {
+    receiver_.repeat_acknowledgement(nic_, health_, peer, plane, now);
+    update_deadline();
+  }
   // HostWindow::get_plane_burst_size towards `peer`. Requires an earlier post to `peer`.
   [[nodiscard]] std::uint32_t get_plane_burst_size(NicId peer) {
     return static_cast<std::uint32_t>(

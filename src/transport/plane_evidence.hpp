@@ -46,6 +46,11 @@ class PlaneEvidenceCounter {
                  [](PlaneEvidence& plane) { ++plane.sent_packets; });
   }
 
+  // For a stripe whose members share one plane.
+  void count_sent_packets(std::uint32_t plane, std::uint32_t count) {
+    planes_.at(plane).sent_packets += count;
+  }
+
   void count_arrival(const PacketHeader& header, Member member) {
     if (is_data_class(header)) {
       PlaneEvidence& plane = planes_.at(member.plane);

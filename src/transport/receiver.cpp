@@ -133,6 +133,21 @@ void Receiver::handle_probe(NicContext& nic, const PacketHeader& header, Member 
   }
 }
 
+void Receiver::repeat_acknowledgement(NicContext& nic, const PathHealth& health, NicId peer,
+                                      std::uint32_t plane, Picoseconds now) {
+  if (const Connection* connection = connections_.find(peer)) {
+    PacketHeader header{};
+    header.source = peer;
+    header.label = static_cast<std::uint16_t>(nic.draw_below(nic.profile->label_count));
+    header.incarnation = connection->incarnation;
+    header.sequence = connection->placed.cumulative - 1;
+    PendingAck ack;
+    initialize_ack(ack, header, 0, now);
+    ack.return_planes = PlaneMask{1} << plane;
+    send_ack(nic, health, ack, 1, now);
+  }
+}
+
 void Receiver::send_expired_acks(NicContext& nic, const PathHealth& health, Picoseconds now) {
   while (get_next_deadline(*nic.profile) <= now) {
     close_ack(nic, health, acks_.get_oldest(), now);

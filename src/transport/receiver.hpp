@@ -49,6 +49,8 @@ class Receiver {
   [[gnu::noinline]] void handle_query(NicContext& nic, const PathHealth& health,
                                       const PacketHeader& header, Member member, Picoseconds now);
   void handle_probe(NicContext& nic, const PacketHeader& header, Member member) const;
+  void repeat_acknowledgement(NicContext& nic, const PathHealth& health, NicId peer,
+                              std::uint32_t plane, Picoseconds now);
 
   // Acknowledges the stripes whose remaining members have not arrived within the ACK delay.
   void send_expired_acks(NicContext& nic, const PathHealth& health, Picoseconds now);

@@ -58,6 +58,7 @@ Driver::Driver(const backend::Options& options)
     : sockets_(options, backend::draw_secret<Identity>()),
       peers_(sockets_.get_address()),
       receiver_(sockets_),
+      reassembler_(options.timeout),
       path_mtu_(sockets_),
       sender_(sockets_, path_mtu_, options.send_thread_count),
       profile_(make_profile(options, sockets_)),
@@ -132,6 +133,24 @@ bool Driver::make_progress(bool defers_sending) {
     }
   }
   return send_batch() || has_received;
+}
+
+void Driver::repeat_acknowledgements() {
+  constexpr std::uint32_t kMinCopyCount = 4;
+  const std::uint32_t plane_count = sockets_.get_address().plane_count;
+  advance_clock();
+  const WallTime min_request_time =
+      wall_time_ - std::chrono::ceil<WallTime::duration>(profile_.config.timeout);
+  for (NicId id = 1; peers_.contains_peer(id); ++id) {
+    if (peers_.get_peer(id).last_request_time < min_request_time) {
+      continue;
+    }
+    peers_.get_peer(id).ack_route = {};  // Each copy keeps its own plane.
+    for (std::uint32_t copy = 0; copy < std::max(plane_count, kMinCopyCount); ++copy) {
+      endpoint_.repeat_acknowledgement(id, copy % plane_count, clock_.get_time());
+      send_batch();
+    }
+  }
 }
 
 bool Driver::receive_round() {
@@ -227,7 +246,7 @@ void Driver::handle_fragment(NicId source, ReceivedDatagram datagram) {
     ++malformed_count_;
     return;
   }
-  datagram.bytes = reassembler_.add_fragment(datagram.bytes);
+  datagram.bytes = reassembler_.add_fragment(datagram.bytes, wall_time_);
   if (!datagram.bytes.empty()) {
     handle_packets(source, datagram);
   }
@@ -288,7 +307,12 @@ void Driver::handle_packet(const transport::DecodedPacket& packet,
                            std::span<const std::byte> payload) {
   const auto& [header, member] = packet;
   malformed_count_ += (member.marks & PacketMarks::kCorruptPayload) != 0 ? 1 : 0;
-  peers_.get_peer(header.source).needs_introduction = false;
+  Peer& peer = peers_.get_peer(header.source);
+  peer.needs_introduction = false;
+  if (header.kind != transport::PacketKind::kAck &&
+      header.kind != transport::PacketKind::kProbeReply) {
+    peer.last_request_time = wall_time_;
+  }
   if (header.kind == transport::PacketKind::kData) {
     last_data_time_ = wall_time_;
     if ((is_closing_ || completions_.size() >= kMaxCompletionCount) &&
@@ -317,7 +341,6 @@ bool Driver::send_batch() {
          endpoint_.poll_stripe(now, stripe)) {
     if (!is_closing_ || !transport::is_data_class(stripe.header)) {
       add_stripe(stripe);
-      evidence_.count_sent_stripe(stripe.header);
     }
     has_sent = true;
     // A round can read more requests than a batch answers. Their backlog must stay in the sockets,
@@ -352,9 +375,10 @@ void Driver::add_stripe(transport::Stripe& stripe) {
     if (std::exchange(retransmission_count_, retransmission_count) != retransmission_count) {
       path_mtu_.record_loss(peer, transport::get_payload_size(header, 0, profile_.config.mtu), now);
     }
-    endpoint_.set_shared_plane(
-        header,
-        sender_.add_data_stripe(stripe, peer, endpoint_.get_plane_burst_size(header.destination)));
+    const std::uint32_t plane =
+        sender_.add_data_stripe(stripe, peer, endpoint_.get_plane_burst_size(header.destination));
+    endpoint_.set_shared_plane(header, plane);
+    evidence_.count_sent_packets(plane, transport::count_bits(header.plane_mask));
     return;
   }
   if (header.kind == transport::PacketKind::kQuery && !std::has_single_bit(header.plane_mask)) {

@@ -45,6 +45,7 @@ struct Peer {
   std::uint32_t sent_notice_number = 0;  // Of the latest pause or admission in each direction.
   std::uint32_t received_notice_number = 0;
   WallTime next_keepalive_time;
+  WallTime last_request_time = WallTime::min();  // Of its latest data packet, query or probe.
   // Of the peer's data in the latest round of receive calls that had any.
   PlaneMask data_planes = 0;
   transport::Priority data_priority = transport::Priority::kNormal;

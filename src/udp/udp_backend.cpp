@@ -24,11 +24,15 @@ using Clock = std::chrono::steady_clock;
 // The application counts as polling for this long after a poll returned.
 constexpr auto kPollingGap = 50us;
 
+// Polls that only take queued completions, and posts, read no socket. After this long without a
+// call that did, the progress thread leaves standby.
+constexpr auto kMaxProgressGap = 2ms;
+
 // How often the progress thread checks that the application is still polling.
 constexpr auto kStandbyPeriod = 500us;
 
-// A closing endpoint repeats acknowledgements until no data has arrived for kLingerQuietTime, which
-// exceeds a sender's loss deadline. Otherwise the loss of the last one would fail a placed write.
+// A closing endpoint answers until no data has arrived for kLingerQuietTime, and repeats its
+// acknowledgements before and after. Otherwise the loss of the last one would fail a placed write.
 constexpr auto kLingerQuietTime = 60ms;
 constexpr auto kMaxLingerTime = 500ms;
 
@@ -104,10 +108,13 @@ class UdpBackend final : public backend::Backend {
       auto lock = lock_driver();
       check_failure();
       const WallTime start_time = Clock::now();
-      const bool is_active =
-          driver_.has_completion() || driver_.make_progress(defers_acknowledgements_);
+      const bool has_backlog = driver_.has_completion();
+      const bool is_active = has_backlog || driver_.make_progress(defers_acknowledgements_);
       const std::size_t count = driver_.take_completions(completions);
       const WallTime now = Clock::now();
+      if (!has_backlog) {
+        max_standby_end_.store(now + kMaxProgressGap, std::memory_order_relaxed);
+      }
       notify_sleepers();
       if (is_active) {
         spin_policy_.record_activity(start_time);
@@ -211,7 +218,8 @@ class UdpBackend final : public backend::Backend {
 
   void run_thread_step() {
     const WallTime now = Clock::now();
-    if (now < polling_end_.load(std::memory_order_relaxed)) {
+    if (now < std::min(polling_end_.load(std::memory_order_relaxed),
+                       max_standby_end_.load(std::memory_order_relaxed))) {
       sleep_until(now + kStandbyPeriod, false);
       return;
     }
@@ -233,10 +241,12 @@ class UdpBackend final : public backend::Backend {
   void linger_after_close() {
     driver_.begin_close();
     const WallTime limit = Clock::now() + kMaxLingerTime;
+    driver_.repeat_acknowledgements();
     while (true) {
       driver_.make_progress();
       const WallTime end = std::min(limit, driver_.get_last_data_time() + kLingerQuietTime);
       if (Clock::now() >= end) {
+        driver_.repeat_acknowledgements();
         return;
       }
       sleep_until(std::min(end, driver_.get_next_deadline()), true);
@@ -253,6 +263,7 @@ class UdpBackend final : public backend::Backend {
 
   std::condition_variable completion_event_;
   std::atomic<WallTime> polling_end_ = WallTime::min();
+  std::atomic<WallTime> max_standby_end_ = WallTime::min();
   std::atomic<bool> defers_acknowledgements_ = false;
   std::atomic<bool> is_stopping_ = false;
   FileDescriptor wake_event_;

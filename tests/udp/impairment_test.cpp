@@ -7,6 +7,7 @@
 #include <set>
 
 #include "support/api_host.hpp"
+#include "transport/packet.hpp"
 #include "udp/relay.hpp"
 
 namespace spray::udp {
@@ -102,6 +103,18 @@ TEST_F(ImpairmentTest, PlaneEvidenceShowsACutPlane) {
   const std::vector<spray_plane_evidence> planes = receiver_.endpoint.get_plane_evidence();
   for (std::size_t plane = 0; plane < planes.size(); ++plane) {
     EXPECT_EQ(planes[plane].received_packets == 0, plane == 2);
+  }
+}
+
+TEST_F(ImpairmentTest, PlaneEvidenceCountsAPacketOnThePlaneThatCarriedIt) {
+  const std::vector source = test::generate_bytes(std::size_t{8} * 1392, 1);
+  ASSERT_EQ(sender_.complete_write(make_write(peer_, receiver_.region.get_key(), 0, source)),
+            SPRAY_WRITE_OK);
+
+  const std::vector<spray_plane_evidence> received = receiver_.endpoint.get_plane_evidence();
+  const std::vector<spray_plane_evidence> sent = sender_.endpoint.get_plane_evidence();
+  for (std::size_t plane = 0; plane < sent.size(); ++plane) {
+    EXPECT_GE(sent[plane].sent_packets, received[plane].received_packets);
   }
 }
 
@@ -208,6 +221,32 @@ TEST_F(ShortTimeoutTest, FailsWhileEveryPlaneIsCutAndResumesAfterConnect) {
   EXPECT_EQ(complete_empty_write(), SPRAY_WRITE_FLUSHED);
   sender_.endpoint.connect_peer(forward_relay_.get_address());
   transfer_memory();
+}
+
+TEST(CloseTest, RepeatsTheAcknowledgementOnEveryPlane) {
+  for (std::uint32_t plane = 0; plane < 8; ++plane) {
+    test::Host sender(0, make_options(30'000));
+    auto receiver = std::make_unique<test::Host>(1024, make_options(30'000));
+    Relay forward_relay(receiver->endpoint.get_address());
+    Relay backward_relay(sender.endpoint.get_address());
+    // No query arrives, and no ACK but one on `plane` that reports no arrival.
+    forward_relay.set_filter(
+        [](Datagram& datagram) { datagram.copy_count = datagram.bytes.size() > 1000 ? 1 : 0; });
+    backward_relay.set_filter([plane](Datagram& datagram) {
+      transport::PacketHeader header{};
+      std::memcpy(static_cast<void*>(&header), &datagram.bytes[sizeof(Envelope)],
+                  std::min(sizeof(header), datagram.bytes.size() - sizeof(Envelope)));
+      datagram.copy_count = datagram.plane == plane && header.ack.arrived == 0 ? 1 : 0;
+    });
+    receiver->endpoint.connect_peer(backward_relay.get_address());
+    const std::vector source = test::generate_bytes(1024, 1);
+    sender.endpoint.post_write(make_write(sender.endpoint.connect_peer(forward_relay.get_address()),
+                                          receiver->region.get_key(), 0, source));
+    receiver->wait_for_completions(1);
+    receiver.reset();
+
+    ASSERT_THAT(sender.wait_for_statuses(1), testing::Each(SPRAY_WRITE_OK)) << plane;
+  }
 }
 
 TEST_F(ShortTimeoutTest, NeverSucceedsWithoutAcknowledgement) {
