@@ -21,6 +21,19 @@ inline constexpr NicId kAnyNic = UINT32_MAX;
 // The NIC answers this request number once it has the client.
 inline constexpr std::uint64_t kAttachRequestNumber = 1;
 
+// The gateway disconnects a client that exceeds a limit.
+//
+// A batch has at most this size, and one that ends within a write has no less. It stays in the
+// processor's cache on its way through the gateway.
+inline constexpr std::size_t kMaxBatchSize = std::size_t{256} << 10;
+// A client uploads a write only while its outstanding writes are charged less than this.
+inline constexpr std::uint64_t kClientWindowSize = std::uint64_t{4} << 30;
+inline constexpr std::size_t kMaxRegionCount = std::size_t{1} << 22;
+inline constexpr std::uint64_t kMaxOpenRequestCount = 1 << 16;  // One for each waiting thread.
+
+// A write's share of a window: its bytes, and its records at the NIC.
+inline std::uint64_t get_charged_size(std::uint64_t write_size) { return write_size + 256; }
+
 // The first message. AttachRequest and AttachReply::error keep their layouts in every version.
 struct AttachRequest {
   static constexpr std::array<char, 8> kMagic{'l', 'i', 'b', 's', 'p', 'r', 'a', 'y'};

@@ -26,6 +26,10 @@ using Lock = std::unique_lock<std::mutex>;
 // Every event carries the simulated time. get_time asks the gateway if the last one is older.
 constexpr cluster::Milliseconds kMaxTimeAge{1};
 
+// With this many completions unpolled, the client confirms no write, which stops the senders once
+// their windows are full.
+constexpr std::size_t kMaxCompletionCount = std::size_t{2} * SPRAY_MAX_OUTSTANDING_WRITES;
+
 // The contents of a spray_address, after its first byte.
 struct AddressFields {
   ClientAddress address;
@@ -51,20 +55,23 @@ class SimulatedBackend final : public backend::Backend {
     start_network.get_future().get();
 
     Lock lock(mutex_);
-    channel_ = network_->connect_to(
-        address, {},
-        {[this](const cluster::Bytes& message) { handle_message(message); },
-         [this](cluster::CloseReason reason, const std::string& description) {
-           const Lock close_lock(mutex_);
-           record_failure(description, reason == cluster::CloseReason::kRefused);
-         }});
-    channel_->send_message(
-        cluster::serialize_values(AttachRequest{.nic = options.nic.value_or(kAnyNic)}));
-    wait_for_request(lock, kAttachRequestNumber);
-    if (failure_) {
+    channel_ =
+        network_->connect_to(address, {},
+                             {[this](const cluster::Bytes& message) { handle_message(message); },
+                              [this](cluster::CloseReason reason, const std::string& description) {
+                                const Lock close_lock(mutex_);
+                                record_failure(reason, description);
+                              },
+                              [this] { handle_drain(); }});
+    try {
+      channel_->send_message(
+          cluster::serialize_values(AttachRequest{.nic = options.nic.value_or(kAnyNic)}));
+      wait_for_request(lock, kAttachRequestNumber);
+      check_failure();
+    } catch (...) {
       lock.unlock();
       network_->stop_thread();
-      std::rethrow_exception(failure_);
+      throw;
     }
   }
 
@@ -72,8 +79,11 @@ class SimulatedBackend final : public backend::Backend {
   ~SimulatedBackend() override {
     Lock lock(mutex_);
     is_closing_ = true;
-    writes_.fail_writes();
-    send_request(lock, {.kind = CommandKind::kClose});
+    try {
+      writes_.fail_writes();
+      send_request(lock, {.kind = CommandKind::kClose});
+    } catch (const std::bad_alloc&) {  // NOLINT(bugprone-empty-catch): the gateway sees a crash.
+    }
     lock.unlock();
     network_->stop_thread();
   }
@@ -89,6 +99,10 @@ class SimulatedBackend final : public backend::Backend {
   bool register_region(spray_key key, std::span<std::byte> memory) override {
     Lock lock(mutex_);
     check_failure();
+    if (regions_.size() == kMaxRegionCount) {
+      throw InputError(
+          fmt::format("the endpoint has {} regions, a simulated cluster's limit", kMaxRegionCount));
+    }
     if (!regions_.try_emplace(key, Region{memory, false}).second) {
       return false;
     }
@@ -176,6 +190,7 @@ class SimulatedBackend final : public backend::Backend {
     std::copy_n(completions_.begin(), count, completions.begin());
     completions_.erase(completions_.begin(),
                        completions_.begin() + static_cast<std::ptrdiff_t>(count));
+    send_confirmations();
     return count;
   }
 
@@ -220,12 +235,18 @@ class SimulatedBackend final : public backend::Backend {
     }
   }
 
-  void record_failure(const std::string& description, bool is_input_error) {
-    const std::string message = fmt::format("simulated cluster {}: {}", cluster_name_, description);
-    failure_ = is_input_error ? std::make_exception_ptr(InputError(message))
-                              : std::make_exception_ptr(RunError(message));
-    writes_.fail_writes();
+  // Wakes the waiting calls even if an allocation fails.
+  void record_failure(cluster::CloseReason reason, const std::string& description) {
+    failure_ = std::make_exception_ptr(std::bad_alloc());
     state_change_.notify_all();
+    writes_.fail_writes();
+    if (reason != cluster::CloseReason::kOutOfMemory) {
+      const std::string message =
+          fmt::format("simulated cluster {}: {}", cluster_name_, description);
+      failure_ = reason == cluster::CloseReason::kRefused
+                     ? std::make_exception_ptr(InputError(message))
+                     : std::make_exception_ptr(RunError(message));
+    }
   }
 
   void wait_for_request(Lock& lock, std::uint64_t request_number) {
@@ -244,20 +265,35 @@ class SimulatedBackend final : public backend::Backend {
     channel_->send_message(cluster::encode_message(message));
   }
 
-  // One batch for each task, so that received messages are handled in between.
+  void send_confirmations() {
+    for (; unconfirmed_count_ != 0 && completions_.size() < kMaxCompletionCount;
+         --unconfirmed_count_) {
+      send_message(Confirmation{});
+    }
+  }
+
+  // One batch at a time, so that source bytes are copied no faster than the socket takes them.
   void schedule_upload() {
-    if (!writes_.has_upload() || std::exchange(is_upload_scheduled_, true)) {
+    if (!writes_.has_upload() || is_upload_scheduled_) {
       return;
     }
     network_->post_task([this] {
       Lock lock(mutex_);
-      is_upload_scheduled_ = false;
       WriteBatch batch = writes_.take_batch();
       batch.restart_count = restart_count_;
-      schedule_upload();
       lock.unlock();
+      is_batch_queued_ = true;
       send_message(std::move(batch));
     });
+    is_upload_scheduled_ = true;
+  }
+
+  void handle_drain() {
+    if (std::exchange(is_batch_queued_, false)) {
+      const Lock lock(mutex_);
+      is_upload_scheduled_ = false;
+      schedule_upload();
+    }
   }
 
   void handle_message(const cluster::Bytes& message) {
@@ -274,7 +310,9 @@ class SimulatedBackend final : public backend::Backend {
       channel_->set_liveness(reply.liveness);
     } else {
       channel_->close();
-      record_failure(reply.error, reply.is_input_error);
+      record_failure(reply.is_input_error ? cluster::CloseReason::kRefused
+                                          : cluster::CloseReason::kDisconnected,
+                     reply.error);
     }
   }
 
@@ -313,9 +351,6 @@ class SimulatedBackend final : public backend::Backend {
     }
     update_time(events.time);
     apply_placements(output);
-    if (needs_confirmation(output)) {
-      send_message(Confirmation{});
-    }
     for (const nic::ClientDelivery& delivery : output.deliveries) {
       writes_.add_peer(delivery.source, delivery.source_nic);
       completions_.push_back({.kind = SPRAY_COMPLETION_RECEIVE,
@@ -325,6 +360,8 @@ class SimulatedBackend final : public backend::Backend {
                               .context = 0,
                               .size = delivery.size});
     }
+    unconfirmed_count_ += needs_confirmation(output) ? 1 : 0;
+    send_confirmations();
     for (const nic::ClientCompletion& completion : output.completions) {
       writes_.handle_completion(completion);
     }
@@ -356,6 +393,7 @@ class SimulatedBackend final : public backend::Backend {
   std::optional<cluster::Network> network_;  // Its thread stops before any member is destroyed.
   cluster::ChannelPointer channel_;
   std::optional<ClientAddress> address_;  // Constant once the constructor has returned.
+  bool is_batch_queued_ = false;          // In `channel_`. For the network thread only.
 
   std::mutex mutex_;  // Guards the remaining members.
   std::condition_variable state_change_;
@@ -371,8 +409,9 @@ class SimulatedBackend final : public backend::Backend {
   std::uint64_t time_reply_count_ = 0;
   std::uint64_t last_request_number_ = kAttachRequestNumber;
   std::uint64_t answered_request_number_ = 0;
+  std::uint64_t unconfirmed_count_ = 0;  // Of the applied NicEvents.
   std::uint32_t restart_count_ = 0;
-  bool is_upload_scheduled_ = false;
+  bool is_upload_scheduled_ = false;  // Until the socket has taken the batch.
   bool is_closing_ = false;
 };
 

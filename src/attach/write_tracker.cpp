@@ -8,15 +8,9 @@
 namespace spray::attach {
 namespace {
 
-// A batch stays in the processor's cache on its way through the gateway.
-constexpr std::size_t kMaxBatchSize = std::size_t{256} << 10;
-
 static_assert(nic::kHostCrashedStatus == SPRAY_WRITE_HOST_CRASHED);
 static_assert(nic::ClientCommand::kHasImmediate == SPRAY_WRITE_WITH_IMMEDIATE &&
               nic::ClientCommand::kHasHighPriority == SPRAY_WRITE_HIGH_PRIORITY);
-
-// The write's share of the window: its bytes, and its records at the NIC.
-std::uint64_t get_charged_size(const spray_write& write) { return write.size + 256; }
 
 }  // namespace
 
@@ -37,12 +31,24 @@ void WriteTracker::clear_error_state(nic::ClientId client) {
 void WriteTracker::post_write(const spray_write& write) {
   Peer& peer = peers_.at(write.peer);
   peer.writes.push_back({write, peer.generation});
+  if ((write.flags & SPRAY_WRITE_HIGH_PRIORITY) != 0) {
+    peer.posted_priority_end = peer.completed_count + peer.writes.size();
+  }
   admit_writes(peer);
 }
 
 void WriteTracker::admit_writes(Peer& peer) {
   PeerNic& nic = peer_nics_.at(peer.nic);
-  while (peer.admitted_count < peer.writes.size() && peer.admitted_size < kPeerWindowSize) {
+  while (peer.admitted_count < peer.writes.size()) {
+    // The NIC knows a connection's priority only from the writes that it has. So the writes before
+    // one with high priority carry its flag, and the first of them passes a full window.
+    const std::uint64_t index = peer.completed_count + peer.admitted_count;
+    const bool has_high_priority = index < peer.posted_priority_end;
+    const bool raises_priority =
+        has_high_priority && peer.admitted_priority_end <= peer.completed_count;
+    if (peer.admitted_size >= kPeerWindowSize && !raises_priority) {
+      return;
+    }
     const Write& write = peer.writes[peer.admitted_count];
     const bool is_flushed = write.generation < peer.live_generation;
     if (is_flushed || write.request.peer != nic.latest_client) {
@@ -56,10 +62,21 @@ void WriteTracker::admit_writes(Peer& peer) {
         nic.admitted_peer->admitted_count != 0) {
       return;
     }
+    if (admitted_size_ >= kClientWindowSize) {
+      if (!std::exchange(peer.awaits_client_window, true)) {
+        waiting_peers_.push_back(&peer);
+      }
+      return;
+    }
     nic.admitted_peer = &peer;
     uploads_.push_back(write);
+    if (has_high_priority) {
+      uploads_.back().request.flags |= SPRAY_WRITE_HIGH_PRIORITY;
+      peer.admitted_priority_end = index + 1;
+    }
     ++peer.admitted_count;
-    peer.admitted_size += get_charged_size(write.request);
+    peer.admitted_size += get_charged_size(write.request.size);
+    admitted_size_ += get_charged_size(write.request.size);
   }
 }
 
@@ -102,7 +119,9 @@ void WriteTracker::handle_completion(const nic::ClientCompletion& completion) {
   SPRAY_CHECK(entry != peers_.end() && entry->second.admitted_count != 0);
   Peer& peer = entry->second;
   --peer.admitted_count;
-  peer.admitted_size -= get_charged_size(peer.writes.front().request);
+  const std::uint64_t charged_size = get_charged_size(peer.writes.front().request.size);
+  peer.admitted_size -= charged_size;
+  admitted_size_ -= charged_size;
   // The gateway can turn a success into a timeout, and then the NIC has not flushed the next
   // writes.
   const bool is_flushed = peer.writes.front().generation < peer.live_generation &&
@@ -110,6 +129,12 @@ void WriteTracker::handle_completion(const nic::ClientCompletion& completion) {
                            completion.status == SPRAY_WRITE_OUT_OF_BOUNDS);
   complete_oldest_write(
       peer, is_flushed ? SPRAY_WRITE_FLUSHED : static_cast<spray_write_status>(completion.status));
+  while (!waiting_peers_.empty() && admitted_size_ < kClientWindowSize) {
+    Peer& waiting_peer = *waiting_peers_.front();
+    waiting_peers_.pop_front();
+    waiting_peer.awaits_client_window = false;
+    admit_writes(waiting_peer);
+  }
   admit_writes(peer);
   admit_writes(peers_.at(peer_nics_.at(peer.nic).latest_client));
 }
@@ -121,11 +146,13 @@ void WriteTracker::complete_oldest_write(Peer& peer, spray_write_status status) 
     peer.live_generation = std::max(peer.live_generation, write.generation + 1);
   }
   peer.writes.pop_front();
+  ++peer.completed_count;
 }
 
 void WriteTracker::fail_writes() {
   uploads_.clear();
   uploaded_size_ = 0;
+  admitted_size_ = 0;
   for (auto& [client, peer] : peers_) {
     while (!peer.writes.empty()) {
       complete_oldest_write(peer, SPRAY_WRITE_HOST_CRASHED);

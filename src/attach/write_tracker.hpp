@@ -50,6 +50,12 @@ class WriteTracker {
     std::deque<Write> writes;           // Outstanding, oldest first.
     std::size_t admitted_count = 0;     // A prefix of `writes`: at the NIC or in `uploads_`.
     std::uint64_t admitted_size = 0;
+    // These count writes from the peer's first: the completed ones, and up to the last one with
+    // high priority that was posted and that was admitted.
+    std::uint64_t completed_count = 0;
+    std::uint64_t posted_priority_end = 0;
+    std::uint64_t admitted_priority_end = 0;
+    bool awaits_client_window = false;
   };
 
   // Successive clients of one NIC share a transport connection, on which a failed write flushes the
@@ -65,6 +71,8 @@ class WriteTracker {
   std::deque<spray_completion>& completions_;
   std::unordered_map<nic::ClientId, Peer> peers_;
   std::unordered_map<NicId, PeerNic> peer_nics_;
+  std::uint64_t admitted_size_ = 0;  // Of all peers.
+  std::deque<Peer*> waiting_peers_;  // For kClientWindowSize, in turn.
   std::deque<Write> uploads_;
   std::uint64_t uploaded_size_ = 0;  // Of the first of `uploads_`.
 };

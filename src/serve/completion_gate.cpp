@@ -1,5 +1,7 @@
 #include "serve/completion_gate.hpp"
 
+#include <algorithm>
+
 #include "base/error.hpp"
 
 namespace spray::serve {
@@ -33,6 +35,15 @@ void CompletionGate::record_confirmation() {
 
 void CompletionGate::add_completion(const Entry& entry) {
   held_entries_.push_back({entry, required_counts_[entry.sender_nic]});
+}
+
+void CompletionGate::discard_completions(std::uint64_t unsent_output_count) {
+  held_entries_.clear();
+  output_count_ -= unsent_output_count;
+  confirmed_count_ = std::min(confirmed_count_, output_count_);
+  for (auto& [nic, required_count] : required_counts_) {
+    required_count = std::min(required_count, output_count_);
+  }
 }
 
 std::vector<CompletionGate::Entry> CompletionGate::take_released_entries() {

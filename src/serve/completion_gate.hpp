@@ -31,7 +31,8 @@ class CompletionGate {
   void add_completion(const Entry& entry);
   // In the order in which they were added.
   [[nodiscard]] std::vector<Entry> take_released_entries();
-  void discard_completions() { held_entries_.clear(); }
+  // At a rollback. The receiver will never get the last `unsent_output_count` recorded outputs.
+  void discard_completions(std::uint64_t unsent_output_count);
 
  private:
   struct HeldEntry {

@@ -15,6 +15,8 @@
 #include "cluster/worker/clock_pacer.hpp"
 #include "serve/completion_gate.hpp"
 #include "serve/nic_allocator.hpp"
+#include "serve/output_queue.hpp"
+#include "serve/outstanding_writes.hpp"
 #include "serve/upload_holds.hpp"
 
 namespace spray::serve {
@@ -22,6 +24,10 @@ namespace {
 
 using cluster::ChannelPointer;
 using CommandKind = nic::ClientCommand::Kind;
+
+// The gateway reads nothing from a client that has this much queued for its owner, or for itself.
+constexpr std::size_t kMaxQueuedInputSize = std::size_t{8} << 20;
+constexpr std::size_t kMaxQueuedOutputSize = 4 * cluster::ClientPayload::kWindowSize;
 
 // A running client can be silent for two keepalive intervals before it is stopped, and for longer
 // if its timer is late. That time does not count towards `client_timeout`.
@@ -39,12 +45,28 @@ struct Client {
   bool has_crashed = false;
   std::map<transport::MemoryKey, std::uint64_t> region_sizes;
   std::uint64_t request_number = attach::kAttachRequestNumber;
+  std::uint64_t answered_request_number = 0;
   std::uint32_t restart_count = 0;
   std::uint32_t first_incarnation = nic::ClientOutput::kNoIncarnation;
-  std::uint64_t uploaded_size = 0;  // Of an incomplete write.
+  OutstandingWrites writes;
+  // Shared with the orders in the owner's channel, which can outlive the client.
+  std::shared_ptr<std::size_t> queued_input_size = std::make_shared<std::size_t>(0);
+  OutputQueue outputs;
+  std::uint64_t forwarded_size = 0;  // Of the payloads that still count towards the owner's window.
   CompletionGate gate;
   std::uint32_t protocol_version = attach::kMinProtocolVersion;
 };
+
+// The message counts towards `total_size` until its channel has released it.
+std::shared_ptr<const cluster::Bytes> make_counted_message(
+    cluster::Bytes message, std::shared_ptr<std::size_t> total_size) {
+  *total_size += message.size();
+  return {new cluster::Bytes(std::move(message)),
+          [total_size = std::move(total_size)](const cluster::Bytes* bytes) {
+            *total_size -= bytes->size();
+            delete bytes;
+          }};
+}
 
 class Gateway final : public cluster::ClientService {
  public:
@@ -70,7 +92,10 @@ class Gateway final : public cluster::ClientService {
     } catch (const std::runtime_error& error) {
       reply.error = error.what();
       reply.is_input_error = dynamic_cast<const InputError*>(&error) != nullptr;
-      channel->set_handlers({[](const cluster::Bytes&) { throw RunError("not attached"); }, {}});
+      channel->set_handlers(
+          {.handle_message = [](const cluster::Bytes&) { throw RunError("not attached"); },
+           .handle_close = {},
+           .max_message_size = 0});
     }
     channel->send_message(cluster::serialize_values(reply));
     return true;
@@ -89,9 +114,10 @@ class Gateway final : public cluster::ClientService {
           return entry.second.channel || entry.second.has_crashed;
         }));
     for (auto& [nic, client] : clients_) {
-      client.gate.discard_completions();
+      client.gate.discard_completions(client.outputs.discard_outputs());
+      client.forwarded_size = 0;
       client.first_incarnation = nic::ClientOutput::kNoIncarnation;
-      client.uploaded_size = 0;
+      client.writes = {};
       ++client.restart_count;
       if (client.channel || client.has_crashed) {
         send_message(client, attach::NicRestarted{});
@@ -160,7 +186,10 @@ class Gateway final : public cluster::ClientService {
            cluster::log_event(
                fmt::format("the client on NIC {} has crashed: {}", client.nic, description));
            remove_client(client, CommandKind::kCrash);
-         }});
+         },
+         [this, &client] { return_payload_window(client); }, 2 * attach::kMaxBatchSize,
+         kMaxQueuedOutputSize,
+         [&client] { return *client.queued_input_size > kMaxQueuedInputSize; }});
     send_input(make_attach_input(client));
     return client;
   }
@@ -172,6 +201,8 @@ class Gateway final : public cluster::ClientService {
     upload_holds_.end_hold(client.nic);
     client.has_crashed = kind == CommandKind::kCrash;
     client.region_sizes.clear();
+    client.writes = {};
+    client.outputs = {};
     client.gate.close_gate();
     release_completions(client);
     send_input({client.id, client.nic, 0, {{.kind = kind}}, {}});
@@ -196,8 +227,12 @@ class Gateway final : public cluster::ClientService {
       remove_client(client, CommandKind::kClose);
       return;
     }
+    SPRAY_CHECK(request.request_number > client.request_number &&
+                request.request_number - client.answered_request_number <=
+                    attach::kMaxOpenRequestCount);
     if (command.kind == CommandKind::kRegister) {
-      SPRAY_CHECK(client.region_sizes.emplace(command.key, command.size).second);
+      SPRAY_CHECK(client.region_sizes.size() < attach::kMaxRegionCount &&
+                  client.region_sizes.emplace(command.key, command.size).second);
     } else {
       SPRAY_CHECK(command.kind == CommandKind::kRevoke &&
                   client.region_sizes.erase(command.key) == 1);
@@ -210,30 +245,23 @@ class Gateway final : public cluster::ClientService {
     if (batch.restart_count != client.restart_count) {
       return;
     }
-    std::uint64_t payload_size = 0;
+    client.writes.add_batch(batch);
     for (const nic::ClientCommand& command : batch.commands) {
-      validate_write(client, command);
-      payload_size += command.payload_size;
+      validate_peer(client, command);
     }
-    SPRAY_CHECK(payload_size == batch.payload.size());
     if (batch.has_successor) {
       upload_holds_.extend_hold(client.nic, cluster::Clock::now());
     } else {
       upload_holds_.end_hold(client.nic);
     }
-    send_input({client.id, client.nic, 0, std::move(batch.commands), std::move(batch.payload)});
+    if (!batch.commands.empty()) {
+      send_input({client.id, client.nic, 0, std::move(batch.commands), std::move(batch.payload)});
+    }
   }
 
-  void validate_write(Client& client, const nic::ClientCommand& command) const {
-    client.uploaded_size += command.payload_size;
-    SPRAY_CHECK(client.uploaded_size <= command.size && command.size <= nic::kMaxClientWriteSize &&
-                command.remote_offset <= UINT64_MAX - command.size);
-    if (command.kind == CommandKind::kUpload) {
-      return;
-    }
-    SPRAY_CHECK(command.kind == CommandKind::kPost &&
-                std::exchange(client.uploaded_size, 0) == command.size);
-    SPRAY_CHECK(command.peer != 0 && clients_.contains(command.peer_nic) &&
+  void validate_peer(const Client& client, const nic::ClientCommand& command) const {
+    SPRAY_CHECK(command.peer != 0 && command.peer <= last_client_id_ &&
+                clients_.contains(command.peer_nic) &&
                 (topology_.get_location(command.peer_nic).plane_mask &
                  topology_.get_location(client.nic).plane_mask) != 0);
   }
@@ -262,6 +290,15 @@ class Gateway final : public cluster::ClientService {
         }
       }
     }
+    for (cluster::ClientReport& report : reports) {
+      for (cluster::ClientPayload& payload : report.payloads) {
+        if (Client* client = find_client(payload.client, payload.nic);
+            client != nullptr && client->channel) {
+          client->outputs.add_payload(std::move(payload.bytes));
+          send_outputs(*client);
+        }
+      }
+    }
     std::vector<CompletionGate::Entry> entries;
     for (const auto& [client, output] : outputs) {
       for (const nic::ClientCompletion& completion : std::exchange(output->completions, {})) {
@@ -283,10 +320,29 @@ class Gateway final : public cluster::ClientService {
     if (attach::needs_confirmation(output)) {
       client.gate.record_output(output);
     }
-    if (client.protocol_version > 1) {
-      send_message(client, attach::EvidenceIncrements{std::move(output.evidence_increments)});
+    if (client.channel) {
+      client.answered_request_number =
+          std::max(client.answered_request_number, output.request_number);
+      client.outputs.add_output(std::move(output));
+      send_outputs(client);
     }
-    send_message(client, attach::NicEvents{time_, std::move(output)});
+  }
+
+  void send_outputs(Client& client) const {
+    while (std::optional<nic::ClientOutput> output = client.outputs.take_output()) {
+      client.forwarded_size += output->payload.size();
+      if (client.protocol_version > 1) {
+        send_message(client, attach::EvidenceIncrements{std::move(output->evidence_increments)});
+      }
+      send_message(client, attach::NicEvents{time_, std::move(*output)});
+    }
+  }
+
+  // The client's socket has taken all that was sent to it.
+  void return_payload_window(Client& client) {
+    if (client.forwarded_size >= cluster::ClientPayload::kWindowSize / 4) {
+      send_input({client.id, client.nic, 0, {}, {}}, std::exchange(client.forwarded_size, 0));
+    }
   }
 
   void pass_completions(const std::vector<CompletionGate::Entry>& entries) {
@@ -317,7 +373,9 @@ class Gateway final : public cluster::ClientService {
   void send_completions(const std::vector<CompletionGate::Entry>& entries) {
     std::map<const Client*, nic::ClientOutput> outputs;
     for (const CompletionGate::Entry& entry : entries) {
-      if (const Client* sender = find_client(entry.sender, entry.sender_nic)) {
+      if (Client* sender = find_client(entry.sender, entry.sender_nic);
+          sender != nullptr && sender->channel) {
+        sender->writes.remove_write(entry.completion.peer);
         outputs[sender].completions.push_back(entry.completion);
       }
     }
@@ -343,19 +401,20 @@ class Gateway final : public cluster::ClientService {
   }
 
   // Before the first epoch there is no owner; start_epoch sends what matters again.
-  void send_input(nic::ClientInput input) {
+  void send_input(nic::ClientInput input, std::uint64_t forwarded_size = 0) {
     if (owners_.empty()) {
       return;
     }
     ++input_count_;
     const std::uint32_t rank = get_owner_rank(input.nic);
-    send_order(rank, std::move(input), /*is_active=*/true);
+    send_order(rank, std::move(input), /*is_active=*/true, forwarded_size);
     if (rank != 0) {
       send_order(0, {}, /*is_active=*/true);
     }
   }
 
-  void send_order(std::uint32_t rank, nic::ClientInput input, bool is_active) {
+  void send_order(std::uint32_t rank, nic::ClientInput input, bool is_active,
+                  std::uint64_t forwarded_size = 0) {
     const cluster::Clock::time_point now = cluster::Clock::now();
     if (is_active) {
       next_activity_time_ = now + cluster::ClockPacer::kGracePeriod / 10;
@@ -364,9 +423,14 @@ class Gateway final : public cluster::ClientService {
                                         .client_time = time_,
                                         .is_active = is_active ? 1U : 0U,
                                         .upload_hold = upload_holds_.get_remaining_duration(now)};
-    if (const ChannelPointer& owner = owners_[rank]) {
-      owner->send_message(cluster::encode_message<cluster::Order>(
-          cluster::ClientOrder{epoch_, status, std::move(input)}));
+    const Client* const client = find_client(input.client, input.nic);
+    cluster::Bytes message = cluster::encode_message<cluster::Order>(
+        cluster::ClientOrder{epoch_, status, std::move(input), forwarded_size});
+    if (const ChannelPointer& owner = owners_[rank]; owner && client != nullptr) {
+      owner->send_shared_message(
+          make_counted_message(std::move(message), client->queued_input_size));
+    } else if (owner) {
+      owner->send_message(std::move(message));
     }
   }
 

@@ -60,6 +60,15 @@ void wait_until(const std::function<bool()>& is_finished) {
   }
 }
 
+std::uint64_t read_peak_rss_size(pid_t process_id) {
+  std::ifstream file(fmt::format("/proc/{}/status", process_id));
+  for (std::string word; file >> word && word != "VmHWM:";) {
+  }
+  std::uint64_t size = 0;
+  SPRAY_CHECK(static_cast<bool>(file >> size));
+  return size << 10;
+}
+
 ChildProcess::ChildProcess(const std::function<void()>& run_child)
     : id_(check_system_call(fork(), "fork")) {
   if (id_ == 0) {

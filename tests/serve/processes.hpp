@@ -15,6 +15,9 @@ namespace spray::test {
 // Throws if `is_finished` stays false for kTestTimeout.
 void wait_until(const std::function<bool()>& is_finished);
 
+// The largest resident size that the process has had.
+std::uint64_t read_peak_rss_size(pid_t process_id);
+
 // A forked process, which is killed on destruction or with its parent.
 class ChildProcess {
  public:
@@ -50,6 +53,8 @@ class ServeProcess {
   void signal_worker(std::size_t index, int signal_number) const;
   // Returns when the signal has taken effect.
   void pause_worker(std::size_t index) const;
+  void pause_process() const { process_->pause_process(); }
+  void resume_process() const { process_->resume_process(); }
   void kill_process() { process_->kill_process(); }
   [[nodiscard]] pid_t get_process_id() const { return process_->get_id(); }
 

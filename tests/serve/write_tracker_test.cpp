@@ -14,8 +14,10 @@ class WriteTrackerTest : public testing::Test {
  protected:
   static constexpr NicId kNic = 7;
 
-  void post_write(nic::ClientId peer, std::size_t size = 0) {
-    tracker_.post_write(test::make_write(peer, 0, 0, std::span(source_).first(size)));
+  void post_write(nic::ClientId peer, std::size_t size = 0, std::uint32_t flags = 0) {
+    spray_write write = test::make_write(peer, 0, 0, std::span(source_).first(size));
+    write.flags = flags;
+    tracker_.post_write(write);
   }
 
   // The peers of the writes that go to the NIC now.
@@ -25,6 +27,7 @@ class WriteTrackerTest : public testing::Test {
       for (const nic::ClientCommand& command : tracker_.take_batch().commands) {
         if (command.kind == nic::ClientCommand::Kind::kPost) {
           peers.push_back(command.peer);
+          uploaded_flags_.push_back(command.flags);
         }
       }
     }
@@ -38,6 +41,7 @@ class WriteTrackerTest : public testing::Test {
   }
 
   std::vector<std::byte> source_{WriteTracker::kPeerWindowSize};
+  std::vector<std::uint32_t> uploaded_flags_;
   std::deque<spray_completion> completions_;
   WriteTracker tracker_{completions_};
 };
@@ -52,6 +56,42 @@ TEST_F(WriteTrackerTest, BlocksOnlyPeerWhoseWindowIsFull) {
 
   tracker_.handle_completion({1, kNic, SPRAY_WRITE_OK});
   EXPECT_THAT(upload_writes(), ElementsAre(1));
+}
+
+TEST_F(WriteTrackerTest, GivesNicPriorityOfWriteBehindFullWindow) {
+  constexpr std::uint32_t kHigh = SPRAY_WRITE_HIGH_PRIORITY;
+  tracker_.add_peer(1, kNic);
+  for (int index = 0; index < 3; ++index) {
+    post_write(1, source_.size());
+  }
+  EXPECT_THAT(upload_writes(), ElementsAre(1));
+
+  post_write(1, 0, kHigh);
+  post_write(1);
+  EXPECT_THAT(upload_writes(), ElementsAre(1));
+  for (int index = 0; index < 3; ++index) {
+    tracker_.handle_completion({1, kNic, SPRAY_WRITE_OK});
+    upload_writes();
+  }
+  EXPECT_THAT(uploaded_flags_, ElementsAre(0, kHigh, kHigh, kHigh, 0));
+}
+
+TEST_F(WriteTrackerTest, GivesPeersTurnsAtFullClientWindow) {
+  constexpr nic::ClientId kAdmittedCount = kClientWindowSize / WriteTracker::kPeerWindowSize;
+  for (nic::ClientId peer = 1; peer <= kAdmittedCount + 2; ++peer) {
+    tracker_.add_peer(peer, peer);
+    post_write(peer, source_.size());
+  }
+  post_write(1, source_.size());
+
+  tracker_.handle_completion({1, 1, SPRAY_WRITE_OK});
+  // Only an admitted write can complete.
+  EXPECT_THROW(tracker_.handle_completion({1, 1, SPRAY_WRITE_OK}), RunError);
+  EXPECT_THROW(tracker_.handle_completion({kAdmittedCount + 2, 0, SPRAY_WRITE_OK}), RunError);
+  for (const nic::ClientId peer : {kAdmittedCount + 1, kAdmittedCount + 2, nic::ClientId{1}}) {
+    tracker_.handle_completion({peer, peer, SPRAY_WRITE_OK});
+  }
+  EXPECT_EQ(completions_.size(), 4);
 }
 
 TEST_F(WriteTrackerTest, FlushesRejectedWriteBehindTimeout) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <cstdint>
 #include <ctime>
 #include <functional>
 #include <memory>
@@ -23,6 +24,7 @@ inline double read_clock_seconds(clockid_t clock) {
 enum class CloseReason : std::uint8_t {
   kDisconnected,  // Not reachable, closed by the peer, or an invalid frame or message.
   kTimeout,       // Nothing arrived for Liveness::timeout.
+  kOutOfMemory,   // An allocation failed on this end's network thread.
   kRefused        // Another secret, user, build or program: connecting again cannot succeed.
 };
 
@@ -32,12 +34,22 @@ struct Liveness {
   Milliseconds timeout{20'000};
 };
 
-// Both run on the network thread, and neither runs once the channel is closed.
+// The functions run on the network thread, and none runs once the channel is closed.
 struct ChannelHandlers {
-  // A RunError from it closes the channel.
+  // A RunError from it closes the channel. See Network for other exceptions.
   std::function<void(Bytes message)> handle_message;
   // Not called for Channel::close.
   std::function<void(CloseReason reason, const std::string& description)> handle_close;
+  // The socket has taken every queued message.
+  std::function<void()> handle_drain{};
+
+  // A longer message closes the channel, at the latest a frame after this size.
+  std::size_t max_message_size = SIZE_MAX;
+  // The channel reads nothing while its own messages queue beyond this size, so a peer that only
+  // sends is lost as silent. At most one end may set it.
+  std::size_t max_queued_size = SIZE_MAX;
+  // The channel reads nothing while this returns true, and that time is not the peer's silence.
+  std::function<bool()> is_congested{};
 };
 
 // An authenticated TCP connection that carries messages in order and detects a silent peer. Every

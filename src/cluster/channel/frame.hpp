@@ -43,6 +43,9 @@ class FrameDecoder {
   // RunError on an oversized frame or a wrong tag, after which the decoder must not be used.
   std::vector<Bytes> decode_messages(ByteSpan input);
 
+  // Of the complete frames of a message that continues.
+  [[nodiscard]] std::size_t get_partial_message_size() const { return partial_message_.size(); }
+
  private:
   // Returns the bytes after the last complete frame.
   ByteSpan decode_frames(ByteSpan input, std::vector<Bytes>& messages);

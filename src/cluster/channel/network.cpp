@@ -54,6 +54,21 @@ class ChannelRegistry {
     }
   }
 
+  // Allocates nothing itself. The channels that the handlers open meanwhile stay open.
+  void fail_channels(const std::exception& error) noexcept {
+    std::unique_lock lock(mutex_);
+    const std::vector<std::weak_ptr<TcpChannel>> channels = std::exchange(channels_, {});
+    lock.unlock();
+    for (const std::weak_ptr<TcpChannel>& entry : channels) {
+      try {
+        if (const auto channel = entry.lock()) {
+          channel->close_with_exception(error);
+        }
+      } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): the channel is closed.
+      }
+    }
+  }
+
  private:
   asio::io_context& context_;
   Credentials credentials_;
@@ -64,11 +79,13 @@ class ChannelRegistry {
 class Listener : public std::enable_shared_from_this<Listener> {
  public:
   Listener(Network& network, asio::io_context& context, ChannelRegistry& channels,
-           const tcp::endpoint& endpoint, Network::AcceptHandler handle_accept)
+           const tcp::endpoint& endpoint, Network::AcceptHandler handle_accept,
+           std::size_t max_first_message_size)
       : network_(network),
         channels_(channels),
         acceptor_(context, endpoint),
-        handle_accept_(std::move(handle_accept)) {
+        handle_accept_(std::move(handle_accept)),
+        max_first_message_size_(max_first_message_size) {
     fcntl(acceptor_.native_handle(), F_SETFD, FD_CLOEXEC);
   }
 
@@ -83,8 +100,8 @@ class Listener : public std::enable_shared_from_this<Listener> {
         self->network_.schedule_task(Milliseconds{100}, [self] { self->accept_connection(); });
         return;
       }
+      self->accept_connection();  // First, so that an exception does not end the listening.
       self->start_channel(std::move(socket));
-      self->accept_connection();
     });
   }
 
@@ -102,7 +119,9 @@ class Listener : public std::enable_shared_from_this<Listener> {
     const auto hand_over = [self = shared_from_this(), &accepted = *channel](Bytes message) {
       self->handle_accept_(accepted.shared_from_this(), std::move(message));
     };
-    channel->set_handlers({hand_over, log_refusal});
+    channel->set_handlers({.handle_message = hand_over,
+                           .handle_close = log_refusal,
+                           .max_message_size = max_first_message_size_});
     channel->start_accepted(std::move(socket));
     handshakes_.add_channel(channel);
   }
@@ -111,6 +130,7 @@ class Listener : public std::enable_shared_from_this<Listener> {
   ChannelRegistry& channels_;
   tcp::acceptor acceptor_;
   Network::AcceptHandler handle_accept_;
+  std::size_t max_first_message_size_;
   HandshakeLimiter handshakes_;
   std::int64_t refusal_count_ = 0;
 };
@@ -127,12 +147,21 @@ struct Network::State {
 };
 
 Network::Network(const Credentials& credentials) : state_(std::make_unique<State>(credentials)) {
-  state_->thread = std::thread([this] { state_->context.run(); });
+  state_->thread = std::thread([this] {
+    while (!state_->context.stopped()) {
+      try {
+        state_->context.run();
+      } catch (const std::exception& error) {
+        state_->channels.fail_channels(error);
+      }
+    }
+  });
 }
 
 Network::~Network() { stop_thread(); }
 
-Address Network::listen_at(const Address& address, AcceptHandler handle_accept) {
+Address Network::listen_at(const Address& address, AcceptHandler handle_accept,
+                           std::size_t max_first_message_size) {
   raise_descriptor_limit();
   try {
     const tcp::endpoint endpoint =
@@ -144,8 +173,9 @@ Address Network::listen_at(const Address& address, AcceptHandler handle_accept) 
           "--listen {}: an address other than loopback requires SPRAY_TOKEN or --token-file",
           format_address(address)));
     }
-    const auto listener = std::make_shared<Listener>(*this, state_->context, state_->channels,
-                                                     endpoint, std::move(handle_accept));
+    const auto listener =
+        std::make_shared<Listener>(*this, state_->context, state_->channels, endpoint,
+                                   std::move(handle_accept), max_first_message_size);
     Address bound_address = listener->get_address();
     post_task([listener] { listener->accept_connection(); });
     return bound_address;
@@ -178,10 +208,14 @@ double Network::get_cpu_seconds() const {
 
 void Network::stop_thread() {
   if (state_->thread.joinable()) {
-    post_task([this] {
-      state_->channels.close_channels();
-      state_->context.stop();
-    });
+    try {
+      post_task([this] {
+        state_->channels.close_channels();
+        state_->context.stop();
+      });
+    } catch (const std::bad_alloc&) {
+      state_->context.stop();  // The destruction of the context closes the sockets.
+    }
     state_->thread.join();
   }
 }

@@ -11,11 +11,17 @@ namespace spray::cluster {
 
 // A process's sockets and the one thread that serves them, so that keepalives and relayed packets
 // flow while the other threads compute. Every method may be called on any thread.
+//
+// An exception on that thread can leave any handler's state incomplete. It therefore closes every
+// channel, as a lost network would, and the thread goes on.
 class Network {
  public:
   // Receives a new channel's first message, and either sets its handlers or closes it. A RunError
   // closes it too.
   using AcceptHandler = std::function<void(const ChannelPointer& channel, Bytes first_message)>;
+
+  // Far above any request to a coordinator.
+  static constexpr std::size_t kMaxRequestSize = std::size_t{64} << 20;
 
   explicit Network(const Credentials& credentials);
   Network(const Network&) = delete;
@@ -24,7 +30,8 @@ class Network {
 
   // Returns the bound address, with a numeric host. Throws InputError if `address` cannot be bound,
   // or is not loopback and there is no secret.
-  Address listen_at(const Address& address, AcceptHandler handle_accept);
+  Address listen_at(const Address& address, AcceptHandler handle_accept,
+                    std::size_t max_first_message_size = kMaxRequestSize);
 
   // Returns at once; a failure to connect arrives at `handlers.handle_close`.
   ChannelPointer connect_to(const Address& address, const Liveness& liveness,

@@ -21,6 +21,8 @@ using asio::ip::tcp;
 
 constexpr std::size_t kMinReadSize = 4096;
 constexpr std::size_t kMaxReadSize = std::size_t{256} * 1024;
+constexpr std::size_t kQueuedMessageOverhead = 256;
+constexpr Milliseconds kReadRetryInterval{2};
 
 template <typename Value>
 auto get_buffer(Value& value) {
@@ -34,6 +36,7 @@ TcpChannel::TcpChannel(asio::io_context& context, const Credentials& credentials
     : context_(context),
       socket_(context),
       timer_(context),
+      read_timer_(context),
       credentials_(credentials),
       liveness_(liveness),
       handlers_(std::make_shared<const ChannelHandlers>(std::move(handlers))) {}
@@ -188,18 +191,23 @@ void TcpChannel::finish_handshake() {
 }
 
 void TcpChannel::read_frames() {
-  const auto deliver_messages = [this](std::size_t size) {
-    silent_duration_ = {};
-    try {
-      for (Bytes& message : decoder_->decode_messages(ByteSpan(read_buffer_).first(size))) {
-        // The copy keeps a handler alive while it replaces the handlers or closes the channel.
-        if (const auto handlers = handlers_; handlers && !message.empty()) {
-          handlers->handle_message(std::move(message));
-        }
-      }
-    } catch (const RunError& error) {
-      close_with_error(CloseReason::kDisconnected, error.what());
+  const bool is_congested = handlers_->is_congested && handlers_->is_congested();
+  is_reading_paused_ = is_congested || queued_size_ > handlers_->max_queued_size;
+  if (is_reading_paused_) {
+    if (is_congested) {
+      silent_duration_ = {};
     }
+    read_timer_.expires_after(kReadRetryInterval);
+    read_timer_.async_wait([self = shared_from_this()](std::error_code /*error*/) {
+      if (!self->is_closed_) {
+        self->read_frames();
+      }
+    });
+    return;
+  }
+  const auto handle_input = [this](std::size_t size) {
+    silent_duration_ = {};
+    deliver_messages(ByteSpan(read_buffer_).first(size));
     if (size == read_buffer_.size()) {
       read_buffer_.resize(std::min(2 * size, kMaxReadSize));
     }
@@ -212,7 +220,37 @@ void TcpChannel::read_frames() {
       read_frames();
     }
   };
-  socket_.async_read_some(asio::buffer(read_buffer_), make_completion_handler(deliver_messages));
+  socket_.async_read_some(asio::buffer(read_buffer_), make_completion_handler(handle_input));
+}
+
+void TcpChannel::deliver_messages(ByteSpan input) {
+  std::vector<Bytes> messages;
+  try {
+    messages = decoder_->decode_messages(input);
+  } catch (const std::exception& error) {
+    close_with_exception(error);
+    return;
+  }
+  try {
+    for (Bytes& message : messages) {
+      // The copy keeps a handler alive while it replaces the handlers or closes the channel.
+      if (const auto handlers = handlers_; handlers && !message.empty()) {
+        handlers->handle_message(std::move(message));
+      }
+    }
+    if (handlers_ && decoder_->get_partial_message_size() > handlers_->max_message_size) {
+      throw RunError(
+          fmt::format("a message exceeds the limit of {} bytes", handlers_->max_message_size));
+    }
+  } catch (const RunError& error) {
+    close_with_exception(error);
+  }
+}
+
+void TcpChannel::queue_message(std::shared_ptr<const Bytes> message) {
+  queued_size_ += message->size() + kQueuedMessageOverhead;
+  queued_messages_.push_back(std::move(message));
+  write_frames();
 }
 
 void TcpChannel::write_frames() {
@@ -223,13 +261,21 @@ void TcpChannel::write_frames() {
     const ByteSpan message = *queued_messages_.front();
     framed_size_ += encoder_->append_frame(message.subspan(framed_size_), write_buffer_);
     if (framed_size_ == message.size()) {
+      queued_size_ -= message.size() + kQueuedMessageOverhead;
       queued_messages_.pop_front();
       framed_size_ = 0;
     }
   }
   const auto write_next_frames = [this](std::size_t) {
     write_buffer_.clear();
-    write_frames();
+    if (is_reading_paused_) {
+      silent_duration_ = {};  // The peer reads, and its keepalives are waiting.
+    }
+    if (!queued_messages_.empty()) {
+      write_frames();
+    } else if (const auto handlers = handlers_; handlers->handle_drain) {
+      handlers->handle_drain();
+    }
   };
   // Unlike Asio's default of 64 KiB, this hands the whole buffer to one system call.
   const auto get_max_write_size = [](std::error_code error, std::size_t) {
@@ -252,8 +298,7 @@ void TcpChannel::schedule_liveness_check() {
     }
     silent_duration_ += liveness_.keepalive_interval;
     if (!std::exchange(has_sent_since_check_, false) && queued_messages_.empty()) {
-      queued_messages_.push_back(std::make_shared<const Bytes>());  // A keepalive.
-      write_frames();
+      queue_message(std::make_shared<const Bytes>());  // A keepalive.
     }
     schedule_liveness_check();
   });
@@ -262,8 +307,7 @@ void TcpChannel::schedule_liveness_check() {
 void TcpChannel::send_shared_message(std::shared_ptr<const Bytes> message) {
   dispatch_if_open([this, message = std::move(message)]() mutable {
     has_sent_since_check_ = true;
-    queued_messages_.push_back(std::move(message));
-    write_frames();
+    queue_message(std::move(message));
   });
 }
 
@@ -282,19 +326,29 @@ void TcpChannel::set_handlers(ChannelHandlers handlers) {
 }
 
 void TcpChannel::close() {
-  dispatch_if_open([this] {
-    is_closed_ = true;
-    std::error_code ignored_error;
-    socket_.close(ignored_error);
-    timer_.cancel();
-    queued_messages_.clear();
-    handlers_.reset();
-  });
+  dispatch_if_open([this] { close_socket(); });
+}
+
+void TcpChannel::close_socket() {
+  is_closed_ = true;
+  std::error_code ignored_error;
+  socket_.close(ignored_error);
+  timer_.cancel();
+  read_timer_.cancel();
+  queued_messages_.clear();
+  handlers_.reset();
+}
+
+void TcpChannel::close_with_exception(const std::exception& error) {
+  close_with_error(dynamic_cast<const std::bad_alloc*>(&error) != nullptr
+                       ? CloseReason::kOutOfMemory
+                       : CloseReason::kDisconnected,
+                   error.what());
 }
 
 void TcpChannel::close_with_error(CloseReason reason, const std::string& description) {
   const auto handlers = handlers_;
-  close();
+  close_socket();
   if (handlers && handlers->handle_close) {
     handlers->handle_close(reason, description);
   }

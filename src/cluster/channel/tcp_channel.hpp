@@ -26,6 +26,9 @@ class TcpChannel final : public Channel, public std::enable_shared_from_this<Tcp
   // On the network thread: whether the channel is open and its peer has not been accepted yet.
   [[nodiscard]] bool is_in_handshake() const { return !is_closed_ && !decoder_; }
 
+  // On the network thread: closes the channel, and reports `error` to its handlers.
+  void close_with_exception(const std::exception& error);
+
   void send_shared_message(std::shared_ptr<const Bytes> message) override;
   void set_liveness(const Liveness& liveness) override;
   void set_handlers(ChannelHandlers handlers) override;
@@ -46,13 +49,17 @@ class TcpChannel final : public Channel, public std::enable_shared_from_this<Tcp
   void exchange_proofs();
   void finish_handshake();
   void read_frames();
+  void deliver_messages(ByteSpan input);
+  void queue_message(std::shared_ptr<const Bytes> message);
   void write_frames();
   void schedule_liveness_check();
+  void close_socket();
   void close_with_error(CloseReason reason, const std::string& description);
 
   asio::io_context& context_;
   asio::ip::tcp::socket socket_;
   asio::steady_timer timer_;
+  asio::steady_timer read_timer_;  // Runs while the handlers' limits forbid reading.
   Credentials credentials_;
   Liveness liveness_;
   std::shared_ptr<const ChannelHandlers> handlers_;
@@ -68,9 +75,11 @@ class TcpChannel final : public Channel, public std::enable_shared_from_this<Tcp
   std::optional<FrameDecoder> decoder_;  // Set, with encoder_, by the handshake.
   Bytes read_buffer_;
   Milliseconds silent_duration_{0};
+  bool is_reading_paused_ = false;
 
   std::optional<FrameEncoder> encoder_;
   std::deque<std::shared_ptr<const Bytes>> queued_messages_;
+  std::size_t queued_size_ = 0;  // With an overhead for each message.
   std::size_t framed_size_ = 0;  // Of the first queued message.
   Bytes write_buffer_;           // Not empty while a write is in progress.
   bool has_sent_since_check_ = false;

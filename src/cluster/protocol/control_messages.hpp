@@ -180,11 +180,12 @@ struct GatewayStatus {
 struct ClientOrder {
   std::uint64_t epoch = 0;
   GatewayStatus status;
-  nic::ClientInput input;  // None if its client is 0.
+  nic::ClientInput input;            // None if its client is 0.
+  std::uint64_t forwarded_size = 0;  // Of that client's payloads: bytes that have left the gateway.
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(epoch, status, input);
+    archive(epoch, status, input, forwarded_size);
   }
 };
 
@@ -341,16 +342,32 @@ struct SimulationFailed {
   }
 };
 
+// The payload of a client's oldest output that lacks one. An owner holds payloads back while the
+// gateway has kWindowSize of them, so a client that does not read fills no other queue.
+struct ClientPayload {
+  static constexpr std::uint64_t kWindowSize = std::uint64_t{8} << 20;
+
+  nic::ClientId client = 0;
+  NicId nic = 0;
+  Bytes bytes;
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(client, nic, bytes);
+  }
+};
+
 // One owner's share of the events at attached NICs in one round.
 struct ClientReport {
   std::uint64_t round_number = 0;    // Counts the epoch's rounds that have reports.
   std::uint64_t reporter_count = 0;  // Owners that report this round.
   Picoseconds time{0};
-  std::vector<nic::ClientOutput> outputs;  // None if rank 0 reports only the time.
+  std::vector<nic::ClientOutput> outputs;  // Without payloads. None if only the time is new.
+  std::vector<ClientPayload> payloads;
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(round_number, reporter_count, time, outputs);
+    archive(round_number, reporter_count, time, outputs, payloads);
   }
 };
 

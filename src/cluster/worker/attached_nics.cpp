@@ -10,11 +10,10 @@ namespace {
 // How often at most the gateway is told the time when no NIC has an event.
 constexpr Milliseconds kAnnouncementInterval{1};
 
-bool has_write(const nic::ClientInput& input) {
-  return std::ranges::any_of(input.commands, [](const nic::ClientCommand& command) {
-    return command.kind == nic::ClientCommand::Kind::kUpload ||
-           command.kind == nic::ClientCommand::Kind::kPost;
-  });
+using CommandKind = nic::ClientCommand::Kind;
+
+bool ends_with_command(const nic::ClientInput& input, std::initializer_list<CommandKind> kinds) {
+  return !input.commands.empty() && std::ranges::count(kinds, input.commands.back().kind) != 0;
 }
 
 }  // namespace
@@ -23,6 +22,7 @@ void ClientSummary::merge(const ClientSummary& other) {
   input_count += other.input_count;
   open_write_count += other.open_write_count;
   crashed_write_count += other.crashed_write_count;
+  holding_client_count += other.holding_client_count;
   reporter_count += other.reporter_count;
   time_limit = std::min(time_limit, other.time_limit);
   client_time = std::max(client_time, other.client_time);
@@ -67,9 +67,14 @@ void AttachedNics::apply_order(ClientOrder order, Picoseconds time) {
     return;
   }
   ++input_count_;
+  if (order.forwarded_size != 0) {
+    attachments_.at(order.input.nic).reported_size -= order.forwarded_size;
+    return;
+  }
   resume_time_ = order.status.client_time;
   if (time < resume_time_ &&
-      (has_write(order.input) || deferred_inputs_.contains(order.input.nic))) {
+      (ends_with_command(order.input, {CommandKind::kUpload, CommandKind::kPost}) ||
+       deferred_inputs_.contains(order.input.nic))) {
     deferred_inputs_[order.input.nic].push_back(std::move(order.input));
   } else {
     apply_input(order.input, time);
@@ -77,24 +82,40 @@ void AttachedNics::apply_order(ClientOrder order, Picoseconds time) {
 }
 
 void AttachedNics::apply_input(const nic::ClientInput& input, Picoseconds time) {
-  endpoints_[input.nic] = &partition_.handle_client_input(input, epoch_, time);
+  nic::ClientEndpoint& endpoint = partition_.handle_client_input(input, epoch_, time);
+  Attachment& attachment = attachments_[input.nic];
+  if (attachment.client != input.client ||
+      ends_with_command(input, {CommandKind::kClose, CommandKind::kCrash})) {
+    attachment = {&endpoint, input.client};
+  }
 }
 
 ClientSummary AttachedNics::summarize_round() {
   ClientSummary summary{.input_count = input_count_};
+  const Clock::time_point now = Clock::now();
   ClientReport report;
-  for (const auto& [nic, endpoint] : endpoints_) {
-    summary.open_write_count += endpoint->get_open_write_count();
-    if (std::optional<nic::ClientOutput> output = endpoint->take_output()) {
+  for (auto& [nic, attachment] : attachments_) {
+    summary.open_write_count += attachment.endpoint->get_open_write_count();
+    if (std::optional<nic::ClientOutput> output = attachment.endpoint->take_output()) {
       summary.crashed_write_count += static_cast<std::uint64_t>(std::ranges::count(
           output->completions, nic::kHostCrashedStatus, &nic::ClientCompletion::status));
+      if (!output->payload.empty()) {
+        attachment.payloads.push_back(std::exchange(output->payload, {}));
+      }
       report.outputs.push_back(std::move(*output));
     }
+    for (; !attachment.payloads.empty() && attachment.reported_size < ClientPayload::kWindowSize;
+         attachment.payloads.pop_front()) {
+      attachment.reported_size += attachment.payloads.front().size();
+      report.payloads.push_back({attachment.client, nic, std::move(attachment.payloads.front())});
+      attachment.hold_end = now + ClockPacer::kGracePeriod;
+    }
+    summary.holding_client_count +=
+        !attachment.payloads.empty() && now < attachment.hold_end ? 1 : 0;
   }
   report.time = controller_.get_time();
   bool announces_time = false;
   if (pacer_) {
-    const Clock::time_point now = Clock::now();
     summary.time_limit = pacer_->compute_time_limit(report.time, is_waiting_, now);
     summary.client_time = pacer_->get_client_time();
     if (pacer_->is_ready() && report.time != announced_time_ && now >= next_announcement_time_) {
@@ -103,7 +124,7 @@ ClientSummary AttachedNics::summarize_round() {
       next_announcement_time_ = now + kAnnouncementInterval;
     }
   }
-  if (announces_time || !report.outputs.empty()) {
+  if (announces_time || !report.outputs.empty() || !report.payloads.empty()) {
     summary.reporter_count = 1;
     report_ = std::move(report);
   }
@@ -111,13 +132,14 @@ ClientSummary AttachedNics::summarize_round() {
 }
 
 std::optional<ClientReport> AttachedNics::finish_round(const ClientSummary& merged) {
-  time_limit_ = merged.time_limit;
+  const bool is_held = merged.holding_client_count != 0;
+  time_limit_ = is_held ? controller_.get_time() - Picoseconds{1} : merged.time_limit;
   client_time_ = merged.client_time;
   if (pacer_) {
-    pacer_->handle_round(
-        {controller_.get_time(), controller_.get_status().next_event_time, merged.input_count,
-         merged.open_write_count, merged.crashed_write_count, controller_.get_window_duration()},
-        is_waiting_, Clock::now());
+    pacer_->handle_round({controller_.get_time(), controller_.get_status().next_event_time,
+                          merged.input_count, merged.open_write_count, merged.crashed_write_count,
+                          controller_.get_window_duration(), is_held},
+                         is_waiting_, Clock::now());
   }
   if (report_) {
     report_->round_number = reported_round_count_;

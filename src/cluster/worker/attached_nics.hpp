@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <optional>
@@ -18,9 +19,10 @@ struct ClientSummary {
   std::uint64_t input_count = 0;
   std::uint64_t open_write_count = 0;
   std::uint64_t crashed_write_count = 0;
-  std::uint64_t reporter_count = 0;  // Owners that send a ClientReport for the round.
-  Picoseconds time_limit = kNever;   // From rank 0.
-  Picoseconds client_time{0};        // From rank 0.
+  std::uint64_t holding_client_count = 0;  // The clock waits until they take their payloads.
+  std::uint64_t reporter_count = 0;        // Owners that send a ClientReport for the round.
+  Picoseconds time_limit = kNever;         // From rank 0.
+  Picoseconds client_time{0};              // From rank 0.
 
   void merge(const ClientSummary& other);
 };
@@ -48,6 +50,17 @@ class AttachedNics {
   [[nodiscard]] std::optional<ClientReport> finish_round(const ClientSummary& merged);
 
  private:
+  struct Attachment {
+    nic::ClientEndpoint* endpoint = nullptr;
+    nic::ClientId client = 0;
+    // Their writes are still outstanding at their senders, whose windows bound this queue.
+    std::deque<Bytes> payloads{};
+    std::uint64_t reported_size = 0;  // Of the payloads that the gateway still holds.
+    // The clock waits for a client that takes its payloads, so that their completions are not late,
+    // but not for one that has stopped.
+    Clock::time_point hold_end{};
+  };
+
   void apply_order(ClientOrder order, Picoseconds time);
   void apply_input(const nic::ClientInput& input, Picoseconds time);
 
@@ -56,7 +69,7 @@ class AttachedNics {
   Mailbox<ClientOrder>& orders_;
   std::uint64_t epoch_;
   std::optional<ClockPacer> pacer_;
-  std::map<NicId, nic::ClientEndpoint*> endpoints_;
+  std::map<NicId, Attachment> attachments_;
   // After a rollback, a write would meet the faults of a time that its client has left behind. It
   // waits until `resume_time_`, and the later inputs of its NIC wait behind it.
   std::map<NicId, std::vector<nic::ClientInput>> deferred_inputs_;

@@ -64,9 +64,11 @@ Clock::time_point ClockPacer::get_idle_end() const {
 }
 
 Clock::time_point ClockPacer::get_wake_time(Clock::time_point now) const {
-  return has_input_in_transit()
-             ? now
-             : std::clamp(std::max(get_hold_end(), get_idle_end()), now, now + kTick);
+  if (has_input_in_transit()) {
+    return now;
+  }
+  return round_.is_held ? now + kTick
+                        : std::clamp(std::max(get_hold_end(), get_idle_end()), now, now + kTick);
 }
 
 Picoseconds ClockPacer::compute_time_limit(Picoseconds time, bool is_waiting,

@@ -24,6 +24,7 @@ class ClockPacer {
     std::uint64_t open_write_count = 0;
     std::uint64_t crashed_write_count = 0;  // Ended in the round, because their host is down.
     Picoseconds window_duration{0};
+    bool is_held = false;  // For a receiver, whose progress comes with an order.
   };
 
   void handle_gateway_status(const GatewayStatus& status, Clock::time_point now);

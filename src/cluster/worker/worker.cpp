@@ -52,10 +52,12 @@ class Worker {
       steal_meter_.add_sample();
       description_.steal_share = steal_meter_.get_share();
     }
-    description_.address = network_.listen_at(choose_listen_address(options),
-                                              [this](const ChannelPointer& channel, Bytes message) {
-                                                accept_peer(channel, std::move(message));
-                                              });
+    description_.address = network_.listen_at(
+        choose_listen_address(options),
+        [this](const ChannelPointer& channel, Bytes message) {
+          accept_peer(channel, std::move(message));
+        },
+        /*max_first_message_size=*/SIZE_MAX);
     std::string& host = description_.address.host;
     if (!options.advertised_host.empty() || is_wildcard_host(host)) {
       host = options.advertised_host;
