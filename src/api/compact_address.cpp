@@ -19,16 +19,21 @@ using ByteSpan = std::span<const std::uint8_t>;
 // Of the expanded address, so that it also covers the format's version.
 using Checksum = std::uint16_t;
 
+// Bit i is set if byte i is equal in all IP addresses.
+using ByteMask = std::uint16_t;
+
 constexpr auto kUdpKind = static_cast<std::uint8_t>(backend::AddressKind::kUdp);
 constexpr std::size_t kIpv4Size = 4;
 constexpr udp::IpAddress kMappedIpv4Prefix = {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff};
 
 // Each plane's IP address and port follow, unless they can be derived: the planes use the first
 // `address_count` addresses in turn, and the ports from `first_port` on if that is not 0.
+// With `has_byte_mask`, a ByteMask comes first, and the addresses after the first omit its bytes.
 struct UdpFields {
   std::uint8_t kind = kUdpKind;
   std::uint8_t plane_count = 0;
-  std::uint8_t address_count = 1;
+  std::uint8_t address_count : 7 = 1;
+  std::uint8_t has_byte_mask : 1 = 0;
   std::uint8_t ipv4_mask = 0;
   std::uint16_t mtu = 0;
   std::uint16_t first_port = 0;
@@ -64,8 +69,28 @@ Value take_value(ByteSpan& bytes) {
   return std::bit_cast<Value>(value);
 }
 
-std::span<std::uint8_t> get_stored_bytes(udp::IpAddress& address, bool has_ipv4) {
-  return std::span<std::uint8_t>(address).last(has_ipv4 ? kIpv4Size : address.size());
+// Calls `visit` with each byte of a plane's address that the compact form stores.
+template <typename Visitor>
+void visit_stored_bytes(udp::IpAddress& address, bool has_ipv4, ByteMask omitted_bytes,
+                        Visitor visit) {
+  for (std::size_t index = has_ipv4 ? address.size() - kIpv4Size : 0; index < address.size();
+       ++index) {
+    if ((omitted_bytes >> index & 1) == 0) {
+      visit(address[index]);
+    }
+  }
+}
+
+// The addresses of one host mostly differ in a few bytes, such as the subnet's.
+ByteMask find_shared_bytes(std::span<const udp::IpAddress> addresses) {
+  ByteMask mask = 0;
+  for (std::size_t index = 0; index < sizeof(udp::IpAddress); ++index) {
+    const bool is_shared = std::ranges::all_of(addresses, [&](const udp::IpAddress& address) {
+      return address[index] == addresses.front()[index];
+    });
+    mask |= static_cast<ByteMask>(is_shared ? 1U << index : 0);
+  }
+  return mask;
 }
 
 void append_udp_address(Bytes& bytes, udp::EndpointAddress address) {
@@ -83,11 +108,19 @@ void append_udp_address(Bytes& bytes, udp::EndpointAddress address) {
   for (std::size_t plane = 1; plane < planes.size(); ++plane) {
     fields.first_port = address.ports[plane] == address.ports[0] + plane ? fields.first_port : 0;
   }
+  // IPv4 addresses and two IPv6 addresses are short enough, and keep a size that their values do
+  // not change.
+  const ByteMask shared_bytes =
+      fields.ipv4_mask == 0 && fields.address_count > 2 ? find_shared_bytes(planes) : 0;
+  fields.has_byte_mask = shared_bytes != 0;
   append_value(bytes, fields);
+  if (fields.has_byte_mask != 0) {
+    append_value(bytes, shared_bytes);
+  }
   for (std::size_t plane = 0; plane < planes.size(); ++plane) {
     if (plane < fields.address_count) {
-      std::ranges::copy(get_stored_bytes(planes[plane], udp::is_ipv4(planes[plane])),
-                        std::back_inserter(bytes));
+      visit_stored_bytes(planes[plane], udp::is_ipv4(planes[plane]), plane == 0 ? 0 : shared_bytes,
+                         [&](std::uint8_t byte) { bytes.push_back(byte); });
     }
     if (fields.first_port == 0) {
       append_value(bytes, address.ports[plane]);
@@ -98,13 +131,16 @@ void append_udp_address(Bytes& bytes, udp::EndpointAddress address) {
 spray_address expand_udp_address(ByteSpan bytes) {
   const auto fields = take_value<UdpFields>(bytes);
   check_address(fields.plane_count <= backend::kMaxUdpPlaneCount);
+  const ByteMask shared_bytes = fields.has_byte_mask != 0 ? take_value<ByteMask>(bytes) : 0;
   udp::EndpointAddress address{
       .identity = fields.identity, .mtu = fields.mtu, .plane_count = fields.plane_count};
   for (std::size_t plane = 0; plane < fields.plane_count; ++plane) {
     udp::IpAddress& ip_address = address.ip_addresses[plane];
     if (plane < fields.address_count) {
-      ip_address = kMappedIpv4Prefix;
-      take_bytes(bytes, get_stored_bytes(ip_address, (fields.ipv4_mask >> plane & 1) != 0));
+      const ByteMask omitted_bytes = plane == 0 ? 0 : shared_bytes;
+      ip_address = omitted_bytes == 0 ? kMappedIpv4Prefix : address.ip_addresses[0];
+      visit_stored_bytes(ip_address, (fields.ipv4_mask >> plane & 1) != 0, omitted_bytes,
+                         [&](std::uint8_t& byte) { byte = take_value<std::uint8_t>(bytes); });
     } else {
       ip_address = address.ip_addresses[plane - fields.address_count];
     }

@@ -1,9 +1,11 @@
 #include "provider/rdm_endpoint.hpp"
 
+#include <fmt/core.h>
 #include <rdma/fi_cm.h>
 
 #include <cstdlib>
 #include <limits>
+#include <system_error>
 
 namespace spray::provider {
 namespace {
@@ -144,8 +146,8 @@ int RdmEndpoint::enable_endpoint() {
     throw;
   }
   if (source_.service[0] != '\0') {
-    // A port in use is logged, not fatal: programs that exchange names out of band pass one default
-    // service at both ends, and never look it up.
+    // A port in use or a missing secret is logged, not fatal: programs that exchange names out of
+    // band pass one default service at both ends, and never look it up.
     run_operation([this] {
       name_server_.emplace(source_, messenger_->get_name());
       return 0;
@@ -161,7 +163,19 @@ int RdmEndpoint::copy_name(::fid* handle, void* output, std::size_t* size) {
     if (!endpoint.messenger_) {
       return -FI_EOPBADSTATE;
     }
-    return export_name(endpoint.messenger_->get_name(), output, size) ? 0 : -FI_ETOOSMALL;
+    const std::size_t capacity = *size;
+    if (export_name(endpoint.messenger_->get_name(), output, size)) {
+      return 0;
+    }
+    if (capacity < kShortNameSize) {
+      return -FI_ETOOSMALL;  // A query of the size.
+    }
+    throw std::system_error(
+        FI_ETOOSMALL, std::generic_category(),
+        fmt::format(
+            "fi_getname: the name has {} bytes and the buffer {}; give SPRAY_ADDRESSES fewer "
+            "IPv6 addresses, or ones that differ in fewer bytes",
+            *size, capacity));
   });
 }
 

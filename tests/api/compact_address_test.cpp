@@ -1,7 +1,9 @@
 #include "api/compact_address.hpp"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <cstring>
 
 #include "base/error.hpp"
@@ -10,13 +12,15 @@
 namespace spray::test {
 namespace {
 
-spray_address make_udp_address(std::size_t address_count, bool has_ipv4, std::size_t port_stride) {
+// The addresses differ in their last `varying_size` bytes.
+spray_address make_udp_address(std::size_t address_count, bool has_ipv4, std::size_t port_stride,
+                               std::size_t varying_size = 2) {
   udp::EndpointAddress address{.identity = 0x0123'4567'89ab'cdef, .mtu = 65'000, .plane_count = 8};
   for (std::size_t plane = 0; plane < address.plane_count; ++plane) {
     udp::IpAddress& ip_address = address.ip_addresses[plane];
     ip_address = {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff, 10, 0, 0, 1};
     ip_address[0] = has_ipv4 ? 0 : 0xfd;
-    ip_address[14] = static_cast<std::uint8_t>(plane % address_count);
+    std::ranges::fill(std::span(ip_address).last(varying_size), plane % address_count);
     address.ports[plane] = static_cast<std::uint16_t>(7500 + plane * port_stride);
   }
   return udp::encode_address(address);
@@ -36,7 +40,20 @@ TEST(CompactAddressTest, HasTheDocumentedSizes) {
   EXPECT_EQ(check_round_trip(make_udp_address(4, true, 3)), 50);
   EXPECT_EQ(check_round_trip(make_udp_address(1, false, 3)), 50);
   EXPECT_EQ(check_round_trip(make_udp_address(3, true, 1)), 30);
-  EXPECT_EQ(check_round_trip(make_udp_address(8, false, 3)), SPRAY_MAX_COMPACT_ADDRESS_SIZE);
+  EXPECT_EQ(check_round_trip(make_udp_address(8, false, 3, 16)), SPRAY_MAX_COMPACT_ADDRESS_SIZE);
+}
+
+TEST(CompactAddressTest, StoresTheSharedBytesOfIpv6AddressesOnce) {
+  EXPECT_EQ(check_round_trip(make_udp_address(3, false, 1, 7)), 50);
+  EXPECT_EQ(check_round_trip(make_udp_address(4, false, 1, 4)), 48);
+  EXPECT_EQ(check_round_trip(make_udp_address(8, false, 1, 2)), 50);
+  EXPECT_LE(check_round_trip(make_udp_address(8, false, 3, 15)), SPRAY_MAX_COMPACT_ADDRESS_SIZE);
+}
+
+// Open MPI 4.1 takes names of 64 bytes, 6 of which the provider needs for itself.
+TEST(KnownIssueCompactAddressTest, UnrelatedIpv6AddressesFitInOpenMpi4) {
+  const std::size_t size = check_round_trip(make_udp_address(4, false, 1, 9));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(size, 58), "size");
 }
 
 TEST(CompactAddressTest, RefusesDamagedAndTruncatedBytes) {

@@ -174,7 +174,7 @@ class SlowLibfabricClientTest(NamespaceTestCase):
         self.assertNotIn("packets 0 ", self.client.run_tool("nft list table ip faults"))
 
     def test_long_names_of_three_ipv6_addresses(self) -> None:
-        addresses = [f"fd00::{number}" for number in (1, 2, 3)]
+        addresses = ["fd00:" + ":".join([str(number) * 4] * 7) for number in (1, 2, 3)]
         for address in addresses:
             self.client.run_tool(f"ip address add {address} dev lo nodad")
         process = self.client.start_program(
