@@ -3,16 +3,22 @@
 #include <fmt/core.h>
 #include <net/if.h>
 
+#include <future>
 #include <spray/spray.hpp>
+#include <thread>
 
 #include "backend/library_thread.hpp"
 #include "base/error.hpp"
+#include "cluster/channel/request.hpp"
 
 namespace spray::provider {
 namespace {
 
 constexpr const char* kLoopbackHost = "127.0.0.1";
 constexpr std::chrono::seconds kLookupTimeout{5};
+constexpr std::chrono::milliseconds kLookupRetryDelay{50};
+
+using NameBytes = std::array<std::uint8_t, sizeof(Name)>;
 
 void copy_text(std::string_view view, std::span<char> output) {
   if (view.size() >= output.size()) {
@@ -21,18 +27,20 @@ void copy_text(std::string_view view, std::span<char> output) {
   view.copy(output.data(), view.size());
 }
 
-void serve_name(TcpListener& listener, const Name& name) {
-  while (true) {
-    try {
-      listener.accept_stream().send_value(name);
-    } catch (const std::system_error& error) {
-      // stop_listening causes EINVAL. Any other error concerns one client, or is temporary.
-      if (error.code() == std::errc::invalid_argument) {
-        return;
-      }
-      std::this_thread::sleep_for(std::chrono::milliseconds{10});
-    }
-  }
+std::unique_ptr<cluster::Network> start_network() {
+  // The network's thread inherits the signal mask of the one that starts it.
+  std::packaged_task start([] {
+    return std::make_unique<cluster::Network>(
+        cluster::make_library_credentials(cluster::load_secret({})));
+  });
+  backend::start_library_thread("spray-names", std::ref(start)).join();
+  return start.get_future().get();
+}
+
+cluster::Address make_server_address(const char* node, const char* service) {
+  const NumericAddress address =
+      resolve_numeric_address(node == nullptr || *node == '\0' ? kLoopbackHost : node, service);
+  return {address.host, static_cast<std::uint16_t>(std::stoul(address.port))};
 }
 
 }  // namespace
@@ -93,24 +101,44 @@ SourceAddress SourceAddress::import_address(const void* bytes) {
   return source;
 }
 
-NameServer::NameServer(const SourceAddress& source, const Name& name)
-    : listener_(source.node[0] == '\0' ? kLoopbackHost : source.node.data(), source.service.data()),
-      thread_(backend::start_library_thread("spray-names",
-                                            [this, name] { serve_name(listener_, name); })) {}
-
-NameServer::~NameServer() {
-  listener_.stop_listening();
-  thread_.join();
+// The reply is the name, and then the client's IP address.
+NameServer::NameServer(const SourceAddress& source, const Name& name) : network_(start_network()) {
+  network_->listen_at(
+      make_server_address(source.node.data(), source.service.data()),
+      [name](const cluster::ChannelPointer& channel, const cluster::Bytes& /*request*/) {
+        channel->set_handlers({[](const cluster::Bytes&) {}, [](auto&&...) {}});
+        channel->send_message(
+            cluster::serialize_values(std::bit_cast<NameBytes>(name), channel->get_remote_host()));
+      });
 }
 
+NameServer::~NameServer() = default;
+
 NameLookup look_up_name(const char* node, const char* service) {
-  const std::string host = node == nullptr ? kLoopbackHost : node;
-  TcpStream stream = TcpStream::connect_to(host, service, kLookupTimeout);
-  stream.set_receive_timeout(kLookupTimeout);
-  NameLookup result{stream.receive_value<Name>(), stream.get_local_host()};
+  const cluster::Address address = make_server_address(node, service);
+  const auto network = start_network();
+  const auto deadline = cluster::Clock::now() + kLookupTimeout;
+  cluster::Bytes reply;
+  while (reply.empty()) {
+    try {
+      reply =
+          cluster::send_request(*network, address, {}, cluster::serialize_values(kProtocolVersion),
+                                cluster::Clock::now() + kLookupTimeout, {});
+    } catch (const RunError& error) {
+      if (cluster::Clock::now() >= deadline) {
+        throw InputError(fmt::format(
+            "{}. Between machines or users, both ends need the same SPRAY_TOKEN", error.what()));
+      }
+      std::this_thread::sleep_for(kLookupRetryDelay);  // The server may be starting.
+    }
+  }
+  NameBytes name{};
+  NameLookup result;
+  cluster::deserialize_values(reply, name, result.local_host);
+  result.name = Name::import_name(name.data());
   if (!result.name.is_valid()) {
-    throw InputError(fmt::format("port {} of {} is not a spray endpoint of protocol version {}",
-                                 service, host, kProtocolVersion));
+    throw InputError(fmt::format("{} is not a spray endpoint of protocol version {}",
+                                 cluster::format_address(address), kProtocolVersion));
   }
   return result;
 }

@@ -5,11 +5,15 @@
 #include <array>
 #include <bit>
 #include <cstring>
+#include <memory>
 #include <string>
-#include <thread>
 
 #include "provider/limits.hpp"
 #include "socket/tcp_stream.hpp"
+
+namespace spray::cluster {
+class Network;
+}  // namespace spray::cluster
 
 namespace spray::provider {
 
@@ -33,14 +37,14 @@ struct Name {
   [[nodiscard]] bool is_valid() const;
   [[nodiscard]] spray_key get_contact_key() const { return std::bit_cast<spray_key>(contact_key); }
 
-  // kShortNameSize unless the address does not fit, as with three IPv6 addresses.
+  // kShortNameSize unless the address does not fit, as with three unrelated IPv6 addresses.
   [[nodiscard]] std::size_t get_size() const;
 
   bool operator==(const Name& other) const = default;
 };
 
 // The src_addr of an fi_info. A name is random, so an application cannot choose one; it can choose
-// the local IP address, and a TCP port on which the endpoint gives its name to whoever connects.
+// the local IP address, and a TCP port on which the endpoint serves its name.
 struct SourceAddress {
   std::array<char, 4> marker = {'\0', 's', 'r', 'c'};  // Distinguishes it from a Name.
   std::array<char, 6> service{};                       // A port number.
@@ -54,7 +58,9 @@ struct SourceAddress {
 };
 static_assert(sizeof(SourceAddress) == kShortNameSize);
 
-// Serves a name on a TCP port, for peers that pass a node and a service to fi_getinfo.
+// Serves a name on a TCP port, for peers that pass a node and a service to fi_getinfo. A name
+// gives access to its endpoint, so it goes only to processes with the same SPRAY_TOKEN or, without
+// one, to this user's on loopback.
 class NameServer {
  public:
   // Listens on loopback if `source.node` is empty.
@@ -64,8 +70,7 @@ class NameServer {
   ~NameServer();
 
  private:
-  TcpListener listener_;
-  std::thread thread_;
+  std::unique_ptr<cluster::Network> network_;
 };
 
 struct NameLookup {

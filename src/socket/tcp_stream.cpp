@@ -155,6 +155,4 @@ TcpStream TcpListener::accept_stream() {
   return TcpStream({accept4(socket_.get_value(), nullptr, nullptr, SOCK_CLOEXEC), "accept"});
 }
 
-void TcpListener::stop_listening() { shutdown(socket_.get_value(), SHUT_RDWR); }
-
 }  // namespace spray

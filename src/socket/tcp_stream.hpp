@@ -73,9 +73,6 @@ class TcpListener {
   [[nodiscard]] std::uint16_t get_port() const;
   [[nodiscard]] TcpStream accept_stream();
 
-  // Makes accept_stream throw, also in another thread.
-  void stop_listening();
-
  private:
   FileDescriptor socket_;
 };

@@ -11,6 +11,7 @@
 #include "base/error.hpp"
 #include "provider/fabric_node.hpp"
 #include "socket/file_descriptor.hpp"
+#include "support/api_host.hpp"
 
 namespace spray::test {
 namespace {
@@ -20,6 +21,8 @@ using Name = std::array<std::byte, 256>;
 // One of the two processes.
 struct Side {
   explicit Side(int socket) : control(FileDescriptor(socket, "socket")) {
+    const timeval timeout{.tv_sec = kTestTimeout.count(), .tv_usec = 0};
+    SPRAY_CHECK(setsockopt(socket, SOL_SOCKET, SO_RCVTIMEO, &timeout, sizeof(timeout)) == 0);
     Name name{};
     std::size_t size = name.size();
     SPRAY_CHECK(fi_getname(&node.endpoint->fid, name.data(), &size) == 0);

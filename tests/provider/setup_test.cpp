@@ -1,13 +1,45 @@
 #include <gmock/gmock.h>
+#include <netinet/in.h>
 
 #include <csignal>
 #include <future>
 
 #include "provider/fabric_node.hpp"
 #include "socket/tcp_stream.hpp"
+#include "support/api_host.hpp"
 
 namespace spray::test {
 namespace {
+
+// A blocking read that reaches it fails its test.
+constexpr int kReadTimeoutMs = std::chrono::milliseconds{kTestTimeout}.count();
+
+// Holds a TCP port on every local address, without listening. Only a socket with SO_REUSEADDR that
+// names this port can bind it.
+struct ReservedPort {
+  ReservedPort() {
+    const int is_enabled = 1;
+    sockaddr_in address{};
+    address.sin_family = AF_INET;
+    socklen_t size = sizeof(address);
+    auto* const pointer = reinterpret_cast<sockaddr*>(&address);
+    const int value = descriptor.get_value();
+    SPRAY_CHECK(setsockopt(value, SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(is_enabled)) == 0 &&
+                bind(value, pointer, size) == 0 && getsockname(value, pointer, &size) == 0);
+    service = std::to_string(ntohs(address.sin_port));
+  }
+
+  FileDescriptor descriptor{socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), "socket"};
+  std::string service;
+};
+
+// Returns whether a blocking read ends without an entry, before kReadTimeoutMs.
+bool is_read_interrupted(const FabricNode& node) {
+  const auto deadline = std::chrono::steady_clock::now() + kTestTimeout;
+  fi_cq_tagged_entry entry{};
+  return fi_cq_sread(node.queue, &entry, 1, nullptr, kReadTimeoutMs) == -FI_EAGAIN &&
+         std::chrono::steady_clock::now() < deadline;
+}
 
 TEST(ProviderSetupTest, OffersOnlyReliableDatagramEndpoints) {
   const InfoPointer hints = make_hints();
@@ -84,7 +116,8 @@ TEST(ProviderSetupTest, InsertsArrayOfNamesExceptTheDamagedOne) {
 }
 
 TEST(ProviderSetupTest, InsertsServerByHostNameAndService) {
-  const std::string service = std::to_string(TcpListener("127.0.0.1", "0").get_port());
+  const ReservedPort port;
+  const std::string& service = port.service;
   const FabricNode first(find_info(*make_hints(), "localhost", service.c_str(), FI_SOURCE));
   const FabricNode second(find_info(*make_hints(), "127.0.0.2", service.c_str(), FI_SOURCE));
   fid_av* const vector = first.address_vector;
@@ -135,7 +168,8 @@ TEST(ProviderSetupTest, ReusesRemovedAddressAndRefusesInvalidName) {
 }
 
 TEST(ProviderSetupTest, FindsServerByNodeAndService) {
-  const std::string service = std::to_string(TcpListener("127.0.0.1", "0").get_port());
+  const ReservedPort port;
+  const std::string& service = port.service;
   FabricNode server(find_info(*make_hints(), nullptr, service.c_str(), FI_SOURCE));
   const InfoPointer info = find_info(*make_hints(), "127.0.0.1", service.c_str());
   ASSERT_NE(info, nullptr);
@@ -151,52 +185,61 @@ TEST(ProviderSetupTest, FindsServerByNodeAndService) {
   EXPECT_STREQ(text.data(), "hello");
 }
 
+TEST(ProviderSetupTest, GivesItsNameOnlyToHoldersOfTheSecret) {
+  if (std::getenv("SPRAY_CLUSTER") != nullptr) {
+    GTEST_SKIP() << "a simulated cluster has its own secret";
+  }
+  const ReservedPort port;
+  const char* const service = port.service.c_str();
+  setenv("SPRAY_TOKEN", "first secret", 1);
+  const FabricNode server(find_info(*make_hints(), nullptr, service, FI_SOURCE));
+  EXPECT_NE(find_info(*make_hints(), "127.0.0.1", service), nullptr);
+
+  unsetenv("SPRAY_TOKEN");
+  EXPECT_EQ(find_info(*make_hints(), "127.0.0.1", service), nullptr);
+}
+
 TEST(ProviderSetupTest, EndsBlockingReadOnTimeoutOrSignal) {
   const FabricNode node;
   fi_cq_tagged_entry entry{};
 
   EXPECT_EQ(fi_cq_sread(node.queue, &entry, 1, nullptr, 5), -FI_EAGAIN);
   ASSERT_EQ(fi_cq_signal(node.queue), 0);
-  EXPECT_EQ(fi_cq_sread(node.queue, &entry, 1, nullptr, -1), -FI_EAGAIN);
+  EXPECT_TRUE(is_read_interrupted(node));
 }
 
 TEST(ProviderSetupTest, EndsBlockingReadWhenSignalHandlerRuns) {
   const FabricNode node;
   const auto old_handler = std::signal(SIGUSR1, [](int /*signal*/) {});
-  std::atomic<ssize_t> result = 0;
+  std::atomic<bool> has_ended = false;
   std::thread reader([&] {
-    fi_cq_tagged_entry entry{};
-    result = fi_cq_sread(node.queue, &entry, 1, nullptr, -1);
+    EXPECT_TRUE(is_read_interrupted(node));
+    has_ended = true;
   });
-  while (result == 0) {
+  while (!has_ended) {
     pthread_kill(reader.native_handle(), SIGUSR1);
     std::this_thread::sleep_for(std::chrono::milliseconds{10});
   }
   reader.join();
   std::signal(SIGUSR1, old_handler);
-
-  EXPECT_EQ(result, -FI_EAGAIN);
 }
 
 // With a signal for each timeout, the test ends however late a reader starts.
 TEST(ProviderSetupTest, OneSignalEndsSeveralBlockingReads) {
   constexpr int kReaderCount = 8;
   const FabricNode node;
-  std::vector<std::future<ssize_t>> readers(kReaderCount);
-  for (std::future<ssize_t>& reader : readers) {
-    reader = std::async(std::launch::async, [&] {
-      fi_cq_tagged_entry entry{};
-      return fi_cq_sread(node.queue, &entry, 1, nullptr, -1);
-    });
+  std::vector<std::future<bool>> readers(kReaderCount);
+  for (std::future<bool>& reader : readers) {
+    reader = std::async(std::launch::async, [&] { return is_read_interrupted(node); });
   }
 
   int signal_count = 0;
-  for (std::future<ssize_t>& reader : readers) {
+  for (std::future<bool>& reader : readers) {
     while (reader.wait_for(std::chrono::milliseconds{500}) == std::future_status::timeout) {
       ASSERT_EQ(fi_cq_signal(node.queue), 0);
       ++signal_count;
     }
-    EXPECT_EQ(reader.get(), -FI_EAGAIN);
+    EXPECT_TRUE(reader.get());
   }
   EXPECT_LT(signal_count, kReaderCount);
 }
