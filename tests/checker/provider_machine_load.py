@@ -21,6 +21,7 @@ from typing import NamedTuple
 from machine_load import make_parser
 from provider_loads import POLL_INTERVAL_SECONDS, make_mpi_variables
 from provider_machine_record import SCHEDULE_NAME, Schedule
+from test_bed import HANG_TIMEOUT_SECONDS
 
 
 class Client(NamedTuple):
@@ -105,7 +106,7 @@ class ProviderMachineLoad:
                 event_time = path.stat().st_mtime if path.exists() else time.time()
                 (directory / f"status-{client.id}").write_text(json.dumps([status, event_time]))
                 client.process.kill()
-                client.process.wait()
+                client.process.wait(HANG_TIMEOUT_SECONDS)
                 del self._clients[job_index]
 
     def run_jobs(self) -> None:

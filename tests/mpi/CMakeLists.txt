@@ -30,3 +30,10 @@ foreach(name IN ITEMS SlowCollectiveTest SlowLostSendTest SlowPyTorchTest)
                PROCESSORS 2
                SKIP_REGULAR_EXPRESSION "skipped 'needs")
 endforeach()
+
+foreach(check IN ITEMS mpi_udp mpi_serve)
+  add_test(NAME checker.${check}.Slow
+           COMMAND Python3::Interpreter -B ${PROJECT_SOURCE_DIR}/tests/checker/check_promises.py
+                   --binary-directory $<TARGET_FILE_DIR:spray> ${check})
+  set_tests_properties(checker.${check}.Slow PROPERTIES PROCESSORS 2 SKIP_RETURN_CODE 77)
+endforeach()

@@ -1,10 +1,12 @@
 """Unmodified Open MPI on the provider, between network namespaces, while faults are injected."""
 
 import os
+import re
+import select
 import signal
 import subprocess
 import tempfile
-import threading
+import time
 import unittest
 from collections.abc import Callable
 from pathlib import Path
@@ -17,6 +19,48 @@ SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
 PROGRAM = str(BUILD_DIRECTORY / "bin" / "spray")
 TORCH_PYTHON = os.environ.get("SPRAY_TORCH_PYTHON", "")
 TIMEOUT = 300
+STOP_TIMEOUT = 20
+
+
+class Program:
+    """A process whose output and exit are awaited until TIMEOUT after its start."""
+
+    def __init__(self, process: subprocess.Popen[str]) -> None:
+        self.process = process
+        self._deadline = time.monotonic() + TIMEOUT
+        self._output = b""  # The part that has not been returned.
+
+    def _read_output(self) -> bool:
+        """Returns False at the end of the output."""
+        assert self.process.stdout is not None
+        timeout = self._deadline - time.monotonic()
+        if timeout <= 0 or not select.select([self.process.stdout], [], [], timeout)[0]:
+            raise AssertionError(f"{self.process.args!r} exceeds {TIMEOUT} s: {self._output!r}")
+        chunk = os.read(self.process.stdout.fileno(), 1 << 16)
+        self._output += chunk
+        return bool(chunk)
+
+    def wait_for_line(self, prefix: str) -> str:
+        pattern = re.compile(b"^" + re.escape(prefix.encode()) + b".*\n", re.MULTILINE)
+        while not (match := pattern.search(self._output)):
+            if not self._read_output():
+                raise AssertionError(f"no line starts with {prefix!r}: {self._output!r}")
+        self._output = self._output[match.end() :]
+        return match[0].decode()
+
+    def wait_for_exit(self) -> str:
+        """Returns the rest of the output."""
+        while self._read_output():
+            pass
+        self.process.wait(STOP_TIMEOUT)
+        return self._output.decode(errors="replace")
+
+    def stop_process(self) -> None:
+        self.process.terminate()  # Unlike SIGKILL, this lets mpirun end its ranks.
+        try:
+            self.process.wait(STOP_TIMEOUT)
+        finally:
+            self.process.kill()
 
 
 @unittest.skipUnless(can_create_namespaces(), "needs root, namespaces, ethtool, ip and nft")
@@ -26,48 +70,38 @@ class MpiTestCase(unittest.TestCase):
         self.cluster_address = f"{self.hosts[0].get_address()}:7000"
         self.variables = {"SPRAY_TIMEOUT_MS": "30000", "SPRAY_TOKEN": "test-secret"}
 
-    def start_ranks(self, provider: str, *command: str) -> subprocess.Popen[str]:
+    def add_program(self, process: subprocess.Popen[str]) -> Program:
+        program = Program(process)
+        self.addCleanup(program.stop_process)
+        return program
+
+    def start_ranks(self, provider: str, *command: str) -> Program:
         command = ("--mca", "mpi_yield_when_idle", "1", *command)
         job = start_job(self.hosts, provider, BUILD_DIRECTORY, command, self.variables)
-        watchdog = threading.Timer(TIMEOUT, job.terminate)
-        watchdog.start()
-        # Unlike SIGKILL, SIGTERM lets mpirun end its ranks.
-        self.addCleanup(job.wait)
-        self.addCleanup(job.terminate)
-        self.addCleanup(watchdog.cancel)
-        return job
+        return self.add_program(job)
 
-    def wait_for_line(self, process: subprocess.Popen[str], prefix: str) -> str:
-        assert process.stdout is not None
-        lines = []
-        for line in process.stdout:
-            if line.startswith(prefix):
-                return line
-            lines.append(line)
-        self.fail(f"no line starts with {prefix!r}:\n{''.join(lines)}")
+    def start_spray(self, *arguments: str) -> Program:
+        process = self.hosts[0].start_program(PROGRAM, *arguments, variables=self.variables)
+        return self.add_program(process)
 
-    def wait_for_success(self, process: subprocess.Popen[str]) -> None:
-        output = process.communicate()[0]
-        self.assertEqual(process.returncode, 0, output)
+    def wait_for_success(self, program: Program) -> str:
+        output = program.wait_for_exit()
+        self.assertEqual(program.process.returncode, 0, output)
+        return output
 
-    def start_cluster(self, *options: str) -> subprocess.Popen[str]:
-        cluster = self.hosts[0].start_program(
-            *(PROGRAM, "serve", str(SOURCE_DIRECTORY / "scenarios/serve.toml"), "--threads=1"),
+    def start_cluster(self, *options: str) -> Program:
+        cluster = self.start_spray(
+            *("serve", str(SOURCE_DIRECTORY / "scenarios/serve.toml"), "--threads=1"),
             *(f"--listen={self.cluster_address}", "--worker-timeout=60s", *options),
-            variables=self.variables,
         )
-        self.addCleanup(cluster.wait)
-        self.addCleanup(cluster.terminate)
-        self.wait_for_line(cluster, "SPRAY_CLUSTER=")
+        cluster.wait_for_line("SPRAY_CLUSTER=")
         self.variables["SPRAY_CLUSTER"] = self.cluster_address
         return cluster
 
     def fail_simulated_plane(self) -> None:
         fault = ("target=plane", "plane=3", "kind=down", "silent=true")
-        command = [PROGRAM, "inject", self.cluster_address, *fault]
-        self.wait_for_success(self.hosts[0].start_program(*command, variables=self.variables))
-        command = [PROGRAM, "status", self.cluster_address]
-        status = self.hosts[0].start_program(*command, variables=self.variables).communicate()[0]
+        self.wait_for_success(self.start_spray("inject", self.cluster_address, *fault))
+        status = self.wait_for_success(self.start_spray("status", self.cluster_address))
         self.assertIn(f"attached clients: {len(self.hosts)}\n", status)
 
     def add_udp_loss(self) -> None:
@@ -87,7 +121,7 @@ class SlowCollectiveTest(MpiTestCase):
     def check_collectives(self, inject_fault: Callable[[], None]) -> None:
         stop_file = Path(self.enterContext(tempfile.TemporaryDirectory())) / "stop"
         job = self.start_ranks("spray", str(BUILD_DIRECTORY / "bin/mpi_check"), str(stop_file))
-        self.wait_for_line(job, "round 1 is correct")
+        job.wait_for_line("round 1 is correct")
         inject_fault()
         stop_file.touch()
         self.wait_for_success(job)
@@ -111,20 +145,21 @@ class SlowLostSendTest(MpiTestCase):
         program = str(BUILD_DIRECTORY / "bin/mpi_lost_send")
         job = self.start_ranks("spray", program, operation, str(start_file))
         for _ in self.hosts:
-            self.wait_for_line(job, "connected")
-        worker_id = int(subprocess.check_output(["pgrep", "--newest", f"--parent={cluster.pid}"]))
+            job.wait_for_line("connected")
+        command = ["pgrep", "--newest", f"--parent={cluster.process.pid}"]
+        worker_id = int(subprocess.check_output(command, timeout=TIMEOUT))
         os.kill(worker_id, signal.SIGSTOP)
         try:
             start_file.touch()
             for _ in self.hosts:
-                self.wait_for_line(job, "posted")
+                job.wait_for_line("posted")
         finally:
             os.kill(worker_id, signal.SIGKILL)
 
-        output = job.communicate()[0]
+        output = job.wait_for_exit()
         self.assertIn(expected_error, output)
         self.assertNotIn("Segmentation fault", output)
-        self.assertNotEqual(job.returncode, 0)
+        self.assertNotEqual(job.process.returncode, 0)
 
     def test_probe_from_any_source(self) -> None:
         self.check_job_ends_with_error("probe", "Error returned by request error callback")
@@ -142,10 +177,10 @@ class SlowPyTorchTest(MpiTestCase):
         """Returns the digest of the weights."""
         script = str(SOURCE_DIRECTORY / "examples/pytorch_ddp.py")
         job = self.start_ranks(provider, TORCH_PYTHON, script, "--steps=200")
-        self.wait_for_line(job, "step 10:")
+        job.wait_for_line("step 10:")
         inject_fault()
-        self.assertIsNone(job.poll())
-        digest = self.wait_for_line(job, "weights: ")
+        self.assertIsNone(job.process.poll())
+        digest = job.wait_for_line("weights: ")
         self.wait_for_success(job)
         return digest
 
