@@ -112,9 +112,11 @@ void check_ideal_times(const Scenario& scenario, const metrics::ResultChunk& chu
                       subject, chunk.step, time.count(), bound.count()));
     }
   };
-  // The other kinds are random, or spare a packet that is on the wire when they start.
-  const bool is_exact = std::ranges::all_of(
-      scenario.faults, [](const Fault& fault) { return fault.kind == FaultKind::kDelay; });
+  // Under random losses the ideal time is an expectation.
+  const bool is_exact = std::ranges::none_of(scenario.faults, [](const Fault& fault) {
+    return (fault.kind == FaultKind::kDrop || fault.kind == FaultKind::kCorrupt) &&
+           fault.probability < 1.0;
+  });
   metrics::WriteTotals step;
   for (const auto& [traffic_block, writes] : chunk.totals.blocks) {
     step.merge(writes);

@@ -7,44 +7,49 @@
 namespace spray::metrics {
 namespace {
 
-// The links of `fault` between a NIC at `end` and the top switch of a path, in `direction`.
-int count_end_links(const Fault& fault, const PathEnd& end, FaultDirection direction,
-                    bool is_local) {
+// Whether `fault` covers link `hop` of a path. `end` is the nearer end.
+bool covers_hop(const Fault& fault, const PathEnd& end, int hop) {
+  const FaultDirection direction = hop < 2 ? FaultDirection::kUp : FaultDirection::kDown;
   if (fault.direction != FaultDirection::kBoth && fault.direction != direction) {
-    return 0;
+    return false;
   }
-  const int fabric_link_count = is_local ? 0 : 1;
+  const bool is_fabric_link = hop != 0 && hop != kLastHop;
   switch (fault.target) {
     case FaultTarget::kPlane:
-      return 1 + fabric_link_count;
+      return true;
     case FaultTarget::kLeaf:
-      return end.leaf == fault.leaf ? 1 + fabric_link_count : 0;
+      return end.leaf == fault.leaf;
     case FaultTarget::kSpine:
-      return fabric_link_count;
+      return is_fabric_link;
     case FaultTarget::kFabricLink:
-      return end.leaf == fault.leaf ? fabric_link_count : 0;
+      return is_fabric_link && end.leaf == fault.leaf;
     default:
-      return end.nic == fault.nic ? 1 : 0;
+      return !is_fabric_link && end.nic == fault.nic;
   }
 }
 
 }  // namespace
 
 int count_covered_links(const Fault& fault, const PathEnd& source, const PathEnd& destination,
-                        bool is_local) {
-  return count_end_links(fault, source, FaultDirection::kUp, is_local) +
-         count_end_links(fault, destination, FaultDirection::kDown, is_local);
+                        bool is_local, int first_hop) {
+  int link_count = 0;
+  for (int hop = first_hop; hop <= kLastHop; ++hop) {
+    const bool is_on_path = !is_local || hop == 0 || hop == kLastHop;
+    link_count += is_on_path && covers_hop(fault, hop < 2 ? source : destination, hop) ? 1 : 0;
+  }
+  return link_count;
 }
 
 AddedDelay::AddedDelay(const Topology& topology, const FaultList& delay_faults,
-                       const PathEnd& source, const PathEnd& destination, bool is_local)
+                       const PathEnd& source, const PathEnd& destination, bool is_local, UpstreamLinks upstream)
     : spine_count_(topology.get_config().spine_count),
       planes_(~PlaneMask{0} >> (kMaxPlaneCount - topology.get_config().plane_count)) {
   if (const std::optional<NicId> nic = source.nic ? source.nic : destination.nic) {
     planes_ = topology.get_location(*nic).plane_mask;
   }
   for (const Fault* fault : delay_faults) {
-    if (const int link_count = count_covered_links(*fault, source, destination, is_local);
+    const int first_hop = fault->start <= upstream.max_start_time ? 0 : upstream.hop;
+    if (const int link_count = count_covered_links(*fault, source, destination, is_local, first_hop);
         link_count != 0) {
       terms_.push_back({fault, link_count * fault->extra_delay});
     }

@@ -25,9 +25,18 @@ inline bool covers_plane(const Fault& fault, std::uint32_t plane) {
 inline bool is_on_one_spine(const Fault& fault) {
   return fault.target == FaultTarget::kSpine || fault.target == FaultTarget::kFabricLink;
 }
-// The links that `fault` covers on a path through its plane and its spine.
+// A path between leaves has the links 0 to kLastHop; one inside a leaf, the first and the last.
+inline constexpr int kLastHop = 3;
+
+// The links, from `first_hop` on, that `fault` covers on a path through its plane and its spine.
 int count_covered_links(const Fault& fault, const PathEnd& source, const PathEnd& destination,
-                        bool is_local);
+                        bool is_local, int first_hop = 0);
+
+// The links of a path before `hop`. A fault counts on them only if it starts by `max_start_time`.
+struct UpstreamLinks {
+  int hop = 0;
+  Picoseconds max_start_time{0};
+};
 
 // The least latency that `delay` faults add to every path from one end to another. Times are
 // counted from the start of the run.
@@ -35,7 +44,7 @@ class AddedDelay {
  public:
   // `delay_faults` must all be of that kind. `is_local`: a path can stay inside one leaf.
   AddedDelay(const Topology& topology, const FaultList& delay_faults, const PathEnd& source,
-             const PathEnd& destination, bool is_local);
+             const PathEnd& destination, bool is_local, UpstreamLinks upstream = {});
 
   // How much later than `arrival_time` the last byte of a transfer arrives, if the planes send it
   // at `capacities` during [`start_time`, `finish_time`]. The planes with less delay take over the

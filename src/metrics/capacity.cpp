@@ -60,6 +60,35 @@ Picoseconds get_next_change(const FaultList& faults, Picoseconds time) {
   return next_change;
 }
 
+CapacityInterval find_capacity_interval(
+    const FaultList& faults, Picoseconds time, Picoseconds packet_duration,
+    const std::function<double(const FaultList&)>& compute_capacity) {
+  constexpr double kMaxPeriodsPerPacket = 64;
+  Picoseconds min_period = kNever;
+  for (const Fault* fault : faults) {
+    if (fault->kind == FaultKind::kFlap && fault->start <= time && time < fault->end) {
+      min_period = std::min(min_period, fault->period);
+    }
+  }
+  if (min_period != kNever) {
+    FaultList steady_faults = faults;
+    std::erase_if(steady_faults,
+                  [](const Fault* fault) { return fault->kind == FaultKind::kFlap; });
+    const double capacity = compute_capacity(steady_faults);
+    if (capacity * kMaxPeriodsPerPacket * static_cast<double>(min_period.count()) <
+        static_cast<double>(packet_duration.count())) {
+      return {capacity, get_next_change(steady_faults, time)};
+    }
+  }
+  return {compute_capacity(faults), get_next_change(faults, time)};
+}
+
+double compute_link_capacity(const Fault& fault, LinkRate link_rate) {
+  LinkState link;
+  link.apply_fault(fault, link_rate);
+  return link.get_capacity();
+}
+
 PlaneCapacities compute_port_capacities(const Topology& topology, const FaultList& faults,
                                         NicId nic, FaultDirection direction, Picoseconds time) {
   const FabricConfig& fabric = topology.get_config();

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <functional>
 
 #include "metrics/fault_scope.hpp"
 
@@ -15,6 +16,22 @@ bool reduces_capacity(const Fault& fault, FaultDirection direction);
 
 // The first instant after `time` at which a fault starts, ends or flaps; kNever if there is none.
 Picoseconds get_next_change(const FaultList& faults, Picoseconds time);
+
+// A capacity that holds until `end`.
+struct CapacityInterval {
+  double capacity;
+  Picoseconds end;
+};
+
+// The capacity from `time` on, which `compute_capacity` gives for a subset of `faults`. Flaps count
+// as repaired while the other faults leave so little that a packet of `packet_duration` spans many
+// periods. That bounds the intervals that a transfer visits by its packets.
+CapacityInterval find_capacity_interval(
+    const FaultList& faults, Picoseconds time, Picoseconds packet_duration,
+    const std::function<double(const FaultList&)>& compute_capacity);
+
+// Of one link while `fault`, which reduces_capacity, is in effect.
+double compute_link_capacity(const Fault& fault, LinkRate link_rate);
 
 // Of the port of `nic` in each plane.
 PlaneCapacities compute_port_capacities(const Topology& topology, const FaultList& faults,

@@ -23,11 +23,15 @@ double InboundPorts::carry_bytes(Picoseconds& time, Picoseconds deadline, double
   const FaultList no_faults;
   while (size > 0.0 && time < deadline) {
     const FaultList& faults = time < end_time_ ? faults_ : no_faults;
-    const double rate = context_.scenario->fabric.link_rate.get_bytes_per_picosecond() *
-                        sum_capacities(compute_port_capacities(*context_.topology, faults, nic_,
-                                                               FaultDirection::kDown, time));
+    const CapacityInterval interval = find_capacity_interval(
+        faults, time, get_packet_duration(*context_.scenario), [&](const FaultList& subset) {
+          return sum_capacities(compute_port_capacities(*context_.topology, subset, nic_,
+                                                        FaultDirection::kDown, time));
+        });
+    const double rate =
+        context_.scenario->fabric.link_rate.get_bytes_per_picosecond() * interval.capacity;
     const Picoseconds next_time =
-        faults.empty() ? deadline : std::min({get_next_change(faults, time), end_time_, deadline});
+        faults.empty() ? deadline : std::min({interval.end, end_time_, deadline});
     const double capacity = rate * static_cast<double>((next_time - time).count());
     if (capacity >= size) {
       time += Picoseconds{static_cast<std::int64_t>(size / rate)};

@@ -30,6 +30,11 @@ inline Picoseconds get_ack_latency(const Scenario& scenario, bool is_local) {
   return get_round_trip(scenario.fabric, is_local) / 2 + scenario.hardware.nic_latency.min;
 }
 
+// Of a full packet on a healthy link.
+inline Picoseconds get_packet_duration(const Scenario& scenario) {
+  return scenario.fabric.link_rate.compute_serialization_delay(scenario.transport.mtu + kHeaderSize);
+}
+
 inline bool is_local_connection(const Topology& topology, NicId source, NicId destination) {
   return topology.get_location(source).leaf == topology.get_location(destination).leaf;
 }

@@ -30,19 +30,44 @@ std::pair<PathEnd, PathEnd> get_path_ends(const Topology& topology, const Resour
 
 ResourceTimeline::ResourceTimeline(const Scenario& scenario, const Topology& topology,
                                    const StepFaults& schedule, Resource resource)
-    : scenario_(&scenario), topology_(&topology), schedule_(&schedule), resource_(resource) {
-  for (const Fault* fault : schedule.faults) {
-    if (fault->kind == FaultKind::kDelay) {
-      delay_faults_.push_back(fault);
-    } else if (is_affected_by(*fault)) {
-      faults_.push_back(fault);
-    }
+    : scenario_(&scenario),
+      topology_(&topology),
+      schedule_(&schedule),
+      resource_(resource),
+      faults_(scenario, topology, schedule, resource) {
+  std::ranges::copy_if(schedule.faults, std::back_inserter(delay_faults_),
+                       [](const Fault* fault) { return fault->kind == FaultKind::kDelay; });
+}
+
+int ResourceTimeline::get_hop() const {
+  switch (resource_.kind) {
+    case ResourceKind::kLeafUplinks:
+      return 1;
+    case ResourceKind::kLeafDownlinks:
+      return 2;
+    case ResourceKind::kNicInbound:
+      return kLastHop;
+    default:
+      return 0;
   }
 }
 
-Picoseconds ResourceTimeline::compute_finish_time(Picoseconds start, std::uint64_t wire_size) {
+Picoseconds ResourceTimeline::compute_lead_time(const Demand& demand) const {
+  if (faults_.get_faults().empty()) {
+    return Picoseconds{0};  // It has no effect at a constant capacity.
+  }
+  const int hop = get_hop();
+  const int switch_count = demand.is_local ? std::min(hop, 1) : hop;
+  return scenario_->hardware.nic_latency.min +
+         switch_count * (scenario_->fabric.link_delay + scenario_->fabric.switch_latency) +
+         demand.forwarding_delay * hop / kLastHop;
+}
+
+Picoseconds ResourceTimeline::carry_bytes(Picoseconds start, std::uint64_t wire_size,
+                                          Picoseconds lead_time) {
   auto remaining_size = static_cast<double>(wire_size);
-  for (Picoseconds offset = start; offset < kMaxRunTime; offset = next_change_) {
+  for (Picoseconds offset = add_saturating(start, lead_time); offset < kMaxRunTime;
+       offset = next_change_) {
     if (offset >= next_change_ || offset < rate_start_) {
       update_rate(offset);
     }
@@ -51,15 +76,19 @@ Picoseconds ResourceTimeline::compute_finish_time(Picoseconds start, std::uint64
     if (remaining_size <= interval_size) {
       // The margin keeps a quotient that is exact in decimal from rounding down.
       const double duration = remaining_size / bytes_per_picosecond_ + 1e-3;
-      return offset + Picoseconds{static_cast<std::int64_t>(duration)};
+      return offset + Picoseconds{static_cast<std::int64_t>(duration)} - lead_time;
     }
     remaining_size -= interval_size;
   }
   return kNever;
 }
 
+Picoseconds ResourceTimeline::compute_finish_time(const Demand& demand) {
+  return carry_bytes(demand.start, demand.wire_size, compute_lead_time(demand));
+}
+
 EndTimes ResourceTimeline::compute_bound(const Demand& demand) {
-  return add_latency(demand, compute_finish_time(demand.start, demand.wire_size));
+  return add_latency(demand, compute_finish_time(demand));
 }
 
 EndTimes ResourceTimeline::compute_bound(std::vector<Demand>& demands) {
@@ -75,11 +104,14 @@ EndTimes ResourceTimeline::compute_bound(std::vector<Demand>& demands) {
     // Each iteration serves the demands that started during the previous one.
     for (Picoseconds last_start = finish_time; next != demands.end() && next->start <= last_start;
          last_start = add_saturating(finish_time, Picoseconds{-1})) {
-      const std::uint64_t served_size = period.wire_size;
+      const Demand served = period;
       for (; next != demands.end() && next->start <= last_start; ++next) {
         period.merge(*next);
       }
-      finish_time = compute_finish_time(finish_time, period.wire_size - served_size);
+      const Picoseconds lead_time = compute_lead_time(period);
+      finish_time = served.wire_size != 0 && compute_lead_time(served) == lead_time
+                        ? carry_bytes(finish_time, period.wire_size - served.wire_size, lead_time)
+                        : compute_finish_time(period);
     }
     bound.merge(add_latency(period, finish_time));
     demands[period_count++] = period;
@@ -100,70 +132,47 @@ EndTimes ResourceTimeline::add_latency(const Demand& demand, Picoseconds finish_
   }
   const auto [source, destination] = get_path_ends(*topology_, resource_);
   const Picoseconds origin = schedule_->step_start;
-  delivery +=
-      AddedDelay(*topology_, delay_faults_, source, destination, demand.is_local)
-          .compute_transfer_delay(compute_capacities(origin + finish_time - Picoseconds{1}),
-                                  origin + demand.start, origin + finish_time, origin + delivery);
+  delivery += compute_data_delay(demand, finish_time, delivery);
   const Picoseconds ack_delay =
       AddedDelay(*topology_, delay_faults_, destination, source, demand.is_local)
           .compute_packet_delay(origin + delivery, origin + delivery + ack_latency);
   return {delivery, delivery + ack_latency + ack_delay};
 }
 
-bool ResourceTimeline::is_affected_by(const Fault& fault) const {
-  const auto affects_ports = [&](NicId nic, FaultDirection direction) {
-    return get_covered_ports(fault, *topology_, nic) != 0 && reduces_capacity(fault, direction);
-  };
-  const auto affects_leaf = [&](FaultDirection direction) {
-    return covers_fabric_links(fault, resource_.index) && reduces_capacity(fault, direction);
-  };
-  switch (resource_.kind) {
-    case ResourceKind::kNicOutbound:
-      return affects_ports(resource_.index, FaultDirection::kUp);
-    case ResourceKind::kNicInbound:
-      return affects_ports(resource_.index, FaultDirection::kDown);
-    case ResourceKind::kLeafUplinks:
-      return affects_leaf(FaultDirection::kUp);
-    case ResourceKind::kLeafDownlinks:
-      return affects_leaf(FaultDirection::kDown);
-    default:
-      return affects_ports(resource_.index, FaultDirection::kUp) ||
-             affects_ports(resource_.destination, FaultDirection::kDown);
+Picoseconds ResourceTimeline::compute_data_delay(const Demand& demand, Picoseconds finish_time,
+                                                 Picoseconds delivery_time) const {
+  const auto [source, destination] = get_path_ends(*topology_, resource_);
+  const Picoseconds origin = schedule_->step_start;
+  const Picoseconds start = origin + demand.start;
+  const int hop = faults_.has_destination_port() ? kLastHop : get_hop();
+  // The resource's queue can bridge the gap that a delay on an earlier link leaves when it starts.
+  const Picoseconds delay =
+      AddedDelay(*topology_, delay_faults_, source, destination, demand.is_local, {hop, start})
+          .compute_transfer_delay(faults_.compute_capacities(faults_.get_faults(), start), start,
+                                  origin + finish_time, origin + delivery_time);
+  if (get_next_change(faults_.get_faults(), start) > origin + delivery_time + delay) {
+    return delay;
   }
-}
-
-PlaneCapacities ResourceTimeline::compute_capacities(Picoseconds time) const {
-  const auto compute_ports = [&](NicId nic, FaultDirection direction) {
-    return compute_port_capacities(*topology_, faults_, nic, direction, time);
-  };
-  const auto compute_leaf = [&](FaultDirection direction) {
-    return compute_leaf_capacities(*topology_, faults_, resource_.index, direction, time);
-  };
-  switch (resource_.kind) {
-    case ResourceKind::kNicOutbound:
-      return compute_ports(resource_.index, FaultDirection::kUp);
-    case ResourceKind::kNicInbound:
-      return compute_ports(resource_.index, FaultDirection::kDown);
-    case ResourceKind::kLeafUplinks:
-      return compute_leaf(FaultDirection::kUp);
-    case ResourceKind::kLeafDownlinks:
-      return compute_leaf(FaultDirection::kDown);
-    default:
-      PlaneCapacities capacities = compute_ports(resource_.index, FaultDirection::kUp);
-      limit_capacities(capacities, compute_ports(resource_.destination, FaultDirection::kDown));
-      return capacities;
-  }
+  // Delayed bytes can meet a higher capacity, so only the last byte's way from here is certain.
+  return AddedDelay(*topology_, delay_faults_, source, destination, demand.is_local,
+                    {hop, Picoseconds::min()})
+      .compute_packet_delay(origin + finish_time, origin + delivery_time);
 }
 
 void ResourceTimeline::update_rate(Picoseconds offset) {
   const Picoseconds time = schedule_->step_start + offset;
+  FaultList faults = faults_.get_faults();
   if (time >= schedule_->horizon) {
-    std::erase_if(faults_, [](const Fault* fault) { return fault->kind == FaultKind::kFlap; });
+    std::erase_if(faults, [](const Fault* fault) { return fault->kind == FaultKind::kFlap; });
   }
-  bytes_per_picosecond_ = sum_capacities(compute_capacities(time)) *
-                          topology_->get_config().link_rate.get_bytes_per_picosecond();
+  const CapacityInterval interval = find_capacity_interval(
+      faults, time, get_packet_duration(*scenario_), [&](const FaultList& subset) {
+        return sum_capacities(faults_.compute_capacities(subset, time));
+      });
+  bytes_per_picosecond_ =
+      interval.capacity * topology_->get_config().link_rate.get_bytes_per_picosecond();
   rate_start_ = offset;
-  next_change_ = get_next_change(faults_, time) - schedule_->step_start;
+  next_change_ = interval.end - schedule_->step_start;
 }
 
 }  // namespace spray::metrics

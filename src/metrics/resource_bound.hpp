@@ -7,6 +7,7 @@
 
 #include "metrics/capacity.hpp"
 #include "metrics/path_latency.hpp"
+#include "metrics/resource_faults.hpp"
 #include "metrics/result_chunk.hpp"
 
 namespace spray::metrics {
@@ -38,21 +39,6 @@ struct EndTimes {
   }
 };
 
-// A set of links whose capacity bounds a step's duration.
-struct Resource {
-  ResourceKind kind;
-  std::uint32_t index;    // A leaf index or a NIC id; the source, for a connection.
-  NicId destination = 0;  // Of a connection.
-};
-
-// The faults of one step.
-struct StepFaults {
-  FaultList faults;
-  Picoseconds step_start{0};
-  // From here on a flap counts as repaired, which bounds the work for a resource that stays down.
-  Picoseconds horizon = kNever;
-};
-
 // Serves demands at the capacity of one resource that survives at each instant.
 class ResourceTimeline {
  public:
@@ -60,8 +46,9 @@ class ResourceTimeline {
   ResourceTimeline(const Scenario& scenario, const Topology& topology, const StepFaults& schedule,
                    Resource resource);
 
-  // When `wire_size` bytes that start at offset `start` have crossed; kNever if they cannot.
-  Picoseconds compute_finish_time(Picoseconds start, std::uint64_t wire_size);
+  // When `demand` has crossed, if it has the resource to itself; kNever if it cannot. This offset
+  // omits the latency up to the resource.
+  Picoseconds compute_finish_time(const Demand& demand);
 
   // When `demand` ends if it has the resource to itself.
   EndTimes compute_bound(const Demand& demand);
@@ -70,8 +57,16 @@ class ResourceTimeline {
   EndTimes compute_bound(std::vector<Demand>& demands);
 
  private:
-  [[nodiscard]] bool is_affected_by(const Fault& fault) const;
-  [[nodiscard]] PlaneCapacities compute_capacities(Picoseconds time) const;
+  // The position of the resource's links on a path between leaves, from 0 to kLastHop.
+  [[nodiscard]] int get_hop() const;
+  // The least time from the start of `demand` until its first byte reaches the resource.
+  [[nodiscard]] Picoseconds compute_lead_time(const Demand& demand) const;
+  // When `wire_size` bytes that start at offset `start` have crossed, if they reach the resource
+  // `lead_time` later.
+  Picoseconds carry_bytes(Picoseconds start, std::uint64_t wire_size, Picoseconds lead_time);
+  // What `delay` faults add to the delivery of `demand` at offset `delivery_time`.
+  [[nodiscard]] Picoseconds compute_data_delay(const Demand& demand, Picoseconds finish_time,
+                                               Picoseconds delivery_time) const;
   // `demand` has crossed the resource at offset `finish_time`.
   [[nodiscard]] EndTimes add_latency(const Demand& demand, Picoseconds finish_time) const;
   void update_rate(Picoseconds offset);
@@ -80,7 +75,7 @@ class ResourceTimeline {
   const Topology* topology_;
   const StepFaults* schedule_;
   Resource resource_;
-  FaultList faults_;  // Those that can lower the capacity.
+  ResourceFaults faults_;
   FaultList delay_faults_;
   double bytes_per_picosecond_ = 0.0;
   Picoseconds rate_start_{0};  // The rate holds for the offsets [rate_start_, next_change_).

@@ -73,18 +73,73 @@ TEST(IdealTimeTest, MatchesTheClosedFormsOfTheSampleScenarios) {
 TEST(IdealTimeTest, CountsTheCapacityThatSurvivesAtEachInstant) {
   const double healthy_time = 64 * kMebibyteTime + 8;
   EXPECT_NEAR(compute_ring_ideal(""), healthy_time, kTolerance);
+  // The first byte reaches the receiver's link after 3 us, and a packet on that link survives.
+  const double intact_time = 50 - 3 + kPacketTime;
   EXPECT_NEAR(compute_ring_ideal(make_fault("plane", "kind = 'down'\nat = '50us'")),
-              50 + (64 * kMebibyteTime - 50) * 8 / 7 + 8, kTolerance);
+              intact_time + (64 * kMebibyteTime - intact_time) * 8 / 7 + 8, kTolerance);
   EXPECT_NEAR(compute_ring_ideal(make_fault("host", "kind = 'pause'\nhost = 1\nduration = '30us'")),
               healthy_time + 30, kTolerance);
   // Each fault removes a quarter of one of eight ports, on average.
   for (const std::string keys :
        {"kind = 'drop'\nprobability = 0.25", "kind = 'corrupt'\nprobability = 0.25",
-        "kind = 'degrade'\nrate = '75Gbps'", "kind = 'flap'\nperiod = '4ns'\ndown_time = '1ns'"}) {
+        "kind = 'degrade'\nrate = '75Gbps'"}) {
     EXPECT_NEAR(compute_ring_ideal(make_fault("nic-link", "nic = 1\n" + keys)),
                 64 * kMebibyteTime * 32 / 31 + 8, kTolerance)
         << keys;
   }
+}
+
+TEST(IdealTimeTest, EachOutageOfAFlapSparesOnePacket) {
+  const auto compute_increase = [](const std::string& keys) {
+    return compute_ring_ideal(
+               make_fault("nic-link", "nic = 1\ndirection = 'up'\nkind = 'flap'\n" + keys)) -
+           compute_ring_ideal("");
+  };
+  // NIC 1 sends for 703 us, which holds 18 outages of one of its eight ports.
+  EXPECT_NEAR(compute_increase("period = '40us'\ndown_time = '10us'"), 18 * (10 - kPacketTime) / 8,
+              kTolerance);
+  // Every transmission can start while the link is up.
+  EXPECT_NEAR(compute_increase("period = '4ns'\ndown_time = '1ns'"), 0, kTolerance);
+}
+
+// What `faults` add to the ideal time of 1 MiB between two leaves.
+double compute_write_increase(const std::string& faults) {
+  const IdealBounds bounds = compute_list_ideal({{0, 2, 1 << 20}}, faults);
+  return to_microseconds(bounds.with_faults.duration - bounds.fault_free.duration);
+}
+
+TEST(IdealTimeTest, AnOutageCountsOnlyOnceBytesCanReachIt) {
+  const std::string receiver_down = "nic = 2\nkind = 'down'\nduration = ";
+  EXPECT_NEAR(compute_write_increase(make_fault("nic", receiver_down + "'3us'")), 0, kTolerance);
+  EXPECT_NEAR(compute_write_increase(make_fault("nic", receiver_down + "'50us'")), 47, kTolerance);
+  // The first packet arrives after 4 us and one transmission.
+  EXPECT_NEAR(
+      compute_write_increase(make_fault("host", "host = 2\nkind = 'pause'\nduration = '50us'")),
+      46 - kPacketTime, kTolerance);
+}
+
+TEST(IdealTimeTest, ADelayAndAnOutageBehindItOverlap) {
+  const std::string faults =
+      make_fault("nic", "nic = 0\nkind = 'delay'\nextra_delay = '47us'\ndirection = 'up'") +
+      make_fault("nic", "nic = 2\nkind = 'down'\nduration = '50us'");
+  EXPECT_NEAR(compute_write_increase(faults), 47, kTolerance);
+}
+
+TEST(IdealTimeTest, AQueueBridgesTheStartOfADelayBeforeIt) {
+  const IdealBounds bounds = compute_list_ideal(
+      {{0, 2, 8 << 20}, {1, 2, 8 << 20}},
+      make_fault("plane", "count = 8\nkind = 'delay'\nextra_delay = '5us'\nat = '100us'"));
+  // The last link of the data, and the four of the ACK.
+  EXPECT_NEAR(to_microseconds(bounds.with_faults.duration - bounds.fault_free.duration), 5 * 5,
+              kTolerance);
+}
+
+TEST(IdealTimeTest, AQueueBridgesFaultsAtTheTwoEndsOfAConnection) {
+  const std::string degrade = "kind = 'degrade'\nrate = '10Gbps'\n";
+  const std::string receiver_fault = make_fault("nic", degrade + "nic = 2\nduration = '20us'");
+  EXPECT_NEAR(compute_write_increase(receiver_fault +
+                                     make_fault("nic", degrade + "nic = 0\nat = '15us'")),
+              compute_write_increase(receiver_fault), kTolerance);
 }
 
 TEST(IdealTimeTest, AddsTheDelayThatNoPathAvoids) {
