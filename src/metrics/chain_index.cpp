@@ -37,8 +37,12 @@ ChainIndex::EventList ChainIndex::list_events(const workload::TrafficPlan::Segme
   return events;
 }
 
-std::optional<WriteEvent> ChainIndex::find_predecessor_event(const PlannedWrite& write) const {
-  std::optional<WriteEvent> last;
+std::optional<WriteEvent> ChainIndex::find_predecessor_event(const PlannedWrite& write) {
+  const auto [entry, is_new] = predecessor_events_.try_emplace({write.traffic_block, write.source});
+  std::optional<WriteEvent>& last = entry->second;
+  if (!is_new) {
+    return last;
+  }
   for (const std::uint32_t predecessor : plan_->get_config(write.traffic_block).predecessors) {
     const auto* segment = plan_->find_segment(write.source, predecessor);
     if (segment == nullptr) {
@@ -55,32 +59,74 @@ std::optional<WriteEvent> ChainIndex::find_predecessor_event(const PlannedWrite&
   return last;
 }
 
-ChainIndex::EventList ChainIndex::list_activations(const PlannedWrite& write) {
-  std::vector<EventList>& activations = activations_[write.traffic_block];
-  const auto add_events = [&](const EventList& events) {
-    for (const WriteEvent& event : events) {
-      const std::uint32_t trigger = event.is_completion ? event.write.row->send_done_trigger
-                                                        : event.write.row->receive_done_trigger;
-      if (trigger != kNoTrigger) {
-        activations[trigger].push_back(event);
+std::vector<ChainIndex::Activations> ChainIndex::list_activations(
+    std::uint32_t traffic_block) const {
+  std::vector<Activations> triggers(plan_->get_config(traffic_block).trigger_count);
+  for (const NicId nic : plan_->get_members(traffic_block)) {
+    for (const EdgeDirection direction : {EdgeDirection::kOutgoing, EdgeDirection::kIncoming}) {
+      for (const WriteEvent& event :
+           list_events(plan_->get_segment(nic, traffic_block), direction)) {
+        const std::uint32_t trigger = event.is_completion ? event.write.row->send_done_trigger
+                                                          : event.write.row->receive_done_trigger;
+        if (trigger != kNoTrigger) {
+          triggers[trigger].events.push_back(event);
+        }
       }
     }
+  }
+  for (auto& [events, indexes_by_nic] : triggers) {
+    std::ranges::stable_sort(events, {}, &WriteEvent::get_time);
+    for (std::size_t index = 0; index < events.size(); ++index) {
+      const WriteEvent& event = events[index];
+      indexes_by_nic.emplace_back(
+          event.is_completion ? event.write.source : event.write.destination, index);
+    }
+    std::ranges::sort(indexes_by_nic);
+  }
+  return triggers;
+}
+
+// A NIC observes its own activations at once, and the others a round trip later. This selects from
+// the merge of those two sequences without building it.
+WriteEvent ChainIndex::find_activation(const PlannedWrite& write) {
+  std::vector<Activations>& triggers = activations_[write.traffic_block];
+  if (triggers.empty()) {
+    triggers = list_activations(write.traffic_block);
+  }
+  const EventList& events = triggers[write.row->start_trigger].events;
+  const auto own = std::ranges::equal_range(triggers[write.row->start_trigger].indexes_by_nic,
+                                            write.source, {}, &std::pair<NicId, std::size_t>::first);
+  using Entry = std::pair<NicId, std::size_t>;
+  const auto get_position = [&](const Entry& entry) {
+    return static_cast<std::size_t>(&entry - &*own.begin());
   };
-  if (activations.empty()) {
-    activations.resize(plan_->get_config(write.traffic_block).trigger_count);
-    for (const NicId nic : plan_->get_members(write.traffic_block)) {
-      const auto& segment = plan_->get_segment(nic, write.traffic_block);
-      add_events(list_events(segment, EdgeDirection::kOutgoing));
-      add_events(list_events(segment, EdgeDirection::kIncoming));
-    }
+  const auto count_own_events = [&](auto precedes) {
+    return static_cast<std::size_t>(std::ranges::partition_point(own, precedes) - own.begin());
+  };
+  const Picoseconds round_trip = topology_->get_config().get_unloaded_round_trip();
+  // The events that the NIC observes before its own `entry`.
+  const auto count_earlier_events = [&](const Entry& entry) {
+    const auto arrived_count = static_cast<std::size_t>(
+        std::ranges::lower_bound(events, events[entry.second].get_time() - round_trip, {},
+                                 &WriteEvent::get_time) -
+        events.begin());
+    return get_position(entry) + arrived_count -
+           count_own_events([&](const Entry& other) { return other.second < arrived_count; });
+  };
+
+  const std::size_t rank = write.row->required_activations - 1;
+  const std::size_t own_count =
+      count_own_events([&](const Entry& entry) { return count_earlier_events(entry) < rank; });
+  if (const auto next = own.begin() + static_cast<std::ptrdiff_t>(own_count);
+      next != own.end() && count_earlier_events(*next) == rank) {
+    return events[next->second];
   }
-  EventList events = activations[write.row->start_trigger];
-  for (WriteEvent& event : events) {
-    if ((event.is_completion ? event.write.source : event.write.destination) != write.source) {
-      event.transit_time = topology_->get_config().get_unloaded_round_trip();
-    }
-  }
-  return events;
+  const std::size_t remote_rank = rank - own_count;
+  WriteEvent event = events.at(remote_rank + count_own_events([&](const Entry& entry) {
+                                 return entry.second - get_position(entry) <= remote_rank;
+                               }));
+  event.transit_time = round_trip;
+  return event;
 }
 
 std::optional<WriteEvent> ChainIndex::find_release_event(const PlannedWrite& write) {
@@ -92,20 +138,19 @@ std::optional<WriteEvent> ChainIndex::find_release_event(const PlannedWrite& wri
                                   segment.incoming_begin + write.round * block.write_count - 1),
         /*is_completion=*/false);
   }
-  const bool has_trigger = workload::has_start_trigger(write);
+  if (workload::has_start_trigger(write)) {
+    return find_activation(write);
+  }
   const std::uint32_t ordinal = write.outgoing_index - segment.outgoing_begin;
-  if (!has_trigger && (block.window == 0 || ordinal < block.window)) {
+  if (block.window == 0 || ordinal < block.window) {
     return std::nullopt;
   }
-  const std::tuple key(write.traffic_block, write.source,
-                       has_trigger ? write.row->start_trigger : kNoTrigger);
-  if (releases_.empty() || key != releases_key_) {
-    releases_key_ = key;
-    releases_ =
-        has_trigger ? list_activations(write) : list_events(segment, EdgeDirection::kOutgoing);
-    std::ranges::stable_sort(releases_, {}, &WriteEvent::get_observed_time);
+  EventList& completions = window_completions_[{write.traffic_block, write.source}];
+  if (completions.empty()) {
+    completions = list_events(segment, EdgeDirection::kOutgoing);
+    std::ranges::stable_sort(completions, {}, &WriteEvent::get_time);
   }
-  return releases_.at(has_trigger ? write.row->required_activations - 1 : ordinal - block.window);
+  return completions.at(ordinal - block.window);
 }
 
 }  // namespace spray::metrics

@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
-#include <tuple>
+#include <utility>
 #include <vector>
 
 #include "base/topology.hpp"
@@ -37,27 +37,35 @@ class ChainIndex {
                                                      bool is_completion) const;
   // The last event, on the source of `write`, of the predecessors of its block.
   [[nodiscard]] std::optional<WriteEvent> find_predecessor_event(
-      const workload::PlannedWrite& write) const;
+      const workload::PlannedWrite& write);
   // The event in the same block that released `write`: by a ring round, the window or a trigger.
   [[nodiscard]] std::optional<WriteEvent> find_release_event(const workload::PlannedWrite& write);
 
  private:
   using EventList = std::vector<WriteEvent>;
 
+  // The activations of one trigger.
+  struct Activations {
+    EventList events;  // In time order.
+    // The NIC of each event and its index in `events`, sorted.
+    std::vector<std::pair<NicId, std::size_t>> indexes_by_nic;
+  };
+
   // The events of a segment at its own NIC.
   [[nodiscard]] EventList list_events(const workload::TrafficPlan::Segment& segment,
                                       workload::EdgeDirection direction) const;
-  // The activations of the start trigger of `write`, as its source observes them.
-  [[nodiscard]] EventList list_activations(const workload::PlannedWrite& write);
+  // By trigger.
+  [[nodiscard]] std::vector<Activations> list_activations(std::uint32_t traffic_block) const;
+  // The activation that released `write`, in the order in which its source observes them.
+  [[nodiscard]] WriteEvent find_activation(const workload::PlannedWrite& write);
 
   const Topology* topology_;
   const workload::TrafficPlan* plan_;
   const ResultChunk* chunk_;
-  std::map<std::uint32_t, std::vector<EventList>> activations_;  // By block, then by trigger.
-  // The latest list of release events, in the order of observation, and its block, NIC and trigger.
-  // The trigger is kNoTrigger for a window.
-  EventList releases_;
-  std::tuple<std::uint32_t, NicId, std::uint32_t> releases_key_;
+  std::map<std::uint32_t, std::vector<Activations>> activations_;  // By block.
+  // These two are by block and source.
+  std::map<std::pair<std::uint32_t, NicId>, std::optional<WriteEvent>> predecessor_events_;
+  std::map<std::pair<std::uint32_t, NicId>, EventList> window_completions_;  // In time order.
 };
 
 }  // namespace spray::metrics

@@ -232,11 +232,11 @@ void PaceTracker::record_drain_sample(const DrainSample& sample) {
   }
 }
 
-void PaceTracker::begin_segment(std::uint32_t nic_index, Picoseconds time) {
+void PaceTracker::begin_segment(std::uint32_t nic_index, Picoseconds time, Picoseconds last_time) {
   Receiver& receiver = receivers_[nic_index];
   const JudgedSegment segment =
-      find_judged_segment(get_judged_faults(time), context_.scenario->fabric, period_start_, time);
-  receiver.segment_end = std::min(segment.end, time + kFaultLookahead);
+      find_judged_segment(get_judged_faults(last_time), context_.scenario->fabric, period_start_, time);
+  receiver.segment_end = std::min(segment.end, last_time + kFaultLookahead);
   receiver.fault_count = static_cast<std::uint32_t>(context_.scenario->faults.size());
   receiver.is_judged = segment.is_judged;
   if (!segment.is_judged) {
@@ -264,7 +264,7 @@ inline bool PaceTracker::close_windows(std::uint32_t nic_index, std::int64_t slo
   return has_placements;
 }
 
-inline std::int64_t PaceTracker::compute_owed_size(std::uint32_t nic_index, std::int64_t slot,
+inline std::optional<std::int64_t> PaceTracker::compute_owed_size(std::uint32_t nic_index, std::int64_t slot,
                                                    std::int64_t& end_slot) {
   Receiver& receiver = receivers_[nic_index];
   for (; !receiver.recent_posts.is_empty(); receiver.recent_posts.pop_front()) {
@@ -284,10 +284,13 @@ inline std::int64_t PaceTracker::compute_owed_size(std::uint32_t nic_index, std:
     backlog += size;
     weighted_rate += size * receiver.class_rates[index];
   }
-  if (backlog == 0.0 || !receiver.is_judged) {
+  auto drain_rate = drain_rates_.end() - 1;
+  if (backlog == 0.0 || (drain_rate->first_slot <= slot && drain_rate->rate == 0.0)) {
+    return std::nullopt;
+  }
+  if (!receiver.is_judged) {
     return 0;
   }
-  auto drain_rate = drain_rates_.end() - 1;
   if (drain_rate->first_slot > slot) {
     drain_rate = std::ranges::upper_bound(drain_rates_, slot, {}, &DrainRate::first_slot);
     SPRAY_CHECK(drain_rate != drain_rates_.begin());
@@ -305,18 +308,20 @@ void PaceTracker::judge_slots(std::uint32_t nic_index, std::int64_t last_slot) {
     const std::int64_t slot = receiver.next_slot;
     if (slot * kPaceSlot >= receiver.segment_end ||
         receiver.fault_count != context_.scenario->faults.size()) {
-      begin_segment(nic_index, slot * kPaceSlot);
+      begin_segment(nic_index, slot * kPaceSlot, last_slot * kPaceSlot);
     }
     if (!close_windows(nic_index, slot)) {
       receiver.next_slot = std::numeric_limits<std::int64_t>::max();
       return;
     }
-    std::int64_t end_slot = slot == last_slot
-                                ? slot + 1
-                                : std::min(last_slot + 1, round_up_to_slot(receiver.segment_end));
-    const std::int64_t owed_size = compute_owed_size(nic_index, slot, end_slot);
-    receiver.next_slot +=
-        receiver.windows.add_owed_slots(slot, end_slot - slot, owed_size, min_owed_size_);
+    std::int64_t end_slot = last_slot + 1;
+    const std::optional<std::int64_t> owed_size = compute_owed_size(nic_index, slot, end_slot);
+    // The segments have no effect on an idle receiver without an open window.
+    if (slot != last_slot && (owed_size || !receiver.windows.is_empty())) {
+      end_slot = std::min(end_slot, round_up_to_slot(receiver.segment_end));
+    }
+    receiver.next_slot += receiver.windows.add_owed_slots(slot, end_slot - slot,
+                                                          owed_size.value_or(0), min_owed_size_);
   }
 }
 

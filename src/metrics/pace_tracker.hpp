@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -139,12 +140,14 @@ class PaceTracker {
   // Computes the receiver's class rates at `time`. `classify_write` takes each incoming write, and
   // returns the class of its sender.
   void compute_class_rates(std::uint32_t nic_index, Picoseconds time, auto classify_write);
-  void begin_segment(std::uint32_t nic_index, Picoseconds time);
+  // Slots up to `last_time` will be judged at once.
+  void begin_segment(std::uint32_t nic_index, Picoseconds time, Picoseconds last_time);
   void judge_slots(std::uint32_t nic_index, std::int64_t last_slot);
   // Returns false if a window had no placement, after which the score cannot fall.
   bool close_windows(std::uint32_t nic_index, std::int64_t slot);
   // The size that the receiver is owed in `slot`. Lowers `end_slot` to the next change of that.
-  std::int64_t compute_owed_size(std::uint32_t nic_index, std::int64_t slot,
+  // Returns nothing if no segment would owe it any.
+  std::optional<std::int64_t> compute_owed_size(std::uint32_t nic_index, std::int64_t slot,
                                  std::int64_t& end_slot);
 
   Picoseconds period_start_ = kNever;

@@ -15,6 +15,8 @@ class PaceWindows {
  public:
   static constexpr std::int64_t kUnitsPerByte = 1024;
 
+  [[nodiscard]] bool is_empty() const { return windows_.is_empty(); }
+
   // `size` is a running total, from any origin.
   void set_placed_size(std::int64_t size) { placed_size_ = size; }
 

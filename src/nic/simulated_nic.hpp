@@ -206,8 +206,11 @@ class BasicSimulatedNic {
                                            : workload::read_source_memory(address, size);
   }
 
-  // The earliest timer of the NIC's endpoints, whatever the state of the host.
+  // The earliest timer of the NIC's endpoints. kNever while the host is paused or crashed.
   [[nodiscard]] Picoseconds get_transport_deadline() const {
+    if (host_state_ != workload::HostState::kRunning) [[unlikely]] {
+      return kNever;
+    }
     if (client_ != nullptr) [[unlikely]] {
       return std::min(endpoint_.get_next_deadline(), client_->get_next_deadline());
     }
@@ -224,10 +227,7 @@ class BasicSimulatedNic {
     if (host_state_ == workload::HostState::kPaused) [[unlikely]] {
       return host_deadline_;
     }
-    const Picoseconds deadline = std::min(host_deadline_, ledger_.get_next_post_time());
-    return host_state_ == workload::HostState::kCrashed
-               ? deadline
-               : std::min(deadline, get_transport_deadline());
+    return std::min({host_deadline_, ledger_.get_next_post_time(), get_transport_deadline()});
   }
 
   // Starts loading the state that a packet with `header` will touch. No effect on results.
