@@ -4,6 +4,7 @@
 #include <memory>
 #include <span>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "metrics/leaf_recorder.hpp"
@@ -67,17 +68,18 @@ class BasicLeafNics {
     const auto events = std::ranges::partition(
         messages, [](const LeafMessage& message) { return message.trigger_id == kNoTrigger; });
     const std::span<const LeafMessage> halves(messages.begin(), events.begin());
-    const auto get_receiver = [&](const LeafMessage& message) -> Nic& {
-      return nics_[state_->environment->topology->get_location(message.half.destination).index];
-    };
     for (std::size_t index = 0; index < halves.size(); ++index) {
       constexpr std::size_t kPrefetchDistance = 8;
       const LeafMessage& later = halves[std::min(index + kPrefetchDistance, halves.size() - 1)];
       get_receiver(later).get_memory().prefetch_write(later.half.incoming_index);
       Nic& receiver = get_receiver(halves[index]);
-      recorder_->record_write(join_write(*state_, halves[index],
-                                         receiver.get_ledger().get_block_progress(),
-                                         receiver.get_memory()));
+      const WriteRecord record = join_write(
+          *state_, halves[index], receiver.get_ledger().get_block_progress(), receiver.get_memory());
+      if (record.outcome == WriteOutcome::kOk || record.outcome == WriteOutcome::kCancelled) {
+        recorder_->record_write(record);
+      } else {
+        failed_halves_.push_back(halves[index]);
+      }
     }
     std::ranges::sort(events, {}, &LeafMessage::time);
     bool has_activation = false;
@@ -101,8 +103,14 @@ class BasicLeafNics {
     }
   }
 
-  // Checks that every incoming write was joined, and gives the recorder the endpoints' totals.
+  // Checks that every incoming write was joined, and gives the recorder the failed ones and the
+  // endpoints' totals.
   void finish_step() {
+    for (const LeafMessage& message : std::exchange(failed_halves_, {})) {
+      Nic& receiver = get_receiver(message);
+      recorder_->record_write(make_final_record(
+          *state_, message, receiver.get_ledger().get_block_progress(), receiver.get_memory()));
+    }
     for (Nic& nic : nics_) {
       SPRAY_CHECK(std::ranges::all_of(nic.get_memory().get_halves(), [](const auto& half) {
         return half.has_flag(workload::ReceiverHalf::kJoined);
@@ -125,13 +133,17 @@ class BasicLeafNics {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(*state_);
+    archive(*state_, failed_halves_);
     for (Nic& nic : nics_) {
       archive(nic);
     }
   }
 
  private:
+  Nic& get_receiver(const LeafMessage& message) {
+    return nics_[state_->environment->topology->get_location(message.half.destination).index];
+  }
+
   void handle_activation(const LeafMessage& activation) {
     --state_->progress.open_count;
     for (const TriggerCounters::Release& release : state_->triggers.count_remote_activation(
@@ -145,6 +157,7 @@ class BasicLeafNics {
   std::unique_ptr<LeafState> state_;  // The NICs point to it.
   Recorder* recorder_;
   std::vector<Nic> nics_;
+  std::vector<LeafMessage> failed_halves_;  // Their packets can still arrive during the step.
 };
 
 using LeafNics = BasicLeafNics<transport::Endpoint, metrics::LeafRecorder>;

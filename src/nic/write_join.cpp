@@ -35,21 +35,21 @@ void check_write(const Environment& environment, const SenderHalf& sender,
   }
 }
 
-}  // namespace
-
-WriteRecord join_write(const LeafState& leaf, const LeafMessage& message,
-                       const BlockProgress& block_progress, workload::SimulatedMemory& memory) {
+// Times from `end_time` on are omitted.
+WriteRecord make_record(const LeafState& leaf, const LeafMessage& message,
+                        const BlockProgress& block_progress,
+                        const workload::SimulatedMemory& memory, Picoseconds end_time) {
   const Environment& environment = *leaf.environment;
   const SenderHalf& sender = message.half;
   const ReceiverHalf& receiver = memory.get_halves()[sender.incoming_index];
   const workload::PlannedWrite write =
       environment.plan.get_incoming_write(leaf.step, sender.destination, sender.incoming_index);
 
-  const auto omit_if_late = [&](Picoseconds time) { return time < message.time ? time : kNever; };
+  const auto omit_if_late = [&](Picoseconds time) { return time < end_time ? time : kNever; };
   const Picoseconds placement_time =
       receiver.is_placed() ? omit_if_late(receiver.get_last_placement_time()) : kNever;
   const std::uint64_t nic_count = environment.scenario->fabric.get_nic_count();
-  const WriteRecord record{
+  return {
       .step = leaf.step,
       .traffic_block = write.traffic_block,
       .source = write.source,
@@ -67,9 +67,22 @@ WriteRecord join_write(const LeafState& leaf, const LeafMessage& message,
       .ends_block = sender.ends_block != 0 ||
                     block_progress.has_ended_at(write.traffic_block, receiver.get_delivery_time()),
       .incoming_index = sender.incoming_index};
-  check_write(environment, sender, record, memory);
-  memory.close_write(sender.incoming_index, sender.outcome == WriteOutcome::kOk);
+}
+
+}  // namespace
+
+WriteRecord join_write(const LeafState& leaf, const LeafMessage& message,
+                       const BlockProgress& block_progress, workload::SimulatedMemory& memory) {
+  const WriteRecord record = make_record(leaf, message, block_progress, memory, message.time);
+  check_write(*leaf.environment, message.half, record, memory);
+  memory.close_write(record.incoming_index, record.outcome == WriteOutcome::kOk);
   return record;
+}
+
+WriteRecord make_final_record(const LeafState& leaf, const LeafMessage& message,
+                              const BlockProgress& block_progress,
+                              const workload::SimulatedMemory& memory) {
+  return make_record(leaf, message, block_progress, memory, kNever);
 }
 
 }  // namespace spray::nic

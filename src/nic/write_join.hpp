@@ -11,9 +11,15 @@ namespace spray::nic {
 // event before the completion. Throws RunError if the write succeeded before its placement or
 // delivery, outlived a crash of its receiver, or was delivered out of order.
 //
-// The record of a failed write omits what reached the receiver after the completion, so it does not
-// depend on when the halves meet.
+// The record omits what reached the receiver after the completion, so that the checks do not depend
+// on when the halves meet.
 WriteRecord join_write(const LeafState& leaf, const LeafMessage& message,
                        const BlockProgress& block_progress, workload::SimulatedMemory& memory);
+
+// The record of a failed write that has been joined, with what has reached the receiver since.
+// Call at the end of the step.
+WriteRecord make_final_record(const LeafState& leaf, const LeafMessage& message,
+                              const BlockProgress& block_progress,
+                              const workload::SimulatedMemory& memory);
 
 }  // namespace spray::nic
