@@ -187,6 +187,8 @@ void LeafRecorder::record_ports(std::uint32_t plane, PortTier tier, const PortTo
 
 void LeafRecorder::record_fault_loss(std::uint32_t fault_index, LinkId link, NicId source,
                                      Picoseconds time) {
+  // The fabric discards a failed switch's queues only when their transmissions in progress end.
+  time = std::min(time, context_.scenario->faults[fault_index].end - Picoseconds{1});
   chunk_.totals.links[link].merge({.lost_packets = 1, .first_loss_time = time});
   FaultTotals& totals = chunk_.totals.faults[fault_index];
   ++totals.lost_packets;

@@ -72,6 +72,30 @@ class OutputsTest(CliTestCase):
         self.assertEqual(packets["dropped"], lost_packets)
         self.assertGreater(summary["loss_repair_ns"]["count"], 0)
 
+    def test_write_that_arrives_after_its_sender_crashed_is_shown_as_placed(self) -> None:
+        self.write_file("rows.csv", "src,dst,bytes,start_ns\n0,8,4096,0\n")
+        options = (
+            "--set=traffic.0={pattern='list', file='rows.csv'}",
+            "--set=fault=[{target='host', host=0, kind='crash', at='3us'}]",
+        )
+        self.run_spray("run", "job.toml", "--output=last", *options, expected_status=1)
+
+        [row] = self.read_rows("last/writes.csv")
+        self.assertEqual((row["status"], row["completed_ns"]), ("host_crashed", "3000"))
+        # Four links, each with its delay and one transmission.
+        for column in ("first_placed_ns", "placed_ns", "delivered_ns"):
+            self.assertEqual(row[column], "5331")
+
+    def test_queued_packets_are_lost_during_the_outage_of_their_switch(self) -> None:
+        self.compute_digest(
+            "job.toml",
+            "--set=traffic.0={pattern='incast', senders=12, size='64KiB'}",
+            "--set=fault=[{target='leaf', plane=0, leaf=0, kind='down', at='6us', duration='1ns'}]",
+        )
+        [fault] = self.read_summary("last")["faults"]
+        self.assertGreater(fault["lost_packets"], 0)
+        self.assertEqual(fault["last_loss_ns"], 6000)
+
     def test_recovery_time_agrees_with_the_throughput_rows(self) -> None:
         self.write_file("failover.toml", FAILOVER_SCENARIO)
         for policy in ("oblivious", "adaptive"):
