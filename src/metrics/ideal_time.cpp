@@ -348,7 +348,7 @@ IdealBounds compute_leaf_ideal(const LeafContext& context, const PropagatedBound
   return result;
 }
 
-IdealBound compute_resource_bound(const LeafContext& context, const StepInterval& interval,
+std::vector<BusyPeriod> list_busy_periods(const LeafContext& context, const StepInterval& interval,
                                   ResourceKind kind, NicId nic) {
   const StepBounds bounds = make_step_bounds(context, interval, /*has_faults=*/true);
   const bool is_ports = kind == ResourceKind::kNicOutbound || kind == ResourceKind::kNicInbound;
@@ -367,8 +367,16 @@ IdealBound compute_resource_bound(const LeafContext& context, const StepInterval
                            [&](const Demand& demand) { return is_ports || !demand.is_local; });
     }
   }
-  const Resource resource{kind, is_ports ? nic : context.leaf};
-  return {bounds.make_timeline(resource).compute_bound(demands).completion, kind, resource.index};
+  ResourceTimeline timeline = bounds.make_timeline({kind, is_ports ? nic : context.leaf});
+  timeline.compute_bound(demands);
+  std::vector<BusyPeriod> periods;
+  periods.reserve(demands.size());
+  for (const Demand& demand : demands) {
+    periods.push_back({demand.start,
+                       add_saturating(timeline.compute_finish_time(demand), -demand.start),
+                       demand.wire_size});
+  }
+  return periods;
 }
 
 }  // namespace spray::metrics

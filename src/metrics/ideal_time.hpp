@@ -4,6 +4,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <vector>
 
 #include "metrics/leaf_context.hpp"
 #include "metrics/result_chunk.hpp"
@@ -73,10 +74,17 @@ struct IdealBounds {
 IdealBounds compute_leaf_ideal(const LeafContext& context, const PropagatedBounds& bounds,
                                const FirstPostTable& first_posts = {});
 
-// The bound, with faults, of the ports of `nic` (kNicOutbound, kNicInbound) or of the fabric links
-// of its leaf (kLeafUplinks, kLeafDownlinks), if no write waited for a block or a trigger.
-// `context.leaf` must be the leaf of `nic`.
-IdealBound compute_resource_bound(const LeafContext& context, const StepInterval& interval,
-                                  ResourceKind kind, NicId nic);
+// A time in which a resource has bytes to carry.
+struct BusyPeriod {
+  Picoseconds start;  // Offset in the step.
+  Picoseconds duration;
+  std::uint64_t wire_size;
+};
+
+// The busy periods, in time order and with faults, of the ports of `nic` (kNicOutbound,
+// kNicInbound) or of the fabric links of its leaf (kLeafUplinks, kLeafDownlinks), if no write
+// waited for a block or a trigger. `context.leaf` must be the leaf of `nic`.
+std::vector<BusyPeriod> list_busy_periods(const LeafContext& context, const StepInterval& interval,
+                                          ResourceKind kind, NicId nic);
 
 }  // namespace spray::metrics

@@ -6,8 +6,6 @@
 #include <array>
 #include <vector>
 
-#include "metrics/ideal_time.hpp"
-
 namespace spray::report {
 namespace {
 
@@ -129,15 +127,6 @@ std::optional<BlockBandwidth> compute_bandwidth(const Scenario& scenario, const 
   const double bus_bandwidth =
       compute_rank_payload(block, writes, results.steps.size()) / duration.count();
   return BlockBandwidth{collective.name, bus_bandwidth / collective.bus_factor, bus_bandwidth};
-}
-
-metrics::IdealBound compute_nic_bound(const RunSummary& summary, std::uint32_t step,
-                                      metrics::ResourceKind kind, NicId nic) {
-  const StepResult& result = summary.results.steps.at(step);
-  return metrics::compute_resource_bound(
-      {&summary.scenario, &summary.topology, &summary.plan,
-       summary.topology.get_location(nic).leaf},
-      {step, result.start_time, result.start_time + result.slowest_time}, kind, nic);
 }
 
 std::vector<std::uint32_t> select_largest_indices(

@@ -31,10 +31,6 @@ struct BlockBandwidth {
 std::optional<BlockBandwidth> compute_bandwidth(const Scenario& scenario, const RunResults& results,
                                                 std::uint32_t block_index);
 
-// The lower bound that the ports of `nic`, or the fabric links of its leaf, set on a finished step.
-metrics::IdealBound compute_nic_bound(const RunSummary& summary, std::uint32_t step,
-                                      metrics::ResourceKind kind, NicId nic);
-
 // The `limit` indices below `count` with the largest `get_weight`, in ascending order.
 std::vector<std::uint32_t> select_largest_indices(
     std::size_t count, std::size_t limit,

@@ -4,8 +4,10 @@
 
 #include <algorithm>
 #include <array>
+#include <optional>
 
 #include "metrics/fault_scope.hpp"
+#include "metrics/ideal_time.hpp"
 #include "metrics/path_latency.hpp"
 #include "metrics/write_rows.hpp"
 #include "report/derived_metrics.hpp"
@@ -58,9 +60,8 @@ class CauseFinder {
     if (explains_time(own_time, duration, kOwnSizeShare)) {
       return {"own size", own_text + " at line rate." + describe_losses()};
     }
-    const metrics::IdealBound bound = find_largest_bound();
-    if (explains_time(bound.duration, get_busy_time(), kSharedLoadShare)) {
-      return describe_shared_load(bound);
+    if (const std::optional<metrics::IdealBound> load = find_shared_load()) {
+      return describe_shared_load(*load);
     }
     if (losses.lost_packets != 0) {
       return {"packet loss", own_text + "." + describe_losses()};
@@ -89,41 +90,67 @@ class CauseFinder {
     return summary_->scenario.traffic[record_.traffic_block];
   }
 
+  [[nodiscard]] Picoseconds get_round_trip() const {
+    return metrics::get_data_latency(summary_->scenario, is_local_) +
+           metrics::get_ack_latency(summary_->scenario, is_local_);
+  }
+
   [[nodiscard]] Picoseconds compute_own_time() const {
-    const Scenario& scenario = summary_->scenario;
-    return metrics::compute_serialization_time(scenario, summary_->topology, record_.source,
-                                               record_.size) +
-           metrics::get_data_latency(scenario, is_local_) +
-           metrics::get_ack_latency(scenario, is_local_);
+    return metrics::compute_serialization_time(summary_->scenario, summary_->topology,
+                                               record_.source, record_.size) +
+           get_round_trip();
   }
 
-  // How long a resource's load must last to have held this write up. Dependent writes spread their
-  // load over the whole step.
-  [[nodiscard]] Picoseconds get_busy_time() const {
-    return summary_->plan.is_in_dependency_chain(record_.traffic_block)
-               ? summary_->results.steps[record_.step].slowest_time
-               : record_.completion_time - write_.step_start;
-  }
-
-  [[nodiscard]] metrics::IdealBound find_largest_bound() const {
-    metrics::IdealBound bound;
-    const auto add_bound = [&](ResourceKind kind, NicId nic) {
-      bound.merge(compute_nic_bound(*summary_, record_.step, kind, nic));
-    };
-    add_bound(ResourceKind::kNicOutbound, record_.source);
-    add_bound(ResourceKind::kNicInbound, record_.destination);
-    // The bounds that the leaves computed include waits for other blocks, which are no load.
-    const bool has_waits =
-        std::ranges::any_of(summary_->scenario.traffic, [](const TrafficBlock& block) {
-          return !block.predecessors.empty() || block.trigger_count != 0;
-        });
-    if (!is_local_ && has_waits) {
-      add_bound(ResourceKind::kLeafUplinks, record_.source);
-      add_bound(ResourceKind::kLeafDownlinks, record_.destination);
-    } else if (!is_local_) {
-      bound.merge(write_.fabric_bound);
+  // How long the resource needs for the busy period that holds the write, if that explains the time
+  // from the period's start to the write's completion.
+  [[nodiscard]] std::optional<metrics::IdealBound> measure_load(ResourceKind kind,
+                                                                NicId nic) const {
+    const StepResult& step = summary_->results.steps.at(record_.step);
+    const std::uint32_t leaf = summary_->topology.get_location(nic).leaf;
+    const std::vector<metrics::BusyPeriod> periods = metrics::list_busy_periods(
+        {&summary_->scenario, &summary_->topology, &summary_->plan, leaf},
+        {record_.step, step.start_time, step.start_time + step.slowest_time}, kind, nic);
+    const auto next_period = std::ranges::upper_bound(periods, record_.post_time - step.start_time,
+                                                      {}, &metrics::BusyPeriod::start);
+    if (next_period == periods.begin()) {
+      return std::nullopt;
     }
-    return bound;
+    metrics::BusyPeriod load = next_period[-1];
+    Picoseconds end_time = record_.completion_time - step.start_time;
+    // Dependent writes spread their load over the whole step.
+    if (summary_->plan.is_in_dependency_chain(record_.traffic_block)) {
+      load = {periods.front().start, Picoseconds{0}, 0};
+      for (const metrics::BusyPeriod& period : periods) {
+        load.duration = period.duration == kNever ? kNever : load.duration + period.duration;
+        load.wire_size += period.wire_size;
+      }
+      end_time = step.slowest_time;
+    }
+    const Picoseconds time = end_time - load.start;
+    if (load.wire_size <= metrics::get_wire_size(record_.size, summary_->scenario.transport.mtu) ||
+        !explains_time(load.duration, time - get_round_trip(), kSharedLoadShare)) {
+      return std::nullopt;
+    }
+    const bool is_ports = kind == ResourceKind::kNicOutbound || kind == ResourceKind::kNicInbound;
+    return metrics::IdealBound{load.duration, kind, is_ports ? nic : leaf};
+  }
+
+  // The longest load on the write's paths that explains its time.
+  [[nodiscard]] std::optional<metrics::IdealBound> find_shared_load() const {
+    std::optional<metrics::IdealBound> longest;
+    const auto add_resource = [&](ResourceKind kind, NicId nic) {
+      const std::optional<metrics::IdealBound> load = measure_load(kind, nic);
+      if (load && (!longest || load->duration > longest->duration)) {
+        longest = load;
+      }
+    };
+    add_resource(ResourceKind::kNicOutbound, record_.source);
+    add_resource(ResourceKind::kNicInbound, record_.destination);
+    if (!is_local_) {
+      add_resource(ResourceKind::kLeafUplinks, record_.source);
+      add_resource(ResourceKind::kLeafDownlinks, record_.destination);
+    }
+    return longest;
   }
 
   [[nodiscard]] WriteCause describe_shared_load(const metrics::IdealBound& bound) const {

@@ -1,5 +1,6 @@
 """Opens report.html in Chromium, and reads what the page shows."""
 
+import json
 import os
 import re
 import shutil
@@ -63,6 +64,13 @@ fault = [{ target = "nic-link", kind = "degrade", rate = "50Gbps", nic = 9, plan
         self.assertIn("Critical path of step 0", page)
         self.assertIn("0: &lt;i&gt;grads&lt;/i&gt;", page)
 
+    def test_report_keeps_a_name_that_looks_like_a_time(self) -> None:
+        self.compute_digest("job.toml", "--set=traffic.0.name=replica 2 us-east")
+        page = self.render_report()
+
+        self.assertIn("0: replica 2 us-east", page)
+        self.assertIn("within 200&nbsp;µs", page)
+
     def test_report_names_no_healthy_component_beside_a_gray_link(self) -> None:
         self.compute_digest(str(CASE_DIRECTORY / "gray-fabric-link.toml"))
         page = self.render_report()
@@ -90,3 +98,32 @@ fault = [{ target = "nic-link", kind = "degrade", rate = "50Gbps", nic = 9, plan
         self.assertRegex(page, r"<strong>\d+ writes failed\.</strong>")
         self.assertIn("<strong>Down host 3.</strong>", page)
         self.assertIn("On its paths: crash on host (host 3)", page)
+
+
+class WriteCauseTest(CliTestCase):
+    def find_last_cause(self, rows: str, *options: str) -> tuple[str, str]:
+        """Returns the cause of the last write of a list, and its explanation."""
+        self.write_file("rows.csv", "src,dst,bytes,start_ns\n" + rows)
+        traffic = "--set=traffic.0={pattern='list', file='rows.csv'}"
+        self.compute_digest("job.toml", traffic, "--set=fault=[]", *options)
+        page = self.read_file("last/report.html")
+        data = json.loads(page.partition('<script id="data"')[2].partition(">")[2].partition("<")[0])
+        return data["last_writes"][0]["cause"], data["last_writes"][0]["explanation"]
+
+    def test_idle_time_before_a_write_is_no_load(self) -> None:
+        delay = "--set=fault=[{target='nic', nic=8, kind='delay', extra_delay='50us'}]"
+        for rows, *options in (
+            ("0,8,1MiB,0\n",),
+            ("0,8,1MiB,5000000\n",),
+            ("0,8,1MiB,0\n0,8,1MiB,5000000\n",),
+            ("0,8,1MiB,0\n", "--set=traffic.0.start=5ms"),
+            ("0,8,1MiB,0\n", "--set=traffic.0.compute=5ms"),
+        ):
+            self.assertEqual(self.find_last_cause(rows, delay, *options)[0], "fault on path", rows)
+
+    def test_load_counts_from_the_start_of_its_busy_period(self) -> None:
+        cause, explanation = self.find_last_cause(
+            "".join(f"0,{nic},1MiB,5000000\n" for nic in (4, 8, 12))
+        )
+        self.assertEqual(cause, "busy sender")
+        self.assertIn("whose load needs 127.8 us", explanation)

@@ -1,7 +1,12 @@
 // Fills each section of the page from the run's data.
 
-const data = JSON.parse(
-  document.getElementById("data").textContent.replace(/(\d) ?us\b/g, "$1\u00a0µs"),
+// Only these keys hold sentences that spray wrote. A name can be the user's.
+const SENTENCE_KEYS = new Set(["description", "evidence", "explanation", "statement"]);
+
+const data = JSON.parse(document.getElementById("data").textContent, (key, value) =>
+  SENTENCE_KEYS.has(key) && typeof value === "string"
+    ? value.replace(/(\d) ?us\b/g, "$1\u00a0µs")
+    : value,
 );
 const {setup, packets} = data;
 const slowestStep = data.step_details.find(({step}) => step === data.slowest_step);
