@@ -15,6 +15,9 @@ The scripts show the first two. The others came from asking, for each term of th
 | A connection has, at each instant, the lesser of its two ports | The queues between them bridge a slow period | Each plane uses one end throughout |
 | An outage takes effect at once | A packet on the wire arrives, and a stopped host's ports drain | `ResourceFaults` shortens each outage |
 
+A throwaway survey of tiny jobs with one to three brief faults found a slowdown below 1 in 21 of 2,000 runs before the fix, and in 1 of 8,000 after it: a delay
+fault spares the packet on the wire too. With that, it found none in 20,000.
+
 A host that stops is assumed to have emitted at most one round trip of data. That follows from the transport's pacing, not from the fabric model.
 
 ## Cost
@@ -25,4 +28,4 @@ a strict bound would have to ignore them.
 
 ## Tests
 
-Five new tests of `IdealTimeTest`. `spray fuzz` required the bound only of runs whose faults were all delays; it now does of every run without random losses.
+Six new tests of `IdealTimeTest`. `spray fuzz` required the bound only of runs whose faults were all delays; it now does of every run without random losses.

@@ -41,17 +41,21 @@ int count_covered_links(const Fault& fault, const PathEnd& source, const PathEnd
 }
 
 AddedDelay::AddedDelay(const Topology& topology, const FaultList& delay_faults,
-                       const PathEnd& source, const PathEnd& destination, bool is_local, UpstreamLinks upstream)
+                       const PathEnd& source, const PathEnd& destination, bool is_local,
+                       const TransferStart& transfer)
     : spine_count_(topology.get_config().spine_count),
       planes_(~PlaneMask{0} >> (kMaxPlaneCount - topology.get_config().plane_count)) {
   if (const std::optional<NicId> nic = source.nic ? source.nic : destination.nic) {
     planes_ = topology.get_location(*nic).plane_mask;
   }
   for (const Fault* fault : delay_faults) {
-    const int first_hop = fault->start <= upstream.max_start_time ? 0 : upstream.hop;
-    if (const int link_count = count_covered_links(*fault, source, destination, is_local, first_hop);
+    const bool starts_later = fault->start > transfer.start_time;
+    const int first_hop = starts_later || transfer.ignores_earlier_links ? transfer.hop : 0;
+    if (const int link_count =
+            count_covered_links(*fault, source, destination, is_local, first_hop);
         link_count != 0) {
-      terms_.push_back({fault, link_count * fault->extra_delay});
+      terms_.push_back({fault, link_count * fault->extra_delay,
+                        fault->start + (starts_later ? transfer.packet_duration : Picoseconds{0})});
     }
   }
   std::ranges::stable_sort(terms_, std::greater{},
@@ -64,7 +68,7 @@ AddedDelay::PlaneDelay AddedDelay::compute_plane_delay(std::uint32_t plane, Pico
   std::set<std::uint32_t> delayed_spines;
   for (const Term& term : terms_) {
     const Fault& fault = *term.fault;
-    if (covers_plane(fault, plane) && fault.start <= send_time && fault.end > arrival_time) {
+    if (covers_plane(fault, plane) && term.start_time <= send_time && fault.end > arrival_time) {
       terms.push_back(term);
       if (is_on_one_spine(fault)) {
         delayed_spines.insert(fault.spine);
@@ -81,7 +85,7 @@ AddedDelay::PlaneDelay AddedDelay::compute_plane_delay(std::uint32_t plane, Pico
       // A packet can wait for the end of a fault.
       if (!is_on_one_spine(*term.fault) || term.fault->spine == spine) {
         delay = std::max(delay, std::min(delay + term.delay, term.fault->end - arrival_time));
-        result.start_time = std::max(result.start_time, term.fault->start);
+        result.start_time = std::max(result.start_time, term.start_time);
       }
     }
     result.delay = std::min(result.delay, delay);

@@ -32,10 +32,13 @@ inline constexpr int kLastHop = 3;
 int count_covered_links(const Fault& fault, const PathEnd& source, const PathEnd& destination,
                         bool is_local, int first_hop = 0);
 
-// The links of a path before `hop`. A fault counts on them only if it starts by `max_start_time`.
-struct UpstreamLinks {
+// How the bytes of a transfer can escape a fault that starts after `start_time`: they may have
+// passed the links before `hop`, or be in a transmission of up to `packet_duration`.
+struct TransferStart {
+  Picoseconds start_time{0};
   int hop = 0;
-  Picoseconds max_start_time{0};
+  Picoseconds packet_duration{0};
+  bool ignores_earlier_links = false;  // For every fault.
 };
 
 // The least latency that `delay` faults add to every path from one end to another. Times are
@@ -44,7 +47,7 @@ class AddedDelay {
  public:
   // `delay_faults` must all be of that kind. `is_local`: a path can stay inside one leaf.
   AddedDelay(const Topology& topology, const FaultList& delay_faults, const PathEnd& source,
-             const PathEnd& destination, bool is_local, UpstreamLinks upstream = {});
+             const PathEnd& destination, bool is_local, const TransferStart& transfer = {});
 
   // How much later than `arrival_time` the last byte of a transfer arrives, if the planes send it
   // at `capacities` during [`start_time`, `finish_time`]. The planes with less delay take over the
@@ -62,6 +65,7 @@ class AddedDelay {
   struct Term {
     const Fault* fault;
     Picoseconds delay;
+    Picoseconds start_time;  // No byte that is sent later escapes it.
   };
 
   struct PlaneDelay {

@@ -94,8 +94,9 @@ WriteEvent ChainIndex::find_activation(const PlannedWrite& write) {
     triggers = list_activations(write.traffic_block);
   }
   const EventList& events = triggers[write.row->start_trigger].events;
-  const auto own = std::ranges::equal_range(triggers[write.row->start_trigger].indexes_by_nic,
-                                            write.source, {}, &std::pair<NicId, std::size_t>::first);
+  const auto own =
+      std::ranges::equal_range(triggers[write.row->start_trigger].indexes_by_nic, write.source, {},
+                               &std::pair<NicId, std::size_t>::first);
   using Entry = std::pair<NicId, std::size_t>;
   const auto get_position = [&](const Entry& entry) {
     return static_cast<std::size_t>(&entry - &*own.begin());

@@ -349,7 +349,7 @@ IdealBounds compute_leaf_ideal(const LeafContext& context, const PropagatedBound
 }
 
 std::vector<BusyPeriod> list_busy_periods(const LeafContext& context, const StepInterval& interval,
-                                  ResourceKind kind, NicId nic) {
+                                          ResourceKind kind, NicId nic) {
   const StepBounds bounds = make_step_bounds(context, interval, /*has_faults=*/true);
   const bool is_ports = kind == ResourceKind::kNicOutbound || kind == ResourceKind::kNicInbound;
   const EdgeDirection direction =

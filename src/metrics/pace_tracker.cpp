@@ -234,8 +234,8 @@ void PaceTracker::record_drain_sample(const DrainSample& sample) {
 
 void PaceTracker::begin_segment(std::uint32_t nic_index, Picoseconds time, Picoseconds last_time) {
   Receiver& receiver = receivers_[nic_index];
-  const JudgedSegment segment =
-      find_judged_segment(get_judged_faults(last_time), context_.scenario->fabric, period_start_, time);
+  const JudgedSegment segment = find_judged_segment(get_judged_faults(last_time),
+                                                    context_.scenario->fabric, period_start_, time);
   receiver.segment_end = std::min(segment.end, last_time + kFaultLookahead);
   receiver.fault_count = static_cast<std::uint32_t>(context_.scenario->faults.size());
   receiver.is_judged = segment.is_judged;
@@ -264,8 +264,9 @@ inline bool PaceTracker::close_windows(std::uint32_t nic_index, std::int64_t slo
   return has_placements;
 }
 
-inline std::optional<std::int64_t> PaceTracker::compute_owed_size(std::uint32_t nic_index, std::int64_t slot,
-                                                   std::int64_t& end_slot) {
+inline std::optional<std::int64_t> PaceTracker::compute_owed_size(std::uint32_t nic_index,
+                                                                  std::int64_t slot,
+                                                                  std::int64_t& end_slot) {
   Receiver& receiver = receivers_[nic_index];
   for (; !receiver.recent_posts.is_empty(); receiver.recent_posts.pop_front()) {
     const RecentPost& post = receiver.recent_posts[0];

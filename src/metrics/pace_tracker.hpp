@@ -148,7 +148,7 @@ class PaceTracker {
   // The size that the receiver is owed in `slot`. Lowers `end_slot` to the next change of that.
   // Returns nothing if no segment would owe it any.
   std::optional<std::int64_t> compute_owed_size(std::uint32_t nic_index, std::int64_t slot,
-                                 std::int64_t& end_slot);
+                                                std::int64_t& end_slot);
 
   Picoseconds period_start_ = kNever;
   bool has_activity_ = false;  // In the current window.

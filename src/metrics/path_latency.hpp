@@ -32,7 +32,8 @@ inline Picoseconds get_ack_latency(const Scenario& scenario, bool is_local) {
 
 // Of a full packet on a healthy link.
 inline Picoseconds get_packet_duration(const Scenario& scenario) {
-  return scenario.fabric.link_rate.compute_serialization_delay(scenario.transport.mtu + kHeaderSize);
+  return scenario.fabric.link_rate.compute_serialization_delay(scenario.transport.mtu +
+                                                               kHeaderSize);
 }
 
 inline bool is_local_connection(const Topology& topology, NicId source, NicId destination) {

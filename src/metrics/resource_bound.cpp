@@ -144,18 +144,19 @@ Picoseconds ResourceTimeline::compute_data_delay(const Demand& demand, Picosecon
   const auto [source, destination] = get_path_ends(*topology_, resource_);
   const Picoseconds origin = schedule_->step_start;
   const Picoseconds start = origin + demand.start;
-  const int hop = faults_.has_destination_port() ? kLastHop : get_hop();
   // The resource's queue can bridge the gap that a delay on an earlier link leaves when it starts.
+  TransferStart transfer{start, faults_.has_destination_port() ? kLastHop : get_hop(),
+                         faults_.compute_max_packet_duration()};
   const Picoseconds delay =
-      AddedDelay(*topology_, delay_faults_, source, destination, demand.is_local, {hop, start})
+      AddedDelay(*topology_, delay_faults_, source, destination, demand.is_local, transfer)
           .compute_transfer_delay(faults_.compute_capacities(faults_.get_faults(), start), start,
                                   origin + finish_time, origin + delivery_time);
   if (get_next_change(faults_.get_faults(), start) > origin + delivery_time + delay) {
     return delay;
   }
   // Delayed bytes can meet a higher capacity, so only the last byte's way from here is certain.
-  return AddedDelay(*topology_, delay_faults_, source, destination, demand.is_local,
-                    {hop, Picoseconds::min()})
+  transfer.ignores_earlier_links = true;
+  return AddedDelay(*topology_, delay_faults_, source, destination, demand.is_local, transfer)
       .compute_packet_delay(origin + finish_time, origin + delivery_time);
 }
 

@@ -12,17 +12,21 @@ bool covers_all_planes(const Fault& fault) {
   return fault.target == FaultTarget::kNic || fault.target == FaultTarget::kHost;
 }
 
+Picoseconds get_degraded_packet_duration(const Scenario& scenario, const Fault& degrade_fault) {
+  return LinkRate{degrade_fault.bits_per_second}.compute_serialization_delay(
+      scenario.transport.mtu + kHeaderSize);
+}
+
 // The longest transmission that can be in progress when `fault` starts or ends. `others` are the
 // faults of the same resource.
-Picoseconds compute_max_packet_duration(const Scenario& scenario, const Fault& fault,
-                                        const FaultList& others) {
+Picoseconds compute_max_overlap_duration(const Scenario& scenario, const Fault& fault,
+                                         const FaultList& others) {
   Picoseconds max_duration = get_packet_duration(scenario);
   for (const Fault* other : others) {
     if (other->kind == FaultKind::kDegrade &&
         (fault.kind != FaultKind::kDegrade || other->bits_per_second > fault.bits_per_second) &&
         (other->plane == fault.plane || covers_all_planes(fault) || covers_all_planes(*other))) {
-      const Picoseconds duration = LinkRate{other->bits_per_second}.compute_serialization_delay(
-          scenario.transport.mtu + kHeaderSize);
+      const Picoseconds duration = get_degraded_packet_duration(scenario, *other);
       if (other->start < fault.end && other->end > fault.start - duration) {
         max_duration = std::max(max_duration, duration);
       }
@@ -38,10 +42,10 @@ bool interrupts_traffic(const Fault& fault, const StepFaults& schedule) {
 
 // The capacity that `fault` takes from one link during the step, in picoseconds at the link rate.
 double compute_lost_time(const Fault& fault, const StepFaults& schedule, LinkRate link_rate) {
-  const double share = fault.kind == FaultKind::kFlap
-                           ? static_cast<double>(fault.down_time.count()) /
-                                 static_cast<double>(fault.period.count())
-                           : 1.0 - compute_link_capacity(fault, link_rate);
+  const double share =
+      fault.kind == FaultKind::kFlap
+          ? static_cast<double>(fault.down_time.count()) / static_cast<double>(fault.period.count())
+          : 1.0 - compute_link_capacity(fault, link_rate);
   const Picoseconds duration =
       std::min(fault.end, schedule.horizon) - std::max(fault.start, schedule.step_start);
   return share * static_cast<double>(duration.count());
@@ -130,7 +134,7 @@ void ResourceFaults::add_port_faults(const StepFaults& schedule, NicId nic,
   const HardwareConfig& hardware = scenario_->hardware;
   const FaultList faults = select_port_faults(*topology_, schedule.faults, nic, direction);
   for (const Fault* fault : faults) {
-    const Picoseconds packet_duration = compute_max_packet_duration(*scenario_, *fault, faults);
+    const Picoseconds packet_duration = compute_max_overlap_duration(*scenario_, *fault, faults);
     // A packet that is on the wire when a link fails arrives.
     Picoseconds start_offset = packet_duration;
     Picoseconds end_offset{0};
@@ -160,7 +164,7 @@ void ResourceFaults::add_leaf_faults(const StepFaults& schedule, FaultDirection 
   for (const Fault* fault : faults) {
     add_fault(*fault, direction,
               interrupts_traffic(*fault, schedule)
-                  ? compute_max_packet_duration(*scenario_, *fault, faults)
+                  ? compute_max_overlap_duration(*scenario_, *fault, faults)
                   : Picoseconds{0},
               Picoseconds{0});
   }
@@ -176,6 +180,16 @@ void ResourceFaults::add_fault(Fault fault, FaultDirection direction, Picosecond
       (fault.kind != FaultKind::kFlap || fault.down_time > Picoseconds{0})) {
     storage_.push_back(fault);
   }
+}
+
+Picoseconds ResourceFaults::compute_max_packet_duration() const {
+  Picoseconds duration = get_packet_duration(*scenario_);
+  for (const Fault* fault : faults_) {
+    if (fault->kind == FaultKind::kDegrade) {
+      duration = std::max(duration, get_degraded_packet_duration(*scenario_, *fault));
+    }
+  }
+  return duration;
 }
 
 PlaneCapacities ResourceFaults::compute_capacities(const FaultList& faults,

@@ -41,6 +41,9 @@ class ResourceFaults {
   // Whether a connection has a port of its destination.
   [[nodiscard]] bool has_destination_port() const { return destination_planes_ != 0; }
 
+  // Of a full packet on the resource's slowest link.
+  [[nodiscard]] Picoseconds compute_max_packet_duration() const;
+
   // `faults` is a subset of get_faults().
   [[nodiscard]] PlaneCapacities compute_capacities(const FaultList& faults, Picoseconds time) const;
 

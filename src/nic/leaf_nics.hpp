@@ -73,8 +73,9 @@ class BasicLeafNics {
       const LeafMessage& later = halves[std::min(index + kPrefetchDistance, halves.size() - 1)];
       get_receiver(later).get_memory().prefetch_write(later.half.incoming_index);
       Nic& receiver = get_receiver(halves[index]);
-      const WriteRecord record = join_write(
-          *state_, halves[index], receiver.get_ledger().get_block_progress(), receiver.get_memory());
+      const WriteRecord record =
+          join_write(*state_, halves[index], receiver.get_ledger().get_block_progress(),
+                     receiver.get_memory());
       if (record.outcome == WriteOutcome::kOk || record.outcome == WriteOutcome::kCancelled) {
         recorder_->record_write(record);
       } else {

@@ -125,6 +125,13 @@ TEST(IdealTimeTest, ADelayAndAnOutageBehindItOverlap) {
   EXPECT_NEAR(compute_write_increase(faults), 47, kTolerance);
 }
 
+TEST(IdealTimeTest, ADelaySparesThePacketOnTheWire) {
+  // The last packets start at 10.32 us and end at 10.65 us.
+  const std::string keys = "nic = 0\nkind = 'delay'\nextra_delay = '5us'\ndirection = 'up'\nat = ";
+  EXPECT_NEAR(compute_write_increase(make_fault("nic", keys + "'10.3us'")), 5, kTolerance);
+  EXPECT_NEAR(compute_write_increase(make_fault("nic", keys + "'10.4us'")), 0, kTolerance);
+}
+
 TEST(IdealTimeTest, AQueueBridgesTheStartOfADelayBeforeIt) {
   const IdealBounds bounds = compute_list_ideal(
       {{0, 2, 8 << 20}, {1, 2, 8 << 20}},
@@ -137,9 +144,9 @@ TEST(IdealTimeTest, AQueueBridgesTheStartOfADelayBeforeIt) {
 TEST(IdealTimeTest, AQueueBridgesFaultsAtTheTwoEndsOfAConnection) {
   const std::string degrade = "kind = 'degrade'\nrate = '10Gbps'\n";
   const std::string receiver_fault = make_fault("nic", degrade + "nic = 2\nduration = '20us'");
-  EXPECT_NEAR(compute_write_increase(receiver_fault +
-                                     make_fault("nic", degrade + "nic = 0\nat = '15us'")),
-              compute_write_increase(receiver_fault), kTolerance);
+  EXPECT_NEAR(
+      compute_write_increase(receiver_fault + make_fault("nic", degrade + "nic = 0\nat = '15us'")),
+      compute_write_increase(receiver_fault), kTolerance);
 }
 
 TEST(IdealTimeTest, AddsTheDelayThatNoPathAvoids) {
