@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/error.hpp"
 #include "engine/model.hpp"
 
 namespace spray::engine {
@@ -12,6 +13,10 @@ namespace {
 constexpr std::uint64_t kMaxStalledWindowCount = 1'000'000;
 constexpr int kStallTimeoutCount = 4;
 
+// Picoseconds holds 106.75 days. The rest is for timers, of which the longest is 16 timeouts of 1
+// h.
+constexpr std::chrono::days kMaxClockTime{105};
+
 }  // namespace
 
 StepController::StepController(const Scenario& scenario)
@@ -21,6 +26,11 @@ StepController::StepController(const Scenario& scenario)
 
 RoundCommand StepController::plan_round(Picoseconds time_limit) {
   RoundCommand command = select_round(time_limit);
+  if (command.time > kMaxClockTime &&
+      (command.kind == RoundKind::kStartStep || command.kind == RoundKind::kRunWindow)) {
+    throw RunError("step " + std::to_string(command.step) + " passes the clock's range of " +
+                   std::to_string(kMaxClockTime.count()) + " days of simulated time");
+  }
   command.drain_sample = state_.status.drain_sample;
   return command;
 }
@@ -58,8 +68,10 @@ RoundCommand StepController::select_round(Picoseconds time_limit) {
   // next action allows, which does not depend on how the windows before were skipped.
   const Picoseconds settled_time =
       status.last_completion_time + scenario_->fabric.get_unloaded_round_trip();
+  const Picoseconds period =
+      std::min(scenario_->job.step_period, kMaxClockTime + window_duration_ - state_.step_start);
   const Picoseconds next_start =
-      std::max({settled_time, state_.step_start + scenario_->job.step_period,
+      std::max({settled_time, state_.step_start + period,
                 state_.step + 1 == delayed_step_ ? min_step_start_ : Picoseconds{0}});
   const bool has_blocked_writes = status.blocked_count != 0;
   if (window_start <= (has_blocked_writes ? settled_time : next_start) - window_duration_) {

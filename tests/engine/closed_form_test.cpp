@@ -139,6 +139,15 @@ TEST(ClosedFormTest, StuckRunNamesItsOpenWrites) {
       testing::ThrowsMessage<RunError>(testing::ContainsRegex("step 0 cannot progress.*5")));
 }
 
+TEST(ClosedFormTest, ARunEndsBeforeItsClockOverflows) {
+  for (const std::chrono::days period : {std::chrono::days{1}, std::chrono::days{15}}) {
+    Scenario scenario = make_single_write(5, 1000, {"job.steps=110"});
+    scenario.job.step_period = period;  // In a file, only steps that overrun can take this long.
+    EXPECT_THAT([&] { run_staged(scenario); },
+                testing::ThrowsMessage<RunError>(testing::HasSubstr("range of 105 days")));
+  }
+}
+
 TEST(ClosedFormTest, InterruptKeepsFinishedSteps) {
   const Model model(make_single_write(5, 1000, {"job.steps=5"}));
   std::atomic<bool> is_interrupted{false};
