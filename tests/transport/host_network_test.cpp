@@ -174,6 +174,51 @@ TEST(HostNetworkTest, AvoidsALossyPlaneUnlessAllPlanesAreLossy) {
   }
 }
 
+TEST(HostNetworkTest, LeavesAVerifiedRouteThatLosesData) {
+  TestNetwork network = make_host_network();
+  // After an outage, the route of the first probe passes control packets only.
+  std::optional<std::pair<std::uint32_t, std::uint32_t>> bad_route;
+  network.set_filter([&](TestPacket& packet) {
+    const std::pair<std::uint32_t, std::uint32_t> route{packet.member.plane,
+                                                        packet.stripe.header.label};
+    if (network.get_time() < 500ms) {
+      return false;
+    }
+    if (!bad_route && packet.stripe.header.kind == PacketKind::kProbeReply) {
+      bad_route = route;
+    }
+    return !packet.is_data() || route != bad_route;
+  });
+  post_writes(network, 1);
+
+  ASSERT_TRUE(network.run_until_idle(20s));
+  EXPECT_TRUE(bad_route);
+  EXPECT_THAT(network.get_statuses(0), ElementsAre(WriteStatus::kOk));
+}
+
+TEST(HostNetworkTest, OnePeersPauseDoesNotDelayTheRepairsToAnother) {
+  TestNetwork network({.mtu = 1392, .timeout = 5s}, 2, HostNetwork{.plane_count = 8});
+  const auto complete_write = [&](NicId peer) {
+    network.post_write(0, TestNetwork::make_request(peer, 0, 64));
+    EXPECT_TRUE(network.run_until_idle(1s));
+  };
+  complete_write(2);
+  pause_receiver(network, network.get_time() + 500ms);
+  complete_write(1);
+  bool drops_data = false;
+  network.set_filter(
+      [&](TestPacket& packet) { return !packet.is_data() || !std::exchange(drops_data, false); });
+  for (int index = 0; index < 20; ++index) {
+    complete_write(2);
+  }
+
+  drops_data = true;
+  network.post_write(0, TestNetwork::make_request(2, 0, 64));
+  network.run_for(100ms);
+
+  EXPECT_THAT(network.get_statuses(0), AllOf(SizeIs(23), Each(WriteStatus::kOk)));
+}
+
 TEST(HostNetworkTest, CompletesUnderRandomDelayLossAndOutages) {
   constexpr std::uint64_t kWriteCount = 8;
   for (std::uint64_t seed = 0; seed < 200; ++seed) {

@@ -36,6 +36,12 @@ LossRecovery::TimeoutResult LossRecovery::handle_host_timeout(const Context& con
                                        stripe.get_planes(stripe.outstanding));
     }
     attribute_losses(context, stripe, stripe.outstanding, false);
+    // A route that answers probes and queries can still lose every full packet.
+    if (PeerPaths& paths = context.connection.paths;
+        stripe.label == paths.verified_label &&
+        stripe.get_planes(stripe.outstanding) == PlaneMask{1} << paths.verified_plane) {
+      paths.has_verified_route = false;
+    }
     return {.lost = declare_lost(context, stripe_id), .is_congestion_loss = true};
   }
   const Picoseconds age = now - stripe.send_time;
