@@ -68,7 +68,8 @@ class CheckCommand : public Command {
   ExitStatus execute() override {
     const engine::Model model(scenario_options_.load_scenario());
     if (prints_scenario_) {
-      fmt::print("{}", format_scenario(model.scenario));
+      // With the heading, a saved copy would look like a run's file.
+      fmt::print("{}", format_scenario(model.scenario).substr(kResolvedScenarioHeading.size()));
       return ExitStatus::kSuccess;
     }
     print_fabric(model.topology);

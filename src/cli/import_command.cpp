@@ -61,7 +61,11 @@ class ImportCommand : public Command {
       throw_option_error("--output", output_path_.string(), "it is the workload file");
     }
     try {
-      (overwrites_ ? replace_file : create_file)(output_path_, result.scenario_text);
+      if (overwrites_) {
+        replace_file(resolve_replaceable_file(output_path_), result.scenario_text);
+      } else {
+        create_file(output_path_, result.scenario_text);
+      }
     } catch (const std::system_error& error) {
       throw InputError(fmt::format(
           "{}{}", error.what(),

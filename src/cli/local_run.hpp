@@ -17,7 +17,7 @@ namespace spray::cli {
 void check_memory_size(const std::filesystem::path& scenario_path, std::uint64_t required_size);
 
 struct LocalRunOptions {
-  std::filesystem::path output_directory;
+  AnchoredPath output_directory;
   bool overwrites;
   std::uint32_t thread_count;
   std::chrono::steady_clock::time_point start_time;  // run.wall_seconds counts from here.

@@ -1,3 +1,6 @@
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <CLI/App.hpp>
 #include <CLI/Config.hpp>
 #include <CLI/Formatter.hpp>
@@ -86,6 +89,15 @@ void flush_standard_output() {
   }
 }
 
+// Otherwise the next files that the program opens would receive its messages.
+void reserve_standard_descriptors() {
+  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (fcntl(descriptor, F_GETFD) < 0) {
+      open("/dev/null", O_RDWR);  // It takes the lowest free descriptor.
+    }
+  }
+}
+
 int report_failure(std::string_view message, ExitStatus status) {
   std::cerr << "spray: " << message << '\n';
   return static_cast<int>(status);
@@ -97,6 +109,7 @@ int report_failure(std::string_view message, ExitStatus status) {
 int main(int argument_count, char** arguments) {
   using spray::cli::ExitStatus;
   using spray::cli::report_failure;
+  spray::cli::reserve_standard_descriptors();
   spray::restart_with_huge_pages(arguments);
   try {
     const ExitStatus status = spray::cli::execute_command_line(argument_count, arguments);

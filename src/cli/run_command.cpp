@@ -7,14 +7,12 @@
 #include "cli/scenario_options.hpp"
 #include "cluster/channel/authentication.hpp"
 #include "engine/estimate.hpp"
+#include "report/output_directory.hpp"
 
 namespace spray::cli {
 namespace {
 
 using cluster::OpenMode;
-
-// Holds the control run until the run itself has finished.
-constexpr const char* kControlDirectoryName = ".spray-control";
 
 // Returns the progress callback that draws on `bar`.
 auto make_progress_handler(const engine::Model& model, ProgressBar& bar) {
@@ -56,67 +54,79 @@ class RunCommand : public Command {
     OpenMode mode = coordinator_options_ ? coordinator_options_->open_mode
                     : overwrites_        ? OpenMode::kOverwrite
                                          : OpenMode::kCreate;
+    if (mode == OpenMode::kResume) {
+      cluster::require_run(output_directory_);
+    }
     if (runs_control_) {
       control_ = run_control(model.scenario, mode);
       mode = mode == OpenMode::kResume ? mode : OpenMode::kOverwrite;
       start_time_ = std::chrono::steady_clock::now();
     }
-    const cluster::CoordinatorResult result = run_model(model, output_directory_, mode);
-    if (runs_control_) {
-      std::filesystem::remove_all(output_directory_ / kControlDirectoryName);
-    }
+    const cluster::CoordinatorResult result = run_model(
+        model, mode, /*is_control=*/false, [this] { return lock_directory().get_path(); });
+    lock_directory().remove_control_run();
     fmt::print("{}", result.result_table);
     return result.failed_write_count == 0 ? ExitStatus::kSuccess : ExitStatus::kWriteFailed;
   }
 
  private:
+  // One lock covers the control run and the run itself.
+  const report::OutputDirectory& lock_directory() {
+    return directory_ ? *directory_ : directory_.emplace(output_directory_);
+  }
+
   // The control runs first, so that a finished summary.json always has its results. Returns nothing
   // if the run has finished already.
   std::optional<report::ControlResults> run_control(const Scenario& scenario, OpenMode mode) {
-    if (mode == OpenMode::kResume) {
-      if (!cluster::contains_run(output_directory_)) {
-        return std::nullopt;  // The run itself is refused.
-      }
-      cluster::identify_run(scenario, output_directory_);
-    }
-    const report::OutputDirectory directory(output_directory_);
-    if (mode != OpenMode::kResume) {
-      directory.start_run(scenario, mode == OpenMode::kOverwrite);
-    } else if (directory.read_finished_failure_count()) {
-      return std::nullopt;
-    }
     // The control of other faults, or of another build, is never resumed.
-    const std::filesystem::path control_directory =
-        output_directory_ / kControlDirectoryName /
-        fmt::format("{:016x}",
-                    cluster::compute_scenario_checksum(scenario) ^ cluster::get_build_id());
-    const bool resumes = mode == OpenMode::kResume && cluster::contains_run(control_directory);
+    const std::string control_name = fmt::format(
+        "{:016x}", cluster::compute_scenario_checksum(scenario) ^ cluster::get_build_id());
+    const auto get_control_path = [&] {
+      return lock_directory().get_path() / report::kControlDirectoryName / control_name;
+    };
+    if (mode == OpenMode::kResume) {
+      cluster::identify_run(scenario, lock_directory().get_path());
+      if (lock_directory().read_finished_failure_count()) {
+        return std::nullopt;
+      }
+    }
+    const bool resumes = mode == OpenMode::kResume && cluster::contains_run(get_control_path());
+    const auto prepare_output = [&] {
+      if (mode != OpenMode::kResume) {
+        lock_directory().start_run(scenario, mode == OpenMode::kOverwrite);
+        lock_directory().remove_control_run();
+      }
+      return get_control_path();
+    };
     try {
-      run_model(engine::Model(report::make_control_scenario(scenario)), control_directory,
-                resumes ? OpenMode::kResume : OpenMode::kOverwrite);
+      run_model(engine::Model(report::make_control_scenario(scenario)),
+                resumes ? OpenMode::kResume : OpenMode::kOverwrite, /*is_control=*/true,
+                prepare_output);
     } catch (const RunError& error) {
       throw RunError(fmt::format("the control run, which comes first: {}", error.what()));
     }
-    return report::read_control_results(control_directory);
+    return report::read_control_results(get_control_path());
   }
 
-  cluster::CoordinatorResult run_model(const engine::Model& model,
-                                       const std::filesystem::path& directory, OpenMode mode) {
+  // `prepare_output` returns the run's directory. It is called once nothing else can refuse the
+  // run.
+  cluster::CoordinatorResult run_model(const engine::Model& model, OpenMode mode, bool is_control,
+                                       const std::function<AnchoredPath()>& prepare_output) {
     ProgressBar bar;
     const report::ControlResults* const control = control_ ? &*control_ : nullptr;
     if (!coordinator_options_) {
       const report::OutputWriter writer = run_locally(
           model,
-          {directory, mode == OpenMode::kOverwrite, scenario_options_.get_thread_count(),
+          {prepare_output(), mode == OpenMode::kOverwrite, scenario_options_.get_thread_count(),
            start_time_, &install_interrupt_handler(), make_progress_handler(model, bar), control});
       return {writer.get_failed_write_count(), writer.format_result_table(), {}};
     }
     cluster::CoordinatorOptions options = *coordinator_options_;
-    options.output_directory = directory;
     options.open_mode = mode;
     options.handle_progress = make_progress_handler(model, bar);
     options.interrupt_flag = &install_interrupt_handler();
-    options.is_control = directory != output_directory_;
+    options.is_control = is_control;
+    options.prepare_output = prepare_output;
     options.control = control;
     cluster::CoordinatorResult result = cluster::run_coordinator(model, options);
     if (coordinator_options_->listen_address) {
@@ -134,6 +144,7 @@ class RunCommand : public Command {
 
   std::chrono::steady_clock::time_point start_time_;
   std::optional<cluster::CoordinatorOptions> coordinator_options_;  // Set if the run has workers.
+  std::optional<report::OutputDirectory> directory_;
   std::optional<report::ControlResults> control_;
 };
 

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+
 #include "scenario/limits.hpp"
 #include "scenario/parser.hpp"
 #include "scenario/text.hpp"
@@ -28,7 +30,7 @@ std::vector<Option> ScenarioOptions::declare_options(
 
 Scenario ScenarioOptions::load_scenario() const {
   Scenario scenario = parse_scenario(read_scenario_text());
-  print_warnings(scenario);
+  std::ranges::for_each(find_warnings(scenario), print_warning);
   return scenario;
 }
 
@@ -44,10 +46,8 @@ Scenario ScenarioOptions::parse_scenario(std::string_view text) const {
   return spray::parse_scenario(text, assignments, path);
 }
 
-void print_warnings(const Scenario& scenario) {
-  for (const std::string& warning : find_warnings(scenario)) {
-    fmt::print(stderr, "spray: warning: {}\n", warning);
-  }
+void print_warning(const std::string& warning) {
+  fmt::print(stderr, "spray: warning: {}\n", warning);
 }
 
 }  // namespace spray::cli

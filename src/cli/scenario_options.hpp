@@ -36,6 +36,6 @@ struct ScenarioOptions {
   }
 };
 
-void print_warnings(const Scenario& scenario);
+void print_warning(const std::string& warning);
 
 }  // namespace spray::cli

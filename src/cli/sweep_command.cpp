@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <mutex>
+#include <set>
 #include <thread>
 
 #include "base/error.hpp"
@@ -12,6 +13,8 @@
 #include "cli/scenario_options.hpp"
 #include "cli/sweep_plan.hpp"
 #include "engine/estimate.hpp"
+#include "scenario/parser.hpp"
+#include "scenario/warnings.hpp"
 #include "sweep/sweep_coordinator.hpp"
 #include "sweep/table.hpp"
 
@@ -49,10 +52,9 @@ class SweepCommand : public Command {
     if (uses_workers()) {
       stop_reason = execute_on_workers(std::move(options));
     } else {
-      sweep::SweepDirectory directory(sweep_, output_directory_, options.open_mode,
-                                      scenario_options_.path);
+      sweep::SweepDirectory directory(sweep_, output_directory_, options.open_mode);
       directory.start_sweep(/*uses_workers=*/false);
-      execute_runs();
+      execute_runs(directory.get_path());
       directory.write_tables();
     }
     return print_results(stop_reason);
@@ -95,10 +97,21 @@ class SweepCommand : public Command {
   void validate_points(bool is_local) {
     const sweep::SweepPlan& plan = sweep_.plan;
     const std::size_t run_count = plan.points.size() * std::max<std::size_t>(plan.seeds.size(), 1);
+    const std::filesystem::path& path = scenario_options_.path;
+    const DocumentNode document = parse_scenario_document(scenario_text_, {}, path);
+    std::set<std::string> warnings;
+    sweep_.input_paths.insert(path);
     for (std::size_t index = 0; index < plan.points.size(); ++index) {
       const engine::Model model(load_point(index, scenario_options_.seed));
-      if (index == 0) {
-        print_warnings(model.scenario);
+      check_swept_values(plan, plan.points[index], document);
+      for (const std::filesystem::path& list_path : list_traffic_files(
+               parse_scenario_document(scenario_text_, plan.points[index].overrides, path), path)) {
+        sweep_.input_paths.insert(list_path);
+      }
+      for (const std::string& warning : find_warnings(model.scenario)) {
+        if (warnings.insert(warning).second) {
+          print_warning(warning);
+        }
       }
       if (is_local) {
         max_memory_size_ = std::max(
@@ -131,17 +144,18 @@ class SweepCommand : public Command {
     policy_.uses_all_workers = cluster_options_.uses_all_workers;
     ProgressBar bar;
     return coordinate_sweep(sweep_, shapes_,
-                            {std::move(options), policy_, scenario_options_.path,
+                            {std::move(options), policy_,
                              [&](std::size_t ended_count) { draw_progress(bar, ended_count); }});
   }
 
-  void execute_run(sweep::SweepRun& run, std::uint32_t thread_count) const {
+  void execute_run(sweep::SweepRun& run, const AnchoredPath& output_directory,
+                   std::uint32_t thread_count) const {
     const auto start_time = std::chrono::steady_clock::now();
-    const std::filesystem::path directory = output_directory_ / run.name;
+    const AnchoredPath directory = output_directory / run.name;
     try {
       const engine::Model model(sweep_.load_scenario(run));
-      run_locally(model, {directory, overwrites_ || cluster_options_.resumes, thread_count,
-                          start_time, interrupt_flag_});
+      run_locally(model,
+                  {directory, cluster_options_.resumes, thread_count, start_time, interrupt_flag_});
       run.result = sweep::read_run_result(directory);
     } catch (const std::exception& error) {
       run.error = error.what();
@@ -149,7 +163,7 @@ class SweepCommand : public Command {
   }
 
   // Whole runs scale better than the threads of one run, so runs get the cores first.
-  void execute_runs() {
+  void execute_runs(const AnchoredPath& output_directory) {
     std::vector<sweep::SweepRun*> runs;
     for (sweep::SweepRun& run : sweep_.runs) {
       if (!run.result) {
@@ -166,7 +180,7 @@ class SweepCommand : public Command {
     const auto execute_remaining_runs = [&] {
       for (std::size_t index = next_index++; index < runs.size() && !*interrupt_flag_;
            index = next_index++) {
-        execute_run(*runs[index], get_share_of_threads(concurrency));
+        execute_run(*runs[index], output_directory, get_share_of_threads(concurrency));
         const std::lock_guard lock(mutex);
         draw_progress(bar, ++ended_count);
       }

@@ -59,20 +59,21 @@ std::vector<std::uint64_t> parse_seeds(std::string_view seed_list) {
   return seeds;
 }
 
-// The table would label the runs with values that they did not have.
-void check_not_swept(const SweepPlan& plan, std::string_view key, std::string_view option) {
-  for (const std::string& swept_key : plan.swept_keys) {
-    if (convert_to_lowercase(trim_whitespace(swept_key)) ==
-        convert_to_lowercase(trim_whitespace(key))) {
-      throw InputError(fmt::format("{} overrides the swept values of {}", option, swept_key));
-    }
+std::size_t count_nodes(const DocumentNode& node, const std::string& location) {
+  std::size_t count = node.location == location ? 1 : 0;
+  for (const DocumentNode& child : node.children) {
+    count += count_nodes(child, location);
   }
+  return count;
 }
 
 }  // namespace
 
 SweepPlan plan_sweep(const std::vector<std::string>& assignments, std::string_view seed_list) {
-  SweepPlan plan{.swept_keys = {}, .points = {SweepPoint{}}, .seeds = parse_seeds(seed_list)};
+  SweepPlan plan{.swept_keys = {},
+                 .swept_indices = {},
+                 .points = {SweepPoint{}},
+                 .seeds = parse_seeds(seed_list)};
   for (const std::string& assignment : assignments) {
     // Without "=", the prefix is empty and the scenario parser reports the malformed assignment.
     const std::string prefix = assignment.substr(0, assignment.find('=') + 1);
@@ -80,10 +81,10 @@ SweepPlan plan_sweep(const std::vector<std::string>& assignments, std::string_vi
     check_run_count(plan.points.size() * values.size() *
                     std::max<std::size_t>(plan.seeds.size(), 1));
     const std::string key = prefix.substr(0, prefix.size() - 1);
-    check_not_swept(plan, key, "a later --set");
     const bool is_swept = values.size() > 1;
     if (is_swept) {
       plan.swept_keys.push_back(key);
+      plan.swept_indices.push_back(plan.points.front().overrides.size());
     }
     std::vector<SweepPoint> points;
     for (const SweepPoint& point : plan.points) {
@@ -97,10 +98,48 @@ SweepPlan plan_sweep(const std::vector<std::string>& assignments, std::string_vi
     }
     plan.points = std::move(points);
   }
-  if (!plan.seeds.empty()) {
-    check_not_swept(plan, "seed", "--seed or --seeds");
-  }
   return plan;
+}
+
+// A key has several spellings, and can be part of a table, so this follows the document's nodes.
+void check_swept_values(const SweepPlan& plan, const SweepPoint& point, DocumentNode document) {
+  std::vector<std::string> assignments = point.overrides;
+  if (!plan.seeds.empty()) {
+    assignments.emplace_back("seed=0");
+  }
+  std::vector<std::string> locations;
+  std::vector<std::size_t> node_counts;  // That each assignment has set.
+  for (std::size_t index = 0; index < assignments.size(); ++index) {
+    apply_assignment(document, assignments[index],
+                     locations.emplace_back(
+                         fmt::format("--set {} (argument {})", assignments[index], index + 1)));
+    node_counts.push_back(count_nodes(document, locations.back()));
+    for (std::size_t key = 0; key < plan.swept_keys.size(); ++key) {
+      const std::size_t swept_index = plan.swept_indices[key];
+      if (swept_index < index &&
+          count_nodes(document, locations[swept_index]) != node_counts[swept_index]) {
+        throw InputError(
+            fmt::format("{} overrides the swept values of {}",
+                        index < point.overrides.size() ? "a later --set" : "--seed or --seeds",
+                        plan.swept_keys[key]));
+      }
+    }
+  }
+}
+
+std::vector<std::filesystem::path> list_traffic_files(const DocumentNode& document,
+                                                      const std::filesystem::path& scenario_path) {
+  std::vector<std::filesystem::path> paths;
+  const auto traffic = std::ranges::find(document.children, "traffic", &DocumentNode::key);
+  if (traffic != document.children.end()) {
+    for (const DocumentNode& block : traffic->children) {
+      const auto file = std::ranges::find(block.children, "file", &DocumentNode::key);
+      if (file != block.children.end()) {
+        paths.push_back(scenario_path.parent_path() / file->text);
+      }
+    }
+  }
+  return paths;
 }
 
 }  // namespace spray::cli

@@ -57,26 +57,26 @@ class TraceCommand : public Command {
     check_connection(model, selection_.source, selection_.destination);
     check_memory_size(scenario_options_.path,
                       engine::estimate_memory_size(model, scenario_options_.get_thread_count()));
-    check_output_path();
+    const std::filesystem::path target_path = resolve_output_path();
 
     record_trace(model, trace);
-    replace_file(output_path_, trace.format_json());
+    replace_file(target_path, trace.format_json());
     fmt::print("Wrote {} hop events to {}. Open it at https://ui.perfetto.dev\n",
                trace.get_event_count(), output_path_.string());
     return ExitStatus::kSuccess;
   }
 
  private:
-  void check_output_path() const {
+  [[nodiscard]] std::filesystem::path resolve_output_path() const {
     std::error_code error;
-    if (std::filesystem::exists(output_path_, error) &&
+    if (std::filesystem::exists(std::filesystem::symlink_status(output_path_, error)) &&
         (!overwrites_ || !std::filesystem::is_regular_file(output_path_, error) ||
          std::filesystem::equivalent(output_path_, scenario_options_.path, error))) {
       throw InputError(fmt::format("{} exists; choose another --output{}", output_path_.string(),
                                    overwrites_ ? "" : ", or add --overwrite"));
     }
     try {
-      check_file_replaceable(output_path_);
+      return resolve_replaceable_file(output_path_);
     } catch (const std::system_error& failure) {
       throw InputError(
           fmt::format("cannot create {}: {}", output_path_.string(), failure.code().message()));

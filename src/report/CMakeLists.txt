@@ -1,4 +1,5 @@
 spray_add_library(report spray_metrics spray::json)
+target_link_libraries(spray_report PRIVATE spray::xxhash)
 spray_optimize_for_build_time(spray_report)
 target_compile_definitions(spray_report PRIVATE SPRAY_VERSION="${PROJECT_VERSION}")
 
@@ -26,7 +27,7 @@ string(CONFIGURE "${page_template}" PAGE @ONLY)
 configure_file(page/page.cpp.in page.cpp @ONLY)
 target_sources(spray_report PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/page.cpp)
 
-# These loop over millions of routes in a large run.
+# These loop over millions of routes or rows in a large run.
 set_source_files_properties(arrival_skew.cpp component_index.cpp event_attribution.cpp route_index.cpp
-                            source_model.cpp stripe_sample.cpp suspects.cpp
+                            row_file.cpp source_model.cpp stripe_sample.cpp suspects.cpp
                             PROPERTIES COMPILE_OPTIONS $<$<CONFIG:Release>:-O2>)

@@ -1,6 +1,5 @@
 #include "report/control_results.hpp"
 
-#include <fstream>
 #include <nlohmann/json.hpp>
 #include <utility>
 
@@ -23,8 +22,8 @@ Scenario make_control_scenario(Scenario scenario) {
   return scenario;
 }
 
-ControlResults read_control_results(const std::filesystem::path& output_directory) {
-  const Json summary = Json::parse(std::ifstream(output_directory / kSummaryName));
+ControlResults read_control_results(const AnchoredPath& output_directory) {
+  const Json summary = Json::parse(read_regular_file(output_directory / kSummaryName));
   ControlResults results;
   for (const Json& step : summary.at("steps")) {
     results.slowest_times.push_back(parse_time_json(step.at("slowest_ns")));

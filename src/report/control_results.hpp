@@ -1,9 +1,9 @@
 #pragma once
 
-#include <filesystem>
 #include <optional>
 #include <vector>
 
+#include "base/anchored_path.hpp"
 #include "scenario/scenario.hpp"
 
 namespace spray::report {
@@ -23,6 +23,6 @@ struct ControlResults {
 };
 
 // Reads the summary.json of a finished run of make_control_scenario.
-ControlResults read_control_results(const std::filesystem::path& output_directory);
+ControlResults read_control_results(const AnchoredPath& output_directory);
 
 }  // namespace spray::report

@@ -1,117 +1,206 @@
 #include "report/output_directory.hpp"
 
-#include <fcntl.h>
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <array>
-#include <fstream>
 #include <nlohmann/json.hpp>
 #include <system_error>
 #include <utility>
 
 #include "base/error.hpp"
+#include "report/manifest.hpp"
 #include "report/summary_json.hpp"
 #include "scenario/writer.hpp"
 
 namespace spray::report {
 namespace {
 
-namespace fs = std::filesystem;
-
-constexpr std::array kResultNames{kSummaryName, kSuspectsName,   kReportName,
-                                  kWritesName,  kThroughputName, kClusterDirectoryName};
-
-[[noreturn]] void throw_directory_error(const fs::path& path, std::string_view reason) {
-  throw InputError(fmt::format("cannot use output directory {}: {}", path.string(), reason));
+[[noreturn]] void throw_directory_error(const AnchoredPath& path, std::string_view reason) {
+  throw InputError(fmt::format("cannot use output directory {}: {}", path.to_string(), reason));
 }
 
-void require_absent(const fs::path& path) {
-  if (fs::exists(fs::symlink_status(path))) {
+void require_absent(const AnchoredPath& path) {
+  if (has_entry(path)) {
     throw InputError(
-        fmt::format("{} exists and is not a run's output; choose another --output", path.string()));
+        fmt::format("{} exists and is not a run's output; move it, or choose another --output",
+                    path.to_string()));
   }
 }
 
-void remove_files(const fs::path& directory, const std::vector<std::string>& names) {
-  std::size_t removed_count = 0;
-  for (const std::string& name : names) {
-    removed_count += fs::remove(directory / name) ? 1 : 0;
+// Removes those of `names` that are in `run_files`.
+void remove_run_files(const AnchoredPath& directory, std::span<const std::string> run_files,
+                      std::vector<std::string> names) {
+  std::erase_if(names, [&](const std::string& name) { return !contains_name(run_files, name); });
+  remove_entries(directory, names);
+}
+
+Manifest make_manifest(const Scenario& scenario, std::size_t injected_count) {
+  Manifest manifest{list_output_names(scenario)};
+  if (injected_count != 0) {
+    manifest.initial_fault_count = scenario.faults.size() - injected_count;
   }
-  if (removed_count != 0) {
-    sync_directory(directory);
+  return manifest;
+}
+
+// Leaves none of them if it throws.
+void write_partial_files(const AnchoredPath& directory, std::span<const ScenarioFile> files) {
+  try {
+    for (const ScenarioFile& file : files) {
+      write_partial_file(directory / file.name, file.contents);
+    }
+  } catch (const std::system_error&) {
+    for (const ScenarioFile& file : files) {
+      remove_entry(get_partial_path(directory / file.name));
+    }
+    throw;
   }
 }
 
 }  // namespace
 
-OutputDirectory::OutputDirectory(fs::path path) : path_(std::move(path)) {
+AnchoredPath lock_output_directory(const AnchoredPath& path) {
+  AnchoredPath directory;
   try {
-    create_directory_tree(path_);
-    lock_.emplace(path_, O_RDONLY | O_DIRECTORY);
+    create_directory_tree(path);
+    directory = path.open_directory();
   } catch (const std::system_error& error) {
-    throw_directory_error(path_, error.code().message());
+    throw_directory_error(path, error.code().message());
   }
-  if (!lock_->try_lock()) {
-    throw_directory_error(path_, "another run is using it");
+  if (!directory.try_lock_anchor()) {
+    throw_directory_error(path, "another run is using it");
+  }
+  return directory;
+}
+
+bool OutputDirectory::has_coordinator_files(std::span<const std::string> run_files) const {
+  return (!run_files.empty() || has_entry(path_ / kRunManifestName)) &&
+         has_coordinator_directory(path_);
+}
+
+void OutputDirectory::check_start(std::span<const std::string> output_names,
+                                  bool overwrites) const {
+  const std::vector<std::string> run_files = find_run_files(path_);
+  for (const std::string& name : output_names) {
+    if (!contains_name(run_files, name)) {
+      require_absent(path_ / name);
+    }
+  }
+  if (!has_coordinator_files(run_files)) {
+    require_absent(path_ / kClusterDirectoryName);
+  }
+  if (!overwrites && (!run_files.empty() || has_entry(path_ / kClusterDirectoryName))) {
+    throw InputError(fmt::format(
+        "output directory {} holds an earlier run; choose another directory or pass --overwrite",
+        path_.to_string()));
   }
 }
 
-void OutputDirectory::start_run(const Scenario& scenario, bool overwrites) const {
+void OutputDirectory::start_run(const Scenario& scenario, bool overwrites,
+                                std::size_t injected_count) const {
   try {
-    std::vector<std::string> old_names = list_saved_scenario_files(path_);
-    if (old_names.empty()) {
-      for (const char* name : kResultNames) {
-        require_absent(path_ / name);
-      }
-    } else if (!overwrites) {
-      throw InputError(fmt::format(
-          "output directory {} holds an earlier run; choose another directory or pass --overwrite",
-          path_.string()));
-    }
-    const std::vector<ScenarioFile> files = format_scenario_files(scenario);
-    for (const ScenarioFile& file : files) {
-      // A file that both runs have is replaced, not removed: it may be this run's only input.
-      if (std::erase(old_names, file.name) == 0) {
-        require_absent(path_ / file.name);
-      }
-    }
-    remove_all_but_scenario();
-    remove_files(path_, old_names);
-    save_scenario_files(files, path_);
+    check_start(list_output_names(scenario), overwrites);
+    std::vector<std::string> run_files = find_run_files(path_);
+    remove_results(run_files);
+    save_scenario(scenario, injected_count, std::move(run_files));
   } catch (const std::system_error& error) {
     throw_directory_error(path_, error.what());
   }
 }
 
-void OutputDirectory::remove_summary() const {
-  remove_files(path_, {kSummaryName, kReportName, kSuspectsName});
+void OutputDirectory::reopen_run(const Scenario& scenario, std::size_t injected_count) const {
+  const std::vector<std::string> names = list_output_names(scenario);
+  const bool has_scenario = has_output_signature(path_, kResolvedScenarioName);
+  for (const std::string& name : names) {
+    // Damage can have hit the header of a file with rows. The record's checksum will show it.
+    const bool has_rows = has_scenario && (name == kWritesName || name == kThroughputName);
+    if (!has_rows && !has_output_signature(path_, name)) {
+      require_absent(path_ / name);
+    }
+  }
+  remove_run_files(path_, names, {kSummaryName, kReportName, kSuspectsName});
+  save_scenario(scenario, injected_count, {});
 }
 
-void OutputDirectory::remove_results() const {
-  remove_summary();
-  remove_files(path_, {kWritesName, kThroughputName});
+void OutputDirectory::remove_rows(const Scenario& scenario) const {
+  remove_run_files(path_, list_output_names(scenario), {kWritesName, kThroughputName});
 }
 
-void OutputDirectory::remove_all_but_scenario() const {
-  if (fs::remove_all(path_ / kClusterDirectoryName) != 0) {
+void OutputDirectory::save_injected_faults(const Scenario& scenario,
+                                           std::size_t injected_count) const {
+  write_manifest(path_ / kRunManifestName, make_manifest(scenario, injected_count));
+  replace_file(path_ / kResolvedScenarioName, format_scenario(scenario));
+}
+
+void OutputDirectory::remove_results(std::span<const std::string> run_files) const {
+  if (has_coordinator_files(run_files)) {
+    remove_coordinator_files(path_);
+  }
+  remove_run_files(path_, run_files, {kSummaryName, kReportName, kSuspectsName});
+  remove_run_files(path_, run_files, {kWritesName});
+  // Without a manifest, throughput.csv is what shows that the remaining files are a run's. The
+  // removals above have made room for one on a full disk.
+  if (!run_files.empty() && !read_manifest(path_ / kRunManifestName)) {
+    write_manifest(path_ / kRunManifestName, {{run_files.begin(), run_files.end()}});
+  }
+  remove_run_files(path_, run_files, {kThroughputName});
+}
+
+// The old files may be this run's only input, so they stay until the new ones are on disk.
+// scenario.toml never stands beside the list files of another scenario.
+void OutputDirectory::save_scenario(const Scenario& scenario, std::size_t injected_count,
+                                    std::vector<std::string> run_files) const {
+  const Manifest manifest = make_manifest(scenario, injected_count);
+  std::erase_if(run_files, [&](const std::string& name) {
+    return contains_name(manifest.names, name) || !has_entry(path_ / name);
+  });
+  Manifest combined_manifest = manifest;
+  std::ranges::copy(run_files, std::back_inserter(combined_manifest.names));
+  write_manifest(path_ / kRunManifestName, combined_manifest);
+
+  std::vector<ScenarioFile> files = format_scenario_files(scenario);
+  files.erase(std::remove_if(files.begin() + 1, files.end(),
+                             [&](const ScenarioFile& file) {
+                               return read_regular_file(path_ / file.name) == file.contents;
+                             }),
+              files.end());
+  write_partial_files(path_, files);
+  if (files.size() > 1 || !run_files.empty()) {
+    sync_directory(path_);
+    remove_entries(path_, {{kResolvedScenarioName}});
+    remove_entries(path_, run_files);
+    for (const ScenarioFile& file : std::span(files).subspan(1)) {
+      rename_partial_file(path_ / file.name);
+    }
     sync_directory(path_);
   }
-  remove_results();
+  rename_partial_file(path_ / kResolvedScenarioName);
+  sync_directory(path_);
+  write_manifest(path_ / kRunManifestName, manifest);
 }
 
 void OutputDirectory::remove_run() const {
-  std::vector<std::string> names = list_saved_scenario_files(path_);
-  if (!names.empty()) {
-    remove_all_but_scenario();
-    std::ranges::reverse(names);  // scenario.toml goes last, since it names the others.
-    remove_files(path_, names);
+  std::vector<std::string> names = find_run_files(path_);
+  remove_results(names);
+  remove_control_run();
+  // The last two show that the others are a run's.
+  const bool has_scenario = std::erase(names, kResolvedScenarioName) != 0;
+  if (const std::optional<Manifest> manifest = read_manifest(path_ / kRunManifestName)) {
+    remove_entries(path_, names);
+    for (const std::string& name : manifest->names) {
+      remove_entry(get_partial_path(path_ / name));
+    }
   }
+  if (has_scenario) {
+    remove_entries(path_, {{kResolvedScenarioName}});
+  }
+  remove_entries(path_, {{kRunManifestName}});
 }
+
+void OutputDirectory::remove_control_run() const { remove_tree(path_ / kControlDirectoryName); }
 
 std::optional<std::uint64_t> OutputDirectory::read_finished_failure_count() const {
   const Json summary =
-      Json::parse(std::ifstream(path_ / kSummaryName), nullptr, /*allow_exceptions=*/false);
+      Json::parse(read_regular_file(path_ / kSummaryName), nullptr, /*allow_exceptions=*/false);
   if (!summary.contains("status") || summary["status"] != "finished") {
     return std::nullopt;
   }

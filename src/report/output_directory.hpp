@@ -1,50 +1,65 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
-#include <filesystem>
 #include <optional>
+#include <span>
+#include <string>
 
 #include "base/files.hpp"
+#include "report/run_files.hpp"
 #include "scenario/scenario.hpp"
 
 namespace spray::report {
 
-inline constexpr const char* kSummaryName = "summary.json";
-inline constexpr const char* kReportName = "report.html";
-inline constexpr const char* kWritesName = "writes.csv";
-inline constexpr const char* kThroughputName = "throughput.csv";
-inline constexpr const char* kSuspectsName = "suspects.csv";
-inline constexpr const char* kClusterDirectoryName = ".cluster";  // A coordinator's files.
+// Creates `path` if it is missing, and returns it anchored and locked against other runs. Throws
+// InputError if that fails or another run holds it. `path` may be the result of an earlier call.
+AnchoredPath lock_output_directory(const AnchoredPath& path);
 
-// The directory of one run, locked against other runs. It knows which files are a run's and which
-// the user's: a resolved scenario.toml marks it as a run's, and names the run's list files. Every
-// change is on disk when its function returns; a failed system call throws std::system_error.
+// The locked directory of one run. It changes only the files that a run wrote there, and makes
+// every refusal before its first change. Every change is on disk when its function returns; a
+// failed system call throws std::system_error.
+//
+// `injected_count` is the number of faults at the end of `scenario` that were injected.
 class OutputDirectory {
  public:
-  // Creates `path` if it is missing. Throws InputError if that fails or another run holds it.
-  explicit OutputDirectory(std::filesystem::path path);
+  // As lock_output_directory.
+  explicit OutputDirectory(const AnchoredPath& path) : path_(lock_output_directory(path)) {}
 
-  [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
+  // For every access to the directory: its name may be another run's by now.
+  [[nodiscard]] const AnchoredPath& get_path() const { return path_; }
 
-  // Leaves the files of `scenario` and no results. Throws InputError if that fails, or would
-  // replace a file of the user's, or an earlier run's without `overwrites`.
-  void start_run(const Scenario& scenario, bool overwrites) const;
+  // Throws InputError if a run that writes `output_names` would replace a file of the user's, or an
+  // earlier run without `overwrites`.
+  void check_start(std::span<const std::string> output_names, bool overwrites) const;
 
-  // Removes summary.json and report.html, which must not outlive the rows that they describe.
-  void remove_summary() const;
-  // Removes those and the CSV files.
-  void remove_results() const;
+  // Leaves the files of `scenario` and no results. Throws InputError if that or check_start fails.
+  void start_run(const Scenario& scenario, bool overwrites, std::size_t injected_count = 0) const;
+
+  // For the run of `scenario` that the directory's record describes: saves `scenario`, and removes
+  // the summary, which must not outlive its rows. Throws InputError if the user has put a file in
+  // the place of one of the run's.
+  void reopen_run(const Scenario& scenario, std::size_t injected_count) const;
+  // Requires reopen_run.
+  void remove_rows(const Scenario& scenario) const;
+
+  void save_injected_faults(const Scenario& scenario, std::size_t injected_count) const;
+
   // Removes every file of a run, if the directory is one's.
   void remove_run() const;
+  void remove_control_run() const;
 
   // The number of failed writes, if summary.json is that of a finished run.
   [[nodiscard]] std::optional<std::uint64_t> read_finished_failure_count() const;
 
  private:
-  void remove_all_but_scenario() const;
+  [[nodiscard]] bool has_coordinator_files(std::span<const std::string> run_files) const;
+  void remove_results(std::span<const std::string> run_files) const;
+  // Also removes those of `run_files` that `scenario` does not have.
+  void save_scenario(const Scenario& scenario, std::size_t injected_count,
+                     std::vector<std::string> run_files) const;
 
-  std::filesystem::path path_;
-  std::optional<File> lock_;
+  AnchoredPath path_;
 };
 
 }  // namespace spray::report

@@ -1,6 +1,5 @@
 #include "report/output_writer.hpp"
 
-#include <fcntl.h>
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -13,60 +12,12 @@
 #include "report/html_report.hpp"
 #include "report/output_directory.hpp"
 #include "report/result_table.hpp"
+#include "report/row_file.hpp"
 #include "report/summary_json.hpp"
 #include "report/suspect_output.hpp"
 
 namespace spray::report {
 namespace {
-
-// A CSV file that grows by whole steps.
-class RowFile {
- public:
-  RowFile(const std::filesystem::path& path, std::string_view header)
-      : path_(path), file_(path, O_WRONLY | O_CREAT | O_APPEND) {
-    if (file_.get_size() == 0) {
-      file_.write_text(header);
-    }
-    commit_rows();
-  }
-
-  // Memory that a virtual machine touches for the first time costs more than writing it to disk,
-  // so a large file reuses the same pages of the page cache.
-  void append_rows(std::string_view rows) {
-    constexpr std::size_t kMaxCachedSize = std::size_t{16} << 20;
-    file_.write_text(rows);
-    cached_size_ += rows.size();
-    if (cached_size_ >= kMaxCachedSize) {
-      file_.drop_cached_pages();
-      cached_size_ = 0;
-    }
-  }
-  void commit_rows() { committed_size_ = file_.get_size(); }
-
-  // Drops the rows of a step that a failed write cut short.
-  void sync_committed_rows() const {
-    if (file_.get_size() > committed_size_) {
-      file_.truncate_to(committed_size_);
-    }
-    file_.sync_to_disk();
-  }
-
-  template <typename Archive>
-  void visit_state(Archive& archive) {
-    archive(committed_size_);
-    if (file_.get_size() < committed_size_) {
-      throw RunError(fmt::format("{} has {} bytes, but the saved state needs its first {}",
-                                 path_.string(), file_.get_size(), committed_size_));
-    }
-    sync_committed_rows();
-  }
-
- private:
-  std::filesystem::path path_;
-  File file_;
-  std::uint64_t committed_size_ = 0;
-  std::size_t cached_size_ = 0;
-};
 
 void attach_fabric_bounds(const Topology& topology, metrics::ResultChunk& chunk) {
   const auto get_bounds = [&](NicId nic) {
@@ -83,7 +34,7 @@ void attach_fabric_bounds(const Topology& topology, metrics::ResultChunk& chunk)
 }  // namespace
 
 struct OutputWriter::Implementation {
-  Implementation(const Scenario& run_scenario, std::filesystem::path directory)
+  Implementation(const Scenario& run_scenario, AnchoredPath directory)
       : scenario(&run_scenario),
         output_directory(std::move(directory)),
         topology(run_scenario.fabric),
@@ -155,7 +106,7 @@ struct OutputWriter::Implementation {
   }
 
   const Scenario* scenario;
-  std::filesystem::path output_directory;
+  AnchoredPath output_directory;
   Topology topology;
   workload::TrafficPlan plan;
   RowFile throughput_file;
@@ -166,7 +117,7 @@ struct OutputWriter::Implementation {
   std::string result_table;
 };
 
-OutputWriter::OutputWriter(const Scenario& scenario, const std::filesystem::path& output_directory)
+OutputWriter::OutputWriter(const Scenario& scenario, const AnchoredPath& output_directory)
     : implementation_(std::make_unique<Implementation>(scenario, output_directory)) {}
 
 OutputWriter::OutputWriter(OutputWriter&&) noexcept = default;

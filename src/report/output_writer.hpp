@@ -1,11 +1,11 @@
 #pragma once
 
 #include <cstdint>
-#include <filesystem>
 #include <functional>
 #include <memory>
 #include <string>
 
+#include "base/anchored_path.hpp"
 #include "base/archive.hpp"
 #include "metrics/result_chunk.hpp"
 #include "report/control_results.hpp"
@@ -31,7 +31,7 @@ class OutputWriter {
  public:
   // Appends to the CSV files in `output_directory`; if they exist, visit_state(ArchiveReader&) must
   // follow. `scenario` must outlive the writer; faults may be appended to it between calls.
-  OutputWriter(const Scenario& scenario, const std::filesystem::path& output_directory);
+  OutputWriter(const Scenario& scenario, const AnchoredPath& output_directory);
   OutputWriter(OutputWriter&&) noexcept;
   OutputWriter& operator=(OutputWriter&&) noexcept;
   ~OutputWriter();
@@ -55,9 +55,9 @@ class OutputWriter {
   // The short table for a terminal. Requires write_summary.
   [[nodiscard]] std::string format_result_table() const;
 
-  // Makes the CSV files durable, then saves their lengths and the totals.
+  // Makes the CSV files durable, then saves their lengths, their checksums and the totals.
   void visit_state(ArchiveWriter& archive);
-  // Restores the totals and truncates the CSV files. Throws RunError if a file is too short.
+  // Restores the totals and truncates the CSV files. Throws RunError if a file is damaged.
   void visit_state(ArchiveReader& archive);
 
  private:

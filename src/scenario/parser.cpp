@@ -168,13 +168,19 @@ Scenario load_scenario(const std::filesystem::path& path,
   return parse_scenario(read_text_file(path, kMaxScenarioFileSize), overrides, path);
 }
 
-Scenario parse_scenario(std::string_view text, const std::vector<std::string>& overrides,
-                        const std::filesystem::path& path) {
+DocumentNode parse_scenario_document(std::string_view text,
+                                     const std::vector<std::string>& overrides,
+                                     const std::filesystem::path& path) {
   DocumentNode document = parse_document(text, path.string(), kBlockKeys);
   for (const std::string& assignment : overrides) {
     apply_assignment(document, assignment, "--set " + assignment);
   }
-  return parse_root(document, path.parent_path());
+  return document;
+}
+
+Scenario parse_scenario(std::string_view text, const std::vector<std::string>& overrides,
+                        const std::filesystem::path& path) {
+  return parse_root(parse_scenario_document(text, overrides, path), path.parent_path());
 }
 
 std::vector<Fault> parse_fault(const std::vector<std::string>& assignments,

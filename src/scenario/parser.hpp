@@ -5,6 +5,7 @@
 #include <string_view>
 #include <vector>
 
+#include "scenario/document.hpp"
 #include "scenario/scenario.hpp"
 
 // Every function here throws InputError, whose message names the file, line and value.
@@ -18,6 +19,11 @@ Scenario load_scenario(const std::filesystem::path& path,
 // As load_scenario, for TOML `text`. `path` names it in messages and locates its list files.
 Scenario parse_scenario(std::string_view text, const std::vector<std::string>& overrides = {},
                         const std::filesystem::path& path = "scenario.toml");
+
+// The first half of parse_scenario: the keys and their values, not yet validated.
+DocumentNode parse_scenario_document(std::string_view text,
+                                     const std::vector<std::string>& overrides,
+                                     const std::filesystem::path& path);
 
 // Resolves one [[fault]] table, given as `assignments` such as "target=plane" and "kind=down",
 // for the fabric of `scenario`. The result has `count` elements. Drawn coordinates depend on the

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <fstream>
 #include <iomanip>
 #include <sstream>
 
@@ -12,14 +11,11 @@
 #include "scenario/limits.hpp"
 #include "scenario/names.hpp"
 #include "scenario/quantity.hpp"
+#include "scenario/text.hpp"
 #include "scenario/write_list.hpp"
 
 namespace spray {
 namespace {
-
-// Marks a scenario.toml as a run's, in every release.
-constexpr std::string_view kResolvedScenarioHeading =
-    "# Written by spray: the scenario as it ran, with every default and drawn fault.\n";
 
 // Requires a `text` with no control character.
 std::string quote_toml_string(std::string_view text) {
@@ -298,14 +294,13 @@ void save_scenario_files(const std::vector<ScenarioFile>& files,
   }
 }
 
-std::vector<std::string> list_saved_scenario_files(const std::filesystem::path& directory) {
-  std::ifstream file(directory / kResolvedScenarioName);
-  std::string line;
-  if (!std::getline(file, line) || line + '\n' != kResolvedScenarioHeading) {
+std::vector<std::string> list_saved_scenario_files(std::string_view text) {
+  if (!text.starts_with(kResolvedScenarioHeading)) {
     return {};
   }
   std::vector<std::string> names{kResolvedScenarioName};
-  for (std::size_t block_count = 0; std::getline(file, line);) {
+  for (std::size_t block_count = 0; !text.empty();) {
+    const std::string_view line = pop_line(text);
     block_count += line == "[[traffic]]" ? 1 : 0;
     if (!line.starts_with("file = ")) {
       continue;

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "scenario/scenario.hpp"
@@ -9,6 +10,10 @@
 namespace spray {
 
 inline constexpr const char* kResolvedScenarioName = "scenario.toml";
+
+// The first line of a run's scenario.toml, in every release.
+inline constexpr std::string_view kResolvedScenarioHeading =
+    "# Written by spray: the scenario as it ran, with every default and drawn fault.\n";
 
 struct ScenarioFile {
   std::string name;
@@ -26,9 +31,9 @@ std::vector<ScenarioFile> format_scenario_files(const Scenario& scenario);
 void save_scenario_files(const std::vector<ScenarioFile>& files,
                          const std::filesystem::path& directory);
 
-// The names of the files that save_scenario_files left in `directory`, scenario.toml first. None if
-// that file is missing or the user's own.
-std::vector<std::string> list_saved_scenario_files(const std::filesystem::path& directory);
+// The names of scenario.toml and of the list files that go with its `text`. None unless
+// format_scenario wrote that text.
+std::vector<std::string> list_saved_scenario_files(std::string_view text);
 
 // One line for people, such as "drop 2% on fabric-link (plane 3, leaf 5, spine 9)".
 std::string describe_fault(const Fault& fault);

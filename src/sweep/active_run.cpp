@@ -3,7 +3,6 @@
 #include <utility>
 
 #include "cluster/channel/log.hpp"
-#include "sweep/sweep_directory.hpp"
 
 namespace spray::sweep {
 
@@ -29,7 +28,7 @@ ActiveRun::ActiveRun(cluster::CoordinatorOptions options, RunServices services)
         std::max<std::uint64_t>(snapshot_.delivered_packet_count, progress.packets.delivered_data);
   };
   thread_ = std::jthread([this] {
-    cluster::set_thread_log_prefix(options_.output_directory.filename().string() + ": ");
+    cluster::set_thread_log_prefix(options_.output_directory.get_path().filename().string() + ": ");
     RunOutcome outcome = coordinate_run();
     output_permit_.reset();
     release_workers();

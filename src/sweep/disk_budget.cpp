@@ -42,8 +42,7 @@ std::uint64_t DiskBudget::compute_required_size() const {
 
 std::string DiskBudget::describe_shortage(std::uint64_t available_size) const {
   return fmt::format(
-      "the unfinished runs need about {} on the disk of --output, but {} is free; free some space, "
-      "or keep fewer rows of writes.csv, as with --set output.writes=0.001",
+      "the unfinished runs need about {} on the disk of --output, but {} is free; free some space",
       report::format_byte_count(static_cast<double>(compute_required_size())),
       report::format_byte_count(static_cast<double>(available_size)));
 }

@@ -37,9 +37,9 @@ void add_step(const Json& step, RunResult& result) {
 
 }  // namespace
 
-std::optional<RunResult> read_run_result(const std::filesystem::path& run_directory) {
-  const std::filesystem::path path = run_directory / report::kSummaryName;
-  if (!std::filesystem::exists(path)) {
+std::optional<RunResult> read_run_result(const AnchoredPath& run_directory) {
+  const AnchoredPath path = run_directory / report::kSummaryName;
+  if (!has_entry(path)) {
     return std::nullopt;
   }
   // A file that cannot be read throws: it may be a finished run's, which must not be repeated.

@@ -1,11 +1,11 @@
 #pragma once
 
 #include <cstdint>
-#include <filesystem>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "base/anchored_path.hpp"
 #include "base/units.hpp"
 
 namespace spray::sweep {
@@ -30,6 +30,6 @@ struct RunResult {
 };
 
 // Reads summary.json, of any release. Returns nothing unless it describes a finished run.
-std::optional<RunResult> read_run_result(const std::filesystem::path& run_directory);
+std::optional<RunResult> read_run_result(const AnchoredPath& run_directory);
 
 }  // namespace spray::sweep

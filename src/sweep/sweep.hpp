@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <filesystem>
 #include <functional>
 #include <optional>
 #include <set>
@@ -20,9 +21,10 @@ struct SweepPoint {
 };
 
 struct SweepPlan {
-  std::vector<std::string> swept_keys;  // The keys with more than one value.
-  std::vector<SweepPoint> points;       // The last key varies fastest.
-  std::vector<std::uint64_t> seeds;     // Empty: the scenario's own seed.
+  std::vector<std::string> swept_keys;     // The keys with more than one value.
+  std::vector<std::size_t> swept_indices;  // Of those keys, in SweepPoint::overrides.
+  std::vector<SweepPoint> points;          // The last key varies fastest.
+  std::vector<std::uint64_t> seeds;        // Empty: the scenario's own seed.
 };
 
 struct SweepRun {
@@ -39,6 +41,7 @@ struct Sweep {
   std::vector<SweepRun> runs;  // Ordered by point, then by seed.
   // Thread-safe. Throws InputError.
   std::function<Scenario(const SweepRun&)> load_scenario;
+  std::set<std::filesystem::path> input_paths;  // The scenario file and every list file.
 
   [[nodiscard]] std::span<const SweepRun> get_point_runs(std::size_t point_index) const {
     const std::size_t seed_count = runs.size() / plan.points.size();

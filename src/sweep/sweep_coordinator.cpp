@@ -51,18 +51,18 @@ class SweepCoordinator {
                  {std::bind_front(&SweepCoordinator::handle_join, this),
                   std::bind_front(&SweepCoordinator::handle_loss, this),
                   [this] { return format_status(describe_state()); }}),
-        directory_(sweep, options.cluster.output_directory, options.cluster.open_mode,
-                   options.scenario_path),
+        directory_(sweep, options.cluster.output_directory, options.cluster.open_mode),
         disk_budget_(sweep, shapes),
         scheduler_(sweep, shapes, pool_, options.policy),
         start_policy_(options.cluster.worker_timeout, options.cluster.join_timeout) {
     const std::uint64_t available_size = directory_.measure_available_size();
     if (disk_budget_.compute_required_size() > available_size) {
-      throw InputError(disk_budget_.describe_shortage(available_size));
-    }
-    if (cluster::contains_run(directory_.get_path())) {
-      throw InputError(fmt::format("{} holds a run's results; choose another --output",
-                                   directory_.get_path().string()));
+      // --resume refuses another --set value.
+      throw InputError(
+          disk_budget_.describe_shortage(available_size) +
+          (options.cluster.open_mode == cluster::OpenMode::kResume
+               ? ""
+               : ", or keep fewer rows of writes.csv, as with --set output.writes=0.001"));
     }
     for (RunIndex index = 0; index < sweep.runs.size(); ++index) {
       if (const auto run_id = sweep.runs[index].run_id) {
@@ -75,9 +75,10 @@ class SweepCoordinator {
   std::optional<std::string> run_to_end() {
     try {
       create_private_directory(cluster::get_cluster_directory(directory_.get_path()));
-      publish_contact(options_.cluster, gateway_.get_address(), secret_);
+      publish_contact(options_.cluster, directory_.get_path(), gateway_.get_address(), secret_);
       if (count_remaining_runs() != 0) {
-        start_local_workers(options_.cluster, gateway_.get_address(), secret_, local_workers_);
+        start_local_workers(options_.cluster, directory_.get_path(), gateway_.get_address(),
+                            secret_, local_workers_);
       }
     } catch (const std::system_error& error) {
       stop_sweep(error.what());
@@ -148,6 +149,7 @@ class SweepCoordinator {
 
   void handle_join(const cluster::JoinRequest& request) {
     const WorkerId id = request.worker.id;
+    ++join_count_;
     std::set<RunIndex> image_runs;
     for (const cluster::ImageId& image : request.stored_images) {
       if (const auto entry = run_indices_.find(image.run_id); entry != run_indices_.end()) {
@@ -250,7 +252,7 @@ class SweepCoordinator {
       return false;
     }
     cluster::CoordinatorOptions options = options_.cluster;
-    options.output_directory /= run.name;
+    options.output_directory = directory_.get_path() / run.name;
     if (options.open_mode == cluster::OpenMode::kResume || run.run_id) {
       options.open_mode = run.run_id ? cluster::OpenMode::kResume : cluster::OpenMode::kOverwrite;
     }
@@ -382,11 +384,17 @@ class SweepCoordinator {
         std::ranges::all_of(sweep_.runs, [](const auto& run) { return run.result.has_value(); });
     local_workers_.stop_workers();
     if (is_complete) {
-      std::filesystem::remove_all(cluster::get_local_state_directory(directory_.get_path()));
+      report::remove_local_images(directory_.get_path());
     }
     gateway_.dismiss_workers(is_complete ? "" : stop_reason_.value_or("a run of the sweep failed"));
-    const Clock::time_point deadline = Clock::now() + options_.cluster.worker_timeout;
-    while (options_.cluster.listen_address && pool_.get_worker_count() != 0 &&
+    // If a resumed sweep has no run left, its workers still wait for the coordinator that died.
+    const std::size_t expected_count =
+        is_complete && !first_start_time_ ? options_.cluster.count_remote_workers() : 0;
+    const Clock::time_point deadline =
+        Clock::now() + (expected_count == 0 ? options_.cluster.worker_timeout
+                                            : options_.cluster.get_rejoin_timeout());
+    while (options_.cluster.listen_address &&
+           (pool_.get_worker_count() != 0 || join_count_ < expected_count) &&
            Clock::now() < deadline) {
       if (const auto task = tasks_.wait_for_value({}, deadline)) {
         (*task)();
@@ -447,6 +455,7 @@ class SweepCoordinator {
   std::optional<Clock::time_point> first_start_time_;
   std::size_t released_count_ = 0;  // Of `runs_`: those that only have their output left.
   std::size_t max_output_backlog_ = kMinOutputBacklog;
+  std::size_t join_count_ = 0;
   int tick_start_count_ = 0;
   bool needs_assignment_ = false;
   bool has_unwritten_results_ = false;

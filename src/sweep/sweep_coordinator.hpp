@@ -14,7 +14,6 @@ struct SweepOptions {
   // run.
   cluster::CoordinatorOptions cluster;
   SchedulerPolicy policy;
-  std::filesystem::path scenario_path;
   std::function<void(std::size_t ended_run_count)> handle_progress;
 };
 

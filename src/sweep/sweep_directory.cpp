@@ -2,10 +2,13 @@
 
 #include <fmt/core.h>
 
+#include <map>
 #include <utility>
 
 #include "base/error.hpp"
+#include "report/manifest.hpp"
 #include "scenario/quantity.hpp"
+#include "scenario/text.hpp"
 #include "sweep/page.hpp"
 #include "sweep/table.hpp"
 
@@ -14,29 +17,59 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view kTableName = "sweep.csv";
-constexpr std::string_view kPageName = "sweep.html";
+constexpr const char* kTableName = "sweep.csv";
+constexpr const char* kPageName = "sweep.html";
+constexpr const char* kManifestName = ".spray-sweep";
 constexpr std::string_view kRunPrefix = "run-";
 
-std::vector<fs::path> list_run_directories(const fs::path& directory) {
-  std::vector<fs::path> paths;
-  for (const auto& entry : fs::directory_iterator(directory)) {
-    const std::string name = entry.path().filename();
-    if (entry.is_directory() && !entry.is_symlink() && name.starts_with(kRunPrefix) &&
-        name.find_first_not_of("0123456789", kRunPrefix.size()) == std::string::npos) {
-      paths.push_back(entry.path());
-    }
-  }
-  return paths;
+std::optional<std::uint64_t> parse_run_name(std::string_view name) {
+  return name.starts_with(kRunPrefix) ? parse_decimal(name.substr(kRunPrefix.size()))
+                                      : std::nullopt;
 }
 
-fs::path require_sweep(const fs::path& directory) {
-  std::error_code error;
-  if (!fs::exists(directory / kTableName, error)) {
-    throw InputError(
-        fmt::format("cannot resume in output directory {}: it holds no sweep", directory.string()));
+// For a directory without a manifest: the first column of sweep.csv.
+std::vector<std::string> infer_run_names(const AnchoredPath& directory) {
+  std::vector<std::string> names;
+  const std::string table = read_regular_file(directory / kTableName);
+  for (const std::string_view line : split_tokens(table, "\n")) {
+    names.emplace_back(line.substr(0, line.find_first_of(",;\t")));
+  }
+  return names;
+}
+
+// The existing tables and run directories in `directory` that a sweep wrote.
+std::set<std::string> find_sweep_entries(const AnchoredPath& directory) {
+  std::set<std::string> names;
+  if (report::has_signature(directory / kTableName, "seed,status,slowest_ns,ideal_ns")) {
+    names.insert(kTableName);
+  }
+  if (report::has_signature(directory / kPageName, "<title>spray sweep</title>")) {
+    names.insert(kPageName);
+  }
+  if (names.empty()) {  // `rm -r DIR/*` leaves the manifest, which then describes nothing.
+    return names;
+  }
+  const auto manifest = report::read_manifest(directory / kManifestName);
+  for (const std::string& name : manifest ? manifest->names : infer_run_names(directory)) {
+    if (parse_run_name(name) && !list_directory(directory / name).empty()) {
+      names.insert(name);
+    }
+  }
+  return names;
+}
+
+AnchoredPath require_sweep(const AnchoredPath& directory) {
+  if (std::error_code error; !fs::exists(directory.get_path() / kTableName, error)) {
+    throw InputError(fmt::format("cannot resume in output directory {}: it holds no sweep",
+                                 directory.to_string()));
   }
   return directory;
+}
+
+[[noreturn]] void throw_foreign_entry_error(const AnchoredPath& path) {
+  throw InputError(
+      fmt::format("{} exists and is not a sweep's output; move it, or choose another --output",
+                  path.to_string()));
 }
 
 }  // namespace
@@ -45,104 +78,144 @@ std::string format_run_name(std::size_t run_index) {
   return fmt::format("{}{}", kRunPrefix, run_index);
 }
 
-std::uint64_t measure_directory_size(const fs::path& directory) {
-  std::uint64_t size = 0;
-  std::error_code error;
-  for (fs::recursive_directory_iterator entry(directory, error);
-       !error && entry != fs::recursive_directory_iterator(); entry.increment(error)) {
-    std::error_code size_error;
-    const std::uint64_t file_size = entry->file_size(size_error);
-    size += size_error ? 0 : file_size;
-  }
-  return size;
-}
-
-SweepDirectory::SweepDirectory(Sweep& sweep, const fs::path& path, cluster::OpenMode mode,
-                               const fs::path& scenario_path)
-    : sweep_(sweep), lock_(mode == cluster::OpenMode::kResume ? require_sweep(path) : path) {
+SweepDirectory::SweepDirectory(Sweep& sweep, const AnchoredPath& path, cluster::OpenMode mode)
+    : sweep_(sweep),
+      path_(report::lock_output_directory(mode == cluster::OpenMode::kResume ? require_sweep(path)
+                                                                             : path)) {
   try {
+    earlier_names_ = find_sweep_entries(path_);
+    check_tables();
     if (mode == cluster::OpenMode::kResume) {
       read_runs();
     } else {
-      check_replacement(mode == cluster::OpenMode::kOverwrite, scenario_path);
+      check_replacement(mode == cluster::OpenMode::kOverwrite);
     }
+    check_unfinished_runs();
   } catch (const std::exception& error) {
     throw InputError(error.what());
   }
 }
 
-void SweepDirectory::check_replacement(bool overwrites, const fs::path& scenario_path) {
-  if (!fs::exists(get_path() / kTableName)) {
-    if (fs::exists(fs::symlink_status(get_path() / kPageName))) {
-      throw InputError(fmt::format("{} exists and is not a sweep's output; choose another --output",
-                                   (get_path() / kPageName).string()));
-    }
-    return;
-  }
-  if (!overwrites) {
-    throw InputError(fmt::format(
-        "{} holds an earlier sweep's results; choose another --output, or add --overwrite or "
-        "--resume",
-        get_path().string()));
-  }
-  replaced_runs_ = list_run_directories(get_path());
-  for (const fs::path& path : replaced_runs_) {
-    if (fs::equivalent(fs::absolute(scenario_path).parent_path(), path)) {
-      throw InputError(fmt::format("--overwrite would remove {}; choose another --output",
-                                   scenario_path.string()));
+void SweepDirectory::check_tables() const {
+  for (const char* name : {kTableName, kPageName}) {
+    if (!earlier_names_.contains(name) && has_entry(path_ / name)) {
+      throw_foreign_entry_error(path_ / name);
     }
   }
 }
 
+void SweepDirectory::check_replacement(bool overwrites) {
+  if (!earlier_names_.empty() && !overwrites) {
+    throw InputError(fmt::format(
+        "{} holds an earlier sweep's results; choose another --output, or add --overwrite or "
+        "--resume",
+        path_.to_string()));
+  }
+  std::multimap<std::string, fs::path> inputs;  // By file name, with links resolved.
+  for (const fs::path& path : sweep_.input_paths) {
+    std::error_code ignored_error;  // A pipe has no canonical path.
+    inputs.emplace(fs::canonical(path, ignored_error).filename(), path);
+  }
+  for (const std::string& name : earlier_names_) {
+    if (!parse_run_name(name)) {
+      continue;
+    }
+    const report::OutputDirectory run(path_ / name);  // Throws if it is in use.
+    for (const std::string& file_name : report::find_run_files(run.get_path())) {
+      for (auto [input, end] = inputs.equal_range(file_name); input != end; ++input) {
+        if (fs::equivalent(input->second, (path_ / name / file_name).get_path())) {
+          throw InputError(fmt::format("--overwrite would remove {}; choose another --output",
+                                       input->second.string()));
+        }
+      }
+    }
+    replaced_runs_.push_back(name);
+  }
+}
+
 void SweepDirectory::read_runs() {
-  for (const fs::path& path : list_run_directories(get_path())) {
-    const auto index = parse_decimal(path.filename().native().substr(kRunPrefix.size()));
-    if (index >= sweep_.runs.size() && cluster::contains_run(path)) {
+  for (const std::string& name : earlier_names_) {
+    if (const auto index = parse_run_name(name);
+        index && *index >= sweep_.runs.size() && cluster::contains_run(path_ / name)) {
       throw InputError(fmt::format(
           "cannot resume in output directory {}: it holds {}, but --seeds and --set give {} runs",
-          get_path().string(), path.filename().string(), sweep_.runs.size()));
+          path_.to_string(), name, sweep_.runs.size()));
     }
   }
   for (SweepRun& run : sweep_.runs) {
-    const fs::path path = get_path() / run.name;
-    // With neither, the run has no progress, and a crash may have cut its scenario files short.
-    if (fs::exists(path / report::kSummaryName) ||
-        fs::exists(cluster::get_cluster_directory(path))) {
+    const AnchoredPath path = path_ / run.name;
+    if (cluster::contains_run(path) && (has_entry(path / report::kSummaryName) ||
+                                        has_entry(cluster::get_cluster_directory(path)))) {
       run.run_id = cluster::identify_run(sweep_.load_scenario(run), path);
       run.result = read_run_result(path);
     }
   }
 }
 
+void SweepDirectory::check_unfinished_runs() const {
+  std::map<std::size_t, std::vector<std::string>> output_names;  // By point.
+  for (const SweepRun& run : sweep_.runs) {
+    const AnchoredPath path = path_ / run.name;
+    if (run.result || run.run_id || !has_entry(path)) {
+      continue;
+    }
+    if (!earlier_names_.contains(run.name) && cluster::contains_run(path)) {
+      throw_foreign_entry_error(path);
+    }
+    std::vector<std::string>& names = output_names[run.point_index];
+    if (names.empty()) {
+      names = report::list_output_names(sweep_.load_scenario(run));
+    }
+    report::OutputDirectory(path).check_start(names, earlier_names_.contains(run.name));
+  }
+}
+
 std::uint64_t SweepDirectory::measure_available_size() const {
-  std::uint64_t size = fs::space(get_path()).available;
-  for (const fs::path& path : replaced_runs_) {
-    size += measure_directory_size(path);
+  std::uint64_t size = measure_free_size(path_);
+  for (const std::string& name : replaced_runs_) {
+    size += measure_directory_size(path_ / name);
   }
   return size;
 }
 
 void SweepDirectory::start_sweep(bool uses_workers) {
   try {
-    const bool replaces_attempt =
-        fs::exists(get_path() / kTableName) && (!uses_workers || !replaced_runs_.empty());
+    const bool has_run = cluster::contains_run(path_);
+    const bool has_attempt = !has_run && report::has_coordinator_directory(path_) &&
+                             (!earlier_names_.empty() || has_entry(path_ / kManifestName));
+    if (uses_workers && has_run) {
+      throw InputError(
+          fmt::format("{} holds a run's results; choose another --output", path_.to_string()));
+    }
+    if (uses_workers && !has_attempt && has_entry(cluster::get_cluster_directory(path_))) {
+      throw_foreign_entry_error(cluster::get_cluster_directory(path_));
+    }
+    report::Manifest manifest{{kTableName, kPageName}};
+    for (const SweepRun& run : sweep_.runs) {
+      manifest.names.push_back(run.name);
+    }
+    report::Manifest combined_manifest = manifest;
+    std::ranges::copy(replaced_runs_, std::back_inserter(combined_manifest.names));
+    report::write_manifest(path_ / kManifestName, combined_manifest);
     write_tables();
-    if (replaces_attempt && !cluster::contains_run(get_path())) {
-      fs::remove_all(cluster::get_cluster_directory(get_path()));
+    if (has_attempt && (!uses_workers || !replaced_runs_.empty())) {
+      report::remove_coordinator_files(path_);
     }
-    for (const fs::path& path : std::exchange(replaced_runs_, {})) {
-      report::OutputDirectory(path).remove_run();
-      std::error_code has_user_files;
-      fs::remove(path, has_user_files);
+    for (const std::string& name : std::exchange(replaced_runs_, {})) {
+      report::OutputDirectory(path_ / name).remove_run();
+      if (get_entry_type(path_ / name) == EntryType::kDirectory) {
+        remove_entry(path_ / name);
+      }
     }
+    report::write_manifest(path_ / kManifestName, manifest);
   } catch (const std::runtime_error& error) {
     throw InputError(error.what());
   }
 }
 
 void SweepDirectory::write_tables() const {
-  replace_file(get_path() / kTableName, format_sweep_csv(sweep_));
-  replace_file(get_path() / kPageName, format_sweep_page(sweep_));
+  replace_file(path_ / kTableName, format_sweep_csv(sweep_));
+  replace_file(path_ / kPageName, format_sweep_page(sweep_));
 }
 
 }  // namespace spray::sweep

@@ -1,7 +1,8 @@
 #pragma once
 
-#include <filesystem>
+#include <set>
 #include <string>
+#include <vector>
 
 #include "cluster/coordinator/run_directory.hpp"
 #include "report/output_directory.hpp"
@@ -11,17 +12,18 @@ namespace spray::sweep {
 
 std::string format_run_name(std::size_t run_index);
 
-// A sweep's output directory, locked against other sweeps. It has no record of its own: a run is
-// finished once its summary.json says so, and sweep.csv and sweep.html are derived from those.
+// A sweep's output directory, locked against other sweeps. Its manifest names the tables and the
+// runs. A run is finished once its summary.json says so, and the tables are derived from those.
 class SweepDirectory {
  public:
   // With OpenMode::kResume, sets the result and the id of each run of `sweep` that has one. Changes
   // no existing file. Throws InputError if the directory is unusable, or holds another sweep that
-  // `mode` does not replace, or if replacing it would remove `scenario_path`.
-  SweepDirectory(Sweep& sweep, const std::filesystem::path& path, cluster::OpenMode mode,
-                 const std::filesystem::path& scenario_path);
+  // `mode` does not replace, or if the sweep would replace one of its inputs or a file that no
+  // sweep wrote.
+  SweepDirectory(Sweep& sweep, const AnchoredPath& path, cluster::OpenMode mode);
 
-  [[nodiscard]] const std::filesystem::path& get_path() const { return lock_.get_path(); }
+  // For every access to the directory: its name may be another sweep's by now.
+  [[nodiscard]] const AnchoredPath& get_path() const { return path_; }
 
   // The bytes that are free on the disk, and those that start_sweep will free.
   [[nodiscard]] std::uint64_t measure_available_size() const;
@@ -34,15 +36,15 @@ class SweepDirectory {
   void write_tables() const;
 
  private:
-  void check_replacement(bool overwrites, const std::filesystem::path& scenario_path);
+  void check_tables() const;
+  void check_replacement(bool overwrites);
   void read_runs();
+  void check_unfinished_runs() const;
 
   Sweep& sweep_;
-  report::OutputDirectory lock_;
-  std::vector<std::filesystem::path> replaced_runs_;
+  AnchoredPath path_;
+  std::set<std::string> earlier_names_;  // The existing tables and runs of an earlier sweep.
+  std::vector<std::string> replaced_runs_;
 };
-
-// The bytes of the files in and below `directory`.
-std::uint64_t measure_directory_size(const std::filesystem::path& directory);
 
 }  // namespace spray::sweep

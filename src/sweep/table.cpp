@@ -64,9 +64,10 @@ Row summarize_runs(std::span<const SweepRun> runs) {
   if (slowest_times.empty()) {
     return {fmt::format("0 of {}", runs.size())};
   }
+  // The median is by nearest rank, as are the percentiles of the page and of summary.json.
   std::sort(slowest_times.begin(), slowest_times.end());
   return {fmt::format("{} of {}", slowest_times.size(), runs.size()),
-          report::format_time(slowest_times[slowest_times.size() / 2]),
+          report::format_time(slowest_times[(slowest_times.size() - 1) / 2]),
           report::format_time(slowest_times.back()),
           failed_write_count == 0 && max_slowdown ? fmt::format("{:.3f}", *max_slowdown) : "-",
           fmt::format("{:.2f}%", 100 * max_retransmitted_share),

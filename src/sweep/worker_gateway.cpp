@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "cluster/channel/log.hpp"
+#include "cluster/coordinator/client.hpp"
 #include "cluster/coordinator/injection_queue.hpp"
 #include "cluster/system/machine.hpp"
 
@@ -37,6 +38,9 @@ void WorkerGateway::accept_channel(const ChannelPointer& connection,
   auto* const join = std::get_if<cluster::JoinRequest>(&request);
   if (join == nullptr) {
     connection->set_handlers({[](const auto&) { throw RunError("unexpected message"); }, {}});
+    if (cluster::refuse_misdirected_request(connection, request)) {
+      return;
+    }
     if (std::holds_alternative<cluster::StatusRequest>(request)) {
       tasks_.push_value([this, connection] {
         send_client_reply(connection, cluster::ReplyKind::kSuccess, handlers_.format_status());

@@ -77,6 +77,10 @@ class CliTestCase(unittest.TestCase):
     def read_rows(self, name: str) -> list[dict[str, str]]:
         return list(csv.DictReader(self.read_file(name).splitlines()))
 
+    def read_output_files(self) -> dict[Path, bytes]:
+        paths = (self.directory / "out").rglob("*")
+        return {path: path.read_bytes() for path in paths if path.is_file()}
+
     def read_summary(self, output_directory: str) -> Any:
         return json.loads(self.read_file(f"{output_directory}/summary.json"))
 

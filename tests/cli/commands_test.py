@@ -103,6 +103,40 @@ class SweepTest(CliTestCase):
         self.run_spray("sweep", "job.toml", "--output=out", expected_status=2)
         self.assertEqual(self.read_rows("out/sweep.csv")[0]["status"], "ok")
 
+    def test_a_swept_value_that_a_later_option_changes_is_refused(self) -> None:
+        for swept, later in [
+            ("traffic.size=1KiB,2KiB", "--set=traffic.0.size=4KiB"),
+            ("traffic.0.size=1KiB,2KiB", "--set=Traffic . size=2KiB"),
+            ("transport.mtu=1024,4096", "--set=transport={mtu=2048}"),
+            ("transport={mtu=1024},{mtu=4096}", "--set=transport.mtu=2048"),
+            ("fault.probability=0.1,0.2", "--set=fault.0="),
+            ("traffic.size=1KiB,2KiB", "--set=traffic.0.size=4KiB,8KiB"),
+        ]:
+            with self.subTest(later):
+                arguments = ("sweep", "job.toml", "--output=out", f"--set={swept}", later)
+                message = self.run_spray(*arguments, expected_status=2)
+                self.assertIn("overrides the swept values of " + swept.partition("=")[0], message)
+        self.run_spray(
+            *("sweep", "job.toml", "--output=out", "--set=traffic.0.size=4KiB", "--threads=1"),
+            *("--set=traffic.size=1KiB,2KiB", "--set=traffic.0.jitter=1us"),
+        )
+
+    def test_the_median_of_two_runs_is_the_lower_as_on_the_page(self) -> None:
+        table = self.run_spray("sweep", "job.toml", "--output=out", "--seeds=1-2")
+
+        times = sorted(int(row["slowest_ns"]) / 1000 for row in self.read_rows("out/sweep.csv"))
+        median = float(table.splitlines()[1].split()[3])
+        self.assertLess(abs(median - times[0]), abs(median - times[1]))
+
+    def test_each_warning_of_any_combination_is_printed_once(self) -> None:
+        self.write_file("list.csv", "src,dst,bytes,start_ns\n0,9,1,10000000\n")
+        options = ["--set=traffic.0={pattern='list', file='list.csv'}", "--set=job.step_period=1s,1ms"]
+        options += ["--set=fabric.trimming=true,false"]
+
+        result = run_program([PROGRAM, "sweep", "job.toml", "--output=out", *options], self.directory)
+
+        self.assertEqual((result.returncode, result.stderr.count("warning")), (0, 1), result.stderr)
+
     def test_the_scenario_is_read_once(self) -> None:
         command = [PROGRAM, "sweep", "/dev/stdin", "--output=out", "--seeds=1-2"]
 

@@ -10,6 +10,7 @@ from cluster_testing import ClusterTestCase, SprayProcess
 
 FIXTURE_DIRECTORY = Path(__file__).resolve().parent / "fixtures"
 RELEASE_DIRECTORY = FIXTURE_DIRECTORY / "release-0.1.0"
+SECOND_RELEASE_DIRECTORY = FIXTURE_DIRECTORY / "release-0.2.0"
 INJECTED_FAULT_COUNT = 3
 
 
@@ -30,10 +31,6 @@ class FixtureTestCase(ClusterTestCase):
 
     def copy_fixture(self, name: str) -> None:
         shutil.copytree(self.fixture_directory / name, self.directory / "out")
-
-    def read_output_files(self) -> dict[Path, bytes]:
-        paths = (self.directory / "out").rglob("*")
-        return {path: path.read_bytes() for path in paths if path.is_file()}
 
 
 class StoredScenarioTest(FixtureTestCase):
@@ -90,7 +87,7 @@ class StoredResultsTest(FixtureTestCase):
 
         self.assertEqual(
             {path.name for path in self.read_output_files()},
-            {"report.html", "scenario.toml", "summary.json"}
+            {".spray-run", "report.html", "scenario.toml", "summary.json"}
             | {"suspects.csv", "throughput.csv", "writes.csv"},
         )
 
@@ -132,10 +129,27 @@ class StoredInterruptedRunTest(FixtureTestCase):
 
     def test_a_damaged_record_leaves_the_directorys_own_scenario(self) -> None:
         self.record_path.write_bytes(self.record_path.read_bytes()[:-1])
-        message = self.run_spray("run", "job.toml", "--output=out", "--resume", expected_status=2)
-        self.assertIn("out/scenario.toml", message)
 
         self.assertIn("ignoring out/.cluster/record", self.resume_run("out/scenario.toml").log)
+
+    def test_a_damaged_record_leaves_the_original_scenario(self) -> None:
+        self.record_path.write_bytes(self.record_path.read_bytes()[:-1])
+        self.assert_refused("out/scenario.toml", "--seed=8")
+
+        self.assertIn("its 3 injected faults", self.resume_run("job.toml").log)
+
+    def test_a_copy_without_the_hidden_files_resumes(self) -> None:
+        shutil.rmtree(self.record_path.parent)
+
+        self.resume_run("job.toml")
+
+    def test_overwrite_leaves_no_file_of_the_run(self) -> None:
+        self.write_file("job.toml", "[fabric]\nhosts = 2\n[output]\nwrites = false\n")
+
+        self.run_spray("run", "job.toml", "--output=out", "--overwrite")
+
+        for name in (".cluster", "traffic-1.csv", "writes.csv"):
+            self.assertFalse((self.directory / "out" / name).exists(), name)
 
     def assert_refused(self, expected_text: str, *options: str) -> None:
         expected_files = self.read_output_files()
@@ -168,6 +182,7 @@ class ReleasedInterruptedRunTest(StoredInterruptedRunTest):
 
 class ReleasedSweepTest(FixtureTestCase):
     fixture_directory = RELEASE_DIRECTORY
+    version = "0.1.0"
     arguments = (
         *("sweep", str(RELEASE_DIRECTORY / "results/scenario.toml"), "--output=out", "--seeds=1-2"),
         *("--set=transport.path_selection=adaptive,oblivious", "--threads=1"),
@@ -185,7 +200,7 @@ class ReleasedSweepTest(FixtureTestCase):
 
         rows = self.read_rows("out/sweep.csv")
         self.assertEqual(list(rows[0])[: len(stored_rows[0])], list(stored_rows[0]))
-        self.assertEqual(rows[:2], [{**row, "version": "0.1.0"} for row in stored_rows[:2]])
+        self.assertEqual(rows[:2], [{**row, "version": self.version} for row in stored_rows[:2]])
         self.assertEqual([row["status"] for row in rows], ["ok"] * 4)
         self.assertEqual(rows[2]["digest"], self.compute_digest("out/run-2/scenario.toml"))
         self.assertEqual(self.read_file("out/run-2/writes.csv"), self.read_file("last/writes.csv"))
@@ -204,3 +219,34 @@ class ReleasedSweepTest(FixtureTestCase):
         self.run_spray(*self.arguments, "--overwrite")
 
         self.assertTrue((self.directory / "out/run-0/report.html").exists())
+
+    def test_overwrite_removes_only_the_runs_that_the_table_names(self) -> None:
+        shutil.copytree(self.directory / "out/run-0", self.directory / "out/run-2027")
+
+        self.run_spray("sweep", self.arguments[1], "--output=out", "--overwrite", "--threads=1")
+
+        names = {path.name for path in self.directory.glob("out/run-*")}
+        self.assertEqual(names, {"run-0", "run-2027"})
+
+    def test_resume_keeps_a_run_whose_rows_the_user_has_removed(self) -> None:
+        for name in ("writes.csv", "throughput.csv"):
+            (self.directory / "out/run-0" / name).unlink()
+
+        self.check_resume()
+
+
+class SecondReleaseScenarioTest(StoredScenarioTest):
+    fixture_directory = SECOND_RELEASE_DIRECTORY
+
+
+class SecondReleaseResultsTest(StoredResultsTest):
+    fixture_directory = SECOND_RELEASE_DIRECTORY
+
+
+class SecondReleaseInterruptedRunTest(StoredInterruptedRunTest):
+    fixture_directory = SECOND_RELEASE_DIRECTORY
+
+
+class SecondReleaseSweepTest(ReleasedSweepTest):
+    fixture_directory = SECOND_RELEASE_DIRECTORY
+    version = "0.2.0"

@@ -112,21 +112,21 @@ class DurabilityTest(CliTestCase):
 
     def test_a_run_and_its_replacement(self) -> None:
         arguments = ("run", "job.toml", "--output=new/nested/out/")
-        self.assert_durable_at_exit(*arguments, expected_file_count=7)
+        self.assert_durable_at_exit(*arguments, expected_file_count=8)
         self.assert_durable_at_exit(*arguments, "--overwrite", expected_file_count=0)
 
     def test_a_run_on_workers_keeps_its_checkpoint_until_the_results_are_on_disk(self) -> None:
         disk = self.assert_durable_at_exit(
             *("run", "job.toml", "--output=out", "--workers=2", "--checkpoint-interval=1ms"),
             "--set=job.steps=200",
-            expected_file_count=9,
+            expected_file_count=10,
         )
 
         self.assertTrue(disk.was_summary_durable_at_last_image_removal)
 
     def test_a_sweep(self) -> None:
         self.assert_durable_at_exit(
-            "sweep", "job.toml", "--output=out", "--seeds=1-3", expected_file_count=23
+            "sweep", "job.toml", "--output=out", "--seeds=1-3", expected_file_count=27
         )
 
     def test_a_trace_and_a_starter_scenario(self) -> None:

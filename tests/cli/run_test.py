@@ -197,6 +197,14 @@ class RunTest(CliTestCase):
 
         self.assertEqual(self.read_summary("out")["status"], "finished")
 
+    def test_closed_standard_descriptors_do_not_fail_a_run(self) -> None:
+        script = 'exec "$@" <&- >&- 2>&-'
+        for command in ("run --output=run", "run --output=workers --workers=1", "sweep --output=s"):
+            arguments = ["sh", "-c", script, "sh", PROGRAM, *command.split(), "job.toml"]
+            self.assertEqual(run_program(arguments, self.directory).returncode, 0, command)
+
+        self.assertEqual(self.read_file("workers/writes.csv"), self.read_file("run/writes.csv"))
+
     def test_output_to_a_full_disk_is_an_error(self) -> None:
         command = [PROGRAM, "check", "job.toml", "--print-scenario"]
         with open("/dev/full", "wb") as output:

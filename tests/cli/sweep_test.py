@@ -187,6 +187,7 @@ class SlowSweepFailureTest(SweepTestCase):
         self.assertEqual(coordinator.wait_for_exit(), 3)
         self.assertRegex(coordinator.log, r"need about .* but 23\.\d MiB is free.*--resume")
         self.assertNotIn("epoch", coordinator.log)
+        self.assertNotIn("--set", coordinator.log)  # --resume would refuse it.
 
     def test_a_full_disk_stops_the_sweep_and_it_resumes(self) -> None:
         coordinator = self.start_sweep(2, max_file_blocks=1000)

@@ -1,9 +1,10 @@
 #pragma once
 
-#include <filesystem>
 #include <string>
 
+#include "base/anchored_path.hpp"
 #include "cluster/channel/address.hpp"
+#include "cluster/channel/network.hpp"
 #include "cluster/protocol/control_messages.hpp"
 
 namespace spray::cluster {
@@ -12,14 +13,21 @@ namespace spray::cluster {
 struct Contact {
   Address address;
   std::string secret;
+  std::uint64_t coordinator_id = 0;  // Set by the contact file.
 };
 
 // A coordinator leaves its address in its output directory, with the secret only if it drew that
 // itself. The file is readable by its owner alone.
-void write_contact_file(const std::filesystem::path& output_directory, const Contact& contact);
+void write_contact_file(const AnchoredPath& output_directory, const Contact& contact);
+
+bool has_contact_file(const AnchoredPath& output_directory);
 
 // Replaces the contact file with the run's last status.
-void write_final_status(const std::filesystem::path& output_directory, const std::string& status);
+void write_final_status(const AnchoredPath& output_directory, const std::string& status);
+
+// A contact file outlives a crash, and another coordinator may have its address by then. Sends an
+// error to `client` and returns true if `request` is for another process.
+bool refuse_misdirected_request(const ChannelPointer& client, const CoordinatorRequest& request);
 
 // `run` is an output directory or HOST:PORT. These return the coordinator's answer, and throw
 // InputError if the request or `run` is invalid, and RunError if the run cannot be reached.

@@ -43,8 +43,10 @@ class Coordinator {
                                     [this](const ChannelPointer& channel, const Bytes& message) {
                                       accept_channel(channel, message);
                                     });
-      directory_.emplace(model.scenario, options.output_directory, options.open_mode,
-                         options.worker_group);
+      directory_.emplace(
+          model.scenario,
+          options.prepare_output ? options.prepare_output() : options.output_directory,
+          options.open_mode, options.worker_group);
       driver_.emplace(*directory_, membership_, estimate_run_demand(model), options.plan_policy,
                       options.checkpoint_interval);
       compressed_scenario_ = compress_value(directory_->get_initial_scenario());
@@ -64,9 +66,15 @@ class Coordinator {
 
   CoordinatorResult run_to_end() {
     if (const auto failure_count = directory_->get_earlier_failure_count()) {
+      dismiss_workers("");
+      if (has_contact_file(directory_->get_path())) {  // The coordinator died after summary.json.
+        write_final_status(directory_->get_path(),
+                           fmt::format("state: finished\nfinished steps: {0} of {0}\n",
+                                       directory_->get_scenario().job.step_count));
+      }
       return {*failure_count,
               fmt::format("The run in {} has finished already; its results are unchanged.\n",
-                          options_.output_directory.string()),
+                          directory_->get_path().to_string()),
               address_};
     }
     try {
@@ -118,9 +126,9 @@ class Coordinator {
   }
 
   void start_accepting_workers() {
-    publish_contact(options_, address_, secret_);
+    publish_contact(options_, directory_->get_path(), address_, secret_);
     if (!directory_->is_finished()) {
-      start_local_workers(options_, address_, secret_, local_workers_);
+      start_local_workers(options_, directory_->get_path(), address_, secret_, local_workers_);
     }
     if (!options_.is_self_contained() && options_.worker_group == nullptr) {
       const std::uint64_t size =
@@ -165,13 +173,16 @@ class Coordinator {
       };
     }
     channel->set_handlers(std::move(handlers));
+    if (refuse_misdirected_request(channel, request)) {
+      return;
+    }
     tasks_.push_value([this, channel, request = std::move(request)]() mutable {
       std::visit([&](auto& body) { handle_request(channel, std::move(body)); }, request);
     });
   }
 
   void handle_request(const ChannelPointer& channel, JoinRequest request) {
-    if (is_ending_) {
+    if (is_ending_ && !dismisses_joining_workers_) {
       channel->close();
       return;
     }
@@ -185,6 +196,10 @@ class Coordinator {
       request.worker.thread_speed = 0.0;  // It shares its cores with every worker's reports.
     }
     const WorkerRecord& worker = membership_.add_worker(request, channel);
+    if (is_ending_) {
+      send_final_orders(channel);
+      return;
+    }
     // The worker waits longer, because it gains nothing from noticing a lost coordinator early.
     const Liveness liveness = membership_.get_liveness(worker);
     channel->set_liveness(liveness);
@@ -201,6 +216,10 @@ class Coordinator {
   }
 
   void handle_request(const ChannelPointer& channel, StatusRequest /*request*/) {
+    if (directory_->get_earlier_failure_count()) {
+      send_client_reply(channel, ReplyKind::kSuccess, "state: finished\n");
+      return;
+    }
     const std::string_view state =
         driver_->is_running() ? "running" : (has_started() ? "recovering" : "waiting for workers");
     send_client_reply(channel, ReplyKind::kSuccess, format_status(state));
@@ -209,6 +228,10 @@ class Coordinator {
   void handle_request(const ChannelPointer& channel, InjectRequest request) {
     if (options_.worker_group != nullptr) {
       send_client_reply(channel, ReplyKind::kInputError, kSweepInjectionError);
+      return;
+    }
+    if (is_ending_) {
+      send_client_reply(channel, ReplyKind::kRunError, "the run has ended");
       return;
     }
     if (options_.is_control) {
@@ -307,7 +330,7 @@ class Coordinator {
             : fmt::format("the {} connected workers lack the memory for {} MiB of leaves",
                           connected_count, driver_->get_planner().sum_leaf_memory_sizes() >> 20);
     if (!has_started() && is_complete && connected_count != 0) {
-      throw InputError(problem + "; add workers, and pass --resume");
+      throw RunError(problem + "; add workers, and pass --resume");
     }
     if (!has_started() && !is_complete) {
       problem = fmt::format("--join-timeout of {:g} s has passed, and {}",
@@ -326,7 +349,7 @@ class Coordinator {
   void write_results(report::RunStatus status, const std::string& status_text) {
     directory_->write_summary(status, static_cast<std::uint32_t>(max_worker_count_),
                               options_.control);
-    write_final_status(options_.output_directory, status_text);
+    write_final_status(directory_->get_path(), status_text);
   }
 
   // Returns when the workers have closed their connections, or are overdue.
@@ -339,22 +362,36 @@ class Coordinator {
       return;
     }
     local_workers_.stop_workers();
-    const std::vector<Order> orders =
-        options_.is_control && error.empty()
-            ? std::vector<Order>{RemoveRunImages{directory_->get_record().run_id}, LeaveRun{}}
+    const RemoveRunImages removal{directory_->get_record().run_id};
+    final_orders_ =
+        error.empty()
+            ? std::vector<Order>{removal, options_.is_control ? Order{LeaveRun{}} : Order{EndRun{}}}
             : std::vector<Order>{EndRun{error}};
-    for (const Order& order : orders) {
-      const auto message = std::make_shared<const Bytes>(encode_message<Order>(order));
-      for (const WorkerRecord* worker : membership_.list_connected_workers()) {
-        worker->channel->send_shared_message(message);
-      }
+    for (const WorkerRecord* worker : membership_.list_connected_workers()) {
+      send_final_orders(worker->channel);
     }
-    const Clock::time_point deadline = Clock::now() + options_.worker_timeout / 2;
-    while (membership_.get_connected_count() != 0 && Clock::now() < deadline) {
+    dismisses_joining_workers_ = error.empty() && !options_.is_control;
+    // If a resumed run has no step left, its workers still wait for the coordinator that died.
+    const std::size_t expected_count =
+        dismisses_joining_workers_ && !has_started() && !client_service_
+            ? options_.count_remote_workers()
+            : 0;
+    const Clock::time_point deadline =
+        Clock::now() +
+        (expected_count == 0 ? options_.worker_timeout / 2 : options_.get_rejoin_timeout());
+    while ((membership_.get_connected_count() != 0 || dismissed_count_ < expected_count) &&
+           Clock::now() < deadline) {
       if (const auto task = tasks_.wait_for_value({}, deadline)) {
         (*task)();
       }
     }
+  }
+
+  void send_final_orders(const ChannelPointer& channel) {
+    for (const Order& order : final_orders_) {
+      channel->send_message(encode_message(order));
+    }
+    ++dismissed_count_;
   }
 
   const CoordinatorOptions& options_;
@@ -376,6 +413,9 @@ class Coordinator {
   std::size_t max_worker_count_ = 0;
   bool is_interrupted_ = false;
   bool is_ending_ = false;
+  std::vector<Order> final_orders_;  // Set once `is_ending_`.
+  std::size_t dismissed_count_ = 0;
+  bool dismisses_joining_workers_ = false;  // Otherwise they wait for the next coordinator.
   bool is_group_complete_ = false;
   bool lacks_memory_ = false;
 };
@@ -389,24 +429,23 @@ Address get_local_address(Address address) {
 
 }  // namespace
 
-void publish_contact(const CoordinatorOptions& options, const Address& address,
-                     const std::string& secret) {
-  write_contact_file(options.output_directory,
-                     {get_local_address(address), options.listen_address ? "" : secret});
+void publish_contact(const CoordinatorOptions& options, const AnchoredPath& directory,
+                     const Address& address, const std::string& secret) {
+  write_contact_file(directory, {get_local_address(address), options.listen_address ? "" : secret});
 }
 
-void start_local_workers(const CoordinatorOptions& options, const Address& address,
-                         const std::string& secret, LocalWorkers& workers) {
-  std::vector<std::string> arguments{
-      "--join",      format_address(get_local_address(address)),
-      "--threads",   std::to_string(options.local_thread_count),
-      "--state-dir", get_local_state_directory(options.output_directory)};
+void start_local_workers(const CoordinatorOptions& options, const AnchoredPath& directory,
+                         const Address& address, const std::string& secret, LocalWorkers& workers) {
+  // --state-dir is relative to the locked directory, which may be renamed during the run.
+  std::vector<std::string> arguments{"--join",      format_address(get_local_address(address)),
+                                     "--threads",   std::to_string(options.local_thread_count),
+                                     "--state-dir", get_local_state_directory({}).to_string()};
   if (!options.is_self_contained()) {
     arguments.insert(arguments.end(), {"--listen", format_address({address.host, 0})});
     log_event(fmt::format("listening at {} for {} workers", format_address(address),
                           options.expected_worker_count));
   }
-  workers.start_workers(options.local_worker_count, arguments, secret);
+  workers.start_workers(options.local_worker_count, arguments, secret, directory);
 }
 
 CoordinatorResult run_coordinator(const engine::Model& model, const CoordinatorOptions& options) {

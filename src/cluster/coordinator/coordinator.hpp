@@ -1,8 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <cstdint>
-#include <filesystem>
 #include <functional>
 #include <optional>
 #include <string>
@@ -19,8 +19,10 @@ namespace spray::cluster {
 inline constexpr Milliseconds kDefaultWorkerTimeout = std::chrono::seconds{6};
 
 struct CoordinatorOptions {
-  std::filesystem::path output_directory;
+  AnchoredPath output_directory;
   OpenMode open_mode = OpenMode::kCreate;
+  // Optional: returns the output directory instead. Is called once the address is bound.
+  std::function<AnchoredPath()> prepare_output;
   std::optional<Address> listen_address;  // Unset: any loopback port, with a secret drawn here.
   std::string secret;
   std::uint32_t expected_worker_count = 1;  // The local ones included.
@@ -45,13 +47,21 @@ struct CoordinatorOptions {
   [[nodiscard]] bool is_self_contained() const {
     return local_worker_count >= expected_worker_count;
   }
+  [[nodiscard]] std::uint32_t count_remote_workers() const {
+    return is_self_contained() ? 0 : expected_worker_count - local_worker_count;
+  }
+  // How long a finished run or sweep waits for the workers of an earlier coordinator, which try to
+  // join once a second.
+  [[nodiscard]] Milliseconds get_rejoin_timeout() const {
+    return std::max(worker_timeout, kDefaultWorkerTimeout);
+  }
 };
 
-// The first steps of a run or a sweep that has bound `address`.
-void publish_contact(const CoordinatorOptions& options, const Address& address,
-                     const std::string& secret);
-void start_local_workers(const CoordinatorOptions& options, const Address& address,
-                         const std::string& secret, LocalWorkers& workers);
+// The first steps of a run or a sweep that has bound `address` and locked `directory`.
+void publish_contact(const CoordinatorOptions& options, const AnchoredPath& directory,
+                     const Address& address, const std::string& secret);
+void start_local_workers(const CoordinatorOptions& options, const AnchoredPath& directory,
+                         const Address& address, const std::string& secret, LocalWorkers& workers);
 
 struct CoordinatorResult {
   std::uint64_t failed_write_count;

@@ -16,7 +16,7 @@
 namespace spray::cluster {
 
 void LocalWorkers::start_workers(std::uint32_t count, std::vector<std::string> arguments,
-                                 const std::string& secret) {
+                                 const std::string& secret, const AnchoredPath& working_directory) {
   arguments.insert(arguments.begin(), "worker");
   const ProgramCall call(std::move(arguments), fmt::format("{}={}", kSecretVariable, secret));
   const pid_t parent_id = getpid();
@@ -27,7 +27,8 @@ void LocalWorkers::start_workers(std::uint32_t count, std::vector<std::string> a
     }
     if (process_id == 0) {
       // Its own process group keeps a terminal's interrupt for the coordinator alone.
-      if (setpgid(0, 0) == 0 && prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == parent_id) {
+      if (setpgid(0, 0) == 0 && prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == parent_id &&
+          fchdir(working_directory.get_anchor_descriptor()) == 0) {
         call.execute_program();
       }
       _exit(EXIT_FAILURE);

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <unistd.h>
 
 #include <system_error>
 #include <utility>
@@ -15,17 +16,14 @@ struct SpoolFile {
   SpoolFile() = default;
   SpoolFile(const SpoolFile&) = delete;
   SpoolFile& operator=(const SpoolFile&) = delete;
-  ~SpoolFile() {
-    std::error_code ignored_error;
-    std::filesystem::remove(path, ignored_error);
-  }
+  ~SpoolFile() { unlinkat(path.get_anchor_descriptor(), path.get_relative_path(), 0); }
 
-  std::filesystem::path path;
+  AnchoredPath path;
   std::uint64_t size = 0;
   std::uint64_t checksum = 0;
 };
 
-void spool_results(StepFinished& report, const std::filesystem::path& directory) {
+void spool_results(StepFinished& report, const AnchoredPath& directory) {
   constexpr std::size_t kMinSpooledSize = std::size_t{16} << 10;
   for (LeafResult& result : report.results) {
     const ByteSpan chunk = result.compressed_chunk;
@@ -59,7 +57,7 @@ Bytes take_chunk(LeafResult& result) {
   }
   Bytes chunk = read_file(file->path);
   if (compute_checksum(chunk) != file->checksum) {
-    throw RunError(fmt::format("{} fails its checksum", file->path.string()));
+    throw RunError(fmt::format("{} fails its checksum", file->path.to_string()));
   }
   return chunk;
 }

@@ -3,38 +3,30 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <nlohmann/json.hpp>
 #include <system_error>
 #include <utility>
 
 #include "cluster/channel/authentication.hpp"
 #include "cluster/channel/log.hpp"
 #include "cluster/coordinator/result_spool.hpp"
+#include "report/manifest.hpp"
 #include "scenario/parser.hpp"
 #include "scenario/writer.hpp"
 
 namespace spray::cluster {
 namespace {
 
-namespace fs = std::filesystem;
-
-fs::path get_record_path(const fs::path& output_directory) {
-  return get_cluster_directory(output_directory) / "record";
+AnchoredPath get_record_path(const AnchoredPath& output_directory) {
+  return get_cluster_directory(output_directory) / report::kRecordName;
 }
 
-fs::path require_run(const fs::path& output_directory) {
-  if (!contains_run(output_directory)) {
-    throw InputError(fmt::format("cannot resume in output directory {}: it holds no run",
-                                 output_directory.string()));
-  }
-  return output_directory;
-}
-
-std::optional<StoredRecord> read_record(const fs::path& output_directory) {
-  const fs::path path = get_record_path(output_directory);
+std::optional<StoredRecord> read_record(const AnchoredPath& output_directory) {
+  const AnchoredPath path = get_record_path(output_directory);
   try {
-    return fs::exists(path) ? std::optional(decode_run_record(read_file(path))) : std::nullopt;
+    return has_entry(path) ? std::optional(decode_run_record(read_file(path))) : std::nullopt;
   } catch (const RunError& error) {
-    log_event(fmt::format("ignoring {}: {}", path.string(), error.what()));
+    log_event(fmt::format("ignoring {}: {}", path.to_string(), error.what()));
     return std::nullopt;
   }
 }
@@ -51,28 +43,67 @@ Scenario remove_injected_faults(Scenario scenario, std::span<const Fault> inject
   return scenario;
 }
 
-// Returns the scenario that the run in `output_directory` started with. Throws RunError unless
-// `scenario` is that one, with or without the injected faults.
-Scenario match_initial_scenario(const Scenario& scenario, const fs::path& output_directory,
-                                const std::optional<StoredRecord>& record) {
-  const RunInputs inputs = record ? record->inputs : RunInputs{};
-  if (record && compute_scenario_checksum(scenario) == inputs.scenario_checksum) {
-    return scenario;
+// The faults of `saved_scenario`, the scenario.toml of a run without a record, that were injected.
+std::vector<Fault> find_injected_faults(const Scenario& saved_scenario, const Scenario& scenario,
+                                        const AnchoredPath& output_directory) {
+  std::size_t initial_count = saved_scenario.faults.size();
+  if (const auto manifest = report::read_manifest(output_directory / report::kRunManifestName)) {
+    initial_count = manifest->initial_fault_count.value_or(initial_count);
+  } else {
+    // In a directory of 0.1.0 or 0.2.0, or in a copy without the hidden files, a run with workers
+    // can have been given any fault that `scenario` lacks.
+    const auto summary = nlohmann::json::parse(
+        read_regular_file(output_directory / report::kSummaryName), nullptr, false);
+    const nlohmann::json::json_pointer worker_count("/run/workers");
+    if (has_entry(get_cluster_directory(output_directory)) ||
+        (summary.contains(worker_count) && summary[worker_count] != 0)) {
+      initial_count = scenario.faults.size();
+    }
   }
-  Scenario initial_scenario = remove_injected_faults(scenario, inputs.injected_faults);
-  const std::uint64_t checksum = compute_scenario_checksum(initial_scenario);
-  if (record && checksum == inputs.scenario_checksum) {
-    return initial_scenario;
+  const auto faults = std::span(saved_scenario.faults);
+  const auto injected_faults = faults.subspan(std::min(initial_count, faults.size()));
+  return {injected_faults.begin(), injected_faults.end()};
+}
+
+struct MatchedRun {
+  Scenario initial_scenario;
+  std::vector<Fault> injected_faults;
+};
+
+// Throws RunError unless `scenario` is the one that the run in `output_directory` started with,
+// with or without the injected faults.
+MatchedRun match_run(const Scenario& scenario, const AnchoredPath& output_directory,
+                     const std::optional<StoredRecord>& record) {
+  MatchedRun run{scenario, {}};
+  if (record) {
+    run.injected_faults = record->inputs.injected_faults;
+    if (compute_scenario_checksum(scenario) == record->inputs.scenario_checksum) {
+      return run;
+    }
+    run.initial_scenario = remove_injected_faults(scenario, run.injected_faults);
+    if (compute_scenario_checksum(run.initial_scenario) == record->inputs.scenario_checksum) {
+      return run;
+    }
   }
   // Another build may write the same scenario differently, so its checksum proves no difference.
-  const fs::path saved_path = output_directory / kResolvedScenarioName;
-  if ((!record || !record->progress) &&
-      checksum == compute_scenario_checksum(
-                      remove_injected_faults(load_scenario(saved_path), inputs.injected_faults))) {
-    return initial_scenario;
+  const AnchoredPath saved_path = output_directory / kResolvedScenarioName;
+  if (!record || !record->progress) {
+    const Scenario saved_scenario = load_scenario(saved_path.get_path());
+    if (!record) {
+      run.injected_faults = find_injected_faults(saved_scenario, scenario, output_directory);
+    }
+    const std::uint64_t checksum =
+        compute_scenario_checksum(remove_injected_faults(saved_scenario, run.injected_faults));
+    for (const Scenario& candidate :
+         {scenario, remove_injected_faults(scenario, run.injected_faults)}) {
+      if (compute_scenario_checksum(candidate) == checksum) {
+        run.initial_scenario = candidate;
+        return run;
+      }
+    }
   }
   throw RunError(fmt::format("its run has another scenario, seed or --set value, which {} holds",
-                             saved_path.string()));
+                             saved_path.to_string()));
 }
 
 }  // namespace
@@ -85,33 +116,45 @@ std::uint64_t compute_scenario_checksum(const Scenario& scenario) {
   return compute_checksum(std::as_bytes(std::span(text)));
 }
 
-fs::path get_cluster_directory(const fs::path& output_directory) {
+AnchoredPath get_cluster_directory(const AnchoredPath& output_directory) {
   return output_directory / report::kClusterDirectoryName;
 }
 
-fs::path get_local_state_directory(const fs::path& output_directory) {
-  return get_cluster_directory(output_directory) / "state";
+AnchoredPath get_local_state_directory(const AnchoredPath& output_directory) {
+  return get_cluster_directory(output_directory) / report::kStateDirectoryName;
 }
 
-bool contains_run(const fs::path& output_directory) {
-  std::error_code error;
-  return fs::exists(get_record_path(output_directory), error) ||
-         !list_saved_scenario_files(output_directory).empty();
+bool contains_run(const AnchoredPath& output_directory) {
+  return has_entry(get_record_path(output_directory)) ||
+         report::contains_name(report::find_run_files(output_directory), kResolvedScenarioName);
+}
+
+AnchoredPath require_run(const AnchoredPath& output_directory) {
+  std::string problem = "it holds no run";
+  try {
+    if (contains_run(output_directory)) {
+      return output_directory;
+    }
+  } catch (const std::system_error& error) {
+    problem = error.what();
+  }
+  throw InputError(fmt::format("cannot resume in output directory {}: {}",
+                               output_directory.to_string(), problem));
 }
 
 std::optional<std::uint64_t> identify_run(const Scenario& scenario,
-                                          const fs::path& output_directory) {
+                                          const AnchoredPath& output_directory) {
   try {
     const std::optional<StoredRecord> record = read_record(output_directory);
-    match_initial_scenario(scenario, output_directory, record);
+    match_run(scenario, output_directory, record);
     return record ? std::optional(record->inputs.run_id) : std::nullopt;
   } catch (const std::runtime_error& error) {
     throw InputError(fmt::format("cannot resume in output directory {}: {}",
-                                 output_directory.string(), error.what()));
+                                 output_directory.to_string(), error.what()));
   }
 }
 
-RunDirectory::RunDirectory(Scenario scenario, const fs::path& output_directory, OpenMode mode,
+RunDirectory::RunDirectory(Scenario scenario, const AnchoredPath& output_directory, OpenMode mode,
                            WorkerGroup* worker_group)
     : scenario_(std::move(scenario)),
       directory_(mode == OpenMode::kResume ? require_run(output_directory) : output_directory),
@@ -127,38 +170,41 @@ RunDirectory::RunDirectory(Scenario scenario, const fs::path& output_directory, 
   } catch (const std::runtime_error& error) {
     throw InputError(fmt::format("cannot {} output directory {}: {}",
                                  mode == OpenMode::kResume ? "resume in" : "use",
-                                 output_directory.string(), error.what()));
+                                 output_directory.to_string(), error.what()));
   }
 }
 
 void RunDirectory::start_run(bool overwrites) {
-  directory_.start_run(scenario_, overwrites);
+  directory_.start_run(scenario_, overwrites, record_.injected_faults.size());
   create_private_directory(get_cluster_directory(directory_.get_path()));
   writer_.emplace(scenario_, directory_.get_path());
   record_.run_id = generate_id();
-  record_.scenario_checksum = compute_scenario_checksum(scenario_);
+  record_.scenario_checksum = compute_scenario_checksum(get_initial_scenario());
   save_record();
 }
 
 void RunDirectory::resume_run() {
   const std::optional<StoredRecord> stored = read_record(directory_.get_path());
-  scenario_ = match_initial_scenario(scenario_, directory_.get_path(), stored);
+  MatchedRun run = match_run(scenario_, directory_.get_path(), stored);
+  scenario_ = std::move(run.initial_scenario);
+  record_.scenario_checksum = compute_scenario_checksum(scenario_);
+  record_.injected_faults = std::move(run.injected_faults);
+  std::ranges::copy(record_.injected_faults, std::back_inserter(scenario_.faults));
+  // The run keeps its id, so the workers remove another build's images at its end too.
+  record_.run_id = stored ? stored->inputs.run_id : 0;
   earlier_failure_count_ = directory_.read_finished_failure_count();
   if (earlier_failure_count_) {
     remove_local_images();
     return;
   }
   if (!stored) {
-    log_event("the run has no checkpoint; recomputing it from time 0");
+    log_event(fmt::format(
+        "the run has no checkpoint; recomputing it from time 0, with its {} injected faults",
+        record_.injected_faults.size()));
     start_run(/*overwrites=*/true);
     return;
   }
-  // The run keeps its id, so the workers remove another build's images at its end too.
-  record_.run_id = stored->inputs.run_id;
-  record_.scenario_checksum = compute_scenario_checksum(scenario_);
-  record_.injected_faults = stored->inputs.injected_faults;
-  std::ranges::copy(record_.injected_faults, std::back_inserter(scenario_.faults));
-  directory_.remove_summary();
+  directory_.reopen_run(scenario_, record_.injected_faults.size());
   if (!stored->progress) {
     log_event(fmt::format(
         "another build of spray started the run, and its checkpoint is of no use to this one; "
@@ -166,11 +212,10 @@ void RunDirectory::resume_run() {
         record_.injected_faults.size()));
   }
   if (!stored->progress || !restore_progress(*stored->progress)) {
-    directory_.remove_results();
+    directory_.remove_rows(scenario_);
     remove_local_images();
     writer_.emplace(scenario_, directory_.get_path());
   }
-  save_scenario_files(format_scenario_files(scenario_), directory_.get_path());
   save_record();
 }
 
@@ -187,11 +232,11 @@ bool RunDirectory::restore_progress(const RunProgress& progress) {
   return true;
 }
 
-fs::path RunDirectory::get_local_state_directory() const {
+AnchoredPath RunDirectory::get_local_state_directory() const {
   return cluster::get_local_state_directory(directory_.get_path());
 }
 
-void RunDirectory::remove_local_images() const { fs::remove_all(get_local_state_directory()); }
+void RunDirectory::remove_local_images() const { report::remove_local_images(get_path()); }
 
 void RunDirectory::save_record() {
   record_.wall_seconds = get_wall_seconds();
@@ -252,7 +297,7 @@ void RunDirectory::commit_faults(const std::vector<Fault>& faults) {
     record_.checkpoint = {};
   }
   save_record();
-  replace_file(directory_.get_path() / kResolvedScenarioName, format_scenario(scenario_));
+  directory_.save_injected_faults(scenario_, record_.injected_faults.size());
 }
 
 void RunDirectory::write_summary(report::RunStatus status, std::uint32_t worker_count,

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <filesystem>
 #include <optional>
 #include <vector>
 
@@ -16,20 +15,23 @@ namespace spray::cluster {
 enum class OpenMode : std::uint8_t { kCreate, kOverwrite, kResume };
 
 // The subdirectory of an output directory that holds the coordinator's files.
-std::filesystem::path get_cluster_directory(const std::filesystem::path& output_directory);
+AnchoredPath get_cluster_directory(const AnchoredPath& output_directory);
 // Its subdirectory for the images of local workers and for spooled results.
-std::filesystem::path get_local_state_directory(const std::filesystem::path& output_directory);
+AnchoredPath get_local_state_directory(const AnchoredPath& output_directory);
 
 // Of the files that save `scenario`.
 std::uint64_t compute_scenario_checksum(const Scenario& scenario);
 
 // Whether a run has started in `output_directory`, so that OpenMode::kResume applies.
-bool contains_run(const std::filesystem::path& output_directory);
+bool contains_run(const AnchoredPath& output_directory);
+
+// Throws InputError unless contains_run.
+AnchoredPath require_run(const AnchoredPath& output_directory);
 
 // Returns the id of that run, if it has a record. Changes nothing. Throws InputError if the run has
 // another scenario than `scenario`.
 std::optional<std::uint64_t> identify_run(const Scenario& scenario,
-                                          const std::filesystem::path& output_directory);
+                                          const AnchoredPath& output_directory);
 
 // A coordinator's output directory: the results, and the record that makes them resumable. Each
 // step reaches the files once, whatever the rollbacks; a resume cuts them back to the last record.
@@ -38,7 +40,7 @@ class RunDirectory {
   // Throws InputError if the directory is unusable, is in use, or with OpenMode::kResume holds
   // another scenario's run. If the recorded progress is missing, damaged or another build's, the
   // run resumes from its start, with its injected faults and none of its rows.
-  RunDirectory(Scenario scenario, const std::filesystem::path& output_directory, OpenMode mode,
+  RunDirectory(Scenario scenario, const AnchoredPath& output_directory, OpenMode mode,
                WorkerGroup* worker_group = nullptr);
   RunDirectory(const RunDirectory&) = delete;
   RunDirectory& operator=(const RunDirectory&) = delete;
@@ -48,6 +50,8 @@ class RunDirectory {
   [[nodiscard]] std::optional<std::uint64_t> get_earlier_failure_count() const {
     return earlier_failure_count_;
   }
+
+  [[nodiscard]] const AnchoredPath& get_path() const { return directory_.get_path(); }
 
   // With the injected faults.
   [[nodiscard]] const Scenario& get_scenario() const { return scenario_; }
@@ -60,7 +64,7 @@ class RunDirectory {
   [[nodiscard]] double get_wall_seconds() const;
 
   // For the checkpoint images of the workers that the coordinator starts.
-  [[nodiscard]] std::filesystem::path get_local_state_directory() const;
+  [[nodiscard]] AnchoredPath get_local_state_directory() const;
   void remove_local_images() const;
 
   // `reports` holds every owner's results of the next step, from one epoch.

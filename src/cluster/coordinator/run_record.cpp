@@ -44,7 +44,7 @@ Bytes encode_run_record(const RunRecord& record) {
 StoredRecord decode_run_record(ByteSpan bytes) {
   std::uint32_t version = 0;
   ArchiveReader{bytes}(version);
-  if (version > kRunRecordVersion) {
+  if (version > kRunRecordVersion && version <= kMaxRunRecordVersion) {
     throw InputError(
         fmt::format("the run's record has format version {}, and this build reads up to {}; resume "
                     "with the newer spray that started the run",
@@ -54,7 +54,7 @@ StoredRecord decode_run_record(ByteSpan bytes) {
   std::uint64_t checksum = 0;
   Bytes body;
   deserialize_values(bytes, version, build_id, checksum, body);
-  if (version == 0 || checksum != compute_checksum(body)) {
+  if (version != kRunRecordVersion || checksum != compute_checksum(body)) {
     throw RunError("it fails its checksum");
   }
   StoredRecord record;

@@ -17,6 +17,7 @@
 namespace spray::cluster {
 
 inline constexpr std::uint32_t kRunRecordVersion = 1;
+inline constexpr std::uint32_t kMaxRunRecordVersion = 0xffff;  // A larger one is damage.
 
 // What cannot be recomputed.
 struct RunInputs {

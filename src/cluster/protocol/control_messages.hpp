@@ -27,16 +27,21 @@ struct JoinRequest {
 };
 
 struct StatusRequest {
+  std::uint64_t coordinator_id = 0;  // From an output directory. 0: whichever has the address.
+
   template <typename Archive>
-  void visit_state(Archive& /*archive*/) {}
+  void visit_state(Archive& archive) {
+    archive(coordinator_id);
+  }
 };
 
 struct InjectRequest {
   std::vector<std::string> assignments;  // The keys of a [[fault]] table.
+  std::uint64_t coordinator_id = 0;      // As in StatusRequest.
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(assignments);
+    archive(assignments, coordinator_id);
   }
 };
 

@@ -66,7 +66,8 @@ ProgramCall::ProgramCall(std::vector<std::string> arguments, const std::string& 
 }
 
 void ProgramCall::execute_program() const {
-  execve(argument_pointers_.front(), argument_pointers_.data(), environment_pointers_.data());
+  // The link leads to this process's executable even after an installation has replaced the file.
+  execve("/proc/self/exe", argument_pointers_.data(), environment_pointers_.data());
 }
 
 WorkerRestarter::WorkerRestarter() {

@@ -1,0 +1,69 @@
+#include "report/manifest.hpp"
+
+#include <algorithm>
+#include <cctype>
+#include <nlohmann/json.hpp>
+
+#include "base/files.hpp"
+
+namespace spray::report {
+namespace {
+
+std::string normalize_text(std::string_view text) {
+  std::string result;
+  for (const unsigned char character : text) {
+    if (std::isalnum(character) != 0 || character >= 0x80) {
+      result += static_cast<char>(std::tolower(character));
+    }
+  }
+  return result;
+}
+
+}  // namespace
+
+std::optional<Manifest> read_manifest(const AnchoredPath& path) {
+  const std::string text = read_regular_file(path);
+  Manifest manifest;
+  try {
+    const auto document = nlohmann::json::parse(text);
+    document.at("files").get_to(manifest.names);
+    if (document.contains("initial_faults")) {
+      manifest.initial_fault_count = document["initial_faults"].get<std::size_t>();
+    }
+  } catch (const nlohmann::json::exception&) {
+    return std::nullopt;
+  }
+  std::erase_if(manifest.names, [](const std::string& name) {
+    return name.empty() || name.starts_with('.') || name.find('/') != std::string::npos;
+  });
+  return manifest;
+}
+
+void write_manifest(const AnchoredPath& path, const Manifest& manifest) {
+  std::vector<std::string> names = manifest.names;
+  std::ranges::sort(names);
+  names.erase(std::ranges::unique(names).begin(), names.end());
+  nlohmann::json document{{"files", names}};
+  if (manifest.initial_fault_count) {
+    document["initial_faults"] = *manifest.initial_fault_count;
+  }
+  if (const std::string text = document.dump() + '\n'; text != read_regular_file(path)) {
+    replace_file(path, text);
+  }
+}
+
+bool has_signature(const AnchoredPath& path, std::string_view signature) {
+  constexpr std::size_t kSearchedSize = 4096;
+  if (get_entry_type(path) != EntryType::kRegularFile) {
+    return false;
+  }
+  const std::string text = normalize_text(read_regular_file(path, kSearchedSize));
+  const std::string expected_text = normalize_text(signature);
+  return text.find(expected_text) != std::string::npos || expected_text.starts_with(text);
+}
+
+bool contains_name(std::span<const std::string> names, std::string_view name) {
+  return std::ranges::find(names, name) != names.end();
+}
+
+}  // namespace spray::report

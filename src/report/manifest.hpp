@@ -1,0 +1,34 @@
+#pragma once
+
+#include <cstddef>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/anchored_path.hpp"
+
+// How a command tells its own files in an output directory from the user's. A file is its own if
+// the manifest lists the name, and the file has the signature of its kind.
+namespace spray::report {
+
+// Is written before the files that it lists, so some of them may not exist.
+struct Manifest {
+  std::vector<std::string> names;
+  // Set once a fault is injected: the number of the faults in scenario.toml that precede it.
+  std::optional<std::size_t> initial_fault_count{};
+};
+
+// Returns nothing if the file is missing, as in a directory of 0.1.0 or 0.2.0, or is damaged.
+std::optional<Manifest> read_manifest(const AnchoredPath& path);
+void write_manifest(const AnchoredPath& path, const Manifest& manifest);
+
+// Whether the start of the regular file at `path` has `signature`. Case, punctuation and white
+// space are ignored, since a spreadsheet or an editor changes them. A file that is empty, zeroed or
+// cut off inside the signature matches too: it is a damaged output, with no data of the user's.
+bool has_signature(const AnchoredPath& path, std::string_view signature);
+
+bool contains_name(std::span<const std::string> names, std::string_view name);
+
+}  // namespace spray::report

@@ -1,0 +1,125 @@
+#include "report/run_files.hpp"
+
+#include <algorithm>
+#include <array>
+#include <string_view>
+
+#include "base/files.hpp"
+#include "report/manifest.hpp"
+#include "scenario/writer.hpp"
+
+namespace spray::report {
+namespace {
+
+struct FileSignature {
+  std::string_view name;
+  std::string_view text;
+};
+
+// Every release has written these. A copy of a list file has none: it looks like the original.
+constexpr std::array kSignatures{
+    FileSignature{kSummaryName, R"({"format_version")"},
+    FileSignature{kReportName, "<title>spray report</title>"},
+    FileSignature{kSuspectsName, "target,plane,leaf,spine,nic,symptom"},
+    FileSignature{kWritesName, "step,src,dst,connection,message,bytes,posted_ns"},
+    FileSignature{kThroughputName, "time_ns,nic,bytes"},
+    FileSignature{kResolvedScenarioName, kResolvedScenarioHeading}};
+
+std::vector<std::string> list_result_names(bool has_write_rows) {
+  std::vector<std::string> names{kSummaryName, kReportName, kSuspectsName, kThroughputName};
+  if (has_write_rows) {
+    names.emplace_back(kWritesName);
+  }
+  return names;
+}
+
+// For a directory without a manifest. The heading of scenario.toml alone proves no run: users copy
+// that file to start a scenario of their own.
+std::vector<std::string> infer_output_names(const AnchoredPath& directory) {
+  if (!has_output_signature(directory, kThroughputName) &&
+      !has_output_signature(directory, kSummaryName) &&
+      !has_entry(directory / kClusterDirectoryName / kRecordName) &&
+      !has_entry(directory / kControlDirectoryName)) {
+    return {};
+  }
+  const std::string text = read_regular_file(directory / kResolvedScenarioName);
+  std::vector<std::string> names = list_saved_scenario_files(text);
+  if (!names.empty()) {
+    std::ranges::move(list_result_names(text.find("\nwrites = false\n") == std::string::npos),
+                      std::back_inserter(names));
+  }
+  return names;
+}
+
+// Also of a temporary file of replace_private_file.
+bool is_coordinator_file_name(std::string_view name) {
+  return std::ranges::any_of(
+      std::array<std::string_view, 3>{kRecordName, kContactName, kStatusName},
+      [name](std::string_view file_name) {
+        return name == file_name || (name.starts_with(file_name) && name.ends_with(".tmp"));
+      });
+}
+
+}  // namespace
+
+std::vector<std::string> list_output_names(const Scenario& scenario) {
+  std::vector<std::string> names = list_result_names(scenario.output.write_share != 0.0);
+  std::ranges::move(list_saved_scenario_files(format_scenario(scenario)),
+                    std::back_inserter(names));
+  return names;
+}
+
+bool has_output_signature(const AnchoredPath& directory, const std::string& name) {
+  const auto* const signature = std::ranges::find(kSignatures, name, &FileSignature::name);
+  return has_signature(directory / name, signature == kSignatures.end() ? "" : signature->text);
+}
+
+std::vector<std::string> find_run_files(const AnchoredPath& directory) {
+  const std::optional<Manifest> manifest = read_manifest(directory / kRunManifestName);
+  // `rm DIR/*` leaves the manifest, which then describes nothing.
+  if (manifest && !has_output_signature(directory, kResolvedScenarioName) &&
+      !has_entry(get_partial_path(directory / kResolvedScenarioName))) {
+    return {};
+  }
+  std::vector<std::string> names = manifest ? manifest->names : infer_output_names(directory);
+  std::erase_if(names,
+                [&](const std::string& name) { return !has_output_signature(directory, name); });
+  return names;
+}
+
+bool has_coordinator_directory(const AnchoredPath& directory) {
+  const AnchoredPath path = directory / kClusterDirectoryName;
+  const std::vector<std::string> names = list_directory(path);
+  return get_entry_type(path) == EntryType::kDirectory &&
+         (contains_name(names, kRecordName) || contains_name(names, kContactName) ||
+          contains_name(names, kStatusName) ||
+          std::ranges::all_of(names, [](const std::string& name) {
+            return is_coordinator_file_name(name) || name == kStateDirectoryName;
+          }));
+}
+
+void remove_local_images(const AnchoredPath& directory) {
+  const AnchoredPath path = directory / kClusterDirectoryName / kStateDirectoryName;
+  for (const std::string& name : list_directory(path)) {
+    if (name.find(".leaf") != std::string::npos || name.ends_with(".chunk")) {
+      remove_entry(path / name);
+    }
+  }
+  if (get_entry_type(path) == EntryType::kDirectory) {
+    remove_entry(path);
+  }
+}
+
+void remove_coordinator_files(const AnchoredPath& directory) {
+  if (!has_coordinator_directory(directory)) {
+    return;
+  }
+  const AnchoredPath path = directory / kClusterDirectoryName;
+  remove_local_images(directory);
+  std::vector<std::string> names = list_directory(path);
+  std::erase_if(names, [](const std::string& name) { return !is_coordinator_file_name(name); });
+  remove_entries(path, names);
+  remove_entries(directory, {{kClusterDirectoryName}});
+}
+
+}  // namespace spray::report

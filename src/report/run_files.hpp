@@ -1,0 +1,44 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/anchored_path.hpp"
+#include "scenario/scenario.hpp"
+
+// The files that a run has in its output directory. A failed system call throws std::system_error.
+namespace spray::report {
+
+inline constexpr const char* kSummaryName = "summary.json";
+inline constexpr const char* kReportName = "report.html";
+inline constexpr const char* kWritesName = "writes.csv";
+inline constexpr const char* kThroughputName = "throughput.csv";
+inline constexpr const char* kSuspectsName = "suspects.csv";
+inline constexpr const char* kRunManifestName = ".spray-run";
+inline constexpr const char* kControlDirectoryName = ".spray-control";
+
+// A coordinator's directory, and its entries.
+inline constexpr const char* kClusterDirectoryName = ".cluster";
+inline constexpr const char* kRecordName = "record";
+inline constexpr const char* kContactName = "contact";
+inline constexpr const char* kStatusName = "status.txt";
+inline constexpr const char* kStateDirectoryName = "state";
+
+// The files that a run of `scenario` writes, apart from hidden ones.
+std::vector<std::string> list_output_names(const Scenario& scenario);
+
+// Whether `directory` has a regular file `name` that starts as a run's file of that name does.
+bool has_output_signature(const AnchoredPath& directory, const std::string& name);
+
+// The existing files in `directory` that a run wrote, apart from hidden ones.
+std::vector<std::string> find_run_files(const AnchoredPath& directory);
+
+// Whether .cluster in the output directory of a run or a sweep is its coordinator's.
+bool has_coordinator_directory(const AnchoredPath& directory);
+
+// Removes the checkpoint images and the spooled results in .cluster.
+void remove_local_images(const AnchoredPath& directory);
+// Removes every file of a coordinator's, and .cluster unless the user has put files there.
+void remove_coordinator_files(const AnchoredPath& directory);
+
+}  // namespace spray::report

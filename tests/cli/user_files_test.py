@@ -1,0 +1,184 @@
+"""A command changes only the files that a run wrote, and a refused command changes none."""
+
+import os
+import socket
+
+from cli_testing import PROGRAM, SMALL_FABRIC, CliTestCase, run_program
+
+WRITE_LIST = "src,dst,bytes,start_ns\n0,9,4096,0\n"
+LIST_SCENARIO = SMALL_FABRIC + '[[traffic]]\npattern = "list"\nfile = "{}"\n'
+RUN = ("run", "job.toml", "--output=out", "--threads=1")
+SWEEP = ("sweep", "job.toml", "--output=out", "--threads=1", "--seeds=1-2")
+
+
+class UserFilesTestCase(CliTestCase):
+    def write_output_file(self, name: str, text: str) -> None:
+        (self.directory / "out" / name).parent.mkdir(parents=True, exist_ok=True)
+        self.write_file(f"out/{name}", text)
+
+    def assert_refused(self, expected_text: str, *arguments: str) -> None:
+        expected_files = self.read_output_files()
+        self.assertIn(expected_text, self.run_spray(*arguments, expected_status=2))
+        self.assertEqual(self.read_output_files(), expected_files)
+
+
+class RunUserFilesTest(UserFilesTestCase):
+    def test_a_printed_or_copied_scenario_does_not_make_a_directory_a_runs(self) -> None:
+        self.compute_digest("job.toml")
+        printed_text = self.run_spray("check", "job.toml", "--print-scenario")
+        for text in (printed_text, self.read_file("last/scenario.toml")):
+            self.write_output_file("scenario.toml", text + "# Measured on the cluster.\n")
+            arguments = ("run", "out/scenario.toml", "--output=out")
+            self.assert_refused("is not a run's output", *arguments, "--overwrite")
+            self.assert_refused("holds no run", *arguments, "--resume")
+
+    def test_a_file_that_the_earlier_run_did_not_write_is_kept(self) -> None:
+        self.compute_digest("job.toml")
+        self.run_spray(*RUN, "--set=output.writes=false")
+        self.write_output_file("writes.csv", self.read_file("last/writes.csv"))
+        for _ in ("with a manifest", "as an earlier release left it"):
+            self.assert_refused("writes.csv exists", *RUN, "--overwrite")
+            self.run_spray(*RUN, "--set=output.writes=false", "--overwrite")
+            self.assertEqual(self.read_file("out/writes.csv"), self.read_file("last/writes.csv"))
+            (self.directory / "out/.spray-run").unlink()
+
+    def test_a_file_that_has_replaced_one_of_the_runs_is_kept(self) -> None:
+        self.run_spray(*RUN)
+        for name in ("writes.csv", "throughput.csv", "report.html", "summary.json", "suspects.csv"):
+            with self.subTest(name):
+                self.write_output_file(name, WRITE_LIST)
+                self.assert_refused(f"{name} exists", *RUN, "--overwrite")
+                (self.directory / "out" / name).unlink()
+
+    def test_resume_keeps_the_users_report(self) -> None:
+        self.run_spray(*RUN, "--workers=1")
+        (self.directory / "out/summary.json").unlink()
+        self.write_output_file("report.html", "<p>Notes</p>")
+
+        self.assert_refused("report.html exists", *RUN, "--resume")
+
+    def test_damaged_and_converted_results_can_be_overwritten(self) -> None:
+        self.run_spray(*RUN)
+        rows = self.read_file("out/writes.csv")
+        self.write_output_file("writes.csv", "\ufeff" + rows.replace(",", ";").replace("\n", "\r\n"))
+        self.write_output_file("summary.json", "\0" * 100)
+
+        self.run_spray(*RUN, "--overwrite")
+
+        self.assertEqual(self.read_file("out/writes.csv"), rows)
+
+    def test_a_directory_that_was_emptied_but_for_hidden_files_holds_no_run(self) -> None:
+        self.write_file("list.csv", WRITE_LIST)
+        self.write_file("job.toml", LIST_SCENARIO.format("list.csv"))
+        self.run_spray(*RUN)
+        for path in self.directory.glob("out/[!.]*"):
+            path.unlink()
+        self.write_output_file("traffic-0.csv", WRITE_LIST)
+        self.assert_refused("traffic-0.csv exists", *RUN, "--overwrite")
+        (self.directory / "out/traffic-0.csv").unlink()
+
+        self.run_spray(*RUN)
+
+    def test_overwrite_keeps_the_users_files_beside_a_coordinators(self) -> None:
+        self.run_spray(*RUN, "--workers=1")
+        names = (".cluster/hosts", "summary.json.partial")
+        for name in names:
+            self.write_output_file(name, "the user's")
+
+        self.run_spray(*RUN, "--workers=1", "--overwrite")
+
+        for name in names:
+            self.assertEqual(self.read_file(f"out/{name}"), "the user's")
+
+    def test_overwrite_removes_an_interrupted_control_run(self) -> None:
+        options = ("--control", "--listen=127.0.0.1:0", "--expect-workers=1", "--join-timeout=1ms")
+        self.run_spray(*RUN, *options, expected_status=3)
+        self.assertTrue((self.directory / "out/.spray-control").exists())
+
+        self.run_spray(*RUN, "--overwrite")
+
+        self.assertFalse((self.directory / "out/.spray-control").exists())
+
+    def test_a_control_run_that_cannot_listen_keeps_the_earlier_results(self) -> None:
+        self.run_spray(*RUN)
+        port = self.enterContext(socket.create_server(("127.0.0.1", 0))).getsockname()[1]
+        options = ("--overwrite", "--control", f"--listen=127.0.0.1:{port}", "--expect-workers=1")
+
+        self.assert_refused(str(port), *RUN, *options)
+
+    def test_a_list_that_cannot_be_saved_leaves_the_earlier_scenario(self) -> None:
+        self.write_file("job.toml", LIST_SCENARIO.format("list.csv"))
+        self.write_file("list.csv", WRITE_LIST)
+        self.run_spray(*RUN)
+        names = ("out/scenario.toml", "out/traffic-0.csv")
+        expected_texts = [self.read_file(name) for name in names]
+        self.write_file("list.csv", WRITE_LIST + "0,9,4096,1\n" * 2000)
+        script = 'trap "" XFSZ; ulimit -f 16; exec "$@"'
+
+        command = ["sh", "-c", script, "sh", PROGRAM, *RUN, "--seed=2", "--overwrite"]
+        self.assertIn("File too large", run_program(command, self.directory).stderr)
+
+        self.assertEqual([self.read_file(name) for name in names], expected_texts)
+        self.run_spray(*RUN, "--seed=2", "--overwrite")
+
+
+class SweepUserFilesTest(UserFilesTestCase):
+    def test_the_users_table_is_kept(self) -> None:
+        self.write_output_file("sweep.csv", "hosts,comment\n8,planned\n")
+        for options in ((), ("--overwrite",), ("--resume",)):
+            self.assert_refused("sweep.csv exists and is not a sweep's", *SWEEP, *options)
+
+    def test_a_separate_run_is_kept(self) -> None:
+        self.run_spray(*SWEEP)
+        self.run_spray("run", "job.toml", "--output=out/run-2", "--threads=1")
+        expected_summary = self.read_summary("out/run-2")
+
+        self.run_spray(*SWEEP, "--overwrite")
+        self.run_spray(*SWEEP, "--resume")
+
+        self.assertEqual(self.read_summary("out/run-2"), expected_summary)
+        self.assert_refused("run-2 exists and is not", *SWEEP[:-1], "--seeds=1-3", "--overwrite")
+
+    def test_a_users_file_in_a_run_is_found_before_any_removal(self) -> None:
+        self.run_spray(*SWEEP, "--set=output.writes=false")
+        self.write_output_file("run-1/writes.csv", WRITE_LIST)
+
+        self.assert_refused("run-1/writes.csv exists", *SWEEP, "--overwrite")
+
+    def test_the_users_cluster_directory_is_kept(self) -> None:
+        self.write_output_file(".cluster/hosts", "node1")
+        for options in ((), ("--resume",), ("--overwrite",)):
+            self.run_spray(*SWEEP, *options)
+            self.assertEqual(self.read_file("out/.cluster/hosts"), "node1")
+        self.assert_refused(".cluster exists", *SWEEP, "--overwrite", "--workers=1")
+
+    def test_overwrite_does_not_remove_a_list_that_the_sweep_reads(self) -> None:
+        self.write_file("list.csv", WRITE_LIST)
+        self.write_file("job.toml", LIST_SCENARIO.format("list.csv"))
+        self.run_spray(*SWEEP)
+        (self.directory / "link.csv").symlink_to("out/run-1/traffic-0.csv")
+        for path in ("out/run-0/traffic-0.csv", "link.csv"):
+            option = f"--set=traffic.file=list.csv,{path}"
+            self.assert_refused(f"would remove {path}", *SWEEP, option, "--overwrite")
+
+
+class SpecialFileTest(CliTestCase):
+    def test_overwrite_writes_through_a_link_and_refuses_a_fifo(self) -> None:
+        self.write_file(
+            "model.txt",
+            "HYBRID_TRANSFORMER_FWD_IN_BCKWD model_parallel_NPU_group: 2 all_gpus: 16\n1\n"
+            "gradients -1 0 NONE 0 0 NONE 0 0 REDUCESCATTER 8000000 100\n",
+        )
+        (self.directory / "link").symlink_to("target")
+        os.mkfifo(self.directory / "fifo")
+        for command in ("import aicb model.txt", "trace job.toml --src=0 --dst=2"):
+            with self.subTest(command):
+                self.write_file("target", "old")
+                arguments = (*command.split(), "--overwrite")
+
+                self.run_spray(*arguments, "--output=link")
+                self.run_spray(*arguments, "--output=fifo", expected_status=2)
+
+                self.assertTrue((self.directory / "link").is_symlink())
+                self.assertNotEqual(self.read_file("target"), "old")
+                self.assertTrue((self.directory / "fifo").is_fifo())
