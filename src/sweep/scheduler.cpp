@@ -107,6 +107,10 @@ Scheduler::GroupSizes Scheduler::compute_group_sizes(RunIndex run, const Workers
           policy_.group_size || min_size == 1 ? min_size : compute_size(kPreferredHeadroom)};
 }
 
+bool Scheduler::is_deferred(RunIndex run) const {
+  return deferred_points_.contains(sweep_.runs[run].point_index);
+}
+
 void Scheduler::lease_worker(const PoolWorker& worker, RunIndex run) {
   groups_.at(run).lacks_memory = false;
   pool_.lease_worker(leased_ids_.emplace_back(worker.description.id), run);
@@ -116,7 +120,12 @@ std::vector<WorkerId> Scheduler::assign_workers(const std::function<bool(RunInde
   if (pool_.get_worker_count() != 0) {
     return_image_holders();
     replace_lost_workers();
-    if (start_queued_runs(start_run) != StartOutcome::kRefused) {
+    StartOutcome outcome = start_queued_runs(start_run, /*starts_deferred_runs=*/false);
+    if (outcome == StartOutcome::kStarted && !deferred_points_.empty() &&
+        std::ranges::all_of(groups_, [&](const auto& entry) { return is_deferred(entry.first); })) {
+      outcome = start_queued_runs(start_run, /*starts_deferred_runs=*/true);
+    }
+    if (outcome != StartOutcome::kRefused) {
       grow_groups();
     }
   }
@@ -130,7 +139,7 @@ void Scheduler::return_image_holders() {
       return member->description.storage_id == worker->description.storage_id;
     };
     for (const RunIndex run : worker->image_runs) {
-      if (!worker->run && groups_.contains(run) &&
+      if (!worker->run && groups_.contains(run) && !groups_.at(run).is_stopping &&
           std::ranges::none_of(pool_.list_members(run), shares_disk)) {
         lease_worker(*worker, run);
       }
@@ -143,7 +152,7 @@ void Scheduler::replace_lost_workers() {
     const std::size_t size = pool_.list_members(run).size();
     const std::size_t missing_count =
         std::max(group.min_size, size + (group.lacks_memory ? 1 : 0)) - size;
-    if (missing_count != 0) {
+    if (missing_count != 0 && !group.is_stopping) {
       const Workers candidates = pool_.list_idle_workers();
       for (std::size_t index = 0; index < std::min(missing_count, candidates.size()); ++index) {
         lease_worker(*candidates[index], run);
@@ -152,15 +161,15 @@ void Scheduler::replace_lost_workers() {
   }
 }
 
-Scheduler::StartOutcome Scheduler::start_queued_runs(
-    const std::function<bool(RunIndex)>& start_run) {
+Scheduler::StartOutcome Scheduler::start_queued_runs(const std::function<bool(RunIndex)>& start_run,
+                                                     bool starts_deferred_runs) {
   // A run with a checkpoint goes first, before another run takes the holders of its images.
   std::set<RunIndex> resumed_runs;
   for (const PoolWorker* worker : pool_.list_idle_workers()) {
     resumed_runs.insert(worker->image_runs.begin(), worker->image_runs.end());
   }
   for (const RunIndex run : resumed_runs) {
-    if (queue_.contains(make_queue_key(run))) {
+    if (queue_.contains(make_queue_key(run)) && is_deferred(run) == starts_deferred_runs) {
       start_group(run, start_run);
     }
   }
@@ -169,7 +178,7 @@ Scheduler::StartOutcome Scheduler::start_queued_runs(
   for (auto entry = queue_.begin(); entry != queue_.end();) {
     const RunIndex run = std::get<2>(*entry++);
     const std::size_t point_index = sweep_.runs[run].point_index;
-    if (oversized_points.contains(point_index)) {
+    if (oversized_points.contains(point_index) || is_deferred(run) != starts_deferred_runs) {
       continue;
     }
     const StartOutcome outcome = start_group(run, start_run);
@@ -247,7 +256,9 @@ void Scheduler::grow_groups() {
     }
   };
   for (const auto& [run, group] : groups_) {
-    offer_run(run, sum_threads(pool_.list_members(run)));
+    if (!group.is_stopping) {
+      offer_run(run, sum_threads(pool_.list_members(run)));
+    }
   }
   for (auto worker = idle_workers.begin(); worker != idle_workers.end() && !runs.empty();
        ++worker) {
@@ -263,6 +274,27 @@ void Scheduler::update_run(RunIndex run, double finished_share, bool lacks_memor
     group->second.finished_share = finished_share;
     group->second.lacks_memory = lacks_memory;
   }
+}
+
+bool Scheduler::record_worker_loss(RunIndex run) {
+  Group& group = groups_.at(run);
+  ++group.lost_worker_count;
+  // It has lost its whole group and a replacement, or as many workers as the sweep has left.
+  if (group.lost_worker_count <= group.min_size &&
+      group.lost_worker_count < pool_.get_worker_count()) {
+    return false;
+  }
+  const std::size_t point_index = sweep_.runs[run].point_index;
+  const auto is_at_risk = [&](RunIndex other_run) {
+    return sweep_.runs[other_run].point_index != point_index && !is_deferred(other_run);
+  };
+  if (std::ranges::any_of(queue_,
+                          [&](const QueueKey& key) { return is_at_risk(std::get<2>(key)); }) ||
+      std::ranges::any_of(groups_, [&](const auto& entry) { return is_at_risk(entry.first); })) {
+    group.is_stopping = true;
+    deferred_points_.insert(point_index);
+  }
+  return group.is_stopping;
 }
 
 Scheduler::Workers Scheduler::release_run(RunIndex run) {

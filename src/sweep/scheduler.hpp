@@ -38,6 +38,11 @@ class Scheduler {
   // `lacks_memory`: the run cannot place its leaves on the workers that it has.
   void update_run(RunIndex run, double finished_share, bool lacks_memory);
 
+  // The pool has lost a worker of `run`. Returns true if the run may be what ends its workers, as
+  // by exhausting their memory. It then gets no replacement, and must be released and queued again.
+  // The runs of its combination start once the others have ended, which they would put at risk.
+  [[nodiscard]] bool record_worker_loss(RunIndex run);
+
   // The run needs no workers any more. Returns the workers that it had.
   WorkerPool::Workers release_run(RunIndex run);
 
@@ -56,6 +61,8 @@ class Scheduler {
     std::size_t min_size = 1;  // Lost workers are replaced up to this.
     double finished_share = 0.0;
     bool lacks_memory = false;
+    std::size_t lost_worker_count = 0;
+    bool is_stopping = false;
   };
 
   struct GroupSizes {
@@ -74,10 +81,13 @@ class Scheduler {
                                                    double headroom) const;
   [[nodiscard]] GroupSizes compute_group_sizes(RunIndex run, const Workers& workers) const;
 
+  [[nodiscard]] bool is_deferred(RunIndex run) const;
+
   void lease_worker(const PoolWorker& worker, RunIndex run);
   void return_image_holders();
   void replace_lost_workers();
-  StartOutcome start_queued_runs(const std::function<bool(RunIndex)>& start_run);
+  StartOutcome start_queued_runs(const std::function<bool(RunIndex)>& start_run,
+                                 bool starts_deferred_runs);
   StartOutcome start_group(RunIndex run, const std::function<bool(RunIndex)>& start_run);
   void grow_groups();
 
@@ -87,6 +97,7 @@ class Scheduler {
   SchedulerPolicy policy_;
   std::set<QueueKey> queue_;
   std::map<RunIndex, Group> groups_;
+  std::set<std::size_t> deferred_points_;
   std::map<RunIndex, std::uint64_t> insufficient_sizes_;  // Memory that could not hold a run.
   std::vector<WorkerId> leased_ids_;                      // By the current call of assign_workers.
 };

@@ -104,6 +104,7 @@ class SweepCoordinator {
     Milliseconds starved_time{0};
     std::size_t released_worker_count = 0;
     bool is_released = false;
+    bool is_deferred = false;
   };
 
   [[nodiscard]] std::size_t count_remaining_runs() const {
@@ -172,10 +173,16 @@ class SweepCoordinator {
   }
 
   void handle_loss(WorkerId id) {
-    if (const std::optional<RunIndex> index = pool_.get_run(id)) {
-      runs_.at(*index).awaited_workers.erase(id);
-    }
+    const std::optional<RunIndex> index = pool_.get_run(id);
     pool_.remove_worker(id);
+    if (index) {
+      RunEntry& entry = runs_.at(*index);
+      entry.awaited_workers.erase(id);
+      if (scheduler_.record_worker_loss(*index)) {
+        entry.is_deferred = true;
+        entry.run->interrupt_run();
+      }
+    }
     needs_assignment_ = true;
   }
 
@@ -345,8 +352,12 @@ class SweepCoordinator {
       disk_budget_.record_failed_run(run.point_index);
       log_event(fmt::format("{}: failed: {}", run.name, run.error));
     } else if (!stop_reason_) {
-      log_event(fmt::format("{}: queued again, because its {} workers lack the memory", run.name,
-                            entry.released_worker_count));
+      log_event(entry.is_deferred
+                    ? fmt::format("{}: queued again after the other combinations, because it keeps "
+                                  "losing workers",
+                                  run.name)
+                    : fmt::format("{}: queued again, because its {} workers lack the memory",
+                                  run.name, entry.released_worker_count));
       scheduler_.requeue_run(index);
     }
   }

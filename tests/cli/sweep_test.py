@@ -8,7 +8,7 @@ import unittest
 from pathlib import Path
 from statistics import mean, median
 
-from cli_testing import PROGRAM, SMALL_SCENARIO, CliTestCase
+from cli_testing import PROGRAM, SMALL_SCENARIO, CliTestCase, wait_until
 from cluster_testing import RESUMED_EPOCH, SECRET, SprayProcess
 from machine_network import can_create_namespaces
 from report_test import BROWSER, render_page
@@ -160,6 +160,21 @@ class SlowSweepFailureTest(SweepTestCase):
 
         self.assert_undisturbed_sweep(coordinator)
         self.assertEqual(sorted(re.findall(r"run-(\d): finished", coordinator.log)), list("01234"))
+
+    def test_a_run_that_ends_its_workers_does_not_end_the_other_runs(self) -> None:
+        self.sweep_options = ("--set=job.steps=1000000,1,2", "--set=output.writes=false")
+        coordinator = self.start_sweep(1)
+        worker = self.start_worker(0)
+        coordinator.wait_for_log("run-0: epoch 1 starts")
+
+        worker.kill_process()  # As the kernel does when the run exhausts its memory.
+        coordinator.wait_for_log("run-0: queued again after the other combinations")
+        self.start_worker(1)
+
+        coordinator.wait_for_log("run-0: epoch 1 starts")
+        for name in ("run-1", "run-2"):
+            self.assertEqual(coordinator.log.count(f"{name}: epoch 1 starts"), 1)
+            wait_until((self.directory / "out" / name / "summary.json").exists)
 
     def test_a_sweep_without_workers_stops_with_status_3(self) -> None:
         self.sweep_options = ENDLESS_SWEEP

@@ -217,5 +217,33 @@ TEST_F(SchedulerTest, KeepsTheWorkersOfARefusedRunFree) {
   EXPECT_THAT(assign_workers(), ElementsAre(1, 2, 3));
 }
 
+TEST_F(SchedulerTest, ARunThatKeepsLosingWorkersWaitsForTheOtherCombinations) {
+  RunShape larger_shape = kSmallShape;
+  larger_shape.packet_count *= 8;
+  queue_runs({larger_shape, kSmallShape}, 2);
+  add_workers(1);
+  ASSERT_THAT(assign_workers(), ElementsAre(0));
+  const auto lose_worker = [&] {
+    pool_.remove_worker(pool_.list_members(0).at(0)->description.id);
+    return scheduler_->record_worker_loss(0);
+  };
+  add_workers(2);
+  EXPECT_FALSE(lose_worker());
+  scheduler_->assign_workers([](RunIndex) { return false; });
+
+  ASSERT_TRUE(lose_worker());
+
+  EXPECT_THAT(assign_workers(), ElementsAre(2));
+  scheduler_->release_run(0);
+  scheduler_->requeue_run(0);
+  scheduler_->release_run(2);
+  EXPECT_THAT(assign_workers(), ElementsAre(3));
+  add_workers(1);
+  EXPECT_THAT(assign_workers(), IsEmpty());
+  scheduler_->release_run(3);
+  EXPECT_THAT(assign_workers(), ElementsAre(0, 1));
+  EXPECT_FALSE(lose_worker());
+}
+
 }  // namespace
 }  // namespace spray::sweep

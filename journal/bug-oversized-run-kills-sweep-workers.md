@@ -1,0 +1,7 @@
+# One run that exhausted memory ended every worker of a sweep
+
+- **Found by** an independent test of the open leads: `follow-up/oversized-run-kills-sweep-workers`.
+- **Cause.** A run's lost workers were replaced before any queued run started, without a limit.
+- **Fix.** A run that has lost more workers than its smallest group has, or as many as the sweep has left, is queued again. Its combination starts once all others have ended. In the script 2 of 3 workers are lost, and the third finishes the other 24 runs.
+- **Rejected.** Failing the run: the sweep cannot tell the kernel's kill for memory from any other loss, and a sweep must finish whichever workers fail. A later start costs no result.
+- **Tests.** `SchedulerTest.ARunThatKeepsLosingWorkersWaitsForTheOtherCombinations`; `test_a_run_that_ends_its_workers_does_not_end_the_other_runs` in `cli/sweep_test.py`.
