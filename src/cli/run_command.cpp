@@ -80,13 +80,13 @@ class RunCommand : public Command {
   std::optional<report::ControlResults> run_control(const Scenario& scenario, OpenMode mode) {
     // The control of other faults, or of another build, is never resumed.
     const std::string control_name = fmt::format(
-        "{:016x}", cluster::compute_scenario_checksum(scenario) ^ cluster::get_build_id());
+        "{:016x}", report::compute_scenario_checksum(scenario) ^ cluster::get_build_id());
     const auto get_control_path = [&] {
       return lock_directory().get_path() / report::kControlDirectoryName / control_name;
     };
     if (mode == OpenMode::kResume) {
       cluster::identify_run(scenario, lock_directory().get_path());
-      if (lock_directory().read_finished_failure_count()) {
+      if (report::read_finished_failure_count(lock_directory().get_path())) {
         return std::nullopt;
       }
     }

@@ -30,6 +30,9 @@ std::optional<Manifest> read_manifest(const AnchoredPath& path) {
     if (document.contains("initial_faults")) {
       manifest.initial_fault_count = document["initial_faults"].get<std::size_t>();
     }
+    if (document.contains("scenario_checksum")) {
+      manifest.scenario_checksum = document["scenario_checksum"].get<std::uint64_t>();
+    }
   } catch (const nlohmann::json::exception&) {
     return std::nullopt;
   }
@@ -46,6 +49,9 @@ void write_manifest(const AnchoredPath& path, const Manifest& manifest) {
   nlohmann::json document{{"files", names}};
   if (manifest.initial_fault_count) {
     document["initial_faults"] = *manifest.initial_fault_count;
+  }
+  if (manifest.scenario_checksum) {
+    document["scenario_checksum"] = *manifest.scenario_checksum;
   }
   if (const std::string text = document.dump() + '\n'; text != read_regular_file(path)) {
     replace_file(path, text);

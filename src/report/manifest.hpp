@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <optional>
 #include <span>
 #include <string>
@@ -18,6 +19,7 @@ struct Manifest {
   std::vector<std::string> names;
   // Set once a fault is injected: the number of the faults in scenario.toml that precede it.
   std::optional<std::size_t> initial_fault_count{};
+  std::optional<std::uint64_t> scenario_checksum{};  // Of a run's scenario.toml and list files.
 };
 
 // Returns nothing if the file is missing, as in a directory of 0.1.0 or 0.2.0, or is damaged.

@@ -36,6 +36,7 @@ void remove_run_files(const AnchoredPath& directory, std::span<const std::string
 
 Manifest make_manifest(const Scenario& scenario, std::size_t injected_count) {
   Manifest manifest{list_output_names(scenario)};
+  manifest.scenario_checksum = compute_scenario_checksum(scenario);
   if (injected_count != 0) {
     manifest.initial_fault_count = scenario.faults.size() - injected_count;
   }
@@ -198,9 +199,9 @@ void OutputDirectory::remove_run() const {
 
 void OutputDirectory::remove_control_run() const { remove_tree(path_ / kControlDirectoryName); }
 
-std::optional<std::uint64_t> OutputDirectory::read_finished_failure_count() const {
+std::optional<std::uint64_t> read_finished_failure_count(const AnchoredPath& directory) {
   const Json summary =
-      Json::parse(read_regular_file(path_ / kSummaryName), nullptr, /*allow_exceptions=*/false);
+      Json::parse(read_regular_file(directory / kSummaryName), nullptr, /*allow_exceptions=*/false);
   if (!summary.contains("status") || summary["status"] != "finished") {
     return std::nullopt;
   }

@@ -16,6 +16,10 @@ namespace spray::report {
 // InputError if that fails or another run holds it. `path` may be the result of an earlier call.
 AnchoredPath lock_output_directory(const AnchoredPath& path);
 
+// The number of failed writes, if summary.json is that of a finished run. Throws std::system_error
+// if that file cannot be read: the run must not be repeated.
+std::optional<std::uint64_t> read_finished_failure_count(const AnchoredPath& directory);
+
 // The locked directory of one run. It changes only the files that a run wrote there, and makes
 // every refusal before its first change. Every change is on disk when its function returns; a
 // failed system call throws std::system_error.
@@ -48,9 +52,6 @@ class OutputDirectory {
   // Removes every file of a run, if the directory is one's.
   void remove_run() const;
   void remove_control_run() const;
-
-  // The number of failed writes, if summary.json is that of a finished run.
-  [[nodiscard]] std::optional<std::uint64_t> read_finished_failure_count() const;
 
  private:
   [[nodiscard]] bool has_coordinator_files(std::span<const std::string> run_files) const;

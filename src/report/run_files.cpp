@@ -1,5 +1,7 @@
 #include "report/run_files.hpp"
 
+#include <xxhash.h>
+
 #include <algorithm>
 #include <array>
 #include <string_view>
@@ -67,6 +69,23 @@ std::vector<std::string> list_output_names(const Scenario& scenario) {
   std::ranges::move(list_saved_scenario_files(format_scenario(scenario)),
                     std::back_inserter(names));
   return names;
+}
+
+std::uint64_t compute_scenario_checksum(const Scenario& scenario) {
+  std::string text;
+  for (const ScenarioFile& file : format_scenario_files(scenario)) {
+    text += file.contents;
+  }
+  return XXH3_64bits(text.data(), text.size());
+}
+
+std::uint64_t compute_saved_scenario_checksum(const AnchoredPath& directory) {
+  std::string text;
+  for (const std::string& name :
+       list_saved_scenario_files(read_regular_file(directory / kResolvedScenarioName))) {
+    text += read_regular_file(directory / name);
+  }
+  return XXH3_64bits(text.data(), text.size());
 }
 
 bool has_output_signature(const AnchoredPath& directory, const std::string& name) {

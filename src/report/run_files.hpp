@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <string>
 #include <vector>
 
@@ -26,6 +27,11 @@ inline constexpr const char* kStateDirectoryName = "state";
 
 // The files that a run of `scenario` writes, apart from hidden ones.
 std::vector<std::string> list_output_names(const Scenario& scenario);
+
+// Of the files that save `scenario`.
+std::uint64_t compute_scenario_checksum(const Scenario& scenario);
+// The same, of those files as they are in `directory`.
+std::uint64_t compute_saved_scenario_checksum(const AnchoredPath& directory);
 
 // Whether `directory` has a regular file `name` that starts as a run's file of that name does.
 bool has_output_signature(const AnchoredPath& directory, const std::string& name);

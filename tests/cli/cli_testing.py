@@ -81,6 +81,10 @@ class CliTestCase(unittest.TestCase):
         paths = (self.directory / "out").rglob("*")
         return {path: path.read_bytes() for path in paths if path.is_file()}
 
+    def assert_output_files(self, expected_files: dict[Path, bytes]) -> None:
+        changes = self.read_output_files().items() ^ expected_files.items()
+        self.assertEqual({path for path, _ in changes}, set())
+
     def read_summary(self, output_directory: str) -> Any:
         return json.loads(self.read_file(f"{output_directory}/summary.json"))
 

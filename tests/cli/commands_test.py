@@ -130,10 +130,10 @@ class SweepTest(CliTestCase):
 
     def test_each_warning_of_any_combination_is_printed_once(self) -> None:
         self.write_file("list.csv", "src,dst,bytes,start_ns\n0,9,1,10000000\n")
-        options = ["--set=traffic.0={pattern='list', file='list.csv'}", "--set=job.step_period=1s,1ms"]
-        options += ["--set=fabric.trimming=true,false"]
+        options = ["--set=traffic.0={pattern='list', file='list.csv'}", "--output=out"]
+        options += ["--set=job.step_period=1s,1ms", "--set=fabric.trimming=true,false"]
 
-        result = run_program([PROGRAM, "sweep", "job.toml", "--output=out", *options], self.directory)
+        result = run_program([PROGRAM, "sweep", "job.toml", *options], self.directory)
 
         self.assertEqual((result.returncode, result.stderr.count("warning")), (0, 1), result.stderr)
 

@@ -1,12 +1,24 @@
 """--resume after damage to the run's files, and after a crash at the run's end."""
 
+import os
 import shutil
+import unittest
 from collections.abc import Callable
+from pathlib import Path
 
-from cli_testing import PROGRAM, SMALL_SCENARIO
+from cli_testing import PROGRAM, SMALL_SCENARIO, run_program
 from cluster_testing import SECRET, ClusterTestCase, SprayProcess
 
 RUN = ("run", "job.toml", "--output=out", "--threads=1")
+
+
+def create_image(output_directory: Path, state_directory: Path) -> Path:
+    """Returns the path of an empty checkpoint image of the run in `output_directory`."""
+    run_id = int.from_bytes((output_directory / ".cluster/record").read_bytes()[28:36], "little")
+    path = state_directory / f"{run_id:016x}-{1:016x}-{1:016x}.leaf"
+    state_directory.mkdir(exist_ok=True)
+    path.touch()
+    return path
 
 
 class DamagedRowsTest(ClusterTestCase):
@@ -59,6 +71,66 @@ class SlowDamagedRecordTest(ClusterTestCase):
         self.assertIn("another scenario", message)
 
 
+class FinishedResultsTest(ClusterTestCase):
+    def setUp(self) -> None:
+        super().setUp()
+        self.write_file("job.toml", SMALL_SCENARIO)
+        self.run_spray(*RUN)
+
+    def test_an_edited_scenario_is_not_that_of_the_results(self) -> None:
+        arguments = ("run", "out/scenario.toml", "--output=out", "--resume")
+        text = self.read_file("out/scenario.toml") + "# A comment changes nothing.\n"
+        self.write_file("out/scenario.toml", text)
+        self.assertIn("finished already", self.run_spray(*arguments))
+
+        self.write_file("out/scenario.toml", text.replace("steps = 1", "steps = 9"))
+
+        self.assertIn("another scenario", self.run_spray(*arguments, expected_status=2))
+
+    @unittest.skipUnless(shutil.which("strace"), "strace is not installed")
+    def test_a_summary_that_cannot_be_opened_is_not_recomputed(self) -> None:
+        expected_files = self.read_output_files()
+        command = ["strace", "-o/dev/null", "-Psummary.json", "-Pout/summary.json"]
+        command += ["-einject=openat:error=EIO", PROGRAM, *RUN, "--resume"]
+        environment = {**os.environ, "ASAN_OPTIONS": "detect_leaks=0"}  # It needs ptrace itself.
+
+        result = run_program(command, self.directory, env=environment)
+
+        self.assertEqual(result.returncode, 2, result.stderr)
+        self.assert_output_files(expected_files)
+
+
+class UnsavedFaultTest(ClusterTestCase):
+    def test_inject_does_not_deny_a_fault_that_the_record_holds(self) -> None:
+        coordinator = self.start_coordinator(1, "--set=job.steps=1000000")
+        (self.directory / "out/scenario.toml").unlink()
+        (self.directory / "out/scenario.toml").mkdir()  # No file can replace it.
+        self.start_worker(0)
+
+        arguments = ("inject", "out", "target=plane", "kind=down", "--token-file=token")
+        message = self.run_spray(*arguments, expected_status=3)
+
+        self.assertIn("may have it after --resume", message)
+        self.assertEqual(coordinator.wait_for_exit(), 3)
+
+
+class KnownIssueCopiedRunTest(ClusterTestCase):
+    @unittest.expectedFailure
+    def test_resuming_a_copy_keeps_the_images_of_the_original(self) -> None:
+        self.write_file("job.toml", SMALL_SCENARIO)
+        self.run_spray(*RUN, "--workers=1")
+        (self.directory / "out/summary.json").unlink()
+        shutil.copytree(self.directory / "out", self.directory / "copy")
+        image_path = create_image(self.directory / "out", self.directory / "state0")
+        options = (f"--listen={self.address}", "--expect-workers=1", "--worker-timeout=60s")
+
+        coordinator = self.start_spray("run", "job.toml", "--output=copy", "--resume", *options)
+        self.start_worker(0).wait_for_exit()
+        coordinator.wait_for_exit()
+
+        self.assertTrue(image_path.exists())
+
+
 class FinishedRunTest(ClusterTestCase):
     """The coordinator has died after its last step, and before it dismissed its workers."""
 
@@ -71,14 +143,13 @@ class FinishedRunTest(ClusterTestCase):
         coordinator = self.start_command(command)
         coordinator.wait_for_log("listening at")
         contact = (self.directory / "out/.cluster/contact").read_bytes()
-        self.assertEqual([self.start_worker(0).wait_for_exit(), coordinator.wait_for_exit()], [0, 0])
+        worker = self.start_worker(0)
+        self.assertEqual([coordinator.wait_for_exit(), worker.wait_for_exit()], [0, 0])
         (self.directory / "out/.cluster/contact").write_bytes(contact)
         (self.directory / "out/.cluster/status.txt").unlink()
         if not has_summary:
             (self.directory / run_name / "summary.json").unlink()
-        record = (self.directory / run_name / ".cluster/record").read_bytes()
-        run_id = int.from_bytes(record[28:36], "little")
-        self.write_file(f"state0/{run_id:016x}-{1:016x}-{1:016x}.leaf", "")
+        create_image(self.directory / run_name, self.directory / "state0")
         worker = self.start_worker(0, "--join-timeout=60s")
 
         coordinator = self.start_command(command, "--resume")

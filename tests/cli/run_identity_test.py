@@ -31,7 +31,7 @@ class MovedDirectoryTest(ClusterTestCase):
         process.send_signal(signal.SIGINT)
 
         self.assertEqual(process.wait_for_exit(), 3)
-        self.assertEqual(self.read_output_files(), expected_files)
+        self.assert_output_files(expected_files)
         self.assertEqual(sorted(self.directory.glob("out/**/*")), expected_entries)
         summary = self.read_summary("old" if command == "run" else "old/run-0")
         self.assertEqual(summary["status"], "interrupted")
@@ -57,7 +57,7 @@ class MovedDirectoryTest(ClusterTestCase):
         self.start_worker(0)
 
         self.assertEqual(coordinator.wait_for_exit(), 0, coordinator.log)
-        self.assertEqual(self.read_output_files(), expected_files)
+        self.assert_output_files(expected_files)
         self.assertEqual(len(self.read_summary("old")["steps"]), 2)
 
     def test_a_run_whose_files_are_replaced_writes_no_summary(self) -> None:

@@ -19,7 +19,7 @@ class UserFilesTestCase(CliTestCase):
     def assert_refused(self, expected_text: str, *arguments: str) -> None:
         expected_files = self.read_output_files()
         self.assertIn(expected_text, self.run_spray(*arguments, expected_status=2))
-        self.assertEqual(self.read_output_files(), expected_files)
+        self.assert_output_files(expected_files)
 
 
 class RunUserFilesTest(UserFilesTestCase):
@@ -60,7 +60,8 @@ class RunUserFilesTest(UserFilesTestCase):
     def test_damaged_and_converted_results_can_be_overwritten(self) -> None:
         self.run_spray(*RUN)
         rows = self.read_file("out/writes.csv")
-        self.write_output_file("writes.csv", "\ufeff" + rows.replace(",", ";").replace("\n", "\r\n"))
+        converted_rows = "\ufeff" + rows.replace(",", ";").replace("\n", "\r\n")
+        self.write_output_file("writes.csv", converted_rows)
         self.write_output_file("summary.json", "\0" * 100)
 
         self.run_spray(*RUN, "--overwrite")

@@ -36,7 +36,16 @@ std::optional<InjectFaults> InjectionQueue::poll_directive() {
 
 void InjectionQueue::commit_faults(const FaultsInjected& report) {
   SPRAY_CHECK(is_in_progress_ && !report.faults.empty());
-  directory_.commit_faults(report.faults);
+  try {
+    directory_.commit_faults(report.faults);
+  } catch (const std::exception& error) {
+    send_client_reply(entries_.front().client, ReplyKind::kRunError,
+                      fmt::format("the run stopped while it saved the fault, and may have it after "
+                                  "--resume; its scenario.toml will then list the fault: {}",
+                                  error.what()));
+    entries_.pop_front();
+    throw;
+  }
   std::string text;
   for (const Fault& fault : report.faults) {
     const std::string line =

@@ -17,6 +17,8 @@
 namespace spray::cluster {
 namespace {
 
+using report::compute_scenario_checksum;
+
 AnchoredPath get_record_path(const AnchoredPath& output_directory) {
   return get_cluster_directory(output_directory) / report::kRecordName;
 }
@@ -65,6 +67,25 @@ std::vector<Fault> find_injected_faults(const Scenario& saved_scenario, const Sc
   return {injected_faults.begin(), injected_faults.end()};
 }
 
+// Throws RunError if the user has changed `saved_scenario`, the scenario.toml and the list files of
+// a run with results, which then no longer say what those are the results of.
+void check_saved_scenario(const Scenario& saved_scenario, const AnchoredPath& output_directory,
+                          const std::optional<StoredRecord>& record) {
+  std::optional<std::uint64_t> checksum;
+  if (const auto manifest = report::read_manifest(output_directory / report::kRunManifestName)) {
+    checksum = manifest->scenario_checksum;
+  } else if (record && record->inputs.injected_faults.empty()) {
+    checksum = record->inputs.scenario_checksum;
+  }
+  if (checksum && report::read_finished_failure_count(output_directory) &&
+      checksum != compute_scenario_checksum(saved_scenario) &&
+      checksum != report::compute_saved_scenario_checksum(output_directory)) {
+    throw RunError(
+        "its run has finished with another scenario: scenario.toml or a list file there has "
+        "changed since; pass --overwrite to run the new one");
+  }
+}
+
 struct MatchedRun {
   Scenario initial_scenario;
   std::vector<Fault> injected_faults;
@@ -89,6 +110,7 @@ MatchedRun match_run(const Scenario& scenario, const AnchoredPath& output_direct
   const AnchoredPath saved_path = output_directory / kResolvedScenarioName;
   if (!record || !record->progress) {
     const Scenario saved_scenario = load_scenario(saved_path.get_path());
+    check_saved_scenario(saved_scenario, output_directory, record);
     if (!record) {
       run.injected_faults = find_injected_faults(saved_scenario, scenario, output_directory);
     }
@@ -107,14 +129,6 @@ MatchedRun match_run(const Scenario& scenario, const AnchoredPath& output_direct
 }
 
 }  // namespace
-
-std::uint64_t compute_scenario_checksum(const Scenario& scenario) {
-  std::string text;
-  for (const ScenarioFile& file : format_scenario_files(scenario)) {
-    text += file.contents;
-  }
-  return compute_checksum(std::as_bytes(std::span(text)));
-}
 
 AnchoredPath get_cluster_directory(const AnchoredPath& output_directory) {
   return output_directory / report::kClusterDirectoryName;
@@ -192,7 +206,7 @@ void RunDirectory::resume_run() {
   std::ranges::copy(record_.injected_faults, std::back_inserter(scenario_.faults));
   // The run keeps its id, so the workers remove another build's images at its end too.
   record_.run_id = stored ? stored->inputs.run_id : 0;
-  earlier_failure_count_ = directory_.read_finished_failure_count();
+  earlier_failure_count_ = report::read_finished_failure_count(get_path());
   if (earlier_failure_count_) {
     remove_local_images();
     return;

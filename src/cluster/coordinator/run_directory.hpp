@@ -19,9 +19,6 @@ AnchoredPath get_cluster_directory(const AnchoredPath& output_directory);
 // Its subdirectory for the images of local workers and for spooled results.
 AnchoredPath get_local_state_directory(const AnchoredPath& output_directory);
 
-// Of the files that save `scenario`.
-std::uint64_t compute_scenario_checksum(const Scenario& scenario);
-
 // Whether a run has started in `output_directory`, so that OpenMode::kResume applies.
 bool contains_run(const AnchoredPath& output_directory);
 

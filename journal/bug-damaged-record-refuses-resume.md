@@ -1,0 +1,9 @@
+# Without its record, a run with an injected fault refused its own command
+
+- **Found by** independent tests of the operator's commands and of the cluster: `operator/damaged-record-refuses-resume`, `cluster/damaged-record-refuses-resume`.
+- **Cause.** Only the record said which faults of scenario.toml were injected.
+- **Fix.** The manifest says so too. In a directory without one, the faults that the user's scenario lacks count as injected if the run had workers, and the log gives their number.
+- **Rejected.** Accepting any scenario that lacks the last faults: a user who removes a fault and resumes would get results with it.
+- **Found on the way.** A record that is overwritten with text was refused as "format version 1634558308". A version above 65,535 now counts as damage.
+- **Replaced test.** `test_a_damaged_record_leaves_the_directorys_own_scenario` required the refusal.
+- **Tests.** `SlowDamagedRecordTest` in `cli/resume_test.py`; `StoredInterruptedRunTest` in `cli/compatibility_test.py`.
