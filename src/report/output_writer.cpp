@@ -78,6 +78,9 @@ struct OutputWriter::Implementation {
       throughput_file.append_rows(rows.throughput_rows);
       append_write_rows(rows, row_count);
     }
+    for (const RowFile* file : row_files) {
+      file->check_size();
+    }
     results.write_row_count = row_count;
     for (RowFile* file : row_files) {
       file->commit_rows();

@@ -43,10 +43,13 @@ void RowFile::append_rows(std::string_view rows) {
   }
 }
 
-void RowFile::commit_rows() {
+void RowFile::check_size() const {
   if (file_.get_size() != size_) {
     throw_change_error();
   }
+}
+
+void RowFile::commit_rows() noexcept {
   committed_size_ = size_;
   committed_checksum_ = hasher_->get_checksum();
 }

@@ -19,7 +19,9 @@ class RowFile {
   ~RowFile();
 
   void append_rows(std::string_view rows);
-  void commit_rows();
+  // A step is committed in every file or in none, so this precedes the first commit_rows.
+  void check_size() const;
+  void commit_rows() noexcept;
 
   // Drops the rows of a step that a failed write cut short.
   void sync_committed_rows() const;

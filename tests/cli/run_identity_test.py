@@ -73,6 +73,18 @@ class MovedDirectoryTest(ClusterTestCase):
         self.assertIn("another program has changed or removed out/writes.csv", coordinator.log)
         self.assertFalse((self.directory / "out/summary.json").exists())
 
+    def test_a_run_whose_rows_are_extended_keeps_its_whole_steps(self) -> None:
+        coordinator = self.start_coordinator(1, "--set=job.steps=2")
+        header = self.read_file("out/writes.csv")
+        self.write_file("out/writes.csv", header + "0,0,0\n")
+
+        self.start_worker(0)
+
+        self.assertEqual(coordinator.wait_for_exit(), 3)
+        self.assertEqual(self.read_summary("out")["writes"]["csv_rows"], 0)
+        self.assertEqual(self.read_file("out/writes.csv"), header)
+        self.assertEqual(self.read_rows("out/throughput.csv"), [])
+
 
 class RequestTest(ClusterTestCase):
     def setUp(self) -> None:
