@@ -64,10 +64,14 @@ class Channel {
   [[nodiscard]] bool has_outstanding_writes() const { return !writes_.is_empty(); }
   [[nodiscard]] bool has_unobserved_work() const { return writes_.has_unobserved_work(); }
 
-  // Whether flush_writes has left writes of the protocol for a later call.
-  [[nodiscard]] bool has_unposted_writes() const {
-    return !has_failed() &&
-           (writes_.has_deferred_entries() || ring_writer_.has_requests() || reads_.has_replies());
+  // Whether the peer may wait for a later poll of this side: for a write that flush_writes has
+  // left, or for the report of a failure. A receipt can still fail, and then needs that report.
+  [[nodiscard]] bool needs_progress() const {
+    if (has_failed()) {
+      return peer_use_ != PeerUse::kRemoved && writes_.has_unreported_status();
+    }
+    return has_unobserved_work() || writes_.has_deferred_entries() || ring_writer_.has_requests() ||
+           reads_.has_replies();
   }
 
   [[nodiscard]] spray_peer get_peer() const { return peer_; }

@@ -300,7 +300,7 @@ void Messenger::flush_channel(Channel& channel) {
     }
   };
   update_set(failed_sources_, channel.is_failed_source());
-  update_set(blocked_channels_, channel.has_unposted_writes());
+  update_set(pending_channels_, channel.needs_progress());
 }
 
 std::size_t Messenger::handle_completions(std::chrono::nanoseconds timeout) {
@@ -318,7 +318,7 @@ std::size_t Messenger::handle_completions(std::chrono::nanoseconds timeout) {
   }
   if (context_.write_count == SPRAY_MAX_OUTSTANDING_WRITES) {
     // A completion of any peer makes space for their writes.
-    for (const spray_peer peer : blocked_channels_) {
+    for (const spray_peer peer : pending_channels_) {
       get_channel(peer);
     }
   }

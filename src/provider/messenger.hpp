@@ -60,7 +60,7 @@ class Messenger {
 
   // Whether a transmit, or an answer that a peer waits for, may depend on make_progress.
   [[nodiscard]] bool needs_progress() const {
-    return !endpoint_failure_ && (context_.transmit_count != 0 || !blocked_channels_.empty());
+    return !endpoint_failure_ && (context_.transmit_count != 0 || !pending_channels_.empty());
   }
 
  private:
@@ -97,7 +97,7 @@ class Messenger {
   std::unordered_map<spray_peer, Channel> channels_;
   std::unordered_map<Name, spray_peer, NameHash> peers_;
   std::vector<Channel*> unflushed_channels_;  // May have duplicates.
-  std::set<spray_peer> blocked_channels_;     // Those for which has_unposted_writes holds.
+  std::set<spray_peer> pending_channels_;     // Those for which Channel::needs_progress holds.
   ProgressThread& progress_thread_;
   std::exception_ptr endpoint_failure_;
   bool has_deferred_acknowledgements_ = false;

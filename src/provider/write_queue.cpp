@@ -127,13 +127,12 @@ void WriteQueue::flush_entries() {
 
 void WriteQueue::report_failure() {
   flush_entries();
-  const PeerStatus status = has_lost_transmit_ ? PeerStatus::kLostTransmit : PeerStatus::kFailed;
-  if (reported_status_ < status && entries_.empty() && has_contact_key() &&
+  if (has_unreported_status() && entries_.empty() && has_contact_key() &&
       get_free_write_count() != 0) {
     context_.endpoint.reset_peer(peer_);
-    append_status(status);
+    append_status(get_failure_status());
     post_deferred_entries();
-    outstanding_report_ = status;
+    outstanding_report_ = get_failure_status();
   }
 }
 

@@ -103,11 +103,18 @@ class WriteQueue {
   // SPRAY_WRITE_OK while the peer is usable.
   [[nodiscard]] spray_write_status get_failure() const { return failure_; }
   [[nodiscard]] bool has_lost_transmit() const { return has_lost_transmit_; }
+  // Applies after a failure.
+  [[nodiscard]] bool has_unreported_status() const {
+    return reported_status_ < get_failure_status();
+  }
 
  private:
   Entry& append_entry(RmaTarget target, std::span<const std::byte> source,
                       std::optional<Notification> notification);
   [[nodiscard]] SharedBytes copy_injected_bytes(std::span<const std::byte> source) const;
+  [[nodiscard]] PeerStatus get_failure_status() const {
+    return has_lost_transmit_ ? PeerStatus::kLostTransmit : PeerStatus::kFailed;
+  }
   [[nodiscard]] std::size_t get_free_write_count() const;
   void post_deferred_entries();
   void finish_first_entry(std::list<Entry>& entries, spray_write_status status);

@@ -100,6 +100,29 @@ TEST_F(ProviderFailureOrderTest, FillsDirectedReceiveWithMessageThatWasConfirmed
   EXPECT_EQ(count_successes(side, kOperationCount + 1), kOperationCount + 1);
 }
 
+TEST_F(ProviderFailureOrderTest, ReportsLostInjectWithoutLaterCall) {
+  PeerProcess process([](PeerSide& side) {
+    complete_first_receive(side);
+    side.wait_for_other_side();
+    // No message has this tag, and a receive from any source sends nothing to the other side.
+    fi_trecv(side.node.endpoint, nullptr, 0, nullptr, FI_ADDR_UNSPEC, 1, 0, nullptr);
+    side.control.send_value(side.node.wait_for_entry().err);
+  });
+  PeerSide& side = *process.side;
+  complete_first_send(side);
+  side.control.receive_value<int>();
+  process.child->pause_process();
+  ASSERT_EQ(fi_inject(side.node.endpoint, "", 0, side.peer), 0);
+  fi_cq_err_entry entry{};
+  side.node.is_polled = false;
+  // Unlike fi_cq_read, this makes no progress.
+  poll_until([&] { return fi_cq_readerr(side.node.queue, &entry, 0) == 1; });
+  process.child->resume_process();
+  side.control.send_value(0);
+
+  EXPECT_EQ(side.control.receive_value<int>(), FI_ETIMEDOUT);
+}
+
 enum class FirstUse : std::uint8_t { kWrite, kDirectedReceive, kRemoval };
 
 class ProviderFirstUseTest : public ProviderFailureOrderTest,

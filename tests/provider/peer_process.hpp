@@ -25,7 +25,7 @@ struct PeerSide {
 
   std::vector<std::byte> memory = std::vector<std::byte>(1 << 20);  // For remote reads and writes.
   TcpStream control;
-  FabricNode node{find_info(*make_hints(FI_MSG | FI_RMA | FI_DIRECTED_RECV))};
+  FabricNode node{find_info(*make_hints(FI_MSG | FI_TAGGED | FI_RMA | FI_DIRECTED_RECV))};
   fi_addr_t peer = 0;
   std::uint64_t peer_key = 0;
 };
