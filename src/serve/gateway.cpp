@@ -92,10 +92,7 @@ class Gateway final : public cluster::ClientService {
     } catch (const std::runtime_error& error) {
       reply.error = error.what();
       reply.is_input_error = dynamic_cast<const InputError*>(&error) != nullptr;
-      channel->set_handlers(
-          {.handle_message = [](const cluster::Bytes&) { throw RunError("not attached"); },
-           .handle_close = {},
-           .max_message_size = 0});
+      channel->set_handlers(cluster::make_refusing_handlers());
     }
     channel->send_message(cluster::serialize_values(reply));
     return true;

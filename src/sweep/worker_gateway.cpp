@@ -37,7 +37,7 @@ void WorkerGateway::accept_channel(const ChannelPointer& connection,
   auto request = cluster::decode_message<cluster::CoordinatorRequest>(message);
   auto* const join = std::get_if<cluster::JoinRequest>(&request);
   if (join == nullptr) {
-    connection->set_handlers({[](const auto&) { throw RunError("unexpected message"); }, {}});
+    connection->set_handlers(cluster::make_refusing_handlers());
     if (cluster::refuse_misdirected_request(connection, request)) {
       return;
     }

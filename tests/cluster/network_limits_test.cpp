@@ -68,6 +68,21 @@ TEST_F(NetworkLimitsTest, ClosesChannelOfOversizedFirstMessage) {
   EXPECT_TRUE(replies_.is_empty());
 }
 
+TEST_F(NetworkLimitsTest, RefusesUnexpectedMessageBeforeItsEnd) {
+  Mailbox<std::string> descriptions;
+  const Address address =
+      server_.listen_at(any_address_, [&](const ChannelPointer& channel, const Bytes&) {
+        ChannelHandlers handlers = make_refusing_handlers();
+        handlers.handle_close = [&](CloseReason, const std::string& text) {
+          descriptions.push_value(text);
+        };
+        channel->set_handlers(std::move(handlers));
+      });
+  send_first_message(address, Bytes(1))->send_message(Bytes(std::size_t{3} << 20));
+  EXPECT_EQ(wait_for_value(descriptions), "a message exceeds the limit of 0 bytes");
+  server_.stop_thread();
+}
+
 TEST_F(NetworkLimitsTest, DropsPeerThatSendsAndDoesNotRead) {
   const Address address =
       server_.listen_at(any_address_, [this](const ChannelPointer& channel, const Bytes&) {

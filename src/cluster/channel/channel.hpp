@@ -52,6 +52,13 @@ struct ChannelHandlers {
   std::function<bool()> is_congested{};
 };
 
+// For a peer that has nothing more to send: any message closes the channel.
+inline ChannelHandlers make_refusing_handlers() {
+  return {.handle_message = [](const Bytes&) { throw RunError("unexpected message"); },
+          .handle_close = {},
+          .max_message_size = 0};
+}
+
 // An authenticated TCP connection that carries messages in order and detects a silent peer. Every
 // method may be called on any thread; on the network thread it takes effect at once.
 class Channel {

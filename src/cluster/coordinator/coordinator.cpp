@@ -144,11 +144,12 @@ class Coordinator {
       return;
     }
     auto request = decode_message<CoordinatorRequest>(message);
-    ChannelHandlers handlers{[](const Bytes&) { throw RunError("unexpected message"); }, {}};
+    ChannelHandlers handlers = make_refusing_handlers();
     if (const auto* join = std::get_if<JoinRequest>(&request)) {
       SPRAY_CHECK(join->worker.thread_count >= 1 && std::isfinite(join->worker.thread_speed) &&
                   join->worker.steal_share >= 0.0);
       const std::uint64_t id = join->worker.id;
+      handlers.max_message_size = SIZE_MAX;  // A report holds a step's results.
       handlers.handle_message = [this, id, channel](const Bytes& bytes) {
         std::uint64_t epoch = 0;
         ArchiveReader{bytes}(epoch);
