@@ -171,10 +171,12 @@ void OutputWriter::write_summary(RunStatus status, const RunCost& cost,
                      status,          cost,           control,    suspects};
   replace_file(state.output_directory / kReportName, format_html_report(summary));
 
+  std::string summary_text = format_summary_json(summary);
   summary.cost.wall_seconds +=
       std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count();
   summary.cost.peak_rss_size = std::max(cost.peak_rss_size, get_peak_rss_size());
-  replace_file(state.output_directory / kSummaryName, format_summary_json(summary));
+  append_run_json(summary_text, summary.cost);
+  replace_file(state.output_directory / kSummaryName, summary_text);
   state.result_table = report::format_result_table(summary);
 }
 

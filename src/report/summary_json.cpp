@@ -206,11 +206,6 @@ std::string format_summary_json(const RunSummary& summary) {
   for (const char* key : {"steps", "traffic", "faults"}) {
     document[key] = Json::array();
   }
-  document["run"] = {{"version", SPRAY_VERSION},
-                     {"wall_seconds", summary.cost.wall_seconds},
-                     {"workers", summary.cost.worker_count},
-                     {"restarts", summary.cost.restart_count},
-                     {"peak_rss_bytes", summary.cost.peak_rss_size}};
   for (std::uint32_t index = 0; index < summary.results.steps.size(); ++index) {
     Json& step = document["steps"].emplace_back(make_step_json(summary.results.steps[index]));
     step["critical_path"] = make_critical_path_json(summary.results.steps[index].critical_path);
@@ -224,7 +219,18 @@ std::string format_summary_json(const RunSummary& summary) {
   for (std::uint32_t index = 0; index < summary.scenario.get_judged_faults().size(); ++index) {
     document["faults"].push_back(make_fault_json(summary, index));
   }
-  return document.dump(2) + '\n';
+  return document.dump(2);
+}
+
+void append_run_json(std::string& summary_text, const RunCost& cost) {
+  const Json document = {{"run",
+                          {{"version", SPRAY_VERSION},
+                           {"wall_seconds", cost.wall_seconds},
+                           {"workers", cost.worker_count},
+                           {"restarts", cost.restart_count},
+                           {"peak_rss_bytes", cost.peak_rss_size}}}};
+  summary_text.resize(summary_text.rfind('\n'));
+  summary_text += ',' + document.dump(2).substr(1) + '\n';
 }
 
 }  // namespace spray::report

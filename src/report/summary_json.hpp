@@ -11,8 +11,10 @@ namespace spray::report {
 
 using Json = nlohmann::ordered_json;
 
-// The contents of summary.json.
+// The contents of summary.json. Its last key, `run`, is appended afterwards, since the formatting
+// of many steps can be the peak of the run's memory.
 std::string format_summary_json(const RunSummary& summary);
+void append_run_json(std::string& summary_text, const RunCost& cost);
 
 // Its parts, which the report shares. The totals are the keys whose size is bounded, without `run`.
 Json make_totals_json(const RunSummary& summary);

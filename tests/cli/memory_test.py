@@ -22,8 +22,7 @@ print(resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss * 1024)
 
 
 class SlowMemoryEstimateTest(CliTestCase):
-    def check_estimate(self, *assignments: str) -> int:
-        """Returns the peak RSS in bytes."""
+    def check_estimate(self, *assignments: str) -> None:
         self.write_file("job.toml", SCENARIO)
         arguments = ["job.toml", "--threads=1", *(f"--set={text}" for text in assignments)]
         estimate = re.findall(r"memory +([\d.]+) MiB", self.run_spray("check", *arguments))[0]
@@ -32,7 +31,7 @@ class SlowMemoryEstimateTest(CliTestCase):
 
         self.assertGreater(peak_size, 50 << 20)
         self.assertLess(abs(float(estimate) * 2**20 / peak_size - 1), 0.5, (estimate, peak_size))
-        return peak_size
+        self.assertGreater(self.read_summary("out")["run"]["peak_rss_bytes"], 0.9 * peak_size)
 
     def test_many_steps(self) -> None:
         self.check_estimate("fabric.hosts=2", "job.steps=30000")
