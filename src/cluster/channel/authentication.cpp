@@ -39,12 +39,23 @@ std::string trim_whitespace(std::string_view text) {
   return std::string(text.substr(first, text.find_last_not_of(kWhitespace) - first + 1));
 }
 
+// Local workers get the secret in an environment variable, which ends at a zero byte and holds at
+// most 128 KiB. Every process replaces such a secret by the digits of its hash.
+std::string encode_secret(std::string secret) {
+  constexpr std::size_t kMaxPlainSize = std::size_t{127} << 10;
+  if (secret.find('\0') == std::string::npos && secret.size() <= kMaxPlainSize) {
+    return secret;
+  }
+  return fmt::format("{:02x}",
+                     fmt::join(compute_keyed_hash(std::as_bytes(std::span(secret)), {}), ""));
+}
+
 }  // namespace
 
 std::string load_secret(const std::filesystem::path& token_file) {
   if (token_file.empty()) {
     const char* value = std::getenv(kSecretVariable);  // NOLINT(concurrency-mt-unsafe)
-    return trim_whitespace(value == nullptr ? "" : value);
+    return encode_secret(trim_whitespace(value == nullptr ? "" : value));
   }
   std::string secret;
   try {
@@ -56,7 +67,7 @@ std::string load_secret(const std::filesystem::path& token_file) {
   if (secret.empty()) {
     throw InputError(fmt::format("--token-file: {} is empty", token_file.string()));
   }
-  return secret;
+  return encode_secret(std::move(secret));
 }
 
 std::string generate_secret() {

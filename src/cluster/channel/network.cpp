@@ -6,6 +6,7 @@
 #include <sys/resource.h>
 
 #include <asio/executor_work_guard.hpp>
+#include <asio/ip/v6_only.hpp>
 #include <asio/post.hpp>
 #include <mutex>
 #include <thread>
@@ -83,10 +84,16 @@ class Listener : public std::enable_shared_from_this<Listener> {
            std::size_t max_first_message_size)
       : network_(network),
         channels_(channels),
-        acceptor_(context, endpoint),
+        acceptor_(context, endpoint.protocol()),
         handle_accept_(std::move(handle_accept)),
         max_first_message_size_(max_first_message_size) {
     fcntl(acceptor_.native_handle(), F_SETFD, FD_CLOEXEC);
+    acceptor_.set_option(tcp::acceptor::reuse_address(true));
+    if (endpoint.address().is_v6()) {
+      acceptor_.set_option(asio::ip::v6_only(false));  // Overrides net.ipv6.bindv6only.
+    }
+    acceptor_.bind(endpoint);
+    acceptor_.listen();
   }
 
   [[nodiscard]] Address get_address() const {
@@ -136,6 +143,13 @@ class Listener : public std::enable_shared_from_this<Listener> {
 };
 
 }  // namespace
+
+std::string get_wildcard_host() {
+  asio::io_context context;
+  std::error_code error;
+  tcp::socket(context).open(tcp::v6(), error);
+  return error ? "0.0.0.0" : "::";
+}
 
 struct Network::State {
   explicit State(const Credentials& credentials) : channels(context, credentials) {}

@@ -9,6 +9,9 @@
 
 namespace spray::cluster {
 
+// The host at which a listener accepts every connection: "::", or "0.0.0.0" without IPv6.
+std::string get_wildcard_host();
+
 // A process's sockets and the one thread that serves them, so that keepalives and relayed packets
 // flow while the other threads compute. Every method may be called on any thread.
 //

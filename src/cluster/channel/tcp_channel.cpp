@@ -103,7 +103,11 @@ void TcpChannel::exchange_greetings() {
   fcntl(socket_.native_handle(), F_SETFD, FD_CLOEXEC);
   const tcp::endpoint local_endpoint = socket_.local_endpoint(ignored_error);
   const tcp::endpoint remote_endpoint = socket_.remote_endpoint(ignored_error);
-  remote_host_ = remote_endpoint.address().to_string();
+  // Machines without IPv6 must be able to connect to the host of an IPv4 peer.
+  const asio::ip::address address = remote_endpoint.address();
+  remote_host_ = address.is_v6() && address.to_v6().is_v4_mapped()
+                     ? asio::ip::make_address_v4(asio::ip::v4_mapped, address.to_v6()).to_string()
+                     : address.to_string();
   if (local_endpoint == remote_endpoint) {
     // TCP connects a socket to itself if the kernel picks the destination port as the source port.
     asio::post(context_, [self = shared_from_this()] {

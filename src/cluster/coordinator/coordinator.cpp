@@ -441,8 +441,10 @@ void start_local_workers(const CoordinatorOptions& options, const AnchoredPath& 
   std::vector<std::string> arguments{"--join",      format_address(get_local_address(address)),
                                      "--threads",   std::to_string(options.local_thread_count),
                                      "--state-dir", get_local_state_directory({}).to_string()};
-  if (!options.is_self_contained()) {
+  if (options.listen_address) {  // Workers on other machines may join at any time.
     arguments.insert(arguments.end(), {"--listen", format_address({address.host, 0})});
+  }
+  if (!options.is_self_contained()) {
     log_event(fmt::format("listening at {} for {} workers", format_address(address),
                           options.expected_worker_count));
   }

@@ -26,13 +26,13 @@ std::filesystem::path choose_state_directory(const WorkerOptions& options) {
              : options.state_directory;
 }
 
+// The coordinator publishes the source address of the worker's connection, and the resolver chooses
+// its family, so a worker listens on both families if the kernel has them.
 Address choose_listen_address(const WorkerOptions& options) {
-  const std::string& host = options.coordinator_address.host;
   const bool is_local =
-      options.secret.empty() || (options.advertised_host.empty() && is_loopback_host(host));
-  const bool is_ipv6 = host.find(':') != std::string::npos;
-  return options.listen_address.value_or(
-      Address{is_local ? "127.0.0.1" : (is_ipv6 ? "::" : "0.0.0.0"), 0});
+      options.secret.empty() ||
+      (options.advertised_host.empty() && is_loopback_host(options.coordinator_address.host));
+  return options.listen_address.value_or(Address{is_local ? "127.0.0.1" : get_wildcard_host(), 0});
 }
 
 class Worker {
