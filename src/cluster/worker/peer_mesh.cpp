@@ -48,7 +48,7 @@ PeerMesh::PeerMesh(Network& network, std::shared_ptr<const Plan> plan, const Rep
 void PeerMesh::connect_links() {
   start_time_ = Clock::now();
   for (const auto& [peer, link] : links_) {
-    if (plan_->revision != 0 || peer > replica_.id) {
+    if (plan_->revision != 0 ? peer < replica_.id : peer > replica_.id) {
       connect_link(peer);
     }
   }

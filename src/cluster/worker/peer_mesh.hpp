@@ -31,7 +31,7 @@ class PeerMesh : public std::enable_shared_from_this<PeerMesh> {
            MeshHandlers handlers);
 
   // Among the replicas that an epoch starts with, the lower id connects. A later replica connects
-  // to all that its plan lists.
+  // to those with a lower id, which its plan always lists. One end of a link connects, never both.
   void connect_links();
 
   // Throws RunError unless `request` is from a neighbor in this epoch that has not connected yet.
