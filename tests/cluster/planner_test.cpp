@@ -217,6 +217,16 @@ TEST_F(PlannerTest, QuarantinesTheCommonEndOfFailedLinksUnlessItsMemoryIsNeeded)
   EXPECT_THAT(list_leaf_owner_ids(make_plan()), ::testing::Contains(2));
 }
 
+TEST_F(PlannerTest, AStaleImageListErasesNoImageOfASharedDirectory) {
+  add_worker(1);
+  JoinRequest request;  // Lists no image.
+  request.worker.id = 2;
+  request.worker.storage_id = 1;
+  membership.record_image(1, {kRunId, 1, 0});
+  membership.add_worker(request, std::make_shared<NullChannel>());
+  EXPECT_THAT(membership.get_image_storages({kRunId, 1, 0}), ElementsAre(1));
+}
+
 TEST_F(PlannerTest, EachTimeoutDoublesTheWorkersNextOne) {
   for (const auto expected_timeout : {1s, 2s, 4s}) {
     add_worker(1);

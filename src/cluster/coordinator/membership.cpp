@@ -31,11 +31,17 @@ WorkerRecord& Membership::add_worker(const JoinRequest& request, ChannelPointer 
     worker.number = static_cast<std::uint32_t>(workers_.size() - 1);
   }
   worker.description = request.worker;
+  // A connected worker with the same directory may have stored images since the list was made.
+  if (std::ranges::none_of(workers_, [&](const auto& other) {
+        return other.second.channel &&
+               other.second.description.storage_id == request.worker.storage_id;
+      })) {
+    for (auto& [image, storages] : image_storages_) {
+      storages.erase(request.worker.storage_id);
+    }
+  }
   worker.channel = std::move(channel);
   ++connected_count_;
-  for (auto& [image, storages] : image_storages_) {
-    storages.erase(request.worker.storage_id);
-  }
   for (const ImageId& image : request.stored_images) {
     record_image(request.worker.storage_id, image);
   }
