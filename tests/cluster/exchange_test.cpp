@@ -208,13 +208,18 @@ TEST(DetourTest, AStallDelaysOnlyTheFirstMessageInEitherDirection) {
 
 TEST(DetourTest, ALateOwnerGetsNoRequestsAndCausesNoCopies) {
   const Routing routing = plan_routing(27, RoutingMode::kCube);
-  std::map<RankPair, Milliseconds> link_delays;
-  for (const std::uint32_t peer : routing.list_neighbors(13)) {
-    link_delays[{13, peer}] = 15 * DetourRouter::kStallTimeout / 2;
+  constexpr Milliseconds kDelay = 15 * DetourRouter::kStallTimeout / 2;
+  for (const Milliseconds inbound_delay : {Milliseconds{0}, kDelay}) {
+    SCOPED_TRACE(inbound_delay.count());
+    std::map<RankPair, Milliseconds> link_delays;
+    for (const std::uint32_t peer : routing.list_neighbors(13)) {
+      link_delays[{13, peer}] = kDelay;
+      link_delays[{peer, 13}] = inbound_delay;
+    }
+    ExchangeNetwork network(routing, link_delays);
+    EXPECT_EQ(network.run_rounds(), kCubeMessageCount);
+    EXPECT_EQ(network.count_requests_to(13), 0);
   }
-  ExchangeNetwork network(routing, link_delays);
-  EXPECT_EQ(network.run_rounds(), kCubeMessageCount);
-  EXPECT_EQ(network.count_requests_to(13), 0);
 }
 
 TEST(RoutingTest, TheLeastBusyOwnersOfADragonflyRelay) {
