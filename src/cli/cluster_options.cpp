@@ -72,7 +72,8 @@ std::vector<Option> ClusterOptions::declare_options(std::vector<Option> options)
        {"--spares", &spare_count, "N", "Keep N workers without leaves (default: one in 64)", false,
         0, kMaxWorkerCount},
        {"--checkpoint-interval", &checkpoint_interval, "TIME",
-        "Wall time between checkpoints; 0s: none (default: 16s, more if they are slow)"},
+        "Wall time between checkpoints; 0s: none (default: 8s with a spare, else 16s; more if they "
+        "are slow)"},
        {"--worker-timeout", &worker_timeout, "TIME",
         "Silence after which a worker is lost (default: 6s)"},
        {"--join-timeout", &join_timeout, "TIME",

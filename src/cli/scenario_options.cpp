@@ -21,7 +21,7 @@ std::vector<Option> ScenarioOptions::declare_options(
       {.name = "--threads",
        .target = &thread_count,
        .value_name = "N",
-       .help = "Threads in each process (default: all cores)",
+       .help = "Threads in each process (default: all permitted cores)",
        .min = 1,
        .max = kMaxThreadCount}};
   options.insert(options.end(), command_options);

@@ -21,8 +21,8 @@ class WorkerCommand : public Command {
             {"--advertise", &options_.advertised_host, "HOST",
              "The name under which other workers reach this one (default: its address as the "
              "coordinator sees it)"},
-            {"--threads", &thread_count_, "N", "Simulation threads (default: all cores)", false, 1,
-             kMaxThreadCount},
+            {"--threads", &thread_count_, "N", "Simulation threads (default: all permitted cores)",
+             false, 1, kMaxThreadCount},
             {"--state-dir", &options_.state_directory, "DIR",
              "Directory for checkpoints (default: spray-state-UID in the temporary directory)"},
             declare_token_file_option(token_file_),
