@@ -29,6 +29,8 @@ class StepController {
   // Every NIC has run up to this time.
   [[nodiscard]] Picoseconds get_time() const { return state_.time; }
   [[nodiscard]] std::uint32_t get_step() const { return state_.step; }
+  // Of the current step, or of the next one between two steps.
+  [[nodiscard]] Picoseconds get_step_start() const { return state_.step_start; }
   [[nodiscard]] Picoseconds get_window_duration() const { return window_duration_; }
   [[nodiscard]] const RoundStatus& get_status() const { return state_.status; }
   // The earliest start of a fault that is added now.

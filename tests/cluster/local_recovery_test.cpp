@@ -34,12 +34,16 @@ class LocalRecoveryTest : public ::testing::Test {
  protected:
   void SetUp() override {
     for (std::uint64_t id = 0; id < 6; ++id) {
-      JoinRequest request;
-      request.worker.id = request.worker.storage_id = id;
-      request.worker.memory_size = 60;
-      membership.add_worker(request, channels.emplace_back(std::make_shared<RoleChannel>()));
+      add_worker(id);
     }
     ASSERT_TRUE(driver.start_epoch(Clock::now()));
+  }
+
+  void add_worker(std::uint64_t id) {
+    JoinRequest request;
+    request.worker.id = request.worker.storage_id = id;
+    request.worker.memory_size = 60;
+    membership.add_worker(request, channels.emplace_back(std::make_shared<RoleChannel>()));
   }
 
   void send_report(std::uint64_t id, ReportBody body) {
@@ -141,9 +145,26 @@ TEST_F(LocalRecoveryTest, ADirectiveRestartsAReplayThatLacksIt) {
   EXPECT_EQ(channels[5]->plan.directives.size(), 1);
 }
 
-// The workers are on separate machines. Worker 2 has computed for twice as long as the others.
+TEST_F(LocalRecoveryTest, RankZeroKeepsOneReplicaWhenSeveralAnswerAgain) {
+  add_worker(6);
+  driver.handle_worker_join(Clock::now());
+  for (const std::uint32_t replica : {0, 4, 5}) {
+    report_silence({1, 2}, {replica, 1});
+  }
+  ASSERT_THAT(list_members(0), ElementsAre(0, 4, 5, 6));
+  for (const std::uint32_t replica : {4, 0, 5}) {
+    report_silence({1, 2}, {replica, 0});
+  }
+  ASSERT_THAT(list_members(0), ElementsAre(0));
+  EXPECT_FALSE(request_checkpoint().empty());
+}
+
+// The workers are on separate machines. Worker `slow_id` has computed for twice as long as the
+// others.
 class HandoverTest : public LocalRecoveryTest {
  protected:
+  explicit HandoverTest(std::uint32_t slow_worker_id = 2) : slow_id(slow_worker_id) {}
+
   void SetUp() override {
     LocalRecoveryTest::SetUp();
     send_report(0, IssuedDirective{12, request_checkpoint()});
@@ -151,15 +172,37 @@ class HandoverTest : public LocalRecoveryTest {
       membership.get_worker(id).description.machine_id = id + 1;
       send_report(id, WorkerProgress{.round_count = 13,
                                      .elapsed_seconds = 4.0,
-                                     .compute_seconds = id == 2 ? 2.0 : 1.0});
+                                     .compute_seconds = id == slow_id ? 2.0 : 1.0});
       CheckpointSaved report;
       report.checkpoint.sequence = 1;
       report.images.push_back({id, id, {id, 5}});
       send_report(id, report);
     }
-    ASSERT_THAT(list_members(2), ElementsAre(2, 4));
+    ASSERT_THAT(list_members(slow_id), ElementsAre(slow_id, 4));
   }
+
+  std::uint32_t slow_id;
 };
+
+class RankZeroHandoverTest : public HandoverTest {
+ protected:
+  RankZeroHandoverTest() : HandoverTest(0) {}
+};
+
+TEST_F(RankZeroHandoverTest, ASpareThatDoesNotCatchUpBlocksNoCheckpoint) {
+  driver.handle_tick(Clock::now() + 2h);
+  EXPECT_THAT(list_members(0), ElementsAre(0));
+  EXPECT_EQ(channels[0]->directives.size(), 2);
+  EXPECT_EQ(directory.get_record().restart_count, 0);
+}
+
+TEST_F(HandoverTest, ALateSpareContinuesIfTheOwnerIsSilent) {
+  for (const std::uint64_t id : {0, 1}) {
+    send_report(id, PeerSilence{2, 1});
+  }
+  driver.handle_tick(Clock::now() + 2h);
+  EXPECT_THAT(list_members(2), ElementsAre(2, 4));
+}
 
 TEST_F(HandoverTest, ASpareTakesTheRankOnceItHasCaughtUp) {
   EXPECT_THAT(channels[4]->plan.image_holders[2], ElementsAre(5, 2));

@@ -113,6 +113,7 @@ void EpochDriver::end_epoch() {
 
 void EpochDriver::handle_tick(Clock::time_point now) {
   replicas_.update_suspicions();
+  replicas_.cancel_overdue_handovers(now);
   if (!failed_links_.empty() || has_restore_failed_) {
     if (now >= link_verdict_time_ || failed_links_.empty()) {
       judge_failed_links(now);
@@ -352,7 +353,7 @@ bool EpochDriver::rebalance_leaves(double checkpoint_seconds, Clock::time_point 
   }
   // Unless many more workers would own leaves, spares can give the gain without a rollback.
   if (plan_.routing.owner_count > kRebalanceThreshold * plan->routing.owner_count &&
-      replicas_.replace_slow_workers()) {
+      replicas_.replace_slow_workers(Seconds(checkpoint_seconds), now)) {
     return false;
   }
   const double ratio = planner_.estimate_round_ratio(plan_, *plan);
@@ -369,10 +370,13 @@ bool EpochDriver::rebalance_leaves(double checkpoint_seconds, Clock::time_point 
 }
 
 void EpochDriver::handle_body(const Replica& /*replica*/, const FaultsInjected& report) {
-  if (report.earlier_fault_count == directory_.get_record().injected_faults.size()) {
-    incomplete_checkpoint_ = {};  // Its state lacks these faults.
-    injections_.commit_faults(report);
+  if (!injections_.awaits_report(report)) {
+    return;
   }
+  if (!report.faults.empty()) {
+    incomplete_checkpoint_ = {};  // Its state lacks these faults.
+  }
+  injections_.commit_faults(report);
 }
 
 void EpochDriver::handle_body(const Replica& replica, IssuedDirective report) {

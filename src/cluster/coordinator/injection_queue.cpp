@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "cluster/channel/log.hpp"
+#include "scenario/limits.hpp"
 #include "scenario/parser.hpp"
 #include "scenario/quantity.hpp"
 #include "scenario/writer.hpp"
@@ -26,7 +27,8 @@ std::optional<InjectFaults> InjectionQueue::poll_directive() {
         throw InputError("only a fault of a link, a switch or a plane can be injected");
       }
       is_in_progress_ = true;
-      return InjectFaults{std::move(faults), directory_.get_record().min_fault_start};
+      return InjectFaults{std::move(faults), directory_.get_record().min_fault_start,
+                          request_number_};
     } catch (const InputError& error) {
       send_client_reply(entries_.front().client, ReplyKind::kInputError, error.what());
     }
@@ -35,7 +37,14 @@ std::optional<InjectFaults> InjectionQueue::poll_directive() {
 }
 
 void InjectionQueue::commit_faults(const FaultsInjected& report) {
-  SPRAY_CHECK(is_in_progress_ && !report.faults.empty());
+  SPRAY_CHECK(is_in_progress_);
+  if (report.faults.empty()) {
+    finish_request(ReplyKind::kInputError,
+                   fmt::format("the run has passed {} of simulated time, the limit for a fault's "
+                               "\"at\"; the fault was not injected",
+                               format_duration(kMaxRunTime)));
+    return;
+  }
   try {
     directory_.commit_faults(report.faults);
   } catch (const std::exception& error) {
@@ -53,8 +62,13 @@ void InjectionQueue::commit_faults(const FaultsInjected& report) {
     log_event(line);
     text += line + '\n';
   }
-  send_client_reply(entries_.front().client, ReplyKind::kSuccess, text);
+  finish_request(ReplyKind::kSuccess, text);
+}
+
+void InjectionQueue::finish_request(ReplyKind kind, const std::string& text) {
+  send_client_reply(entries_.front().client, kind, text);
   entries_.pop_front();
+  ++request_number_;
   is_in_progress_ = false;
 }
 

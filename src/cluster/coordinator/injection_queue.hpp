@@ -24,12 +24,19 @@ class InjectionQueue {
   // The request in progress was lost with its epoch, and is sent again.
   void start_epoch() { is_in_progress_ = false; }
 
+  // False for the report of a replay that repeats an earlier injection.
+  [[nodiscard]] bool awaits_report(const FaultsInjected& report) const {
+    return report.request_number == request_number_;
+  }
+
   // Records the faults of the request in progress, and only then confirms them to its client.
   void commit_faults(const FaultsInjected& report);
 
   void refuse_requests(const std::string& reason);
 
  private:
+  void finish_request(ReplyKind kind, const std::string& text);
+
   struct Entry {
     ChannelPointer client;
     InjectRequest request;
@@ -38,6 +45,7 @@ class InjectionQueue {
   RunDirectory& directory_;
   std::deque<Entry> entries_;
   bool is_in_progress_ = false;
+  std::uint64_t request_number_ = 0;
 };
 
 }  // namespace spray::cluster

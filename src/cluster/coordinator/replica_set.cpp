@@ -29,6 +29,10 @@ constexpr std::size_t kMembersPerIdleSpare = 256;
 // Of a spare that replaces a healthy worker. Smaller differences change within seconds.
 constexpr double kMinReplacementSpeedup = 1.15;
 
+// Beyond the worker timeout. A handover restores the leaves and repeats the rounds of both the
+// checkpoint and the restore, each of which takes about as long as the checkpoint did.
+constexpr double kHandoverInCheckpoints = 3.0;
+
 }  // namespace
 
 void ReplicaSet::start_epoch() {
@@ -197,16 +201,19 @@ void ReplicaSet::update_suspicion(Replica peer) {
   }
   log_event(fmt::format("{} {}", get_worker(peer.member).format_name(),
                         is_silent ? "is silent" : "answers again"));
-  const std::vector<Replica> replicas = list_replicas(peer.rank);
   if (is_silent) {
-    if (std::ranges::all_of(replicas,
+    if (std::ranges::all_of(list_replicas(peer.rank),
                             [this](const Replica& other) { return is_suspected(other.member); })) {
       start_replay(peer.rank);
     }
     send_to_replicas(AvoidHolder{plan_.members[peer.member].id});
-  } else if (replicas.size() > (runs_live_replicas_ && peer.rank != 0 ? 2 : 1)) {
+    return;
+  }
+  const std::size_t max_count = runs_live_replicas_ && peer.rank != 0 ? 2 : 1;
+  while (states_.contains(peer.id) && list_replicas(peer.rank).size() > max_count) {
     // The peer lags by its silence, and a replay that has not finished lags by more.
-    SPRAY_CHECK(remove_replica(has_caught_up(replicas.back()) ? peer : replicas.back()));
+    const Replica newest = list_replicas(peer.rank).back();
+    SPRAY_CHECK(remove_replica(has_caught_up(newest) ? peer : newest));
   }
 }
 
@@ -233,7 +240,7 @@ void ReplicaSet::handle_checkpoint() {
   }
 }
 
-bool ReplicaSet::replace_slow_workers() {
+bool ReplicaSet::replace_slow_workers(Seconds checkpoint_duration, Clock::time_point now) {
   if (!plan_.recovers_locally || runs_live_replicas_) {
     return false;
   }
@@ -254,11 +261,39 @@ bool ReplicaSet::replace_slow_workers() {
         list_replicas(replica.rank).size() == 1 && update_image_holders(replica.rank)) {
       states_.at(replica.id).is_slow = true;
       add_replica(replica.rank, spare);
+      states_.at(plan_.replicas.back().id).handover_deadline =
+          now + plan_.members[spare].liveness.timeout +
+          std::chrono::duration_cast<Clock::duration>(kHandoverInCheckpoints * checkpoint_duration);
       send_role(spare);
+      log_event(fmt::format("{} replays rank {} beside its slow owner",
+                            get_worker(spare).format_name(), replica.rank));
       ++used_count;
     }
   }
   return used_count != 0;
+}
+
+void ReplicaSet::cancel_overdue_handovers(Clock::time_point now) {
+  std::vector<Replica> overdue_replicas;
+  for (const auto& [id, state] : states_) {
+    if (now >= state.handover_deadline) {
+      overdue_replicas.push_back(*plan_.find_replica(id));
+    }
+  }
+  for (const Replica& replica : overdue_replicas) {
+    states_.at(replica.id).handover_deadline = Clock::time_point::max();
+    const Replica owner = plan_.get_owner(replica.rank);
+    if (owner.id == replica.id || is_suspected(owner.member)) {
+      continue;  // The rank needs it, however slow it is.
+    }
+    WorkerRecord& spare = get_worker(replica.member);
+    log_event(fmt::format("{} has not caught up with rank {}, and is a spare again",
+                          spare.format_name(), replica.rank));
+    // It is no faster than this owner, so the next checkpoint does not choose it again.
+    spare.measured_speed = capacities_[owner.member].thread_speed;
+    states_.at(owner.id).is_slow = false;
+    SPRAY_CHECK(remove_replica(replica));
+  }
 }
 
 std::vector<std::uint32_t> ReplicaSet::list_spares() const {

@@ -64,7 +64,9 @@ class ReplicaSet {
   void handle_checkpoint();
   // Starts a replay of each of the slowest workers' ranks on a clearly faster spare, which takes
   // the rank over once it has caught up. No round waits for that. Returns whether any has started.
-  bool replace_slow_workers();
+  bool replace_slow_workers(Seconds checkpoint_duration, Clock::time_point now);
+  // Removes the replicas of replace_slow_workers that have not caught up in time. Call often.
+  void cancel_overdue_handovers(Clock::time_point now);
 
  private:
   struct ReplicaState {
@@ -73,6 +75,8 @@ class ReplicaSet {
     bool has_caught_up = false;
     bool is_suspected = false;
     bool is_slow = false;  // It is removed when another replica of its rank has caught up.
+    // For a replica that is to replace a slow one: when it is removed, unless it has taken over.
+    Clock::time_point handover_deadline = Clock::time_point::max();
     std::set<std::uint32_t> silence_reporters;  // Replica ids.
   };
 

@@ -83,10 +83,11 @@ inline Picoseconds get_first_effect_time(const Fault& fault) {
 struct InjectFaults {
   std::vector<Fault> faults;
   Picoseconds min_start{0};
+  std::uint64_t request_number = 0;  // Counts the coordinator's earlier injections.
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(faults, min_start);
+    archive(faults, min_start, request_number);
   }
 };
 
@@ -272,12 +273,12 @@ struct CheckpointSaved {
 
 // From each replica of rank 0, before any result or checkpoint that depends on `faults`.
 struct FaultsInjected {
-  std::vector<Fault> faults;
-  std::uint64_t earlier_fault_count = 0;  // Injected ones.
+  std::vector<Fault> faults;  // Empty if the delay would exceed a scenario's limit for `at`.
+  std::uint64_t request_number = 0;
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(faults, earlier_fault_count);
+    archive(faults, request_number);
   }
 };
 

@@ -6,6 +6,7 @@
 #include "cluster/system/parallel.hpp"
 #include "engine/estimate.hpp"
 #include "engine/simulation.hpp"
+#include "scenario/limits.hpp"
 
 namespace spray::cluster {
 namespace {
@@ -252,7 +253,7 @@ bool OwnerLoop::report_step(std::uint32_t step, Picoseconds next_step_start) {
     return true;
   }
   SPRAY_CHECK(chunks.size() == leaves_.size());
-  StepFinished report{step, controller_.get_fault_horizon(), {}, {}, next_step_start};
+  StepFinished report{step, get_fault_horizon(), {}, {}, next_step_start};
   report.results.resize(chunks.size());
   run_in_parallel(chunks.size(), context_.thread_count, [&](std::size_t index) {
     report.results[index] = {leaves_[index], compress_value(std::move(chunks[index]))};
@@ -278,7 +279,7 @@ void OwnerLoop::apply_directive(const TakeCheckpoint& directive) {
   CheckpointSaved report;
   report.checkpoint = {directive.sequence,
                        controller_.get_time(),
-                       controller_.get_fault_horizon(),
+                       get_fault_horizon(),
                        serialize_values(controller_),
                        {}};
   report.replay_point = {progress_.round, progress_.history_checksum, injected_fault_count_};
@@ -309,19 +310,32 @@ std::optional<RoundData> OwnerLoop::wait_for_result() {
   return context_.round_results.wait_for_value(stop_token_);
 }
 
+Picoseconds OwnerLoop::get_fault_horizon() const {
+  // The results of a step depend on every fault before the next step's start. Clients run in the
+  // idle time before that start, so their faults cannot wait for it.
+  return std::max(controller_.get_fault_horizon(),
+                  attached_nics_ ? Picoseconds{0} : controller_.get_step_start());
+}
+
 void OwnerLoop::apply_directive(InjectFaults directive) {
   // After a rollback, the clients have seen a later time than the controller's.
   const Picoseconds min_start = std::chrono::ceil<std::chrono::microseconds>(
-      std::max({directive.min_start, controller_.get_fault_horizon(),
+      std::max({directive.min_start, get_fault_horizon(),
                 attached_nics_ ? attached_nics_->get_client_time() : Picoseconds{0}}));
   for (Fault& fault : directive.faults) {
     const Picoseconds delay = std::max(min_start - get_first_effect_time(fault), Picoseconds{0});
+    if (fault.start + delay > kMaxRunTime) {
+      directive.faults.clear();
+      break;
+    }
     fault.start += delay;
     fault.end += fault.end == kNever ? Picoseconds{0} : delay;
+  }
+  for (const Fault& fault : directive.faults) {
     model_.add_fault(fault);
   }
   if (context_.replica.rank == 0) {
-    context_.send_report(FaultsInjected{directive.faults, injected_fault_count_});
+    context_.send_report(FaultsInjected{directive.faults, directive.request_number});
   }
   injected_fault_count_ += directive.faults.size();
 }

@@ -62,6 +62,8 @@ class OwnerLoop {
   void apply_directive(const TakeCheckpoint& directive);
   void apply_directive(InjectFaults directive);
   void update_progress();
+  // A fault that starts at or after this time changes neither the state nor a finished step.
+  [[nodiscard]] Picoseconds get_fault_horizon() const;
 
   OwnerContext& context_;
   const Plan& plan_;
