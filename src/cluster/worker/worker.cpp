@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <map>
 
 #include "base/machine.hpp"
 #include "cluster/channel/log.hpp"
@@ -149,6 +150,17 @@ class Worker {
     join_delay_ = std::min(2 * join_delay_, kMaxJoinDelay);
   }
 
+  // A sweep's other runs may fit, so the worker joins again. The sweep defers a run that has lost
+  // two workers; the exit keeps it from returning to this one for ever.
+  void handle_memory_failure(const std::string& description) {
+    constexpr std::uint32_t kMaxFailuresPerRun = 3;
+    if (++memory_failure_counts_[run_id_] == kMaxFailuresPerRun) {
+      throw RunError(description);
+    }
+    log_event(fmt::format("{}; leaving this run of the sweep", description));
+    handle_order(LeaveRun{});
+  }
+
   void leave_run() {
     if (std::exchange(is_accepted_, false)) {
       join_deadline_ = Clock::now() + options_.join_timeout;
@@ -169,6 +181,7 @@ class Worker {
   }
 
   void handle_order(const AwaitRun& order) {
+    serves_sweep_ = true;
     is_accepted_ = true;
     coordinator_->set_liveness(order.liveness);
   }
@@ -202,8 +215,16 @@ class Worker {
         peer.address.host = coordinator_->get_remote_host();
       }
     }
-    const auto abort_worker = [this](const std::string& description) {
-      tasks_.push_value([description] { throw RunError(description); });
+    const auto abort_worker = [this, session = session_](const std::string& description,
+                                                         bool lacks_memory) {
+      tasks_.push_value([=, this] {
+        if (!lacks_memory || !serves_sweep_) {
+          throw RunError(description);
+        }
+        if (session == session_) {
+          handle_memory_failure(description);
+        }
+      });
     };
     epoch_ = std::make_unique<WorkerEpoch>(
         WorkerServices{network_, images_, steal_meter_, options_.thread_count, abort_worker,
@@ -265,6 +286,8 @@ class Worker {
   Milliseconds keepalive_interval_{0};
   std::unique_ptr<WorkerEpoch> epoch_;
   bool is_finished_ = false;
+  bool serves_sweep_ = false;
+  std::map<std::uint64_t, std::uint32_t> memory_failure_counts_;  // By run id.
 };
 
 }  // namespace

@@ -91,7 +91,7 @@ void WorkerEpoch::simulate_leaves(const Scenario& scenario, const std::stop_toke
   } catch (const RunError& error) {
     send_report(SimulationFailed{error.what()});
   } catch (const std::exception& error) {  // Out of memory or threads: another worker may not be.
-    services_.abort_worker(error.what());
+    services_.abort_worker(error.what(), dynamic_cast<const std::bad_alloc*>(&error) != nullptr);
   }
   has_simulation_ended_ = true;
 }

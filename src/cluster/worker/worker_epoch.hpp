@@ -19,8 +19,9 @@ struct WorkerServices {
   ImageService& images;
   StealMeter& steal_meter;
   std::uint32_t thread_count;
-  // Ends this worker, on any thread, after an error that is not the simulation's own.
-  std::function<void(const std::string& description)> abort_worker;
+  // Ends this worker, on any thread, after an error that is not the simulation's own. If it
+  // `lacks_memory`, a sweep's worker may only leave the run.
+  std::function<void(const std::string& description, bool lacks_memory)> abort_worker;
   const HangPolicy& hang_policy;
 };
 
