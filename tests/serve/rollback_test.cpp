@@ -59,9 +59,9 @@ class RollbackTest : public testing::Test {
 };
 
 TEST_F(RollbackTest, KeepsFaultInForce) {
-  advance_clock(5ms);
-  take_receiver_down("1h");
   advance_clock(1ms);
+  take_receiver_down("1h");
+  advance_clock(100us);
   ASSERT_EQ(complete_write(), SPRAY_WRITE_TIMEOUT);
 
   lose_worker();
@@ -69,7 +69,7 @@ TEST_F(RollbackTest, KeepsFaultInForce) {
 }
 
 TEST_F(RollbackTest, CompletesWriteAfterTimeOfItsPost) {
-  advance_clock(5ms);
+  advance_clock(1ms);
   lose_worker();
   const std::chrono::nanoseconds post_time = sender_.endpoint.get_time();
 
@@ -78,7 +78,7 @@ TEST_F(RollbackTest, CompletesWriteAfterTimeOfItsPost) {
 }
 
 TEST_F(RollbackTest, InjectsNoFaultBeforeTimeThatClientsHaveSeen) {
-  advance_clock(10ms);
+  advance_clock(2ms);
   lose_worker();
   const std::chrono::nanoseconds time = sender_.endpoint.get_time();
 
