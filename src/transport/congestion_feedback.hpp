@@ -38,6 +38,7 @@ struct CongestionFeedback {
   float base_round_trip = 0;          // 0 on a host network.
   float queueing_delay = 0;           // Mean over the arrived packets.
   std::uint32_t in_flight_count = 0;  // Of the connection, the reported packets included.
+  float packet_size = 0;              // The mean of the stripe, on the wire.
 
   std::uint32_t arrived_count = 0;
   std::uint32_t dropped_count = 0;  // Trimmed, or lost to a full queue.

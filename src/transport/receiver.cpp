@@ -299,9 +299,17 @@ void Receiver::expire_senders(const Profile& profile, Picoseconds now) {
 void Receiver::record_congestion(const NicContext& nic, const PathHealth& health,
                                  std::uint32_t packet_count, std::uint32_t trimmed_count,
                                  std::uint32_t marked_count, Picoseconds now) {
-  trim_share_ += nic.profile->report_gain * (static_cast<float>(trimmed_count) -
-                                             static_cast<float>(packet_count) * trim_share_);
-  trim_share_ = std::max(trim_share_, kMinShare);
+  const auto update_share = [&](float& share, std::uint32_t count, std::uint32_t total_count) {
+    share += nic.profile->report_gain *
+             (static_cast<float>(count) - static_cast<float>(total_count) * share);
+    share = std::max(share, kMinShare);
+  };
+  update_share(trim_share_, trimmed_count, packet_count);
+  // Without trimming, a drop that comes with no mark is a fault's.
+  if (!nic.profile->has_trimming) {
+    update_share(mark_share_, marked_count, packet_count - trimmed_count);
+    trim_share_ = std::min(trim_share_, mark_share_);
+  }
   senders_.record_outcomes(nic, health.get_usable_planes(nic),
                            {packet_count, marked_count, trimmed_count}, now);
 }

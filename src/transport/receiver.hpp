@@ -83,8 +83,8 @@ class Receiver {
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(connections_, regions_, acks_, extra_ack_delay_, tracker_, deliveries_, senders_,
-            next_expiry_time_, trim_share_, next_ack_plane_, announced_planes_, announcement_slot_,
-            next_announcement_time_, port_weights_);
+            next_expiry_time_, trim_share_, mark_share_, next_ack_plane_, announced_planes_,
+            announcement_slot_, next_announcement_time_, port_weights_);
     archive(rejections_, started_writes_, boot_count_);
     has_rejections_ = !rejections_.is_empty();
     recent_region_.reset();
@@ -178,6 +178,7 @@ class Receiver {
   Picoseconds next_expiry_time_{0};
   std::uint32_t next_ack_plane_ = 0;
   float trim_share_ = 0;  // Moving averages over the packets of all senders.
+  float mark_share_ = 0;  // Of those that arrived; only without trimming.
   PlaneMask announced_planes_ = 0;
   std::uint32_t announcement_slot_ = kNoIndex;  // In `connections_`, while announcing.
   Picoseconds next_announcement_time_{0};

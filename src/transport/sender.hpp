@@ -170,6 +170,8 @@ class Sender {
                      const SentStripe* repair, bool uses_turn, PortPacer::ReadyPorts ready,
                      Picoseconds now);
 
+  void prepare_routes(const NicContext& nic, const PathHealth& health,
+                      std::uint32_t connection_index, const SentStripe* repair);
   [[nodiscard]] Picoseconds estimate_slack(const Profile& profile, std::uint32_t connection_index,
                                            const SentStripe* repair) const;
   void take_new_packets(NicContext& nic, SentStripe& sent);

@@ -46,8 +46,9 @@ void Sender::handle_ack(NicContext& nic, PathHealth& health, const PacketHeader&
     connection.next_plane = nic.draw_plane(
         PathHealth::get_usable_planes(connection.paths, health.get_usable_planes(nic)));
   }
+  const bool was_stalled = connection.writes.has_unacknowledged_packets() &&
+                           connection.liveness.get_stall_time(now) > nic.profile->loss_deadline;
   const bool has_advanced = connection.writes.record_acknowledgement(header.sequence);
-  const bool was_stalled = connection.liveness.get_stall_time(now) > nic.profile->loss_deadline;
   // A trim that is reported too late to slow the sender could recur forever, and is no progress.
   // Nor is a packet that is refused behind a rejection, of which the sender may never learn.
   const MemberMask accepted = ack.status == static_cast<std::uint8_t>(WriteStatus::kOk)
@@ -92,6 +93,7 @@ void Sender::handle_stripe_ack(NicContext& nic, PathHealth& health, std::uint32_
       .base_round_trip = result.min_rtt,
       .queueing_delay = result.queueing_delay,
       .in_flight_count = connection.flight.packet_count,
+      .packet_size = stripe.packet_size.decode(),
       .arrived_count = count_bits(arrived),
       .dropped_count = count_bits(trimmed),
       .marked_count = count_bits(ack.marked & arrived),
@@ -112,7 +114,7 @@ void Sender::handle_stripe_ack(NicContext& nic, PathHealth& health, std::uint32_
   }
   const std::uint32_t write_index = stripe.write_index;
   const auto status = static_cast<WriteStatus>(ack.status);
-  if (recovery_.apply_ack(context, ack, result) != 0 && status != WriteStatus::kOk) {
+  if (recovery_.apply_ack(context, ack, result, is_draining()) != 0 && status != WriteStatus::kOk) {
     connection.writes.reject_write(writes_, write_index, status);
   }
 }

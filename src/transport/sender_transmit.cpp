@@ -35,6 +35,11 @@ std::uint32_t count_window_packets(const NicContext& nic, const PathHealth& heal
                      std::clamp(excess_rtt * profile.packet_rate, 0.0F, static_cast<float>(count)));
 }
 
+// Whether `repair` is a retransmission that congestion does not explain.
+bool follows_fault(const SentStripe* repair) {
+  return repair != nullptr && !repair->has_congestion;
+}
+
 // At most `max_count` of `planes`.
 PlaneMask take_planes(SendConnection& connection, PlaneMask planes, std::uint32_t max_count) {
   return count_bits(planes) <= max_count
@@ -206,7 +211,7 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
     return Turn::kWaiting;
   }
   if (health.needs_slack(connection.paths)) [[unlikely]] {
-    health.prepare_stripe(nic, connection.paths, estimate_slack(profile, connection_index, repair));
+    prepare_routes(nic, health, connection_index, repair);
   }
   PortPacer::ReadyPorts ready = opportunity.ready;
   const PlaneMask peer_planes =
@@ -226,7 +231,8 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
   if (route.planes == 0) {
     return skip_slots(nic, connection, route, uses_turn ? turn_size : 0, opportunity);
   }
-  if (!is_paced) {
+  // A retransmission avoids ports that new data can use.
+  if (!is_paced && !follows_fault(repair)) {
     idle_unreaching_ports(nic, peer_planes, opportunity);
   }
   SentStripe sent;
@@ -242,11 +248,12 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
     detour_planes_ = route.skipped_planes;
     detour_connection_index_ = connection_index;
   }
+  const QueuedWrite& write =
+      writes_[repair == nullptr ? connection.writes.get_current_index() : repair->write_index];
+  const float packet_size = compute_mean_wire_size(write.size, write.packet_count);
+  sent.packet_size = CompactNumber::encode(packet_size);
   if (uses_turn) {
-    const QueuedWrite& write =
-        writes_[repair == nullptr ? connection.writes.get_current_index() : repair->write_index];
-    scheduler_.record_slots(connection_index,
-                            compute_mean_wire_size(write.size, write.packet_count), slot_count,
+    scheduler_.record_slots(connection_index, packet_size, slot_count,
                             std::max<int>(connection.turn_slot_count, 0));
   }
   const bool is_turn_finished = uses_turn && connection.use_slots(slot_count, turn_size);
@@ -354,7 +361,7 @@ Route Sender::select_route(NicContext& nic, const PathHealth& health,
                            PortPacer::ReadyPorts ready, Picoseconds now) {
   const Profile& profile = *nic.profile;
   SendConnection& connection = connections_[connection_index];
-  if (repair != nullptr && !repair->has_congestion) {
+  if (follows_fault(repair)) {
     // A plane that has just lost a packet is the last choice for a retransmission.
     ready.planes = select_nonempty(
         ready.planes & ~connection.paths.symptom_runs.get_suspect_planes(), ready.planes);
@@ -463,12 +470,21 @@ void Sender::record_transmission(const NicContext& nic, std::uint32_t connection
   }
 }
 
+void Sender::prepare_routes(const NicContext& nic, const PathHealth& health,
+                            std::uint32_t connection_index, const SentStripe* repair) {
+  PeerPaths& paths = connections_[connection_index].paths;
+  health.prepare_stripe(nic, paths, estimate_slack(*nic.profile, connection_index, repair));
+  if (follows_fault(repair)) {
+    health.avoid_lossy_ports(nic, paths);
+  }
+}
+
 // The time by which the connection's next packets can be late without delaying it. They must arrive
 // by the end of their write. One with a long backlog behind it may be late by half of that, unless
-// the next write waits for it.
+// the next write waits for it. The sequence range bounds both.
 Picoseconds Sender::estimate_slack(const Profile& profile, std::uint32_t connection_index,
                                    const SentStripe* repair) const {
-  if (repair != nullptr && !repair->has_congestion) {
+  if (follows_fault(repair)) {
     return Picoseconds{0};
   }
   const SendConnection& connection = connections_[connection_index];
@@ -478,9 +494,10 @@ Picoseconds Sender::estimate_slack(const Profile& profile, std::uint32_t connect
   const auto current_count = static_cast<float>(connection.writes.count_current_packets(writes_));
   const float backlog_count = scheduler_.get_backlog(connection_index) /
                               static_cast<float>(profile.config.mtu + kHeaderSize);
-  const float packet_count = connection.writes.is_next_write_blocked(writes_)
-                                 ? current_count
-                                 : std::max(current_count, backlog_count / 2);
+  const float packet_count = std::min(connection.writes.is_next_write_blocked(writes_)
+                                          ? current_count
+                                          : std::max(current_count, backlog_count / 2),
+                                      static_cast<float>(profile.sequence_range));
   return convert_to_duration(
       std::min(packet_count / packet_rate, convert_to_float(profile.config.timeout)));
 }

@@ -1,5 +1,5 @@
 #include <fmt/core.h>
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "fuzz/record_checker.hpp"
 #include "scenario/parser.hpp"
@@ -94,6 +94,76 @@ TEST(DegradedComponentTest, DropsOfASlowPortDoNotStallARing) {
             1.1);
 }
 
+// The time from each step's first post to its last completion.
+std::vector<Picoseconds> measure_step_times(std::string_view text, std::string_view fault) {
+  const fuzz::RunRecord record =
+      fuzz::record_run(parse_scenario(fmt::format("{}\nfault = [{}]", text, fault)));
+  std::vector<Picoseconds> times(record.step_start_times.size());
+  for (const fuzz::WriteRow& write : record.writes) {
+    EXPECT_TRUE(write.is_ok());
+    times[write.step] =
+        std::max(times[write.step], write.completion_time - record.step_start_times[write.step]);
+  }
+  return times;
+}
+
+// Expects that no step beside a fault of `kind` on `target` takes over `max_ratio` times the
+// slowest step with the target silently down.
+void expect_steps_near_dead(std::string_view text, std::string_view target, std::string_view kind,
+                            double max_ratio) {
+  const Picoseconds dead_time = std::ranges::max(
+      measure_step_times(text, fmt::format(R"({{ {}, kind = "down", silent = true }})", target)));
+  EXPECT_THAT(measure_step_times(text, fmt::format("{{ {}, {} }}", target, kind)),
+              testing::Each(testing::Le(dead_time * max_ratio)))
+      << kind;
+}
+
+TEST(LaterStepTest, LateAcknowledgementsOfASlowLinkDoNotLengthenTheTimers) {
+  for (const std::string_view kind :
+       {R"(kind = "degrade", rate = "100Mbps")", R"(kind = "degrade", rate = "1Gbps")"}) {
+    expect_steps_near_dead(R"(
+      fabric = { hosts = 8, nics_per_host = 2, nics_per_leaf = 8 }
+      job = { steps = 4 }
+      traffic = [{ pattern = "ring", size = "8MB" }])",
+                           R"(target = "nic-link", nic = 0, plane = 1)", kind, 1.3);
+  }
+}
+
+TEST(LaterStepTest, DelayedLinkDoesNotExhaustTheSequenceRange) {
+  expect_steps_near_dead(R"(
+    fabric = { hosts = 5, nics_per_host = 1 }
+    job = { steps = 3 }
+    traffic = [{ pattern = "ring", size = "64MB" }])",
+                         R"(target = "nic-link", nic = 0, plane = 1)",
+                         R"(kind = "delay", extra_delay = "1ms")", 1.05);
+}
+
+TEST(LaterStepTest, PlaneIsUsedAgainAfterALongDelay) {
+  constexpr std::string_view kText = R"(
+    fabric = { hosts = 8, nics_per_host = 1, nics_per_leaf = 4 }
+    job = { steps = 4 }
+    traffic = [{ pattern = "ring", size = "32MB" }])";
+  const std::vector<Picoseconds> times = measure_step_times(
+      kText,
+      R"({ target = "plane", plane = 1, kind = "delay", extra_delay = "30ms", at = "20us", duration = "200ms" })");
+  EXPECT_THAT(std::vector(times.begin() + 1, times.end()),
+              testing::Each(testing::Le(measure_step_times(kText, "").front() * 1.03)));
+}
+
+TEST(DegradedComponentTest, QuicklyFlappingPlaneCostsNoMoreThanADeadOne) {
+  for (const std::string_view label : {"source-route", "entropy"}) {
+    expect_steps_near_dead(fmt::format(R"(
+      fabric = {{ hosts = 16, nics_per_host = 1, nics_per_leaf = 8 }}
+      hardware = {{ preset = "typical" }}
+      transport = {{ path_label = "{}" }}
+      traffic = [{{ pattern = "ring", placement = "strided", group_size = 2, size = "64MB", writes = 3 }}])",
+                                       label),
+                           R"(target = "plane", plane = 3, at = "50us")",
+                           R"(kind = "flap", period = "20us", down_time = "5us", silent = true)",
+                           1);
+  }
+}
+
 // The ideal time is about 347 us. Detours to random spines take 1.29 times that.
 TEST(DetourTest, UsesTheUplinksThatDeadFarLinksRelieve) {
   EXPECT_LE(measure_outcome(R"(
@@ -133,6 +203,15 @@ TEST(MeasuredRttTest, IncastIntoDeepBuffersCausesFewSpuriousRetransmissions) {
   EXPECT_LE(measure_outcome(R"(
     fabric = { hosts = 128, port_buffer = "64MiB" }
     traffic = [{ pattern = "incast", size = "1MiB", senders = 512 }])")
+                .spurious_share,
+            0.005);
+}
+
+TEST(MeasuredRttTest, NsccIncastIntoDeepBuffersCausesFewSpuriousRetransmissions) {
+  EXPECT_LE(measure_outcome(R"(
+    fabric = { hosts = 16, port_buffer = "64MiB" }
+    transport = { congestion_control = "nscc" }
+    traffic = [{ pattern = "incast", size = "1MiB", senders = 64 }])")
                 .spurious_share,
             0.005);
 }

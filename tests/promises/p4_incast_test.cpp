@@ -10,6 +10,8 @@
 namespace spray::promises {
 namespace {
 
+using namespace std::chrono_literals;
+
 constexpr std::uint32_t kSenderCount = 512;
 
 const std::string kScenario = R"(
@@ -108,9 +110,64 @@ TEST(ShortWriteIncastTest, OnePacketWritesKeepToTheirGrantsInALaterStep) {
     std::adjacent_difference(times.begin(), times.end(), times.begin());
     max_stall_time = std::max(max_stall_time, *std::max_element(times.begin() + 1, times.end()));
   }
-  EXPECT_LE(max_stall_time, std::chrono::milliseconds{1});
+  EXPECT_LE(max_stall_time, 1ms);
   // The first burst of step 0 has no grant.
   EXPECT_LT(record.totals.counters.retransmitted_packets, record.totals.counters.data_packets);
+}
+
+// Expects a p99 within three times `fair_time` in each step of a 512-to-1 incast.
+void expect_bounded_steps(const std::vector<std::string>& overrides, Picoseconds fair_time) {
+  const Scenario scenario = parse_scenario(R"(
+    fabric = { hosts = 65 }
+    job = { steps = 3 }
+    traffic = [{ pattern = "incast", size = 1 }]
+  )",
+                                           overrides);
+  std::vector<std::vector<Picoseconds>> times(scenario.job.step_count);
+  for (const fuzz::WriteRow& write : fuzz::record_run(scenario).writes) {
+    EXPECT_TRUE(write.is_ok());
+    if (write.traffic_block == 0) {
+      times[write.step].push_back(write.completion_time - write.post_time);
+    }
+  }
+  for (std::vector<Picoseconds>& step_times : times) {
+    std::ranges::sort(step_times);
+    EXPECT_LE(step_times.at(step_times.size() * 99 / 100), 3 * fair_time);
+  }
+}
+
+// Each fair-share time is an unloaded round trip plus the wire time on the working planes.
+TEST(ShortWriteIncastTest, LonePacketsOnADeadLinkAreRepeatedInTime) {
+  expect_bounded_steps(
+      {"traffic.0.size=64",
+       R"(fault.0={ target = "nic-link", nic = 0, plane = 1, kind = "down", silent = true })"},
+      10'100ns);
+}
+
+// With this jitter, processor sharing gives a p99 of 12 us.
+TEST(ShortWriteIncastTest, SilentlyDroppedMembersAreRepeatedInTime) {
+  expect_bounded_steps({"traffic.0.size=9000", "traffic.0.jitter=50us", "fabric.trimming=false",
+                        "transport.path_label=entropy"},
+                       12us);
+}
+
+TEST(ShortWriteIncastTest, SendersDoNotRepeatTogetherOnLongLinks) {
+  expect_bounded_steps({"traffic.0.size=32KiB", "fabric.trimming=false", "fabric.link_delay=5us"},
+                       212us);
+}
+
+TEST(ShortWriteIncastTest, TrimmedShortPacketsDoNotWaitAsLongAsFullOnes) {
+  expect_bounded_steps(
+      {"traffic.0.size=5", "traffic.0.writes=8", "fabric.planes=2", "fabric.port_buffer=64KiB",
+       "fabric.link_delay=500ns", "fabric.nics_per_leaf=256", "fabric.spines=8"},
+      16'600ns);
+}
+
+TEST(DeepBufferIncastTest, DeadPlaneIsNotTakenForAnOverload) {
+  expect_bounded_steps(
+      {"traffic.0.size=1MB", "job.steps=1", "fabric.trimming=false", "fabric.port_buffer=256MiB",
+       R"(fault.0={ target = "plane", plane = 1, kind = "down", at = "300us", silent = true })"},
+      5950us);
 }
 
 }  // namespace

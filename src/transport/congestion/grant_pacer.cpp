@@ -82,6 +82,11 @@ bool GrantPacer::handle_feedback(NicContext& nic, const CongestionFeedback& feed
     overload_tick_ = (convert_to_tick(now) + 1) & ((std::uint64_t{1} << 48) - 1);
   }
   if (feedback.sender_count == 0) {
+    // Timers find silent drops. Senders that overflowed a queue together would repeat together.
+    if (feedback.in_flight_count == 0 && divisor_bits_ != 0) {
+      draw_send_time(nic, feedback.dropped_count, feedback.packet_size, now);
+      return true;
+    }
     return false;
   }
   const float earlier_divisor = get_divisor();
@@ -96,10 +101,7 @@ bool GrantPacer::handle_feedback(NicContext& nic, const CongestionFeedback& feed
   const bool has_lost_stripe = feedback.in_flight_count == feedback.dropped_count &&
                                feedback.dropped_count != 0 && next_send_time_ > now;
   if (has_overrun || has_lost_stripe) [[unlikely]] {
-    next_send_time_ = now;
-    const auto packet_count = static_cast<float>(get_limit(profile, 0, now).packet_count);
-    next_send_time_ += convert_to_wait(
-        profile, nic.draw_fraction() * packet_count * get_divisor() / profile.packet_rate);
+    draw_send_time(nic, kMaxStripeSize, feedback.packet_size, now);
     return has_lost_stripe;
   }
   if (next_send_time_ <= now) {
@@ -117,6 +119,18 @@ bool GrantPacer::handle_feedback(NicContext& nic, const CongestionFeedback& feed
   }
   next_send_time_ = now + convert_to_wait(profile, wait);
   return 8 * ratio < 7;
+}
+
+// The next stripe, of at most `max_count` packets of `packet_size` wire bytes, waits for a random
+// part of its interval.
+void GrantPacer::draw_send_time(NicContext& nic, std::uint32_t max_count, float packet_size,
+                                Picoseconds now) {
+  const Profile& profile = *nic.profile;
+  next_send_time_ = now;
+  const auto packet_count =
+      static_cast<float>(std::min(get_limit(profile, 0, now).packet_count, max_count));
+  next_send_time_ += convert_to_wait(profile, nic.draw_fraction() * packet_count * packet_size *
+                                                  get_divisor() / profile.byte_rate);
 }
 
 }  // namespace spray::transport

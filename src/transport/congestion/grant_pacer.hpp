@@ -43,6 +43,7 @@ class GrantPacer {
   }
 
  private:
+  void draw_send_time(NicContext& nic, std::uint32_t max_count, float packet_size, Picoseconds now);
   static std::uint64_t convert_to_tick(Picoseconds time) {
     return static_cast<std::uint64_t>(time.count()) >> 16;
   }

@@ -76,6 +76,12 @@ void ComponentHealth::record_probe(Picoseconds due_time) {
   }
 }
 
+void ComponentHealth::postpone_probe(const Scale& scale, Picoseconds delay, Picoseconds now) {
+  if (is_probed()) {
+    due_time_ = std::max(due_time_, now + std::min(delay, kMaxHoldRttCount * scale.min_rtt));
+  }
+}
+
 void ComponentHealth::record_answer(const Scale& scale, Picoseconds now) {
   if (!is_probed()) {
     is_lossy_ = is_lossy_ && !is_unconfirmed_;
@@ -129,9 +135,9 @@ bool ComponentHealth::expire(const Scale& scale, Picoseconds now) {
   // A penalty that returns is a relapse too.
   if (state_ == State::kInUse) {
     count_failure();
-    excess_delay_ = 0;
     is_lossy_ = is_unconfirmed_ = false;
   }
+  excess_delay_ = 0;
   resume_use(scale, now);
   return true;
 }

@@ -43,6 +43,8 @@ class ComponentHealth {
   void withdraw_failure(const Scale& scale, Picoseconds now);
   // A probe has been sent; the next is due at `due_time`.
   void record_probe(Picoseconds due_time);
+  // The next probe, if any, waits for `delay`, but no longer than the longest hold-down.
+  void postpone_probe(const Scale& scale, Picoseconds delay, Picoseconds now);
   // A probe was answered, or the link signal is back. If that shows the component to be lossy, or
   // if it has relapsed, it is held down or gets a penalty.
   void record_answer(const Scale& scale, Picoseconds now);
@@ -66,6 +68,7 @@ class ComponentHealth {
            (failure_count_ > 1 || evidence_ == Evidence::kLoss) && evidence_ != Evidence::kOutage;
   }
   [[nodiscard]] bool is_unconfirmed() const { return is_unconfirmed_; }
+  [[nodiscard]] bool is_lossy() const { return is_lossy_; }
   [[nodiscard]] bool has_penalty() const { return is_lossy_ || excess_delay_ != 0; }
   [[nodiscard]] bool is_healthy() const { return state_ == State::kInUse && !has_penalty(); }
   [[nodiscard]] bool needs_initial_probe() const { return probe_count_ < kInitialProbeCount; }

@@ -69,6 +69,19 @@ void PathHealth::prepare_stripe(const NicContext& nic, PeerPaths& paths, Picosec
   }
 }
 
+// Only retransmissions do so, which costs no capacity. A second loss can exhaust the sequence
+// range.
+void PathHealth::avoid_lossy_ports(const NicContext& nic, PeerPaths& paths) const {
+  PlaneMask lossy_planes = 0;
+  visit_ports(nic, paths.peer, [&](const Entry& entry) {
+    lossy_planes |= entry.health.is_lossy() ? entry.component.get_plane_bit() : 0;
+  });
+  const PlaneMask planes = get_usable_planes(paths, get_usable_planes(nic));
+  if (2 * count_bits(planes & lossy_planes) <= count_bits(planes)) {
+    paths.avoided_planes |= lossy_planes;
+  }
+}
+
 PlaneMask PathHealth::find_avoided_links(const NicContext& nic, const PeerPaths& paths,
                                          std::uint32_t label) const {
   PlaneMask planes = 0;
@@ -404,7 +417,12 @@ void PathHealth::handle_probe_reply(NicContext& nic, PeerPaths* paths, const Pac
   }
   // Probes have priority, and on a degraded link they can be the queue that makes them slow.
   if (rtt > profile.loss_deadline && profile.has_control_priority) {
-    next_timer_time_ = std::max(next_timer_time_, now + 4 * rtt);
+    table_.update_entries(nic, now, [&](Entry& entry) {
+      if (entry.component.get_plane() == plane) {
+        entry.health.postpone_probe(get_scale(profile, entry.component), 4 * rtt, now);
+      }
+      return true;
+    });
   }
 }
 

@@ -36,6 +36,8 @@ class PathHealth {
   // Sets the routes that the next two functions allow to a stripe that can be `slack` late.
   [[gnu::noinline]] void prepare_stripe(const NicContext& nic, PeerPaths& paths,
                                         Picoseconds slack) const;
+  // After prepare_stripe: rules out the lossy ports too, unless they are the majority.
+  [[gnu::noinline]] void avoid_lossy_ports(const NicContext& nic, PeerPaths& paths) const;
   // The subset of `planes` that reaches the peer. Never empty if `planes` is not.
   [[nodiscard]] static PlaneMask get_usable_planes(const PeerPaths& paths, PlaneMask planes) {
     return select_nonempty(planes & ~(paths.avoided_planes | paths.advertisement.retired_planes),

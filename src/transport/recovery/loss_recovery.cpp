@@ -131,9 +131,11 @@ void LossRecovery::record_late_ack(const Profile& profile, const PacketHeader& h
     if (ack.arrived != 0 && (header.flags & HeaderFlags::kHasNewBytes) == 0) {
       rtt_.record_duplicate(profile, now);
     }
-  } else if (ack.trimmed != 0 || (was_stalled && ack.arrived != 0)) {
+  } else if ((ack.trimmed & ~ack.placed) != 0 ||
+             (was_stalled && (header.flags & HeaderFlags::kHasNewBytes) != 0)) {
     // A deadline that expires before the ACKs come leaves the sender without round-trip samples
-    // and congestion reports, and its repeats then keep the queues full.
+    // and congestion reports, and its repeats then keep the queues full. A packet that was already
+    // placed has delayed nothing.
     rtt_.back_off(profile, now);
     stripes_.set_expiry_age(rtt_.get_query_timeout());
   }
@@ -220,7 +222,7 @@ MemberMask LossRecovery::record_rtt(const Context& context, const AckFields& ack
 }
 
 MemberMask LossRecovery::apply_ack(const Context& context, const AckFields& ack,
-                                   const AckResult& result) {
+                                   const AckResult& result, bool is_nic_idle) {
   const Profile& profile = *context.nic.profile;
   SendConnection& connection = context.connection;
   SentStripe& stripe = stripes_[result.stripe_id];
@@ -232,6 +234,7 @@ MemberMask LossRecovery::apply_ack(const Context& context, const AckFields& ack,
                            result.queueing_delay > convert_to_float(profile.drain_time * 3 / 4));
   resolve_members(connection, stripe,
                   ack.placed | connection.writes.find_acknowledged_members(stripe.sequence));
+  stripe.has_placed_member = stripe.has_placed_member || ack.placed != 0;
   const MemberMask unplaced = stripe.outstanding | stripe.lost;
   if (ack.status != static_cast<std::uint8_t>(WriteStatus::kOk)) {
     resolve_members(connection, stripe, unplaced);
@@ -254,8 +257,9 @@ MemberMask LossRecovery::apply_ack(const Context& context, const AckFields& ack,
     stripe.has_sibling = true;
     const Picoseconds timeout =
         rtt_.get_reorder_timeout(result.arrival_time - stripe.send_time) + profile.reorder_margin;
-    stripes_.set_timer(result.stripe_id,
-                       stripe.send_time + std::min(timeout, rtt_.get_loss_timeout(profile)));
+    stripes_.set_timer(
+        result.stripe_id,
+        stripe.send_time + std::min(timeout, get_max_age(context, stripe, is_nic_idle)));
   }
   return unplaced;
 }

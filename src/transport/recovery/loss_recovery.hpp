@@ -95,7 +95,8 @@ class LossRecovery {
   [[nodiscard]] AckResult measure_ack(const Context& context, std::uint32_t stripe_id,
                                       const AckFields& ack, bool has_nic_backlog);
   // Returns the members that the receiver has not placed.
-  MemberMask apply_ack(const Context& context, const AckFields& ack, const AckResult& result);
+  MemberMask apply_ack(const Context& context, const AckFields& ack, const AckResult& result,
+                       bool is_nic_idle);
 
   [[nodiscard]] std::optional<std::uint32_t> poll_expired_stripe(Picoseconds now) {
     return stripes_.poll_expired_stripe(now);
@@ -129,6 +130,8 @@ class LossRecovery {
                                                 float excess_delay);
 
   // loss_timers.cpp
+  [[nodiscard]] Picoseconds get_max_age(const Context& context, const SentStripe& stripe,
+                                        bool is_nic_idle) const;
   void confirm_losses(const Context& context, SentStripe& stripe, const Load& load);
   [[nodiscard]] bool await_delayed_routes(const Context& context, std::uint32_t stripe_id);
   TimeoutResult handle_overdue_stripe(const Context& context, std::uint32_t stripe_id,

@@ -52,13 +52,34 @@ LossRecovery::TimeoutResult LossRecovery::handle_timeout(const Context& context,
   if (const Picoseconds due_time =
           stripe.send_time + std::min(convert_to_duration(stripe.first_rtt) +
                                           rtt_.get_reorder_window() + profile.ack_delay,
-                                      rtt_.get_loss_timeout(profile));
+                                      get_max_age(context, stripe, load.is_nic_idle));
       stripe.has_sibling && due_time > now) {
     stripes_.set_timer(stripe_id, due_time);
     return {};
   }
   return is_past_timeout ? handle_lost_stripe(context, stripe_id, load)
                          : handle_overdue_stripe(context, stripe_id, load);
+}
+
+// The age at which a missing member is retransmitted at the latest. An idle NIC allows for only one
+// full queue, unless it has measured more.
+Picoseconds LossRecovery::get_max_age(const Context& context, const SentStripe& stripe,
+                                      bool is_nic_idle) const {
+  const Profile& profile = *context.nic.profile;
+  const Picoseconds loss_timeout = rtt_.get_loss_timeout(profile);
+  if (!is_nic_idle) {
+    return loss_timeout;
+  }
+  // The receiver acknowledges a lone packet at once, and a short one saves time on each of 4 hops.
+  const Picoseconds saved_time =
+      profile.packet_time - profile.link_rate.compute_serialization_delay(
+                                static_cast<std::uint32_t>(stripe.packet_size.decode()));
+  const Picoseconds margin = count_bits(stripe.planes) == 1
+                                 ? 2 * profile.packet_time - 4 * saved_time
+                                 : rtt_.get_ack_margin();
+  return std::min(std::max(rtt_.get_query_timeout(),
+                           context.health.get_min_rtt(profile) + profile.drain_time + margin),
+                  loss_timeout);
 }
 
 // The suspected members of `stripe` have not turned up.
@@ -77,6 +98,16 @@ bool LossRecovery::await_delayed_routes(const Context& context, std::uint32_t st
   const Picoseconds excess_delay = context.health.find_excess_delay(
       context.nic, context.connection.paths, get_member_planes(stripe.planes, stripe.outstanding),
       stripe.label);
+  // A timely member would have been acknowledged by now, so the ACK may be lost.
+  bool has_timely_member = false;
+  if (!stripe.has_placed_member && excess_delay.count() != 0) {
+    visit_planes(stripe.get_planes(stripe.outstanding), [&](std::uint32_t plane) {
+      has_timely_member |= context.health
+                               .find_excess_delay(context.nic, context.connection.paths,
+                                                  PlaneMask{1} << plane, stripe.label)
+                               .count() == 0;
+    });
+  }
   // While the connection has slack, a wait costs nothing. After that a retransmission is faster.
   const SendConnection& connection = context.connection;
   Picoseconds slack = connection.writes.has_unsent_packets()
@@ -89,7 +120,7 @@ bool LossRecovery::await_delayed_routes(const Context& context, std::uint32_t st
   const Picoseconds due_time =
       std::min(stripe.send_time + 2 * excess_delay, context.now + slack) +
       (stripe.is_delayed && slack < rtt_.get_query_timeout() ? -slack : rtt_.get_query_timeout());
-  if (excess_delay.count() == 0 || context.now >= due_time) {
+  if (excess_delay.count() == 0 || has_timely_member || context.now >= due_time) {
     return false;
   }
   if (!stripe.is_delayed) {
@@ -111,11 +142,19 @@ LossRecovery::TimeoutResult LossRecovery::handle_overdue_stripe(const Context& c
   SentStripe& stripe = stripes_[stripe_id];
   const Picoseconds jitter = stripe.timer_jitter * profile.packet_time;
   const Picoseconds reply_timeout = health.get_min_rtt(profile) + rtt_.get_ack_margin();
-  stripes_.set_timer(stripe_id,
-                     stripe.query_count == 0
-                         ? now + reply_timeout + jitter
-                         : std::min(now + reply_timeout,
-                                    stripe.send_time + rtt_.get_loss_timeout(profile) + jitter));
+  Picoseconds due_time = stripe.query_count == 0
+                             ? now + reply_timeout + jitter
+                             : std::min(now + reply_timeout,
+                                        stripe.send_time + rtt_.get_loss_timeout(profile) + jitter);
+  // An idle NIC does not wait for the reply, if it has at most two packets to repeat.
+  const bool may_repeat_early = profile.retires_planes && load.is_nic_idle &&
+                                liveness.get_stall_time(now) <= profile.loss_deadline;
+  if (may_repeat_early && stripe.query_count == 0 &&
+      count_bits(stripe.outstanding) <= (stripe.has_placed_member ? 2 : 1)) {
+    due_time =
+        std::clamp(stripe.send_time + get_max_age(context, stripe, true) + jitter, now, due_time);
+  }
+  stripes_.set_timer(stripe_id, due_time);
   const bool is_query_due = stripe.query_count < kMaxQueryCount;
   if (is_query_due) {
     ++stripe.query_count;
@@ -145,8 +184,7 @@ LossRecovery::TimeoutResult LossRecovery::handle_overdue_stripe(const Context& c
   result.query_plane_count = is_query_due ? admit_query(context, stripe, load) : 0;
   // An early retransmission costs an idle NIC nothing, and each delay is its slowest write's.
   const bool has_fault = has_recent_fault(now) || health.get_retired_link_count() != 0;
-  if (profile.retires_planes && load.is_nic_idle && !may_be_queued &&
-      liveness.get_stall_time(now) <= profile.loss_deadline &&
+  if (may_repeat_early && !may_be_queued &&
       (has_fault || (stripe.query_count > 1 && !has_overflow))) {
     // Under light load every loss ends here. A single packet's ACK takes the same route, so the
     // loss of either counts against it.
@@ -172,6 +210,9 @@ LossRecovery::TimeoutResult LossRecovery::handle_lost_stripe(const Context& cont
     result.begins_silence = true;
   } else if (has_overflow_evidence(stripe, load) || (is_whole_stripe && !profile.has_trimming)) {
     stripe.has_congestion = result.is_congestion_loss = true;
+  } else if (!is_stalled && !stripe.has_placed_member && count_bits(stripe.planes) > 1) {
+    // One lost ACK or a pause of the peer is far likelier than a loss on each member's route.
+    result.is_route_loss = true;
   } else if (!is_stalled) {
     // A stall says nothing about one route, and reports and route probes could prolong it.
     // Without trimming, the excess delay of a route may be a full queue.

@@ -22,6 +22,7 @@ struct alignas(64) SentStripe {
   float first_rtt = 0;  // Of the members that arrived first; 0 until then.
   std::uint16_t label = 0;
   std::uint16_t generation = 0;
+  CompactNumber packet_size{};  // The mean of its write, on the wire.
   MemberMask outstanding = 0;
   MemberMask lost = 0;       // Waiting for retransmission.
   MemberMask suspected = 0;  // Declared lost before the loss timeout; they may still arrive.
@@ -31,9 +32,10 @@ struct alignas(64) SentStripe {
   bool has_sibling : 1 = false;     // Most members are placed, so the others' delay is predictable.
   bool has_congestion : 1 = false;  // A full queue explains a missing member.
   bool has_lost_member : 1 = false;
-  bool is_attributed : 1 = false;     // PathHealth knows of the loss of `suspected`.
-  bool is_delayed : 1 = false;        // `outstanding` waits for routes with a known excess delay.
-  bool has_shared_plane : 1 = false;  // All members travel on `shared_plane`, in order.
+  bool has_placed_member : 1 = false;  // By an ACK of this stripe.
+  bool is_attributed : 1 = false;      // PathHealth knows of the loss of `suspected`.
+  bool is_delayed : 1 = false;         // `outstanding` waits for routes with a known excess delay.
+  bool has_shared_plane : 1 = false;   // All members travel on `shared_plane`, in order.
   std::uint8_t shared_plane = 0;
 
   // The planes that carry `members`.

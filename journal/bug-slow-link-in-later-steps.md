@@ -1,0 +1,17 @@
+# A slow or delayed link cost many times a dead one in later steps
+
+Scripts: `transport/slow-link-timer-ratchet`, `transport/delayed-port-stall`, `transport/repaired-plane-unused`. Found by an independent test of the transport.
+
+| Symptom | Cause | Fix | Now |
+| --- | --- | --- | --- |
+| One link at 100 Mbit/s: later steps took 24 times as long as with it dead | Packets left in its queue arrived after the step. Each ACK raised the idle NIC's loss timeout by a quarter | A late ACK counts only if it reports new bytes or a trimmed packet that is still missing, and a stall needs unacknowledged packets | 1.0 times |
+| 1 ms of delay on one link: no goodput for 594 us in each later step | The hold-down ended with the excess delay still known. A long write had slack for it, but its sequence range did not | The slack is at most the sequence range, and the delay ends with the hold-down | As with the link dead |
+| After 30 ms of delay on a plane, it stayed unused for three more steps | A late probe reply stopped all of the NIC's path timers for four round trips of that probe | It postpones only that plane's probes, by at most the longest hold-down | Used in the next step |
+
+In 240 random jobs beside one degraded component, 14 took over 1.2 times as long as with it dead, up to 18 times. Now 5 do, up to 1.31 times: switches at a tenth to half of their rate, and one plane that duplicates packets.
+
+A decay of the round-trip peak with idle time was not needed, and would repeat a deep buffer's spurious retransmissions in each step.
+
+## Tests
+
+`LaterStepTest`, one for each row.
