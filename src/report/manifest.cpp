@@ -27,9 +27,6 @@ std::optional<Manifest> read_manifest(const AnchoredPath& path) {
   try {
     const auto document = nlohmann::json::parse(text);
     document.at("files").get_to(manifest.names);
-    if (document.contains("initial_faults")) {
-      manifest.initial_fault_count = document["initial_faults"].get<std::size_t>();
-    }
     if (document.contains("scenario_checksum")) {
       manifest.scenario_checksum = document["scenario_checksum"].get<std::uint64_t>();
     }
@@ -47,9 +44,6 @@ void write_manifest(const AnchoredPath& path, const Manifest& manifest) {
   std::ranges::sort(names);
   names.erase(std::ranges::unique(names).begin(), names.end());
   nlohmann::json document{{"files", names}};
-  if (manifest.initial_fault_count) {
-    document["initial_faults"] = *manifest.initial_fault_count;
-  }
   if (manifest.scenario_checksum) {
     document["scenario_checksum"] = *manifest.scenario_checksum;
   }

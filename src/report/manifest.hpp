@@ -1,6 +1,5 @@
 #pragma once
 
-#include <cstddef>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -17,8 +16,6 @@ namespace spray::report {
 // Is written before the files that it lists, so some of them may not exist.
 struct Manifest {
   std::vector<std::string> names;
-  // Set once a fault is injected: the number of the faults in scenario.toml that precede it.
-  std::optional<std::size_t> initial_fault_count{};
   std::optional<std::uint64_t> scenario_checksum{};  // Of a run's scenario.toml and list files.
 };
 

@@ -34,13 +34,8 @@ void remove_run_files(const AnchoredPath& directory, std::span<const std::string
   remove_entries(directory, names);
 }
 
-Manifest make_manifest(const Scenario& scenario, std::size_t injected_count) {
-  Manifest manifest{list_output_names(scenario)};
-  manifest.scenario_checksum = compute_scenario_checksum(scenario);
-  if (injected_count != 0) {
-    manifest.initial_fault_count = scenario.faults.size() - injected_count;
-  }
-  return manifest;
+Manifest make_manifest(const Scenario& scenario) {
+  return {list_output_names(scenario), compute_scenario_checksum(scenario)};
 }
 
 // Leaves none of them if it throws.
@@ -96,19 +91,18 @@ void OutputDirectory::check_start(std::span<const std::string> output_names,
   }
 }
 
-void OutputDirectory::start_run(const Scenario& scenario, bool overwrites,
-                                std::size_t injected_count) const {
+void OutputDirectory::start_run(const Scenario& scenario, bool overwrites) const {
   try {
     check_start(list_output_names(scenario), overwrites);
     std::vector<std::string> run_files = find_run_files(path_);
     remove_results(run_files);
-    save_scenario(scenario, injected_count, std::move(run_files));
+    save_scenario(scenario, std::move(run_files));
   } catch (const std::system_error& error) {
     throw_directory_error(path_, error.what());
   }
 }
 
-void OutputDirectory::reopen_run(const Scenario& scenario, std::size_t injected_count) const {
+void OutputDirectory::reopen_run(const Scenario& scenario) const {
   const std::vector<std::string> names = list_output_names(scenario);
   const bool has_scenario = has_output_signature(path_, kResolvedScenarioName);
   for (const std::string& name : names) {
@@ -119,16 +113,15 @@ void OutputDirectory::reopen_run(const Scenario& scenario, std::size_t injected_
     }
   }
   remove_run_files(path_, names, {kSummaryName, kReportName, kSuspectsName});
-  save_scenario(scenario, injected_count, {});
+  save_scenario(scenario, {});
 }
 
 void OutputDirectory::remove_rows(const Scenario& scenario) const {
   remove_run_files(path_, list_output_names(scenario), {kWritesName, kThroughputName});
 }
 
-void OutputDirectory::save_injected_faults(const Scenario& scenario,
-                                           std::size_t injected_count) const {
-  write_manifest(path_ / kRunManifestName, make_manifest(scenario, injected_count));
+void OutputDirectory::save_injected_faults(const Scenario& scenario) const {
+  write_manifest(path_ / kRunManifestName, make_manifest(scenario));
   replace_file(path_ / kResolvedScenarioName, format_scenario(scenario));
 }
 
@@ -148,9 +141,9 @@ void OutputDirectory::remove_results(std::span<const std::string> run_files) con
 
 // The old files may be this run's only input, so they stay until the new ones are on disk.
 // scenario.toml never stands beside the list files of another scenario.
-void OutputDirectory::save_scenario(const Scenario& scenario, std::size_t injected_count,
+void OutputDirectory::save_scenario(const Scenario& scenario,
                                     std::vector<std::string> run_files) const {
-  const Manifest manifest = make_manifest(scenario, injected_count);
+  const Manifest manifest = make_manifest(scenario);
   std::erase_if(run_files, [&](const std::string& name) {
     return contains_name(manifest.names, name) || !has_entry(path_ / name);
   });

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <cstddef>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -23,8 +22,6 @@ std::optional<std::uint64_t> read_finished_failure_count(const AnchoredPath& dir
 // The locked directory of one run. It changes only the files that a run wrote there, and makes
 // every refusal before its first change. Every change is on disk when its function returns; a
 // failed system call throws std::system_error.
-//
-// `injected_count` is the number of faults at the end of `scenario` that were injected.
 class OutputDirectory {
  public:
   // As lock_output_directory.
@@ -38,16 +35,16 @@ class OutputDirectory {
   void check_start(std::span<const std::string> output_names, bool overwrites) const;
 
   // Leaves the files of `scenario` and no results. Throws InputError if that or check_start fails.
-  void start_run(const Scenario& scenario, bool overwrites, std::size_t injected_count = 0) const;
+  void start_run(const Scenario& scenario, bool overwrites) const;
 
   // For the run of `scenario` that the directory's record describes: saves `scenario`, and removes
   // the summary, which must not outlive its rows. Throws InputError if the user has put a file in
   // the place of one of the run's.
-  void reopen_run(const Scenario& scenario, std::size_t injected_count) const;
+  void reopen_run(const Scenario& scenario) const;
   // Requires reopen_run.
   void remove_rows(const Scenario& scenario) const;
 
-  void save_injected_faults(const Scenario& scenario, std::size_t injected_count) const;
+  void save_injected_faults(const Scenario& scenario) const;
 
   // Removes every file of a run, if the directory is one's.
   void remove_run() const;
@@ -57,8 +54,7 @@ class OutputDirectory {
   [[nodiscard]] bool has_coordinator_files(std::span<const std::string> run_files) const;
   void remove_results(std::span<const std::string> run_files) const;
   // Also removes those of `run_files` that `scenario` does not have.
-  void save_scenario(const Scenario& scenario, std::size_t injected_count,
-                     std::vector<std::string> run_files) const;
+  void save_scenario(const Scenario& scenario, std::vector<std::string> run_files) const;
 
   AnchoredPath path_;
 };

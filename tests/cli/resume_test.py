@@ -59,6 +59,7 @@ class SlowDamagedRecordTest(ClusterTestCase):
         for _ in ("without a record", "with the new record"):
             (self.directory / "out/summary.json").unlink(missing_ok=True)
             self.assert_undisturbed_results(self.start_spray(*RUN, "--resume"), 0, "expected.toml")
+            self.assertEqual(self.read_file("out/.spray-run"), self.read_file("last/.spray-run"))
 
     def test_a_fault_of_the_scenario_does_not_pass_for_an_injected_one(self) -> None:
         self.write_file("job.toml", SMALL_SCENARIO)

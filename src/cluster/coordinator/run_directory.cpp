@@ -12,6 +12,7 @@
 #include "cluster/coordinator/result_spool.hpp"
 #include "report/manifest.hpp"
 #include "scenario/parser.hpp"
+#include "scenario/quantity.hpp"
 #include "scenario/writer.hpp"
 
 namespace spray::cluster {
@@ -21,6 +22,11 @@ using report::compute_scenario_checksum;
 
 AnchoredPath get_record_path(const AnchoredPath& output_directory) {
   return get_cluster_directory(output_directory) / report::kRecordName;
+}
+
+// Holds the number of faults that the run started with, in case its record is lost.
+AnchoredPath get_initial_faults_path(const AnchoredPath& output_directory) {
+  return get_cluster_directory(output_directory) / report::kInitialFaultsName;
 }
 
 std::optional<StoredRecord> read_record(const AnchoredPath& output_directory) {
@@ -49,8 +55,9 @@ Scenario remove_injected_faults(Scenario scenario, std::span<const Fault> inject
 std::vector<Fault> find_injected_faults(const Scenario& saved_scenario, const Scenario& scenario,
                                         const AnchoredPath& output_directory) {
   std::size_t initial_count = saved_scenario.faults.size();
-  if (const auto manifest = report::read_manifest(output_directory / report::kRunManifestName)) {
-    initial_count = manifest->initial_fault_count.value_or(initial_count);
+  if (const auto count =
+          parse_decimal(read_regular_file(get_initial_faults_path(output_directory)))) {
+    initial_count = *count;
   } else {
     // In a directory of 0.1.0 or 0.2.0, or in a copy without the hidden files, a run with workers
     // can have been given any fault that `scenario` lacks.
@@ -189,12 +196,15 @@ RunDirectory::RunDirectory(Scenario scenario, const AnchoredPath& output_directo
 }
 
 void RunDirectory::start_run(bool overwrites) {
-  directory_.start_run(scenario_, overwrites, record_.injected_faults.size());
+  directory_.start_run(scenario_, overwrites);
   create_private_directory(get_cluster_directory(directory_.get_path()));
   writer_.emplace(scenario_, directory_.get_path());
   record_.run_id = generate_id();
   record_.scenario_checksum = compute_scenario_checksum(get_initial_scenario());
   save_record();
+  const std::string fault_count =
+      std::to_string(scenario_.faults.size() - record_.injected_faults.size());
+  replace_private_file(get_initial_faults_path(get_path()), std::as_bytes(std::span(fault_count)));
 }
 
 void RunDirectory::resume_run() {
@@ -218,7 +228,7 @@ void RunDirectory::resume_run() {
     start_run(/*overwrites=*/true);
     return;
   }
-  directory_.reopen_run(scenario_, record_.injected_faults.size());
+  directory_.reopen_run(scenario_);
   if (!stored->progress) {
     log_event(fmt::format(
         "another build of spray started the run, and its checkpoint is of no use to this one; "
@@ -311,7 +321,7 @@ void RunDirectory::commit_faults(const std::vector<Fault>& faults) {
     record_.checkpoint = {};
   }
   save_record();
-  directory_.save_injected_faults(scenario_, record_.injected_faults.size());
+  directory_.save_injected_faults(scenario_);
 }
 
 void RunDirectory::write_summary(report::RunStatus status, std::uint32_t worker_count,
