@@ -137,6 +137,20 @@ class SlowPartitionTest(ClusterTestCase):
     def test_a_cut_between_workers_that_the_coordinator_does_not_see(self) -> None:
         self.cut_off_from_peers(drops_requests=True)
 
+    def test_the_only_holder_of_the_images_is_cut_off_from_the_other_workers(self) -> None:
+        coordinator = self.start_coordinator(3, SHORT_TIMEOUT)
+        for index in range(2):
+            self.start_worker(index, max_file_blocks=0)
+        self.wait_for_status("workers: 2")
+        port = self.reserve_port()
+        proxy = self.start_proxy(("127.0.0.2", port), port)
+        self.start_worker(2, f"--listen=127.0.0.1:{port}", "--advertise=127.0.0.2")
+        coordinator.wait_for_log(r"checkpoint \d+ at")
+        proxy.drops_requests = proxy.drops_replies = True
+        coordinator.wait_for_log("worker 2 .* is quarantined")
+        self.assert_undisturbed_results(coordinator, 1)
+        self.assertEqual(coordinator.log.count("starts at 0us"), 1, coordinator.log)
+
     def test_a_one_way_cut_between_workers(self) -> None:
         self.cut_off_from_peers(drops_requests=False)
 

@@ -207,12 +207,13 @@ TEST_F(FailedRestoreTest, QuarantinesNoWorkerIfTheHoldersAreLost) {
   EXPECT_EQ(membership.get_worker(0).quarantine_count, 0);
 }
 
-TEST_F(FailedRestoreTest, RestartsFromTimeZeroIfTheOnlyPossibleOwnerFailsTwice) {
+TEST_F(FailedRestoreTest, TheOnlyPossibleOwnerGetsItsImageThroughTheCoordinator) {
   take_checkpoint(0);
   fail_restore({1, 2});
   EXPECT_EQ(driver.get_plan().checkpoint.time, 100us);
-  fail_restore({1, 2});
-  EXPECT_EQ(driver.get_plan().checkpoint.time, 0us);
+  EXPECT_EQ(driver.get_plan().members[0].id, 0);
+  EXPECT_TRUE(driver.get_plan().image_holders[0].empty());  // It cannot fail in the same way again.
+  EXPECT_EQ(get_image_storages(), (std::set<std::uint64_t>{1, 2}));
 }
 
 }  // namespace

@@ -36,16 +36,41 @@ EpochDriver::EpochDriver(RunDirectory& directory, Membership& membership, RunDem
     : directory_(directory),
       membership_(membership),
       planner_(membership, std::move(demand), directory.get_record().run_id, policy),
-      checkpoints_(checkpoint_interval, directory.get_record().checkpoint.sequence),
+      checkpoints_(checkpoint_interval,
+                   std::max(directory.get_record().checkpoint.sequence,
+                            directory.get_record().fallback_checkpoint.sequence)),
       injections_(directory),
       replicas_(plan_, membership, planner_, std::bind_front(&EpochDriver::handle_takeover, this)) {
 }
 
 std::optional<Plan> EpochDriver::propose_plan(Clock::time_point now) const {
-  return planner_.propose_plan(directory_.get_record().checkpoint, plan_, now);
+  const RunRecord& record = directory_.get_record();
+  std::optional<Plan> plan = planner_.propose_plan(record.checkpoint, plan_, now);
+  if (plan && plan->checkpoint.sequence == 0 && record.fallback_checkpoint.sequence != 0) {
+    return planner_.propose_plan(record.fallback_checkpoint, plan_, now);
+  }
+  return plan;
+}
+
+void EpochDriver::judge_losses(Clock::time_point now) {
+  // The loss of every member has its cause at the coordinator.
+  if (std::ranges::all_of(plan_.members, [this](const PlanMember& member) {
+        return lost_worker_ids_.contains(member.id);
+      })) {
+    membership_.reset_loss_counts();
+  }
+  for (const std::uint64_t id : membership_.quarantine_flapping_workers(now)) {
+    const WorkerRecord& worker = membership_.get_worker(id);
+    log_event(fmt::format("{} is quarantined: it was lost repeatedly between two checkpoints",
+                          worker.format_name()));
+    if (worker.quarantine_count == 1) {  // No earlier attempt has lacked it.
+      fruitless_epoch_count_ = 0;
+    }
+  }
 }
 
 bool EpochDriver::start_epoch(Clock::time_point now) {
+  judge_losses(now);
   std::optional<Plan> plan = propose_plan(now);
   if (!plan) {
     return false;
@@ -73,6 +98,9 @@ void EpochDriver::adopt_plan(Plan plan, Clock::time_point now) {
   step_reports_.clear();
   stuck_reports_.clear();
   failed_links_.clear();
+  lost_worker_ids_.clear();
+  image_relay_.drop_requests();
+  deadlock_detector_.start_epoch();
   replicas_.start_epoch();
   checkpoints_.predict_pause(planner_.compute_max_thread_memory_size(plan_));
   checkpoints_.start_epoch(plan_, is_recovery, now);
@@ -114,10 +142,16 @@ void EpochDriver::end_epoch() {
 void EpochDriver::handle_tick(Clock::time_point now) {
   replicas_.update_suspicions();
   replicas_.cancel_overdue_handovers(now);
+  image_relay_.handle_tick(now);
   if (!failed_links_.empty() || has_restore_failed_) {
     if (now >= link_verdict_time_ || failed_links_.empty()) {
       judge_failed_links(now);
     }
+    return;
+  }
+  if (deadlock_detector_.poll_deadlock(now)) {
+    log_event("every owner waits for another");
+    end_epoch();
     return;
   }
   if (!directives_.poll_readiness()) {
@@ -145,8 +179,9 @@ void EpochDriver::judge_failed_links(Clock::time_point now) {
     log_event(
         fmt::format("{} link failures; the first: {}", failed_links_.size(), first_link_failure_));
   }
-  const std::vector<std::uint64_t> ids =
-      membership_.quarantine_link_ends(std::exchange(failed_links_, {}), now);
+  const std::vector<std::uint64_t> ids = membership_.quarantine_link_ends(
+      std::exchange(failed_links_, {}), now,
+      [&](std::uint64_t id) { return planner_.is_required(id, plan_, now); });
   for (const std::uint64_t id : ids) {
     log_event(fmt::format("{} is quarantined", membership_.get_worker(id).format_name()));
   }
@@ -160,6 +195,13 @@ void EpochDriver::handle_worker_loss(std::uint64_t worker_id) {
   std::erase_if(failed_links_, [worker_id](const WorkerPair& link) {
     return link.first == worker_id || link.second == worker_id;
   });
+  lost_worker_ids_.insert(worker_id);
+  image_relay_.handle_worker_loss(worker_id);
+  if (is_running_ && std::ranges::any_of(plan_.replicas, [&](const Replica& replica) {
+        return plan_.members[replica.member].id == worker_id;
+      })) {
+    ++membership_.get_worker(worker_id).loss_count;
+  }
   if (is_running_ && !replicas_.remove_worker(worker_id)) {
     end_epoch();
   }
@@ -182,19 +224,23 @@ void EpochDriver::handle_worker_join(Clock::time_point now) {
   if (is_running_ && serves_clients_) {
     return;
   }
-  if (incomplete_checkpoint_.sequence != 0) {
-    const std::optional<Plan> plan = planner_.propose_plan(incomplete_checkpoint_, plan_, now);
+  if (const Checkpoint& checkpoint = retention_.get_incomplete_checkpoint();
+      checkpoint.sequence != 0) {
+    const std::optional<Plan> plan = planner_.propose_plan(checkpoint, plan_, now);
     if (plan && plan->checkpoint.sequence != 0) {
-      directory_.commit_checkpoint(std::exchange(incomplete_checkpoint_, {}));
+      retention_.commit_incomplete_checkpoint();
     }
   }
-  const Checkpoint& checkpoint = directory_.get_record().checkpoint;
-  if (!is_running_ ||
-      checkpoint.time <= std::max(plan_.checkpoint.time, get_owner_worker(0).progress.time)) {
+  if (!is_running_) {
+    return;
+  }
+  const RunRecord& record = directory_.get_record();
+  const Picoseconds time = std::max(plan_.checkpoint.time, get_owner_worker(0).progress.time);
+  if (std::max(record.checkpoint.time, record.fallback_checkpoint.time) <= time) {
     return;
   }
   std::optional<Plan> plan = propose_plan(now);
-  if (plan && plan->checkpoint.sequence != 0) {
+  if (plan && plan->checkpoint.time > time) {
     adopt_plan(std::move(*plan), now);
   }
 }
@@ -214,6 +260,10 @@ WorkerRecord& EpochDriver::get_owner_worker(std::uint32_t rank) const {
 
 void EpochDriver::handle_report(std::uint64_t worker_id, std::uint64_t report_tag,
                                 ReportBody body) {
+  if (auto* const reply = std::get_if<RelayedImage>(&body)) {  // Its holder needs no role.
+    image_relay_.handle_image(worker_id, std::move(*reply));
+    return;
+  }
   const std::optional<std::uint32_t> member = replicas_.find_reporter(worker_id, report_tag);
   if (!is_running_ || !member) {
     return;
@@ -313,20 +363,17 @@ void EpochDriver::handle_body(const Replica& replica, CheckpointSaved report) {
 }
 
 void EpochDriver::replace_checkpoint(const Checkpoint& checkpoint) {
-  if (directory_.get_record().checkpoint.time > incomplete_checkpoint_.time) {
-    incomplete_checkpoint_ = directory_.get_record().checkpoint;
+  for (const RemoveImages& removal : retention_.add_checkpoint(checkpoint)) {
+    send_to_members(removal);
   }
-  if (incomplete_checkpoint_.time <= checkpoint.time) {
-    incomplete_checkpoint_ = {};
+  if (checkpoint.time > plan_.checkpoint.time) {
+    fruitless_epoch_count_ = 0;
+    membership_.reset_loss_counts();
   }
-  directory_.commit_checkpoint(checkpoint);
-  const std::uint64_t kept_sequence = incomplete_checkpoint_.sequence;
-  if (kept_sequence != 0) {
-    send_to_members(RemoveImages{kept_sequence + 1, checkpoint.sequence});
+  // Another failed jump to the incomplete checkpoint would interrupt the run for nothing.
+  if (retention_.get_incomplete_checkpoint().sequence == 0) {
+    membership_.reset_failed_transfer_counts();
   }
-  const std::uint64_t first_sequence = kept_sequence != 0 ? kept_sequence : checkpoint.sequence;
-  membership_.forget_images_before(first_sequence);
-  send_to_members(RemoveImages{0, first_sequence});
 }
 
 void EpochDriver::measure_speeds() {
@@ -348,7 +395,7 @@ bool EpochDriver::rebalance_leaves(double checkpoint_seconds, Clock::time_point 
   const bool is_backing_off = checkpoints_until_rebalance_ != 0;
   checkpoints_until_rebalance_ -= is_backing_off ? 1 : 0;
   std::optional<Plan> plan = propose_plan(now);
-  if (!plan || plan->checkpoint.sequence == 0) {
+  if (!plan || plan->checkpoint.sequence != plan_.checkpoint.sequence) {
     return false;
   }
   // Unless many more workers would own leaves, spares can give the gain without a rollback.
@@ -374,7 +421,7 @@ void EpochDriver::handle_body(const Replica& /*replica*/, const FaultsInjected& 
     return;
   }
   if (!report.faults.empty()) {
-    incomplete_checkpoint_ = {};  // Its state lacks these faults.
+    retention_.drop_incomplete_checkpoint();  // Its state lacks these faults.
   }
   injections_.commit_faults(report);
 }
@@ -428,6 +475,10 @@ void EpochDriver::add_failed_link(std::uint32_t member, std::uint32_t peer_membe
   failed_links_.emplace(reporter.description.id, peer.description.id);
 }
 
+void EpochDriver::handle_body(const Replica& replica, const ImageRequest& report) {
+  image_relay_.add_request(replicas_.get_worker(replica.member).channel, report.id);
+}
+
 // The checkpoint stays recorded, because a holder that is lost or unreachable may return.
 void EpochDriver::handle_body(const Replica& replica, const RestoreFailed& report) {
   SPRAY_CHECK(report.leaf < plan_.image_holders.size());
@@ -445,12 +496,7 @@ void EpochDriver::handle_body(const Replica& replica, const RestoreFailed& repor
                         reporter.format_name(), unreachable_holders.size(), report.leaf));
   for (const std::uint32_t member : plan_.image_holders[report.leaf]) {
     const WorkerRecord& holder = replicas_.get_worker(member);
-    const bool lacks_image = std::ranges::count(unreachable_holders, member) == 0;
-    // A quarantined worker is a member only if the run needs its memory. Another quarantine would
-    // then lead to the same plan, and to the same failure.
-    const bool is_link_required =
-        std::max(reporter.quarantine_end, holder.quarantine_end) > Clock::now();
-    if (lacks_image || is_link_required) {
+    if (std::ranges::count(unreachable_holders, member) == 0) {
       membership_.forget_image(holder.description.storage_id, plan_.get_image_id(report.leaf));
     } else if (holder.channel) {  // A lost holder needs no quarantine.
       add_failed_link(replica.member, member, "no reply to a request for a checkpoint image");

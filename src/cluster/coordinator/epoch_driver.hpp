@@ -6,8 +6,11 @@
 #include <string>
 #include <vector>
 
+#include "cluster/coordinator/checkpoint_retention.hpp"
 #include "cluster/coordinator/checkpoint_schedule.hpp"
+#include "cluster/coordinator/deadlock_detector.hpp"
 #include "cluster/coordinator/directive_sequencer.hpp"
+#include "cluster/coordinator/image_relay.hpp"
 #include "cluster/coordinator/injection_queue.hpp"
 #include "cluster/coordinator/planner.hpp"
 #include "cluster/coordinator/replica_set.hpp"
@@ -53,6 +56,7 @@ class EpochDriver {
  private:
   void adopt_plan(Plan plan, Clock::time_point now);
   void replace_checkpoint(const Checkpoint& checkpoint);
+  void judge_losses(Clock::time_point now);
   // Returns whether it has started an epoch.
   bool rebalance_leaves(double checkpoint_seconds, Clock::time_point now);
   void end_epoch();
@@ -77,6 +81,9 @@ class EpochDriver {
   void handle_body(const Replica& replica, const ReplayFinished& report);
   void handle_body(const Replica& replica, const ReplayFailed& report);
   void handle_body(const Replica& replica, const HistoryDiverged& report);
+  void handle_body(const Replica& replica, const ImageRequest& report);
+  // See handle_report.
+  void handle_body(const Replica& /*replica*/, const RelayedImage& /*report*/) {}
   // For ClientService.
   void handle_body(const Replica& /*replica*/, const ClientReport& /*report*/) {}
 
@@ -90,13 +97,14 @@ class EpochDriver {
   std::uint32_t rebalance_backoff_ = 0;  // In checkpoints.
   std::uint32_t checkpoints_until_rebalance_ = 0;
   Picoseconds max_time_{0};  // The furthest that any epoch has come.
-  // A checkpoint ahead of the recorded one, with images that only lost workers hold. They may
-  // return, so its other images stay until the run has overtaken it. Sequence 0: there is none.
-  Checkpoint incomplete_checkpoint_;
+  CheckpointRetention retention_{directory_, membership_};
+  ImageRelay image_relay_{membership_};
 
   Plan plan_;
   ReplicaSet replicas_;
   DirectiveSequencer directives_{plan_, replicas_};
+  DeadlockDetector deadlock_detector_{plan_, membership_};
+  std::set<std::uint64_t> lost_worker_ids_;  // Since the start of the last epoch.
   bool serves_clients_ = false;
   bool is_running_ = false;
   std::map<std::uint32_t, std::map<std::uint32_t, StepFinished>>

@@ -11,6 +11,7 @@ namespace {
 constexpr int kKeepalivesPerTimeout = 4;
 constexpr int kQuarantineInTimeouts = 10;
 constexpr std::uint32_t kMaxDoublingCount = 6;
+constexpr std::uint32_t kFlappingLossCount = 3;
 
 int compute_backoff_factor(std::uint32_t failure_count) {
   return 1 << std::min(failure_count, kMaxDoublingCount);
@@ -27,10 +28,12 @@ WorkerRecord& Membership::add_worker(const JoinRequest& request, ChannelPointer 
   const auto [entry, is_new] = workers_.try_emplace(request.worker.id);
   WorkerRecord& worker = entry->second;
   SPRAY_CHECK(!worker.channel);
+  worker.description = request.worker;
+  worker.has_successor = false;
   if (is_new) {
     worker.number = static_cast<std::uint32_t>(workers_.size() - 1);
+    inherit_history(worker);
   }
-  worker.description = request.worker;
   // A connected worker with the same directory may have stored images since the list was made.
   if (std::ranges::none_of(workers_, [&](const auto& other) {
         return other.second.channel &&
@@ -46,6 +49,28 @@ WorkerRecord& Membership::add_worker(const JoinRequest& request, ChannelPointer 
     record_image(request.worker.storage_id, image);
   }
   return worker;
+}
+
+void Membership::inherit_history(WorkerRecord& worker) {
+  WorkerRecord* predecessor = nullptr;
+  for (auto& [id, other] : workers_) {
+    if (&other != &worker && !other.channel && !other.has_successor &&
+        other.description.storage_id == worker.description.storage_id &&
+        (predecessor == nullptr || other.number > predecessor->number)) {
+      predecessor = &other;
+    }
+  }
+  if (predecessor == nullptr) {
+    return;
+  }
+  predecessor->has_successor = true;
+  worker.loss_count = std::exchange(predecessor->loss_count, 0);
+  worker.failed_transfer_count = predecessor->failed_transfer_count;
+  if (predecessor->is_flapping) {
+    worker.is_flapping = true;
+    worker.quarantine_count = predecessor->quarantine_count;
+    worker.quarantine_end = predecessor->quarantine_end;
+  }
 }
 
 void Membership::remove_worker(std::uint64_t id, CloseReason reason) {
@@ -83,29 +108,77 @@ PlanMember Membership::make_plan_member(const WorkerRecord& worker) const {
           get_liveness(worker)};
 }
 
-std::vector<std::uint64_t> Membership::quarantine_link_ends(std::set<WorkerPair> failed_links,
-                                                            Clock::time_point now) {
+void Membership::quarantine_worker(WorkerRecord& worker, bool is_flapping, Clock::time_point now) {
+  worker.is_flapping = is_flapping;
+  worker.quarantine_end = now + kQuarantineInTimeouts * worker_timeout_ *
+                                    compute_backoff_factor(worker.quarantine_count++);
+}
+
+std::vector<std::uint64_t> Membership::quarantine_link_ends(
+    std::set<WorkerPair> failed_links, Clock::time_point now,
+    const std::function<bool(std::uint64_t id)>& is_required) {
+  std::erase_if(link_quarantine_ends_, [now](const auto& entry) { return entry.second <= now; });
   std::vector<std::uint64_t> quarantined_ids;
+  std::set<std::uint64_t> required_ids;
   while (!failed_links.empty()) {
     // Greedy vertex cover. A tie goes to the repeat offender, then to the end that did not answer.
-    std::map<std::uint64_t, std::array<std::uint32_t, 3>> scores;
+    std::map<std::uint64_t, std::array<std::uint32_t, 4>> scores;
     for (const auto& [reporter, peer] : failed_links) {
       for (const std::uint64_t id : {reporter, peer}) {
-        ++scores[id][0];
-        scores[id][1] = get_worker(id).quarantine_count;
+        scores[id][0] = required_ids.contains(id) ? 0 : 1;
+        ++scores[id][1];
+        scores[id][2] = get_worker(id).quarantine_count;
       }
-      ++scores[peer][2];
+      ++scores[peer][3];
     }
     const std::uint64_t id =
         std::ranges::max_element(scores, {}, [](const auto& entry) { return entry.second; })->first;
+    if (!required_ids.contains(id) && is_required && is_required(id)) {
+      required_ids.insert(id);
+      continue;
+    }
     WorkerRecord& worker = get_worker(id);
-    worker.quarantine_end = now + kQuarantineInTimeouts * worker_timeout_ *
-                                      compute_backoff_factor(worker.quarantine_count++);
+    quarantine_worker(worker, /*is_flapping=*/false, now);
     quarantined_ids.push_back(id);
-    std::erase_if(failed_links,
-                  [id](const WorkerPair& link) { return link.first == id || link.second == id; });
+    std::erase_if(failed_links, [&](const WorkerPair& link) {
+      if (link.first != id && link.second != id) {
+        return false;
+      }
+      link_quarantine_ends_[std::minmax(link.first, link.second)] = worker.quarantine_end;
+      return true;
+    });
   }
   return quarantined_ids;
+}
+
+bool Membership::has_failed_link(std::uint64_t id, std::uint64_t other_id,
+                                 Clock::time_point now) const {
+  const auto entry = link_quarantine_ends_.find(std::minmax(id, other_id));
+  return entry != link_quarantine_ends_.end() && entry->second > now;
+}
+
+std::vector<std::uint64_t> Membership::quarantine_flapping_workers(Clock::time_point now) {
+  std::vector<std::uint64_t> quarantined_ids;
+  for (auto& [id, worker] : workers_) {
+    if (worker.loss_count >= kFlappingLossCount) {
+      worker.loss_count = 0;
+      quarantine_worker(worker, /*is_flapping=*/true, now);
+      quarantined_ids.push_back(id);
+    }
+  }
+  return quarantined_ids;
+}
+
+void Membership::reset_loss_counts() {
+  for (auto& [id, worker] : workers_) {
+    worker.loss_count = 0;
+  }
+}
+
+void Membership::reset_failed_transfer_counts() {
+  for (auto& [id, worker] : workers_) {
+    worker.failed_transfer_count = 0;
+  }
 }
 
 void Membership::record_image(std::uint64_t storage_id, const ImageId& image) {
@@ -116,9 +189,10 @@ void Membership::forget_image(std::uint64_t storage_id, const ImageId& image) {
   image_storages_[image].erase(storage_id);
 }
 
-void Membership::forget_images_before(std::uint64_t sequence) {
-  std::erase_if(image_storages_,
-                [&](const auto& entry) { return entry.first.sequence < sequence; });
+void Membership::forget_images(std::uint64_t first_sequence, std::uint64_t end_sequence) {
+  std::erase_if(image_storages_, [&](const auto& entry) {
+    return entry.first.sequence >= first_sequence && entry.first.sequence < end_sequence;
+  });
 }
 
 const std::set<std::uint64_t>& Membership::get_image_storages(const ImageId& image) const {

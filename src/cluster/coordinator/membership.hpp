@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <optional>
 #include <set>
@@ -19,11 +20,17 @@ struct WorkerRecord {
   std::uint32_t timeout_count = 0;
   std::uint32_t quarantine_count = 0;
   Clock::time_point quarantine_end;
+  bool is_flapping = false;      // The last quarantine was for its losses, not for a link.
+  std::uint32_t loss_count = 0;  // While it ran a replica, since the last checkpoint.
+  std::uint32_t failed_transfer_count = 0;  // Of images to the coordinator.
+  bool has_successor = false;               // A later process has taken over its history.
   WorkerProgress progress;
   // As an owner, relative to the median worker. It replaces the benchmark's speed.
   std::optional<double> measured_speed;
 
   [[nodiscard]] std::string format_name() const;
+  // False once it has failed twice to send one, so that the run does not wait for it for ever.
+  [[nodiscard]] bool offers_images() const { return failed_transfer_count < 2; }
 };
 
 using WorkerPair = std::pair<std::uint64_t, std::uint64_t>;
@@ -33,7 +40,8 @@ class Membership {
  public:
   explicit Membership(Milliseconds worker_timeout) : worker_timeout_(worker_timeout) {}
 
-  // A worker that joins again keeps its number and its history.
+  // A worker that joins again keeps its number and its history. A new one with the state directory
+  // of a lost one counts as its restart, and takes over the history of its losses.
   WorkerRecord& add_worker(const JoinRequest& request, ChannelPointer channel);
   void remove_worker(std::uint64_t id, CloseReason reason);
 
@@ -54,20 +62,34 @@ class Membership {
   [[nodiscard]] PlanMember make_plan_member(const WorkerRecord& worker) const;
 
   // Quarantines few workers that together are an end of each of `failed_links`, each for twice as
-  // long as the last time. Returns their ids.
-  std::vector<std::uint64_t> quarantine_link_ends(std::set<WorkerPair> failed_links,
-                                                  Clock::time_point now);
+  // long as the last time. A worker that `is_required` is chosen only if its peer is required too.
+  // Returns their ids.
+  std::vector<std::uint64_t> quarantine_link_ends(
+      std::set<WorkerPair> failed_links, Clock::time_point now,
+      const std::function<bool(std::uint64_t id)>& is_required = {});
+  // Whether a link between the two has caused a quarantine that still lasts.
+  [[nodiscard]] bool has_failed_link(std::uint64_t id, std::uint64_t other_id,
+                                     Clock::time_point now) const;
+
+  // Quarantines the workers with a high `loss_count`, and returns their ids.
+  std::vector<std::uint64_t> quarantine_flapping_workers(Clock::time_point now);
+  void reset_loss_counts();
+  void reset_failed_transfer_counts();
 
   void record_image(std::uint64_t storage_id, const ImageId& image);
   void forget_image(std::uint64_t storage_id, const ImageId& image);
-  void forget_images_before(std::uint64_t sequence);
+  void forget_images(std::uint64_t first_sequence, std::uint64_t end_sequence);
   // The storage ids of the disks that hold `image`, whether or not a worker can reach them now.
   [[nodiscard]] const std::set<std::uint64_t>& get_image_storages(const ImageId& image) const;
 
  private:
+  void inherit_history(WorkerRecord& worker);
+  void quarantine_worker(WorkerRecord& worker, bool is_flapping, Clock::time_point now);
+
   Milliseconds worker_timeout_;
   std::map<std::uint64_t, WorkerRecord> workers_;
   std::size_t connected_count_ = 0;
+  std::map<WorkerPair, Clock::time_point> link_quarantine_ends_;  // The lower id first.
   std::map<ImageId, std::set<std::uint64_t>> image_storages_;
 };
 

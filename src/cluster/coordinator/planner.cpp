@@ -135,16 +135,63 @@ RunDemand estimate_run_demand(const engine::Model& model) {
 
 std::optional<Plan> Planner::propose_plan(const Checkpoint& checkpoint, const Plan& previous_plan,
                                           Clock::time_point now) const {
-  const Workers connected_workers = membership_.list_connected_workers();
-  Workers healthy_workers = connected_workers;
-  std::erase_if(healthy_workers,
-                [now](const auto* worker) { return worker->quarantine_end > now; });
-  auto plan = propose_plan_for(healthy_workers, checkpoint, previous_plan);
-  return plan ? plan : propose_plan_for(connected_workers, checkpoint, previous_plan);
+  Workers workers = list_healthy_workers(now);
+  if (auto plan = propose_plan_for(workers, checkpoint, previous_plan, now)) {
+    return plan;
+  }
+  Workers quarantined_workers = membership_.list_connected_workers();
+  std::erase_if(quarantined_workers,
+                [now](const auto* worker) { return worker->quarantine_end <= now; });
+  if (quarantined_workers.empty()) {
+    return std::nullopt;
+  }
+  if (auto plan = propose_plan_for(list_linked_workers(now), checkpoint, previous_plan, now)) {
+    return plan;
+  }
+  // The cause of the quarantine that ends first is the likeliest to be gone.
+  std::ranges::stable_sort(quarantined_workers, {}, &WorkerRecord::quarantine_end);
+  for (const WorkerRecord* worker : quarantined_workers) {
+    workers.push_back(worker);
+    if (auto plan = propose_plan_for(workers, checkpoint, previous_plan, now)) {
+      return plan;
+    }
+  }
+  return std::nullopt;
+}
+
+bool Planner::is_required(std::uint64_t worker_id, const Plan& previous_plan,
+                          Clock::time_point now) const {
+  Workers workers = list_healthy_workers(now);
+  std::erase(workers, &membership_.get_worker(worker_id));
+  return !propose_plan_for(workers, {}, previous_plan, now);
+}
+
+Planner::Workers Planner::list_healthy_workers(Clock::time_point now) const {
+  Workers workers = membership_.list_connected_workers();
+  std::erase_if(workers, [now](const auto* worker) { return worker->quarantine_end > now; });
+  return workers;
+}
+
+Planner::Workers Planner::list_linked_workers(Clock::time_point now) const {
+  Workers candidates = membership_.list_connected_workers();
+  std::ranges::stable_sort(candidates, std::greater{},
+                           [](const auto* worker) { return worker->description.memory_size; });
+  Workers workers;
+  for (const WorkerRecord* candidate : candidates) {
+    const auto is_cut_off = [&](const WorkerRecord* worker) {
+      return membership_.has_failed_link(candidate->description.id, worker->description.id, now);
+    };
+    if (!(candidate->is_flapping && candidate->quarantine_end > now) &&
+        std::ranges::none_of(workers, is_cut_off)) {
+      workers.push_back(candidate);
+    }
+  }
+  return workers;
 }
 
 std::optional<Plan> Planner::propose_plan_for(const Workers& workers, const Checkpoint& checkpoint,
-                                              const Plan& previous_plan) const {
+                                              const Plan& previous_plan,
+                                              Clock::time_point now) const {
   if (workers.empty()) {
     return std::nullopt;
   }
@@ -195,7 +242,16 @@ std::optional<Plan> Planner::propose_plan_for(const Workers& workers, const Chec
     return indices;
   };
   plan.leaf_owners = convert_to_ranks(assignment->leaf_workers);
-  std::ranges::transform(holders, std::back_inserter(plan.image_holders), convert_to_ranks);
+  // The links of a quarantined worker are not relied on: the coordinator relays those images.
+  const auto is_quarantined = [&](std::uint32_t index) {
+    return workers[index]->quarantine_end > now;
+  };
+  for (std::size_t leaf = 0; leaf < holders.size(); ++leaf) {
+    std::erase_if(holders[leaf], [&](std::uint32_t holder) {
+      return is_quarantined(holder) || is_quarantined(assignment->leaf_workers[leaf]);
+    });
+    plan.image_holders.push_back(convert_to_ranks(holders[leaf]));
+  }
   if (!holders.empty()) {
     plan.checkpoint = checkpoint;
   }
@@ -279,20 +335,28 @@ std::vector<WorkerCapacity> Planner::compute_capacities(const Workers& workers) 
 Planner::IndexLists Planner::find_image_holders(const Workers& workers,
                                                 const Checkpoint& checkpoint) const {
   std::map<std::uint64_t, std::uint32_t> storage_workers;
+  std::set<std::uint64_t> offered_storages;
   for (std::uint32_t index = 0; index < workers.size(); ++index) {
     storage_workers.emplace(workers[index]->description.storage_id, index);
+  }
+  for (const WorkerRecord* worker : membership_.list_connected_workers()) {
+    if (worker->offers_images()) {
+      offered_storages.insert(worker->description.storage_id);
+    }
   }
   IndexLists holders;
   for (const std::uint64_t checksum : checkpoint.image_checksums) {
     std::vector<std::uint32_t>& leaf_holders = holders.emplace_back();
+    bool is_offered = false;
     for (const std::uint64_t storage_id :
          membership_.get_image_storages({run_id_, checkpoint.sequence, checksum})) {
+      is_offered |= offered_storages.contains(storage_id);
       const auto entry = storage_workers.find(storage_id);
       if (entry != storage_workers.end() && leaf_holders.size() < kMaxListedHolderCount) {
         leaf_holders.push_back(entry->second);
       }
     }
-    if (leaf_holders.empty()) {
+    if (!is_offered) {
       return {};
     }
   }

@@ -48,12 +48,17 @@ class Planner {
   Planner(const Membership& membership, RunDemand demand, std::uint64_t run_id, PlanPolicy policy)
       : membership_(membership), demand_(std::move(demand)), run_id_(run_id), policy_(policy) {}
 
-  // Starts from `checkpoint` if the members hold all its images, else from time 0. Uses quarantined
-  // workers only if the others lack the memory. Returns nothing if all of them together do. Leaves
-  // injected_faults and committed_step_count unset.
+  // Starts from `checkpoint` if the connected workers hold all its images, else from time 0. Uses
+  // quarantined workers only if the others lack the memory, and then avoids the failed links if it
+  // can. Returns nothing if all workers together lack it. Leaves injected_faults and
+  // committed_step_count unset.
   [[nodiscard]] std::optional<Plan> propose_plan(const Checkpoint& checkpoint,
                                                  const Plan& previous_plan,
                                                  Clock::time_point now) const;
+
+  // Whether the other workers that are not quarantined lack the memory.
+  [[nodiscard]] bool is_required(std::uint64_t worker_id, const Plan& previous_plan,
+                                 Clock::time_point now) const;
 
   // The expected time of the plan's slowest owner, in an arbitrary unit.
   [[nodiscard]] double estimate_makespan(const Plan& plan) const;
@@ -84,7 +89,11 @@ class Planner {
 
   [[nodiscard]] std::optional<Plan> propose_plan_for(const Workers& workers,
                                                      const Checkpoint& checkpoint,
-                                                     const Plan& previous_plan) const;
+                                                     const Plan& previous_plan,
+                                                     Clock::time_point now) const;
+  [[nodiscard]] Workers list_healthy_workers(Clock::time_point now) const;
+  // Workers without a failed link between any two, chosen by their memory.
+  [[nodiscard]] Workers list_linked_workers(Clock::time_point now) const;
   [[nodiscard]] std::size_t count_reserved_spares(std::size_t worker_count) const;
   [[nodiscard]] std::uint32_t count_owner_threads(const Plan& plan) const;
   [[nodiscard]] Workers list_members(const Plan& plan) const;
@@ -92,7 +101,8 @@ class Planner {
   [[nodiscard]] std::vector<WorkerCapacity> compute_capacities(const Workers& workers) const;
   [[nodiscard]] std::optional<Assignment> assign_leaves_with_spares(
       std::span<const LeafDemand> leaves, const std::vector<WorkerCapacity>& capacities) const;
-  // Indices into `workers`, by leaf; empty unless every leaf has a holder.
+  // Indices into `workers`, by leaf; empty unless each leaf has a connected holder, which need not
+  // be one of `workers`.
   [[nodiscard]] IndexLists find_image_holders(const Workers& workers,
                                               const Checkpoint& checkpoint) const;
 

@@ -306,8 +306,9 @@ void RunDirectory::commit_step(std::vector<StepFinished> reports) {
                                  [&] { writer_->add_step(load_chunk); });
 }
 
-void RunDirectory::commit_checkpoint(Checkpoint checkpoint) {
+void RunDirectory::commit_checkpoint(Checkpoint checkpoint, Checkpoint fallback_checkpoint) {
   record_.checkpoint = std::move(checkpoint);
+  record_.fallback_checkpoint = std::move(fallback_checkpoint);
   save_record();
 }
 
@@ -316,9 +317,11 @@ void RunDirectory::commit_faults(const std::vector<Fault>& faults) {
     list->insert(list->end(), faults.begin(), faults.end());
   }
   // Only an epoch that started before the checkpoint can inject a fault before it.
-  if (get_first_effect_time(std::ranges::min(faults, {}, get_first_effect_time)) <
-      record_.checkpoint.fault_horizon) {
-    record_.checkpoint = {};
+  for (Checkpoint* checkpoint : {&record_.checkpoint, &record_.fallback_checkpoint}) {
+    if (get_first_effect_time(std::ranges::min(faults, {}, get_first_effect_time)) <
+        checkpoint->fault_horizon) {
+      *checkpoint = {};
+    }
   }
   save_record();
   directory_.save_injected_faults(scenario_);

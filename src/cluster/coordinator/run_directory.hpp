@@ -69,7 +69,7 @@ class RunDirectory {
   void count_restart() { ++record_.restart_count; }
 
   // These return when the record is on disk.
-  void commit_checkpoint(Checkpoint checkpoint);
+  void commit_checkpoint(Checkpoint checkpoint, Checkpoint fallback_checkpoint = {});
   void commit_faults(const std::vector<Fault>& faults);
   void write_summary(report::RunStatus status, std::uint32_t worker_count,
                      const report::ControlResults* control = nullptr);

@@ -30,6 +30,8 @@ struct RunInputs {
 struct RunProgress {
   Picoseconds min_fault_start{0};  // An earlier fault could change a committed step.
   Checkpoint checkpoint;
+  // The last one with two copies of each image, if `checkpoint` has fewer. Otherwise sequence 0.
+  Checkpoint fallback_checkpoint;
   std::uint32_t restart_count = 0;
   double wall_seconds = 0.0;
   std::uint64_t peak_rss_size = 0;
@@ -37,7 +39,8 @@ struct RunProgress {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(min_fault_start, checkpoint, restart_count, wall_seconds, peak_rss_size, writer_state);
+    archive(min_fault_start, checkpoint, fallback_checkpoint, restart_count, wall_seconds,
+            peak_rss_size, writer_state);
   }
 };
 

@@ -150,6 +150,22 @@ struct RemoveImages {
   std::uint64_t end_sequence = 0;
 };
 
+// To any connected holder, which answers with a RelayedImage.
+struct SendImage {
+  ImageId id;
+};
+
+// From a holder to the coordinator, and from there to the sender of an ImageRequest.
+struct RelayedImage {
+  ImageId id;
+  Bytes image;  // Empty if there is no intact copy.
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(id, image);
+  }
+};
+
 struct EndRun {
   std::string error;  // Empty if the run finished.
 
@@ -197,7 +213,7 @@ struct ClientOrder {
 
 using Order = std::variant<Welcome, StartEpoch, ApplyDirective, StepsCommitted, RemoveImages,
                            EndRun, ClientOrder, AwaitRun, LeaveRun, RemoveRunImages, RemoveReplica,
-                           AvoidHolder, TruncateLog>;
+                           AvoidHolder, TruncateLog, SendImage, RelayedImage>;
 
 // ---- From a worker to the coordinator: Plan::get_report_tag, then a ReportBody.
 
@@ -213,7 +229,8 @@ struct WorkerProgress {
   std::uint64_t data_packet_count = 0;  // Delivered on all leaves.
   std::uint64_t packed_size = 0;        // Bytes of the parcels that this worker made.
   std::uint64_t peak_rss_size = 0;
-  double setup_seconds = 0.0;  // Before the first round: creating or restoring the leaves.
+  std::uint64_t is_waiting = 0;  // For the result of a round, or for the commit of a step.
+  double setup_seconds = 0.0;    // Before the first round: creating or restoring the leaves.
   double elapsed_seconds = 0.0;
   double compute_seconds = 0.0;
   double packing_seconds = 0.0;
@@ -318,6 +335,11 @@ struct HistoryDiverged {
   std::uint64_t round = 0;
 };
 
+// No holder that the plan lists has the image.
+struct ImageRequest {
+  ImageId id;
+};
+
 struct RestoreFailed {
   std::uint32_t leaf = 0;
   std::vector<std::uint32_t> unreachable_holders;  // Members. The other holders lack the image.
@@ -377,9 +399,9 @@ struct ClientReport {
   }
 };
 
-using ReportBody =
-    std::variant<WorkerProgress, StepFinished, CheckpointSaved, FaultsInjected, LinkFailed,
-                 RestoreFailed, RunStuck, SimulationFailed, ClientReport, IssuedDirective,
-                 PeerSilence, ReplayFinished, ReplayFailed, HistoryDiverged>;
+using ReportBody = std::variant<WorkerProgress, StepFinished, CheckpointSaved, FaultsInjected,
+                                LinkFailed, RestoreFailed, RunStuck, SimulationFailed, ClientReport,
+                                IssuedDirective, PeerSilence, ReplayFinished, ReplayFailed,
+                                HistoryDiverged, ImageRequest, RelayedImage>;
 
 }  // namespace spray::cluster

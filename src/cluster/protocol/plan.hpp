@@ -102,7 +102,8 @@ struct Plan {
   Routing routing;
   std::vector<std::uint32_t> leaf_owners;  // Ranks, by leaf.
   Checkpoint checkpoint;
-  std::vector<std::vector<std::uint32_t>> image_holders;  // Members, by leaf.
+  // Members, by leaf. The coordinator relays an image that they lack.
+  std::vector<std::vector<std::uint32_t>> image_holders;
   ReplayPoint replay_point;
   std::vector<IssuedDirective> directives;  // Since the checkpoint, in order.
   std::vector<Fault> injected_faults;       // Without those of `directives`.

@@ -53,6 +53,14 @@ void ImageService::serve_request(const ChannelPointer& channel, const FetchImage
   });
 }
 
+void ImageService::serve_request(const ChannelPointer& coordinator, const SendImage& request) {
+  disk_tasks_.push_value([this, coordinator, request] {
+    // The holder may have no role, so its reply has no report tag.
+    coordinator->send_message(encode_message<ReportBody>(
+        RelayedImage{request.id, store_.read_image(request.id)}, std::uint64_t{0}));
+  });
+}
+
 void ImageService::remove_images(std::uint64_t run_id, std::uint64_t first_sequence,
                                  std::uint64_t end_sequence) {
   disk_tasks_.push_value([=, this] { store_.remove_images(run_id, first_sequence, end_sequence); });
@@ -134,6 +142,29 @@ FetchResult ImageService::fetch_image(const Plan& plan, std::uint32_t member, st
     --fetch_count_;
   }
   return result;
+}
+
+Bytes ImageService::fetch_relayed_image(const ImageId& id,
+                                        const std::function<void(ReportBody)>& send_report,
+                                        const std::stop_token& stop_token) {
+  Mailbox<Bytes> reply;
+  std::unique_lock lock(mutex_);
+  send_report(ImageRequest{id});
+  relay_replies_.emplace(id, &reply);
+  lock.unlock();
+  ++fetch_count_;
+  std::optional<Bytes> image = reply.wait_for_value(stop_token);
+  --fetch_count_;
+  lock.lock();
+  std::erase_if(relay_replies_, [&reply](const auto& entry) { return entry.second == &reply; });
+  return std::move(image).value_or(Bytes{});
+}
+
+void ImageService::handle_relayed_image(RelayedImage reply) {
+  const std::lock_guard lock(mutex_);
+  if (const auto entry = relay_replies_.extract(reply.id)) {
+    entry.mapped()->push_value(std::move(reply.image));
+  }
 }
 
 FetchResult ImageService::fetch_remote_image(const Plan& plan, std::uint32_t member,

@@ -10,6 +10,7 @@
 #include "cluster/channel/mailbox.hpp"
 #include "cluster/channel/network.hpp"
 #include "cluster/checkpoint/checkpoint_store.hpp"
+#include "cluster/protocol/control_messages.hpp"
 #include "cluster/protocol/peer_messages.hpp"
 #include "cluster/protocol/plan.hpp"
 
@@ -31,6 +32,7 @@ class ImageService {
   // These return at once, and work on the service's disk thread.
   void serve_request(const ChannelPointer& channel, StoreImage request);
   void serve_request(const ChannelPointer& channel, const FetchImage& request);
+  void serve_request(const ChannelPointer& coordinator, const SendImage& request);
   void remove_images(std::uint64_t run_id, std::uint64_t first_sequence,
                      std::uint64_t end_sequence);
 
@@ -43,10 +45,15 @@ class ImageService {
   FetchResult fetch_image(const Plan& plan, std::uint32_t member, std::uint32_t leaf,
                           const std::stop_token& stop_token);
 
+  // Sends an ImageRequest, and waits for the reply. Returns no bytes if no holder has the image.
+  Bytes fetch_relayed_image(const ImageId& id, const std::function<void(ReportBody)>& send_report,
+                            const std::stop_token& stop_token);
+  void handle_relayed_image(RelayedImage reply);
+
   // Asks the worker last for the rest of `epoch`. Returns false if that was so already.
   bool avoid_holder(std::uint64_t epoch, std::uint64_t worker_id);
 
-  // Whether fetch_image waits for a peer.
+  // Whether a fetch waits for a peer or for the coordinator.
   [[nodiscard]] bool is_fetching() const { return fetch_count_ != 0; }
 
  private:
@@ -69,6 +76,7 @@ class ImageService {
   std::atomic<int> fetch_count_ = 0;
   std::mutex mutex_;
   std::map<std::uint64_t, std::uint64_t> failure_epochs_;  // By worker id; guarded by mutex_.
+  std::multimap<ImageId, Mailbox<Bytes>*> relay_replies_;  // Awaited; guarded by mutex_.
   TaskQueue disk_tasks_;
   std::jthread disk_thread_;
 };

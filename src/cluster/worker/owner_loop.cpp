@@ -119,8 +119,12 @@ bool OwnerLoop::restore_checkpoint() {
       return;
     }
     const std::uint32_t leaf = leaves_[index];
-    const auto [image, unreachable_holders] =
+    auto [image, unreachable_holders] =
         images_.fetch_image(plan_, context_.replica.member, leaf, stop_token_);
+    if (image.empty() && unreachable_holders.empty()) {
+      image =
+          images_.fetch_relayed_image(plan_.get_image_id(leaf), context_.send_report, stop_token_);
+    }
     if (!image.empty()) {
       decode_image(plan_.get_image_id(leaf), image,
                    [&](ArchiveReader& archive) { partition_.restore_leaf(leaf, archive); });

@@ -238,6 +238,9 @@ class Worker {
     images_.remove_images(run_id_, order.first_sequence, order.end_sequence);
   }
 
+  void handle_order(const SendImage& order) { images_.serve_request(coordinator_, order); }
+  void handle_order(RelayedImage order) { images_.handle_relayed_image(std::move(order)); }
+
   void handle_order(const EndRun& order) {
     coordinator_->close();
     if (!order.error.empty()) {

@@ -118,10 +118,12 @@ void WorkerEpoch::start_watchdog() {
   }
 }
 
+bool WorkerEpoch::awaits_other_owners() const {
+  return context_->round_results.is_awaited() || context_->committed_step_counts.is_awaited();
+}
+
 ThreadActivity WorkerEpoch::sample_activity() {
-  const bool awaits_peer = context_->round_results.is_awaited() ||
-                           context_->committed_step_counts.is_awaited() ||
-                           services_.images.is_fetching();
+  const bool awaits_peer = awaits_other_owners() || services_.images.is_fetching();
   const std::lock_guard lock(progress_mutex_);
   return {progress_.round_count, has_simulation_ended_ || (awaits_peer && !is_stopping_),
           services_.network.get_cpu_seconds()};
@@ -161,6 +163,7 @@ void WorkerEpoch::report_progress() {
   if (progress_.round_count == 0) {
     progress_.elapsed_seconds = Seconds(Clock::now() - start_time_).count();
   }
+  progress_.is_waiting = awaits_other_owners() ? 1 : 0;
   send_report(progress_);
 }
 

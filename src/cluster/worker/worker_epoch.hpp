@@ -52,6 +52,7 @@ class WorkerEpoch {
   void simulate_leaves(const Scenario& scenario, const std::stop_token& stop_token);
   void probe_machine(const std::stop_token& stop_token) const;
   void start_watchdog();
+  [[nodiscard]] bool awaits_other_owners() const;
   ThreadActivity sample_activity();
   void send_report(ReportBody body);
 
