@@ -2,12 +2,13 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <tuple>
 #include <utility>
 
-#include "metrics/failure_period.hpp"
 #include "metrics/inbound_ports.hpp"
-#include "metrics/resource_bound.hpp"
+#include "metrics/path_latency.hpp"
+#include "metrics/path_outage.hpp"
 
 namespace spray::metrics {
 namespace {
@@ -17,6 +18,11 @@ constexpr double kStallPacketCount = 40;
 
 bool is_incast(const LeafContext& context, const WriteRecord& write) {
   return context.scenario->traffic[write.traffic_block].pattern == TrafficPattern::kIncast;
+}
+
+// When `write` was placed, or failed.
+Picoseconds get_placement_end(const WriteRecord& write) {
+  return std::min(write.placement_time, write.completion_time);
 }
 
 // The union of `intervals`, as disjoint intervals in time order.
@@ -39,23 +45,24 @@ void sort_by_post(std::vector<WriteRecord>& writes) {
   });
 }
 
-// The longest time in which `connection` had posted bytes and placed none. Its writes must be
-// sorted.
-IncastTracker::Gap find_longest_stall(const IncastTracker::Connection& connection) {
-  IncastTracker::Gap stall = connection.longest_gap;
-  auto oldest_open_write = connection.writes.begin();
-  for (IncastTracker::Gap gap : connection.leading_gaps) {
-    oldest_open_write =
-        std::find_if(oldest_open_write, connection.writes.end(), [&](const WriteRecord& write) {
-          return std::min(write.placement_time, write.completion_time) > gap.start;
-        });
-    if (oldest_open_write == connection.writes.end()) {
-      break;
-    }
-    gap.start = std::max(gap.start, oldest_open_write->post_time);
-    stall = gap.get_duration() > stall.get_duration() ? gap : stall;
+// The longest time in which a connection with `gaps` placed nothing while one of `writes` had
+// unplaced bytes.
+IncastTracker::Gap find_longest_stall(std::span<const IncastTracker::Gap> gaps,
+                                      std::span<const WriteRecord> writes) {
+  std::vector<IncastTracker::Gap> open_intervals;
+  for (const WriteRecord& write : writes) {
+    open_intervals.push_back({write.post_time, write.placement_time});
   }
-  return stall;
+  IncastTracker::Gap longest;
+  for (const IncastTracker::Gap& interval : merge_intervals(std::move(open_intervals))) {
+    for (auto gap = std::ranges::upper_bound(gaps, interval.start, {}, &IncastTracker::Gap::end);
+         gap != gaps.end() && gap->start < interval.end; ++gap) {
+      const IncastTracker::Gap stall{std::max(gap->start, interval.start),
+                                     std::min(gap->end, interval.end)};
+      longest = stall.get_duration() > longest.get_duration() ? stall : longest;
+    }
+  }
+  return longest;
 }
 
 // Counts the connections that have posted bytes at an instant.
@@ -66,7 +73,7 @@ class ActiveConnections {
     Picoseconds busy_end{0};
     for (const WriteRecord& write : writes) {
       start_times_.push_back(std::max(write.post_time, busy_end));
-      busy_end = std::max(busy_end, std::min(write.placement_time, write.completion_time));
+      busy_end = std::max(busy_end, get_placement_end(write));
       end_times_.push_back(busy_end);
     }
   }
@@ -87,46 +94,70 @@ class ActiveConnections {
   std::vector<Picoseconds> end_times_;
 };
 
-// Whether a fault left the connection without a path during some of `stall`.
-bool has_outage(const LeafContext& context, const FaultList& faults, const WriteRecord& write,
-                const IncastTracker::Gap& stall) {
-  return std::ranges::any_of(faults, [&](const Fault* fault) {
-    const bool stops_packets = fault->kind == FaultKind::kDown || fault->kind == FaultKind::kFlap ||
-                               fault->target == FaultTarget::kHost;
-    return stops_packets && !has_other_path(*fault, context.scenario->fabric) &&
-           fault->start < stall.end && fault->end > stall.start &&
-           covers_connection(*fault, *context.topology, write.source, write.destination);
+// One connection's writes in one block: the source and the block.
+using Flow = std::pair<NicId, std::uint32_t>;
+
+bool has_outage(const LeafContext& context, const FaultList& faults, const WriteRecord& write) {
+  FaultList outages = select_write_faults(*context.topology, faults, write);
+  std::erase_if(outages, [](const Fault* fault) { return !stops_packets(*fault); });
+  return covers_all_paths(*context.topology, outages, write);
+}
+
+// Any fault that delays or loses packets can cause a timeout, but only if no path avoids it.
+bool has_excused_failure(const LeafContext& context, const FaultList& faults,
+                         std::span<const WriteRecord> writes) {
+  return std::ranges::any_of(writes, [&](const WriteRecord& write) {
+    if (write.outcome == WriteOutcome::kOk) {
+      return false;
+    }
+    FaultList causes = select_write_faults(*context.topology, faults, write);
+    std::erase_if(causes, [](const Fault* fault) { return fault->kind == FaultKind::kDuplicate; });
+    return covers_all_paths(*context.topology, causes, write);
   });
 }
 
-void measure_stalls(const LeafContext& context, const FaultList& faults, const InboundPorts& ports,
-                    IncastTracker::Receiver& receiver, Totals& totals) {
+// Returns the flows that are judged: those that had no failed write and always had a path.
+std::set<Flow> measure_stalls(const LeafContext& context, const FaultList& faults,
+                              const InboundPorts& ports, const IncastTracker::Receiver& receiver,
+                              Totals& totals) {
   ActiveConnections active_connections;
-  for (auto& [source, connection] : receiver.connections) {
-    sort_by_post(connection.writes);
+  for (const auto& [source, connection] : receiver.connections) {
     active_connections.add_connection(connection.writes);
   }
   active_connections.sort_times();
   const double share_size = kStallPacketCount * (context.scenario->transport.mtu + kHeaderSize);
+  std::set<Flow> judged_flows;
   for (const auto& [source, connection] : receiver.connections) {
-    const IncastTracker::Gap gap = find_longest_stall(connection);
-    if (connection.writes.empty() || has_outage(context, faults, connection.writes.front(), gap)) {
-      continue;
-    }
-    const Picoseconds share_end = ports.compute_finish_time(
-        gap.start,
-        share_size * static_cast<double>(active_connections.count_connections(gap.start)));
-    const IncastTotals stall{
-        .max_stall = gap.get_duration(),
-        .worst_stall = {gap.get_duration(), std::max(share_end - gap.start, kMinStallLimit),
-                        source},
-        .worst_tail = {}};
+    std::map<std::uint32_t, std::vector<WriteRecord>> writes_by_block;
     for (const WriteRecord& write : connection.writes) {
-      if (context.scenario->traffic[write.traffic_block].pattern == TrafficPattern::kIncast) {
-        totals.incasts[write.traffic_block].merge(stall);
+      if (is_incast(context, write)) {
+        writes_by_block[write.traffic_block].push_back(write);
+      }
+    }
+    for (const auto& [block, writes] : writes_by_block) {
+      IncastTotals& incast = totals.incasts[block];
+      if (std::ranges::any_of(
+              writes, [](const WriteRecord& write) { return write.outcome != WriteOutcome::kOk; })) {
+        // Another block's failure flushes the later writes of the connection.
+        ++(has_excused_failure(context, faults, connection.writes) ? incast.excused_failure_count
+                                                                   : incast.failure_count);
+      } else if (std::ranges::any_of(writes, [&](const WriteRecord& write) {
+                   return has_outage(context, faults, write);
+                 })) {
+        ++incast.unjudged_count;
+      } else {
+        judged_flows.emplace(source, block);
+        const IncastTracker::Gap gap = find_longest_stall(connection.gaps, writes);
+        const Picoseconds share_end = ports.compute_finish_time(
+            gap.start,
+            share_size * static_cast<double>(active_connections.count_connections(gap.start)));
+        incast.max_stall = std::max(incast.max_stall, gap.get_duration());
+        incast.worst_stall.merge(
+            {gap.get_duration(), std::max(share_end - gap.start, kMinStallLimit), source});
       }
     }
   }
+  return judged_flows;
 }
 
 Picoseconds select_tail_duration(std::vector<Picoseconds>& durations) {
@@ -146,13 +177,13 @@ Picoseconds compute_priority_delay(const LeafContext& context, const InboundPort
   for (const WriteRecord& write : writes) {
     if (write.traffic_block == block) {
       start_time = std::min(start_time, write.post_time);
-      end_time = std::max(end_time, write.placement_time);
+      end_time = std::max(end_time, get_placement_end(write));
     }
   }
   double size = 0.0;
   for (const WriteRecord& write : writes) {
     if (is_high(write.traffic_block) && !is_high(block) && write.post_time < end_time &&
-        write.placement_time > start_time) {
+        get_placement_end(write) > start_time) {
       size += static_cast<double>(get_wire_size(write.size, context.scenario->transport.mtu));
     }
   }
@@ -160,12 +191,12 @@ Picoseconds compute_priority_delay(const LeafContext& context, const InboundPort
 }
 
 void measure_tails(const LeafContext& context, const InboundPorts& ports,
-                   const IncastTracker::Receiver& receiver, Totals& totals) {
+                   const IncastTracker::Receiver& receiver, const std::set<Flow>& judged_flows, Totals& totals) {
   std::vector<WriteRecord> writes;
   for (const auto& [source, connection] : receiver.connections) {
     std::ranges::copy_if(
         connection.writes, std::back_inserter(writes),
-        [](const WriteRecord& write) { return write.outcome == WriteOutcome::kOk; });
+        [](const WriteRecord& write) { return write.first_placement_time != kNever; });
   }
   sort_by_post(writes);
   const std::vector<Picoseconds> fair_durations = ports.compute_fair_durations(writes);
@@ -176,17 +207,16 @@ void measure_tails(const LeafContext& context, const InboundPorts& ports,
   std::map<std::uint32_t, Durations> blocks;
   for (std::size_t index = 0; index < writes.size(); ++index) {
     const WriteRecord& write = writes[index];
-    if (context.scenario->traffic[write.traffic_block].pattern == TrafficPattern::kIncast) {
+    if (judged_flows.contains({write.source, write.traffic_block})) {
       blocks[write.traffic_block].measured.push_back(write.completion_time - write.post_time);
-      blocks[write.traffic_block].fair.push_back(fair_durations[index]);
+      blocks[write.traffic_block].fair.push_back(fair_durations[index] + compute_mean_round_trip(*context.scenario, write.size));
     }
   }
   for (auto& [block, durations] : blocks) {
     totals.incasts[block].worst_tail.merge(
         {select_tail_duration(durations.measured),
          select_tail_duration(durations.fair) +
-             compute_priority_delay(context, ports, writes, block) +
-             context.scenario->fabric.get_unloaded_round_trip(),
+             compute_priority_delay(context, ports, writes, block),
          writes.front().step});
   }
 }
@@ -207,11 +237,16 @@ void IncastTracker::record_placement(const transport::PacketHeader& header, Pico
   Connection& connection = receiver.connections[header.source];
   const Gap gap{std::exchange(connection.last_placement_time, time), time};
   // The immediate of a scenario's write is its incoming index.
-  if (!receiver.started_writes.contains(header.data.immediate)) {
+  const bool is_first_placement = !receiver.started_writes.contains(header.data.immediate);
+  if (is_first_placement) {
     receiver.started_writes.insert(header.data.immediate);
-    connection.leading_gaps.push_back(gap);
-  } else if (gap.get_duration() > connection.longest_gap.get_duration()) {
-    connection.longest_gap = gap;
+  }
+  const bool is_kept = is_first_placement || gap.get_duration() > kMinStallLimit;
+  if (is_kept || !connection.can_replace_last_gap) {
+    connection.gaps.push_back(gap);
+    connection.can_replace_last_gap = !is_kept;
+  } else if (gap.get_duration() > connection.gaps.back().get_duration()) {
+    connection.gaps.back() = gap;
   }
 }
 
@@ -242,8 +277,13 @@ void IncastTracker::end_step(Picoseconds start_time, Picoseconds next_start_time
   const FaultList faults = select_faults(context_.scenario->faults, start_time, next_start_time);
   for (auto& [nic, receiver] : receivers_) {
     const InboundPorts ports(context_, faults, nic, next_start_time);
-    measure_stalls(context_, faults, ports, receiver, totals);
-    measure_tails(context_, ports, receiver, totals);
+    for (auto& [source, connection] : receiver.connections) {
+      std::erase_if(connection.writes,
+                    [](const WriteRecord& write) { return write.post_time == kNever; });
+      sort_by_post(connection.writes);
+    }
+    const std::set<Flow> judged_flows = measure_stalls(context_, faults, ports, receiver, totals);
+    measure_tails(context_, ports, receiver, judged_flows, totals);
     receiver = {};
   }
 }

@@ -10,7 +10,7 @@
 
 namespace spray::metrics {
 
-// Measures promise 4 at the receivers of incast blocks on one leaf, as docs/outputs.md defines it.
+// Measures promise 4 at the receivers of incast blocks on one leaf, as docs/verdicts.md defines it.
 class IncastTracker {
  public:
   explicit IncastTracker(const LeafContext& context);
@@ -42,14 +42,15 @@ class IncastTracker {
 
   struct Connection {
     Picoseconds last_placement_time = kUnset;
-    Gap longest_gap;  // Of those that end in a write that had a placement before them.
-    // Those that end in a write's first placement: the connection may have been idle.
-    std::vector<Gap> leading_gaps;
+    // In time order: those that end in a write's first placement, the longest between two of
+    // those, and all that can exceed the limit of a stall.
+    std::vector<Gap> gaps;
+    bool can_replace_last_gap = false;
     std::vector<WriteRecord> writes;
 
     template <typename Archive>
     void visit_state(Archive& archive) {
-      archive(last_placement_time, longest_gap, leading_gaps, writes);
+      archive(last_placement_time, gaps, can_replace_last_gap, writes);
     }
   };
 

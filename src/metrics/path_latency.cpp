@@ -38,4 +38,15 @@ Picoseconds compute_unloaded_delivery_time(const Scenario& scenario, const Topol
   return std::max(largest_packet_time, last_byte_time) + get_data_latency(scenario, is_local);
 }
 
+Picoseconds compute_mean_round_trip(const Scenario& scenario, std::uint64_t size) {
+  constexpr int kLinkCount = 4;
+  const auto payload_size =
+      static_cast<std::uint32_t>(std::min<std::uint64_t>(size, scenario.transport.mtu));
+  const HardwareConfig& hardware = scenario.hardware;
+  return scenario.fabric.get_unloaded_round_trip() +
+         kLinkCount *
+             scenario.fabric.link_rate.compute_serialization_delay(payload_size + 2 * kHeaderSize) +
+         (3 * hardware.nic_latency.min + hardware.get_max_round_trip_delay()) / 2;
+}
+
 }  // namespace spray::metrics

@@ -26,42 +26,60 @@ PromiseResult judge_self_check(const RunSummary& summary, PromiseResult result) 
   return result;
 }
 
+// The verdict on one incast block.
+struct IncastResult {
+  double severity;  // Above 1 if the promise is broken.
+  Verdict verdict;
+  std::string evidence;
+};
+
+IncastResult judge_incast_block(const TrafficBlock& block, const metrics::IncastTotals& incast) {
+  if (incast.failure_count != 0) {
+    return {HUGE_VAL, Verdict::kBroken,
+            fmt::format("Writes to NIC {} failed, although they had a path without a fault.",
+                        block.receiver)};
+  }
+  const metrics::DurationRatio& tail = incast.worst_tail;
+  const metrics::DurationRatio& stall = incast.worst_stall;
+  const double severity = std::max(tail.get_ratio() / kMaxIncastRatio, stall.get_ratio());
+  if (incast.excused_failure_count != 0 && severity <= 1.0) {
+    // This hides a block that held, but not one that broke the promise.
+    return {1.0, Verdict::kNotTested,
+            fmt::format("Writes to NIC {} failed under faults on all their paths.", block.receiver)};
+  }
+  if (tail.duration == metrics::kUnset) {
+    return {0.0, Verdict::kNotTested,
+            fmt::format("No sender to NIC {} posted a write and kept a path.", block.receiver)};
+  }
+  std::string evidence = fmt::format(
+      "{}-to-1: p99 is {}, {:.2f}x the fair-share time. The worst stall of a connection took {} "
+      "(from NIC {}), against a limit of {}.",
+      block.sender_count, format_time(tail.duration), tail.get_ratio(), format_time(stall.duration),
+      stall.index, format_time(stall.reference));
+  if (const std::uint64_t count = incast.unjudged_count + incast.excused_failure_count;
+      count != 0) {
+    evidence += fmt::format(" Connections that lost every path and are not judged: {}.",
+                            format_count(count));
+  }
+  return {severity, severity <= 1.0 ? Verdict::kHeld : Verdict::kBroken, std::move(evidence)};
+}
+
 PromiseResult judge_incast(const RunSummary& summary) {
-  PromiseResult result{"P4",
-                       "Under incast every flow makes progress, and p99 completion is within 3x "
-                       "the ideal fair-share time.",
-                       Verdict::kNotTested, "The run has no incast."};
-  double worst_severity = 0.0;  // Above 1 if the promise is broken.
+  IncastResult worst{-1.0, Verdict::kNotTested, "The run has no incast."};
   for (const auto& [index, writes] : summary.results.totals.blocks) {
     const TrafficBlock& block = summary.scenario.traffic[index];
-    if (block.pattern != TrafficPattern::kIncast) {
-      continue;
-    }
-    if (writes.get_ok_count() != writes.get_write_count()) {
-      // Under faults this hides a block that held, but not one that broke the promise.
-      if (summary.scenario.faults.empty() || worst_severity <= 1.0) {
-        result.verdict = summary.scenario.faults.empty() ? Verdict::kBroken : Verdict::kNotTested;
-        result.evidence = fmt::format("Writes to NIC {} failed.", block.receiver);
-        worst_severity = summary.scenario.faults.empty() ? HUGE_VAL : 1.0;
-      }
-      continue;
-    }
-    const auto& [max_stall, stall, tail] = summary.results.totals.incasts.get_value(index);
-    const double severity = std::max(tail.get_ratio() / kMaxIncastRatio, stall.get_ratio());
-    if (severity > worst_severity) {
-      worst_severity = severity;
-      result.verdict = severity <= 1.0 ? Verdict::kHeld : Verdict::kBroken;
-      result.evidence =
-          fmt::format("{}-to-1: p99 is {}, {:.2f}x the fair-share time.", block.sender_count,
-                      format_time(tail.duration), tail.get_ratio());
-      if (stall.duration != metrics::kUnset) {
-        result.evidence += fmt::format(
-            " The worst stall of a connection took {} (from NIC {}), against a limit of {}.",
-            format_time(stall.duration), stall.index, format_time(stall.reference));
+    if (block.pattern == TrafficPattern::kIncast) {
+      IncastResult result =
+          judge_incast_block(block, summary.results.totals.incasts.get_value(index));
+      if (result.severity > worst.severity) {
+        worst = std::move(result);
       }
     }
   }
-  return result;
+  return {"P4",
+          "Under incast every flow makes progress, and p99 completion is within 3x the ideal "
+          "fair-share time.",
+          worst.verdict, std::move(worst.evidence)};
 }
 
 }  // namespace

@@ -41,12 +41,26 @@ senders = 1
 size = "4MB"
 """
 
+SMALL_INCAST = """
+[fabric]
+hosts = 4
+planes = 2
+[[traffic]]
+pattern = "incast"
+senders = 24
+size = "256KiB"
+"""
+SINGLE_PATH = ("--set=transport.path_selection=single-path", "--set=transport.timeout=5ms")
+
 
 class VerdictTest(CliTestCase):
-    def judge_promise(self, name: str, scenario: str, *options: str) -> tuple[str, str]:
+    def judge_promise(
+        self, name: str, scenario: str, *options: str, expected_status: int = 0
+    ) -> tuple[str, str]:
         """Returns the verdict and its evidence."""
         self.write_file("verdict.toml", scenario)
-        self.compute_digest("verdict.toml", *options)
+        command = ("run", "verdict.toml", "--output=last", "--overwrite", "--threads=2")
+        self.run_spray(*command, *options, expected_status=expected_status)
         promises = {promise["name"]: promise for promise in self.read_summary("last")["promises"]}
         return promises[name]["verdict"], promises[name]["evidence"]
 
@@ -123,6 +137,31 @@ class VerdictTest(CliTestCase):
         self.assertEqual(verdict, "broken")
         self.assertRegex(evidence, r" [12]\.\d\dx the fair-share time")
         self.assertGreater(self.read_summary("last")["traffic"][0]["max_stall_ns"], 1_900_000)
+
+    def test_lone_write_on_an_idle_fabric_holds(self) -> None:
+        for options in (
+            ("--set=fabric.link_delay=200ns", "--set=hardware.preset=typical"),
+            ("--set=fabric.link_rate=1Gbps",),
+        ):
+            verdict, _ = self.judge_promise("P4", SLOW_INCAST, "--set=traffic.0.size=4KiB", *options)
+            self.assertEqual(verdict, "held", options)
+
+    def test_paused_host_does_not_break_an_incast(self) -> None:
+        scenario = SMALL_INCAST + '[[fault]]\ntarget = "host"\nkind = "pause"\nduration = "5ms"\n'
+        verdict, evidence = self.judge_promise("P4", scenario + 'at = "1us"\nhost = 1')
+        self.assertEqual(verdict, "held")
+        self.assertIn("are not judged: 8.", evidence)
+        self.assertEqual(self.judge_promise("P4", scenario + "host = 0")[0], "not_tested")
+
+    def test_failed_incast_is_broken_unless_a_fault_explains_it(self) -> None:
+        # A single path cannot leave the dead plane.
+        failure = "--set=fault=[{target='plane', plane=0, kind='down', silent=true}]"
+        for fault, expected_verdict in (
+            (failure, "broken"),
+            ("--set=fault=[{target='host', host=1, kind='crash', at='1us'}]", "not_tested"),
+        ):
+            verdict, _ = self.judge_promise("P4", SMALL_INCAST, fault, *SINGLE_PATH, expected_status=1)
+            self.assertEqual(verdict, expected_verdict)
 
 
 class ControlOnWorkersTest(ClusterTestCase):

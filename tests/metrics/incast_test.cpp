@@ -7,6 +7,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
+// A full packet and its ACK cross four links each.
+constexpr double kForwardingTime = 4 * (4160 + 64) / 12'500.0;
+
 // Block 0 is an incast to NIC 0, and block 1 other traffic.
 class IncastTrackerTest : public testing::Test {
  protected:
@@ -20,7 +23,7 @@ class IncastTrackerTest : public testing::Test {
 
   // The write takes 416 us alone. Writes of one source must be added in time order.
   void add_write(NicId source, Picoseconds post_time, const std::vector<Picoseconds>& placements,
-                 std::uint32_t traffic_block = 0) {
+                 std::uint32_t traffic_block = 0, WriteOutcome outcome = WriteOutcome::kOk) {
     transport::PacketHeader header{};
     header.source = source;
     header.data.immediate = write_count_;
@@ -30,6 +33,7 @@ class IncastTrackerTest : public testing::Test {
     WriteRecord record =
         test::make_ring_write(0, 0, post_time, placements.back() + 4us - post_time);
     record.traffic_block = traffic_block;
+    record.outcome = outcome;
     record.source = source;
     record.connection = source;
     record.message = write_count_++;
@@ -58,7 +62,7 @@ TEST_F(IncastTrackerTest, FairShareTimeCountsOtherTrafficOnlyWhileItCompetes) {
     add_write(3, other_post_time, {other_post_time + 2ms}, /*traffic_block=*/1);
     const DurationRatio tail = end_step().worst_tail;
     EXPECT_EQ(tail.duration, 1ms);
-    EXPECT_NEAR(test::to_microseconds(tail.reference), expected_us, 0.01);
+    EXPECT_NEAR(test::to_microseconds(tail.reference), expected_us + kForwardingTime, 0.01);
   }
 }
 
@@ -66,20 +70,20 @@ TEST_F(IncastTrackerTest, FairShareTimeWaitsForHighPriorityWrites) {
   create_tracker({"traffic.1.priority=high"});
   add_write(1, 0us, {900us});
   add_write(3, 416us, {850us}, /*traffic_block=*/1);
-  EXPECT_NEAR(test::to_microseconds(end_step().worst_tail.reference), 840, 0.01);
+  EXPECT_NEAR(test::to_microseconds(end_step().worst_tail.reference), 840 + kForwardingTime, 0.01);
 }
 
 TEST_F(IncastTrackerTest, FairShareTimeExcludesTheWaitForALatePost) {
   create_tracker();
   add_write(1, 0ms, {2ms});
   add_write(2, 50ms, {52ms});
-  EXPECT_NEAR(test::to_microseconds(end_step().worst_tail.reference), 424, 0.01);
+  EXPECT_NEAR(test::to_microseconds(end_step().worst_tail.reference), 424 + kForwardingTime, 0.01);
 }
 
 TEST_F(IncastTrackerTest, FairShareTimeFollowsTheSurvivingCapacity) {
   create_tracker({"fault.0={target='plane', kind='down', duration='80us'}"});
   add_write(1, 0ms, {2ms});
-  EXPECT_NEAR(test::to_microseconds(end_step().worst_tail.reference), 434, 0.01);
+  EXPECT_NEAR(test::to_microseconds(end_step().worst_tail.reference), 434 + kForwardingTime, 0.01);
 }
 
 TEST_F(IncastTrackerTest, StallCountsOnlyTheTimeWithPostedBytes) {
@@ -111,6 +115,62 @@ TEST_F(IncastTrackerTest, IgnoresTheStallOfAPausedSender) {
   add_write(1, 0ms, {900us, 6100us});
   add_write(2, 0ms, {300us});
   EXPECT_EQ(end_step().max_stall, 300us);
+}
+
+TEST_F(IncastTrackerTest, TailOmitsAConnectionThatLosesEveryPath) {
+  for (const std::string fault :
+       {"target='host', host=1, kind='pause'", "target='nic', nic=1, kind='drop', probability=1.0",
+        "target='nic', nic=1, kind='down', direction='down'",
+        "target='leaf', leaf=0, count=8, kind='down'"}) {
+    create_tracker({"fault.0={at='1ms', duration='5ms', " + fault + "}"});
+    add_write(1, 0ms, {900us, 6100us});
+    add_write(2, 0ms, {300us});
+    const IncastTotals totals = end_step();
+    EXPECT_EQ(totals.worst_tail.duration, 304us) << fault;
+    EXPECT_EQ(totals.unjudged_count, 1) << fault;
+  }
+}
+
+TEST_F(IncastTrackerTest, JudgesAConnectionThatKeepsAPath) {
+  create_tracker({"fault.0={target='plane', kind='down', at='1ms'}",
+                  "fault.1={target='host', host=1, kind='pause', at='7ms', duration='1ms'}"});
+  add_write(1, 0ms, {900us, 6100us});
+  const IncastTotals totals = end_step();
+  EXPECT_EQ(totals.worst_tail.duration, 6104us);
+  EXPECT_EQ(totals.max_stall, 5200us);
+}
+
+TEST_F(IncastTrackerTest, StallOfOtherTrafficCountsOnlyWhileTheIncastWaitsForIt) {
+  create_tracker();
+  add_write(1, 0ms, {100us, 300us});
+  add_write(1, 50ms, {52ms, 55ms}, /*traffic_block=*/1);
+  EXPECT_EQ(end_step().max_stall, 200us);
+
+  add_write(1, 0ms, {100us, 5ms, 7ms}, /*traffic_block=*/1);
+  add_write(1, 5500us, {7100us});
+  EXPECT_EQ(end_step().max_stall, 1500us);
+}
+
+TEST_F(IncastTrackerTest, FairShareTimeHasTheMeanDelaysOfTheHardware) {
+  create_tracker({"hardware.preset=typical"});
+  add_write(1, 0ms, {2ms});
+  // Four NIC links, four fabric links and three NIC latencies.
+  EXPECT_NEAR(test::to_microseconds(end_step().worst_tail.reference),
+              424 + kForwardingTime + 4 * 0.1 + 4 * 1 + 3 * 1, 0.01);
+}
+
+TEST_F(IncastTrackerTest, OnlyFaultsOnAllItsPathsExcuseAFailedWrite) {
+  for (const auto& [fault, is_excused] :
+       {std::pair("target='nic', nic=1, kind='drop', probability=0.9", true),
+        std::pair("target='nic', nic=1, kind='drop', probability=0.9, at='1h'", false),
+        std::pair("target='nic', nic=2, kind='down'", false),
+        std::pair("target='plane', kind='delay', extra_delay='1ns'", false)}) {
+    create_tracker({std::string("fault.0={") + fault + "}"});
+    add_write(1, 0ms, {2ms}, /*traffic_block=*/0, WriteOutcome::kTimeout);
+    const IncastTotals totals = end_step();
+    EXPECT_EQ(totals.excused_failure_count, is_excused ? 1 : 0) << fault;
+    EXPECT_EQ(totals.failure_count, is_excused ? 0 : 1) << fault;
+  }
 }
 
 }  // namespace
