@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <utility>
 
 #include "base/flat_map.hpp"
 #include "metrics/capacity.hpp"
@@ -9,19 +10,23 @@
 namespace spray::metrics {
 namespace {
 
-// All of one NIC's writes to a receiver in the step.
+// One NIC's writes to a receiver.
 struct Sender {
   NicId nic;
   double size;
   bool is_finished;
 };
 
+// Of the posted writes; without `progress`, of all in the step.
 std::vector<Sender> list_senders(const workload::TrafficPlan& plan, std::uint32_t step,
-                                 NicId receiver, const IndexSet& delivered) {
+                                 NicId receiver, const GoodputLimit::Progress* progress) {
   std::vector<Sender> senders;
   FlatMap<std::uint32_t> positions;
   positions.reserve(plan.get_incoming_count(receiver));
   for (std::uint32_t index = 0; index < plan.get_incoming_count(receiver); ++index) {
+    if (progress != nullptr && !progress->posted->contains(index)) {
+      continue;
+    }
     const workload::PlannedWrite write = plan.get_incoming_write(step, receiver, index);
     const std::uint32_t* position = positions.find(write.source);
     if (position == nullptr) {
@@ -30,15 +35,17 @@ std::vector<Sender> list_senders(const workload::TrafficPlan& plan, std::uint32_
     }
     Sender& sender = senders[*position];
     sender.size += static_cast<double>(write.size);
-    sender.is_finished = sender.is_finished && delivered.contains(index);
+    sender.is_finished =
+        sender.is_finished && progress != nullptr && progress->delivered->contains(index);
   }
   return senders;
 }
 
 }  // namespace
 
-GoodputLimit::GoodputLimit(const LeafContext& context)
+GoodputLimit::GoodputLimit(const LeafContext& context, const OutgoingSizesCache& outgoing_sizes)
     : context_(context),
+      outgoing_sizes_(&outgoing_sizes),
       port_count_(context.scenario->fabric.nic_ports == NicPorts::kOnePlane
                       ? 1
                       : context.scenario->fabric.plane_count),
@@ -47,33 +54,42 @@ GoodputLimit::GoodputLimit(const LeafContext& context)
                     (context.scenario->transport.mtu + kHeaderSize)) {}
 
 bool GoodputLimit::is_reached(double size, const Interval& interval, const FaultList& faults,
-                              const IndexSet& delivered) {
+                              const Progress& progress) {
   if (segments_.empty() || interval.step != step_ ||
       context_.scenario->faults.size() != fault_count_) {
     step_ = interval.step;
     fault_count_ = context_.scenario->faults.size();
     segments_.assign(context_.get_nics().size(), {});
   }
-  std::vector<Segment>& segments = segments_[interval.nic_index];
-  std::erase_if(segments, [&](const Segment& segment) {
-    return segment.delivered_count > delivered.get_count();
-  });
-  // A delivery never raises the limit, so the cached one is recomputed only if it is not reached.
-  if (size >= compute_allowed_size(interval, faults, delivered)) {
+  // This does not depend on the progress, so most windows need no pass over the senders.
+  if (size >= compute_allowed_size(interval, faults, nullptr)) {
     return true;
   }
-  const auto outdated_count = std::erase_if(segments, [&](const Segment& segment) {
-    return segment.delivered_count != delivered.get_count();
-  });
-  return outdated_count != 0 && size >= compute_allowed_size(interval, faults, delivered);
+  NicSegments& cache = segments_[interval.nic_index];
+  std::vector<Segment>& segments = cache.current;
+  const std::uint64_t delivered_count = progress.delivered->get_count();
+  if (std::exchange(cache.posted_count, progress.posted->get_count()) !=
+      progress.posted->get_count()) {
+    segments.clear();
+  }
+  std::erase_if(segments,
+                [&](const Segment& segment) { return segment.delivered_count > delivered_count; });
+  // A delivery never raises the limit, so the cached one is recomputed only if it is not reached.
+  if (size >= compute_allowed_size(interval, faults, &progress)) {
+    return true;
+  }
+  const auto outdated_count = std::erase_if(
+      segments, [&](const Segment& segment) { return segment.delivered_count != delivered_count; });
+  return outdated_count != 0 && size >= compute_allowed_size(interval, faults, &progress);
 }
 
 double GoodputLimit::compute_allowed_size(const Interval& interval, const FaultList& faults,
-                                          const IndexSet& delivered) {
+                                          const Progress* progress) {
   const Picoseconds begin = interval.begin;
   const Picoseconds end = interval.end;
   const NicId nic = context_.get_nics()[interval.nic_index];
-  std::vector<Segment>& segments = segments_[interval.nic_index];
+  NicSegments& cache = segments_[interval.nic_index];
+  std::vector<Segment>& segments = progress == nullptr ? cache.maximum : cache.current;
   std::erase_if(segments, [&](const Segment& segment) { return segment.end <= begin; });
 
   double capacity_integral = 0.0;
@@ -84,9 +100,10 @@ double GoodputLimit::compute_allowed_size(const Interval& interval, const FaultL
     });
     const Picoseconds next_change = get_next_change(faults, time);
     if (segment == segments.end()) {
-      segment = segments.insert(
-          segment, {time, std::min(next_change, time + kLookahead),
-                    compute_capacity(nic, faults, time, delivered), delivered.get_count()});
+      segment =
+          segments.insert(segment, {time, std::min(next_change, time + kLookahead),
+                                    compute_capacity(nic, faults, time, progress),
+                                    progress == nullptr ? 0 : progress->delivered->get_count()});
     }
     const Picoseconds next_time = std::min(next_change, end);
     capacity_integral += segment->capacity * static_cast<double>((next_time - time).count());
@@ -96,7 +113,7 @@ double GoodputLimit::compute_allowed_size(const Interval& interval, const FaultL
 }
 
 double GoodputLimit::compute_capacity(NicId receiver, const FaultList& faults, Picoseconds time,
-                                      const IndexSet& delivered) const {
+                                      const Progress* progress) const {
   const Topology& topology = *context_.topology;
   FaultList active_faults;
   FaultList local_faults;  // Those that do not affect every leaf alike.
@@ -117,9 +134,13 @@ double GoodputLimit::compute_capacity(NicId receiver, const FaultList& faults, P
   std::optional<double> common_capacity;
   double weighted_sum = 0.0;
   double total_weight = 0.0;
+  double max_capacity = 0.0;
   double offered_sum = 0.0;
-  bool has_finished_sender = false;
-  for (const Sender& sender : list_senders(*context_.plan, step_, receiver, delivered)) {
+  const std::vector<Sender> senders = list_senders(*context_.plan, step_, receiver, progress);
+  const bool has_finished_sender = std::ranges::any_of(senders, &Sender::is_finished);
+  const std::shared_ptr<const OutgoingSizes> sent_sizes =
+      has_finished_sender ? outgoing_sizes_->get_sizes(context_, step_) : nullptr;
+  for (const Sender& sender : senders) {
     const std::uint32_t leaf = topology.get_location(sender.nic).leaf;
     const bool is_common =
         leaf != context_.leaf && leaf + 1 != topology.get_leaf_count() &&
@@ -132,11 +153,14 @@ double GoodputLimit::compute_capacity(NicId receiver, const FaultList& faults, P
     const double capacity = is_common ? *common_capacity : compute_connection(sender.nic);
     weighted_sum += sender.size * capacity;
     total_weight += sender.size;
-    has_finished_sender = has_finished_sender || sender.is_finished;
-    if (!sender.is_finished && delivered.get_count() != 0) {
-      const double sent_size = context_.plan->compute_outgoing_load({&sender.nic, 1}).payload_bytes;
-      offered_sum += capacity * sender.size / std::max({sent_size, sender.size, 1.0});
+    max_capacity = std::max(max_capacity, capacity);
+    if (has_finished_sender && !sender.is_finished) {
+      offered_sum += capacity * sender.size /
+                     std::max(static_cast<double>(sent_sizes->get_size(sender.nic)), 1.0);
     }
+  }
+  if (progress == nullptr) {
+    return max_capacity;
   }
   const double mean_capacity = total_weight > 0.0 ? weighted_sum / total_weight : 0.0;
   return has_finished_sender ? std::min(mean_capacity, offered_sum) : mean_capacity;

@@ -6,15 +6,16 @@
 #include "metrics/fault_scope.hpp"
 #include "metrics/index_set.hpp"
 #include "metrics/leaf_context.hpp"
+#include "metrics/outgoing_sizes.hpp"
 
 namespace spray::metrics {
 
 // The goodput that the surviving capacity allows each receiver of one leaf. For one sender it is
 // the sum over the planes of the least of four capacities: the ports at both ends and, between
 // leaves, one NIC's equal share of each leaf's fabric links. For several senders it is the mean,
-// weighted by their bytes in the step. Once a sender has finished, it is at most what the others
-// offer: each its capacity, times the part of its bytes that goes to this receiver. It only caches,
-// and has no state to save.
+// weighted by the bytes that they have posted. Once a sender has delivered all of those, it is at
+// most what the others offer: each its capacity, times the part of its bytes in the step that it
+// has posted to this receiver. It only caches, and has no state to save.
 class GoodputLimit {
  public:
   // How long a cached capacity is used at most.
@@ -27,7 +28,14 @@ class GoodputLimit {
     Picoseconds end;
   };
 
-  explicit GoodputLimit(const LeafContext& context);
+  // Incoming writes of the NIC: at the start of an interval, and at its end.
+  struct Progress {
+    const IndexSet* posted;
+    const IndexSet* delivered;  // May be empty instead.
+  };
+
+  // `outgoing_sizes` must outlive the object.
+  GoodputLimit(const LeafContext& context, const OutgoingSizesCache& outgoing_sizes);
 
   // Payload bytes that the NIC's ports carry in `duration` without faults.
   [[nodiscard]] double get_line_size(Picoseconds duration) const {
@@ -35,9 +43,9 @@ class GoodputLimit {
   }
 
   // Whether at most `size` payload bytes are allowed in `interval`. `faults` must include those
-  // that overlap [begin, end + kLookahead). `delivered` is empty, or the NIC's set at the end.
+  // that overlap [begin, end + kLookahead).
   [[nodiscard]] bool is_reached(double size, const Interval& interval, const FaultList& faults,
-                                const IndexSet& delivered);
+                                const Progress& progress);
 
  private:
   // The capacity in [begin, end), after `delivered_count` deliveries.
@@ -48,17 +56,26 @@ class GoodputLimit {
     std::uint64_t delivered_count;
   };
 
+  // The segments of one NIC that later windows can overlap.
+  struct NicSegments {
+    std::vector<Segment> maximum;  // Of the fastest sender in the step.
+    std::vector<Segment> current;  // After `posted_count` posts.
+    std::uint64_t posted_count = 0;
+  };
+
+  // Without `progress`, these give the maximum.
   double compute_allowed_size(const Interval& interval, const FaultList& faults,
-                              const IndexSet& delivered);
+                              const Progress* progress);
   [[nodiscard]] double compute_capacity(NicId receiver, const FaultList& faults, Picoseconds time,
-                                        const IndexSet& delivered) const;
+                                        const Progress* progress) const;
 
   LeafContext context_;
+  const OutgoingSizesCache* outgoing_sizes_;
   double port_count_;
   double link_goodput_;  // Payload bytes per picosecond.
   std::uint32_t step_ = 0;
   std::size_t fault_count_ = 0;
-  std::vector<std::vector<Segment>> segments_;  // By NIC: those that later windows can overlap.
+  std::vector<NicSegments> segments_;
 };
 
 }  // namespace spray::metrics

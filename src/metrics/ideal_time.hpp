@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "metrics/leaf_context.hpp"
+#include "metrics/outgoing_sizes.hpp"
 #include "metrics/result_chunk.hpp"
 #include "metrics/step_bounds.hpp"
 
@@ -31,13 +32,16 @@ struct PropagatedBounds {
   std::optional<StepBounds> with_faults;  // Unset if the step has no fault.
 };
 
-// Lets the leaves of one run share the PropagatedBounds of the current step. Thread-safe.
+// Lets the leaves of one run share the PropagatedBounds of the current step, and the sizes that
+// bound its goodput. Thread-safe.
 class PropagatedBoundsCache {
  public:
   [[nodiscard]] std::shared_ptr<const PropagatedBounds> get_bounds(
       const LeafContext& context, const StepInterval& interval) const;
+  [[nodiscard]] const OutgoingSizesCache& get_outgoing_sizes() const { return outgoing_sizes_; }
 
  private:
+  OutgoingSizesCache outgoing_sizes_;
   mutable std::mutex mutex_;
   mutable std::shared_ptr<const PropagatedBounds> bounds_;
 };

@@ -136,8 +136,9 @@ std::set<Flow> measure_stalls(const LeafContext& context, const FaultList& fault
     }
     for (const auto& [block, writes] : writes_by_block) {
       IncastTotals& incast = totals.incasts[block];
-      if (std::ranges::any_of(
-              writes, [](const WriteRecord& write) { return write.outcome != WriteOutcome::kOk; })) {
+      if (std::ranges::any_of(writes, [](const WriteRecord& write) {
+            return write.outcome != WriteOutcome::kOk;
+          })) {
         // Another block's failure flushes the later writes of the connection.
         ++(has_excused_failure(context, faults, connection.writes) ? incast.excused_failure_count
                                                                    : incast.failure_count);
@@ -191,7 +192,8 @@ Picoseconds compute_priority_delay(const LeafContext& context, const InboundPort
 }
 
 void measure_tails(const LeafContext& context, const InboundPorts& ports,
-                   const IncastTracker::Receiver& receiver, const std::set<Flow>& judged_flows, Totals& totals) {
+                   const IncastTracker::Receiver& receiver, const std::set<Flow>& judged_flows,
+                   Totals& totals) {
   std::vector<WriteRecord> writes;
   for (const auto& [source, connection] : receiver.connections) {
     std::ranges::copy_if(
@@ -209,7 +211,8 @@ void measure_tails(const LeafContext& context, const InboundPorts& ports,
     const WriteRecord& write = writes[index];
     if (judged_flows.contains({write.source, write.traffic_block})) {
       blocks[write.traffic_block].measured.push_back(write.completion_time - write.post_time);
-      blocks[write.traffic_block].fair.push_back(fair_durations[index] + compute_mean_round_trip(*context.scenario, write.size));
+      blocks[write.traffic_block].fair.push_back(
+          fair_durations[index] + compute_mean_round_trip(*context.scenario, write.size));
     }
   }
   for (auto& [block, durations] : blocks) {

@@ -5,6 +5,7 @@
 
 #include "fabric/network.hpp"
 #include "metrics/counter_fields.hpp"
+#include "metrics/path_outage.hpp"
 
 namespace spray::metrics {
 namespace {
@@ -41,7 +42,7 @@ LeafRecorder::LeafRecorder(const Scenario& scenario, const fabric::Network& netw
       chains_(context_, network),
       throughput_(context_),
       transfers_(context_),
-      recovery_(context_),
+      recovery_(context_, bounds_cache.get_outgoing_sizes()),
       pace_(context_),
       incasts_(context_),
       evidence_(context_) {}
@@ -117,6 +118,9 @@ void LeafRecorder::record_write(const WriteRecord& record) {
   if (!context_.plan->get_config(record.traffic_block).predecessors.empty()) {
     add_post({record.destination, record.traffic_block, /*is_outgoing=*/0}, record.post_time);
   }
+  if (record.outcome != WriteOutcome::kOk && record.post_time != kNever) {
+    attribute_failed_write(record);
+  }
   if (incasts_.is_receiver(record.destination)) {
     incasts_.record_write(record);
   }
@@ -132,6 +136,15 @@ void LeafRecorder::record_write(const WriteRecord& record) {
     const SlowWrite write{.record = record, .step_start = chunk_.start_time, .losses = {}};
     insert_top_element(totals.longest_writes, write, kSlowestWriteCount, has_longer_duration);
     insert_top_element(totals.last_writes, write, kSlowestWriteCount, has_later_completion);
+  }
+}
+
+void LeafRecorder::attribute_failed_write(const WriteRecord& record) {
+  const FaultList faults = select_write_faults(
+      *context_.topology, fault_selector_.get_faults(chunk_.start_time, record.completion_time),
+      record);
+  if (faults.size() == 1) {
+    ++chunk_.totals.faults[fault_selector_.get_index(*faults.front())].failed_writes;
   }
 }
 

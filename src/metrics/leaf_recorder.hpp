@@ -54,6 +54,7 @@ class LeafRecorder {
   }
   // At the receiver, in time order and less than a round trip after the post.
   void record_post_notice(std::uint32_t nic_index, std::uint32_t incoming_index, Picoseconds time) {
+    recovery_.record_post_notice(nic_index, incoming_index, time, chunk_.step);
     pace_.record_post_notice(nic_index, incoming_index, time);
   }
   // Takes the sender's completion of its write `outgoing_index`.
@@ -156,6 +157,7 @@ class LeafRecorder {
   void record_watched_placement(std::uint32_t nic_index, const transport::PacketHeader& header,
                                 std::uint32_t member_index, Picoseconds time);
   void add_post(const SegmentKey& segment, Picoseconds time);
+  void attribute_failed_write(const WriteRecord& record);
   void attach_evidence(std::vector<SlowWrite>& writes) const;
 
   LeafContext context_;

@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "metrics/resource_bound.hpp"
-#include "workload/trigger_table.hpp"
 
 namespace spray::metrics {
 namespace {
@@ -23,6 +22,17 @@ std::int64_t round_up_to_slot(Picoseconds time) {
   return time / kPaceSlot + (time % kPaceSlot != Picoseconds{0} ? 1 : 0);
 }
 
+// From a post until its bytes are owed: one round trip, or the longest that the first packet can
+// take on an idle fabric.
+Picoseconds compute_owed_delay(const Scenario& scenario) {
+  const HardwareConfig& hardware = scenario.hardware;
+  const Picoseconds round_trip = scenario.fabric.get_unloaded_round_trip();
+  return std::max(round_trip,
+                  round_trip / 2 + 4 * get_packet_duration(scenario) +
+                      2 * (hardware.nic_link_delay_spread + hardware.fabric_link_delay_spread +
+                           hardware.nic_latency.max));
+}
+
 double compute_drain_rate(Picoseconds drain_time) {
   return drain_time == kNever
              ? 0.0
@@ -35,15 +45,12 @@ PaceTracker::PaceTracker(const LeafContext& context)
     : backlogs_(context),
       context_(context),
       fault_selector_(context.scenario->get_judged_faults()),
+      capacity_fault_selector_(context.scenario->faults),
+      on_time_posts_(*context.scenario),
+      owed_delay_(compute_owed_delay(*context.scenario)),
       min_owed_size_(kMinOwedPacketCount * (context.scenario->transport.mtu + kHeaderSize) *
                      PaceWindows::kUnitsPerByte),
       memories_(context.get_nics().size()) {
-  for (const Fault& fault : context.scenario->faults) {
-    if (fault.target == FaultTarget::kHost) {
-      faulty_hosts_.push_back(fault.host);
-    }
-  }
-  std::ranges::sort(faulty_hosts_);
   begin_step(0, Picoseconds{0});
 }
 
@@ -67,8 +74,7 @@ const FaultList& PaceTracker::get_judged_faults(Picoseconds time) {
 }
 
 const FaultList& PaceTracker::get_capacity_faults(Picoseconds time) {
-  static const FaultList kNoFaults;
-  return context_.scenario->is_control() ? kNoFaults : get_judged_faults(time);
+  return capacity_fault_selector_.get_faults(step_start_, time + kFaultLookahead);
 }
 
 std::int64_t PaceTracker::get_wire_size(std::uint64_t size) const {
@@ -98,11 +104,10 @@ void PaceTracker::update_period() {
   const FaultList& faults = get_judged_faults(window_start_);
   const auto first_failure = std::ranges::find_if(
       faults, [&](const Fault* fault) { return is_judged_failure(*fault, fabric); });
-  // An earlier post is a round trip old when the first window starts.
+  // An earlier post is owed by the time that the first window starts.
   notice_start_ = first_failure == faults.end()
                       ? kNever
-                      : (*first_failure)->start +
-                            std::max(kMaxRecoveryTime - fabric.get_unloaded_round_trip(), {});
+                      : (*first_failure)->start + std::max(kMaxRecoveryTime - owed_delay_, {});
   fault_count_ = context_.scenario->faults.size();
 
   const FailurePeriod period = find_failure_period(faults, fabric, window_start_);
@@ -179,13 +184,7 @@ void PaceTracker::end_period(Picoseconds time) {
 }
 
 bool PaceTracker::is_post_planned(const workload::PlannedWrite& write) const {
-  const Scenario& scenario = *context_.scenario;
-  const TrafficBlock& block = scenario.traffic[write.traffic_block];
-  return step_start_ + write.start < notice_start_ && scenario.hardware.post_interval.is_zero() &&
-         write.round == 0 && !workload::has_start_trigger(write) && block.window == 0 &&
-         block.predecessors.empty() &&
-         (faulty_hosts_.empty() ||
-          !std::ranges::binary_search(faulty_hosts_, write.source / scenario.fabric.nics_per_host));
+  return step_start_ + write.start < notice_start_ && on_time_posts_.contains(write);
 }
 
 bool PaceTracker::record_post(std::uint32_t nic_index, const workload::PlannedWrite& write,
@@ -211,9 +210,7 @@ void PaceTracker::record_post_notice(std::uint32_t nic_index, std::uint32_t inco
   Receiver& receiver = receivers_[nic_index];
   receiver.noticed_size += size;
   receiver.recent_sizes[sender_class] += size;
-  receiver.recent_posts.append() = {
-      round_up_to_slot(time + context_.scenario->fabric.get_unloaded_round_trip()), size,
-      sender_class};
+  receiver.recent_posts.append() = {round_up_to_slot(time + owed_delay_), size, sender_class};
 }
 
 void PaceTracker::record_drain_sample(const DrainSample& sample) {

@@ -10,11 +10,12 @@
 #include "metrics/drain_sample.hpp"
 #include "metrics/index_set.hpp"
 #include "metrics/pace_windows.hpp"
+#include "metrics/posted_writes.hpp"
 #include "workload/simulated_memory.hpp"
 
 namespace spray::metrics {
 
-// Measures the pace score of each failure period on the receivers of one leaf, as docs/outputs.md
+// Measures the pace score of each failure period on the receivers of one leaf, as docs/verdicts.md
 // defines it. Results do not depend on whether the leaf runs a window in which it has no event.
 class PaceTracker {
  public:
@@ -127,8 +128,8 @@ class PaceTracker {
   };
 
   [[nodiscard]] bool is_tracking() const { return period_start_ != kNever; }
-  // The step's faults that are judged, and those that reduce capacity: none in a control run. They
-  // include all that start soon after `time`.
+  // The step's faults that are judged, and those that reduce capacity, which are fewer in a control
+  // run. They include all that start soon after `time`.
   const FaultList& get_judged_faults(Picoseconds time);
   const FaultList& get_capacity_faults(Picoseconds time);
   [[nodiscard]] bool is_post_planned(const workload::PlannedWrite& write) const;
@@ -156,9 +157,11 @@ class PaceTracker {
   BacklogTracker backlogs_;
   LeafContext context_;
   FaultSelector fault_selector_;
+  FaultSelector capacity_fault_selector_;
+  OnTimePosts on_time_posts_;
+  Picoseconds owed_delay_;  // From a post until its bytes are owed.
   std::int64_t min_owed_size_;
   std::vector<std::span<const workload::ReceiverHalf>> memories_;
-  std::vector<std::uint32_t> faulty_hosts_;  // Sorted.
 
   std::uint32_t step_ = 0;
   Picoseconds step_start_{0};

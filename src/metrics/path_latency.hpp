@@ -52,8 +52,8 @@ Picoseconds compute_serialization_time(const Scenario& scenario, const Topology&
 Picoseconds compute_unloaded_delivery_time(const Scenario& scenario, const Topology& topology,
                                            NicId source, NicId destination, std::uint64_t size);
 
-// The mean round trip between two leaves of the largest packet of a write of `size` payload bytes and
-// its ACK, with store-and-forward and the hardware's delays.
+// The mean round trip between two leaves of the largest packet of a write of `size` payload bytes
+// and its ACK, with store-and-forward and the hardware's delays.
 Picoseconds compute_mean_round_trip(const Scenario& scenario, std::uint64_t size);
 
 // kNever if `time` is kNever.

@@ -33,9 +33,9 @@ bool covers_all_paths(const Topology& topology, const FaultList& faults, const W
   }
   return std::ranges::any_of(outages, [&](const Fault* outage) {
     const auto has_no_capacity = [&](NicId source, NicId destination) {
-      return sum_capacities(compute_connection_capacities(
-                 topology, outages, source, destination,
-                 std::max(outage->start, write.post_time))) == 0.0;
+      return sum_capacities(
+                 compute_connection_capacities(topology, outages, source, destination,
+                                               std::max(outage->start, write.post_time))) == 0.0;
     };
     return has_no_capacity(write.source, write.destination) ||
            has_no_capacity(write.destination, write.source);

@@ -1,7 +1,6 @@
 #include "metrics/recovery_tracker.hpp"
 
 #include <algorithm>
-#include <map>
 #include <utility>
 
 namespace spray::metrics {
@@ -13,34 +12,25 @@ FaultList::const_iterator find_first_start(const FaultList& faults, Picoseconds 
                               [&](const Fault* fault) { return fault->start < time; });
 }
 
-// Payload bytes posted to `receiver` by `offset` in the step. A ring round above 0 counts once
-// `placed_size` covers everything before it.
-std::uint64_t compute_released_size(const workload::TrafficPlan& plan, std::uint32_t step,
-                                    NicId receiver, Picoseconds offset, std::uint64_t placed_size) {
-  std::map<std::uint32_t, std::uint64_t> round_sizes;
-  for (std::uint32_t index = 0; index < plan.get_incoming_count(receiver); ++index) {
-    const workload::PlannedWrite write = plan.get_incoming_write(step, receiver, index);
-    if (write.start <= offset) {
-      round_sizes[write.round] += write.size;
-    }
-  }
-  std::uint64_t released_size = 0;
-  for (const auto& [round, size] : round_sizes) {
-    if (released_size > placed_size) {
-      break;
-    }
-    released_size += size;
-  }
-  return released_size;
-}
-
 }  // namespace
 
-RecoveryTracker::RecoveryTracker(const LeafContext& context)
+RecoveryTracker::RecoveryTracker(const LeafContext& context,
+                                 const OutgoingSizesCache& outgoing_sizes)
     : context_(context),
       fault_selector_(context.scenario->get_judged_faults()),
-      goodput_limit_(context),
-      receivers_(context.get_nics().size()) {}
+      capacity_fault_selector_(context.scenario->faults),
+      on_time_posts_(*context.scenario),
+      goodput_limit_(context, outgoing_sizes),
+      receivers_(context.get_nics().size()),
+      posted_writes_(receivers_.size()) {}
+
+void RecoveryTracker::record_post_notice(std::uint32_t nic_index, std::uint32_t incoming_index,
+                                         Picoseconds time, std::uint32_t step) {
+  PostedWrites& posted = posted_writes_[nic_index];
+  posted.advance_time({context_.plan, step, context_.get_nics()[nic_index]},
+                      receivers_[nic_index].next_slot * kSlot - kWindow);
+  posted.add_post(incoming_index, time);
+}
 
 Picoseconds RecoveryTracker::advance_time(std::uint32_t nic_index, Picoseconds time,
                                           std::uint64_t placed_size, ResultChunk& chunk) {
@@ -79,6 +69,7 @@ void RecoveryTracker::end_step(std::uint32_t nic_index, Picoseconds next_start_t
     commit_windows(nic_index, fault_selector_.get_faults(chunk.start_time, next_start_time), chunk);
   }
   receivers_[nic_index] = Receiver{};
+  posted_writes_[nic_index] = PostedWrites{};
 }
 
 // Starts judging the faults whose last earlier window is `window`.
@@ -89,7 +80,8 @@ void RecoveryTracker::start_judging(const Window& window, const FaultList& fault
     return;
   }
   commit_windows(window.nic_index, faults, chunk);
-  if (window.size == 0 || !is_saturated(window, faults, chunk.step, {})) {
+  if (window.size == 0 || get_posted_writes(window, chunk).get_size() == 0 ||
+      !is_saturated(window, chunk, {})) {
     return;
   }
   Receiver& receiver = receivers_[window.nic_index];
@@ -127,7 +119,7 @@ void RecoveryTracker::judge_window(const Window& window, const FaultList& faults
     end_judging(window.nic_index, kNever, faults, chunk);
   }
   if (!receiver.judged_faults.empty()) {
-    const bool has_passed = is_saturated(window, faults, chunk.step, receiver.delivered_writes);
+    const bool has_passed = is_saturated(window, chunk, receiver.delivered_writes);
     (has_passed ? receiver.passed_window_end : receiver.failed_window_end) = window.end_time;
   }
 }
@@ -159,13 +151,15 @@ void RecoveryTracker::commit_windows(std::uint32_t nic_index, const FaultList& f
       if (start_time < fault.start) {
         continue;
       }
-      const Recovery recovery{has_passed ? Picoseconds{0} : start_time + kSlot - fault.start,
+      const Picoseconds judged_duration = start_time + kSlot - fault.start;
+      const Recovery recovery{has_passed ? Picoseconds{0} : judged_duration,
                               context_.get_nics()[nic_index]};
       FaultTotals& totals = chunk.totals.faults[fault_index];
       totals.recovery.merge(recovery);
       const auto next_fault = find_first_start(faults, fault.start + Picoseconds{1});
       if (next_fault == faults.end() || (*next_fault)->start >= end_time) {
         totals.isolated_recovery.merge(recovery);
+        totals.max_testable_recovery = std::max(totals.max_testable_recovery, judged_duration);
       }
     }
   }
@@ -191,15 +185,26 @@ void RecoveryTracker::judge_empty_windows(Window last_window, const FaultList& f
   }
 }
 
-bool RecoveryTracker::is_saturated(const Window& window, const FaultList& faults,
-                                   std::uint32_t step, const IndexSet& delivered) {
+const PostedWrites& RecoveryTracker::get_posted_writes(const Window& window,
+                                                       const ResultChunk& chunk) {
+  const PostedWrites::Receiver receiver{context_.plan, chunk.step,
+                                        context_.get_nics()[window.nic_index]};
+  PostedWrites& posted = posted_writes_[window.nic_index];
+  posted.load_plan(receiver, on_time_posts_, chunk.start_time);
+  posted.advance_time(receiver, window.end_time - kWindow);
+  return posted;
+}
+
+bool RecoveryTracker::is_saturated(const Window& window, const ResultChunk& chunk,
+                                   const IndexSet& delivered) {
   const auto size = static_cast<double>(window.size);
-  const FaultList no_faults;
   return size >= kRequiredShare * goodput_limit_.get_line_size(kWindow) ||
          goodput_limit_.is_reached(
              size / kRequiredShare,
-             {step, window.nic_index, window.end_time - kWindow, window.end_time},
-             context_.scenario->is_control() ? no_faults : faults, delivered);
+             {chunk.step, window.nic_index, window.end_time - kWindow, window.end_time},
+             capacity_fault_selector_.get_faults(chunk.start_time,
+                                                 window.end_time + GoodputLimit::kLookahead),
+             {&get_posted_writes(window, chunk).get_writes(), &delivered});
 }
 
 // Whether a window's worth of bytes was unsent at the window's start. Those of one one-way delay
@@ -209,13 +214,7 @@ bool RecoveryTracker::has_backlog(const Window& window, const ResultChunk& chunk
   const std::uint64_t required_size =
       window.earlier_size +
       static_cast<std::uint64_t>(goodput_limit_.get_line_size(kWindow + one_way_delay));
-  std::uint64_t& released_size = receivers_[window.nic_index].released_size;
-  if (released_size < required_size) {
-    released_size =
-        compute_released_size(*context_.plan, chunk.step, context_.get_nics()[window.nic_index],
-                              window.end_time - kWindow - chunk.start_time, window.earlier_size);
-  }
-  return released_size >= required_size;
+  return get_posted_writes(window, chunk).get_size() >= required_size;
 }
 
 }  // namespace spray::metrics

@@ -8,6 +8,7 @@
 #include "metrics/fault_scope.hpp"
 #include "metrics/goodput_limit.hpp"
 #include "metrics/leaf_context.hpp"
+#include "metrics/posted_writes.hpp"
 #include "metrics/result_chunk.hpp"
 
 namespace spray::metrics {
@@ -21,12 +22,17 @@ class RecoveryTracker {
   static constexpr Picoseconds kWindow = kWindowSlotCount * kSlot;
   static constexpr double kRequiredShare = 0.85;
 
-  explicit RecoveryTracker(const LeafContext& context);
+  // `outgoing_sizes` must outlive the tracker.
+  RecoveryTracker(const LeafContext& context, const OutgoingSizesCache& outgoing_sizes);
 
   // Judges the NIC's windows that end at or before `time` into `chunk`, and returns the end of the
   // slot that holds `time`. `placed_size` counts the step's placements before `time`.
   Picoseconds advance_time(std::uint32_t nic_index, Picoseconds time, std::uint64_t placed_size,
                            ResultChunk& chunk);
+
+  // As in LeafRecorder.
+  void record_post_notice(std::uint32_t nic_index, std::uint32_t incoming_index, Picoseconds time,
+                          std::uint32_t step);
 
   // Takes the delivery of an incoming write, after the placement that caused it.
   void record_delivery(std::uint32_t nic_index, std::uint32_t incoming_index) {
@@ -41,13 +47,12 @@ class RecoveryTracker {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(receivers_);
+    archive(receivers_, posted_writes_);
   }
 
  private:
   struct Receiver {
     std::int64_t next_slot = 0;                // The first slot boundary that is not judged yet.
-    std::uint64_t released_size = 0;           // A lower bound on the bytes posted to the NIC.
     std::vector<std::uint32_t> judged_faults;  // Affected and saturated; not over yet.
     Picoseconds first_fault_end = kNever;      // Among those.
     // Of the last windows above and below the required share. They are committed to the faults'
@@ -60,8 +65,8 @@ class RecoveryTracker {
 
     template <typename Archive>
     void visit_state(Archive& archive) {
-      archive(next_slot, released_size, judged_faults, first_fault_end, passed_window_end,
-              failed_window_end, history, delivered_writes);
+      archive(next_slot, judged_faults, first_fault_end, passed_window_end, failed_window_end,
+              history, delivered_writes);
     }
   };
 
@@ -79,14 +84,19 @@ class RecoveryTracker {
                    ResultChunk& chunk);
   void commit_windows(std::uint32_t nic_index, const FaultList& faults, ResultChunk& chunk);
   void judge_empty_windows(Window last_window, const FaultList& faults, ResultChunk& chunk);
-  [[nodiscard]] bool is_saturated(const Window& window, const FaultList& faults, std::uint32_t step,
+  [[nodiscard]] bool is_saturated(const Window& window, const ResultChunk& chunk,
                                   const IndexSet& delivered);
+  // At the start of `window`. The windows of one NIC must come in time order.
+  const PostedWrites& get_posted_writes(const Window& window, const ResultChunk& chunk);
   [[nodiscard]] bool has_backlog(const Window& window, const ResultChunk& chunk);
 
   LeafContext context_;
   FaultSelector fault_selector_;
+  FaultSelector capacity_fault_selector_;  // Differs in a control run.
+  OnTimePosts on_time_posts_;
   GoodputLimit goodput_limit_;
   std::vector<Receiver> receivers_;
+  std::vector<PostedWrites> posted_writes_;  // By NIC.
 };
 
 }  // namespace spray::metrics

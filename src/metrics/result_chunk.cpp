@@ -103,6 +103,8 @@ void FaultTotals::merge(const FaultTotals& other) {
   update_maximum(last_loss_time, other.last_loss_time);
   recovery.merge(other.recovery);
   isolated_recovery.merge(other.isolated_recovery);
+  update_maximum(max_testable_recovery, other.max_testable_recovery);
+  failed_writes += other.failed_writes;
   baseline_packets += other.baseline_packets;
   reuse_packets.resize(std::max(reuse_packets.size(), other.reuse_packets.size()));
   for (std::size_t bin = 0; bin < other.reuse_packets.size(); ++bin) {

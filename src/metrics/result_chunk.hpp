@@ -144,9 +144,9 @@ struct IncastTotals {
   DurationRatio
       worst_tail;  // The p99 completion time over that of equal shares. The index is the step.
   // These count a connection once in each step.
-  std::uint64_t unjudged_count = 0;        // Those that faults left without a path.
+  std::uint64_t unjudged_count = 0;         // Those that faults left without a path.
   std::uint64_t excused_failure_count = 0;  // With a failed write whose paths all had a fault.
-  std::uint64_t failure_count = 0;         // With any other failed write.
+  std::uint64_t failure_count = 0;          // With any other failed write.
 
   void merge(const IncastTotals& other);
 };
@@ -161,6 +161,9 @@ struct FaultTotals {
   Recovery recovery;
   // As `recovery`, but judged only until the next fault starts.
   Recovery isolated_recovery;
+  // What `isolated_recovery` would be if every judged window had failed.
+  Picoseconds max_testable_recovery = kUnset;
+  std::uint64_t failed_writes = 0;  // That met no other fault.
   // Data packets on the target's links in the kBaselineDuration before the fault.
   std::uint64_t baseline_packets = 0;
   // The same in each kReuseBin after the fault's end, up to kReuseHorizon.
@@ -171,8 +174,8 @@ struct FaultTotals {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(lost_packets, last_loss_time, recovery, isolated_recovery, baseline_packets,
-            reuse_packets, senders);
+    archive(lost_packets, last_loss_time, recovery, isolated_recovery, max_testable_recovery,
+            failed_writes, baseline_packets, reuse_packets, senders);
   }
 };
 

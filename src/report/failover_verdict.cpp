@@ -22,26 +22,36 @@ struct FailureTests {
   metrics::Recovery recovery;
   metrics::PaceScore pace;
   const ControlResults::FaultResult* control;  // Null if none was run.
+  bool is_recovery_tested;                     // A window after kMaxRecoveryTime was judged.
+  bool follows_other_failure;
 
   [[nodiscard]] bool fails_recovery() const {
     return recovery.duration > metrics::kMaxRecoveryTime;
   }
   [[nodiscard]] bool fails_pace() const { return pace.score < kMinPaceScore; }
 
+  // Requires a control.
+  [[nodiscard]] bool has_own_dip() const {
+    const double control_score = control->pace_score.value_or(1.0);
+    return (fails_recovery() && control->isolated_recovery_time <= metrics::kMaxRecoveryTime) ||
+           (fails_pace() &&
+            (control_score >= kMinPaceScore || pace.score < kMinPaceScore * control_score));
+  }
+
   [[nodiscard]] Verdict get_verdict() const {
-    if (recovery.duration == metrics::kUnset && !pace.is_judged()) {
+    if (!is_recovery_tested && !pace.is_judged()) {
       return Verdict::kNotTested;
     }
+    if (!fails_recovery() && !fails_pace()) {
+      return Verdict::kHeld;
+    }
     if (control == nullptr) {
-      return fails_recovery() || fails_pace() ? Verdict::kInconclusive : Verdict::kHeld;
+      return Verdict::kInconclusive;
     }
-    const double control_score = control->pace_score.value_or(1.0);
-    if ((fails_recovery() && control->isolated_recovery_time <= metrics::kMaxRecoveryTime) ||
-        (fails_pace() &&
-         (control_score >= kMinPaceScore || pace.score < kMinPaceScore * control_score))) {
-      return Verdict::kBroken;
+    if (has_own_dip()) {
+      return follows_other_failure ? Verdict::kInconclusive : Verdict::kBroken;
     }
-    return fails_pace() ? Verdict::kInconclusive : Verdict::kHeld;
+    return pace.is_judged() && !fails_pace() ? Verdict::kHeld : Verdict::kInconclusive;
   }
 
   // The failure with the largest key sets the run's verdict.
@@ -52,6 +62,39 @@ struct FailureTests {
                       recovery.duration);
   }
 };
+
+// Whether `fault` covers a path of any write.
+bool covers_traffic(const RunSummary& summary, const Fault& fault) {
+  const auto covers_write = [&](const workload::PlannedWrite& write) {
+    return metrics::covers_connection(fault, summary.topology, write.source, write.destination);
+  };
+  for (NicId nic = 0; nic < summary.scenario.fabric.get_nic_count(); ++nic) {
+    if (!metrics::covers_paths(fault, summary.topology, nic)) {
+      continue;
+    }
+    for (std::uint32_t index = 0; index < summary.plan.get_outgoing_count(nic); ++index) {
+      if (covers_write(summary.plan.get_outgoing_write(0, nic, index))) {
+        return true;
+      }
+    }
+    for (std::uint32_t index = 0; index < summary.plan.get_incoming_count(nic); ++index) {
+      if (covers_write(summary.plan.get_incoming_write(0, nic, index))) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
+// Whether an earlier failure of a link with traffic still lasts when `failure` starts. The control
+// has neither, so it cannot tell whose dip a test finds.
+bool follows_other_failure(const RunSummary& summary, const Fault& failure) {
+  return std::ranges::any_of(summary.scenario.faults, [&](const Fault& other) {
+    return other.start < failure.start && other.end > failure.start &&
+           metrics::is_judged_failure(other, summary.scenario.fabric) &&
+           covers_traffic(summary, other);
+  });
+}
 
 // The failures that met traffic.
 std::vector<FailureTests> list_failure_tests(const RunSummary& summary) {
@@ -66,11 +109,12 @@ std::vector<FailureTests> list_failure_tests(const RunSummary& summary) {
         summary.results.totals.pace_scores.get_value(faults[index].start.count());
     if (metrics::is_judged_failure(faults[index], summary.scenario.fabric) &&
         (totals.lost_packets != 0 || totals.recovery.duration != metrics::kUnset ||
-         pace.is_judged())) {
-      failures.push_back(
-          {index,
-           faults[index].kind == FaultKind::kDown ? totals.isolated_recovery : metrics::Recovery{},
-           pace, has_control ? &summary.control->faults[index] : nullptr});
+         (pace.is_judged() && covers_traffic(summary, faults[index])))) {
+      const bool is_down = faults[index].kind == FaultKind::kDown;
+      failures.push_back({index, is_down ? totals.isolated_recovery : metrics::Recovery{}, pace,
+                          has_control ? &summary.control->faults[index] : nullptr,
+                          is_down && totals.max_testable_recovery > metrics::kMaxRecoveryTime,
+                          follows_other_failure(summary, faults[index])});
     }
   }
   return failures;
@@ -102,30 +146,56 @@ std::string describe_control(const FailureTests& tests) {
     return "";
   }
   if (tests.control == nullptr) {
-    return " Whether the healthy fabric has that dip too is settled by: spray run scenario.toml "
+    return " Whether the run without the failure has that dip too is settled by: spray run "
+           "scenario.toml "
            "--control --output DIR";
   }
   const auto& [recovery_time, pace_score] = *tests.control;
   return fmt::format(
-      " Without faults, {} and {}.",
+      " Without the failure, {} and {}.",
       recovery_time == metrics::kUnset ? "no recovery was judged"
                                        : "the recovery took " + format_time(recovery_time),
       pace_score ? "the lowest pace was " + format_pace_score(*pace_score) : "no pace was judged");
 }
 
-// The control lacks every fault, so it cannot tell a failure's dip from that of another fault.
-std::string describe_other_faults(std::span<const Fault> faults, const FailureTests& tests) {
-  const Picoseconds start = faults[tests.fault_index].start;
-  const auto other_count =
-      std::ranges::count_if(faults, [&](const Fault& fault) { return fault.start <= start; }) - 1;
-  if (other_count == 0 || tests.get_verdict() == Verdict::kHeld) {
+std::string describe_other_failure(const FailureTests& tests) {
+  if (!tests.follows_other_failure || tests.get_verdict() == Verdict::kHeld) {
     return "";
   }
   return fmt::format(
-      " {} had started by then and may cause the dip, since a control lacks every fault. To judge "
+      " An earlier failure still lasted and may cause the dip; the promise covers one. To judge "
       "fault {} by itself, run a scenario that has no other.",
-      other_count == 1 ? "Another fault" : format_count(other_count) + " other faults",
       tests.fault_index);
+}
+
+std::string describe_untested_failures(std::span<const FailureTests> failures) {
+  const auto count = std::ranges::count(failures, Verdict::kNotTested, &FailureTests::get_verdict);
+  return count == 0 ? ""
+                    : fmt::format(" {} of the {} failures had no window to judge after 200 us.",
+                                  format_count(count), format_count(failures.size()));
+}
+
+// For a run with failed writes.
+void judge_failed_writes(const RunSummary& summary, std::uint64_t failed_count,
+                         PromiseResult& result) {
+  const std::vector<Fault>& faults = summary.scenario.faults;
+  for (std::uint32_t index = 0; index < faults.size(); ++index) {
+    const std::uint64_t count = summary.results.totals.faults.get_value(index).failed_writes;
+    if (count != 0 && metrics::is_judged_failure(faults[index], summary.scenario.fabric)) {
+      result.verdict = Verdict::kBroken;
+      result.evidence = fmt::format("{} writes failed, with only fault {} on their paths.",
+                                    format_count(count), index);
+      return;
+    }
+  }
+  if (std::ranges::any_of(faults, [&](const Fault& fault) {
+        return metrics::is_judged_failure(fault, summary.scenario.fabric);
+      })) {
+    result.evidence = fmt::format(
+        "{} writes failed, none with a single link, switch or plane failure as the only fault on "
+        "its paths.",
+        format_count(failed_count));
+  }
 }
 
 }  // namespace
@@ -146,34 +216,32 @@ PromiseResult judge_failover(const RunSummary& summary) {
                        "A link, switch or plane failure causes no error, and goodput is back to "
                        "85% of the surviving capacity within 200 us.",
                        Verdict::kNotTested, "No link, switch or plane went down under traffic."};
-  const std::vector<FailureTests> failures = list_failure_tests(summary);
-  if (failures.empty()) {
-    return result;
-  }
-  const bool has_one_fault = summary.scenario.faults.size() == 1;
   const metrics::WriteTotals writes = summary.results.sum_writes();
   if (writes.get_ok_count() != writes.get_write_count()) {
-    result.verdict = has_one_fault ? Verdict::kBroken : Verdict::kNotTested;
-    result.evidence = fmt::format(
-        "{} writes failed{}.", format_count(writes.get_write_count() - writes.get_ok_count()),
-        has_one_fault ? "" : ", under more faults than the promise covers");
+    judge_failed_writes(summary, writes.get_write_count() - writes.get_ok_count(), result);
+    return result;
+  }
+  const std::vector<FailureTests> failures = list_failure_tests(summary);
+  if (failures.empty()) {
     return result;
   }
   const FailureTests& worst =
       *std::ranges::max_element(failures, {}, &FailureTests::get_severity_key);
   result.verdict = worst.get_verdict();
   if (result.verdict == Verdict::kNotTested) {
-    result.evidence = "No write failed, but no window after a failure had enough traffic to judge.";
+    result.evidence =
+        "No write failed, but no failure had a window to judge after 200 us: the traffic or the "
+        "failure ended, or another fault started.";
     return result;
   }
   result.evidence = fmt::format(
-      "No write failed.{}{}{}{}",
-      has_one_fault
+      "No write failed.{}{}{}{}{}",
+      summary.scenario.faults.size() == 1
           ? ""
           : fmt::format(" Each failure is judged until the next fault; the worst is fault {}.",
                         worst.fault_index),
-      describe_tests(worst), describe_control(worst),
-      describe_other_faults(summary.scenario.faults, worst));
+      describe_tests(worst), describe_control(worst), describe_other_failure(worst),
+      describe_untested_failures(failures));
   return result;
 }
 

@@ -44,8 +44,9 @@ IncastResult judge_incast_block(const TrafficBlock& block, const metrics::Incast
   const double severity = std::max(tail.get_ratio() / kMaxIncastRatio, stall.get_ratio());
   if (incast.excused_failure_count != 0 && severity <= 1.0) {
     // This hides a block that held, but not one that broke the promise.
-    return {1.0, Verdict::kNotTested,
-            fmt::format("Writes to NIC {} failed under faults on all their paths.", block.receiver)};
+    return {
+        1.0, Verdict::kNotTested,
+        fmt::format("Writes to NIC {} failed under faults on all their paths.", block.receiver)};
   }
   if (tail.duration == metrics::kUnset) {
     return {0.0, Verdict::kNotTested,

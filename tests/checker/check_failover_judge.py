@@ -88,6 +88,21 @@ def check_planted_defects(program: str, parent: Path) -> Iterator[str]:
             yield f"{name}: the verdict is {verdict}"
 
 
+def check_untested_times(program: str, parent: Path) -> Iterator[str]:
+    """The time before a post is no dip, and a run that ends too soon shows nothing."""
+    later_block = "--set=traffic.1={pattern='ring', size='8MB', start='2ms'}"
+    for name, option, expected_verdict in (
+        ("later block", later_block, "held"),
+        ("short run", "--set=traffic.0.size=8MB", "not_tested"),
+    ):
+        directory = parent / name
+        run_scenario(program, HEALTHY_SCENARIO + PLANE_FAILURE, directory, option)
+        summary = json.loads((directory / "summary.json").read_text())
+        verdicts = decide_verdict(run_tests(directory), None), summary["promises"][2]["verdict"]
+        if verdicts != (expected_verdict, expected_verdict):
+            yield f"{name}: the judge's and spray's verdicts are {verdicts}"
+
+
 def check_agreement(program: str, parent: Path) -> Iterator[str]:
     variants = (
         (PLANE_FAILURE + "silent = true", "--set=transport.path_selection=oblivious"),
@@ -113,7 +128,7 @@ def main() -> None:
     parser.add_argument("--program", default="build/bin/spray")
     program = parser.parse_args().program
     with tempfile.TemporaryDirectory() as parent:
-        checks = check_planted_defects, check_agreement
+        checks = check_planted_defects, check_untested_times, check_agreement
         violations = [line for check in checks for line in check(program, Path(parent))]
     sys.exit("\n".join(violations) or None)
 

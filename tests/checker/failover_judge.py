@@ -18,6 +18,19 @@ from run_files import HEADER_SIZE, PROMISED_RECOVERY_US, WINDOW_US, parse_quanti
 REQUIRED_SHARE = 0.85
 
 
+class Write(NamedTuple):
+    source: int
+    destination: int
+    size: int
+    post_time: float
+    end_time: float
+
+
+class Recovery(NamedTuple):
+    duration: int
+    judged_duration: int  # What `duration` would be if every window had failed.
+
+
 class FailoverJudge:
     """Times are in microseconds, and capacities in links."""
 
@@ -32,14 +45,13 @@ class FailoverJudge:
         self._fault_time = round(parse_quantity(self._fault["at"]))
         mtu = int(scenario["transport"]["mtu"])
         self._link_goodput = parse_quantity(self._fabric["link_rate"]) * mtu / (mtu + HEADER_SIZE)
-        self._posted_sizes: defaultdict[int, int] = defaultdict(int)
-        self._incoming_end_times: defaultdict[int, dict[int, float]] = defaultdict(dict)
-        self._outgoing_end_times: defaultdict[int, list[float]] = defaultdict(list)
+        self._incoming_writes: defaultdict[int, list[Write]] = defaultdict(list)
+        self._outgoing_writes: defaultdict[int, list[Write]] = defaultdict(list)
         for row in read_rows(directory / "writes.csv"):
-            end_time = float(row["placed_ns"] or "inf") / 1000
-            self._posted_sizes[int(row["dst"])] += int(row["bytes"])
-            self._incoming_end_times[int(row["dst"])][int(row["src"])] = end_time
-            self._outgoing_end_times[int(row["src"])].append(end_time)
+            times = [float(row[key] or "inf") / 1000 for key in ("posted_ns", "placed_ns")]
+            write = Write(int(row["src"]), int(row["dst"]), int(row["bytes"]), *times)
+            self._incoming_writes[write.destination].append(write)
+            self._outgoing_writes[write.source].append(write)
         self._placed_sizes: defaultdict[int, dict[int, int]] = defaultdict(dict)
         for row in read_rows(directory / "throughput.csv"):
             if row["nic"] != "all":
@@ -65,21 +77,32 @@ class FailoverJudge:
             for plane in range(self._fabric["planes"])
         )
 
+    @functools.cache
+    def _count_open_connections(self, sender: int, time: int) -> int:
+        writes = self._outgoing_writes[sender]
+        return len({write.destination for write in writes if write.post_time <= time < write.end_time})
+
+    def _list_posted_writes(self, receiver: int, time: int) -> list[Write]:
+        return [write for write in self._incoming_writes[receiver] if write.post_time <= time]
+
     def _compute_required_size(self, receiver: int, start_time: int) -> float:
-        end_times = self._incoming_end_times[receiver]
+        """Requires a write that was posted by `start_time`."""
+        writes = self._list_posted_writes(receiver, start_time)
         has_failed = self._has_fault and start_time >= self._fault_time
         capacities = {
-            sender: self._compute_capacity(sender, receiver, has_failed) for sender in end_times
+            write.source: self._compute_capacity(write.source, receiver, has_failed)
+            for write in writes
         }
         offered_capacity = sum(
-            capacities[sender] / sum(time > start_time for time in self._outgoing_end_times[sender])
-            for sender, end_time in end_times.items()
-            if end_time >= start_time + WINDOW_US
+            capacities[sender] / self._count_open_connections(sender, start_time)
+            for sender in {
+                write.source for write in writes if write.end_time >= start_time + WINDOW_US
+            }
         )
         capacity = min(sum(capacities.values()) / len(capacities), offered_capacity)
         return REQUIRED_SHARE * capacity * self._link_goodput * WINDOW_US
 
-    def _measure_receiver(self, receiver: int) -> int | None:
+    def _measure_receiver(self, receiver: int) -> Recovery | None:
         bins = self._placed_sizes[receiver]
         totals = [0, *itertools.accumulate(bins.get(time, 0) for time in range(max(bins) + 1))]
 
@@ -87,29 +110,43 @@ class FailoverJudge:
             size = totals[start_time + WINDOW_US] - totals[start_time]
             return size >= self._compute_required_size(receiver, start_time)
 
-        if self._fault_time >= len(totals) or not is_saturated(self._fault_time - WINDOW_US):
+        earlier_time = self._fault_time - WINDOW_US
+        if (
+            self._fault_time >= len(totals)
+            or not self._list_posted_writes(receiver, earlier_time)
+            or not is_saturated(earlier_time)
+        ):
             return None
         one_way_delay = 4 * parse_quantity(self._fabric["link_delay"])
         tail_size = self._fabric["planes"] * self._link_goodput * (WINDOW_US + one_way_delay)
-        recovery_time = 0
+        recovery_time = judged_time = 0
         for start_time in range(self._fault_time, len(totals) - WINDOW_US):
-            has_backlog = self._posted_sizes[receiver] - totals[start_time] >= tail_size
-            if has_backlog and not is_saturated(start_time):
-                recovery_time = start_time + 1 - self._fault_time
-        return recovery_time
+            writes = self._list_posted_writes(receiver, start_time)
+            if sum(write.size for write in writes) - totals[start_time] < tail_size:
+                break
+            judged_time = start_time + 1 - self._fault_time
+            if not is_saturated(start_time):
+                recovery_time = judged_time
+        return Recovery(recovery_time, judged_time)
 
     def _is_affected(self, receiver: int) -> bool:
         """With at most one uplink for each NIC, a fault on any path lowers a capacity."""
         return any(
-            self._compute_capacity(sender, receiver, True)
-            < self._compute_capacity(sender, receiver, False)
-            for sender in self._incoming_end_times[receiver]
+            self._compute_capacity(write.source, receiver, True)
+            < self._compute_capacity(write.source, receiver, False)
+            for write in self._incoming_writes[receiver]
         )
 
-    def measure_recovery(self) -> int | None:
-        """The worst affected receiver's time, or None if none was saturated before the fault."""
-        times = map(self._measure_receiver, filter(self._is_affected, self._placed_sizes))
-        return max((time for time in times if time is not None), default=None)
+    def measure_recovery(self) -> Recovery | None:
+        """The maxima over the affected receivers, or None if none was saturated before the fault."""
+        results = map(self._measure_receiver, filter(self._is_affected, self._placed_sizes))
+        recoveries = [recovery for recovery in results if recovery is not None]
+        if not recoveries:
+            return None
+        return Recovery(
+            max(recovery.duration for recovery in recoveries),
+            max(recovery.judged_duration for recovery in recoveries),
+        )
 
 
 class TestResults(NamedTuple):
@@ -117,6 +154,7 @@ class TestResults(NamedTuple):
 
     recovery_us: int | None
     pace_score: float | None
+    is_recovery_tested: bool  # A window after the promised time was judged.
 
     def fails_recovery(self) -> bool:
         return self.recovery_us is not None and self.recovery_us > PROMISED_RECOVERY_US
@@ -129,15 +167,17 @@ def run_tests(directory: Path, control_directory: Path | None = None) -> TestRes
     """For a scenario with one fault. The parameters are those of FailoverJudge."""
     [fault] = tomllib.loads((directory / "scenario.toml").read_text())["fault"]
     is_down = fault["kind"] == "down"
+    recovery = FailoverJudge(directory, control_directory).measure_recovery() if is_down else None
     return TestResults(
-        FailoverJudge(directory, control_directory).measure_recovery() if is_down else None,
+        None if recovery is None else recovery.duration,
         measure_pace(directory, control_directory)[0],
+        recovery is not None and recovery.judged_duration > PROMISED_RECOVERY_US,
     )
 
 
 def decide_verdict(run: TestResults, control: TestResults | None) -> str:
     """For a run in which no write failed."""
-    if run == (None, None):
+    if run.pace_score is None and not run.is_recovery_tested:
         return "not_tested"
     fails_pace = run.get_score() < REQUIRED_SHARE
     if control is None:
@@ -145,6 +185,6 @@ def decide_verdict(run: TestResults, control: TestResults | None) -> str:
     if run.fails_recovery() and not control.fails_recovery():
         return "broken"
     if not fails_pace:
-        return "held"
+        return "inconclusive" if run.fails_recovery() and run.pace_score is None else "held"
     is_control_alike = run.get_score() / REQUIRED_SHARE >= control.get_score() < REQUIRED_SHARE
     return "inconclusive" if is_control_alike else "broken"

@@ -9,7 +9,7 @@ WINDOW_US = 20
 PROMISED_RECOVERY_US = 200
 HEADER_SIZE = 64
 # To microseconds, and to bytes in one.
-UNIT_FACTORS = {"ns": 1e-3, "us": 1.0, "ms": 1e3, "s": 1e6, "Gbps": 125.0}
+UNIT_FACTORS = {"ps": 1e-6, "ns": 1e-3, "us": 1.0, "ms": 1e3, "s": 1e6, "Gbps": 125.0}
 
 
 def parse_quantity(text: str) -> float:

@@ -52,6 +52,9 @@ size = "256KiB"
 """
 SINGLE_PATH = ("--set=transport.path_selection=single-path", "--set=transport.timeout=5ms")
 
+# Half of the packets keep going into the dead plane.
+SILENT_OBLIVIOUS = ("--set=fault.0.silent=true", "--set=transport.path_selection=oblivious")
+
 
 class VerdictTest(CliTestCase):
     def judge_promise(
@@ -74,18 +77,65 @@ class VerdictTest(CliTestCase):
         self.assertRegex(evidence, r"NIC \d+, from .* spray run scenario.toml --control")
         verdict, evidence = self.judge_promise("P3", FAILOVER + PLANTED_STALL, "--control")
         self.assertEqual(verdict, "broken")
-        self.assertIn("Another fault had started by then and may cause the dip", evidence)
+        # The control keeps the delay, and loses less to it since it has the other plane.
+        self.assertRegex(evidence, r"pace was 0% .* Without the failure, .* pace was [1-7]\d%")
 
     def test_dip_that_the_control_shares_is_not_broken(self) -> None:
         options = [
             "--set=transport.path_selection=single-path",
             "--set=traffic.0.hosts=0-1",
             "--control",
+            "--set=traffic.1={pattern='ring', size=1, hosts='14-15'}",
             "--set=fault.0={target='nic-link', nic=15, kind='down', at='100us'}",
         ]
         verdict, evidence = self.judge_promise("P3", FAILOVER, *options)
         self.assertEqual(verdict, "inconclusive")
         self.assertNotIn("may cause the dip", evidence)
+
+    def test_dip_of_an_earlier_fault_is_not_blamed_on_a_failure(self) -> None:
+        failure = "--set=fault.0={target='fabric-link', leaf=2, kind='down', at='100us'}"
+        for start in ("50us", "100us"):
+            stall = f"target='nic', nic=1, kind='delay', extra_delay='1ms', at='{start}'"
+            options = (failure, f"--set=fault.1={{{stall}}}", "--control")
+            self.assertEqual(self.judge_promise("P3", FAILOVER, *options)[0], "inconclusive", start)
+
+    def test_dip_under_two_failures_is_inconclusive(self) -> None:
+        late_failure = "--set=fault.1={target='fabric-link', plane=1, kind='down', at='110us'}"
+        options = (*SILENT_OBLIVIOUS, "--control")
+        self.assertEqual(self.judge_promise("P3", FAILOVER, *options)[0], "broken")
+        verdict, evidence = self.judge_promise("P3", FAILOVER, *options, late_failure)
+        self.assertEqual(verdict, "inconclusive")
+        self.assertIn("An earlier failure still lasted", evidence)
+        self.assertIn("1 of the 2 failures had no window", evidence)
+
+    def test_failure_that_no_test_could_fail_is_not_tested(self) -> None:
+        for options in (
+            ["--set=fault.0.duration=150us"],
+            ["--set=fault.1={target='spine', kind='delay', extra_delay='1ns', at='200us'}"],
+            ["--set=traffic.0.size=3MB"],
+            ["--set=traffic.0.hosts=0-7", "--set=fault.0={target='leaf', leaf=3, kind='down'}"],
+        ):
+            self.assertEqual(self.judge_promise("P3", FAILOVER, *options)[0], "not_tested", options)
+
+    def test_failed_write_counts_against_the_faults_that_it_met(self) -> None:
+        options = ("--set=fault.0.silent=true", *SINGLE_PATH)
+        unused_fault = "--set=fault.1={target='spine', kind='delay', extra_delay='1ns', at='1h'}"
+        verdict, _ = self.judge_promise("P3", FAILOVER, *options, unused_fault, expected_status=1)
+        self.assertEqual(verdict, "broken")
+        crash = "--set=fault.1={target='host', host=3, kind='crash', at='200us'}"
+        verdict, _ = self.judge_promise("P3", FAILOVER, crash, expected_status=1)
+        self.assertEqual(verdict, "not_tested")
+
+    def test_wait_of_a_dependent_block_is_no_dip(self) -> None:
+        later_ring = "--set=traffic.1={pattern='ring', size='12MB', after='first', compute='1ms'}"
+        verdict, _ = self.judge_promise("P3", FAILOVER, "--set=traffic.0.name=first", later_ring)
+        self.assertEqual(verdict, "held")
+
+    def test_bytes_are_owed_only_once_they_can_have_arrived(self) -> None:
+        for option in ("--set=hardware.nic_latency=10us", "--set=fabric.link_rate=1Gbps"):
+            late_start = ("--set=traffic.0.start=400us", "--set=traffic.0.size=3MB")
+            self.judge_promise("P3", FAILOVER, *late_start, option)
+            self.assertGreater(self.read_summary("last")["faults"][0]["pace"]["score"], 0.5, option)
 
     def test_leaf_without_any_event_is_judged(self) -> None:
         self.write_file("writes.csv", "src,dst,bytes,start_ns\n0,4,40MB,0\n8,12,10MB,0\n")
@@ -112,6 +162,13 @@ class VerdictTest(CliTestCase):
             [step["control_slowest_ns"] for step in summary["steps"]],
             [step["slowest_ns"] for step in self.read_summary("last")["steps"]],
         )
+        del summary["promises"][2], summary["run"]
+        self.compute_digest("job.toml", steps)
+        expected_summary = self.read_summary("last")
+        del expected_summary["promises"][2], expected_summary["run"]
+        for step in summary["steps"]:
+            step["control_slowest_ns"] = None
+        self.assertEqual(summary, expected_summary)
         self.assertRegex(output, r"without the faults in all steps, which \w+ [\d.,]+ us")
         self.assertCountEqual(
             [path.name for path in (self.directory / "out").iterdir()],

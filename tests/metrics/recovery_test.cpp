@@ -123,6 +123,81 @@ TEST(RecoveryTest, AllowsOnlyWhatTheUnfinishedSendersOffer) {
   EXPECT_EQ(measure_all_to_all_tail({}, 0.8), 281us);
 }
 
+// NIC 0 gets a ring's 20 MB at the line rate, which takes 203 us, and then nothing until 600 us.
+// A dependent block's write to it is posted at `post_time`.
+FaultTotals measure_dependent_block(Picoseconds post_time) {
+  const MeasuredScenario model(
+      std::string(test::kSmallRing).append(kSenderLinkDown),
+      {"traffic.0={name='first', pattern='ring', size='20MB'}",
+       "traffic.1={after='first', pattern='ring', size='20MB'}", "fault.0.duration=forever"});
+  LeafRecorder recorder = model.make_recorder(0);
+  for (int time = 0; time < 803; ++time) {
+    if (time * 1us == post_time) {
+      recorder.record_post_notice(0, 1, post_time);
+    }
+    if (time < 203 || time >= 600) {
+      recorder.record_placement(0, {}, 0, static_cast<std::uint32_t>(kLineSize),
+                                time * 1us + 500ns);
+    }
+    LeafRecorder restored = model.make_recorder(0);
+    test::restore_state(restored, test::save_state(recorder));
+    recorder = std::move(restored);
+  }
+  return recorder.end_step(300ms).totals.faults.get_value(0);
+}
+
+TEST(RecoveryTest, CountsADependentWriteOnlyFromItsPost) {
+  const FaultTotals late_post = measure_dependent_block(596us);
+  EXPECT_EQ(late_post.recovery.duration, 0us);
+  EXPECT_LT(late_post.max_testable_recovery, 100us);
+  // A window passes with 15 of its 20 us at the line rate.
+  EXPECT_EQ(measure_dependent_block(50us).recovery.duration, 495us);
+  EXPECT_EQ(measure_dependent_block(150us).recovery.duration, 495us);
+}
+
+// Whether 20 us at `share` of the line rate reach the limit of NIC 0 without faults.
+bool reaches_limit(const MeasuredScenario& model, double share,
+                   const GoodputLimit::Progress& progress) {
+  GoodputLimit limit({&model.scenario, &model.topology, &model.plan, 0},
+                     model.bounds_cache.get_outgoing_sizes());
+  return limit.is_reached(share * 20 * kLineSize, {0, 0, 100us, 120us}, {}, progress);
+}
+
+IndexSet make_index_set(const std::vector<std::uint32_t>& indexes) {
+  IndexSet set;
+  for (const std::uint32_t index : indexes) {
+    set.insert(index);
+  }
+  return set;
+}
+
+TEST(GoodputLimitTest, DividesASenderByItsDrawnSizes) {
+  const MeasuredScenario model(test::kSmallRing,
+                               {"traffic.0.pattern=all-to-all", "traffic.0.size=['1MB', '64MB']"});
+  const workload::PlannedWrite open_write = model.plan.get_incoming_write(0, 0, 2);
+  double sent_size = 0;
+  for (std::uint32_t index = 0; index < 3; ++index) {
+    sent_size +=
+        static_cast<double>(model.plan.get_outgoing_write(0, open_write.source, index).size);
+  }
+  const double expected_share = static_cast<double>(open_write.size) / sent_size;
+  const IndexSet posted = make_index_set({0, 1, 2});
+  const IndexSet delivered = make_index_set({0, 1});
+  EXPECT_TRUE(reaches_limit(model, 1.001 * expected_share, {&posted, &delivered}));
+  EXPECT_FALSE(reaches_limit(model, 0.999 * expected_share, {&posted, &delivered}));
+}
+
+TEST(GoodputLimitTest, ASenderOffersNothingForWritesThatItHasNotPosted) {
+  const MeasuredScenario model(test::kSmallRing,
+                               {"traffic.0={name='first', pattern='all-to-all', size='8MB'}",
+                                "traffic.1={after='first', pattern='all-to-all', size='8MB'}"});
+  const IndexSet posted = make_index_set({0, 1, 2});
+  const IndexSet delivered = make_index_set({0, 1});
+  EXPECT_TRUE(reaches_limit(model, 1.001 / 6, {&posted, &delivered}));
+  const IndexSet all = make_index_set({0, 1, 2, 3, 4, 5});
+  EXPECT_FALSE(reaches_limit(model, 0.99, {&all, &delivered}));
+}
+
 TEST(RecoveryTest, IsNotMeasuredOnANicThatWasNotSaturated) {
   EXPECT_EQ(measure_fault(kSenderLinkDown, [](int) { return 0.8; }).recovery.duration, kUnset);
 }
