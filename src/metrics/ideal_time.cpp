@@ -114,8 +114,8 @@ class LeafCalculator {
     segment_count_ = 0;
   }
 
-  // Call after the last NIC. Returns the bound of the leaf's fabric links.
-  IdealBound finish_leaf() {
+  // Call after the last NIC. 
+  void finish_leaf() {
     const Resource links{is_outgoing_ ? ResourceKind::kLeafUplinks : ResourceKind::kLeafDownlinks,
                          context_.leaf};
     demands_.clear();
@@ -123,9 +123,7 @@ class LeafCalculator {
       block.bound = select_bound(block.bound, compute_bound(links, block.fabric_demands));
       demands_.insert(demands_.end(), block.fabric_demands.begin(), block.fabric_demands.end());
     }
-    const IdealBound bound = compute_bound(links, demands_);
-    shared_bound_.merge(bound);
-    return bound;
+    shared_bound_.merge(compute_bound(links, demands_));
   }
 
   void merge_step_bound(StepBound& bound) const {
@@ -335,8 +333,7 @@ IdealBounds compute_leaf_ideal(const LeafContext& context, const PropagatedBound
     }
     fault_free.finish_leaf();
     measured.finish_leaf();
-    (direction == EdgeDirection::kOutgoing ? result.links.uplinks : result.links.downlinks) =
-        faulty.finish_leaf();
+    faulty.finish_leaf();
     (has_faults ? fault_free : faulty).merge_step_bound(fault_free_bound);
     faulty.merge_step_bound(faulty_bound);
     faulty.merge_block_ideals(/*has_predecessors=*/false, result.blocks);

@@ -62,13 +62,11 @@ struct IdealBounds {
   IdealBound with_faults;
   IdealBound fault_free;
   KeyedTable<std::uint32_t, BlockIdeal> blocks;  // With faults.
-  LeafLinkBounds links;                          // With faults.
 
   void merge(const IdealBounds& other) {
     with_faults.merge(other.with_faults);
     fault_free.merge(other.fault_free);
     blocks.merge(other.blocks);
-    links.merge(other.links);
   }
 };
 

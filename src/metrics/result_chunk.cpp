@@ -178,7 +178,6 @@ void ResultChunk::merge(ResultChunk&& other) {
   fault_free_ideal.merge(other.fault_free_ideal);
   block_ideals.merge(other.block_ideals);
   transfer_times.merge(std::move(other.transfer_times));
-  link_bounds.merge(other.link_bounds);
   totals.merge(std::move(other.totals));
   placed_size += other.placed_size;
   receiver_count += other.receiver_count;

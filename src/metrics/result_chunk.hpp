@@ -208,24 +208,12 @@ struct IdealBound {
   void merge(const IdealBound& other);
 };
 
-// The bounds of one leaf's fabric links.
-struct LeafLinkBounds {
-  IdealBound uplinks;
-  IdealBound downlinks;
-
-  void merge(const LeafLinkBounds& other) {
-    uplinks.merge(other.uplinks);
-    downlinks.merge(other.downlinks);
-  }
-};
-
 // A write, with the evidence about it that its receiver's leaf has.
 struct SlowWrite {
   WriteRecord record{};
   Picoseconds step_start{0};
   WriteLosses losses;
   std::uint64_t receiver_trimmed_packets = 0;  // Trimmed headers at the receiver in the step.
-  IdealBound fabric_bound{};  // Of the fabric links at both ends; set once the step is merged.
 };
 
 // Total orders over posted writes. Failed writes come first in both.
@@ -330,7 +318,6 @@ struct ResultChunk {
   IdealBound fault_free_ideal;
   KeyedTable<std::uint32_t, BlockIdeal> block_ideals;
   KeyedTable<std::uint32_t, TransferTime> transfer_times;  // By traffic block.
-  KeyedTable<std::uint32_t, LeafLinkBounds> link_bounds;   // By leaf.
   Totals totals;
   std::uint64_t placed_size = 0;
   std::uint64_t receiver_count = 0;
@@ -344,7 +331,7 @@ struct ResultChunk {
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(step, leaf_count, start_time, ideal, fault_free_ideal, block_ideals, transfer_times,
-            link_bounds, totals, placed_size, receiver_count, busiest_receivers, goodput, rows);
+            totals, placed_size, receiver_count, busiest_receivers, goodput, rows);
   }
 };
 

@@ -19,18 +19,6 @@
 namespace spray::report {
 namespace {
 
-void attach_fabric_bounds(const Topology& topology, metrics::ResultChunk& chunk) {
-  const auto get_bounds = [&](NicId nic) {
-    return chunk.link_bounds.get_value(topology.get_location(nic).leaf);
-  };
-  for (auto* writes : {&chunk.totals.longest_writes, &chunk.totals.last_writes}) {
-    for (metrics::SlowWrite& write : *writes) {
-      write.fabric_bound = get_bounds(write.record.source).uplinks;
-      write.fabric_bound.merge(get_bounds(write.record.destination).downlinks);
-    }
-  }
-}
-
 }  // namespace
 
 struct OutputWriter::Implementation {
@@ -85,7 +73,6 @@ struct OutputWriter::Implementation {
     for (RowFile* file : row_files) {
       file->commit_rows();
     }
-    attach_fabric_bounds(topology, chunk);
     results.add_step(std::move(chunk), scenario->traffic.size());
     results.steps.back().critical_path = std::move(critical_path);
     check_last_step();
