@@ -75,49 +75,37 @@ class RunCommand : public Command {
     return directory_ ? *directory_ : directory_.emplace(output_directory_);
   }
 
-  // The controls run first, so that a finished summary.json always has their results. Returns
-  // nothing if the run has finished already.
+  // The control runs first, so that a finished summary.json always has its results. Returns nothing
+  // if the run has finished already.
   std::optional<report::ControlResults> run_control(const Scenario& scenario, OpenMode mode) {
+    // The control of other faults, or of another build, is never resumed.
+    const std::string control_name = fmt::format(
+        "{:016x}", report::compute_scenario_checksum(scenario) ^ cluster::get_build_id());
+    const auto get_control_path = [&] {
+      return lock_directory().get_path() / report::kControlDirectoryName / control_name;
+    };
     if (mode == OpenMode::kResume) {
       cluster::identify_run(scenario, lock_directory().get_path());
       if (report::read_finished_failure_count(lock_directory().get_path())) {
         return std::nullopt;
       }
     }
-    // The control of other faults, or of another build, is never resumed.
-    const std::string name = fmt::format(
-        "{:016x}", report::compute_scenario_checksum(scenario) ^ cluster::get_build_id());
-    report::ControlResults results =
-        run_control_scenario(report::make_control_scenario(scenario), name, mode, [&] {
-          if (mode != OpenMode::kResume) {
-            lock_directory().start_run(scenario, mode == OpenMode::kOverwrite);
-            lock_directory().remove_control_run();
-          }
-        });
-    if (const std::optional<Scenario> background = report::make_background_scenario(scenario)) {
-      results.faults = run_control_scenario(*background, name + "-background", mode, [] {}).faults;
-    }
-    return results;
-  }
-
-  // `name` is that of its directory. `prepare_parent` is called once nothing can refuse the run.
-  report::ControlResults run_control_scenario(const Scenario& scenario, const std::string& name,
-                                              OpenMode mode,
-                                              const std::function<void()>& prepare_parent) {
-    const auto get_path = [&] {
-      return lock_directory().get_path() / report::kControlDirectoryName / name;
+    const bool resumes = mode == OpenMode::kResume && cluster::contains_run(get_control_path());
+    const auto prepare_output = [&] {
+      if (mode != OpenMode::kResume) {
+        lock_directory().start_run(scenario, mode == OpenMode::kOverwrite);
+        lock_directory().remove_control_run();
+      }
+      return get_control_path();
     };
-    const bool resumes = mode == OpenMode::kResume && cluster::contains_run(get_path());
     try {
-      run_model(engine::Model(scenario), resumes ? OpenMode::kResume : OpenMode::kOverwrite,
-                /*is_control=*/true, [&] {
-                  prepare_parent();
-                  return get_path();
-                });
+      run_model(engine::Model(report::make_control_scenario(scenario)),
+                resumes ? OpenMode::kResume : OpenMode::kOverwrite, /*is_control=*/true,
+                prepare_output);
     } catch (const RunError& error) {
       throw RunError(fmt::format("the control run, which comes first: {}", error.what()));
     }
-    return report::read_control_results(get_path());
+    return report::read_control_results(get_control_path());
   }
 
   // `prepare_output` returns the run's directory. It is called once nothing else can refuse the

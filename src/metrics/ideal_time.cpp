@@ -114,7 +114,7 @@ class LeafCalculator {
     segment_count_ = 0;
   }
 
-  // Call after the last NIC. 
+  // Call after the last NIC.
   void finish_leaf() {
     const Resource links{is_outgoing_ ? ResourceKind::kLeafUplinks : ResourceKind::kLeafDownlinks,
                          context_.leaf};

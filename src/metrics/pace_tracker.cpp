@@ -91,11 +91,10 @@ void PaceTracker::begin_window(Picoseconds start_time, Picoseconds end_time) {
 
 void PaceTracker::end_window() {
   if (std::exchange(has_activity_, false)) {
-    own_sample_ =
-        is_tracking()
-            ? DrainSample{window_end_, backlogs_.sample_drain_time(
-                                           get_capacity_faults(window_start_), window_start_)}
-            : DrainSample{};
+    own_sample_ = is_tracking()
+                      ? DrainSample{window_end_, backlogs_.sample_drain_time(
+                                                     get_capacity_faults(window_end_), window_end_)}
+                      : DrainSample{};
   }
 }
 

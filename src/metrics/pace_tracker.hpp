@@ -128,8 +128,8 @@ class PaceTracker {
   };
 
   [[nodiscard]] bool is_tracking() const { return period_start_ != kNever; }
-  // The step's faults that are judged, and those that reduce capacity, which are fewer in a control
-  // run. They include all that start soon after `time`.
+  // The step's faults that are judged, and those that reduce capacity: none in a control run. They
+  // include all that start soon after `time`.
   const FaultList& get_judged_faults(Picoseconds time);
   const FaultList& get_capacity_faults(Picoseconds time);
   [[nodiscard]] bool is_post_planned(const workload::PlannedWrite& write) const;

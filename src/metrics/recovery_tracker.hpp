@@ -92,7 +92,7 @@ class RecoveryTracker {
 
   LeafContext context_;
   FaultSelector fault_selector_;
-  FaultSelector capacity_fault_selector_;  // Differs in a control run.
+  FaultSelector capacity_fault_selector_;  // Has no fault in a control run.
   OnTimePosts on_time_posts_;
   GoodputLimit goodput_limit_;
   std::vector<Receiver> receivers_;

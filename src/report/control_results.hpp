@@ -11,10 +11,6 @@ namespace spray::report {
 // `scenario` without its faults and its rows, to be judged at the times of those faults.
 Scenario make_control_scenario(Scenario scenario);
 
-// The same, but without only the failures that promise 3 covers. Nothing if no other fault starts
-// by the time of one of them, since the tests then have the results of make_control_scenario.
-std::optional<Scenario> make_background_scenario(const Scenario& scenario);
-
 // What a run is compared with. A time that was not measured is metrics::kUnset.
 struct ControlResults {
   struct FaultResult {
@@ -23,10 +19,10 @@ struct ControlResults {
   };
 
   std::vector<Picoseconds> slowest_times;  // By step.
-  std::vector<FaultResult> faults;         // Empty if a write failed.
+  std::vector<FaultResult> faults;
 };
 
-// Reads the summary.json of a finished run of one of those scenarios.
+// Reads the summary.json of a finished run of make_control_scenario.
 ControlResults read_control_results(const AnchoredPath& output_directory);
 
 }  // namespace spray::report

@@ -23,7 +23,7 @@ struct FailureTests {
   metrics::PaceScore pace;
   const ControlResults::FaultResult* control;  // Null if none was run.
   bool is_recovery_tested;                     // A window after kMaxRecoveryTime was judged.
-  bool follows_other_failure;
+  bool has_other_fault;
 
   [[nodiscard]] bool fails_recovery() const {
     return recovery.duration > metrics::kMaxRecoveryTime;
@@ -31,7 +31,7 @@ struct FailureTests {
   [[nodiscard]] bool fails_pace() const { return pace.score < kMinPaceScore; }
 
   // Requires a control.
-  [[nodiscard]] bool has_own_dip() const {
+  [[nodiscard]] bool is_worse_than_control() const {
     const double control_score = control->pace_score.value_or(1.0);
     return (fails_recovery() && control->isolated_recovery_time <= metrics::kMaxRecoveryTime) ||
            (fails_pace() &&
@@ -48,8 +48,8 @@ struct FailureTests {
     if (control == nullptr) {
       return Verdict::kInconclusive;
     }
-    if (has_own_dip()) {
-      return follows_other_failure ? Verdict::kInconclusive : Verdict::kBroken;
+    if (is_worse_than_control()) {
+      return has_other_fault ? Verdict::kInconclusive : Verdict::kBroken;
     }
     return pace.is_judged() && !fails_pace() ? Verdict::kHeld : Verdict::kInconclusive;
   }
@@ -86,13 +86,20 @@ bool covers_traffic(const RunSummary& summary, const Fault& fault) {
   return false;
 }
 
-// Whether an earlier failure of a link with traffic still lasts when `failure` starts. The control
-// has neither, so it cannot tell whose dip a test finds.
-bool follows_other_failure(const RunSummary& summary, const Fault& failure) {
+// Whether the dip after `failure` can be another fault's, or come from both together. The control
+// has neither. An earlier failure that has ended had its own kMaxRecoveryTime; any other fault can
+// affect the rest of its step.
+bool has_other_fault(const RunSummary& summary, const Fault& failure) {
+  const std::vector<StepResult>& steps = summary.results.steps;
+  const auto next_step =
+      std::ranges::upper_bound(steps, failure.start, {}, &StepResult::start_time);
+  const Picoseconds step_start =
+      next_step == steps.begin() ? Picoseconds{0} : next_step[-1].start_time;
   return std::ranges::any_of(summary.scenario.faults, [&](const Fault& other) {
-    return other.start < failure.start && other.end > failure.start &&
-           metrics::is_judged_failure(other, summary.scenario.fabric) &&
-           covers_traffic(summary, other);
+    const bool is_active = metrics::is_judged_failure(other, summary.scenario.fabric)
+                               ? other.start < failure.start && other.end > failure.start
+                               : other.start <= failure.start && other.end > step_start;
+    return is_active && covers_traffic(summary, other);
   });
 }
 
@@ -114,7 +121,7 @@ std::vector<FailureTests> list_failure_tests(const RunSummary& summary) {
       failures.push_back({index, is_down ? totals.isolated_recovery : metrics::Recovery{}, pace,
                           has_control ? &summary.control->faults[index] : nullptr,
                           is_down && totals.max_testable_recovery > metrics::kMaxRecoveryTime,
-                          follows_other_failure(summary, faults[index])});
+                          has_other_fault(summary, faults[index])});
     }
   }
   return failures;
@@ -146,25 +153,25 @@ std::string describe_control(const FailureTests& tests) {
     return "";
   }
   if (tests.control == nullptr) {
-    return " Whether the run without the failure has that dip too is settled by: spray run "
+    return " Whether the healthy fabric has that dip too is settled by: spray run "
            "scenario.toml "
            "--control --output DIR";
   }
   const auto& [recovery_time, pace_score] = *tests.control;
   return fmt::format(
-      " Without the failure, {} and {}.",
+      " Without faults, {} and {}.",
       recovery_time == metrics::kUnset ? "no recovery was judged"
                                        : "the recovery took " + format_time(recovery_time),
       pace_score ? "the lowest pace was " + format_pace_score(*pace_score) : "no pace was judged");
 }
 
-std::string describe_other_failure(const FailureTests& tests) {
-  if (!tests.follows_other_failure || tests.get_verdict() == Verdict::kHeld) {
+std::string describe_other_fault(const FailureTests& tests) {
+  if (!tests.has_other_fault || tests.get_verdict() == Verdict::kHeld) {
     return "";
   }
   return fmt::format(
-      " An earlier failure still lasted and may cause the dip; the promise covers one. To judge "
-      "fault {} by itself, run a scenario that has no other.",
+      " Another fault had started by then and may cause the dip; the promise covers a single "
+      "failure. To judge fault {} by itself, run a scenario that has no other.",
       tests.fault_index);
 }
 
@@ -240,7 +247,7 @@ PromiseResult judge_failover(const RunSummary& summary) {
           ? ""
           : fmt::format(" Each failure is judged until the next fault; the worst is fault {}.",
                         worst.fault_index),
-      describe_tests(worst), describe_control(worst), describe_other_failure(worst),
+      describe_tests(worst), describe_control(worst), describe_other_fault(worst),
       describe_untested_failures(failures));
   return result;
 }

@@ -17,9 +17,7 @@
 #include "report/suspect_output.hpp"
 
 namespace spray::report {
-namespace {
-
-}  // namespace
+namespace {}  // namespace
 
 struct OutputWriter::Implementation {
   Implementation(const Scenario& run_scenario, AnchoredPath directory)

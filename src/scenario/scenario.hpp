@@ -170,8 +170,7 @@ struct Scenario {
   std::vector<TrafficBlock> traffic;
   std::vector<Fault> faults;
   OutputConfig output;
-  // Not in scenario files. A control run has only some of these as `faults`, and is judged at the
-  // times of all.
+  // Not in scenario files. A control run has no `faults`, and is judged at the times of these.
   std::vector<Fault> control_faults;
 
   [[nodiscard]] bool is_control() const { return !control_faults.empty(); }

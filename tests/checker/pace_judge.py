@@ -179,6 +179,15 @@ class PaceJudge:
         self._owed_delay = compute_owed_delay(scenario)
         self._progress = Progress(directory, mtu)
 
+    def _compute_max_capacity(self, start: float, end: float) -> Capacity:
+        """What the faults leave that are down from `start` to `end`."""
+        faults = [
+            fault
+            for fault in self._faults
+            if fault["kind"] == "down" and get_start(fault) <= start and end <= get_end(fault)
+        ]
+        return Capacity(self._fabric, faults if self._has_faults else [])
+
     def _compute_drain_times(self, capacity: Capacity, planes: set[int], times: range) -> Series:
         """`planes` are those of the failures that are being judged."""
         backlogs: defaultdict[Resource, Series] = defaultdict(lambda: [0.0] * len(times))
@@ -194,9 +203,12 @@ class PaceJudge:
                     end_times[resource] = max(end_times[resource], write.last_placement_time)
         drain_times = [[float(MIN_DRAIN_TIME_US)] * len(times)]
         for resource, backlog in backlogs.items():
-            # An estimate is too high if the resource was done sooner.
+            # An estimate is too high if the resource cannot have carried it by the time it was done.
             rate, end = capacity.compute_rate(resource), end_times[resource]
-            drain_times.append([min(size / rate, end - time) for time, size in zip(times, backlog)])
+            max_rate = self._compute_max_capacity(times.start, end).compute_rate(resource)
+            drain_times.append(
+                [min(size, max_rate * (end - time)) / rate for time, size in zip(times, backlog)]
+            )
         return [max(values) for values in zip(*drain_times)]
 
     def _compute_owed_sizes(self, planes: set[int], times: range) -> dict[int, Series]:

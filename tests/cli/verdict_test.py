@@ -18,6 +18,8 @@ plane = 0
 kind = "down"
 at = "100us"
 """
+# Half of the packets keep going into the dead plane.
+OBLIVIOUS_FAILOVER = FAILOVER + 'silent = true\n[transport]\npath_selection = "oblivious"\n'
 # The other plane keeps its capacity, but delivers nothing for 300 us, whatever the transport does.
 PLANTED_STALL = """
 [[fault]]
@@ -52,9 +54,6 @@ size = "256KiB"
 """
 SINGLE_PATH = ("--set=transport.path_selection=single-path", "--set=transport.timeout=5ms")
 
-# Half of the packets keep going into the dead plane.
-SILENT_OBLIVIOUS = ("--set=fault.0.silent=true", "--set=transport.path_selection=oblivious")
-
 
 class VerdictTest(CliTestCase):
     def judge_promise(
@@ -71,14 +70,13 @@ class VerdictTest(CliTestCase):
         self.assertEqual(self.judge_promise("P3", FAILOVER)[0], "held")
         self.assertIsNone(self.read_summary("last")["steps"][0]["control_slowest_ns"])
 
-    def test_control_settles_a_stall(self) -> None:
-        verdict, evidence = self.judge_promise("P3", FAILOVER + PLANTED_STALL)
+    def test_control_settles_a_dip(self) -> None:
+        verdict, evidence = self.judge_promise("P3", OBLIVIOUS_FAILOVER)
         self.assertEqual(verdict, "inconclusive")
         self.assertRegex(evidence, r"NIC \d+, from .* spray run scenario.toml --control")
-        verdict, evidence = self.judge_promise("P3", FAILOVER + PLANTED_STALL, "--control")
+        verdict, evidence = self.judge_promise("P3", OBLIVIOUS_FAILOVER, "--control")
         self.assertEqual(verdict, "broken")
-        # The control keeps the delay, and loses less to it since it has the other plane.
-        self.assertRegex(evidence, r"pace was 0% .* Without the failure, .* pace was [1-7]\d%")
+        self.assertNotIn("may cause the dip", evidence)
 
     def test_dip_that_the_control_shares_is_not_broken(self) -> None:
         options = [
@@ -92,21 +90,25 @@ class VerdictTest(CliTestCase):
         self.assertEqual(verdict, "inconclusive")
         self.assertNotIn("may cause the dip", evidence)
 
-    def test_dip_of_an_earlier_fault_is_not_blamed_on_a_failure(self) -> None:
-        failure = "--set=fault.0={target='fabric-link', leaf=2, kind='down', at='100us'}"
-        for start in ("50us", "100us"):
-            stall = f"target='nic', nic=1, kind='delay', extra_delay='1ms', at='{start}'"
-            options = (failure, f"--set=fault.1={{{stall}}}", "--control")
-            self.assertEqual(self.judge_promise("P3", FAILOVER, *options)[0], "inconclusive", start)
+    def test_dip_of_another_fault_is_not_blamed_on_a_failure(self) -> None:
+        for option in ("--set=fault.1.at=100us", "--set=fault.1.at=50us"):
+            scenario = FAILOVER + PLANTED_STALL
+            verdict, evidence = self.judge_promise("P3", scenario, "--control", option)
+            self.assertEqual(verdict, "inconclusive", option)
+            self.assertIn("The lowest pace was 0%", evidence)
+            self.assertIn("Another fault had started by then and may cause the dip", evidence)
 
     def test_dip_under_two_failures_is_inconclusive(self) -> None:
-        late_failure = "--set=fault.1={target='fabric-link', plane=1, kind='down', at='110us'}"
-        options = (*SILENT_OBLIVIOUS, "--control")
-        self.assertEqual(self.judge_promise("P3", FAILOVER, *options)[0], "broken")
-        verdict, evidence = self.judge_promise("P3", FAILOVER, *options, late_failure)
+        failure = "--set=fault.1={target='fabric-link', plane=1, kind='down', at='110us'}"
+        verdict, evidence = self.judge_promise("P3", OBLIVIOUS_FAILOVER, "--control", failure)
         self.assertEqual(verdict, "inconclusive")
-        self.assertIn("An earlier failure still lasted", evidence)
         self.assertIn("1 of the 2 failures had no window", evidence)
+
+    def test_fault_that_cannot_cause_the_dip_leaves_it_broken(self) -> None:
+        for keys in ("target='nic', nic=15", "target='nic', nic=0, at='1h'"):
+            fault = f"--set=fault.1={{{keys}, kind='drop', probability=0.5}}"
+            options = ("--control", "--set=traffic.0.hosts=0-7", fault)
+            self.assertEqual(self.judge_promise("P3", OBLIVIOUS_FAILOVER, *options)[0], "broken")
 
     def test_failure_that_no_test_could_fail_is_not_tested(self) -> None:
         for options in (
@@ -127,15 +129,14 @@ class VerdictTest(CliTestCase):
         self.assertEqual(verdict, "not_tested")
 
     def test_wait_of_a_dependent_block_is_no_dip(self) -> None:
-        later_ring = "--set=traffic.1={pattern='ring', size='12MB', after='first', compute='1ms'}"
+        later_ring = "--set=traffic.1={pattern='ring', size='12MB', after='first', compute='20us'}"
         verdict, _ = self.judge_promise("P3", FAILOVER, "--set=traffic.0.name=first", later_ring)
         self.assertEqual(verdict, "held")
 
     def test_bytes_are_owed_only_once_they_can_have_arrived(self) -> None:
-        for option in ("--set=hardware.nic_latency=10us", "--set=fabric.link_rate=1Gbps"):
-            late_start = ("--set=traffic.0.start=400us", "--set=traffic.0.size=3MB")
-            self.judge_promise("P3", FAILOVER, *late_start, option)
-            self.assertGreater(self.read_summary("last")["faults"][0]["pace"]["score"], 0.5, option)
+        late_start = ("--set=traffic.0.start=400us", "--set=fabric.planes=8")
+        for option in ("--set=hardware.preset=typical", "--set=fabric.link_rate=1Gbps"):
+            self.assertEqual(self.judge_promise("P3", FAILOVER, *late_start, option)[0], "held")
 
     def test_leaf_without_any_event_is_judged(self) -> None:
         self.write_file("writes.csv", "src,dst,bytes,start_ns\n0,4,40MB,0\n8,12,10MB,0\n")
@@ -146,9 +147,9 @@ class VerdictTest(CliTestCase):
         self.assertEqual((pace["score"], pace["nic"], pace["start_ns"]), (0, 12, 300_000))
 
     def test_flap_is_judged(self) -> None:
-        flap = FAILOVER.replace('"down"', '"flap"\nperiod = "100us"\ndown_time = "50us"')
-        self.assertEqual(self.judge_promise("P3", flap + PLANTED_STALL)[0], "inconclusive")
-        self.assertEqual(self.judge_promise("P3", flap + PLANTED_STALL, "--control")[0], "broken")
+        flap = OBLIVIOUS_FAILOVER.replace('"down"', '"flap"\nperiod = "100us"\ndown_time = "90us"')
+        self.assertEqual(self.judge_promise("P3", flap)[0], "inconclusive")
+        self.assertEqual(self.judge_promise("P3", flap, "--control")[0], "broken")
 
     def test_control_is_the_run_without_faults_and_changes_nothing_else(self) -> None:
         steps = "--set=job.steps=2"
@@ -223,7 +224,7 @@ class VerdictTest(CliTestCase):
 
 class ControlOnWorkersTest(ClusterTestCase):
     def test_workers_run_the_control_and_a_resume_keeps_it(self) -> None:
-        self.write_file("job.toml", FAILOVER + PLANTED_STALL + "[job]\nsteps = 8\n")
+        self.write_file("job.toml", OBLIVIOUS_FAILOVER + "[job]\nsteps = 8\n")
         coordinator = self.start_coordinator(2, "--control")
         inject = ("inject", self.address, "--token-file=token", "target=spine", "kind=down")
         self.assertIn("control run", self.run_spray(*inject, expected_status=3))
