@@ -80,6 +80,19 @@ ComponentIndex::ComponentIndex(const Scenario& scenario, const Topology& topolog
   first_host_ = add_sites(
       scenario.fabric.nics_per_host > 1 ? scenario.fabric.host_count : 0,
       [](std::uint32_t index) { return Component{.target = FaultTarget::kHost, .host = index}; });
+  used_port_counts_.resize(get_count());
+  for (NicId nic = 0; nic < scenario.fabric.get_nic_count(); ++nic) {
+    if (sites_[first_nic_ + nic].traffic == 0.0) {
+      continue;
+    }
+    visit_planes(topology.get_location(nic).plane_mask, [&](std::uint32_t plane) {
+      metrics::RouteEvents port{};
+      port.observer = port.peer = nic;
+      port.plane = static_cast<std::uint8_t>(plane);
+      ++used_port_counts_[0];
+      visit_components(port, [&](std::uint32_t number) { ++used_port_counts_[number]; });
+    });
+  }
 }
 
 Component ComponentIndex::get_component(std::uint32_t number) const {

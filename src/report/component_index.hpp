@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <string>
 #include <vector>
@@ -45,6 +46,10 @@ class ComponentIndex {
   [[nodiscard]] std::uint32_t get_nic_number(NicId nic) const {
     return (first_nic_ + nic) * stride_;
   }
+  // Only for hosts with several NICs.
+  [[nodiscard]] std::uint32_t get_host_number(std::uint32_t host) const {
+    return (first_host_ + host) * stride_;
+  }
   [[nodiscard]] std::uint32_t get_leaf_number(std::uint32_t leaf) const {
     return (first_leaf_ + leaf) * stride_;
   }
@@ -61,6 +66,12 @@ class ComponentIndex {
   [[nodiscard]] double count_alternatives(std::uint32_t number) const;
   // The data packets that it would carry if no sender avoided it. At least 1.
   [[nodiscard]] double get_nominal_traffic(std::uint32_t number) const;
+  // What its events of `kind` are proportional to: the nominal traffic, or for port events its
+  // cabled ports whose NICs have traffic, since an idle NIC reports none. At least 1.
+  [[nodiscard]] double get_exposure(std::uint32_t number, metrics::EvidenceKind kind) const {
+    return is_port_event(kind) ? std::max(used_port_counts_[number], 1U)
+                               : get_nominal_traffic(number);
+  }
 
   // Calls `visit` with the number of each component on a route, apart from the whole fabric.
   void visit_components(const metrics::RouteEvents& route, auto visit) const;
@@ -93,6 +104,7 @@ class ComponentIndex {
   std::uint32_t spine_count_;  // At least 1.
   std::uint32_t stride_;       // Numbers for each site.
   std::vector<Site> sites_;
+  std::vector<std::uint32_t> used_port_counts_;  // By number.
   std::uint32_t first_spine_ = 0;
   std::uint32_t first_leaf_ = 0;
   std::uint32_t first_fabric_link_ = 0;

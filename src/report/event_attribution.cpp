@@ -12,20 +12,17 @@ namespace {
 
 // In units of log-likelihood.
 constexpr double kEvidenceMargin = 7.0;
-// A port's own signals are certain, and together count as this many packets.
-constexpr double kPortEventWeight = 16.0;
+// A slow port reports only the packets that wait, so a few do not show that other ports are
+// healthy.
+constexpr double kMaxSlowPacketWeight = 4.0;
 // A wide component is on more than one of this many routes.
 constexpr std::size_t kWideRouteDivisor = 256;
 constexpr int kMaxPassCount = 6;
 constexpr std::size_t kMaxPartCount = 8;
-// Parts with more of its traffic are the component itself.
-constexpr double kMaxPartShare = 0.8;
 // For each event. The links of one faulty switch differ a little, which is no reason to split it.
 constexpr double kMinSplitGain = 0.1;
 // Events outside a burst that are less than this share of it would be a second fault.
 constexpr double kMaxSeparateFaultShare = 1.0 / 8;
-// A component is a candidate unless the likeliest is over 100 times as likely.
-constexpr double kCandidateLogOdds = 4.6;
 // A fault can affect one direction only, so between components of one kind a difference in traffic
 // below this proves nothing.
 constexpr double kSimilarTrafficRatio = 1.4;
@@ -51,7 +48,10 @@ std::vector<RouteWeight> compute_weights(std::span<const SampledRoute> routes,
     const SampledRoute& route = routes[index];
     double weight = route.count;
     if (is_port_event(kind)) {
-      weight *= kPortEventWeight / port_counts[{route.observer, route.plane}];
+      const double port_count = port_counts[{route.observer, route.plane}];
+      weight *= kind == metrics::EvidenceKind::kPortSlow
+                    ? std::min(kPortEventWeight / port_count, kMaxSlowPacketWeight)
+                    : kPortEventWeight / port_count;
     } else if (kind == metrics::EvidenceKind::kStripeLost) {
       weight /= transport::kMaxStripeSize;  // Its packets are one event.
     }

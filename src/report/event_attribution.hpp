@@ -10,6 +10,12 @@ namespace spray::report {
 // The parts of one faulty component differ in rate, since senders avoid them at different times.
 // A part is a source of its own only with this many times the rate of the whole.
 inline constexpr double kMinNestedRateRatio = 4.0;
+// Parts with more of its traffic are the component itself.
+inline constexpr double kMaxPartShare = 0.8;
+// A component is a candidate unless the likeliest is over 100 times as likely.
+inline constexpr double kCandidateLogOdds = 4.6;
+// A port's own signals are certain, and together count as this many packets.
+inline constexpr double kPortEventWeight = 16.0;
 
 // Routes whose events have one source.
 struct EventSource {

@@ -113,6 +113,43 @@ std::vector<SampledRoute> list_sampled_routes(const Topology& topology,
   return routes;
 }
 
+std::vector<std::span<const SampledRoute>> split_into_bursts(std::span<const SampledRoute> routes,
+                                                             const FabricConfig& fabric) {
+  const Picoseconds max_gap = 2 * kCongestionDetectionTimes * get_detection_time(fabric);
+  std::vector<std::span<const SampledRoute>> bursts;
+  for (std::size_t first = 0, end = 1; end <= routes.size(); ++end) {
+    if (end == routes.size() || routes[end].first_time - routes[end - 1].first_time > max_gap) {
+      bursts.push_back(routes.subspan(first, end - first));
+      first = end;
+    }
+  }
+  return bursts;
+}
+
+std::vector<std::uint32_t> list_common_components(const ComponentIndex& components,
+                                                  std::span<const SampledRoute> routes,
+                                                  double min_share) {
+  const double min_count = min_share * static_cast<double>(routes.size());
+  std::map<std::uint32_t, double> counts;
+  // A component that is on none of the first routes cannot reach `min_count` with the remaining.
+  for (auto remaining_count = static_cast<double>(routes.size());
+       const SampledRoute& route : routes) {
+    components.visit_components(route, [&](std::uint32_t number) {
+      if (remaining_count >= min_count || counts.contains(number)) {
+        counts[number] += 1;
+      }
+    });
+    remaining_count -= 1;
+  }
+  std::vector<std::uint32_t> numbers;
+  for (const auto& [number, count] : counts) {
+    if (count >= min_count) {
+      numbers.push_back(number);
+    }
+  }
+  return numbers;
+}
+
 RouteIndex::RouteIndex(const ComponentIndex& components, std::vector<SampledRoute> routes)
     : routes_(std::move(routes)) {
   if (routes_.empty()) {

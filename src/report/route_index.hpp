@@ -41,6 +41,18 @@ std::vector<SampledRoute> list_sampled_routes(const Topology& topology,
                                               const metrics::PathEvidence& evidence,
                                               metrics::EvidenceKind kind);
 
+// Congestion can reach the other planes this many detection times earlier or later.
+inline constexpr int kCongestionDetectionTimes = 8;
+
+// Splits `routes`, which are in time order, at every gap longer than twice that.
+std::vector<std::span<const SampledRoute>> split_into_bursts(std::span<const SampledRoute> routes,
+                                                             const FabricConfig& fabric);
+
+// The numbers of the components that are on at least `min_share` of `routes`, ascending.
+std::vector<std::uint32_t> list_common_components(const ComponentIndex& components,
+                                                  std::span<const SampledRoute> routes,
+                                                  double min_share);
+
 // Finds the routes through a component.
 class RouteIndex {
  public:

@@ -9,7 +9,7 @@ namespace {
 constexpr std::size_t kMaxEpochCount = 2048;
 constexpr double kRoundingError = 1e-6;
 // Keeps the rate of port events below 1, at which rates saturate.
-constexpr double kPortExposure = 1e15;
+constexpr double kPortExposure = 1e9;
 
 // std::lgamma writes a global, and a sweep summarizes several runs at once.
 double compute_log_gamma(double value) {
@@ -21,9 +21,7 @@ double compute_log_gamma(double value) {
 
 Exposure::Exposure(const ComponentIndex& components, const StripeSample& stripes,
                    std::span<const SampledRoute> routes, std::uint32_t min_epoch_shift)
-    : components_(&components),
-      stripes_(&stripes),
-      counts_ports_(metrics::is_port_event(routes.front().kind)) {
+    : components_(&components), stripes_(&stripes), kind_(routes.front().kind) {
   const Picoseconds detection_time = get_detection_time(components.get_topology().get_config());
   for (std::uint32_t shift = min_epoch_shift; spans_.empty() || spans_.size() > kMaxEpochCount;
        ++shift) {
@@ -47,6 +45,10 @@ Exposure::Exposure(const ComponentIndex& components, const StripeSample& stripes
   for (NicId nic = 0; nic < components.get_topology().get_config().get_nic_count(); ++nic) {
     nic_stripe_counts_.push_back(stripes.count_stripes(components.get_nic_number(nic)));
   }
+  const FabricConfig& fabric = components.get_topology().get_config();
+  for (std::uint32_t host = 0; fabric.nics_per_host > 1 && host < fabric.host_count; ++host) {
+    host_stripe_counts_.push_back(stripes.count_stripes(components.get_host_number(host)));
+  }
   for (std::uint32_t leaf = 0; leaf < components.get_topology().get_leaf_count(); ++leaf) {
     const std::uint32_t number = components.get_leaf_number(leaf);
     const double leaf_stripe_count = stripes.count_stripes(number);
@@ -64,13 +66,12 @@ double Exposure::estimate_share(std::uint32_t number, double stripe_count, std::
 }
 
 double Exposure::get_total(std::uint32_t number) const {
-  return counts_ports_ ? kPortExposure / components_->count_alternatives(number)
-                       : components_->get_nominal_traffic(number);
+  return components_->get_exposure(number, kind_) * (is_port_event(kind_) ? kPortExposure : 1.0);
 }
 
 // Spraying gives a fabric link the same share as its leaf, and a spine that of the whole fabric.
 double Exposure::get_share(std::uint32_t number, std::uint32_t epoch) const {
-  if (counts_ports_) {
+  if (is_port_event(kind_)) {
     return 1.0 / static_cast<double>(spans_.size());
   }
   const Component component = components_->get_component(number);
@@ -80,8 +81,17 @@ double Exposure::get_share(std::uint32_t number, std::uint32_t epoch) const {
     return estimate_share(nic_number, nic_stripe_counts_[component.nic], epoch,
                           leaf_shares_[leaf * spans_.size() + epoch]);
   }
+  if (component.host != Component::kAny) {
+    return estimate_share(number, host_stripe_counts_[component.host], epoch,
+                          fabric_shares_[epoch]);
+  }
   return component.leaf == Component::kAny ? fabric_shares_[epoch]
                                            : leaf_shares_[component.leaf * spans_.size() + epoch];
+}
+
+double Exposure::estimate_at(std::uint32_t number, Picoseconds time) const {
+  const auto span = std::ranges::upper_bound(spans_, time, {}, &TimeSpan::end);
+  return get_total(number) * get_share(number, static_cast<std::uint32_t>(span - spans_.begin()));
 }
 
 double SourceModel::predict_rate(std::uint32_t epoch, double excluded_weight) const {

@@ -27,6 +27,8 @@ class Exposure {
   [[nodiscard]] double get_total(std::uint32_t number) const;
   // The part of that in one epoch. Positive.
   [[nodiscard]] double get_share(std::uint32_t number, std::uint32_t epoch) const;
+  // In the epoch of an event at `time`.
+  [[nodiscard]] double estimate_at(std::uint32_t number, Picoseconds time) const;
 
  private:
   // The fewer stripes a component has, the closer the result is to `prior_share`.
@@ -35,13 +37,14 @@ class Exposure {
 
   const ComponentIndex* components_;
   const StripeSample* stripes_;
-  bool counts_ports_;
-  std::vector<std::uint32_t> epochs_;      // By route.
-  std::vector<TimeSpan> spans_;            // By epoch.
-  double span_overlap_ = 1.0;              // A span's length over an epoch's.
-  std::vector<double> fabric_shares_;      // By epoch.
-  std::vector<double> nic_stripe_counts_;  // In the whole run.
-  std::vector<double> leaf_shares_;        // By leaf and epoch.
+  metrics::EvidenceKind kind_;
+  std::vector<std::uint32_t> epochs_;       // By route.
+  std::vector<TimeSpan> spans_;             // By epoch.
+  double span_overlap_ = 1.0;               // A span's length over an epoch's.
+  std::vector<double> fabric_shares_;       // By epoch.
+  std::vector<double> nic_stripe_counts_;   // In the whole run.
+  std::vector<double> host_stripe_counts_;  // The same.
+  std::vector<double> leaf_shares_;         // By leaf and epoch.
 };
 
 // The events of one component, as a Poisson process with a rate of its own in each epoch. Their

@@ -28,6 +28,8 @@ class StripeSample {
     return index_.find_routes(components_->get_all_planes(number), span);
   }
 
+  // The stripes that each sampled one stands for.
+  [[nodiscard]] double get_mean_scale() const { return mean_scale_; }
   // The traffic of a component that spans the planes, in sampled stripes.
   [[nodiscard]] double count_stripes(std::uint32_t number, TimeSpan span = {}) const;
   // Whether the component delivered its packet in a fair share of the latest stripes of `span`.

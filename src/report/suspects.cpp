@@ -8,7 +8,10 @@
 #include <tuple>
 
 #include "report/arrival_skew.hpp"
+#include "report/burst_localization.hpp"
+#include "report/common_causes.hpp"
 #include "report/event_attribution.hpp"
+#include "report/fault_set.hpp"
 #include "report/symptom_classifier.hpp"
 
 namespace spray::report {
@@ -20,33 +23,12 @@ using metrics::EvidenceKind;
 constexpr double kMinWiderTrafficRatio = 1.25;
 // A wider candidate is ruled out if it lacks nearly all of at least this many late packets.
 constexpr double kMinMissingLateCount = 16.0;
-// This many delayed ports of one leaf name the leaf.
-constexpr std::size_t kMinDelayedPortCount = 3;
 
 // The least ambiguous evidence goes first. Each kind sees only the routes that no suspect explains.
 constexpr std::array kSearchOrder{EvidenceKind::kPortSlow, EvidenceKind::kPortDown,
                                   EvidenceKind::kCorrupt,  EvidenceKind::kStripeLost,
                                   EvidenceKind::kLost,     EvidenceKind::kOutage,
                                   EvidenceKind::kSkewed,   EvidenceKind::kLate};
-
-struct FaultHypothesis {
-  std::vector<std::uint32_t> candidates;
-  std::vector<SampledRoute> routes;  // Those that revealed it, all of one kind.
-  double revealing_count;            // Their events.
-  Picoseconds first_time;
-  Picoseconds epoch_duration;
-  bool has_outage;
-  std::vector<Picoseconds> event_times{};  // Of its sources of any kind, ascending.
-  // On all routes through the first candidate.
-  std::array<double, metrics::kEvidenceKindCount> event_counts{};
-  EventTotals totals{};  // Of the routes that it explains.
-
-  [[nodiscard]] std::uint32_t get_number() const { return candidates.front(); }
-  [[nodiscard]] EvidenceKind get_kind() const { return routes.front().kind; }
-  [[nodiscard]] bool is_delay() const {
-    return get_kind() == EvidenceKind::kSkewed || get_kind() == EvidenceKind::kLate;
-  }
-};
 
 class SuspectFinder {
  public:
@@ -57,8 +39,9 @@ class SuspectFinder {
         stripes_(components_, evidence),
         skews_(scenario, components_, stripes_),
         duplicates_(components_, list_sampled_routes(topology, evidence, EvidenceKind::kDuplicate)),
-        classifier_(scenario, components_, stripes_, skews_, duplicates_),
-        is_suspect_(components_.get_count()) {
+        balance_(topology, evidence),
+        classifier_(scenario, components_, stripes_, skews_, duplicates_, balance_),
+        faults_(components_, stripes_) {
     for (const EvidenceKind kind : kSearchOrder) {
       routes_[kind] = kind == EvidenceKind::kSkewed ? skews_.list_skewed_routes()
                                                     : list_sampled_routes(topology, evidence, kind);
@@ -74,8 +57,11 @@ class SuspectFinder {
     if (faults_.empty()) {
       return {};
     }
-    add_delayed_leaves();
+    add_delayed_leaves(components_, faults_);
     remove_redundant_faults();
+    if (merge_common_causes(components_, stripes_, faults_)) {
+      remove_redundant_faults();
+    }
     for (const auto& [kind, routes] : routes_) {
       for (const SampledRoute& route : routes) {
         if (FaultHypothesis* const fault = find_fault(route)) {
@@ -96,19 +82,6 @@ class SuspectFinder {
   }
 
  private:
-  // A fault lasts from its first event until its component is seen to deliver again, on routes
-  // without `ignored_number`.
-  [[nodiscard]] bool is_active(const FaultHypothesis& fault, Picoseconds time,
-                               std::uint32_t ignored_number) const {
-    const auto next_time = std::ranges::upper_bound(fault.event_times, time + fault.epoch_duration);
-    if (next_time == fault.event_times.begin()) {
-      return false;
-    }
-    const TimeSpan quiet_span{next_time[-1] + fault.epoch_duration, time - fault.epoch_duration};
-    return quiet_span.start > quiet_span.end ||
-           !stripes_.is_delivering(fault.get_number(), quiet_span, ignored_number);
-  }
-
   // Of two faults on one route, the narrower takes the events, until an outage of the wider hides
   // it.
   [[nodiscard]] bool takes_precedence(const FaultHypothesis& fault,
@@ -126,11 +99,11 @@ class SuspectFinder {
   FaultHypothesis* find_fault(const SampledRoute& route) {
     FaultHypothesis* best_fault = nullptr;
     components_.visit_components(route, [&](std::uint32_t number) {
-      if (is_suspect_[number] &&
+      if (faults_.contains(number) &&
           (route.kind != EvidenceKind::kStripeLost || components_.spans_planes(number))) {
-        FaultHypothesis& fault = faults_.at(number);
+        FaultHypothesis& fault = faults_.get_fault(number);
         if ((best_fault == nullptr || takes_precedence(fault, *best_fault)) &&
-            is_active(fault, route.first_time, /*ignored_number=*/0)) {
+            faults_.is_active(fault, route.first_time, /*ignored_number=*/0)) {
           best_fault = &fault;
         }
       }
@@ -154,20 +127,32 @@ class SuspectFinder {
       epoch_shift = std::max(epoch_shift, evidence.get_events(kind).get_epoch_shift());
     }
     const RouteIndex index(components_, std::move(routes));
-    std::vector<EventSource> sources =
-        kind == EvidenceKind::kSkewed
-            ? skews_.find_sources(index)
-            : attribute_events(components_, index,
-                               Exposure(components_, stripes_, index.get_routes(), epoch_shift));
-    for (EventSource& source : sources) {
+    for (EventSource& source : kind == EvidenceKind::kSkewed ? skews_.find_sources(index)
+                                                             : find_sources(index, epoch_shift)) {
       add_source(std::move(source), index, Picoseconds{std::int64_t{1} << epoch_shift});
     }
+  }
+
+  [[nodiscard]] std::vector<EventSource> find_sources(const RouteIndex& index,
+                                                      std::uint32_t epoch_shift) const {
+    const Exposure exposure(components_, stripes_, index.get_routes(), epoch_shift);
+    std::vector<EventSource> sources = attribute_events(components_, index, exposure);
+    // Queues make the packets of one link late in bursts too.
+    if (index.get_routes().front().kind == EvidenceKind::kLate) {
+      return sources;
+    }
+    std::vector<EventSource> parts;
+    for (EventSource& source : sources) {
+      std::ranges::move(localize_bursts(components_, exposure, std::move(source)),
+                        std::back_inserter(parts));
+    }
+    return parts;
   }
 
   // A source is more evidence for a known fault, a new fault, or congestion.
   void add_source(EventSource source, const RouteIndex& index, Picoseconds epoch_duration) {
     auto number = std::ranges::find_if(
-        source.candidates, [&](std::uint32_t candidate) { return is_suspect_[candidate]; });
+        source.candidates, [&](std::uint32_t candidate) { return faults_.contains(candidate); });
     if (number == source.candidates.end()) {
       if (!classifier_.is_faulty(source.candidates.front(), source.routes, index)) {
         return;
@@ -175,47 +160,16 @@ class SuspectFinder {
       std::erase_if(source.candidates,
                     [&](std::uint32_t candidate) { return !components_.is_hardware(candidate); });
       number = source.candidates.begin();
-      is_suspect_[*number] = true;
       const bool has_outage =
           source.routes.front().kind == EvidenceKind::kPortDown ||
           classifier_.classify_losses(components_.get_component(*number)) != Symptom::kLossy;
-      faults_.emplace(*number,
-                      FaultHypothesis{source.candidates, source.routes, sum_events(source.routes),
-                                      classifier_.find_onset_time(*number, source.routes, index),
-                                      epoch_duration, has_outage});
+      faults_.add_fault(FaultHypothesis{source.candidates, source.routes, sum_events(source.routes),
+                                        classifier_.find_onset_time(*number, source.routes, index),
+                                        epoch_duration, has_outage});
     }
-    std::vector<Picoseconds>& times = faults_.at(*number).event_times;
+    std::vector<Picoseconds>& times = faults_.get_fault(*number).event_times;
     std::ranges::transform(source.routes, std::back_inserter(times), &SampledRoute::first_time);
     std::inplace_merge(times.begin(), times.end() - std::ssize(source.routes), times.end());
-  }
-
-  // A leaf's delay lasts longest on its busiest ports. Several ports of one leaf are far less
-  // likely to have a delay each.
-  void add_delayed_leaves() {
-    std::map<std::uint32_t, std::vector<const FaultHypothesis*>> ports;  // By their leaf's number.
-    for (const auto& [number, fault] : faults_) {
-      if (const Component port = components_.get_component(number);
-          port.target == FaultTarget::kNicLink && fault.is_delay()) {
-        const std::uint32_t leaf = components_.get_topology().get_location(port.nic).leaf;
-        ports[components_.get_leaf_number(leaf) + 1 + port.plane].push_back(&fault);
-      }
-    }
-    for (const auto& [number, port_faults] : ports) {
-      if (port_faults.size() < kMinDelayedPortCount || is_suspect_[number]) {
-        continue;
-      }
-      FaultHypothesis leaf_fault{
-          {number}, {}, 0.0, kNever, port_faults.front()->epoch_duration, /*has_outage=*/false};
-      for (const FaultHypothesis* fault : port_faults) {
-        std::ranges::copy(fault->routes, std::back_inserter(leaf_fault.routes));
-        std::ranges::copy(fault->event_times, std::back_inserter(leaf_fault.event_times));
-        leaf_fault.revealing_count += fault->revealing_count;
-        leaf_fault.first_time = std::min(leaf_fault.first_time, fault->first_time);
-      }
-      std::ranges::sort(leaf_fault.event_times);
-      is_suspect_[number] = true;
-      faults_.emplace(number, std::move(leaf_fault));
-    }
   }
 
   // Whether `other` can have caused the events of `route`, which revealed `fault`.
@@ -229,13 +183,14 @@ class SuspectFinder {
                                   components_.get_nominal_traffic(other.get_number()) ||
                           std::ranges::count(other.candidates, fault.get_number()) != 0;
     // A fault that ends leaves queues behind, which last while their links are fully loaded.
-    if (fault.is_delay() && (is_alike || is_active(other, fault.first_time, fault.get_number()))) {
+    if (fault.is_delay() &&
+        (is_alike || faults_.is_active(other, fault.first_time, fault.get_number()))) {
       return true;
     }
     // Nothing can be observed behind an outage, which a sender that starts late finds by itself.
     const bool is_certain = is_port_event(kind) || kind == EvidenceKind::kCorrupt;
     return (is_alike || (other.has_outage && !is_certain)) &&
-           is_active(other, route.first_time, fault.get_number());
+           faults_.is_active(other, route.first_time, fault.get_number());
   }
 
   // Whether other faults explain most routes of `fault`.
@@ -244,8 +199,9 @@ class SuspectFinder {
         std::ranges::count_if(fault.routes, [&](const SampledRoute& route) {
           bool is_explained = false;
           components_.visit_components(route, [&](std::uint32_t number) {
-            is_explained = is_explained || (is_suspect_[number] && number != fault.get_number() &&
-                                            is_cause(faults_.at(number), fault, route));
+            is_explained =
+                is_explained || (faults_.contains(number) && number != fault.get_number() &&
+                                 is_cause(faults_.get_fault(number), fault, route));
           });
           return is_explained;
         });
@@ -254,11 +210,14 @@ class SuspectFinder {
 
   // Senders avoid a fault at different times, and each kind of evidence sees a part of it.
   void remove_redundant_faults() {
+    for (auto& [number, fault] : faults_) {
+      fault.event_counts = {};
+    }
     for (const auto& [kind, routes] : routes_) {
       for (const SampledRoute& route : routes) {
         components_.visit_components(route, [&](std::uint32_t number) {
-          if (is_suspect_[number]) {
-            faults_.at(number).event_counts.at(static_cast<std::size_t>(route.kind)) +=
+          if (faults_.contains(number)) {
+            faults_.get_fault(number).event_counts.at(static_cast<std::size_t>(route.kind)) +=
                 route.estimate_count();
           }
         });
@@ -271,9 +230,8 @@ class SuspectFinder {
     }
     std::ranges::sort(weakest_first);
     for (const auto& [event_count, candidate_count, number] : weakest_first) {
-      if (is_redundant(faults_.at(number))) {
-        faults_.erase(number);
-        is_suspect_[number] = false;
+      if (is_redundant(faults_.get_fault(number))) {
+        faults_.remove_fault(number);
       }
     }
   }
@@ -301,7 +259,7 @@ class SuspectFinder {
       }
     }
     const EventTotals& events = fault.totals;
-    const Symptom symptom = classifier_.classify_events(fault.get_number(), events);
+    const Symptom symptom = classifier_.classify_events(fault.get_number(), fault.routes, events);
     return {.candidates = candidates,
             .symptom = symptom,
             .first_time = std::min(fault.first_time,
@@ -320,10 +278,10 @@ class SuspectFinder {
   StripeSample stripes_;
   ArrivalSkews skews_;
   RouteIndex duplicates_;
+  LossBalance balance_;
   SymptomClassifier classifier_;
   std::map<EvidenceKind, std::vector<SampledRoute>> routes_;
-  std::map<std::uint32_t, FaultHypothesis> faults_;  // By the first candidate.
-  std::vector<bool> is_suspect_;                     // By component: the keys of faults_.
+  FaultSet faults_;
 };
 
 }  // namespace

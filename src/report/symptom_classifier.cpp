@@ -33,8 +33,6 @@ constexpr double kMinFlappingOutageShare = 0.05;
 constexpr double kMinDownOutageShare = 0.3;
 // A lossy link that most senders have retired is silent too, but then loses single packets.
 constexpr std::uint64_t kMinOutageLossCount = 4;
-// Congestion can reach the other planes this many detection times earlier or later.
-constexpr int kCongestionDetectionTimes = 8;
 // ECN marks on the packets of a lasting queue, and on those around an overflow.
 constexpr double kMinStandingQueueMarkShare = 0.5;
 constexpr double kMinOverflowMarkShare = 0.35;
@@ -44,11 +42,28 @@ constexpr double kMinSmallStep = 1.25;
 constexpr double kMinLargeStep = 3.0;
 constexpr double kMinSkewPlaneRatio = 15.0;
 constexpr double kSkewSamplingError = 6.0;  // In sampled packets of another plane.
+// Losses and duplicates have separate samples. A component that senders prefer must have more real
+// losses than this share of its connections' declared ones.
+constexpr double kLossSamplingError = 0.125;
 // Fewer sampled packets give no share.
 constexpr double kMinSampledPacketCount = 4;
 
 double divide_counts(std::uint64_t count, std::uint64_t total_count) {
   return static_cast<double>(count) / static_cast<double>(std::max<std::uint64_t>(total_count, 1));
+}
+
+bool has_one_receiver(std::span<const SampledRoute> routes) {
+  return std::ranges::all_of(
+      routes, [&](const SampledRoute& route) { return route.peer == routes.front().peer; });
+}
+
+// Whether `routes` lead from several senders to one receiver. The last packet of a write is short,
+// and takes the highest plane of its stripe, so small writes can fill that receiver's queue in the
+// lowest plane alone.
+bool is_fan_in(std::span<const SampledRoute> routes) {
+  return has_one_receiver(routes) && std::ranges::any_of(routes, [&](const SampledRoute& route) {
+           return route.observer != routes.front().observer;
+         });
 }
 
 }  // namespace
@@ -88,31 +103,47 @@ double EventTotals::get_mean_excess_delay_ns() const {
 
 SymptomClassifier::SymptomClassifier(const Scenario& scenario, const ComponentIndex& components,
                                      const StripeSample& stripes, const ArrivalSkews& skews,
-                                     const RouteIndex& duplicates)
+                                     const RouteIndex& duplicates, const LossBalance& balance)
     : components_(&components),
       topology_(&components.get_topology()),
       stripes_(&stripes),
       skews_(&skews),
       duplicates_(&duplicates),
+      balance_(&balance),
       max_skew_(compute_max_cable_skew(scenario) + scenario.hardware.nic_latency.max -
-                scenario.hardware.nic_latency.min) {}
+                scenario.hardware.nic_latency.min),
+      full_queue_delay_(scenario.fabric.link_rate.compute_serialization_delay(
+          scenario.fabric.port_buffer_size + 2 * (scenario.transport.mtu + kHeaderSize))) {}
 
 double SymptomClassifier::compute_mark_share(std::uint32_t number) const {
   const metrics::LinkTraffic traffic = components_->sum_traffic(components_->get_component(number));
   return divide_counts(traffic.marked_packets, traffic.data_packets);
 }
 
-double SymptomClassifier::compute_usual_count(std::uint32_t number, TimeSpan span,
+double SymptomClassifier::compute_usual_count(std::uint32_t number, std::span<const TimeSpan> spans,
                                               const RouteIndex& index) const {
   const std::uint32_t all_planes = components_->get_all_planes(number);
   std::vector<double> counts;
   for (std::uint32_t plane = 0; plane < topology_->get_config().plane_count; ++plane) {
     if (number != all_planes && number != all_planes + 1 + plane) {
-      counts.push_back(index.count_events(all_planes + 1 + plane, span));
+      double& count = counts.emplace_back();
+      for (const TimeSpan& span : spans) {
+        count += index.count_events(all_planes + 1 + plane, span);
+      }
     }
   }
   std::ranges::sort(counts);
   return counts.empty() ? 0.0 : counts[counts.size() / 2];
+}
+
+std::vector<TimeSpan> SymptomClassifier::list_burst_spans(std::span<const SampledRoute> routes,
+                                                          Picoseconds margin) const {
+  std::vector<TimeSpan> spans;
+  for (const std::span<const SampledRoute> burst :
+       split_into_bursts(routes, topology_->get_config())) {
+    spans.push_back({burst.front().first_time - margin, burst.back().first_time + margin});
+  }
+  return spans;
 }
 
 // A wide component has events before its fault too: about as many as in the other planes.
@@ -129,7 +160,7 @@ Picoseconds SymptomClassifier::find_onset_time(std::uint32_t number,
     const double surplus =
         static_cast<double>(count) -
         kMinAvoidedPlaneRatio *
-            compute_usual_count(number, {routes.front().first_time, routes[count].first_time},
+            compute_usual_count(number, list_burst_spans(routes.first(count + 1), Picoseconds{0}),
                                 index);
     if (surplus < min_surplus) {
       min_surplus = surplus;
@@ -151,20 +182,15 @@ bool SymptomClassifier::is_faulty(std::uint32_t number, std::span<const SampledR
   const Component component = components_->get_component(number);
   if (number == all_planes || fabric.plane_count == 1 || fabric.nic_ports == NicPorts::kOnePlane) {
     // No other plane carries the same traffic.
-    const auto uncongested_count = std::ranges::count_if(
-        routes, [&](const SampledRoute& route) { return is_uncongested(route.peer); });
     return (kind == EvidenceKind::kLost || kind == EvidenceKind::kStripeLost) &&
-           count > 4 * duplicates_->count_events(number) &&
-           (2 * uncongested_count > std::ssize(routes) ||
-            (fabric.trimming && classify_losses(component) == Symptom::kDown));
+           has_losses_without_congestion(number, routes, index);
   }
   if (kind == EvidenceKind::kStripeLost ||
       (component.nic == Component::kAny && has_common_receiver(routes, count, index))) {
     return false;
   }
   const Picoseconds margin = kCongestionDetectionTimes * get_detection_time(fabric);
-  const double usual_count = compute_usual_count(
-      number, {routes.front().first_time - margin, routes.back().first_time + margin}, index);
+  const double usual_count = compute_usual_count(number, list_burst_spans(routes, margin), index);
   const double traffic_share =
       static_cast<double>(components_->sum_traffic(component).data_packets) /
       components_->get_nominal_traffic(number);
@@ -178,6 +204,12 @@ bool SymptomClassifier::is_faulty(std::uint32_t number, std::span<const SampledR
   }
   // A few losses on one or two routes are one late ACK or one overflow.
   if (routes.size() < kMinIndependentRouteCount && count < kBurstEventCount) {
+    return false;
+  }
+  if (is_caused_by_late_acks(number, routes, traffic_share) ||
+      ((!fabric.trimming || kind == EvidenceKind::kOutage) && has_one_receiver(routes) &&
+       has_full_queue(routes.front().peer, component.plane) &&
+       classify_losses(component) == Symptom::kLossy)) {
     return false;
   }
   // The queue of a slow link overflows too, but again and again, although senders avoid it.
@@ -200,12 +232,76 @@ bool SymptomClassifier::is_faulty(std::uint32_t number, std::span<const SampledR
          !may_be_overflow;
 }
 
+bool SymptomClassifier::has_losses_without_congestion(std::uint32_t number,
+                                                      std::span<const SampledRoute> routes,
+                                                      const RouteIndex& index) const {
+  const double count = sum_events(routes);
+  const double duplicate_count = duplicates_->count_events(number);
+  const auto uncongested_count = std::ranges::count_if(
+      routes, [&](const SampledRoute& route) { return is_uncongested(route.peer); });
+  if (2 * uncongested_count <= std::ssize(routes)) {
+    return count > 4 * duplicate_count && topology_->get_config().trimming &&
+           (is_silent(number, routes) ||
+            classify_losses(components_->get_component(number)) == Symptom::kDown) &&
+           !has_common_receiver(routes, count, index);
+  }
+  if (routes.front().kind == EvidenceKind::kStripeLost) {
+    return count > 4 * duplicate_count;
+  }
+  // A fault that drops single packets drops ACKs too, and each of those duplicates a whole stripe.
+  // That gives about as many duplicates as losses.
+  return 4 * count > duplicate_count && 2 * balance_->sum_connections(routes).spurious < count;
+}
+
+bool SymptomClassifier::is_caused_by_late_acks(std::uint32_t number,
+                                               std::span<const SampledRoute> routes,
+                                               double traffic_share) const {
+  const double count = sum_events(routes);
+  // A packet that is late itself arrives as the duplicate, and senders avoid its route.
+  if (2 * duplicates_->count_events(number) >= count && traffic_share < kMaxAvoidedTrafficShare &&
+      !is_fan_in(routes)) {
+    return false;
+  }
+  const auto [declared_count, spurious_count] = balance_->sum_connections(routes);
+  const double error =
+      traffic_share >= kMinOverloadedTrafficShare ? kLossSamplingError * declared_count : 0.0;
+  return 2 * (declared_count - spurious_count - error) < count;
+}
+
 bool SymptomClassifier::has_common_receiver(std::span<const SampledRoute> routes, double count,
                                             const RouteIndex& index) const {
-  const NicId receiver = routes.front().peer;
-  return index.count_events(components_->get_nic_number(receiver)) > kMinPlaneRatio * count &&
-         std::ranges::all_of(routes,
-                             [&](const SampledRoute& route) { return route.peer == receiver; });
+  return index.count_events(components_->get_nic_number(routes.front().peer)) >
+             kMinPlaneRatio * count &&
+         has_one_receiver(routes);
+}
+
+bool SymptomClassifier::has_full_queue(NicId receiver, std::uint32_t plane) const {
+  const std::uint32_t nic_number = components_->get_nic_number(receiver);
+  return compute_mark_share(nic_number + 1 + plane) >=
+         std::clamp(kMinSlowMarkRatio * compute_mark_share(nic_number), kMinCongestedMarkShare,
+                    kMinOverflowMarkShare);
+}
+
+bool SymptomClassifier::is_silent(std::uint32_t number,
+                                  std::span<const SampledRoute> routes) const {
+  const Picoseconds detection_time = get_detection_time(topology_->get_config());
+  double arrived_count = 0.0;
+  for (const std::span<const SampledRoute> burst :
+       split_into_bursts(routes, topology_->get_config())) {
+    // The first half of the losses can be of packets that were sent while others still arrived.
+    const TimeSpan span{burst[burst.size() / 2].first_time - detection_time,
+                        burst.back().first_time - detection_time / 2};
+    for (const std::uint32_t index : stripes_->find_stripes(number, span)) {
+      arrived_count +=
+          stripes_->get_route(index).scale * std::popcount(stripes_->get_stripes()[index]->arrived);
+    }
+  }
+  // A few single losses prove nothing if too few stripes were sampled.
+  const double count = sum_events(routes);
+  return routes.front().kind != EvidenceKind::kCorrupt && 4 * arrived_count < count &&
+         (routes.front().kind == EvidenceKind::kStripeLost ||
+          count >=
+              std::min(stripes_->get_mean_scale(), components_->get_nominal_traffic(number) / 4));
 }
 
 bool SymptomClassifier::is_uncongested(NicId receiver) const {
@@ -275,8 +371,11 @@ bool SymptomClassifier::is_delaying(const Component& component,
   const auto packet_count = static_cast<double>(components_->sum_traffic(component).data_packets);
   // One connection that does not avoid the component keeps whatever queue it once had there.
   const FabricConfig& fabric = topology_->get_config();
-  const Picoseconds max_queueing_delay = fabric.link_rate.compute_serialization_delay(
-      connections.size() == 1 && !is_avoided ? fabric.port_buffer_size / 2 : 0);
+  const Picoseconds max_queueing_delay =
+      is_fan_in(routes)
+          ? full_queue_delay_
+          : fabric.link_rate.compute_serialization_delay(
+                connections.size() == 1 && !is_avoided ? fabric.port_buffer_size / 2 : 0);
   const std::chrono::duration<double, std::nano> excess_delay{events.get_mean_excess_delay_ns()};
   if (excess_delay <= max_skew_ + max_queueing_delay) {
     return false;
@@ -314,7 +413,9 @@ Symptom SymptomClassifier::classify_losses(const Component& component) const {
   return outage_share >= kMinFlappingOutageShare ? Symptom::kFlapping : Symptom::kLossy;
 }
 
-Symptom SymptomClassifier::classify_events(std::uint32_t number, const EventTotals& events) const {
+Symptom SymptomClassifier::classify_events(std::uint32_t number,
+                                           std::span<const SampledRoute> routes,
+                                           const EventTotals& events) const {
   if (events.get_count(EvidenceKind::kPortDown) > 0) {
     return events.has_repeated_port_outage ? Symptom::kFlapping : Symptom::kDown;
   }
@@ -327,16 +428,16 @@ Symptom SymptomClassifier::classify_events(std::uint32_t number, const EventTota
   const bool has_own_outage =
       component.plane == Component::kAny || events.get_count(EvidenceKind::kOutage) > 0;
   const Symptom loss_symptom = has_own_outage ? classify_losses(component) : Symptom::kLossy;
-  if (events.get_loss_count() >
-      events.get_count(EvidenceKind::kDuplicate) +
-          (loss_symptom == Symptom::kLossy ? events.get_count(EvidenceKind::kLate) : 0.0)) {
-    // A NIC that is down observes nothing itself.
-    const bool is_silent =
-        component.plane == Component::kAny &&
-        std::ranges::none_of(components_->list_links(component), [&](const metrics::LinkId& link) {
-          return events.observers.contains(link.node);
-        });
-    return is_silent ? Symptom::kDown : loss_symptom;
+  // Only losses reveal a component that spans the planes.
+  if (component.plane == Component::kAny) {
+    return loss_symptom == Symptom::kLossy && is_silent(number, routes) ? Symptom::kDown
+                                                                        : loss_symptom;
+  }
+  if (routes.front().kind == EvidenceKind::kCorrupt ||
+      events.get_loss_count() >
+          events.get_count(EvidenceKind::kDuplicate) +
+              (loss_symptom == Symptom::kLossy ? events.get_count(EvidenceKind::kLate) : 0.0)) {
+    return loss_symptom;
   }
   const double usual_share =
       std::max(compute_mark_share(components_->get_all_planes(number)), kMinCongestedMarkShare);

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "report/arrival_skew.hpp"
+#include "report/loss_balance.hpp"
 #include "report/suspects.hpp"
 
 namespace spray::report {
@@ -41,7 +42,7 @@ class SymptomClassifier {
   // The arguments must outlive the classifier.
   SymptomClassifier(const Scenario& scenario, const ComponentIndex& components,
                     const StripeSample& stripes, const ArrivalSkews& skews,
-                    const RouteIndex& duplicates);
+                    const RouteIndex& duplicates, const LossBalance& balance);
 
   // Whether congestion does not explain `routes`.
   [[nodiscard]] bool is_faulty(std::uint32_t number, std::span<const SampledRoute> routes,
@@ -51,16 +52,34 @@ class SymptomClassifier {
                                             const RouteIndex& index) const;
   // kDown, kFlapping or kLossy.
   [[nodiscard]] Symptom classify_losses(const Component& component) const;
-  [[nodiscard]] Symptom classify_events(std::uint32_t number, const EventTotals& events) const;
+  [[nodiscard]] Symptom classify_events(std::uint32_t number, std::span<const SampledRoute> routes,
+                                        const EventTotals& events) const;
 
  private:
   [[nodiscard]] double compute_mark_share(std::uint32_t number) const;
+  // From `margin` before each burst of `routes` until `margin` after it.
+  [[nodiscard]] std::vector<TimeSpan> list_burst_spans(std::span<const SampledRoute> routes,
+                                                       Picoseconds margin) const;
   // The median count of the same component in the other planes; 0 if there is none.
-  [[nodiscard]] double compute_usual_count(std::uint32_t number, TimeSpan span,
+  [[nodiscard]] double compute_usual_count(std::uint32_t number, std::span<const TimeSpan> spans,
                                            const RouteIndex& index) const;
+  // For a component without a counterpart in another plane.
+  [[nodiscard]] bool has_losses_without_congestion(std::uint32_t number,
+                                                   std::span<const SampledRoute> routes,
+                                                   const RouteIndex& index) const;
+  // Whether the packets of the lost `routes` arrived on time, and their ACKs did not.
+  // `traffic_share` compares the component's traffic with the nominal.
+  [[nodiscard]] bool is_caused_by_late_acks(std::uint32_t number,
+                                            std::span<const SampledRoute> routes,
+                                            double traffic_share) const;
   // Whether the `count` events of `routes` are a small part of those of one NIC, as in an incast.
   [[nodiscard]] bool has_common_receiver(std::span<const SampledRoute> routes, double count,
                                          const RouteIndex& index) const;
+  // Whether its port in `plane` has the ECN marks of an overflow, or far more than its other ports.
+  [[nodiscard]] bool has_full_queue(NicId receiver, std::uint32_t plane) const;
+  // Whether next to nothing arrived from or at a NIC or a host while it lost the packets of
+  // `routes`.
+  [[nodiscard]] bool is_silent(std::uint32_t number, std::span<const SampledRoute> routes) const;
   [[nodiscard]] bool is_uncongested(NicId receiver) const;
   // The share of ECN marks on the sampled packets that took the component at the times of `routes`,
   // in their direction. Nothing if too few did.
@@ -78,7 +97,10 @@ class SymptomClassifier {
   const StripeSample* stripes_;
   const ArrivalSkews* skews_;
   const RouteIndex* duplicates_;
+  const LossBalance* balance_;
   std::chrono::duration<double, std::nano> max_skew_;  // Between healthy routes without queues.
+  // Of a packet behind a full port buffer and a packet in transmission, with its own.
+  Picoseconds full_queue_delay_;
 };
 
 }  // namespace spray::report

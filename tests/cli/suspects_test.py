@@ -1,5 +1,9 @@
 """suspects.csv against the faults that a scenario has."""
 
+import tomllib
+from collections import defaultdict
+from typing import Any
+
 from cli_testing import CASE_DIRECTORY, CliTestCase
 
 ALL_TO_ALL = """
@@ -13,8 +17,23 @@ size = "3MB"
 """
 LINK = "target='fabric-link', plane=3, leaf=1, spine=5"
 
+OUTAGE_PROCESS = """
+fabric = {hosts=16, nics_per_leaf=16}
+job = {steps=200}
+traffic = [{pattern="ring", size="256KiB"}]
+[[fault_process]]
+kind = "down"
+silent = true
+repair_time = ["50ms", "2s"]
+"""
 
-class SuspectsTest(CliTestCase):
+
+def format_component(entry: dict[str, Any]) -> str:
+    """Of a fault, or of a row of suspects.csv."""
+    return ",".join(str(entry.get(key, "")) for key in ("target", "plane", "leaf", "spine", "nic"))
+
+
+class SuspectsTestCase(CliTestCase):
     def list_suspects(self, scenario: str, *options: str) -> list[str]:
         """Returns the first six columns of each row."""
         self.compute_digest(scenario, "--set=output.writes=false", *options)
@@ -22,6 +41,12 @@ class SuspectsTest(CliTestCase):
         self.assertTrue(lines[0].startswith("target,plane,leaf,spine,nic,symptom,"))
         return [",".join(line.split(",")[:6]) for line in lines[1:]]
 
+    def diagnose_scenario(self, text: str, *options: str) -> list[str]:
+        self.write_file("job.toml", text)
+        return self.list_suspects("job.toml", *options)
+
+
+class SuspectsTest(SuspectsTestCase):
     def diagnose_faults(self, faults: list[str], *options: str) -> list[str]:
         self.write_file("job.toml", ALL_TO_ALL)
         faults = [fault if " at=" in fault else f"{fault}, at='50us'" for fault in faults]
@@ -108,8 +133,165 @@ class SuspectsTest(CliTestCase):
         self.assertGreater(self.read_summary("last")["packets"]["dropped"], 100)
         self.assertEqual(self.list_suspects(str(CASE_DIRECTORY / "masked-incast.toml")), [])
 
+    def test_incast_with_two_packet_buffers_names_nothing(self) -> None:
+        scenario = """
+            fabric = {hosts=65, port_buffer="9KiB"}
+            traffic = [{pattern="incast", size="1MiB"}]"""
+        self.assertEqual(self.diagnose_scenario(scenario), [])
 
-class SlowSuspectsTest(CliTestCase):
+    def test_incast_of_writes_with_a_short_last_packet_names_nothing(self) -> None:
+        scenario = """
+            fabric = {hosts=65, planes=4, link_rate="200Gbps"}
+            job = {steps=3}
+            traffic = [{pattern="incast", senders=64, size=5000}]"""
+        self.assertEqual(self.diagnose_scenario(scenario), [])
+        options = "--set=fabric.planes=2", "--set=fabric.trimming=false", "--set=traffic.writes=4"
+        self.assertEqual(self.diagnose_scenario(scenario, *options, "--set=traffic.size=4097"), [])
+
+    def test_incast_that_loses_whole_stripes_names_no_sender(self) -> None:
+        scenario = """
+            seed = 5000707
+            hardware = {preset="typical"}
+            transport = {mtu=1024, path_label="entropy"}
+            [fabric]
+            hosts = 12
+            nics_per_host = 1
+            nics_per_leaf = 8
+            cabling = "rail-optimized"
+            link_rate = "400Gbps"
+            link_delay = "50ns"
+            [[traffic]]
+            pattern = "incast"
+            size = "1MB"
+            writes = 5
+            senders = 10
+            receiver = 4
+            start = "3us"
+            compute = ["0us", "200us"]"""
+        self.assertEqual(self.diagnose_scenario(scenario), [])
+
+    def test_brief_plane_outage_under_uneven_traffic_names_the_plane(self) -> None:
+        scenario = """
+            fabric = {hosts=32, nics_per_leaf=16, planes=4}
+            hardware = {preset="typical"}
+            traffic = [{pattern="ring", size=["64KiB", "16MiB"], jitter="500us"}]
+            [[fault]]
+            target = "plane"
+            plane = 0
+            kind = "down"
+            silent = true
+            at = "5us"
+            duration = "300us"
+        """
+        self.assertEqual(self.diagnose_scenario(scenario), ["plane,0,,,,down"])
+
+    def test_dead_leaf_with_few_active_nics_is_named(self) -> None:
+        scenario = """
+            fabric = {hosts=24}
+            traffic = [{pattern="incast", size="1MiB", senders=32}]
+            fault = [{target="leaf", plane=7, leaf=2, kind="down", at="10us"}]"""
+        self.assertEqual(self.diagnose_scenario(scenario), ["leaf,7,2,,,down"])
+
+    def test_dead_leaf_of_one_plane_nics_is_named(self) -> None:
+        scenario = """
+            fabric = {hosts=32, nics_per_leaf=8, nic_ports="one-plane"}
+            traffic = [{pattern="all-to-all", size="64KiB"}]
+            fault = [{target="leaf", plane=1, leaf=2, kind="down", at="20us", duration="200us"}]"""
+        self.assertEqual(self.diagnose_scenario(scenario), ["leaf,1,2,,,down"])
+
+    def test_dead_ports_of_a_working_leaf_stay_separate(self) -> None:
+        faults = [f"target='nic-link', plane=3, nic={nic}, kind='down'" for nic in (9, 10, 12)]
+        expected = [f"nic-link,3,,,{nic},down" for nic in (9, 10, 12)]
+        self.assertCountEqual(self.diagnose_faults(faults), expected)
+        signals = [f"--set=fault.{index}.silent=false" for index in range(len(faults))]
+        self.assertCountEqual(self.diagnose_faults(faults, *signals), expected)
+
+    def test_reboots_of_one_leaf_index_in_four_planes_are_named(self) -> None:
+        planes = (0, 2, 5, 7)
+        faults = [
+            f"{{target='leaf', leaf=1, plane={plane}, kind='down', at='{300 * step}ms',"
+            " duration='100ms'}"
+            for step, plane in enumerate(planes)
+        ]
+        scenario = f"""
+            fabric = {{hosts=16}}
+            job = {{steps=4}}
+            traffic = [{{pattern="all-to-all", size="64KiB"}}]
+            fault = [{", ".join(faults)}]"""
+        self.assertCountEqual(
+            self.diagnose_scenario(scenario), [f"leaf,{plane},1,,,down" for plane in planes]
+        )
+
+    def test_paused_host_is_named_and_its_links_are_not(self) -> None:
+        scenario = """
+            fabric = {hosts=16}
+            traffic = [{pattern="all-to-all", size="256KiB"}]
+            fault = [{target="host", host=5, kind="pause", duration="1ms"}]"""
+        self.assertEqual(self.diagnose_scenario(scenario), ["host,,,,,down"])
+        self.assertEqual(self.read_rows("last/suspects.csv")[0]["host"], "5")
+
+    def test_nic_that_drops_packets_is_lossy(self) -> None:
+        scenario = """
+            fabric = {hosts=4}
+            job = {steps=3}
+            traffic = [{pattern="ring", size="4MiB"}]
+            fault = [{target="nic", nic=9, kind="drop", probability=0.05}]"""
+        for probability in (0.05, 0.2):
+            suspects = self.diagnose_scenario(scenario, f"--set=fault.0.probability={probability}")
+            self.assertEqual(suspects, ["nic,,,,9,lossy"])
+        # One connection loses packets, so either end can be the cause.
+        self.assertCountEqual(
+            self.diagnose_scenario(scenario, "--set=fault.0.direction=up", "--set=job.steps=1"),
+            ["nic,,,,9,lossy", "nic,,,,17,lossy"],
+        )
+
+    def test_late_acks_of_a_slow_plane_name_no_other_plane(self) -> None:
+        scenario = """
+            seed = 3
+            fabric = {hosts=16}
+            hardware = {preset="typical"}
+            job = {steps=4}
+            traffic = [{pattern="all-reduce", size="1MiB"}]
+            fault = [{target="plane", plane=5, kind="degrade", rate="10Gbps"}]"""
+        self.assertEqual(self.diagnose_scenario(scenario), ["plane,5,,,,slow"])
+
+    def test_links_that_fail_at_different_times_do_not_name_their_spine(self) -> None:
+        leaves = (0, 2, 4, 6)
+        faults = [
+            f"{{target='fabric-link', plane=3, leaf={leaf}, spine=5, kind='down', silent=true,"
+            f" at='{1500 * leaf}ms', duration='700ms'}}"
+            for leaf in leaves
+        ]
+        scenario = f"""
+            fabric = {{hosts=32}}
+            job = {{steps=40}}
+            traffic = [{{pattern="ring", size="256KiB"}}]
+            fault = [{", ".join(faults)}]"""
+        self.assertCountEqual(
+            [suspect.rsplit(",", 1)[0] for suspect in self.diagnose_scenario(scenario)],
+            [f"fabric-link,3,{leaf},5," for leaf in leaves],
+        )
+
+
+class SlowSuspectsTest(SuspectsTestCase):
+    def test_names_the_outages_of_a_fault_process(self) -> None:
+        for target, rate in (("fabric-link", 5), ("leaf", 60)):
+            self.diagnose_scenario(f"{OUTAGE_PROCESS}target = '{target}'\nper_hour = {rate}\n")
+            faults = tomllib.loads(self.read_file("last/scenario.toml"))["fault"]
+            results = self.read_summary("last")["faults"]
+            groups: defaultdict[str, set[str]] = defaultdict(set)
+            for row in self.read_rows("last/suspects.csv"):
+                groups[row["group"]].add(format_component(row))
+            components = set(map(format_component, faults))
+            self.assertEqual([group for group in groups.values() if not group & components], [])
+            expected = {
+                format_component(fault)
+                for fault, result in zip(faults, results, strict=True)
+                if result["lost_packets"] >= 10
+            }
+            self.assertGreater(len(expected), 20)
+            self.assertEqual(expected.difference(*groups.values()), set())
+
     def test_names_exactly_the_five_bad_links(self) -> None:
         self.compute_digest(str(CASE_DIRECTORY / "five-bad-links.toml"))
         self.assertCountEqual(

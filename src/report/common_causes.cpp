@@ -1,0 +1,191 @@
+#include "report/common_causes.hpp"
+
+#include <algorithm>
+#include <map>
+#include <set>
+#include <tuple>
+#include <utility>
+
+#include "report/fault_coverage.hpp"
+
+namespace spray::report {
+namespace {
+
+// This many delayed ports of one leaf name the leaf.
+constexpr std::size_t kMinDelayedPortCount = 3;
+// The cause of a fault is on this share of its routes. Congestion can add the others.
+constexpr double kMinCauseRouteShare = 0.75;
+
+// Gives component `number` a fault with the evidence of the faults `parts`.
+void add_wider_fault(FaultSet& faults, std::uint32_t number, std::span<const std::uint32_t> parts) {
+  FaultHypothesis& fault = faults.add_fault({{number},
+                                             {},
+                                             0.0,
+                                             kNever,
+                                             faults.get_fault(parts.front()).epoch_duration,
+                                             /*has_outage=*/false});
+  for (const std::uint32_t part_number : parts) {
+    const FaultHypothesis& part = faults.get_fault(part_number);
+    if (fault.routes.empty() || part.get_evidence_class() == fault.get_evidence_class()) {
+      std::ranges::copy(part.routes, std::back_inserter(fault.routes));
+      fault.revealing_count += part.revealing_count;
+    }
+    std::ranges::copy(part.event_times, std::back_inserter(fault.event_times));
+    fault.first_time = std::min(fault.first_time, part.first_time);
+    fault.has_outage = fault.has_outage || part.has_outage;
+  }
+  std::ranges::stable_sort(fault.routes, {}, &SampledRoute::first_time);
+  std::ranges::sort(fault.event_times);
+}
+
+class FaultMerger {
+ public:
+  FaultMerger(const ComponentIndex& components, const StripeSample& stripes, FaultSet& faults)
+      : components_(&components), stripes_(&stripes), faults_(&faults) {}
+
+  // Returns whether it replaced a fault.
+  bool merge_faults() {
+    bool has_merged = false;
+    for (Cause& cause : list_causes()) {
+      std::erase_if(cause.parts, [&](std::uint32_t part) { return !faults_->contains(part); });
+      has_merged = try_merge_parts(cause) || has_merged;
+    }
+    return has_merged;
+  }
+
+ private:
+  // A component that is on the routes of faults with one class of evidence, and is no narrower.
+  struct Cause {
+    std::uint32_t number;
+    metrics::EvidenceKind evidence_class;
+    std::set<std::uint32_t> parts;
+  };
+  enum class Verdict : std::uint8_t { kRefuted, kUndecided, kSupported };
+
+  // Those with the most parts first, and among them the narrowest.
+  [[nodiscard]] std::vector<Cause> list_causes() const {
+    std::map<std::pair<std::uint32_t, metrics::EvidenceKind>, std::set<std::uint32_t>> parts;
+    for (const auto& [part, fault] : *faults_) {
+      const metrics::EvidenceKind kind = fault.get_evidence_class();
+      for (const std::uint32_t number :
+           list_common_components(*components_, fault.routes, kMinCauseRouteShare)) {
+        if (number != part && components_->is_hardware(number) &&
+            components_->get_exposure(number, kind) >= components_->get_exposure(part, kind)) {
+          parts[{number, kind}].insert(part);
+        }
+      }
+    }
+    std::vector<Cause> causes;
+    causes.reserve(parts.size());
+    for (auto& [key, cause_parts] : parts) {
+      causes.push_back({key.first, key.second, std::move(cause_parts)});
+    }
+    std::ranges::stable_sort(causes, {}, [&](const Cause& cause) {
+      return std::tuple(-std::ssize(cause.parts),
+                        components_->get_exposure(cause.number, cause.evidence_class));
+    });
+    return causes;
+  }
+
+  [[nodiscard]] bool is_active_part(const Cause& cause, std::uint32_t number,
+                                    Picoseconds time) const {
+    return faults_->contains(number) && cause.parts.contains(number) &&
+           faults_->is_active(faults_->get_fault(number), time, /*ignored_number=*/0);
+  }
+
+  // During the events of `part`.
+  [[nodiscard]] FaultCoverage measure_cause(const Cause& cause, std::uint32_t part) const {
+    return measure_coverage(*components_, *stripes_, cause.number, faults_->get_fault(part).routes,
+                            [&](std::uint32_t number, Picoseconds time) {
+                              return number == part || is_active_part(cause, number, time);
+                            });
+  }
+
+  // Whether the cause, and not only its parts, was faulty during the events of `part`.
+  [[nodiscard]] Verdict test_cause(const Cause& cause, std::uint32_t part) const {
+    const FaultCoverage coverage = measure_cause(cause, part);
+    if (coverage.estimate_unaffected_share(0.0) >= 1 - kMaxPartShare) {
+      return Verdict::kRefuted;
+    }
+    // Where few stripes were sampled, the whole run's traffic decides.
+    std::size_t faulty_count = 0;
+    double faulty_exposure = 0.0;
+    for (const std::uint32_t number : cause.parts) {
+      if (number == part || is_active_part(cause, number, faults_->get_fault(part).first_time)) {
+        ++faulty_count;
+        faulty_exposure += components_->get_exposure(number, cause.evidence_class);
+      }
+    }
+    const double prior_share = std::max(
+        1 - faulty_exposure / components_->get_exposure(cause.number, cause.evidence_class), 0.0);
+    if (coverage.estimate_unaffected_share(prior_share) < 1 - kMaxPartShare) {
+      return Verdict::kSupported;
+    }
+    // Faults at the same time may have one cause, whose other ports were idle.
+    return faulty_count > 1 && is_port_event(cause.evidence_class) ? Verdict::kUndecided
+                                                                   : Verdict::kRefuted;
+  }
+
+  bool try_merge_parts(const Cause& cause) {
+    const bool is_known =
+        faults_->contains(cause.number) &&
+        faults_->get_fault(cause.number).get_evidence_class() == cause.evidence_class;
+    std::vector<std::uint32_t> parts;
+    std::size_t fault_count = is_known ? 1 : 0;  // Of those that support it.
+    for (const std::uint32_t part : cause.parts) {
+      if (const Verdict verdict = test_cause(cause, part); verdict != Verdict::kRefuted) {
+        parts.push_back(part);
+        fault_count += verdict == Verdict::kSupported || is_known ? 1 : 0;
+      }
+    }
+    if (fault_count > 1) {
+      add_wider_fault(*faults_, cause.number, parts);
+      for (const std::uint32_t part : parts) {
+        faults_->remove_fault(part);
+      }
+      return true;
+    }
+    for (const std::uint32_t part : parts) {
+      std::vector<std::uint32_t>& candidates = faults_->get_fault(part).candidates;
+      if (!faults_->contains(cause.number) && std::ranges::count(candidates, cause.number) == 0 &&
+          measure_cause(cause, part).unaffected_count == 0.0) {
+        candidates.push_back(cause.number);
+      }
+    }
+    return false;
+  }
+
+  const ComponentIndex* components_;
+  const StripeSample* stripes_;
+  FaultSet* faults_;
+};
+
+}  // namespace
+
+void add_delayed_leaves(const ComponentIndex& components, FaultSet& faults) {
+  std::map<std::uint32_t, std::vector<std::uint32_t>> ports;  // By their leaf's number.
+  for (const auto& [number, fault] : faults) {
+    if (const Component port = components.get_component(number);
+        port.target == FaultTarget::kNicLink && fault.is_delay()) {
+      const std::uint32_t leaf = components.get_topology().get_location(port.nic).leaf;
+      ports[components.get_leaf_number(leaf) + 1 + port.plane].push_back(number);
+    }
+  }
+  for (const auto& [number, leaf_ports] : ports) {
+    if (leaf_ports.size() >= kMinDelayedPortCount && !faults.contains(number)) {
+      add_wider_fault(faults, number, leaf_ports);
+    }
+  }
+}
+
+bool merge_common_causes(const ComponentIndex& components, const StripeSample& stripes,
+                         FaultSet& faults) {
+  FaultMerger merger(components, stripes, faults);
+  bool has_merged = false;
+  while (merger.merge_faults()) {
+    has_merged = true;
+  }
+  return has_merged;
+}
+
+}  // namespace spray::report

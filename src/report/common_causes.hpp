@@ -1,0 +1,19 @@
+#pragma once
+
+#include "report/fault_set.hpp"
+
+// Finds one wider fault behind the faults of several components.
+namespace spray::report {
+
+// A leaf's delay lasts longest on its busiest ports. Several ports of one leaf are far less likely
+// to have a delay each.
+void add_delayed_leaves(const ComponentIndex& components, FaultSet& faults);
+
+// Only NICs with traffic notice a fault, each at its own time, and they then avoid it. Its events
+// are therefore bursts on some parts of its component. Replaces several faults with a component on
+// their routes that shows no sign of working at that time, and adds such a component to the
+// candidates of a single fault. Returns whether it replaced any.
+bool merge_common_causes(const ComponentIndex& components, const StripeSample& stripes,
+                         FaultSet& faults);
+
+}  // namespace spray::report
