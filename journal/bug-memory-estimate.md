@@ -14,5 +14,6 @@
 
 - **Cost.** The bins are overestimated on ideal hardware, where a stripe's packets arrive together and leave bins empty. The main job's estimate is unchanged at 31.3 GiB.
 - **A reserve not taken.** A fixed share of the run's size, such as 1/32, would end a main job that fits with 1 GiB to spare.
-- **Not covered.** A burst within one window can still reach the kernel's limit first.
+- **A wrong guess.** A critical path first had a constant size. It has 1.25 kB for each block of its chain: an independent test of the fix measured 520 MiB against 43.
+- **Not covered.** The bins assume the line rate: the same test measured 41 MiB against 16 with every plane degraded. A burst within one window can still reach the kernel's limit first.
 - **Tests.** `cli/memory_test.py`, `MemoryGuardTest`, `EstimateTest.WideLossesRaiseTheMemoryEstimate`.

@@ -5,6 +5,7 @@
 
 #include "metrics/chain_recorder.hpp"
 #include "metrics/write_rows.hpp"
+#include "scenario/block_dependencies.hpp"
 
 namespace spray::engine {
 namespace {
@@ -36,7 +37,8 @@ constexpr double kBytesPerLeafBin = 32.0;
 constexpr double kBytesPerTotalBin = 200.0;  // The report keeps those of five steps.
 // The results, and then their tree and text for summary.json.
 constexpr double kBytesPerStep = 2500.0;
-constexpr double kBytesPerCriticalPath = 2700.0;
+constexpr double kBytesPerCriticalPath = 1450.0;
+constexpr double kBytesPerCriticalBlock = 1250.0;
 constexpr double kBytesPerStepAndBlock = 50.0;
 constexpr double kBytesPerFault = 2500.0;
 constexpr double kBytesPerPort = 24.0;
@@ -123,6 +125,17 @@ double estimate_throughput_size(const Model& model, std::uint32_t leaf) {
   return kBytesPerWatchedBin * watched_count + kBytesPerLeafBin * max_count;
 }
 
+// A critical path has an entry for each block of a chain of `after` keys.
+double estimate_critical_path_size(std::span<const TrafficBlock> blocks) {
+  std::vector<std::uint32_t> chain_lengths(blocks.size(), 1);
+  for (const std::uint32_t index : sort_blocks_topologically(blocks)) {
+    for (const std::uint32_t predecessor : blocks[index].predecessors) {
+      chain_lengths[index] = std::max(chain_lengths[index], chain_lengths[predecessor] + 1);
+    }
+  }
+  return kBytesPerCriticalPath + kBytesPerCriticalBlock * std::ranges::max(chain_lengths);
+}
+
 // Of what the process that writes the output keeps until the run's end.
 double estimate_result_size(const Model& model) {
   const Scenario& scenario = model.scenario;
@@ -130,9 +143,11 @@ double estimate_result_size(const Model& model) {
   for (NicId nic = 0; nic < scenario.fabric.get_nic_count(); ++nic) {
     bin_count = std::max(bin_count, estimate_bin_count(model, nic));
   }
-  const double step_size =
-      kBytesPerStep + kBytesPerStepAndBlock * static_cast<double>(scenario.traffic.size()) +
-      (metrics::has_critical_path(model.environment.plan) ? kBytesPerCriticalPath : 0.0);
+  const double step_size = kBytesPerStep +
+                           kBytesPerStepAndBlock * static_cast<double>(scenario.traffic.size()) +
+                           (metrics::has_critical_path(model.environment.plan)
+                                ? estimate_critical_path_size(scenario.traffic)
+                                : 0.0);
   return step_size * scenario.job.step_count + kBytesPerTotalBin * bin_count +
          kBytesPerFault * static_cast<double>(scenario.faults.size());
 }

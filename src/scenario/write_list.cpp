@@ -7,16 +7,15 @@
 #include <array>
 
 #include "scenario/limits.hpp"
+#include "scenario/list_columns.hpp"
 #include "scenario/list_numbers.hpp"
 #include "scenario/list_row.hpp"
-#include "scenario/names.hpp"
 #include "scenario/quantity.hpp"
 #include "scenario/text.hpp"
 
 namespace spray {
 namespace {
 
-constexpr auto kColumnNames = make_names("src", "dst", "bytes", "start_ns");
 constexpr std::string_view kSeparators = ",;\t|";
 constexpr std::size_t kMaxTitleLineCount = 1000;
 
@@ -65,15 +64,9 @@ class RecordSplitter {
   std::vector<std::string> fields_;
 };
 
-struct Header {
-  char separator;
-  std::size_t field_count;
-  std::array<std::size_t, kColumnNames.size()> column_indices;
-};
-
 // Returns nothing if `line` names fewer than two columns, as a title does.
-std::optional<Header> parse_header(std::string_view line, const ListRowReader& reader) {
-  Header header{};
+std::optional<ListHeader> parse_header(std::string_view line, const ListRowReader& reader) {
+  ListHeader header{};
   // "start ns" and "Start-NS" name start_ns too, and numpy.savetxt puts "#" before the header.
   std::string names = convert_to_lowercase(line.substr(line.starts_with('#') ? 1 : 0));
   const std::size_t position = names.find_first_of(kSeparators);
@@ -93,6 +86,7 @@ std::optional<Header> parse_header(std::string_view line, const ListRowReader& r
     return std::nullopt;
   }
   header.field_count = fields.size();
+  header.has_unnamed_tail = fields.back().empty();
   for (std::size_t column = 0; column < kColumnNames.size(); ++column) {
     const std::string_view name = kColumnNames[column];
     if (count_fields(name) != 1) {
@@ -112,13 +106,13 @@ bool resembles_data_row(std::string_view line) {
 }
 
 // Removes the lines up to and including the header from `text`.
-Header pop_header(std::string_view& text, ListRowReader& reader) {
+ListHeader pop_header(std::string_view& text, ListRowReader& reader) {
   const std::string_view first_line = text.substr(0, text.find('\n'));
   for (std::size_t number = 1; number <= kMaxTitleLineCount && !text.empty(); ++number) {
     reader.set_line_number(number);
     const std::string_view line = pop_line(text);
     reader.check_row_size(line.size());
-    if (const std::optional<Header> header = parse_header(line, reader)) {
+    if (const std::optional<ListHeader> header = parse_header(line, reader)) {
       return *header;
     }
     if (resembles_data_row(line)) {
@@ -137,22 +131,25 @@ bool starts_with_number(std::string_view field) {
   return position != std::string_view::npos && field[position] >= '0' && field[position] <= '9';
 }
 
-// Whether `fields` has a number in each of the header's four columns.
-bool has_row_numbers(const std::vector<std::string>& fields, const Header& header) {
-  return std::ranges::all_of(header.column_indices, [&](std::size_t index) {
+// How many of the header's four columns have a number in `fields`.
+std::size_t count_row_numbers(const std::vector<std::string>& fields, const ListHeader& header) {
+  return std::ranges::count_if(header.column_indices, [&](std::size_t index) {
     return index < fields.size() && starts_with_number(fields[index]);
   });
 }
 
 // A stray quote joins lines into one record. Two that are rows by themselves are not one field.
-void check_multiline_record(std::string_view record, const Header& header,
+void check_multiline_record(std::string_view record, const ListHeader& header,
                             const ListRowReader& reader) {
-  RecordSplitter splitter(header.separator, '\0');
   std::size_t row_count = 0;
   while (!record.empty()) {
     const std::string_view line = pop_line(record);
-    splitter.add_line(line);
-    if (has_row_numbers(splitter.get_fields(), header) && ++row_count == 2) {
+    const auto is_row = [&](char quote) {
+      RecordSplitter splitter(header.separator, quote);
+      splitter.add_line(line);
+      return count_row_numbers(splitter.get_fields(), header) == kColumnNames.size();
+    };
+    if ((is_row('"') || is_row('\0')) && ++row_count == 2) {
       reader.throw_error(fmt::format(
           "a quote in this row is still open in the row {}; quote whole fields, and double the "
           "quotes inside them",
@@ -161,7 +158,7 @@ void check_multiline_record(std::string_view record, const Header& header,
   }
 }
 
-// What a spreadsheet saves for a failed formula: "#N/A", "#REF!", "#NAME?" and their translations.
+// What a spreadsheet saves for a failed formula: "#N/A", "#REF!", "#NAME?" and the like.
 bool is_error_value(std::string_view cell) {
   const auto is_lowercase = [](char character) { return character >= 'a' && character <= 'z'; };
   return std::ranges::none_of(cell, is_lowercase) &&
@@ -169,7 +166,7 @@ bool is_error_value(std::string_view cell) {
 }
 
 // Refuses a line that could be a comment or a row whose first cell starts with "#".
-bool is_comment(std::string_view line, const Header& header, const ListRowReader& reader) {
+bool is_comment(std::string_view line, const ListHeader& header, const ListRowReader& reader) {
   if (!line.starts_with('#') || line.starts_with("# ")) {
     return line.starts_with('#');
   }
@@ -182,7 +179,9 @@ bool is_comment(std::string_view line, const Header& header, const ListRowReader
   if (is_error_value(fields.front())) {
     return false;
   }
-  if (has_row_numbers(fields, header)) {
+  const bool hides_number = std::ranges::min(header.column_indices) == 0 &&
+                            starts_with_number(std::string_view(fields.front()).substr(1));
+  if (!hides_number && count_row_numbers(fields, header) + 1 >= kColumnNames.size()) {
     reader.throw_error(fmt::format(
         R"(line {} may be a comment or a row; start a comment with "# ", or quote the first field)",
         quote_text(line)));
@@ -190,14 +189,12 @@ bool is_comment(std::string_view line, const Header& header, const ListRowReader
   return true;
 }
 
-ListedWrite parse_row(std::vector<std::string>& fields, const Header& header,
+ListedWrite parse_row(std::vector<std::string>& fields, const ListHeader& header,
                       const ListRowReader& reader, NumberNormalizer& normalizer) {
   // An unquoted "1,024" shifts the later columns, which shows as a field past the header's last.
-  // That field may be empty, but then a number has moved into an ignored column.
   const auto& indices = header.column_indices;
   const std::size_t min_field_count = std::ranges::max(indices) + 1;
-  while (fields.size() > header.field_count && fields.back().empty() &&
-         !(header.separator == ',' && starts_with_number(fields[min_field_count]))) {
+  while (fields.size() > header.field_count && fields.back().empty()) {
     fields.pop_back();
   }
   if (fields.size() > header.field_count || fields.size() < min_field_count) {
@@ -222,9 +219,10 @@ ListedWrite parse_row(std::vector<std::string>& fields, const Header& header,
 std::vector<ListedWrite> parse_write_list(std::string_view text, const std::string& file_name,
                                           const Topology& topology) {
   ListRowReader reader(file_name, topology);
-  const Header header = pop_header(text, reader);
+  const ListHeader header = pop_header(text, reader);
   RecordSplitter splitter(header.separator);
   NumberNormalizer normalizer(header.separator, reader);
+  ShiftDetector shift_detector(header, reader);
   std::vector<ListedWrite> writes;
   const std::size_t header_line_number = reader.get_line_number();
   bool is_record_complete = true;
@@ -247,12 +245,14 @@ std::vector<ListedWrite> parse_write_list(std::string_view text, const std::stri
     std::vector<std::string>& fields = splitter.get_fields();
     if (is_record_complete &&
         !std::all_of(fields.begin(), fields.end(), [](auto& field) { return field.empty(); })) {
+      shift_detector.add_row(fields);
       reader.append_write(parse_row(fields, header, reader, normalizer), writes);
     }
   }
   if (!is_record_complete) {
     reader.throw_error("a quoted field has no closing quote");
   }
+  shift_detector.check_rows();
   normalizer.check_consistency();
   if (writes.empty()) {
     reader.set_line_number(header_line_number);

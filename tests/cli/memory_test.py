@@ -39,6 +39,11 @@ class SlowMemoryEstimateTest(CliTestCase):
     def test_many_steps_with_a_critical_path(self) -> None:
         self.check_estimate("fabric.hosts=2", "job.steps=15000", "traffic.rounds=3")
 
+    def test_many_steps_with_a_chain_of_blocks(self) -> None:
+        block = 'traffic.{0}={{ pattern="ring", size=1, name="b{0}", after="b{1}" }}'
+        chain = [block.format(index, index - 1) for index in range(1, 50)]
+        self.check_estimate("fabric.hosts=2", "job.steps=1500", "traffic.name=b0", *chain)
+
     def test_small_bins_of_every_nic(self) -> None:
         bins = ("output.bin=100ns", "output.watch_nics=all")
         self.check_estimate("traffic.size=512MiB", "hardware.preset=typical", *bins)

@@ -114,8 +114,11 @@ TEST(WriteListTest, DropsNoRowAsAComment) {
   EXPECT_EQ(
       load_list(header + "#N/A,0,9,1048576,0\n# a,0,1,5,0\n#note\n#DIV/0!,1200,3,4096,2.5", {}),
       load_list(std::string(kCleanList) + "#0,1,5,0\n", {}));
-  EXPECT_THAT(capture_input_error([&] { load_list(header + "#7,0,1,5,0", {}); }),
-              HasSubstr("may be a comment or a row"));
+  for (const std::string& contents :
+       {header + "#7,0,1,5,0", header + "#7,0,1,#N/A,0", std::string(kCleanList) + "#I/T,1,5,0"}) {
+    EXPECT_THAT(capture_input_error([&] { load_list(contents, {}); }),
+                HasSubstr("may be a comment or a row"));
+  }
   EXPECT_THAT(capture_input_error([] { load_list(std::string(kCleanList) + "#REF!,1,5,0", {}); }),
               HasSubstr(R"(list.txt:4: src = "#REF!")"));
 }
@@ -123,6 +126,7 @@ TEST(WriteListTest, DropsNoRowAsAComment) {
 TEST(WriteListTest, AStrayQuoteHidesNoRow) {
   for (const char* contents : {
            "src,dst,bytes,start_ns,note\n0,1,5,0,\"hot\" flow\n0,2,5,0,\n0,3,5,0,the \"cold\"",
+           "a,src,dst,bytes,start_ns,b\n\"c, d\",0,1,5,0,\"hot\" flow\ne,0,2,5,0,the \"cold\"",
            "note\tsrc\tdst\tbytes\tstart_ns\n\"\t0\t1\t5\t0\n\"\t0\t2\t5\t0",
        }) {
     EXPECT_THAT(capture_input_error([&] { load_list(contents, {}); }),
@@ -135,8 +139,15 @@ TEST(WriteListTest, AStrayQuoteHidesNoRow) {
 
 TEST(WriteListTest, AnEmptyLastFieldHidesNoShift) {
   const std::string header = "src,dst,bytes,start_ns,note\n";
-  EXPECT_THAT(capture_input_error([&] { load_list(header + "1,10,65,536,0,", {}); }),
-              HasSubstr("has 6 fields, but the header has 5"));
+  for (const std::string& contents :
+       {header + "1,10,65,536,0,", header + "1,10,65,536,0\n1,10,5,0",
+        header + "1,10,65,536,0\n1,10,5,0,a", "src,dst,bytes,start_ns,\n1,10,65,536,0"s}) {
+    EXPECT_THAT(capture_input_error([&] { load_list(contents, {}); }),
+                HasSubstr(R"(list.txt:2: bytes = "65": it may be one number)"));
+  }
+  EXPECT_EQ(load_list(header + "0,9,1048576,0,1,\n1200,3,4096,2.5,2,", {}),
+            load_list(kCleanList, {}));
+  EXPECT_EQ(load_list(header + "1,100,5,0,7\n1,10,5,0,", {}).traffic.at(0).listed_writes.size(), 2);
   EXPECT_EQ(load_list(header + "0,9,1048576,0,a,\n1200,3,4096,2.5,,", {}),
             load_list(kCleanList, {}));
 }

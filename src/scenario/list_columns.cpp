@@ -1,0 +1,54 @@
+#include "scenario/list_columns.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/error.hpp"
+#include "scenario/quantity.hpp"
+#include "scenario/text.hpp"
+
+namespace spray {
+
+ShiftDetector::ShiftDetector(const ListHeader& header, const ListRowReader& reader)
+    : header_(&header),
+      reader_(&reader),
+      ignored_index_(std::ranges::max(header.column_indices) + 1),
+      is_text_column_(header.has_unnamed_tail && header.field_count == ignored_index_ + 1) {}
+
+void ShiftDetector::add_row(const std::vector<std::string>& fields) {
+  if (header_->separator != ',' || ignored_index_ == header_->field_count) {
+    return;
+  }
+  if (fields.size() <= ignored_index_ || !parse_decimal(fields[ignored_index_])) {
+    is_text_column_ |= fields.size() <= ignored_index_ || !fields[ignored_index_].empty();
+    return;
+  }
+  const auto& indices = header_->column_indices;
+  const auto* const column = std::ranges::find_if(indices, [&](std::size_t index) {
+    return fields[index].size() <= 3 && !fields[index].starts_with('0') &&
+           std::min(fields[index + 1].find_first_not_of("0123456789"), fields[index + 1].size()) ==
+               3;
+  });
+  const bool is_too_long = fields.size() > header_->field_count;
+  if (column == indices.end()) {
+    is_numeric_column_ = true;
+  } else if (!error_ || is_too_long) {
+    error_ = reader_->format_error(
+        {kColumnNames[column - indices.begin()], fields[*column]},
+        fmt::format("it may be one number with the next field, {}; write it without a comma, and "
+                    "give each row the header's {} fields",
+                    quote_text(fields[*column + 1]), header_->field_count));
+    if (is_too_long) {
+      throw InputError(*error_);
+    }
+  }
+}
+
+void ShiftDetector::check_rows() const {
+  if (error_ && is_text_column_ && !is_numeric_column_) {
+    throw InputError(*error_);
+  }
+}
+
+}  // namespace spray
