@@ -8,6 +8,7 @@
 
 #include "cluster/channel/log.hpp"
 #include "cluster/coordinator/client.hpp"
+#include "cluster/coordinator/coordinator.hpp"
 #include "cluster/coordinator/injection_queue.hpp"
 #include "cluster/system/machine.hpp"
 
@@ -22,6 +23,7 @@ WorkerGateway::WorkerGateway(const cluster::Address& address, const std::string&
     : liveness_(cluster::Membership(worker_timeout).get_liveness({})),
       tasks_(tasks),
       handlers_(std::move(handlers)),
+      listen_address_(address),
       network_(cluster::make_credentials(secret)),
       address_(network_.listen_at(address, std::bind_front(&WorkerGateway::accept_channel, this))) {
 }
@@ -52,6 +54,9 @@ void WorkerGateway::accept_channel(const ChannelPointer& connection,
   }
   SPRAY_CHECK(join->worker.thread_count >= 1 && std::isfinite(join->worker.thread_speed) &&
               join->worker.steal_share >= 0.0);
+  if (cluster::redirect_loopback_worker(connection, *join, listen_address_)) {
+    return;
+  }
   const auto queue_close = [this, id = join->worker.id, connection](CloseReason reason,
                                                                     const std::string& text) {
     tasks_.push_value([=, this] { handle_close(id, connection, reason, text); });

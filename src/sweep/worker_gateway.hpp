@@ -67,6 +67,7 @@ class WorkerGateway {
   cluster::Liveness liveness_;
   cluster::TaskQueue& tasks_;
   GatewayHandlers handlers_;
+  cluster::Address listen_address_;  // As requested, so it is set before the first connection.
   cluster::Network network_;
   cluster::Address address_;
   std::map<WorkerId, ConnectedWorker> workers_;

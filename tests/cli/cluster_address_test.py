@@ -65,6 +65,18 @@ class SlowAddressTest(ClusterTestCase):
 
         self.assertNotRegex(coordinator.log, SETBACK)
 
+    def test_a_worker_that_joins_through_loopback_is_reached_from_another_machine(self) -> None:
+        options = ("--listen=0.0.0.0:7000", "--expect-workers=2", "--use-all-workers")
+        coordinator = self.start_program(0, PROGRAM, *COORDINATOR_OPTIONS, *options)
+        for machine, host in enumerate(("localhost", get_address(0))):
+            join, state = f"--join={host}:7000", f"--state-dir=state{machine}"
+            self.start_program(machine, PROGRAM, "worker", join, state, "--threads=1")
+
+        coordinator.wait_for_log(rf"checkpoint \d+ at|{SETBACK}")
+
+        self.assertIn("copies: 2", coordinator.log)
+        self.assertNotRegex(coordinator.log, f"{SETBACK}|is lost")
+
     @unittest.skipUnless(has_ipv6(), "needs IPv6")
     def test_workers_that_join_by_the_name_of_an_ipv6_address_reach_each_other(self) -> None:
         command = ("ip", "address", "add", "2001:db8::1/128", "dev", "lo", "nodad")

@@ -27,12 +27,13 @@ class InjectionTest : public ::testing::Test {
  protected:
   // Returns the reports of the type `Report`.
   template <typename Report>
-  std::vector<Report> run_owner() {
+  std::vector<Report> run_owner(bool recovers_locally = false) {
     const auto plan = std::make_shared<Plan>();
     plan->members.resize(1);
     plan->replicas.resize(1);
     plan->routing = plan_routing(1, RoutingMode::kDirect);
     plan->leaf_owners = {0};
+    plan->recovers_locally = recovers_locally;
     std::vector<Report> reports;
     context.plan = plan;
     context.send_report = [&reports](ReportBody body) {
@@ -79,6 +80,16 @@ TEST_F(InjectionTest, NoFaultStartsInTheIdleTimeOfAFinishedStep) {
   for (const StepFinished& report : reports) {
     EXPECT_EQ(report.fault_horizon, (report.step + 1) * 10ms);
   }
+}
+
+TEST_F(InjectionTest, RankZeroAppliesOnlyTheDirectivesThatTheCoordinatorAccepts) {
+  const std::vector<Fault> faults = parse_fault({"target=plane", "kind=down"}, scenario);
+  context.directives.push_value(encode_message<Directive>(InjectFaults{faults}));
+  context.directive_verdicts.push_value(false);
+  EXPECT_THAT(run_owner<FaultsInjected>(/*recovers_locally=*/true), IsEmpty());
+  context.directives.push_value(encode_message<Directive>(InjectFaults{faults}));
+  context.directive_verdicts.push_value(true);
+  EXPECT_EQ(run_owner<FaultsInjected>(/*recovers_locally=*/true).size(), 1);
 }
 
 TEST_F(InjectionTest, AFaultMayStartAtTheLimitOfAScenario) {

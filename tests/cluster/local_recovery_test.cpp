@@ -22,11 +22,14 @@ class RoleChannel final : public NullChannel {
       deserialize_values(decompress_bytes(start->compressed_plan), plan);
     } else if (const auto* directive = std::get_if<ApplyDirective>(&order)) {
       directives.push_back(directive->directive);
+    } else if (const auto* verdict = std::get_if<DirectiveVerdict>(&order)) {
+      verdicts.push_back(verdict->is_accepted);
     }
   }
 
   Plan plan;
   std::vector<Bytes> directives;
+  std::vector<std::uint32_t> verdicts;
 };
 
 // Workers 0 to 3 own a leaf each, and workers 4 and 5 are spares.
@@ -137,12 +140,36 @@ TEST_F(LocalRecoveryTest, AnOwnerThatIssuesADirectiveBehindItsReplacementIsRemov
   EXPECT_THAT(channels[4]->directives, ElementsAre(directive));
 }
 
-TEST_F(LocalRecoveryTest, ADirectiveRestartsAReplayThatLacksIt) {
+TEST_F(LocalRecoveryTest, ADirectiveIsRefusedBesideAReplayThatLacksIt) {
   const Bytes directive = request_checkpoint();
   report_silence({1, 2}, {0, 1});
   send_report(0, IssuedDirective{12, directive});
-  EXPECT_THAT(list_members(0), ElementsAre(0, 5));
-  EXPECT_EQ(channels[5]->plan.directives.size(), 1);
+  EXPECT_THAT(channels[0]->verdicts, ElementsAre(0));
+  EXPECT_TRUE(driver.get_plan().directives.empty());
+  lose_worker(0);
+  driver.handle_tick(Clock::now());
+  EXPECT_THAT(channels[4]->directives, ElementsAre(directive));
+}
+
+TEST_F(LocalRecoveryTest, ADirectiveTakesNoRoundThatARemovedReplayHasRun) {
+  const Bytes directive = request_checkpoint();
+  report_silence({1, 2}, {0, 1});
+  report_silence({1, 2}, {0, 0});
+  ASSERT_THAT(list_members(0), ElementsAre(0));
+  const auto propose_round = [&](std::uint64_t round) {
+    ASSERT_EQ(channels[0]->directives.size(), channels[0]->verdicts.size() + 1);
+    send_report(0, IssuedDirective{round, directive});
+    driver.handle_tick(Clock::now());
+  };
+  send_report(1, LinkClosed{4, 12});
+  send_report(2, LinkClosed{4, 12});
+  propose_round(12);  // Worker 3 may still accept a message of replica 4.
+  send_report(3, LinkClosed{4, 14});
+  propose_round(13);
+  propose_round(14);
+  EXPECT_THAT(channels[0]->verdicts, ElementsAre(0, 0, 1));
+  ASSERT_EQ(driver.get_plan().directives.size(), 1);
+  EXPECT_EQ(driver.get_plan().directives[0].round, 14);
 }
 
 TEST_F(LocalRecoveryTest, RankZeroKeepsOneReplicaWhenSeveralAnswerAgain) {

@@ -148,6 +148,10 @@ class Coordinator {
     if (const auto* join = std::get_if<JoinRequest>(&request)) {
       SPRAY_CHECK(join->worker.thread_count >= 1 && std::isfinite(join->worker.thread_speed) &&
                   join->worker.steal_share >= 0.0);
+      if (options_.listen_address &&
+          redirect_loopback_worker(channel, *join, *options_.listen_address)) {
+        return;
+      }
       const std::uint64_t id = join->worker.id;
       handlers.max_message_size = SIZE_MAX;  // A report holds a step's results.
       handlers.handle_message = [this, id, channel](const Bytes& bytes) {
@@ -449,6 +453,16 @@ void start_local_workers(const CoordinatorOptions& options, const AnchoredPath& 
                           options.expected_worker_count));
   }
   workers.start_workers(options.local_worker_count, arguments, secret, directory);
+}
+
+bool redirect_loopback_worker(const ChannelPointer& channel, const JoinRequest& request,
+                              const Address& listen_address) {
+  if (request.can_leave_loopback == 0 || !is_wildcard_host(listen_address.host)) {
+    return false;
+  }
+  channel->set_handlers(make_refusing_handlers());
+  channel->send_message(encode_message<Order>(LeaveLoopback{}));
+  return true;
 }
 
 CoordinatorResult run_coordinator(const engine::Model& model, const CoordinatorOptions& options) {

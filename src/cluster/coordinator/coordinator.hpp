@@ -63,6 +63,11 @@ void publish_contact(const CoordinatorOptions& options, const AnchoredPath& dire
 void start_local_workers(const CoordinatorOptions& options, const AnchoredPath& directory,
                          const Address& address, const std::string& secret, LocalWorkers& workers);
 
+// Sends LeaveLoopback, and returns true, if other machines can join at `listen_address` but could
+// not reach the worker of `request`.
+bool redirect_loopback_worker(const ChannelPointer& channel, const JoinRequest& request,
+                              const Address& listen_address);
+
 struct CoordinatorResult {
   std::uint64_t failed_write_count;
   std::string result_table;

@@ -7,13 +7,14 @@ namespace spray::cluster {
 void DirectiveSequencer::start_epoch() {
   pending_directive_.clear();
   max_round_ = 0;
+  closing_links_.clear();
 }
 
 bool DirectiveSequencer::poll_readiness() {
   if (std::ranges::count(plan_.replicas, 0U, &Replica::rank) != 1) {
     return false;
   }
-  if (!pending_directive_.empty() && plan_.find_replica(recipient_id_) == nullptr) {
+  if (!pending_directive_.empty() && recipient_id_ != plan_.get_owner(0).id) {
     send_pending_directive();
   }
   return pending_directive_.empty();
@@ -31,21 +32,46 @@ void DirectiveSequencer::send_pending_directive() {
       .channel->send_message(encode_message<Order>(ApplyDirective{pending_directive_}));
 }
 
-bool DirectiveSequencer::handle_report(const Replica& issuer, IssuedDirective report) {
+void DirectiveSequencer::handle_report(const Replica& issuer, IssuedDirective report) {
   SPRAY_CHECK(issuer.rank == 0);
   const std::vector<Replica> replicas = replicas_.list_replicas(0);
-  const bool is_overtaken =
-      report.round < max_round_ || std::ranges::any_of(replicas, [&](const Replica& other) {
+  if (std::ranges::any_of(replicas, [&](const Replica& other) {
         return other.id != issuer.id && replicas_.has_caught_up(other);
-      });
-  if (is_overtaken) {
-    return replicas_.remove_replica(issuer);
+      })) {
+    SPRAY_CHECK(replicas_.remove_replica(issuer));
+    return;
+  }
+  const bool is_accepted =
+      replicas.size() == 1 && closing_links_.empty() && report.round >= max_round_;
+  if (plan_.recovers_locally) {
+    replicas_.get_worker(issuer.member)
+        .channel->send_message(encode_message<Order>(DirectiveVerdict{is_accepted ? 1U : 0U}));
+    if (!is_accepted) {
+      recipient_id_.reset();
+      return;
+    }
   }
   pending_directive_.clear();
   plan_.directives.push_back(std::move(report));
-  return std::ranges::all_of(replicas, [&](const Replica& other) {
-    return other.id == issuer.id || replicas_.remove_replica(other);
-  });
+}
+
+void DirectiveSequencer::handle_removal(const Replica& replica) {
+  std::erase_if(closing_links_, [&](const auto& link) { return link.first == replica.id; });
+  if (replica.rank != 0) {
+    return;
+  }
+  const std::vector<std::uint32_t> neighbors = plan_.routing.list_neighbors(0);
+  for (const Replica& other : plan_.replicas) {
+    if (std::ranges::binary_search(neighbors, other.rank)) {
+      closing_links_.emplace(other.id, replica.id);
+    }
+  }
+}
+
+void DirectiveSequencer::handle_closed_link(const Replica& reporter, const LinkClosed& report) {
+  if (closing_links_.erase({reporter.id, report.peer}) != 0) {
+    handle_progress(report.end_round);
+  }
 }
 
 }  // namespace spray::cluster

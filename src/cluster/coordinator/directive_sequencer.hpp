@@ -2,6 +2,9 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <optional>
+#include <set>
+#include <utility>
 
 #include "cluster/coordinator/replica_set.hpp"
 
@@ -15,26 +18,31 @@ class DirectiveSequencer {
 
   void start_epoch();
 
-  // Returns whether send_directive may be called. If the recipient of the last directive was
-  // removed before it issued it, this sends it again.
+  // Returns whether send_directive may be called. If the last directive was refused, or its
+  // recipient was removed before it issued it, this sends it again.
   bool poll_readiness();
   void send_directive(const Directive& directive);
 
   // Notes a report from a replica of rank 0 that has finished every round before `round`.
   void handle_progress(std::uint64_t round) { max_round_ = std::max(max_round_, round); }
 
-  // Removes the replicas of rank 0 that would disagree about the directive. Returns false if the
-  // epoch must end.
-  [[nodiscard]] bool handle_report(const Replica& issuer, IssuedDirective report);
+  // Accepts the round only if no other replica of rank 0, present or removed, can have run it.
+  // Removes an issuer that its replacement has overtaken.
+  void handle_report(const Replica& issuer, IssuedDirective report);
+
+  void handle_removal(const Replica& replica);
+  void handle_closed_link(const Replica& reporter, const LinkClosed& report);
 
  private:
   void send_pending_directive();
 
   Plan& plan_;
   ReplicaSet& replicas_;
-  Bytes pending_directive_;  // Empty if there is none.
-  std::uint32_t recipient_id_ = 0;
+  Bytes pending_directive_;                    // Empty if there is none.
+  std::optional<std::uint32_t> recipient_id_;  // Unset after a refusal.
   std::uint64_t max_round_ = 0;
+  // A neighbor, and a removed replica of rank 0 whose messages it may still accept.
+  std::set<std::pair<std::uint64_t, std::uint64_t>> closing_links_;
 };
 
 }  // namespace spray::cluster

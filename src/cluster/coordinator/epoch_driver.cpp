@@ -40,8 +40,8 @@ EpochDriver::EpochDriver(RunDirectory& directory, Membership& membership, RunDem
                    std::max(directory.get_record().checkpoint.sequence,
                             directory.get_record().fallback_checkpoint.sequence)),
       injections_(directory),
-      replicas_(plan_, membership, planner_, std::bind_front(&EpochDriver::handle_takeover, this)) {
-}
+      replicas_(plan_, membership, planner_, std::bind_front(&EpochDriver::handle_takeover, this),
+                [this](const Replica& replica) { directives_.handle_removal(replica); }) {}
 
 std::optional<Plan> EpochDriver::propose_plan(Clock::time_point now) const {
   const RunRecord& record = directory_.get_record();
@@ -427,9 +427,11 @@ void EpochDriver::handle_body(const Replica& /*replica*/, const FaultsInjected& 
 }
 
 void EpochDriver::handle_body(const Replica& replica, IssuedDirective report) {
-  if (!directives_.handle_report(replica, std::move(report))) {
-    end_epoch();
-  }
+  directives_.handle_report(replica, std::move(report));
+}
+
+void EpochDriver::handle_body(const Replica& replica, const LinkClosed& report) {
+  directives_.handle_closed_link(replica, report);
 }
 
 void EpochDriver::handle_body(const Replica& replica, const PeerSilence& report) {
@@ -489,11 +491,12 @@ void EpochDriver::handle_body(const Replica& replica, const RestoreFailed& repor
   }
   const WorkerRecord& reporter = replicas_.get_worker(replica.member);
   const std::vector<std::uint32_t>& unreachable_holders = report.unreachable_holders;
-  log_event(
-      unreachable_holders.empty()
-          ? fmt::format("{} found no intact image of leaf {}", reporter.format_name(), report.leaf)
-          : fmt::format("{} cannot reach {} holders of the image of leaf {}",
-                        reporter.format_name(), unreachable_holders.size(), report.leaf));
+  const bool was_relayed = plan_.image_holders[report.leaf].empty();
+  log_event(unreachable_holders.empty()
+                ? fmt::format("{} {} image of leaf {}", reporter.format_name(),
+                              was_relayed ? "was relayed no" : "found no intact", report.leaf)
+                : fmt::format("{} cannot reach {} holders of the image of leaf {}",
+                              reporter.format_name(), unreachable_holders.size(), report.leaf));
   for (const std::uint32_t member : plan_.image_holders[report.leaf]) {
     const WorkerRecord& holder = replicas_.get_worker(member);
     if (std::ranges::count(unreachable_holders, member) == 0) {

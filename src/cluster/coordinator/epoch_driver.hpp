@@ -77,6 +77,7 @@ class EpochDriver {
   void handle_body(const Replica& replica, const RunStuck& report);
   void handle_body(const Replica& replica, const SimulationFailed& report);
   void handle_body(const Replica& replica, IssuedDirective report);
+  void handle_body(const Replica& replica, const LinkClosed& report);
   void handle_body(const Replica& replica, const PeerSilence& report);
   void handle_body(const Replica& replica, const ReplayFinished& report);
   void handle_body(const Replica& replica, const ReplayFailed& report);

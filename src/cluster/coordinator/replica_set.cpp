@@ -153,6 +153,7 @@ bool ReplicaSet::remove_replica(Replica replica, bool has_failed) {
   states_.erase(replica.id);
   send_to_replicas(RemoveReplica{replica.id});
   send_role(replica.member);
+  handle_removal_(replica);
   if (replicas.front().id == replica.id) {
     handle_takeover_(replica, has_failed);
   }

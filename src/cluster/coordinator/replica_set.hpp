@@ -20,14 +20,18 @@ class ReplicaSet {
   // `has_failed` is false if `owner` was only slow.
   using TakeoverHandler = std::function<void(const Replica& owner, bool has_failed)>;
 
+  // Called after the other replicas are told of a removal.
+  using RemovalHandler = std::function<void(const Replica& replica)>;
+
   // This object updates the members and replicas of `plan`, and new replicas start from the
   // checkpoint that `plan` has at the time.
   ReplicaSet(Plan& plan, Membership& membership, const Planner& planner,
-             TakeoverHandler handle_takeover)
+             TakeoverHandler handle_takeover, RemovalHandler handle_removal)
       : plan_(plan),
         membership_(membership),
         planner_(planner),
-        handle_takeover_(std::move(handle_takeover)) {}
+        handle_takeover_(std::move(handle_takeover)),
+        handle_removal_(std::move(handle_removal)) {}
 
   // Completes a plan from the planner, and sends it to every connected worker.
   void start_epoch();
@@ -99,6 +103,7 @@ class ReplicaSet {
   Membership& membership_;
   const Planner& planner_;
   TakeoverHandler handle_takeover_;
+  RemovalHandler handle_removal_;
 
   bool runs_live_replicas_ = false;
   std::map<std::uint64_t, std::uint32_t> member_indices_;  // By worker id.

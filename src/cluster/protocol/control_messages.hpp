@@ -19,10 +19,11 @@ namespace spray::cluster {
 struct JoinRequest {
   WorkerDescription worker;
   std::vector<ImageId> stored_images;
+  std::uint8_t can_leave_loopback = 0;  // It listens there only because it joins through it.
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(worker, stored_images);
+    archive(worker, stored_images, can_leave_loopback);
   }
 };
 
@@ -106,6 +107,13 @@ struct Welcome {
   }
 };
 
+// Instead of a Welcome: workers on other machines may join, so this one must listen on every
+// interface. It then joins again.
+struct LeaveLoopback {
+  template <typename Archive>
+  void visit_state(Archive& /*archive*/) {}
+};
+
 // Ends the current role. A worker that is not a member of the plan waits for the next one.
 struct StartEpoch {
   Bytes compressed_plan;
@@ -125,7 +133,13 @@ struct ApplyDirective {
   }
 };
 
-// Closes the links to the replica, and refuses new ones.
+// Answers an IssuedDirective if the plan recovers locally. Rank 0 drops a refused directive.
+struct DirectiveVerdict {
+  std::uint32_t is_accepted = 0;
+};
+
+// Closes the links to the replica, and refuses new ones. A neighbor of rank 0 answers with a
+// LinkClosed.
 struct RemoveReplica {
   std::uint32_t replica = 0;
 };
@@ -211,9 +225,10 @@ struct ClientOrder {
   }
 };
 
-using Order = std::variant<Welcome, StartEpoch, ApplyDirective, StepsCommitted, RemoveImages,
-                           EndRun, ClientOrder, AwaitRun, LeaveRun, RemoveRunImages, RemoveReplica,
-                           AvoidHolder, TruncateLog, SendImage, RelayedImage>;
+using Order =
+    std::variant<Welcome, StartEpoch, ApplyDirective, StepsCommitted, RemoveImages, EndRun,
+                 ClientOrder, AwaitRun, LeaveRun, RemoveRunImages, RemoveReplica, AvoidHolder,
+                 TruncateLog, SendImage, RelayedImage, DirectiveVerdict, LeaveLoopback>;
 
 // ---- From a worker to the coordinator: Plan::get_report_tag, then a ReportBody.
 
@@ -309,6 +324,12 @@ struct LinkFailed {
   }
 };
 
+// The removed `peer` has sent no message of `end_round` or later on this link.
+struct LinkClosed {
+  std::uint64_t peer = 0;  // A replica id.
+  std::uint64_t end_round = 0;
+};
+
 // A neighbor has sent nothing for an eighth of the timeout, or has sent something again.
 struct PeerSilence {
   std::uint32_t peer = 0;  // A replica id.
@@ -402,6 +423,6 @@ struct ClientReport {
 using ReportBody = std::variant<WorkerProgress, StepFinished, CheckpointSaved, FaultsInjected,
                                 LinkFailed, RestoreFailed, RunStuck, SimulationFailed, ClientReport,
                                 IssuedDirective, PeerSilence, ReplayFinished, ReplayFailed,
-                                HistoryDiverged, ImageRequest, RelayedImage>;
+                                HistoryDiverged, ImageRequest, RelayedImage, LinkClosed>;
 
 }  // namespace spray::cluster

@@ -79,7 +79,7 @@ struct ReplayPoint {
   std::uint64_t injected_fault_count = 0;
 };
 
-// A directive that rank 0 has added to the summary of `round`.
+// A directive that rank 0 adds to the summary of `round`.
 struct IssuedDirective {
   std::uint64_t round = 0;
   Bytes directive;

@@ -152,7 +152,11 @@ bool OwnerLoop::run_round(const engine::RoundCommand& command) {
   if (attached_nics_) {
     summary.clients = attached_nics_->summarize_round();
   }
-  summary.directives = issue_directives();
+  std::optional<std::vector<Bytes>> directives = issue_directives();
+  if (!directives) {
+    return false;
+  }
+  summary.directives = std::move(*directives);
   summary.emitted_count = emitted_count_.exchange(0);
   summary.min_history_checksum = summary.max_history_checksum = progress_.history_checksum;
   RoundData data{serialize_values(summary), {}};
@@ -197,28 +201,34 @@ bool OwnerLoop::run_round(const engine::RoundCommand& command) {
   return true;
 }
 
-std::vector<Bytes> OwnerLoop::issue_directives() {
+std::optional<std::vector<Bytes>> OwnerLoop::issue_directives() {
   if (context_.replica.rank != 0 || (attached_nics_ && !attached_nics_->knows_client_time())) {
-    return {};
+    return std::vector<Bytes>{};
   }
   const auto issued = std::ranges::find(plan_.directives, progress_.round, &IssuedDirective::round);
   if (issued != plan_.directives.end()) {
-    return {issued->directive};
+    return std::vector<Bytes>{issued->directive};
   }
   const bool is_round_decided =
       is_replaying_ || progress_.round < context_.leading_round ||
       (!plan_.directives.empty() && progress_.round < plan_.directives.back().round);
   if (is_round_decided) {
-    return {};
+    return std::vector<Bytes>{};
   }
   std::deque<Bytes> directives = context_.directives.take_values();
   if (directives.empty()) {
-    return {};
+    return std::vector<Bytes>{};
   }
   SPRAY_CHECK(directives.size() == 1);
   // Before the round's messages, so that a later replica of this rank can repeat the decision.
   context_.send_report(IssuedDirective{progress_.round, directives.front()});
-  return {std::move(directives.front())};
+  // Only the coordinator knows whether another replica may run this round without the directive.
+  const std::optional<bool> is_accepted =
+      plan_.recovers_locally ? context_.directive_verdicts.wait_for_value(stop_token_) : true;
+  if (!is_accepted) {
+    return std::nullopt;
+  }
+  return *is_accepted ? std::vector<Bytes>{std::move(directives.front())} : std::vector<Bytes>{};
 }
 
 void OwnerLoop::pack_batches(std::span<const engine::Batch> batches) {

@@ -29,6 +29,7 @@ struct OwnerContext {
   std::atomic<std::uint64_t> leading_round = 0;                 // See MeshHandlers.
   Mailbox<RoundData> round_results;
   Mailbox<Bytes> directives;  // Rank 0 only.
+  Mailbox<bool> directive_verdicts;
   Mailbox<std::uint32_t> committed_step_counts;
   Mailbox<ClientOrder> client_orders;
 };
@@ -53,8 +54,9 @@ class OwnerLoop {
   bool run_round(const engine::RoundCommand& command);
   bool report_step(std::uint32_t step, Picoseconds next_step_start);
 
-  // The directives that this replica adds to the summary of the current round.
-  std::vector<Bytes> issue_directives();
+  // The directives that this replica adds to the summary of the current round. Returns nothing if
+  // the epoch is stopped.
+  std::optional<std::vector<Bytes>> issue_directives();
   // Compresses a part of the last checkpoint meanwhile. Returns nothing if the epoch is stopped.
   std::optional<RoundData> wait_for_result();
   void pack_batches(std::span<const engine::Batch> batches);

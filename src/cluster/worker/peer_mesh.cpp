@@ -209,6 +209,14 @@ void PeerMesh::handle_tick() {
 }
 
 void PeerMesh::remove_peer(std::uint32_t peer) {
+  if (std::ranges::binary_search(neighbors_, 0U)) {
+    const auto link = links_.find(peer);
+    handlers_.send_report(LinkClosed{peer, link == links_.end() ? 0 : link->second.peer_round + 1});
+  }
+  close_link(peer);
+}
+
+void PeerMesh::close_link(std::uint32_t peer) {
   removed_peers_.insert(peer);
   if (const auto entry = links_.extract(peer); entry && entry.mapped().channel) {
     entry.mapped().channel->close();
@@ -218,7 +226,7 @@ void PeerMesh::remove_peer(std::uint32_t peer) {
 void PeerMesh::close_links() {
   is_closed_ = true;
   while (!links_.empty()) {
-    remove_peer(links_.begin()->first);
+    close_link(links_.begin()->first);
   }
 }
 

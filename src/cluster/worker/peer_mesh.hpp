@@ -57,6 +57,7 @@ class PeerMesh : public std::enable_shared_from_this<PeerMesh> {
 
   // `peer` is a replica id throughout.
   void connect_link(std::uint32_t peer);
+  void close_link(std::uint32_t peer);
   void establish_link(std::uint32_t peer, const LinkPosition& peer_position);
   void handle_link_message(std::uint32_t peer, Bytes message);
   void advance_leading_round(std::uint64_t round);

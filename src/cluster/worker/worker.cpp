@@ -53,16 +53,7 @@ class Worker {
       steal_meter_.add_sample();
       description_.steal_share = steal_meter_.get_share();
     }
-    description_.address = network_.listen_at(
-        choose_listen_address(options),
-        [this](const ChannelPointer& channel, Bytes message) {
-          accept_peer(channel, std::move(message));
-        },
-        /*max_first_message_size=*/SIZE_MAX);
-    std::string& host = description_.address.host;
-    if (!options.advertised_host.empty() || is_wildcard_host(host)) {
-      host = options.advertised_host;
-    }
+    listen_for_peers(choose_listen_address(options));
   }
   Worker(const Worker&) = delete;
   Worker& operator=(const Worker&) = delete;
@@ -82,6 +73,20 @@ class Worker {
   }
 
  private:
+  void listen_for_peers(const Address& address) {
+    description_.address = network_.listen_at(
+        address,
+        [this](const ChannelPointer& channel, Bytes message) {
+          accept_peer(channel, std::move(message));
+        },
+        /*max_first_message_size=*/SIZE_MAX);
+    can_leave_loopback_ = !options_.listen_address && is_loopback_host(address.host) ? 1 : 0;
+    std::string& host = description_.address.host;
+    if (!options_.advertised_host.empty() || is_wildcard_host(host)) {
+      host = options_.advertised_host;
+    }
+  }
+
   // On the network thread.
   void accept_peer(const ChannelPointer& channel, Bytes message) {
     auto request = decode_message<PeerRequest>(std::exchange(message, {}));
@@ -129,7 +134,7 @@ class Worker {
     coordinator_ = network_.connect_to(options_.coordinator_address, kJoinLiveness,
                                        {queue_order, queue_close});
     coordinator_->send_message(encode_message<CoordinatorRequest>(
-        JoinRequest{description_, images_.get_store().list_images()}));
+        JoinRequest{description_, images_.get_store().list_images(), can_leave_loopback_}));
   }
 
   void handle_close(CloseReason reason, const std::string& description) {
@@ -178,6 +183,11 @@ class Worker {
   void handle_order(LeaveRun /*order*/) {
     leave_run();
     timer_deadline_ = Clock::now();
+  }
+
+  void handle_order(LeaveLoopback /*order*/) {
+    listen_for_peers({get_wildcard_host(), 0});
+    handle_order(LeaveRun{});
   }
 
   void handle_order(const AwaitRun& order) {
@@ -252,6 +262,7 @@ class Worker {
   }
 
   void handle_order(ApplyDirective order) { forward_to_epoch(std::move(order)); }
+  void handle_order(DirectiveVerdict order) { forward_to_epoch(order); }
   void handle_order(StepsCommitted order) { forward_to_epoch(order); }
   void handle_order(RemoveReplica order) { forward_to_epoch(order); }
   void handle_order(AvoidHolder order) { forward_to_epoch(order); }
@@ -275,6 +286,7 @@ class Worker {
   ImageService images_;
   StealMeter steal_meter_;
   WorkerDescription description_;
+  std::uint8_t can_leave_loopback_ = 0;
   std::weak_ptr<PeerMesh> current_mesh_;  // Used on the network thread only.
 
   ChannelPointer coordinator_;

@@ -119,7 +119,8 @@ void WorkerEpoch::start_watchdog() {
 }
 
 bool WorkerEpoch::awaits_other_owners() const {
-  return context_->round_results.is_awaited() || context_->committed_step_counts.is_awaited();
+  return context_->round_results.is_awaited() || context_->committed_step_counts.is_awaited() ||
+         context_->directive_verdicts.is_awaited();
 }
 
 ThreadActivity WorkerEpoch::sample_activity() {
@@ -131,6 +132,10 @@ ThreadActivity WorkerEpoch::sample_activity() {
 
 void WorkerEpoch::handle_order(ApplyDirective order) {
   context_->directives.push_value(std::move(order.directive));
+}
+
+void WorkerEpoch::handle_order(DirectiveVerdict order) {
+  context_->directive_verdicts.push_value(order.is_accepted != 0);
 }
 
 void WorkerEpoch::handle_order(StepsCommitted order) {

@@ -40,6 +40,7 @@ class WorkerEpoch {
   [[nodiscard]] bool runs_first_rank() const { return mesh_ && context_->replica.rank == 0; }
 
   void handle_order(ApplyDirective order);
+  void handle_order(DirectiveVerdict order);
   void handle_order(StepsCommitted order);
   void handle_order(ClientOrder order);  // Ignores one from an earlier epoch.
   void handle_order(RemoveReplica order);
