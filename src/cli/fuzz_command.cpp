@@ -2,7 +2,6 @@
 
 #include <map>
 
-#include "base/files.hpp"
 #include "base/machine.hpp"
 #include "cli/command.hpp"
 #include "cli/interrupt.hpp"
@@ -105,9 +104,8 @@ class FuzzCommand : public Command {
     }
     if (!output_directory_.empty()) {
       const std::filesystem::path directory =
-          output_directory_ / fmt::format("seed-{}", scenario.seed);
-      create_directory_tree(directory);
-      save_scenario_files(files, directory);
+          save_to_new_directory(files, output_directory_ / fmt::format("seed-{}", scenario.seed));
+      fmt::print("# saved in {}\n", directory.string());
     }
   }
 

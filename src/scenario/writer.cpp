@@ -294,6 +294,17 @@ void save_scenario_files(const std::vector<ScenarioFile>& files,
   }
 }
 
+std::filesystem::path save_to_new_directory(const std::vector<ScenarioFile>& files,
+                                            const std::filesystem::path& path) {
+  std::filesystem::path directory = path;
+  for (int number = 2; std::filesystem::exists(directory); ++number) {
+    directory = fmt::format("{}-{}", path.string(), number);
+  }
+  create_directory_tree(directory);
+  save_scenario_files(files, directory);
+  return directory;
+}
+
 std::vector<std::string> list_saved_scenario_files(std::string_view text) {
   if (!text.starts_with(kResolvedScenarioHeading)) {
     return {};

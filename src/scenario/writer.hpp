@@ -31,6 +31,11 @@ std::vector<ScenarioFile> format_scenario_files(const Scenario& scenario);
 void save_scenario_files(const std::vector<ScenarioFile>& files,
                          const std::filesystem::path& directory);
 
+// The same in a new directory: `path` or, if that exists, the first free one of `path`-2, `path`-3
+// and so on. Returns that directory.
+std::filesystem::path save_to_new_directory(const std::vector<ScenarioFile>& files,
+                                            const std::filesystem::path& path);
+
 // The names of scenario.toml and of the list files that go with its `text`. None unless
 // format_scenario wrote that text.
 std::vector<std::string> list_saved_scenario_files(std::string_view text);

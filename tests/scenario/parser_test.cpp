@@ -207,5 +207,15 @@ fault = [
   EXPECT_EQ(write_and_reload(scenario), scenario);
 }
 
+TEST(WriterTest, ANewDirectoryReplacesNoFile) {
+  const TemporaryDirectory directory;
+  for (const char* contents : {"first", "second"}) {
+    save_to_new_directory({{"scenario.toml", contents}}, directory.get_path() / "seed-1");
+  }
+
+  EXPECT_EQ(directory.read_file("seed-1/scenario.toml"), "first");
+  EXPECT_EQ(directory.read_file("seed-1-2/scenario.toml"), "second");
+}
+
 }  // namespace
 }  // namespace spray::test
