@@ -11,6 +11,9 @@ Found by an independent test of the results; the last was in the project's own r
 
 The earlier rule for a connection without a path looked at its longest stall. That is not enough for the p99: a sender that is paused after its last placement has no stall, but a late completion.
 
+A survey on new seeds then gave `broken` at 50x for empty writes whose only link had a `delay` fault of 200 us. Both limits now include what faults add to the connection's own ideal time.
+One test had planted its stall with such a delay; it now uses a single path through a silently dead spine.
+
 The fair-share time rises by 1.35 us on the default fabric, and by 8.75 us with typical hardware. A failed write that placed bytes now competes in it.
 
-Tests: five new ones in `metrics/incast_test.cpp`, and three in `cli/verdict_test.py`.
+Tests: six new ones in `metrics/incast_test.cpp`, and four in `cli/verdict_test.py`.

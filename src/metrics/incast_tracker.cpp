@@ -9,6 +9,7 @@
 #include "metrics/inbound_ports.hpp"
 #include "metrics/path_latency.hpp"
 #include "metrics/path_outage.hpp"
+#include "metrics/resource_bound.hpp"
 
 namespace spray::metrics {
 namespace {
@@ -97,6 +98,44 @@ class ActiveConnections {
 // One connection's writes in one block: the source and the block.
 using Flow = std::pair<NicId, std::uint32_t>;
 
+// The least times of one connection under the faults of its own ports and paths.
+class ConnectionBound {
+ public:
+  // The references must outlive the object.
+  ConnectionBound(const LeafContext& context, const StepFaults& schedule, const WriteRecord& write)
+      : step_start_(schedule.step_start),
+        is_local_(is_local_connection(*context.topology, write.source, write.destination)),
+        timeline_(*context.scenario, *context.topology, schedule,
+                  {ResourceKind::kConnection, write.source, write.destination}) {}
+
+  // From `time` to the completion of `wire_size` bytes that follow those of the earlier calls. 0 if
+  // they cannot complete.
+  Picoseconds add_bytes(Picoseconds time, std::uint64_t wire_size) {
+    const Demand demand{std::max(time - step_start_, busy_end_), wire_size, Picoseconds{0},
+                        is_local_};
+    busy_end_ = timeline_.compute_finish_time(demand);
+    return busy_end_ == kNever ? Picoseconds{0}
+                               : step_start_ + timeline_.compute_bound(demand).completion - time;
+  }
+
+ private:
+  Picoseconds step_start_;
+  bool is_local_;
+  ResourceTimeline timeline_;
+  Picoseconds busy_end_{0};  // Offset in the step.
+};
+
+// What no transport can avoid losing to faults on `wire_size` bytes that the connection of `write`
+// sends from `time` on.
+Picoseconds compute_fault_delay(const LeafContext& context, const StepFaults& schedule,
+                                const WriteRecord& write, Picoseconds time,
+                                std::uint64_t wire_size) {
+  const StepFaults no_faults{{}, schedule.step_start};
+  return std::max(ConnectionBound(context, schedule, write).add_bytes(time, wire_size) -
+                      ConnectionBound(context, no_faults, write).add_bytes(time, wire_size),
+                  Picoseconds{0});
+}
+
 bool has_outage(const LeafContext& context, const FaultList& faults, const WriteRecord& write) {
   FaultList outages = select_write_faults(*context.topology, faults, write);
   std::erase_if(outages, [](const Fault* fault) { return !stops_packets(*fault); });
@@ -117,7 +156,7 @@ bool has_excused_failure(const LeafContext& context, const FaultList& faults,
 }
 
 // Returns the flows that are judged: those that had no failed write and always had a path.
-std::set<Flow> measure_stalls(const LeafContext& context, const FaultList& faults,
+std::set<Flow> measure_stalls(const LeafContext& context, const StepFaults& schedule,
                               const InboundPorts& ports, const IncastTracker::Receiver& receiver,
                               Totals& totals) {
   ActiveConnections active_connections;
@@ -140,10 +179,11 @@ std::set<Flow> measure_stalls(const LeafContext& context, const FaultList& fault
             return write.outcome != WriteOutcome::kOk;
           })) {
         // Another block's failure flushes the later writes of the connection.
-        ++(has_excused_failure(context, faults, connection.writes) ? incast.excused_failure_count
-                                                                   : incast.failure_count);
+        ++(has_excused_failure(context, schedule.faults, connection.writes)
+               ? incast.excused_failure_count
+               : incast.failure_count);
       } else if (std::ranges::any_of(writes, [&](const WriteRecord& write) {
-                   return has_outage(context, faults, write);
+                   return has_outage(context, schedule.faults, write);
                  })) {
         ++incast.unjudged_count;
       } else {
@@ -153,8 +193,10 @@ std::set<Flow> measure_stalls(const LeafContext& context, const FaultList& fault
             gap.start,
             share_size * static_cast<double>(active_connections.count_connections(gap.start)));
         incast.max_stall = std::max(incast.max_stall, gap.get_duration());
-        incast.worst_stall.merge(
-            {gap.get_duration(), std::max(share_end - gap.start, kMinStallLimit), source});
+        const Picoseconds limit = std::max(share_end - gap.start, kMinStallLimit) +
+                                  compute_fault_delay(context, schedule, writes.front(), gap.start,
+                                                      static_cast<std::uint64_t>(share_size));
+        incast.worst_stall.merge({gap.get_duration(), limit, source});
       }
     }
   }
@@ -191,9 +233,9 @@ Picoseconds compute_priority_delay(const LeafContext& context, const InboundPort
   return ports.compute_finish_time(start_time, size) - start_time;
 }
 
-void measure_tails(const LeafContext& context, const InboundPorts& ports,
-                   const IncastTracker::Receiver& receiver, const std::set<Flow>& judged_flows,
-                   Totals& totals) {
+void measure_tails(const LeafContext& context, const StepFaults& schedule,
+                   const InboundPorts& ports, const IncastTracker::Receiver& receiver,
+                   const std::set<Flow>& judged_flows, Totals& totals) {
   std::vector<WriteRecord> writes;
   for (const auto& [source, connection] : receiver.connections) {
     std::ranges::copy_if(
@@ -207,12 +249,18 @@ void measure_tails(const LeafContext& context, const InboundPorts& ports,
     std::vector<Picoseconds> fair;
   };
   std::map<std::uint32_t, Durations> blocks;
+  std::map<NicId, ConnectionBound> connections;
   for (std::size_t index = 0; index < writes.size(); ++index) {
     const WriteRecord& write = writes[index];
+    const Picoseconds min_duration =
+        connections.try_emplace(write.source, context, schedule, write)
+            .first->second.add_bytes(write.post_time,
+                                     get_wire_size(write.size, context.scenario->transport.mtu));
     if (judged_flows.contains({write.source, write.traffic_block})) {
       blocks[write.traffic_block].measured.push_back(write.completion_time - write.post_time);
       blocks[write.traffic_block].fair.push_back(
-          fair_durations[index] + compute_mean_round_trip(*context.scenario, write.size));
+          std::max(min_duration,
+                   fair_durations[index] + compute_mean_round_trip(*context.scenario, write.size)));
     }
   }
   for (auto& [block, durations] : blocks) {
@@ -277,16 +325,17 @@ void IncastTracker::end_step(Picoseconds start_time, Picoseconds next_start_time
   if (receivers_.empty()) {
     return;
   }
-  const FaultList faults = select_faults(context_.scenario->faults, start_time, next_start_time);
+  const StepFaults schedule{select_faults(context_.scenario->faults, start_time, next_start_time),
+                            start_time, next_start_time};
   for (auto& [nic, receiver] : receivers_) {
-    const InboundPorts ports(context_, faults, nic, next_start_time);
+    const InboundPorts ports(context_, schedule.faults, nic, next_start_time);
     for (auto& [source, connection] : receiver.connections) {
       std::erase_if(connection.writes,
                     [](const WriteRecord& write) { return write.post_time == kNever; });
       sort_by_post(connection.writes);
     }
-    const std::set<Flow> judged_flows = measure_stalls(context_, faults, ports, receiver, totals);
-    measure_tails(context_, ports, receiver, judged_flows, totals);
+    const std::set<Flow> judged_flows = measure_stalls(context_, schedule, ports, receiver, totals);
+    measure_tails(context_, schedule, ports, receiver, judged_flows, totals);
     receiver = {};
   }
 }

@@ -187,14 +187,24 @@ class VerdictTest(CliTestCase):
         self.assertEqual(evidence.partition(" The worst")[0], result[1].partition(" The worst")[0])
 
     def test_stalled_connection_breaks_an_incast_that_ends_in_time(self) -> None:
-        options = ["--set=transport.path_selection=adaptive", "--set=traffic.0.size=400MB"]
+        options = ["--set=fabric={hosts=2, nics_per_host=1, nics_per_leaf=1, planes=1, spines=2}"]
+        options.append("--set=traffic.0.size=50MB")
         self.assertEqual(self.judge_promise("P4", SLOW_INCAST, *options)[0], "held")
-        stall = "{target='nic', nic=0, kind='delay', extra_delay='2ms', at='1ms', duration='2ms'}"
-        options.append(f"--set=fault.0={stall}")
-        verdict, evidence = self.judge_promise("P4", SLOW_INCAST, *options)
+        stall = "target='spine', kind='down', silent=true, at='1ms', duration='2ms'"
+        results = []
+        # The single path crosses one of the spines, and does not move to the other.
+        for spine in range(2):
+            fault = f"--set=fault.0={{{stall}, spine={spine}}}"
+            verdict, evidence = self.judge_promise("P4", SLOW_INCAST, *options, fault)
+            results.append((self.read_summary("last")["traffic"][0]["max_stall_ns"], verdict, evidence))
+        stall_ns, verdict, evidence = max(results)
         self.assertEqual(verdict, "broken")
         self.assertRegex(evidence, r" [12]\.\d\dx the fair-share time")
-        self.assertGreater(self.read_summary("last")["traffic"][0]["max_stall_ns"], 1_900_000)
+        self.assertGreater(stall_ns, 1_900_000)
+
+    def test_delay_that_no_path_avoids_does_not_break_an_incast(self) -> None:
+        fault = "--set=fault=[{target='nic', nic=8, kind='delay', extra_delay='2ms'}]"
+        self.assertEqual(self.judge_promise("P4", SMALL_INCAST, fault)[0], "held")
 
     def test_lone_write_on_an_idle_fabric_holds(self) -> None:
         for options in (

@@ -159,6 +159,25 @@ TEST_F(IncastTrackerTest, FairShareTimeHasTheMeanDelaysOfTheHardware) {
               424 + kForwardingTime + 4 * 0.1 + 4 * 1 + 3 * 1, 0.01);
 }
 
+TEST_F(IncastTrackerTest, AllowsForFaultsThatNoPathAvoids) {
+  create_tracker({"fault.0={target='nic', nic=2, kind='delay', extra_delay='3ms'}"});
+  add_write(2, 0ms, {3004us, 3420us});
+  IncastTotals totals = end_step();
+  EXPECT_EQ(totals.worst_tail.reference, 416us + 8us + 2 * 3ms);
+  EXPECT_EQ(totals.worst_stall.reference, 1ms + 2 * 3ms);
+
+  create_tracker({"fault.0={target='nic', nic=2, kind='degrade', rate='10Gbps'}"});
+  add_write(2, 0ms, {4200us});
+  add_write(2, 0ms, {8400us});
+  EXPECT_NEAR(test::to_microseconds(end_step().worst_tail.reference), 2 * 4160 + 8, 0.01);
+
+  create_tracker({"fault.0={target='spine', kind='delay', extra_delay='3ms'}"});
+  add_write(2, 0ms, {3004us, 3420us});
+  totals = end_step();
+  EXPECT_LT(totals.worst_tail.reference, 426us);
+  EXPECT_EQ(totals.worst_stall.reference, 1ms);
+}
+
 TEST_F(IncastTrackerTest, OnlyFaultsOnAllItsPathsExcuseAFailedWrite) {
   for (const auto& [fault, is_excused] :
        {std::pair("target='nic', nic=1, kind='drop', probability=0.9", true),
