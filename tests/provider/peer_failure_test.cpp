@@ -113,6 +113,9 @@ TEST_F(ProviderPeerFailureTest, WriteWithValidKeyFailsThePeer) {
   FabricNode target(find_directed_info());
   const fi_addr_t address = node_.insert_peer(target);
   const std::uint64_t key = target.register_memory({});
+  // The first write has a greeting, whose failure would hide that of the write.
+  ASSERT_EQ(fi_write(node_.endpoint, nullptr, 0, nullptr, address, 0, key, nullptr), 0);
+  ASSERT_EQ(node_.wait_for_entry().err, 0);
   target.close_endpoint();
   ASSERT_EQ(fi_write(node_.endpoint, nullptr, 0, nullptr, address, 0, key, nullptr), 0);
 
