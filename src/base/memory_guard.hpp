@@ -1,17 +1,13 @@
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 
 namespace spray {
 
-// Ends a run that outgrows its memory with an error, before the kernel kills it.
-class MemoryGuard {
- public:
-  // Throws RunError if `available_size` may not last until the next call, at the latest growth.
-  void check_available_size(std::uint64_t available_size);
-
- private:
-  std::uint64_t previous_size_ = 0;
-};
+// Ends a run that outgrows its memory with an error, before the kernel kills it. Throws RunError if
+// `available_size` is below a small reserve, and otherwise returns the time for which it lasts at
+// the fastest growth.
+std::chrono::microseconds check_memory_reserve(std::uint64_t available_size);
 
 }  // namespace spray

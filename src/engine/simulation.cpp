@@ -19,9 +19,8 @@ RunOutcome run_simulation(const Model& model, const RunOptions& options) {
   std::iota(leaves.begin(), leaves.end(), 0);
   Partition partition(model, leaves, options.thread_count);
   StepController controller(model.scenario);
-  constexpr std::chrono::milliseconds kMemoryCheckInterval{20};
-  MemoryGuard memory_guard;
-  auto memory_check_time = std::chrono::steady_clock::now() + kMemoryCheckInterval;
+  // The admission has just checked, and a short run needs no more.
+  auto memory_check_time = std::chrono::steady_clock::now() + std::chrono::milliseconds{10};
   for (RoundCommand command = controller.plan_round(); command.kind != RoundKind::kFinished;
        command = controller.plan_round()) {
     if (command.kind == RoundKind::kStuck) {
@@ -32,8 +31,8 @@ RunOutcome run_simulation(const Model& model, const RunOptions& options) {
       return RunOutcome::kInterrupted;
     }
     if (const auto now = std::chrono::steady_clock::now(); now >= memory_check_time) {
-      memory_guard.check_available_size(get_available_memory_size(/*counts_swap=*/true));
-      memory_check_time = now + kMemoryCheckInterval;
+      memory_check_time =
+          now + check_memory_reserve(get_available_memory_size(/*counts_swap=*/true));
     }
     const RoundStatus status = partition.run_round(command);
     controller.handle_status(status);

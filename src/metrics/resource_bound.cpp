@@ -173,7 +173,7 @@ void ResourceTimeline::update_rate(Picoseconds offset) {
   bytes_per_picosecond_ =
       interval.capacity * topology_->get_config().link_rate.get_bytes_per_picosecond();
   rate_start_ = offset;
-  next_change_ = interval.end - schedule_->step_start;
+  next_change_ = interval.end == kNever ? kNever : interval.end - schedule_->step_start;
 }
 
 }  // namespace spray::metrics

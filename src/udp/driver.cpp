@@ -135,20 +135,22 @@ bool Driver::make_progress(bool defers_sending) {
   return send_batch() || has_received;
 }
 
-void Driver::repeat_acknowledgements() {
+void Driver::repeat_acknowledgements(WallTime deadline) {
   constexpr std::uint32_t kMinCopyCount = 4;
   const std::uint32_t plane_count = sockets_.get_address().plane_count;
   advance_clock();
   const WallTime min_request_time =
       wall_time_ - std::chrono::ceil<WallTime::duration>(profile_.config.timeout);
-  for (NicId id = 1; peers_.contains_peer(id); ++id) {
-    if (peers_.get_peer(id).last_request_time < min_request_time) {
-      continue;
-    }
-    peers_.get_peer(id).ack_route = {};  // Each copy keeps its own plane.
-    for (std::uint32_t copy = 0; copy < std::max(plane_count, kMinCopyCount); ++copy) {
-      endpoint_.repeat_acknowledgement(id, copy % plane_count, clock_.get_time());
-      send_batch();
+  for (std::uint32_t copy = 0; copy < std::max(plane_count, kMinCopyCount); ++copy) {
+    for (NicId id = 1; peers_.contains_peer(id); ++id) {
+      if (Peer& peer = peers_.get_peer(id); peer.last_request_time >= min_request_time) {
+        if (std::chrono::steady_clock::now() >= deadline) {
+          return;
+        }
+        peer.ack_route = {};  // Each copy keeps its own plane.
+        endpoint_.repeat_acknowledgement(id, (id + copy) % plane_count, clock_.get_time());
+        send_batch();
+      }
     }
   }
 }

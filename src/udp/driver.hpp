@@ -56,8 +56,9 @@ class Driver {
   // From now on the driver touches no application memory: it only repeats acknowledgements.
   void begin_close() { is_closing_ = true; }
 
-  // Sends each peer that may still wait for an ACK its cumulative sequence, on every plane.
-  void repeat_acknowledgements();
+  // Sends each peer that may still wait for an ACK its cumulative sequence, on every plane, or
+  // on as many as `deadline` allows.
+  void repeat_acknowledgements(WallTime deadline);
 
   // When the last data packet arrived; WallTime::min() if none has.
   [[nodiscard]] WallTime get_last_data_time() const { return last_data_time_; }

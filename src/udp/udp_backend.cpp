@@ -34,7 +34,8 @@ constexpr auto kStandbyPeriod = 500us;
 // A closing endpoint answers until no data has arrived for kLingerQuietTime, and repeats its
 // acknowledgements before and after. Otherwise the loss of the last one would fail a placed write.
 constexpr auto kLingerQuietTime = 60ms;
-constexpr auto kMaxLingerTime = 500ms;
+constexpr auto kMaxLingerTime = 400ms;
+constexpr auto kMaxRepeatTime = 80ms;  // After kMaxLingerTime.
 
 // Keeps the progress thread in standby during its life, and for kPollingGap more. It starts before
 // the wait for the driver's lock, or the two threads would take turns, with a wake-up each time.
@@ -241,12 +242,12 @@ class UdpBackend final : public backend::Backend {
   void linger_after_close() {
     driver_.begin_close();
     const WallTime limit = Clock::now() + kMaxLingerTime;
-    driver_.repeat_acknowledgements();
+    driver_.repeat_acknowledgements(limit);
     while (true) {
       driver_.make_progress();
       const WallTime end = std::min(limit, driver_.get_last_data_time() + kLingerQuietTime);
       if (Clock::now() >= end) {
-        driver_.repeat_acknowledgements();
+        driver_.repeat_acknowledgements(limit + kMaxRepeatTime);
         return;
       }
       sleep_until(std::min(end, driver_.get_next_deadline()), true);

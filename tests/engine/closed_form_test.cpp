@@ -9,6 +9,7 @@
 #include "engine/single_write.hpp"
 #include "fuzz/scenario_generator.hpp"
 #include "scenario/parser.hpp"
+#include "support/deadline.hpp"
 
 namespace spray::engine {
 namespace {
@@ -140,8 +141,10 @@ TEST(ClosedFormTest, StuckRunNamesItsOpenWrites) {
 }
 
 TEST(ClosedFormTest, ARunEndsBeforeItsClockOverflows) {
+  const test::Deadline deadline;
   for (const std::chrono::days period : {std::chrono::days{1}, std::chrono::days{15}}) {
-    Scenario scenario = make_single_write(5, 1000, {"job.steps=110"});
+    Scenario scenario = make_single_write(
+        5, 1000, {"job.steps=110"}, R"(fault = [{ target = "host", host = 0, kind = "crash" }])");
     scenario.job.step_period = period;  // In a file, only steps that overrun can take this long.
     EXPECT_THAT([&] { run_staged(scenario); },
                 testing::ThrowsMessage<RunError>(testing::HasSubstr("range of 105 days")));

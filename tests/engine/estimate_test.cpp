@@ -43,13 +43,10 @@ TEST(EstimateTest, WideLossesRaiseTheMemoryEstimate) {
             link_size * 3);
 }
 
-TEST(MemoryGuardTest, StopsARunBeforeItsGrowthExhaustsTheMemory) {
-  MemoryGuard steady_guard;
-  for (const std::uint64_t mebibytes : {40'000, 300, 250, 200, 150, 110, 80, 60, 45, 35, 30}) {
-    EXPECT_NO_THROW(steady_guard.check_available_size(mebibytes << 20));
-  }
-  EXPECT_THROW(steady_guard.check_available_size(15 << 20), RunError);
-  EXPECT_THROW(MemoryGuard().check_available_size(1 << 20), RunError);
+TEST(MemoryGuardTest, EndsARunOnlyAtTheReserveAndChecksMoreOftenNearIt) {
+  EXPECT_LT(check_memory_reserve(20 << 20), check_memory_reserve(200 << 20));
+  EXPECT_LE(check_memory_reserve(std::uint64_t{1} << 40), std::chrono::seconds{1});
+  EXPECT_THROW(check_memory_reserve(10 << 20), RunError);
 }
 
 }  // namespace
