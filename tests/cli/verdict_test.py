@@ -1,5 +1,7 @@
 """The verdicts on P3 and P4, and `spray run --control`."""
 
+import unittest
+
 from cli_testing import CliTestCase
 from cluster_testing import ClusterTestCase
 
@@ -230,6 +232,22 @@ class VerdictTest(CliTestCase):
         ):
             verdict, _ = self.judge_promise("P4", SMALL_INCAST, fault, *SINGLE_PATH, expected_status=1)
             self.assertEqual(verdict, expected_verdict)
+
+
+class KnownIssueVerdictTest(CliTestCase):
+    @unittest.expectedFailure
+    def test_writes_that_overlap_only_after_a_failure_are_no_dip(self) -> None:
+        # Without the failure the first write ends at 414 us, before the second takes its share.
+        self.write_file("rows.csv", "src,dst,bytes,start_ns\n0,40,40MB,0\n0,48,40MB,420000\n")
+        self.write_file(
+            "overlap.toml",
+            """fabric = { hosts = 8 }
+traffic = [{ pattern = "list", file = "rows.csv" }]
+fault = [{ target = "plane", kind = "down", at = "50us" }]
+""",
+        )
+        self.compute_digest("overlap.toml", "--control")
+        self.assertNotEqual(self.read_summary("last")["promises"][2]["verdict"], "broken")
 
 
 class ControlOnWorkersTest(ClusterTestCase):
