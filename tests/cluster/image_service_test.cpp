@@ -1,8 +1,14 @@
 #include "cluster/worker/image_service.hpp"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <future>
 
 #include "cluster/cluster_testing.hpp"
+#include "cluster/null_channel.hpp"
 #include "support/temporary_directory.hpp"
 
 namespace spray::cluster {
@@ -67,6 +73,26 @@ TEST_F(ImageServiceTest, AsksAFailedPeerLastUntilTheNextEpoch) {
   EXPECT_THAT(replicate_image(), ElementsAre(0, 2));
   ++plan.epoch;
   EXPECT_THAT(replicate_image(), ElementsAre(0, 1));
+}
+
+TEST_F(ImageServiceTest, AnOwnerWhoseDiskHangsStoresItsImageOnTwoOthers) {
+  // The disk thread blocks in the read of an image that is a pipe with an idle writer.
+  ASSERT_TRUE(peers[0].service.get_store().write_image({}, image));
+  const auto path = std::filesystem::directory_iterator(peers[0].directory.get_path())->path();
+  std::filesystem::remove(path);
+  ASSERT_EQ(mkfifo(path.c_str(), S_IRUSR | S_IWUSR), 0);
+  const int writer = open(path.c_str(), O_RDWR);
+  ASSERT_GE(writer, 0);
+  peers[0].service.serve_request(std::make_shared<NullChannel>(), FetchImage{});
+  plan.members[0].liveness.timeout = Milliseconds{20};
+
+  auto holders = std::async(std::launch::async, [this] { return replicate_image(); });
+  const std::future_status status = holders.wait_for(std::chrono::seconds{60});
+  std::filesystem::remove(path);
+  close(writer);
+
+  EXPECT_EQ(status, std::future_status::ready);
+  EXPECT_THAT(holders.get(), ElementsAre(1, 2));
 }
 
 TEST_F(ImageServiceTest, AsksAnUnreachableHolderAgainButNotOneWithoutTheImage) {

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <future>
 #include <utility>
 
 #include "cluster/channel/log.hpp"
@@ -106,23 +105,51 @@ std::vector<std::uint32_t> ImageService::order_peers(const Plan& plan,
   return peers;
 }
 
+std::shared_ptr<Mailbox<bool>> ImageService::start_local_write(
+    std::shared_ptr<const StoreImage> request) {
+  auto outcome = std::make_shared<Mailbox<bool>>();
+  if (is_disk_overdue_) {
+    outcome->push_value(false);
+    return outcome;
+  }
+  disk_tasks_.push_value([this, outcome, request = std::move(request)] {
+    outcome->push_value(store_.write_image(request->id, request->image));
+  });
+  return outcome;
+}
+
+bool ImageService::wait_for_local_write(Mailbox<bool>& outcome, Clock::time_point deadline,
+                                        const std::stop_token& stop_token) {
+  const std::optional<bool> is_stored = outcome.wait_for_value(stop_token, deadline);
+  if (!is_stored && !stop_token.stop_requested()) {
+    log_event("cannot write a checkpoint image: the state directory does not answer");
+    is_disk_overdue_ = true;
+    disk_tasks_.push_value([this] { is_disk_overdue_ = false; });
+  }
+  return is_stored.value_or(false);
+}
+
 std::vector<std::uint32_t> ImageService::replicate_image(const Plan& plan, std::uint32_t member,
-                                                         const StoreImage& request,
+                                                         StoreImage request,
                                                          const std::stop_token& stop_token) {
+  const auto shared_request = std::make_shared<const StoreImage>(std::move(request));
   const std::vector<std::uint32_t> targets = order_peers(plan, plan.list_copy_targets(member));
   std::vector<std::uint32_t> holders;
   const auto send_copy = [&](std::uint32_t target, bool has_alternative) {
-    if (ask_peer<std::uint8_t>(plan, member, target, encode_message<PeerRequest>(request),
+    if (ask_peer<std::uint8_t>(plan, member, target, encode_message<PeerRequest>(*shared_request),
                                stop_token, has_alternative) == 1) {
       holders.push_back(target);
     }
   };
-  std::future<bool> local_write =
-      std::async(std::launch::async, [&] { return store_.write_image(request.id, request.image); });
+  const auto deadline =
+      Clock::now() + kRequestDeadlineInTimeouts * plan.members[member].liveness.timeout;
+  const auto local_write = start_local_write(shared_request);
   if (!targets.empty()) {
     send_copy(targets.front(), /*has_alternative=*/targets.size() > 1);
   }
-  if (local_write.get()) {
+  // Without another disk, a slow write is the only way to a checkpoint.
+  if (wait_for_local_write(*local_write, targets.empty() ? Clock::time_point::max() : deadline,
+                           stop_token)) {
     holders.insert(holders.begin(), member);
   }
   for (std::size_t index = 1;

@@ -38,8 +38,7 @@ class ImageService {
 
   // Puts the image on two disks if it can, this worker's first. Returns the holders.
   std::vector<std::uint32_t> replicate_image(const Plan& plan, std::uint32_t member,
-                                             const StoreImage& request,
-                                             const std::stop_token& stop_token);
+                                             StoreImage request, const std::stop_token& stop_token);
 
   // Returns the first intact copy of the image of `leaf` in the plan's checkpoint.
   FetchResult fetch_image(const Plan& plan, std::uint32_t member, std::uint32_t leaf,
@@ -68,12 +67,18 @@ class ImageService {
   // not end an epoch, so every image would otherwise wait for its timeout.
   std::vector<std::uint32_t> order_peers(const Plan& plan, std::vector<std::uint32_t> peers);
 
+  // These write an image to this worker's disk, and return whether that has succeeded in time.
+  std::shared_ptr<Mailbox<bool>> start_local_write(std::shared_ptr<const StoreImage> request);
+  bool wait_for_local_write(Mailbox<bool>& outcome, Clock::time_point deadline,
+                            const std::stop_token& stop_token);
+
   FetchResult fetch_remote_image(const Plan& plan, std::uint32_t member, std::uint32_t leaf,
                                  const std::stop_token& stop_token);
 
   Network& network_;
   CheckpointStore store_;
   std::atomic<int> fetch_count_ = 0;
+  std::atomic<bool> is_disk_overdue_ = false;  // Until it has finished the write in question.
   std::mutex mutex_;
   std::map<std::uint64_t, std::uint64_t> failure_epochs_;  // By worker id; guarded by mutex_.
   std::multimap<ImageId, Mailbox<Bytes>*> relay_replies_;  // Awaited; guarded by mutex_.
