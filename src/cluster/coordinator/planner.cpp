@@ -150,13 +150,16 @@ std::optional<Plan> Planner::propose_plan(const Checkpoint& checkpoint, const Pl
   }
   // The cause of the quarantine that ends first is the likeliest to be gone.
   std::ranges::stable_sort(quarantined_workers, {}, &WorkerRecord::quarantine_end);
-  for (const WorkerRecord* worker : quarantined_workers) {
-    workers.push_back(worker);
-    if (auto plan = propose_plan_for(workers, checkpoint, previous_plan, now)) {
-      return plan;
-    }
-  }
-  return std::nullopt;
+  const auto healthy_count = std::ssize(workers);
+  std::ranges::copy(quarantined_workers, std::back_inserter(workers));
+  const auto propose_plan_up_to = [&](const WorkerRecord* last_worker) {
+    return propose_plan_for({workers.begin(), std::ranges::find(workers, last_worker) + 1},
+                            checkpoint, previous_plan, now);
+  };
+  const auto last_worker =
+      std::partition_point(workers.begin() + healthy_count, workers.end(),
+                           [&](const WorkerRecord* worker) { return !propose_plan_up_to(worker); });
+  return last_worker == workers.end() ? std::nullopt : propose_plan_up_to(*last_worker);
 }
 
 bool Planner::is_required(std::uint64_t worker_id, const Plan& previous_plan,
