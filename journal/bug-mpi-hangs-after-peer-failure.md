@@ -14,7 +14,7 @@ the worker waited out of band, and the parent's receive from any source never en
 ## Fix
 
 [The provider's thread](bug-returned-send-needs-later-call.md) also polls while a failure is unreported, or a receipt is outstanding. After a peer's death it therefore wakes
-100 times a second until `fi_av_remove`. CI now runs the checks `mpi_udp` and `mpi_serve`, which tolerate no crash.
+twice a second until `fi_av_remove`. CI now runs the checks `mpi_udp` and `mpi_serve`, which tolerate no crash.
 
 ## Tests
 

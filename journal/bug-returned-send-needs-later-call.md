@@ -12,7 +12,8 @@ Only the sender's poll sent its backlog and answered grants. Beyond 4 MiB of unm
 
 ## Fix
 
-- A thread of the domain polls an endpoint with outstanding transmits, once the application has not polled for 10 ms. It sleeps otherwise.
+- A thread of the domain polls an endpoint with outstanding transmits, once the application has not polled for a period, which doubles from 20 to 500 ms. It sleeps otherwise.
+  The first version kept 10 ms: on a loaded machine, the threads of the test with 4,000 domains then starved it for 192 s. It now takes 12 s, beside 9 s without threads (one run each).
   `-FI_EAGAIN` for sends without a completion would have left `MPI_Isend`, and sends behind a rejected RMA write.
 - An inject call is always eager. The thread alone would not do, since the sender may close before the match.
 - `fi_close` also waits for sends without a completion, and for 5 s without progress instead of 0.5 s: a peer that is silent for less than the timeout is alive.

@@ -8,9 +8,11 @@
 namespace spray::provider {
 namespace {
 
-// The period doubles with each poll that handles no completion.
-constexpr std::chrono::microseconds kMinPollPeriod{100};
-constexpr std::chrono::microseconds kMaxPollPeriod{10'000};
+// The period doubles whenever the thread handles no completion. A process can have thousands of
+// domains, whose threads would otherwise take the processors from the application.
+constexpr std::chrono::microseconds kMinPollPeriod{500};
+constexpr std::chrono::microseconds kFirstPollPeriod{20'000};
+constexpr std::chrono::microseconds kMaxPollPeriod{500'000};
 
 }  // namespace
 
@@ -36,15 +38,18 @@ void ProgressThread::request_poll() {
 }
 
 void ProgressThread::run_thread(const std::function<bool()>& poll) {
-  auto period = kMaxPollPeriod;
+  auto period = kFirstPollPeriod;
   std::unique_lock lock(mutex_);
   while (true) {
+    if (!is_poll_requested_) {
+      period = kFirstPollPeriod;
+    }
     state_change_.wait(lock, [this] { return is_poll_requested_ || is_stopping_; });
     if (state_change_.wait_for(lock, period, [this] { return is_stopping_; })) {
       return;
     }
     if (has_application_polled_.exchange(false, std::memory_order_relaxed)) {
-      period = kMaxPollPeriod;
+      period = std::clamp(2 * period, kFirstPollPeriod, kMaxPollPeriod);
       continue;
     }
     is_poll_requested_ = false;
