@@ -5,5 +5,8 @@
   18 of 300 random healthy runs with writes of 4 to 33 kB, and now none. Late packets from several senders to one receiver must be later than a full queue explains, and losses at one receiver are overflows if its port has
   an overflow's ECN marks. Counting bytes would be exact, but adds work for each packet, and was not built. The cost: a delay shorter than the buffer's is missed on the link of an incast's receiver.
 - **A sender named as down** (seed 5000707). Ten senders lost whole stripes at one receiver, and one of them happened to have few duplicates. The test for a small part of one receiver's events now applies to NICs too.
+- **One connection**, in 3 of about 400 healthy runs of `survey_suspects.py`, all without trimming. Twice an overflow took 20 to 26 packets of one connection and plane within 13 us; the routes had different spines, and so
+  counted as independent. Once a few late packets of other connections hid that the rest were one connection's standing queue.
 - **Buffers of two packets.** 0.2.0 named a component. [The model with epochs](suspects-in-time.md) had fixed that, without a test.
-- **Tests.** `SuspectsTest.test_incast_of_writes_with_a_short_last_packet_names_nothing`, `test_incast_that_loses_whole_stripes_names_no_sender` and `test_incast_with_two_packet_buffers_names_nothing`.
+- **Tests.** `SuspectsTest.test_incast_of_writes_with_a_short_last_packet_names_nothing`, `test_incast_that_loses_whole_stripes_names_no_sender`,
+  `test_overflow_of_one_connection_in_one_plane_names_nothing`, `test_standing_queue_of_one_connection_names_nothing` and `test_incast_with_two_packet_buffers_names_nothing`.

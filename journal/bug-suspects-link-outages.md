@@ -7,5 +7,5 @@
   less likely. The other planes are counted only around each burst.
 - **Measured**, on the same evidence before and after. That scenario: 22 wrong suspects and 71 links found, then 0 and 328. Typical hardware: 15 and 51, then 0 and 322. Silent reboots of leaves: 42 of 112 found, then all.
 - **What failed.** One level of splitting left 9 spines, which the split of the spine across all planes had produced. Odds of 10 to 1 for a split left 3 more on typical hardware, as did single losses that stayed with the spine.
-- **Remaining.** Two links of a spine that are down in the same step can still read as the spine, above all with four leaves.
+- **Links that fail together** have [their own entry](bug-suspects-simultaneous-links.md).
 - **Tests.** `SuspectsTest.test_links_that_fail_at_different_times_do_not_name_their_spine` and `SlowSuspectsTest.test_names_the_outages_of_a_fault_process`.

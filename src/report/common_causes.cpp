@@ -11,7 +11,7 @@
 namespace spray::report {
 namespace {
 
-// This many delayed ports of one leaf name the leaf.
+// This many delayed ports of one leaf name the leaf. With two, it is a candidate.
 constexpr std::size_t kMinDelayedPortCount = 3;
 // The cause of a fault is on this share of its routes. Congestion can add the others.
 constexpr double kMinCauseRouteShare = 0.75;
@@ -146,10 +146,8 @@ class FaultMerger {
       return true;
     }
     for (const std::uint32_t part : parts) {
-      std::vector<std::uint32_t>& candidates = faults_->get_fault(part).candidates;
-      if (!faults_->contains(cause.number) && std::ranges::count(candidates, cause.number) == 0 &&
-          measure_cause(cause, part).unaffected_count == 0.0) {
-        candidates.push_back(cause.number);
+      if (!faults_->contains(cause.number) && measure_cause(cause, part).unaffected_count == 0.0) {
+        faults_->get_fault(part).add_candidate(cause.number);
       }
     }
     return false;
@@ -172,8 +170,15 @@ void add_delayed_leaves(const ComponentIndex& components, FaultSet& faults) {
     }
   }
   for (const auto& [number, leaf_ports] : ports) {
-    if (leaf_ports.size() >= kMinDelayedPortCount && !faults.contains(number)) {
+    if (leaf_ports.size() < 2 || faults.contains(number)) {
+      continue;
+    }
+    if (leaf_ports.size() >= kMinDelayedPortCount) {
       add_wider_fault(faults, number, leaf_ports);
+      continue;
+    }
+    for (const std::uint32_t port : leaf_ports) {
+      faults.get_fault(port).add_candidate(number);
     }
   }
 }

@@ -117,6 +117,12 @@ double ComponentIndex::get_nominal_traffic(std::uint32_t number) const {
   return std::max(site.traffic / (number % stride_ == 0 || has_one_port ? 1.0 : stride_ - 1), 1.0);
 }
 
+bool ComponentIndex::is_on_route(std::uint32_t number, const metrics::RouteEvents& route) const {
+  bool is_found = false;
+  visit_components(route, [&](std::uint32_t other) { is_found = is_found || other == number; });
+  return is_found;
+}
+
 bool ComponentIndex::is_outbound(const Component& component, NicId sender, NicId receiver) const {
   const std::uint32_t leaf = topology_->get_location(sender).leaf;
   if (component.nic != Component::kAny) {

@@ -75,6 +75,7 @@ class ComponentIndex {
 
   // Calls `visit` with the number of each component on a route, apart from the whole fabric.
   void visit_components(const metrics::RouteEvents& route, auto visit) const;
+  [[nodiscard]] bool is_on_route(std::uint32_t number, const metrics::RouteEvents& route) const;
   // Which of the component's two directions a packet takes.
   [[nodiscard]] bool is_outbound(const Component& component, NicId sender, NicId receiver) const;
 

@@ -18,7 +18,6 @@ constexpr double kMaxSlowPacketWeight = 4.0;
 // A wide component is on more than one of this many routes.
 constexpr std::size_t kWideRouteDivisor = 256;
 constexpr int kMaxPassCount = 6;
-constexpr std::size_t kMaxPartCount = 8;
 // For each event. The links of one faulty switch differ a little, which is no reason to split it.
 constexpr double kMinSplitGain = 0.1;
 // Events outside a burst that are less than this share of it would be a second fault.

@@ -10,6 +10,7 @@ namespace spray::report {
 // The parts of one faulty component differ in rate, since senders avoid them at different times.
 // A part is a source of its own only with this many times the rate of the whole.
 inline constexpr double kMinNestedRateRatio = 4.0;
+inline constexpr std::size_t kMaxPartCount = 8;
 // Parts with more of its traffic are the component itself.
 inline constexpr double kMaxPartShare = 0.8;
 // A component is a candidate unless the likeliest is over 100 times as likely.

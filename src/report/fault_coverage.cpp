@@ -43,10 +43,7 @@ class CoverageCounter {
     const double weight = components_->spans_planes(number_) ? 1.0 / plane_count : 1.0;
     visit_planes(planes, [&](std::uint32_t plane) {
       route.plane = static_cast<std::uint8_t>(plane);
-      bool has_component = false;
-      components_->visit_components(
-          route, [&](std::uint32_t number) { has_component = has_component || number == number_; });
-      if (!has_component) {
+      if (!components_->is_on_route(number_, route)) {
         return;
       }
       // Senders leave out a plane that they avoid, so the other planes show what it would carry.

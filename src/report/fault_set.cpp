@@ -5,6 +5,12 @@
 
 namespace spray::report {
 
+void FaultHypothesis::add_candidate(std::uint32_t number) {
+  if (std::ranges::count(candidates, number) == 0) {
+    candidates.push_back(number);
+  }
+}
+
 metrics::EvidenceKind FaultHypothesis::get_evidence_class() const {
   using metrics::EvidenceKind;
   switch (get_kind()) {

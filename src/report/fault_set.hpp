@@ -21,6 +21,8 @@ struct FaultHypothesis {
   std::array<double, metrics::kEvidenceKindCount> event_counts{};
   EventTotals totals{};  // Of the routes that it explains.
 
+  // Does nothing if `number` is a candidate already.
+  void add_candidate(std::uint32_t number);
   [[nodiscard]] std::uint32_t get_number() const { return candidates.front(); }
   [[nodiscard]] metrics::EvidenceKind get_kind() const { return routes.front().kind; }
   // As get_kind, but kLost for all losses and kLate for all delays.

@@ -12,6 +12,7 @@
 #include "report/common_causes.hpp"
 #include "report/event_attribution.hpp"
 #include "report/fault_set.hpp"
+#include "report/source_parts.hpp"
 #include "report/symptom_classifier.hpp"
 
 namespace spray::report {
@@ -143,8 +144,10 @@ class SuspectFinder {
     }
     std::vector<EventSource> parts;
     for (EventSource& source : sources) {
-      std::ranges::move(localize_bursts(components_, exposure, std::move(source)),
-                        std::back_inserter(parts));
+      for (EventSource& part : localize_bursts(components_, exposure, std::move(source))) {
+        std::ranges::move(split_into_parts(components_, stripes_, std::move(part)),
+                          std::back_inserter(parts));
+      }
     }
     return parts;
   }

@@ -1,6 +1,7 @@
 #include "report/symptom_classifier.hpp"
 
 #include <algorithm>
+#include <map>
 
 namespace spray::report {
 namespace {
@@ -20,6 +21,8 @@ constexpr std::size_t kMinIndependentRouteCount = 3;
 // this share of its packets late if it is avoided or delays both directions, or else most of one.
 constexpr double kMinLateShare = 0.05;
 constexpr double kMinOneWayLateShare = 0.3;
+// Late packets are those of one connection if it has this share; congestion adds a few others.
+constexpr double kMinOneConnectionShare = 0.9;
 // A NIC paces its own ports, so less suffices there: packets of several connections that
 // are late by about a round trip, and far fewer in the other planes.
 constexpr double kMinPortLateRoundTrips = 0.75;
@@ -207,9 +210,7 @@ bool SymptomClassifier::is_faulty(std::uint32_t number, std::span<const SampledR
     return false;
   }
   if (is_caused_by_late_acks(number, routes, traffic_share) ||
-      ((!fabric.trimming || kind == EvidenceKind::kOutage) && has_one_receiver(routes) &&
-       has_full_queue(routes.front().peer, component.plane) &&
-       classify_losses(component) == Symptom::kLossy)) {
+      is_receiver_overflow(component, routes, traffic_share < kMaxAvoidedTrafficShare)) {
     return false;
   }
   // The queue of a slow link overflows too, but again and again, although senders avoid it.
@@ -266,6 +267,24 @@ bool SymptomClassifier::is_caused_by_late_acks(std::uint32_t number,
   const double error =
       traffic_share >= kMinOverloadedTrafficShare ? kLossSamplingError * declared_count : 0.0;
   return 2 * (declared_count - spurious_count - error) < count;
+}
+
+bool SymptomClassifier::is_receiver_overflow(const Component& component,
+                                             std::span<const SampledRoute> routes,
+                                             bool is_avoided) const {
+  if (!has_one_receiver(routes)) {
+    return false;
+  }
+  const FabricConfig& fabric = topology_->get_config();
+  const NicId receiver = routes.front().peer;
+  // One overflow can take a window of one connection from one plane.
+  if (!fabric.trimming && !is_avoided && !is_fan_in(routes) && !is_uncongested(receiver) &&
+      routes.back().first_time - routes.front().first_time < get_detection_time(fabric)) {
+    return true;
+  }
+  // With trimming, a full queue can still delay every answer, which looks like a short outage.
+  return (!fabric.trimming || routes.front().kind == EvidenceKind::kOutage) &&
+         has_full_queue(receiver, component.plane) && classify_losses(component) == Symptom::kLossy;
 }
 
 bool SymptomClassifier::has_common_receiver(std::span<const SampledRoute> routes, double count,
@@ -359,10 +378,10 @@ bool SymptomClassifier::is_delaying(const Component& component,
                                     bool is_avoided) const {
   EventTotals events;
   double outbound_count = 0.0;
-  std::set<std::pair<NicId, NicId>> connections;
+  std::map<std::pair<NicId, NicId>, double> connections;  // Their events.
   for (const SampledRoute& route : routes) {
     events.add_route(route);
-    connections.emplace(route.observer, route.peer);
+    connections[{route.observer, route.peer}] += route.estimate_count();
     outbound_count += components_->is_outbound(component, route.observer, route.peer)
                           ? route.estimate_count()
                           : 0.0;
@@ -370,12 +389,14 @@ bool SymptomClassifier::is_delaying(const Component& component,
   const double count = events.get_count(EvidenceKind::kLate);
   const auto packet_count = static_cast<double>(components_->sum_traffic(component).data_packets);
   // One connection that does not avoid the component keeps whatever queue it once had there.
+  const bool has_one_connection = std::ranges::any_of(connections, [&](const auto& entry) {
+    return entry.second >= kMinOneConnectionShare * count;
+  });
   const FabricConfig& fabric = topology_->get_config();
   const Picoseconds max_queueing_delay =
-      is_fan_in(routes)
-          ? full_queue_delay_
-          : fabric.link_rate.compute_serialization_delay(
-                connections.size() == 1 && !is_avoided ? fabric.port_buffer_size / 2 : 0);
+      is_fan_in(routes) ? full_queue_delay_
+                        : fabric.link_rate.compute_serialization_delay(
+                              has_one_connection && !is_avoided ? fabric.port_buffer_size / 2 : 0);
   const std::chrono::duration<double, std::nano> excess_delay{events.get_mean_excess_delay_ns()};
   if (excess_delay <= max_skew_ + max_queueing_delay) {
     return false;

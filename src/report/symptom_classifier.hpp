@@ -72,6 +72,10 @@ class SymptomClassifier {
   [[nodiscard]] bool is_caused_by_late_acks(std::uint32_t number,
                                             std::span<const SampledRoute> routes,
                                             double traffic_share) const;
+  // Whether the queue before one receiver explains the lost `routes`.
+  [[nodiscard]] bool is_receiver_overflow(const Component& component,
+                                          std::span<const SampledRoute> routes,
+                                          bool is_avoided) const;
   // Whether the `count` events of `routes` are a small part of those of one NIC, as in an incast.
   [[nodiscard]] bool has_common_receiver(std::span<const SampledRoute> routes, double count,
                                          const RouteIndex& index) const;

@@ -1,6 +1,7 @@
 """suspects.csv against the faults that a scenario has."""
 
 import tomllib
+import unittest
 from collections import defaultdict
 from typing import Any
 
@@ -40,6 +41,17 @@ class SuspectsTestCase(CliTestCase):
         lines = self.read_file("last/suspects.csv").splitlines()
         self.assertTrue(lines[0].startswith("target,plane,leaf,spine,nic,symptom,"))
         return [",".join(line.split(",")[:6]) for line in lines[1:]]
+
+    def diagnose_dead_links(self, links: list[tuple[int, int, int]], size: str) -> list[str]:
+        """Each of `links` has a plane, a leaf and a spine, of a fabric with eight leaves."""
+        faults = ", ".join(
+            f"{{target='fabric-link', kind='down', plane={plane}, leaf={leaf}, spine={spine}}}"
+            for plane, leaf, spine in links
+        )
+        return self.diagnose_scenario(f"""
+            fabric = {{hosts=16, nics_per_leaf=16}}
+            traffic = [{{pattern="all-to-all", size="{size}"}}]
+            fault = [{faults}]""")
 
     def diagnose_scenario(self, text: str, *options: str) -> list[str]:
         self.write_file("job.toml", text)
@@ -170,6 +182,51 @@ class SuspectsTest(SuspectsTestCase):
             compute = ["0us", "200us"]"""
         self.assertEqual(self.diagnose_scenario(scenario), [])
 
+    def test_overflow_of_one_connection_in_one_plane_names_nothing(self) -> None:
+        scenario = """
+            seed = 7100023
+            [fabric]
+            hosts = 48
+            nics_per_host = 1
+            nics_per_leaf = 16
+            spines = 8
+            link_delay = "1500ns"
+            port_buffer = "64KiB"
+            trimming = false
+            [[traffic]]
+            pattern = "all-to-all"
+            jitter = "20us"
+            size = "8MB"
+            group_size = 8
+            skew = 0.5
+            placement = "random"
+            [[traffic]]
+            pattern = "ring"
+            jitter = "20us"
+            size = "4MB"
+            rounds = 14
+            placement = "random"
+        """
+        self.assertEqual(self.diagnose_scenario(scenario), [])
+
+    def test_standing_queue_of_one_connection_names_nothing(self) -> None:
+        scenario = """
+            seed = 3000144
+            traffic = [
+                {pattern="permutation", size=["8MB", "64MB"], jitter="200us"},
+                {pattern="all-to-all", size=["8kB", "512kB"]},
+                {pattern="incast", senders=20, size=["256kB", "2MB"]},
+            ]
+            [fabric]
+            hosts = 64
+            nics_per_host = 1
+            spines = 16
+            link_rate = "50Gbps"
+            link_delay = "500ns"
+            trimming = false
+        """
+        self.assertEqual(self.diagnose_scenario(scenario), [])
+
     def test_brief_plane_outage_under_uneven_traffic_names_the_plane(self) -> None:
         scenario = """
             fabric = {hosts=32, nics_per_leaf=16, planes=4}
@@ -271,6 +328,29 @@ class SuspectsTest(SuspectsTestCase):
             [suspect.rsplit(",", 1)[0] for suspect in self.diagnose_scenario(scenario)],
             [f"fabric-link,3,{leaf},5," for leaf in leaves],
         )
+
+    def test_dead_links_of_one_spine_or_in_three_planes_are_each_named(self) -> None:
+        links = [(0, 3, 1), (0, 4, 1), (0, 7, 1), (4, 0, 6), (5, 0, 6), (6, 0, 6)]
+        self.assertCountEqual(
+            self.diagnose_dead_links(links, "256KiB"),
+            [f"fabric-link,{plane},{leaf},{spine},,down" for plane, leaf, spine in links],
+        )
+
+
+class KnownIssueSuspectsTest(SuspectsTestCase):
+    @unittest.expectedFailure
+    def test_most_links_of_a_spine_do_not_name_it(self) -> None:
+        suspects = self.diagnose_dead_links([(0, leaf, 1) for leaf in range(6)], "256KiB")
+        self.assertNotIn("spine", [suspect.split(",")[0] for suspect in suspects])
+
+    @unittest.expectedFailure
+    def test_dead_link_with_few_losses_is_down(self) -> None:
+        scenario = f"""
+            fabric = {{hosts=32}}
+            job = {{steps=4}}
+            traffic = [{{pattern="ring", size="256KiB"}}]
+            fault = [{{{LINK}, kind="down", silent=true}}]"""
+        self.assertIn("fabric-link,3,1,5,,down", self.diagnose_scenario(scenario))
 
 
 class SlowSuspectsTest(SuspectsTestCase):

@@ -1,0 +1,97 @@
+#include "report/source_parts.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+#include <set>
+#include <utility>
+
+#include "report/fault_coverage.hpp"
+
+namespace spray::report {
+namespace {
+
+// Parts are selected from this many routes.
+constexpr std::size_t kSelectionRouteCount = 512;
+// Congestion can add this share of routes that are on no part.
+constexpr double kMaxOtherRouteShare = 0.05;
+
+// A greedy set cover of `routes` with components narrower than `source`. Empty if it fails.
+std::vector<std::uint32_t> select_parts(const ComponentIndex& components, std::uint32_t source,
+                                        std::vector<SampledRoute> routes) {
+  const double max_other_count = kMaxOtherRouteShare * static_cast<double>(routes.size());
+  std::vector<std::uint32_t> parts;
+  while (static_cast<double>(routes.size()) > max_other_count) {
+    std::map<std::uint32_t, std::size_t> counts;
+    for (const SampledRoute& route : routes) {
+      components.visit_components(route, [&](std::uint32_t number) {
+        if (!components.spans_planes(number) &&
+            2 * components.get_nominal_traffic(number) <= components.get_nominal_traffic(source)) {
+          ++counts[number];
+        }
+      });
+    }
+    if (counts.empty() || parts.size() == kMaxPartCount) {
+      return {};
+    }
+    parts.push_back(std::ranges::max_element(counts, {}, [](const auto& entry) {
+                      return entry.second;
+                    })->first);
+    std::erase_if(routes, [&](const SampledRoute& route) {
+      return components.is_on_route(parts.back(), route);
+    });
+  }
+  return parts;
+}
+
+}  // namespace
+
+std::vector<EventSource> split_into_parts(const ComponentIndex& components,
+                                          const StripeSample& stripes, EventSource source) {
+  const std::uint32_t number = source.candidates.front();
+  if (is_port_event(source.routes.front().kind)) {
+    return {std::move(source)};
+  }
+  // The events of one connection are correlated, and count as one observation.
+  std::set<std::pair<NicId, NicId>> connections;
+  std::vector<SampledRoute> routes;
+  for (std::size_t index = 0; index < source.routes.size();
+       index += source.routes.size() / kSelectionRouteCount + 1) {
+    if (const SampledRoute& route = source.routes[index];
+        connections.emplace(route.observer, route.peer).second) {
+      routes.push_back(route);
+    }
+  }
+  const std::vector<std::uint32_t> parts = select_parts(components, number, routes);
+  if (parts.size() < 2) {
+    return {std::move(source)};
+  }
+  const FaultCoverage coverage =
+      measure_coverage(components, stripes, number, source.routes,
+                       [&](std::uint32_t component, Picoseconds /*time*/) {
+                         return std::ranges::count(parts, component) != 0;
+                       });
+  // Less the sampling error.
+  const double other_share = (coverage.unaffected_count - std::sqrt(coverage.unaffected_count)) /
+                             (coverage.total_count + 1);
+  if (other_share < 1 - kMaxPartShare) {
+    return {std::move(source)};
+  }
+  // The log-likelihood ratio of the routes' division between the parts and the rest.
+  double gain =
+      static_cast<double>(routes.size()) *
+      ((1 - kMaxOtherRouteShare) * std::log((1 - kMaxOtherRouteShare) / (1 - other_share)) +
+       kMaxOtherRouteShare * std::log(kMaxOtherRouteShare / other_share));
+  std::vector<EventSource> sources;
+  for (const std::uint32_t part : parts) {
+    gain -= kCandidateLogOdds +
+            std::log(components.count_alternatives(part) / components.count_alternatives(number));
+    EventSource& part_source = sources.emplace_back(EventSource{{part}, {}});
+    std::ranges::copy_if(
+        source.routes, std::back_inserter(part_source.routes),
+        [&](const SampledRoute& route) { return components.is_on_route(part, route); });
+  }
+  return gain > 0.0 ? sources : std::vector{std::move(source)};
+}
+
+}  // namespace spray::report
