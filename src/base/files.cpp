@@ -71,13 +71,6 @@ void write_new_file(const AnchoredPath& path, const ContentsWriter& write_conten
   }
 }
 
-void rename_file(const AnchoredPath& source, const AnchoredPath& target) {
-  call_checked("replace", target.get_path(), [&] {
-    return renameat(source.get_anchor_descriptor(), source.get_relative_path(),
-                    target.get_anchor_descriptor(), target.get_relative_path());
-  });
-}
-
 void commit_temporary_file(const AnchoredPath& temporary_path, const AnchoredPath& path) {
   try {
     rename_file(temporary_path, path);
@@ -268,6 +261,23 @@ void remove_tree(const AnchoredPath& path) {
   remove_entry(path);
 }
 
+void unshare_file(const AnchoredPath& path) {
+  constexpr std::size_t kChunkSize = std::size_t{1} << 20;
+  const File source(path, O_RDONLY);
+  struct stat status {};
+  call_checked("read", path.get_path(), [&] { return fstat(source.get_descriptor(), &status); });
+  if (status.st_nlink == 1) {
+    return;
+  }
+  remove_entry(get_partial_path(path));
+  const File copy(get_partial_path(path), O_WRONLY | O_CREAT | O_EXCL);
+  for (std::uint64_t offset = 0; offset < source.get_size(); offset += kChunkSize) {
+    copy.write_text(source.read_text(offset, kChunkSize));
+  }
+  copy.sync_to_disk();
+  rename_partial_file(path);
+}
+
 AnchoredPath get_partial_path(const AnchoredPath& path) {
   return path.append_suffix(".spray-partial");
 }
@@ -275,6 +285,13 @@ AnchoredPath get_partial_path(const AnchoredPath& path) {
 void write_partial_file(const AnchoredPath& path, std::string_view contents) {
   unlink_file(get_partial_path(path));
   write_new_file(get_partial_path(path), make_text_writer(contents), 0666);
+}
+
+void rename_file(const AnchoredPath& source, const AnchoredPath& target) {
+  call_checked("replace", target.get_path(), [&] {
+    return renameat(source.get_anchor_descriptor(), source.get_relative_path(),
+                    target.get_anchor_descriptor(), target.get_relative_path());
+  });
 }
 
 void rename_partial_file(const AnchoredPath& path) { rename_file(get_partial_path(path), path); }

@@ -70,11 +70,14 @@ std::uint64_t measure_directory_size(const AnchoredPath& path);
 // The bytes that this user can still write to the file system of the directory `path`.
 std::uint64_t measure_free_size(const AnchoredPath& path);
 
-// The changes of the next four functions need sync_directory.
+// The changes of the next functions need sync_directory.
 
 // Removes a file or an empty directory. Returns false if it is missing or is not empty.
 bool remove_entry(const AnchoredPath& path);
 void remove_tree(const AnchoredPath& path);
+void rename_file(const AnchoredPath& source, const AnchoredPath& target);
+// Replaces a file that has several hard links by a copy, so that a write changes no other.
+void unshare_file(const AnchoredPath& path);
 
 // The two halves of replace_file. The first leaves no file if it throws.
 void write_partial_file(const AnchoredPath& path, std::string_view contents);

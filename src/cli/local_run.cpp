@@ -21,7 +21,7 @@ void check_memory_size(const std::filesystem::path& scenario_path, std::uint64_t
 }
 
 report::OutputWriter run_locally(const engine::Model& model, const LocalRunOptions& options) {
-  const report::OutputDirectory directory(options.output_directory);
+  const report::OutputDirectory directory(options.output_directory, options.is_sweep_run);
   directory.start_run(model.scenario, options.overwrites);
   report::OutputWriter writer(model.scenario, directory.get_path());
   const auto write_summary = [&](report::RunStatus status) {

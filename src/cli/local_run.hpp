@@ -24,6 +24,7 @@ struct LocalRunOptions {
   const std::atomic<bool>* interrupt_flag;
   std::function<void(const engine::Progress&)> handle_progress{};
   const report::ControlResults* control = nullptr;
+  bool is_sweep_run = false;
 };
 
 // Simulates `model` in this process. Throws InputError if the output directory is refused. Writes

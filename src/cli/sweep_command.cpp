@@ -154,8 +154,12 @@ class SweepCommand : public Command {
     const AnchoredPath directory = output_directory / run.name;
     try {
       const engine::Model model(sweep_.load_scenario(run));
-      run_locally(model,
-                  {directory, cluster_options_.resumes, thread_count, start_time, interrupt_flag_});
+      run_locally(model, {.output_directory = directory,
+                          .overwrites = cluster_options_.resumes,
+                          .thread_count = thread_count,
+                          .start_time = start_time,
+                          .interrupt_flag = interrupt_flag_,
+                          .is_sweep_run = true});
       run.result = sweep::read_run_result(directory);
     } catch (const std::exception& error) {
       run.error = error.what();

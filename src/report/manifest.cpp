@@ -27,9 +27,7 @@ std::optional<Manifest> read_manifest(const AnchoredPath& path) {
   try {
     const auto document = nlohmann::json::parse(text);
     document.at("files").get_to(manifest.names);
-    if (document.contains("scenario_checksum")) {
-      manifest.scenario_checksum = document["scenario_checksum"].get<std::uint64_t>();
-    }
+    manifest.is_sweep_run = document.value("is_sweep_run", false);
   } catch (const nlohmann::json::exception&) {
     return std::nullopt;
   }
@@ -44,8 +42,8 @@ void write_manifest(const AnchoredPath& path, const Manifest& manifest) {
   std::ranges::sort(names);
   names.erase(std::ranges::unique(names).begin(), names.end());
   nlohmann::json document{{"files", names}};
-  if (manifest.scenario_checksum) {
-    document["scenario_checksum"] = *manifest.scenario_checksum;
+  if (manifest.is_sweep_run) {
+    document["is_sweep_run"] = true;
   }
   if (const std::string text = document.dump() + '\n'; text != read_regular_file(path)) {
     replace_file(path, text);

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <cstdint>
 #include <optional>
 #include <span>
 #include <string>
@@ -16,7 +15,7 @@ namespace spray::report {
 // Is written before the files that it lists, so some of them may not exist.
 struct Manifest {
   std::vector<std::string> names;
-  std::optional<std::uint64_t> scenario_checksum{};  // Of a run's scenario.toml and list files.
+  bool is_sweep_run = false;  // Of a run's manifest.
 };
 
 // Returns nothing if the file is missing, as in a directory of 0.1.0 or 0.2.0, or is damaged.

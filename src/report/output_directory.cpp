@@ -15,6 +15,8 @@
 namespace spray::report {
 namespace {
 
+constexpr const char* kDisplacedSuffix = ".unrecognized";
+
 [[noreturn]] void throw_directory_error(const AnchoredPath& path, std::string_view reason) {
   throw InputError(fmt::format("cannot use output directory {}: {}", path.to_string(), reason));
 }
@@ -32,10 +34,6 @@ void remove_run_files(const AnchoredPath& directory, std::span<const std::string
                       std::vector<std::string> names) {
   std::erase_if(names, [&](const std::string& name) { return !contains_name(run_files, name); });
   remove_entries(directory, names);
-}
-
-Manifest make_manifest(const Scenario& scenario) {
-  return {list_output_names(scenario), compute_scenario_checksum(scenario)};
 }
 
 // Leaves none of them if it throws.
@@ -75,7 +73,7 @@ bool OutputDirectory::has_coordinator_files(std::span<const std::string> run_fil
 
 void OutputDirectory::check_start(std::span<const std::string> output_names,
                                   bool overwrites) const {
-  const std::vector<std::string> run_files = find_run_files(path_);
+  const std::vector<std::string> run_files = find_run_files(path_, is_sweep_run_);
   for (const std::string& name : output_names) {
     if (!contains_name(run_files, name)) {
       require_absent(path_ / name);
@@ -94,7 +92,7 @@ void OutputDirectory::check_start(std::span<const std::string> output_names,
 void OutputDirectory::start_run(const Scenario& scenario, bool overwrites) const {
   try {
     check_start(list_output_names(scenario), overwrites);
-    std::vector<std::string> run_files = find_run_files(path_);
+    std::vector<std::string> run_files = find_run_files(path_, is_sweep_run_);
     remove_results(run_files);
     save_scenario(scenario, std::move(run_files));
   } catch (const std::system_error& error) {
@@ -105,11 +103,22 @@ void OutputDirectory::start_run(const Scenario& scenario, bool overwrites) const
 void OutputDirectory::reopen_run(const Scenario& scenario) const {
   const std::vector<std::string> names = list_output_names(scenario);
   const bool has_scenario = has_output_signature(path_, kResolvedScenarioName);
+  std::vector<std::string> displaced_names;
   for (const std::string& name : names) {
-    // Damage can have hit the header of a file with rows. The record's checksum will show it.
+    if (has_output_signature(path_, name) || !has_entry(path_ / name)) {
+      continue;
+    }
+    // Rows whose header is damaged look like a file of the user's, so they are kept.
     const bool has_rows = has_scenario && (name == kWritesName || name == kThroughputName);
-    if (!has_rows && !has_output_signature(path_, name)) {
-      require_absent(path_ / name);
+    require_absent(path_ / (has_rows ? name + kDisplacedSuffix : name));
+    displaced_names.push_back(name);
+  }
+  for (const std::string& name : displaced_names) {
+    rename_file(path_ / name, path_ / (name + kDisplacedSuffix));
+  }
+  for (const char* name : {kWritesName, kThroughputName}) {
+    if (contains_name(names, name) && has_entry(path_ / name)) {
+      unshare_file(path_ / name);  // With a snapshot, such as that of `cp -al`.
     }
   }
   remove_run_files(path_, names, {kSummaryName, kReportName, kSuspectsName});
@@ -121,7 +130,6 @@ void OutputDirectory::remove_rows(const Scenario& scenario) const {
 }
 
 void OutputDirectory::save_injected_faults(const Scenario& scenario) const {
-  write_manifest(path_ / kRunManifestName, make_manifest(scenario));
   replace_file(path_ / kResolvedScenarioName, format_scenario(scenario));
 }
 
@@ -134,7 +142,7 @@ void OutputDirectory::remove_results(std::span<const std::string> run_files) con
   // Without a manifest, throughput.csv is what shows that the remaining files are a run's. The
   // removals above have made room for one on a full disk.
   if (!run_files.empty() && !read_manifest(path_ / kRunManifestName)) {
-    write_manifest(path_ / kRunManifestName, {{run_files.begin(), run_files.end()}});
+    write_manifest(path_ / kRunManifestName, {{run_files.begin(), run_files.end()}, is_sweep_run_});
   }
   remove_run_files(path_, run_files, {kThroughputName});
 }
@@ -143,7 +151,7 @@ void OutputDirectory::remove_results(std::span<const std::string> run_files) con
 // scenario.toml never stands beside the list files of another scenario.
 void OutputDirectory::save_scenario(const Scenario& scenario,
                                     std::vector<std::string> run_files) const {
-  const Manifest manifest = make_manifest(scenario);
+  const Manifest manifest{list_output_names(scenario), is_sweep_run_};
   std::erase_if(run_files, [&](const std::string& name) {
     return contains_name(manifest.names, name) || !has_entry(path_ / name);
   });
@@ -173,7 +181,7 @@ void OutputDirectory::save_scenario(const Scenario& scenario,
 }
 
 void OutputDirectory::remove_run() const {
-  std::vector<std::string> names = find_run_files(path_);
+  std::vector<std::string> names = find_run_files(path_, is_sweep_run_);
   remove_results(names);
   remove_control_run();
   // The last two show that the others are a run's.

@@ -25,7 +25,8 @@ std::optional<std::uint64_t> read_finished_failure_count(const AnchoredPath& dir
 class OutputDirectory {
  public:
   // As lock_output_directory.
-  explicit OutputDirectory(const AnchoredPath& path) : path_(lock_output_directory(path)) {}
+  explicit OutputDirectory(const AnchoredPath& path, bool is_sweep_run = false)
+      : path_(lock_output_directory(path)), is_sweep_run_(is_sweep_run) {}
 
   // For every access to the directory: its name may be another run's by now.
   [[nodiscard]] const AnchoredPath& get_path() const { return path_; }
@@ -57,6 +58,7 @@ class OutputDirectory {
   void save_scenario(const Scenario& scenario, std::vector<std::string> run_files) const;
 
   AnchoredPath path_;
+  bool is_sweep_run_;
 };
 
 }  // namespace spray::report

@@ -156,11 +156,12 @@ void OutputWriter::write_summary(RunStatus status, const RunCost& cost,
                      status,          cost,           control,    suspects};
   replace_file(state.output_directory / kReportName, format_html_report(summary));
 
+  const std::uint64_t scenario_checksum = compute_scenario_checksum(*state.scenario);
   std::string summary_text = format_summary_json(summary);
   summary.cost.wall_seconds +=
       std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count();
   summary.cost.peak_rss_size = std::max(cost.peak_rss_size, get_peak_rss_size());
-  append_run_json(summary_text, summary.cost);
+  append_run_json(summary_text, summary.cost, scenario_checksum);
   replace_file(state.output_directory / kSummaryName, summary_text);
   state.result_table = report::format_result_table(summary);
 }

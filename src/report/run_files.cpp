@@ -37,8 +37,8 @@ std::vector<std::string> list_result_names(bool has_write_rows) {
 
 // For a directory without a manifest. The heading of scenario.toml alone proves no run: users copy
 // that file to start a scenario of their own.
-std::vector<std::string> infer_output_names(const AnchoredPath& directory) {
-  if (!has_output_signature(directory, kThroughputName) &&
+std::vector<std::string> infer_output_names(const AnchoredPath& directory, bool is_sweep_run) {
+  if (!is_sweep_run && !has_output_signature(directory, kThroughputName) &&
       !has_output_signature(directory, kSummaryName) &&
       !has_entry(directory / kClusterDirectoryName / kRecordName) &&
       !has_entry(directory / kControlDirectoryName)) {
@@ -93,14 +93,15 @@ bool has_output_signature(const AnchoredPath& directory, const std::string& name
   return has_signature(directory / name, signature == kSignatures.end() ? "" : signature->text);
 }
 
-std::vector<std::string> find_run_files(const AnchoredPath& directory) {
+std::vector<std::string> find_run_files(const AnchoredPath& directory, bool is_sweep_run) {
   const std::optional<Manifest> manifest = read_manifest(directory / kRunManifestName);
   // `rm DIR/*` leaves the manifest, which then describes nothing.
   if (manifest && !has_output_signature(directory, kResolvedScenarioName) &&
       !has_entry(get_partial_path(directory / kResolvedScenarioName))) {
     return {};
   }
-  std::vector<std::string> names = manifest ? manifest->names : infer_output_names(directory);
+  std::vector<std::string> names =
+      manifest ? manifest->names : infer_output_names(directory, is_sweep_run);
   std::erase_if(names,
                 [&](const std::string& name) { return !has_output_signature(directory, name); });
   return names;

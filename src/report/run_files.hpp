@@ -37,8 +37,9 @@ std::uint64_t compute_saved_scenario_checksum(const AnchoredPath& directory);
 // Whether `directory` has a regular file `name` that starts as a run's file of that name does.
 bool has_output_signature(const AnchoredPath& directory, const std::string& name);
 
-// The existing files in `directory` that a run wrote, apart from hidden ones.
-std::vector<std::string> find_run_files(const AnchoredPath& directory);
+// The existing files in `directory` that a run wrote, apart from hidden ones. `is_sweep_run`: a
+// sweep lists the directory, which proves that it is a run's.
+std::vector<std::string> find_run_files(const AnchoredPath& directory, bool is_sweep_run = false);
 
 // Whether .cluster in the output directory of a run or a sweep is its coordinator's.
 bool has_coordinator_directory(const AnchoredPath& directory);

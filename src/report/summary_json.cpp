@@ -222,9 +222,12 @@ std::string format_summary_json(const RunSummary& summary) {
   return document.dump(2);
 }
 
-void append_run_json(std::string& summary_text, const RunCost& cost) {
+void append_run_json(std::string& summary_text, const RunCost& cost,
+                     std::uint64_t scenario_checksum) {
   const Json document = {{"run",
                           {{"version", SPRAY_VERSION},
+                           {"scenario_checksum", fmt::format("{:016x}", scenario_checksum)},
+                           {"injected_faults", cost.injected_fault_count},
                            {"wall_seconds", cost.wall_seconds},
                            {"workers", cost.worker_count},
                            {"restarts", cost.restart_count},

@@ -14,7 +14,8 @@ using Json = nlohmann::ordered_json;
 // The contents of summary.json. Its last key, `run`, is appended afterwards, since the formatting
 // of many steps can be the peak of the run's memory.
 std::string format_summary_json(const RunSummary& summary);
-void append_run_json(std::string& summary_text, const RunCost& cost);
+void append_run_json(std::string& summary_text, const RunCost& cost,
+                     std::uint64_t scenario_checksum);
 
 // Its parts, which the report shares. The totals are the keys whose size is bounded, without `run`.
 Json make_totals_json(const RunSummary& summary);

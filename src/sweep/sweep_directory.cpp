@@ -51,7 +51,14 @@ std::set<std::string> find_sweep_entries(const AnchoredPath& directory) {
   }
   const auto manifest = report::read_manifest(directory / kManifestName);
   for (const std::string& name : manifest ? manifest->names : infer_run_names(directory)) {
-    if (parse_run_name(name) && !list_directory(directory / name).empty()) {
+    const AnchoredPath path = directory / name;
+    if (!parse_run_name(name) || get_entry_type(path) != EntryType::kDirectory ||
+        list_directory(path).empty()) {
+      continue;
+    }
+    // A separate run can have taken a listed name. A run of 0.1.0 or 0.2.0 does not say.
+    if (const auto run = report::read_manifest(path / report::kRunManifestName);
+        !run || run->is_sweep_run) {
       names.insert(name);
     }
   }
@@ -121,7 +128,8 @@ void SweepDirectory::check_replacement(bool overwrites) {
       continue;
     }
     const report::OutputDirectory run(path_ / name);  // Throws if it is in use.
-    for (const std::string& file_name : report::find_run_files(run.get_path())) {
+    for (const std::string& file_name :
+         report::find_run_files(run.get_path(), /*is_sweep_run=*/true)) {
       for (auto [input, end] = inputs.equal_range(file_name); input != end; ++input) {
         if (fs::equivalent(input->second, (path_ / name / file_name).get_path())) {
           throw InputError(fmt::format("--overwrite would remove {}; choose another --output",
@@ -166,7 +174,8 @@ void SweepDirectory::check_unfinished_runs() const {
     if (names.empty()) {
       names = report::list_output_names(sweep_.load_scenario(run));
     }
-    report::OutputDirectory(path).check_start(names, earlier_names_.contains(run.name));
+    const bool is_sweep_run = earlier_names_.contains(run.name);
+    report::OutputDirectory(path, is_sweep_run).check_start(names, /*overwrites=*/is_sweep_run);
   }
 }
 
@@ -202,7 +211,7 @@ void SweepDirectory::start_sweep(bool uses_workers) {
       report::remove_coordinator_files(path_);
     }
     for (const std::string& name : std::exchange(replaced_runs_, {})) {
-      report::OutputDirectory(path_ / name).remove_run();
+      report::OutputDirectory(path_ / name, /*is_sweep_run=*/true).remove_run();
       if (get_entry_type(path_ / name) == EntryType::kDirectory) {
         remove_entry(path_ / name);
       }

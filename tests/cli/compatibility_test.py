@@ -129,19 +129,16 @@ class StoredInterruptedRunTest(FixtureTestCase):
 
     def test_a_damaged_record_leaves_the_directorys_own_scenario(self) -> None:
         self.record_path.write_bytes(self.record_path.read_bytes()[:-1])
+        message = self.run_spray("run", "job.toml", "--output=out", "--resume", expected_status=2)
+        self.assertIn("out/scenario.toml", message)
 
         self.assertIn("ignoring out/.cluster/record", self.resume_run("out/scenario.toml").log)
 
-    def test_a_damaged_record_leaves_the_original_scenario(self) -> None:
-        self.record_path.write_bytes(self.record_path.read_bytes()[:-1])
-        self.assert_refused("out/scenario.toml", "--seed=8")
-
-        self.assertIn("its 3 injected faults", self.resume_run("job.toml").log)
-
     def test_a_copy_without_the_hidden_files_resumes(self) -> None:
         shutil.rmtree(self.record_path.parent)
+        self.assert_refused("out/scenario.toml")
 
-        self.resume_run("job.toml")
+        self.resume_run("out/scenario.toml")
 
     def test_overwrite_leaves_no_file_of_the_run(self) -> None:
         self.write_file("job.toml", "[fabric]\nhosts = 2\n[output]\nwrites = false\n")

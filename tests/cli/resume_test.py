@@ -34,7 +34,7 @@ class DamagedRowsTest(ClusterTestCase):
 
         self.assert_undisturbed_results(process, 0)
         self.assertEqual(path.read_bytes(), (self.directory / "last" / name).read_bytes())
-        self.assertIn(f"out/{name} fail their checksum", process.log)
+        self.assertRegex(process.log, f"out/{name} .*; recomputing every step")
 
     def test_converted_line_ends(self) -> None:
         self.check_resume("writes.csv", lambda contents: contents.replace(b"\n", b"\r\n"))
@@ -44,6 +44,7 @@ class DamagedRowsTest(ClusterTestCase):
 
     def test_a_changed_header(self) -> None:
         self.check_resume("throughput.csv", lambda contents: b"x" + contents[1:])
+        self.assertTrue(self.read_file("out/throughput.csv.unrecognized").startswith("xime_ns"))
 
 
 class SlowDamagedRecordTest(ClusterTestCase):
@@ -99,6 +100,56 @@ class FinishedResultsTest(ClusterTestCase):
 
         self.assertEqual(result.returncode, 2, result.stderr)
         self.assert_output_files(expected_files)
+
+
+class RestoredResultsTest(ClusterTestCase):
+    def setUp(self) -> None:
+        super().setUp()
+        self.write_file("job.toml", SMALL_SCENARIO)
+
+    def restore_visible_files(self, seed: int) -> None:
+        """As `rm out/*; cp last/* out` does."""
+        self.compute_digest("job.toml", f"--seed={seed}")
+        for path in self.directory.glob("out/[!.]*"):
+            path.unlink()
+        for path in self.directory.glob("last/[!.]*"):
+            shutil.copy(path, self.directory / "out")
+
+    def test_the_hidden_files_of_another_run_do_not_identify_the_results(self) -> None:
+        for options in ((), ("--workers=1",)):
+            self.run_spray(*RUN, "--seed=2", "--overwrite", *options)
+            self.restore_visible_files(seed=1)
+
+            message = self.run_spray(*RUN, "--seed=2", "--resume", expected_status=2)
+            self.assertIn("another scenario", message)
+            self.assertIn("finished already", self.run_spray(*RUN, "--seed=1", "--resume"))
+
+    def test_the_record_of_another_run_does_not_replace_an_unfinished_one(self) -> None:
+        self.run_spray(*RUN, "--seed=2", "--workers=1")
+        self.restore_visible_files(seed=1)
+        (self.directory / "out/summary.json").unlink()
+        expected_files = self.read_output_files()
+
+        self.run_spray(*RUN, "--seed=2", "--resume", expected_status=2)
+
+        self.assert_output_files(expected_files)
+
+    def test_a_copy_is_not_that_of_a_scenario_with_fewer_faults(self) -> None:
+        self.run_spray(*RUN, "--workers=1")
+        shutil.rmtree(self.directory / "out/.cluster")
+
+        self.run_spray(*RUN, "--resume", "--set=fault.0=", expected_status=2)
+
+    def test_a_resume_writes_to_no_hard_link(self) -> None:
+        self.run_spray(*RUN, "--workers=1")
+        (self.directory / "out/summary.json").unlink()
+        os.link(self.directory / "out/writes.csv", self.directory / "snapshot.csv")
+        expected_text = self.read_file("snapshot.csv") + "a later row\n"
+        self.write_file("snapshot.csv", expected_text)
+
+        self.assert_undisturbed_results(self.start_spray(*RUN, "--resume"), 0)
+
+        self.assertEqual(self.read_file("snapshot.csv"), expected_text)
 
 
 class UnsavedFaultTest(ClusterTestCase):

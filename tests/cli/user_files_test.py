@@ -1,6 +1,7 @@
 """A command changes only the files that a run wrote, and a refused command changes none."""
 
 import os
+import shutil
 import socket
 
 from cli_testing import PROGRAM, SMALL_FABRIC, CliTestCase, run_program
@@ -139,6 +140,35 @@ class SweepUserFilesTest(UserFilesTestCase):
 
         self.assertEqual(self.read_summary("out/run-2"), expected_summary)
         self.assert_refused("run-2 exists and is not", *SWEEP[:-1], "--seeds=1-3", "--overwrite")
+
+    def test_a_separate_run_under_a_listed_name_is_kept(self) -> None:
+        self.run_spray(*SWEEP)
+        shutil.rmtree(self.directory / "out/run-1")
+        self.run_spray("run", "job.toml", "--output=out/run-1", "--threads=1")
+
+        self.assert_refused("run-1 exists and is not", *SWEEP, "--overwrite")
+
+    def test_overwrite_follows_no_link(self) -> None:
+        self.run_spray(*SWEEP)
+        (self.directory / "out/run-1").rename(self.directory / "archive")
+        (self.directory / "out/run-1").symlink_to("../archive")
+        expected_summary = self.read_summary("archive")
+
+        self.run_spray(*SWEEP, "--overwrite", expected_status=2)
+        self.run_spray(*SWEEP[:-1], "--seeds=1", "--overwrite")
+
+        self.assertEqual(self.read_summary("archive"), expected_summary)
+
+    def test_a_run_that_an_earlier_release_had_only_started_is_the_sweeps(self) -> None:
+        for option in ("--overwrite", "--resume"):
+            self.run_spray(*SWEEP, "--overwrite")
+            for path in (self.directory / "out/.spray-sweep", *self.directory.glob("out/run-1/*")):
+                if path.name != "scenario.toml":
+                    path.unlink()
+
+            self.run_spray(*SWEEP, option)
+
+            self.assertEqual(self.read_summary("out/run-1")["status"], "finished")
 
     def test_a_users_file_in_a_run_is_found_before_any_removal(self) -> None:
         self.run_spray(*SWEEP, "--set=output.writes=false")

@@ -3,16 +3,14 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <nlohmann/json.hpp>
 #include <system_error>
 #include <utility>
 
 #include "cluster/channel/authentication.hpp"
 #include "cluster/channel/log.hpp"
 #include "cluster/coordinator/result_spool.hpp"
+#include "cluster/coordinator/run_matching.hpp"
 #include "report/manifest.hpp"
-#include "scenario/parser.hpp"
-#include "scenario/quantity.hpp"
 #include "scenario/writer.hpp"
 
 namespace spray::cluster {
@@ -24,11 +22,6 @@ AnchoredPath get_record_path(const AnchoredPath& output_directory) {
   return get_cluster_directory(output_directory) / report::kRecordName;
 }
 
-// Holds the number of faults that the run started with, in case its record is lost.
-AnchoredPath get_initial_faults_path(const AnchoredPath& output_directory) {
-  return get_cluster_directory(output_directory) / report::kInitialFaultsName;
-}
-
 std::optional<StoredRecord> read_record(const AnchoredPath& output_directory) {
   const AnchoredPath path = get_record_path(output_directory);
   try {
@@ -37,102 +30,6 @@ std::optional<StoredRecord> read_record(const AnchoredPath& output_directory) {
     log_event(fmt::format("ignoring {}: {}", path.to_string(), error.what()));
     return std::nullopt;
   }
-}
-
-// `scenario` without the faults at its end that were injected. A run's scenario.toml lists them,
-// but lacks the last ones if the coordinator died before it confirmed those.
-Scenario remove_injected_faults(Scenario scenario, std::span<const Fault> injected_faults) {
-  std::vector<Fault>& faults = scenario.faults;
-  std::size_t count = std::min(faults.size(), injected_faults.size());
-  while (!std::ranges::equal(std::span(faults).last(count), injected_faults.first(count))) {
-    --count;
-  }
-  faults.resize(faults.size() - count);
-  return scenario;
-}
-
-// The faults of `saved_scenario`, the scenario.toml of a run without a record, that were injected.
-std::vector<Fault> find_injected_faults(const Scenario& saved_scenario, const Scenario& scenario,
-                                        const AnchoredPath& output_directory) {
-  std::size_t initial_count = saved_scenario.faults.size();
-  if (const auto count =
-          parse_decimal(read_regular_file(get_initial_faults_path(output_directory)))) {
-    initial_count = *count;
-  } else {
-    // In a directory of 0.1.0 or 0.2.0, or in a copy without the hidden files, a run with workers
-    // can have been given any fault that `scenario` lacks.
-    const auto summary = nlohmann::json::parse(
-        read_regular_file(output_directory / report::kSummaryName), nullptr, false);
-    const nlohmann::json::json_pointer worker_count("/run/workers");
-    if (has_entry(get_cluster_directory(output_directory)) ||
-        (summary.contains(worker_count) && summary[worker_count] != 0)) {
-      initial_count = scenario.faults.size();
-    }
-  }
-  const auto faults = std::span(saved_scenario.faults);
-  const auto injected_faults = faults.subspan(std::min(initial_count, faults.size()));
-  return {injected_faults.begin(), injected_faults.end()};
-}
-
-// Throws RunError if the user has changed `saved_scenario`, the scenario.toml and the list files of
-// a run with results, which then no longer say what those are the results of.
-void check_saved_scenario(const Scenario& saved_scenario, const AnchoredPath& output_directory,
-                          const std::optional<StoredRecord>& record) {
-  std::optional<std::uint64_t> checksum;
-  if (const auto manifest = report::read_manifest(output_directory / report::kRunManifestName)) {
-    checksum = manifest->scenario_checksum;
-  } else if (record && record->inputs.injected_faults.empty()) {
-    checksum = record->inputs.scenario_checksum;
-  }
-  if (checksum && report::read_finished_failure_count(output_directory) &&
-      checksum != compute_scenario_checksum(saved_scenario) &&
-      checksum != report::compute_saved_scenario_checksum(output_directory)) {
-    throw RunError(
-        "its run has finished with another scenario: scenario.toml or a list file there has "
-        "changed since; pass --overwrite to run the new one");
-  }
-}
-
-struct MatchedRun {
-  Scenario initial_scenario;
-  std::vector<Fault> injected_faults;
-};
-
-// Throws RunError unless `scenario` is the one that the run in `output_directory` started with,
-// with or without the injected faults.
-MatchedRun match_run(const Scenario& scenario, const AnchoredPath& output_directory,
-                     const std::optional<StoredRecord>& record) {
-  MatchedRun run{scenario, {}};
-  if (record) {
-    run.injected_faults = record->inputs.injected_faults;
-    if (compute_scenario_checksum(scenario) == record->inputs.scenario_checksum) {
-      return run;
-    }
-    run.initial_scenario = remove_injected_faults(scenario, run.injected_faults);
-    if (compute_scenario_checksum(run.initial_scenario) == record->inputs.scenario_checksum) {
-      return run;
-    }
-  }
-  // Another build may write the same scenario differently, so its checksum proves no difference.
-  const AnchoredPath saved_path = output_directory / kResolvedScenarioName;
-  if (!record || !record->progress) {
-    const Scenario saved_scenario = load_scenario(saved_path.get_path());
-    check_saved_scenario(saved_scenario, output_directory, record);
-    if (!record) {
-      run.injected_faults = find_injected_faults(saved_scenario, scenario, output_directory);
-    }
-    const std::uint64_t checksum =
-        compute_scenario_checksum(remove_injected_faults(saved_scenario, run.injected_faults));
-    for (const Scenario& candidate :
-         {scenario, remove_injected_faults(scenario, run.injected_faults)}) {
-      if (compute_scenario_checksum(candidate) == checksum) {
-        run.initial_scenario = candidate;
-        return run;
-      }
-    }
-  }
-  throw RunError(fmt::format("its run has another scenario, seed or --set value, which {} holds",
-                             saved_path.to_string()));
 }
 
 }  // namespace
@@ -178,7 +75,8 @@ std::optional<std::uint64_t> identify_run(const Scenario& scenario,
 RunDirectory::RunDirectory(Scenario scenario, const AnchoredPath& output_directory, OpenMode mode,
                            WorkerGroup* worker_group)
     : scenario_(std::move(scenario)),
-      directory_(mode == OpenMode::kResume ? require_run(output_directory) : output_directory),
+      directory_(mode == OpenMode::kResume ? require_run(output_directory) : output_directory,
+                 /*is_sweep_run=*/worker_group != nullptr),
       worker_group_(worker_group) {
   try {
     if (mode == OpenMode::kResume) {
@@ -204,7 +102,8 @@ void RunDirectory::start_run(bool overwrites) {
   save_record();
   const std::string fault_count =
       std::to_string(scenario_.faults.size() - record_.injected_faults.size());
-  replace_private_file(get_initial_faults_path(get_path()), std::as_bytes(std::span(fault_count)));
+  replace_private_file(get_cluster_directory(get_path()) / report::kInitialFaultsName,
+                       std::as_bytes(std::span(fault_count)));
 }
 
 void RunDirectory::resume_run() {
@@ -333,9 +232,10 @@ void RunDirectory::write_summary(report::RunStatus status, std::uint32_t worker_
   if (status == report::RunStatus::kInterrupted) {
     save_record();
   }
-  writer_->write_summary(
-      status, {get_wall_seconds(), worker_count, record_.restart_count, record_.peak_rss_size},
-      control);
+  writer_->write_summary(status,
+                         {get_wall_seconds(), worker_count, record_.restart_count,
+                          record_.peak_rss_size, record_.injected_faults.size()},
+                         control);
   if (status == report::RunStatus::kFinished) {
     commit_checkpoint({});
   }

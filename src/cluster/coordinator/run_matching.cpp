@@ -1,0 +1,177 @@
+#include "cluster/coordinator/run_matching.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "base/files.hpp"
+#include "report/run_files.hpp"
+#include "scenario/parser.hpp"
+#include "scenario/quantity.hpp"
+#include "scenario/writer.hpp"
+
+namespace spray::cluster {
+namespace {
+
+using report::compute_saved_scenario_checksum;
+using report::compute_scenario_checksum;
+
+// What summary.json says of its run. That of 0.1.0 or 0.2.0 has no checksum.
+struct SummaryIdentity {
+  bool is_finished = false;
+  std::optional<std::uint64_t> scenario_checksum;  // With the injected faults.
+  std::size_t injected_fault_count = 0;
+};
+
+SummaryIdentity read_summary_identity(const AnchoredPath& output_directory) {
+  const auto summary = nlohmann::json::parse(
+      read_regular_file(output_directory / report::kSummaryName), nullptr, false);
+  SummaryIdentity identity;
+  identity.is_finished = summary.contains("status") && summary["status"] == "finished";
+  if (summary.contains("run")) {
+    const nlohmann::json& run = summary["run"];
+    if (run.contains("scenario_checksum")) {
+      identity.scenario_checksum =
+          std::strtoull(run["scenario_checksum"].get<std::string>().c_str(), nullptr, 16);
+      identity.injected_fault_count = run.value("injected_faults", std::size_t{0});
+    }
+  }
+  return identity;
+}
+
+// `scenario` without the faults at its end that were injected. A run's scenario.toml lists them,
+// but lacks the last ones if the coordinator died before it confirmed those.
+Scenario remove_injected_faults(Scenario scenario, std::span<const Fault> injected_faults) {
+  std::vector<Fault>& faults = scenario.faults;
+  std::size_t count = std::min(faults.size(), injected_faults.size());
+  while (!std::ranges::equal(std::span(faults).last(count), injected_faults.first(count))) {
+    --count;
+  }
+  faults.resize(faults.size() - count);
+  return scenario;
+}
+
+// Of the faults at the end of `saved_scenario`, for a run whose record is lost. Without evidence
+// there are none: a guess would give a user who has removed a fault the results with it.
+std::size_t count_injected_faults(const Scenario& saved_scenario,
+                                  const AnchoredPath& output_directory) {
+  const std::size_t count = saved_scenario.faults.size();
+  const std::optional<std::uint64_t> initial_count = parse_decimal(read_regular_file(
+      output_directory / report::kClusterDirectoryName / report::kInitialFaultsName));
+  return count - std::min(initial_count.value_or(count), count);
+}
+
+// Returns nothing unless `checksum` is that of `scenario`, with or without `injected_faults`.
+std::optional<MatchedRun> match_checksum(const Scenario& scenario, std::uint64_t checksum,
+                                         const std::vector<Fault>& injected_faults) {
+  if (compute_scenario_checksum(scenario) == checksum) {
+    return MatchedRun{scenario, injected_faults};
+  }
+  MatchedRun run{remove_injected_faults(scenario, injected_faults), injected_faults};
+  if (compute_scenario_checksum(run.initial_scenario) == checksum) {
+    return run;
+  }
+  return std::nullopt;
+}
+
+Scenario load_saved_scenario(const AnchoredPath& output_directory) {
+  return load_scenario((output_directory / kResolvedScenarioName).get_path());
+}
+
+// Whether scenario.toml and the list files are those of the record's run, or are damaged.
+bool has_record_scenario(const AnchoredPath& output_directory, const RunInputs& inputs) {
+  if (compute_saved_scenario_checksum(output_directory) == inputs.scenario_checksum) {
+    return true;
+  }
+  try {
+    return match_checksum(load_saved_scenario(output_directory), inputs.scenario_checksum,
+                          inputs.injected_faults)
+        .has_value();
+  } catch (const InputError&) {
+    return true;
+  }
+}
+
+// Another build may write the same scenario differently, so this compares parsed scenarios.
+std::optional<MatchedRun> match_saved_scenario(const Scenario& scenario,
+                                               const AnchoredPath& output_directory,
+                                               const std::optional<StoredRecord>& record,
+                                               const SummaryIdentity& summary) {
+  const Scenario saved_scenario = load_saved_scenario(output_directory);
+  const auto has_checksum = [&](std::uint64_t checksum) {
+    return checksum == compute_saved_scenario_checksum(output_directory) ||
+           checksum == compute_scenario_checksum(saved_scenario);
+  };
+  std::optional<std::uint64_t> result_checksum = summary.scenario_checksum;
+  if (!result_checksum && record && record->inputs.injected_faults.empty()) {
+    result_checksum = record->inputs.scenario_checksum;
+  }
+  const bool is_unchanged = !result_checksum || has_checksum(*result_checksum);
+  if (summary.is_finished && !is_unchanged) {
+    throw RunError(
+        "its run has finished with another scenario: scenario.toml or a list file there has "
+        "changed since; pass --overwrite to run the new one");
+  }
+  std::vector<Fault> injected_faults;
+  if (record && !(summary.is_finished && summary.scenario_checksum)) {
+    injected_faults = record->inputs.injected_faults;
+  } else {
+    std::size_t count = 0;
+    if (summary.scenario_checksum && is_unchanged) {
+      count = std::min(summary.injected_fault_count, saved_scenario.faults.size());
+    } else if (!summary.is_finished) {
+      count = count_injected_faults(saved_scenario, output_directory);
+    }
+    std::ranges::copy(std::span(saved_scenario.faults).last(count),
+                      std::back_inserter(injected_faults));
+  }
+  return match_checksum(
+      scenario, compute_scenario_checksum(remove_injected_faults(saved_scenario, injected_faults)),
+      injected_faults);
+}
+
+}  // namespace
+
+MatchedRun match_run(const Scenario& scenario, const AnchoredPath& output_directory,
+                     const std::optional<StoredRecord>& record) {
+  const SummaryIdentity summary = read_summary_identity(output_directory);
+  const AnchoredPath saved_path = output_directory / kResolvedScenarioName;
+  std::optional<MatchedRun> run;
+  if (summary.is_finished) {
+    if (summary.scenario_checksum) {
+      run = match_checksum(scenario, *summary.scenario_checksum, {});
+    }
+    if (!run) {
+      // This build's record beside an earlier release's summary is another run's.
+      const bool is_stale = record && record->progress && !summary.scenario_checksum;
+      run = match_saved_scenario(scenario, output_directory, is_stale ? std::nullopt : record,
+                                 summary);
+    }
+  } else if (record && record->progress) {
+    if (!has_record_scenario(output_directory, record->inputs)) {
+      throw RunError(
+          fmt::format("{} is not the scenario of its checkpoint; undo the edit, or remove {} there "
+                      "to recompute "
+                      "the run",
+                      saved_path.to_string(), report::kClusterDirectoryName));
+    }
+    run =
+        match_checksum(scenario, record->inputs.scenario_checksum, record->inputs.injected_faults);
+  } else {
+    if (record) {
+      run = match_checksum(scenario, record->inputs.scenario_checksum,
+                           record->inputs.injected_faults);
+    }
+    if (!run) {
+      run = match_saved_scenario(scenario, output_directory, record, summary);
+    }
+  }
+  if (!run) {
+    throw RunError(fmt::format("its run has another scenario, seed or --set value, which {} holds",
+                               saved_path.to_string()));
+  }
+  return std::move(*run);
+}
+
+}  // namespace spray::cluster
