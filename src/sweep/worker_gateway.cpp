@@ -87,7 +87,7 @@ void WorkerGateway::add_worker(ConnectedWorker worker) {
     remove_worker(id, CloseReason::kTimeout, "it has connected again");
   }
   const ConnectedWorker& added_worker = workers_[id] = std::move(worker);
-  added_worker.connection->set_liveness(liveness_);
+  added_worker.connection->set_liveness(cluster::compute_coordinator_liveness(liveness_));
   handlers_.handle_join(added_worker.request);
   if (dismissal_) {
     send_order(id, *dismissal_);

@@ -227,6 +227,15 @@ TEST_F(PlannerTest, AStaleImageListErasesNoImageOfASharedDirectory) {
   EXPECT_THAT(membership.get_image_storages({kRunId, 1, 0}), ElementsAre(1));
 }
 
+TEST_F(PlannerTest, TheTimeoutExcludesTheSilenceBetweenTwoReports) {
+  add_worker(1);
+  const Liveness worker = membership.get_liveness(membership.get_worker(1));
+  const Liveness coordinator = compute_coordinator_liveness(worker);
+  EXPECT_GE(coordinator.timeout - worker.keepalive_interval, 1s);
+  EXPECT_LT(coordinator.timeout + coordinator.keepalive_interval,
+            compute_link_liveness(worker, worker).timeout);
+}
+
 TEST_F(PlannerTest, EachTimeoutDoublesTheWorkersNextOne) {
   for (const auto expected_timeout : {1s, 2s, 4s}) {
     add_worker(1);

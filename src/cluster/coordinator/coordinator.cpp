@@ -207,7 +207,7 @@ class Coordinator {
     }
     // The worker waits longer, because it gains nothing from noticing a lost coordinator early.
     const Liveness liveness = membership_.get_liveness(worker);
-    channel->set_liveness(liveness);
+    channel->set_liveness(compute_coordinator_liveness(liveness));
     channel->send_message(
         encode_message<Order>(Welcome{directory_->get_record().run_id,
                                       {liveness.keepalive_interval, 2 * liveness.timeout},

@@ -19,6 +19,12 @@ int compute_backoff_factor(std::uint32_t failure_count) {
 
 }  // namespace
 
+Liveness compute_coordinator_liveness(const Liveness& worker_liveness) {
+  // Twice the checks, so that a lost worker is still noticed before its links time out.
+  return {worker_liveness.keepalive_interval / 2,
+          worker_liveness.timeout + worker_liveness.keepalive_interval};
+}
+
 std::string WorkerRecord::format_name() const {
   return fmt::format("worker {} ({}, pid {})", number, format_address(description.address),
                      description.process_id);

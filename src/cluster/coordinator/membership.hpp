@@ -35,6 +35,10 @@ struct WorkerRecord {
 
 using WorkerPair = std::pair<std::uint64_t, std::uint64_t>;
 
+// For the coordinator's end of a worker's connection. A member of an epoch reports once in each
+// keepalive interval, and the silence since its last report must not count towards a stop.
+Liveness compute_coordinator_liveness(const Liveness& worker_liveness);
+
 // Every worker that has joined, what went wrong with it, and which images its disk holds.
 class Membership {
  public:
