@@ -4,6 +4,7 @@
 #include <array>
 
 #include "base/topology.hpp"
+#include "fuzz/contention_generator.hpp"
 #include "fuzz/fault_generator.hpp"
 #include "fuzz/hardware_generator.hpp"
 #include "fuzz/posting_generator.hpp"
@@ -259,6 +260,7 @@ Scenario generate_basic_scenario(std::uint64_t seed) {
 Scenario generate_scenario(std::uint64_t seed) {
   Scenario scenario = generate_basic_scenario(seed);
   generate_hardware(scenario);
+  generate_contention(scenario);
   generate_posting_keys(scenario);
   return scenario;
 }
