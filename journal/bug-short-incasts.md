@@ -17,3 +17,9 @@ last packet meets more than one full queue, or more latency than the NIC has mea
 ## Tests
 
 `ShortWriteIncastTest`, one for each row.
+
+## A repeat on the same plane
+
+`DetourTest.UsesTheUplinksThatDeadFarLinksRelieve` allows 430 us, and 24 seeds have a mean of 422 us before and after these changes, so about one seed in ten fails it. When its own seed did, at 441 us,
+the trace showed an idle NIC that repeated a stripe with the lost member on the same plane: only the first lost member's plane was avoided. Now all of theirs are, if enough are left.
+That shortened four of the 24 seeds by up to 15 us, and lengthened two by up to 3.

@@ -132,6 +132,7 @@ SPRAY_FLATTEN bool Endpoint::run_due_events(Picoseconds now, Stripe& stripe) {
   }
   if (nic_.control_packets.is_empty()) {
     receiver_.announce_planes(nic_, health_, now);
+    receiver_.announce_grants(nic_, health_, now);
   }
   update_deadline();
   return has_stripe;

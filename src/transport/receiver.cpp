@@ -29,6 +29,10 @@ SequenceRange get_write_sequences(const Profile& profile, const PacketHeader& he
   return {first, first + profile.count_packets(header.data.write_size)};
 }
 
+Priority get_priority(const PacketHeader& header) {
+  return (header.flags & HeaderFlags::kHasHighPriority) != 0 ? Priority::kHigh : Priority::kNormal;
+}
+
 std::uint8_t encode_share(float share) { return static_cast<std::uint8_t>(share * 255); }
 
 }  // namespace
@@ -200,9 +204,7 @@ Receiver::Connection* Receiver::open_connection(NicContext& nic, const PacketHea
   }
   senders_.remove_sender(connection->sender);
   if (connection->has_incomplete_write() && backlog.weight.bits > 1) {
-    senders_.add_sender(
-        connection->sender, backlog.weight.decode(),
-        (header.flags & HeaderFlags::kHasHighPriority) != 0 ? Priority::kHigh : Priority::kNormal);
+    senders_.add_sender(connection->sender, backlog.weight.decode(), get_priority(header));
   }
   return connection;
 }
@@ -237,6 +239,17 @@ SPRAY_FLATTEN PendingAck* Receiver::open_ack(NicContext& nic, const PathHealth& 
   }
   adapt_ack_delay(*nic.profile, ack.awaited != make_member_mask(member_count));
   return &ack;
+}
+
+// A sender has released its share, but a packet of the stripe `header` was trimmed. The others must
+// leave room for its retransmission, unless they are so many that one share changes nothing.
+void Receiver::restore_share(const Profile& profile, Connection& connection,
+                             const PacketHeader& header) {
+  if (connection.has_incomplete_write() && !senders_.has_many_senders(profile)) {
+    senders_.add_sender(connection.sender,
+                        static_cast<float>(count_bits(header.plane_mask) * profile.config.mtu),
+                        get_priority(header));
+  }
 }
 
 // `is_split`: a member arrived after its stripe's first ACK. The delay settles where that is rare.
@@ -327,6 +340,11 @@ void Receiver::send_ack(NicContext& nic, const PathHealth& health, const Pending
   if (!connection.has_incomplete_write()) {
     senders_.remove_sender(connection.sender);
   }
+  if (senders_.has_high_priority() && !connection.sender.share.is_high_priority &&
+      !connection.sender.has_reduced_grant && nic.profile->grants_rates) [[unlikely]] {
+    connection.sender.has_reduced_grant = true;
+    reduced_senders_.append() = ack.source;
+  }
   Picoseconds hold_time = now - ack.open_time;
   if (ack.arrived != 0) {
     hold_time -= ack.compute_mean_arrival_offset(*nic.profile);
@@ -374,28 +392,45 @@ void Receiver::queue_announcement(NicContext& nic, const PathHealth& health, Pic
       return;
     }
     announced_planes_ = health.get_advertised_planes(nic);
-    if (!profile.has_control_priority || !has_many_senders(profile)) {
+    if (!profile.has_control_priority || !senders_.has_many_senders(profile)) {
       return;
     }
     next_announcement_time_ = now + profile.probe_interval;
     announcement_slot_ = 0;
   }
   while (const std::optional<NicId> source = connections_.find_next_key(announcement_slot_)) {
-    if (const Connection& connection = *connections_.find(*source);
-        connection.sender.share.is_active) {
-      PendingAck ack{};
-      ack.source = *source;
-      ack.connection_slot = kNoIndex;
-      ack.incarnation = connection.incarnation;
-      ack.sequence = connection.placed.cumulative - profile.sequence_range;  // Of no open stripe.
-      ack.label = static_cast<std::uint16_t>(nic.draw_below(profile.label_count));
-      ack.open_time = now;
-      ack.return_planes = nic.location.plane_mask;
-      send_ack(nic, health, ack, 0, now);
+    if (connections_.find(*source)->sender.share.is_active) {
+      send_announcement(nic, health, *source, now);
       return;
     }
   }
   announcement_slot_ = kNoIndex;
+}
+
+void Receiver::queue_grant(NicContext& nic, const PathHealth& health, Picoseconds now) {
+  while (!reduced_senders_.is_empty() && nic.control_packets.is_empty()) {
+    const NicId source = reduced_senders_[0];
+    reduced_senders_.pop_front();
+    Connection& connection = *connections_.find(source);
+    connection.sender.has_reduced_grant = false;
+    if (connection.has_incomplete_write()) {
+      send_announcement(nic, health, source, now);
+    }
+  }
+}
+
+void Receiver::send_announcement(NicContext& nic, const PathHealth& health, NicId source,
+                                 Picoseconds now) {
+  const Connection& connection = *connections_.find(source);
+  PendingAck ack{};
+  ack.source = source;
+  ack.connection_slot = kNoIndex;
+  ack.incarnation = connection.incarnation;
+  ack.sequence = connection.placed.cumulative - nic.profile->sequence_range;  // Of no open stripe.
+  ack.label = nic.draw_label();
+  ack.open_time = now;
+  ack.return_planes = nic.location.plane_mask;
+  send_ack(nic, health, ack, 0, now);
 }
 
 SPRAY_FLATTEN [[gnu::noinline]] void Receiver::close_ack(NicContext& nic, const PathHealth& health,
@@ -405,7 +440,7 @@ SPRAY_FLATTEN [[gnu::noinline]] void Receiver::close_ack(NicContext& nic, const 
   if (nic.profile->balances_planes) {
     // The short stripes of many paced senders meet queues that differ by chance.
     const bool compares_marks = 2 * count_bits(ack.stripe_planes) > nic.profile->stripe_size ||
-                                !has_many_senders(*nic.profile);
+                                !senders_.has_many_senders(*nic.profile);
     port_weights_.record_report(
         *nic.profile,
         {.arrived = get_member_planes(ack.stripe_planes, ack.arrived),
@@ -427,7 +462,8 @@ bool Receiver::is_placed(const PacketHeader& header, std::uint32_t member_index)
 
 std::size_t Receiver::get_memory_size() const {
   return connections_.get_memory_size() + regions_.get_memory_size() + acks_.get_memory_size() +
-         deliveries_.get_memory_size() + tracker_.get_memory_size();
+         deliveries_.get_memory_size() + reduced_senders_.get_memory_size() +
+         tracker_.get_memory_size();
 }
 
 }  // namespace spray::transport

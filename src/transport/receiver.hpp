@@ -66,6 +66,13 @@ class Receiver {
       queue_announcement(nic, health, now);
     }
   }
+  // After the last sender of high priority has left, each call queues an ACK for one more sender
+  // whose grant it had reduced. That could otherwise wait for milliseconds.
+  void announce_grants(NicContext& nic, const PathHealth& health, Picoseconds now) {
+    if (!reduced_senders_.is_empty() && !senders_.has_high_priority()) [[unlikely]] {
+      queue_grant(nic, health, now);
+    }
+  }
 
   [[nodiscard]] bool has_leaf_demand() const { return senders_.has_demand(); }
   [[nodiscard]] LeafDemand take_leaf_demand(const NicContext& nic) {
@@ -84,7 +91,7 @@ class Receiver {
   void visit_state(Archive& archive) {
     archive(connections_, regions_, acks_, extra_ack_delay_, tracker_, deliveries_, senders_,
             next_expiry_time_, trim_share_, mark_share_, next_ack_plane_, announced_planes_,
-            announcement_slot_, next_announcement_time_, port_weights_);
+            announcement_slot_, next_announcement_time_, reduced_senders_, port_weights_);
     archive(rejections_, started_writes_, boot_count_);
     has_rejections_ = !rejections_.is_empty();
     recent_region_.reset();
@@ -152,12 +159,9 @@ class Receiver {
   [[nodiscard]] bool has_ended(const StartedWrite& write) const;
   void queue_delivery(Connection& connection, const Delivery& delivery);
   void deliver_writes(NicContext& nic, NicId source, Connection& connection);
-  // Whether a sender's share is less than a stripe in a round trip.
-  [[nodiscard]] bool has_many_senders(const Profile& profile) const {
-    return static_cast<float>(senders_.get_sender_count() * profile.stripe_size) >=
-           profile.bandwidth_delay_product;
-  }
   [[gnu::noinline]] void expire_senders(const Profile& profile, Picoseconds now);
+  [[gnu::noinline]] void restore_share(const Profile& profile, Connection& connection,
+                                       const PacketHeader& header);
   void adapt_ack_delay(const Profile& profile, bool is_split);
   void record_congestion(const NicContext& nic, const PathHealth& health,
                          std::uint32_t packet_count, std::uint32_t trimmed_count,
@@ -166,6 +170,8 @@ class Receiver {
                 std::uint32_t member_count, Picoseconds now);
   [[gnu::noinline]] void queue_announcement(NicContext& nic, const PathHealth& health,
                                             Picoseconds now);
+  [[gnu::noinline]] void queue_grant(NicContext& nic, const PathHealth& health, Picoseconds now);
+  void send_announcement(NicContext& nic, const PathHealth& health, NicId source, Picoseconds now);
   void close_ack(NicContext& nic, const PathHealth& health, PendingAck& ack, Picoseconds now);
 
   FlatMap<Connection> connections_;
@@ -182,6 +188,7 @@ class Receiver {
   PlaneMask announced_planes_ = 0;
   std::uint32_t announcement_slot_ = kNoIndex;  // In `connections_`, while announcing.
   Picoseconds next_announcement_time_{0};
+  RingQueue<NicId> reduced_senders_;  // Those with RateGranter::Entry::has_reduced_grant.
   PortWeights port_weights_;
   Pool<Delivery> deliveries_;
   SequenceTracker tracker_;
@@ -243,6 +250,9 @@ class Receiver {
   bool is_new = false;
   if ((member.marks & PacketMarks::kTrimmed) != 0) [[unlikely]] {
     ack->trimmed |= member_bit;
+    if (!connection->sender.share.is_active) {
+      restore_share(*nic.profile, *connection, header);
+    }
     if ((member.marks & PacketMarks::kTrimmedAtLastHop) != 0) {
       ack->flags |= HeaderFlags::kTrimmedAtLastHop;
     }

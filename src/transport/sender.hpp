@@ -191,6 +191,10 @@ class Sender {
                                        const CongestionFeedback& feedback);
   void handle_congestion(NicContext& nic, std::uint32_t connection_index,
                          const CongestionFeedback& feedback, Picoseconds now);
+  [[gnu::noinline]] void handle_announcement(NicContext& nic, std::uint32_t connection_index,
+                                             const AckFields& ack, Picoseconds now);
+  void update_send_limit(NicContext& nic, std::uint32_t connection_index,
+                         const CongestionFeedback& feedback, Picoseconds now);
 
   // sender_uplinks.cpp
   [[gnu::noinline]] bool poll_local_peers(NicContext& nic, const PathHealth& health,

@@ -62,6 +62,9 @@ void Sender::handle_ack(NicContext& nic, PathHealth& health, const PacketHeader&
   if (is_stripe_known) {
     handle_stripe_ack(nic, health, stripe_id, header, now);
   } else {
+    if (ack.stripe_sequence == header.sequence - nic.profile->sequence_range) {
+      handle_announcement(nic, index, ack, now);
+    }
     congestion_.record_late_arrivals(index, count_bits(ack.arrived));
     recovery_.record_late_ack(*nic.profile, header, was_stalled, now);
     // On a route slower than the loss deadline, every rejection outlives its stripe's record.
@@ -119,6 +122,19 @@ void Sender::handle_stripe_ack(NicContext& nic, PathHealth& health, std::uint32_
   }
 }
 
+// An ACK of no stripe can raise the grant of a connection that waits for its next send time.
+void Sender::handle_announcement(NicContext& nic, std::uint32_t connection_index,
+                                 const AckFields& ack, Picoseconds now) {
+  const Profile& profile = *nic.profile;
+  if (profile.grants_rates && profile.bandwidth_delay_product / ack.share_divisor.decode() >
+                                  congestion_.get_window_size(profile, connection_index)) {
+    update_send_limit(
+        nic, connection_index,
+        {.send_time = now, .sender_count = ack.sender_count, .grant_divisor = ack.share_divisor},
+        now);
+  }
+}
+
 void Sender::update_labels(NicContext& nic, std::uint32_t stripe_id, const PacketHeader& header,
                            MemberOutcomes outcomes, const CongestionFeedback& feedback) {
   const Profile& profile = *nic.profile;
@@ -144,6 +160,11 @@ void Sender::handle_congestion(NicContext& nic, std::uint32_t connection_index,
   if (connections_[connection_index].is_uplink_paced) {
     uplink_pacer_.handle_feedback(nic, feedback, now);
   }
+  update_send_limit(nic, connection_index, feedback, now);
+}
+
+void Sender::update_send_limit(NicContext& nic, std::uint32_t connection_index,
+                               const CongestionFeedback& feedback, Picoseconds now) {
   if (congestion_.handle_feedback(nic, connection_index, feedback, now) &&
       scheduler_.get_state(connection_index) == Scheduler::State::kWaiting) {
     scheduler_.shorten_wait(connection_index,

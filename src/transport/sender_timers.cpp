@@ -90,7 +90,7 @@ void Sender::handle_stripe_timeout(NicContext& nic, PathHealth& health, std::uin
     send_query(nic, health, stripe_id, result);
   }
   if (result.begins_silence) {
-    prober_.begin_silence(nic, connection.liveness, index, now);
+    prober_.begin_silence(nic, connection.liveness, index, now, data_pause_);
   }
   if (result.lost != 0) {
     label_balancer_.replace_labels(nic, stripe_id, stripe, result.lost);
@@ -135,9 +135,9 @@ void Sender::send_query(NicContext& nic, const PathHealth& health, std::uint32_t
 void Sender::probe_silent_peer(NicContext& nic, std::uint32_t connection_index, Picoseconds now) {
   const Profile& profile = *nic.profile;
   SendConnection& connection = connections_[connection_index];
-  const SilenceProber::Outcome outcome =
-      prober_.handle_timeout(nic, connection, connection_index,
-                             recovery_.get_rtt_estimator().get_loss_timeout(profile), now);
+  const SilenceProber::Outcome outcome = prober_.handle_timeout(
+      nic, connection, connection_index, recovery_.get_rtt_estimator().get_loss_timeout(profile),
+      now, data_pause_);
   if (outcome == SilenceProber::Outcome::kTimeout) {
     fail_connection(nic, connection_index, WriteStatus::kTimeout);
   } else if (outcome == SilenceProber::Outcome::kDataProbe) {

@@ -370,7 +370,11 @@ Route Sender::select_route(NicContext& nic, const PathHealth& health,
     if (profile.balances_planes && is_draining()) {
       const PlaneMask first_plane =
           get_member_planes(repair->planes, 1U << find_lowest_bit(repair->lost));
-      ready.planes = select_nonempty(ready.planes & ~first_plane, ready.planes);
+      const PlaneMask other_planes =
+          ready.planes & ~get_member_planes(repair->planes, repair->lost);
+      ready.planes = count_bits(other_planes) >= count_bits(repair->lost)
+                         ? other_planes
+                         : select_nonempty(ready.planes & ~first_plane, ready.planes);
     }
   }
 

@@ -6,6 +6,12 @@ namespace spray::transport {
 // the idle ports in round robin. These turns do not count in the Scheduler.
 bool Sender::poll_local_peers(NicContext& nic, const PathHealth& health,
                               SendOpportunity& opportunity, Stripe& stripe) {
+  // The members of an all-to-all collide once they leave its order, as they do after a fault.
+  if (scheduler_.has_collective() && !recovery_.has_recent_fault(opportunity.now) &&
+      health.get_retired_link_count() == 0 &&
+      opportunity.usable_planes == nic.location.plane_mask) {
+    return false;
+  }
   for (std::uint32_t count = local_queue_.get_size(); count > 0 && opportunity.ready.planes != 0;
        --count) {
     const std::uint32_t index = local_queue_[0];

@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "fuzz/record_checker.hpp"
@@ -270,6 +271,59 @@ void expect_no_violation_for_seed(const std::string& seed) {
 
 TEST(RegressionTest, StepWaitsForTheActivationOfAWriteThatIsDeliveredAfterItsTimeout) {
   expect_no_violation_for_seed("610447");
+}
+
+// NIC 0 is busy with another peer, and the loss deadline of 8 ms exceeds the timeout.
+TEST(RegressionTest, DeepBuffersDoNotTurnABriefOutageIntoATimeout) {
+  for (const std::string fault :
+       {R"(target = "host", host = 2, kind = "pause", duration = "100us")",
+        R"(target = "nic-link", nic = 2, plane = 1, kind = "down", silent = true)"}) {
+    const RunRecord record = record_run(parse_scenario(R"(
+      fabric = { hosts = 3, nics_per_host = 1, port_buffer = "32MiB" }
+      transport = { timeout = "2ms" }
+      traffic = [{ pattern = "ring", hosts = "0-1", size = "450MB" },
+                 { pattern = "ring", hosts = "0,2", size = 4096, writes = 8 }]
+      fault = [{ )" + fault + " }]"));
+    EXPECT_TRUE(std::ranges::all_of(record.writes, &WriteRow::is_ok)) << fault;
+  }
+}
+
+TEST(RegressionTest, SilentConnectionsProbeDuringTheDataPause) {
+  const RunRecord record = record_run(parse_scenario(R"(
+    fabric = { hosts = 96, nics_per_host = 1, planes = 2, spines = 1, control_buffer = 64, port_buffer = 4160 }
+    transport = { path_label = "entropy", timeout = "2ms" }
+    traffic = [{ pattern = "all-to-all", size = 30000 }]
+    fault = [{ target = "fabric-link", kind = "flap", at = "100us", direction = "down", silent = true, period = "13410ns", down_time = "12069ns" }])"));
+  EXPECT_TRUE(std::ranges::all_of(record.writes, &WriteRow::is_ok));
+}
+
+// Each packet takes 0.5 ms, and the first bursts queue for a large part of the timeout.
+TEST(RegressionTest, IncastIntoBuffersDeeperThanTheTimeoutCausesNoError) {
+  const RunRecord record = record_run(parse_scenario(R"(
+    seed = 966
+    fabric = { hosts = 33, nics_per_host = 1, nics_per_leaf = 8, link_rate = "1Gbps", link_delay = "50ns", port_buffer = "1GiB", ecn = [0.0, 1.0] }
+    hardware = { preset = "typical" }
+    transport = { path_label = "entropy", mtu = 65536 }
+    job = { steps = 3 }
+    traffic = [{ pattern = "incast", size = 11915636, senders = 32 }])"));
+  EXPECT_TRUE(std::ranges::all_of(record.writes, &WriteRow::is_ok));
+}
+
+// The packets that survive could carry the write in 1.6 ms.
+TEST(KnownIssueHeavyLossTest, WriteTakesAtMostTenTimesItsIdealTime) {
+  const RunRecord record = record_run(parse_scenario(R"(
+    fabric = { hosts = 2, nics_per_host = 1, nics_per_leaf = 1, spines = 4 }
+    traffic = [{ pattern = "incast", senders = 1, size = "8MB" }]
+    fault = [{ target = "nic", nic = 0, kind = "drop", probability = 0.95 }])"));
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_LE(record.writes.at(0).completion_time, std::chrono::milliseconds{16}),
+      "completion_time");
+}
+
+TEST(RegressionTest, IdealTimeIsALowerBoundUnderDelayFaults) {
+  for (const std::string seed : {"140659", "477372", "721908"}) {
+    expect_no_violation_for_seed(seed);
+  }
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "fuzz/record_checker.hpp"
 #include "scenario/parser.hpp"
@@ -150,6 +151,34 @@ TEST(LaterStepTest, PlaneIsUsedAgainAfterALongDelay) {
               testing::Each(testing::Le(measure_step_times(kText, "").front() * 1.03)));
 }
 
+// Without trimming, the short uplink queues drop packets in every step.
+TEST(LaterStepTest, QueueDropsDoNotMakeHealthyLinksLossy) {
+  const std::vector<Picoseconds> times = measure_step_times(R"(
+    fabric = { hosts = 3, nics_per_leaf = 4, spines = 2, trimming = false, port_buffer = "32KiB" }
+    hardware = { preset = "typical" }
+    transport = { mtu = 2048 }
+    job = { steps = 12, step_period = "2ms" }
+    traffic = [{ pattern = "all-reduce", placement = "strided", size = 4166666 },
+               { pattern = "permutation", writes = 16, size = 520833, jitter = "5us" }])",
+                                                            "");
+  EXPECT_THAT(times, testing::Each(testing::Le(times.front() * 1.2)));
+}
+
+TEST(KnownIssueLaterStepTest, LossyPlaneIsStillAvoidedAfterIdleTime) {
+  constexpr std::string_view kText = R"(
+    fabric = { hosts = 16 }
+    job = { steps = 20 }
+    traffic = [{ pattern = "permutation", size = "1MiB" }])";
+  const Picoseconds dead_time =
+      measure_step_times(kText, R"({ target = "plane", plane = 1, kind = "down", silent = true })")
+          .back();
+  const Picoseconds lossy_time =
+      measure_step_times(kText,
+                         R"({ target = "plane", plane = 1, kind = "drop", probability = 0.05 })")
+          .back();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(lossy_time, dead_time * 1.3), "lossy_time");
+}
+
 TEST(DegradedComponentTest, QuicklyFlappingPlaneCostsNoMoreThanADeadOne) {
   for (const std::string_view label : {"source-route", "entropy"}) {
     expect_steps_near_dead(fmt::format(R"(
@@ -214,6 +243,16 @@ TEST(MeasuredRttTest, NsccIncastIntoDeepBuffersCausesFewSpuriousRetransmissions)
     traffic = [{ pattern = "incast", size = "1MiB", senders = 64 }])")
                 .spurious_share,
             0.005);
+}
+
+// The round trip is 400 times the nominal one, and the loss deadline as long.
+TEST(MeasuredRttTest, EarlyRetransmissionsBackOff) {
+  const transport::Counters counters = fuzz::record_run(parse_scenario(R"(
+    fabric = { hosts = 2, nics_per_host = 1, port_buffer = "16MiB" }
+    hardware = { nic_latency = "1ms" }
+    traffic = [{ pattern = "ring", size = "64KiB" }])"))
+                                           .totals.counters;
+  EXPECT_LE(counters.retransmitted_packets, 8 * counters.data_packets);
 }
 
 TEST(MeasuredRttTest, UnequalDelaysCauseFewSpuriousRetransmissions) {

@@ -336,5 +336,15 @@ TEST(LoadSharingTest, SmallWritesToAnotherPeerDoNotLowerASendersShares) {
             measure_completions(text, {}).second * 1.05);
 }
 
+TEST(LoadSharingTest, LocalMembersOfAnAllToAllKeepItsOrder) {
+  const transport::Counters counters = fuzz::record_run(parse_scenario(R"(
+    fabric = { hosts = 64, nics_per_host = 1, spines = 16, link_delay = "3us", port_buffer = "32KiB", trimming = false }
+    hardware = { preset = "typical" }
+    job = { steps = 3 }
+    traffic = [{ pattern = "all-to-all", size = 133928, group_size = 8, placement = "strided" }])"))
+                                           .totals.counters;
+  EXPECT_EQ(counters.retransmitted_packets, counters.spurious_packets);  // None was dropped.
+}
+
 }  // namespace
 }  // namespace spray::promises

@@ -1,4 +1,5 @@
 #include <fmt/core.h>
+#include <gtest/gtest-spi.h>
 
 #include <map>
 #include <numeric>
@@ -115,8 +116,8 @@ TEST(ShortWriteIncastTest, OnePacketWritesKeepToTheirGrantsInALaterStep) {
   EXPECT_LT(record.totals.counters.retransmitted_packets, record.totals.counters.data_packets);
 }
 
-// Expects a p99 within three times `fair_time` in each step of a 512-to-1 incast.
-void expect_bounded_steps(const std::vector<std::string>& overrides, Picoseconds fair_time) {
+// The highest p99 among the steps of a 512-to-1 incast.
+Picoseconds measure_worst_p99(const std::vector<std::string>& overrides) {
   const Scenario scenario = parse_scenario(R"(
     fabric = { hosts = 65 }
     job = { steps = 3 }
@@ -130,10 +131,16 @@ void expect_bounded_steps(const std::vector<std::string>& overrides, Picoseconds
       times[write.step].push_back(write.completion_time - write.post_time);
     }
   }
+  Picoseconds worst_time{0};
   for (std::vector<Picoseconds>& step_times : times) {
     std::ranges::sort(step_times);
-    EXPECT_LE(step_times.at(step_times.size() * 99 / 100), 3 * fair_time);
+    worst_time = std::max(worst_time, step_times.at(step_times.size() * 99 / 100));
   }
+  return worst_time;
+}
+
+void expect_bounded_steps(const std::vector<std::string>& overrides, Picoseconds fair_time) {
+  EXPECT_LE(measure_worst_p99(overrides), 3 * fair_time);
 }
 
 // Each fair-share time is an unloaded round trip plus the wire time on the working planes.
@@ -168,6 +175,32 @@ TEST(DeepBufferIncastTest, DeadPlaneIsNotTakenForAnOverload) {
       {"traffic.0.size=1MB", "job.steps=1", "fabric.trimming=false", "fabric.port_buffer=256MiB",
        R"(fault.0={ target = "plane", plane = 1, kind = "down", at = "300us", silent = true })"},
       5950us);
+}
+
+// The ring's write to the receiver takes 20 us of that time.
+TEST(MixedIncastTest, SendersResumeWhenAWriteOfHighPriorityEnds) {
+  EXPECT_LE(
+      measure_worst_p99(
+          {"traffic.0.size=64KiB",
+           R"(traffic.1={ pattern = "ring", hosts = "0-1", size = "2MB", priority = "high" })"}),
+      370us * 1.25);
+}
+
+// The incast has a third of the receiver's rate, and a fair-share time of 13 us.
+const std::vector<std::string> kBesideLongWrite = {
+    "fabric.hosts=66", "traffic.0.size=20kB", "traffic.0.jitter=300us", "traffic.0.hosts=0-64",
+    R"(traffic.1={ pattern = "incast", hosts = "0,65", senders = 1, size = "64MB" })"};
+
+TEST(MixedIncastTest, LongWriteLeavesRoomForShortOnes) {
+  EXPECT_LE(measure_worst_p99(kBesideLongWrite), 5 * 13us);
+}
+
+// Lone packets beside eight long writes have a fair-share time of 10 us.
+TEST(KnownIssueIncastTest, ShortWritesBesideALongOneFinishInTime) {
+  std::vector<std::string> overrides = kBesideLongWrite;
+  overrides.insert(overrides.end(), {"traffic.0.size=4kB", "traffic.0.jitter=100us",
+                                     "traffic.1.senders=8", "traffic.1.size=8MB"});
+  EXPECT_NONFATAL_FAILURE(expect_bounded_steps(overrides, 10us), "fair_time");
 }
 
 }  // namespace

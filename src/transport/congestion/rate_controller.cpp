@@ -15,6 +15,7 @@ void RateController::update_multiple(const Profile& profile, const Bottleneck& b
   constexpr float kDecayGain = 0.025F;
   // A load above this has packets that were sent without a grant, and says nothing of the grants.
   constexpr float kMaxGrantedLoad = 1.1F;
+  constexpr float kMinFreeShare = 0.375F;
   constexpr float kMinMultiple = 0.125F;
 
   const Sample sample = std::exchange(sample_, {.start_time = now});
@@ -63,14 +64,19 @@ void RateController::update_multiple(const Profile& profile, const Bottleneck& b
   const bool is_slack = change <= 0 && mark_share > 0 && base_multiple_ > 1.25F;
   const float responsive_share = std::max(limited_share, is_slack ? 0.125F : 0.5F);
   change /= responsive_share;
+  // A short write releases its share with its first stripe.
+  const float free_share =
+      std::max(1 - sample.unshared_size / duration / bottleneck.capacity, kMinFreeShare);
   if (load > 1) {
-    // The shares sum to the capacity, so the load alone takes the multiple no lower than 1.
-    change =
-        std::min({change, 0.0F,
-                  std::max(kLoadGain * load_error / responsive_share, 1 / base_multiple_ - 1)});
+    // The shares sum to the capacity, so the load alone takes the multiple no lower than the part
+    // of it that flows without a share leave.
+    change = std::min(
+        {change, 0.0F,
+         std::max(kLoadGain * load_error / responsive_share, free_share / base_multiple_ - 1)});
   }
 
-  const float min_multiple = load > kMaxGrantedLoad ? std::min(base_multiple_, 1.0F) : kMinMultiple;
+  const float min_multiple =
+      load > kMaxGrantedLoad ? std::min(base_multiple_, free_share) : kMinMultiple;
   base_multiple_ *= 1 + std::clamp(change, -0.5F, 0.5F) * std::min(duration / response_time, 1.0F);
   base_multiple_ = std::min(std::max(base_multiple_, min_multiple), bottleneck.max_multiple);
   multiple_ = base_multiple_ * (1 - kDrainGain * excess_queue);

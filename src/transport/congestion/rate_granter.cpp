@@ -43,7 +43,9 @@ void RateGranter::record_stripe(const NicContext& nic, const Entry& entry,
     size += ((header.flags & HeaderFlags::kHasIdleSlot) != 0 ? packet_size : 0) + kHeaderSize;
     size /= get_remote_share();
   }
-  controller_.record_stripe(size, (header.flags & HeaderFlags::kIsRateLimited) != 0);
+  // Among many senders, a released share covers the last stripes until the others learn of it.
+  const bool has_share = entry.share.is_active || has_many_senders(*nic.profile);
+  controller_.record_stripe(size, (header.flags & HeaderFlags::kIsRateLimited) != 0, has_share);
 }
 
 void RateGranter::record_outcomes(const NicContext& nic, PlaneMask usable_planes,

@@ -14,8 +14,9 @@ class RateGranter {
   // What the receiver keeps for each connection.
   struct Entry {
     [[no_unique_address]] ShareTable::Entry share;
-    bool is_recent : 1 = false;  // Added since the receiver last cleared this flag.
-    bool is_remote : 1 = false;  // Behind oversubscribed links. Constant.
+    bool is_recent : 1 = false;          // Added since the receiver last cleared this flag.
+    bool is_remote : 1 = false;          // Behind oversubscribed links. Constant.
+    bool has_reduced_grant : 1 = false;  // For a sender of high priority, since it was last raised.
   };
 
   struct Outcomes {
@@ -28,6 +29,12 @@ class RateGranter {
   void add_sender(Entry& entry, float size, Priority priority);
   void remove_sender(Entry& entry);
   [[nodiscard]] std::uint32_t get_sender_count() const { return shares_.get_count(); }
+  // Whether a sender's share is less than a stripe in a round trip.
+  [[nodiscard]] bool has_many_senders(const Profile& profile) const {
+    return static_cast<float>(get_sender_count() * profile.stripe_size) >=
+           profile.bandwidth_delay_product;
+  }
+  [[nodiscard]] bool has_high_priority() const { return shares_.has_high_priority(); }
 
   // The first member of the data stripe `header` has arrived. Its members have `packet_size` bytes.
   void record_stripe(const NicContext& nic, const Entry& entry, const PacketHeader& header,

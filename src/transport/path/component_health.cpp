@@ -88,9 +88,12 @@ void ComponentHealth::record_answer(const Scale& scale, Picoseconds now) {
     is_unconfirmed_ = false;
     return;
   }
-  if (probe_count_ <= kInitialProbeCount && evidence_ == Evidence::kOutage &&
-      scale.sibling_count >= kMinDispensableCount) {
-    --failure_count_;
+  // An early answer refutes an outage. Among few components it also refutes a loss that a full
+  // queue explains, since their penalties would fill the others' queues.
+  if (probe_count_ <= kInitialProbeCount &&
+      evidence_ == (scale.sibling_count >= kMinDispensableCount ? Evidence::kOutage
+                                                                : Evidence::kDoubtfulLoss)) {
+    failure_count_ = static_cast<std::uint8_t>(std::max(failure_count_ - 1, 0));
     resume_use(scale, now);
     return;
   }

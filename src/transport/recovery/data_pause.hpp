@@ -18,16 +18,24 @@ class DataPause {
     constexpr std::int64_t kMinPeriodPerPause = 3;
     constexpr std::int64_t kDeadlinesPerPause = 4;
     if (profile.has_scarce_control_buffer) {
-      const Picoseconds period =
-          std::max(profile.config.timeout / kPausesPerTimeout, profile.round_trip);
+      Picoseconds period = std::max(profile.config.timeout / kPausesPerTimeout, profile.round_trip);
+      const Picoseconds duration =
+          std::min(kDeadlinesPerPause * loss_deadline, period / kMinPeriodPerPause);
+      // A short pause gives a connection few probes, so there are twice as many.
+      if (2 * kMinPeriodPerPause * duration <= period) {
+        period = period / 2;
+      }
       end_time_ = (now / period + 1) * period;
-      start_time_ =
-          end_time_ - std::min(kDeadlinesPerPause * loss_deadline, period / kMinPeriodPerPause);
+      start_time_ = end_time_ - duration;
     }
   }
 
   [[nodiscard]] bool is_active(Picoseconds now) const {
     return now < end_time_ && now >= start_time_;
+  }
+  // By then the queues have drained.
+  [[nodiscard]] Picoseconds get_middle_time() const {
+    return end_time_ - (end_time_ - start_time_) / 2;
   }
   [[nodiscard]] Picoseconds get_end_time() const { return end_time_; }
 

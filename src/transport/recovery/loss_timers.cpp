@@ -38,8 +38,14 @@ LossRecovery::TimeoutResult LossRecovery::handle_timeout(const Context& context,
   // A stripe that was never queried is asked about first, even past the loss timeout: the endpoint
   // itself may have been paused.
   const Picoseconds age = now - stripe.send_time - stripe.timer_jitter * profile.packet_time;
+  // Deep buffers can make the loss timeout longer than a connection may stall.
+  const bool is_near_failure =
+      profile.has_bounded_delay &&
+      connection.liveness.get_stall_time(now) >= profile.config.timeout / 2 &&
+      age >= std::max(profile.config.timeout / 4, 2 * rtt_.get_query_timeout());
   const bool is_past_timeout =
-      stripe.due_time != kNever && (stripe.has_sibling || age >= rtt_.get_loss_timeout(profile));
+      stripe.due_time != kNever &&
+      (stripe.has_sibling || is_near_failure || age >= rtt_.get_loss_timeout(profile));
   if (stripe.due_time != kNever && connection.liveness.has_progress_timeout(profile, now) &&
       (is_past_timeout || stripe.query_count > 1)) {
     return {.has_timed_out = true};
@@ -132,7 +138,8 @@ bool LossRecovery::await_delayed_routes(const Context& context, std::uint32_t st
   return true;
 }
 
-// The stripe is queried twice, and reassessed once a round trip until its loss timeout.
+// The stripe is queried twice, and reassessed once a round trip, or an eighth of its age, until its
+// loss timeout.
 LossRecovery::TimeoutResult LossRecovery::handle_overdue_stripe(const Context& context,
                                                                 std::uint32_t stripe_id,
                                                                 const Load& load) {
@@ -144,7 +151,7 @@ LossRecovery::TimeoutResult LossRecovery::handle_overdue_stripe(const Context& c
   const Picoseconds reply_timeout = health.get_min_rtt(profile) + rtt_.get_ack_margin();
   Picoseconds due_time = stripe.query_count == 0
                              ? now + reply_timeout + jitter
-                             : std::min(now + reply_timeout,
+                             : std::min(now + std::max(reply_timeout, (now - stripe.send_time) / 8),
                                         stripe.send_time + rtt_.get_loss_timeout(profile) + jitter);
   // An idle NIC does not wait for the reply, if it has at most two packets to repeat.
   const bool may_repeat_early = profile.retires_planes && load.is_nic_idle &&
@@ -184,7 +191,9 @@ LossRecovery::TimeoutResult LossRecovery::handle_overdue_stripe(const Context& c
   result.query_plane_count = is_query_due ? admit_query(context, stripe, load) : 0;
   // An early retransmission costs an idle NIC nothing, and each delay is its slowest write's.
   const bool has_fault = has_recent_fault(now) || health.get_retired_link_count() != 0;
+  // Its interval doubles while nothing arrives, since the loss deadline can be thousands of them.
   if (may_repeat_early && !may_be_queued &&
+      liveness.get_stall_time(now) <= 2 * age + reply_timeout &&
       (has_fault || (stripe.query_count > 1 && !has_overflow))) {
     // Under light load every loss ends here. A single packet's ACK takes the same route, so the
     // loss of either counts against it.

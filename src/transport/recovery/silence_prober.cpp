@@ -1,5 +1,7 @@
 #include "transport/recovery/silence_prober.hpp"
 
+#include "transport/congestion_feedback.hpp"
+
 namespace spray::transport {
 namespace {
 
@@ -25,6 +27,21 @@ Picoseconds compute_min_probe_interval(const Profile& profile, std::size_t silen
 Picoseconds draw_interval(NicContext& nic, Picoseconds mean_interval) {
   constexpr std::uint32_t kStepCount = 256;
   return mean_interval / 2 + mean_interval / kStepCount * nic.draw_below(kStepCount);
+}
+
+// Returns `probe_time`, or an earlier time in `pause` if the probe would miss that. The interval of
+// many silent connections is longer than a pause.
+Picoseconds include_pause(NicContext& nic, const DataPause& pause, Picoseconds probe_time,
+                          Picoseconds now) {
+  const Picoseconds round_trip = nic.profile->round_trip;
+  const Picoseconds first_time = std::max(pause.get_middle_time() - round_trip, now + round_trip);
+  const Picoseconds last_time = pause.get_end_time() - round_trip;
+  const bool is_pause_short = probe_time - now > pause.get_end_time() - pause.get_middle_time();
+  if (probe_time <= last_time || first_time > last_time || !is_pause_short) {
+    return probe_time;
+  }
+  return first_time +
+         convert_to_duration(nic.draw_fraction() * convert_to_float(last_time - first_time));
 }
 
 }  // namespace
@@ -72,18 +89,23 @@ std::uint32_t SilenceProber::count_probe_planes(const Profile& profile,
 }
 
 void SilenceProber::begin_silence(NicContext& nic, ConnectionLiveness& liveness,
-                                  std::uint32_t connection_index, Picoseconds now) {
+                                  std::uint32_t connection_index, Picoseconds now,
+                                  const DataPause& pause) {
   liveness.state = ConnectionLiveness::State::kSilent;
   if (!liveness.has_probe_timer) {
     liveness.has_probe_timer = true;
     const bool is_first_attempt = liveness.get_stall_time(now) <= 2 * nic.profile->loss_deadline;
-    timers_.push(is_first_attempt ? now : draw_probe_time(nic, liveness, now), connection_index);
+    timers_.push(is_first_attempt
+                     ? now
+                     : include_pause(nic, pause, draw_probe_time(nic, liveness, now), now),
+                 connection_index);
   }
 }
 
 SilenceProber::Outcome SilenceProber::handle_timeout(NicContext& nic, SendConnection& connection,
                                                      std::uint32_t connection_index,
-                                                     Picoseconds loss_timeout, Picoseconds now) {
+                                                     Picoseconds loss_timeout, Picoseconds now,
+                                                     const DataPause& pause) {
   using State = ConnectionLiveness::State;
   ConnectionLiveness& liveness = connection.liveness;
   // Data that was to replace a probe can wait for its turn at a busy NIC until the timeout.
@@ -114,7 +136,8 @@ SilenceProber::Outcome SilenceProber::handle_timeout(NicContext& nic, SendConnec
     timers_.push(now + loss_timeout, connection_index);
     return Outcome::kDataProbe;
   }
-  timers_.push(draw_probe_time(nic, liveness, now), connection_index);
+  timers_.push(include_pause(nic, pause, draw_probe_time(nic, liveness, now), now),
+               connection_index);
   return Outcome::kProbe;
 }
 

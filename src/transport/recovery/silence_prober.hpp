@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "transport/recovery/data_pause.hpp"
 #include "transport/send_connection.hpp"
 
 namespace spray::transport {
@@ -17,7 +18,7 @@ class SilenceProber {
   };
 
   void begin_silence(NicContext& nic, ConnectionLiveness& liveness, std::uint32_t connection_index,
-                     Picoseconds now);
+                     Picoseconds now, const DataPause& pause = {});
   // A silent peer has answered.
   void end_silence(Picoseconds now) { silence_end_time_ = now; }
 
@@ -30,7 +31,7 @@ class SilenceProber {
   }
   [[nodiscard]] Outcome handle_timeout(NicContext& nic, SendConnection& connection,
                                        std::uint32_t connection_index, Picoseconds loss_timeout,
-                                       Picoseconds now);
+                                       Picoseconds now, const DataPause& pause = {});
   // The planes on which the next probe goes out.
   [[nodiscard]] std::uint32_t count_probe_planes(const Profile& profile,
                                                  const ConnectionLiveness& liveness,

@@ -67,6 +67,7 @@ class ShareTable {
   }
 
   [[nodiscard]] std::uint32_t get_count() const { return totals_[0].count + totals_[1].count; }
+  [[nodiscard]] bool has_high_priority() const { return totals_[1].count != 0; }
   [[nodiscard]] float get_size_sum() const {
     return static_cast<float>(totals_[0].size + totals_[1].size);
   }
