@@ -63,7 +63,14 @@ std::vector<EventSource> split_into_parts(const ComponentIndex& components,
     }
   }
   const std::vector<std::uint32_t> parts = select_parts(components, number, routes);
-  if (parts.size() < 2) {
+  // A late ACK causes losses in several planes too, on components that senders prefer.
+  const auto is_preferred = [&](std::uint32_t part) {
+    return static_cast<double>(
+               components.sum_traffic(components.get_component(part)).data_packets) >
+           components.get_nominal_traffic(part);
+  };
+  if (parts.size() < 2 ||
+      (components.spans_planes(number) && std::ranges::any_of(parts, is_preferred))) {
     return {std::move(source)};
   }
   const FaultCoverage coverage =

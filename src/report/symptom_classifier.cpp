@@ -209,7 +209,7 @@ bool SymptomClassifier::is_faulty(std::uint32_t number, std::span<const SampledR
   if (routes.size() < kMinIndependentRouteCount && count < kBurstEventCount) {
     return false;
   }
-  if (is_caused_by_late_acks(number, routes, traffic_share) ||
+  if (is_caused_by_late_acks(routes, traffic_share) ||
       is_receiver_overflow(component, routes, traffic_share < kMaxAvoidedTrafficShare)) {
     return false;
   }
@@ -254,13 +254,11 @@ bool SymptomClassifier::has_losses_without_congestion(std::uint32_t number,
   return 4 * count > duplicate_count && 2 * balance_->sum_connections(routes).spurious < count;
 }
 
-bool SymptomClassifier::is_caused_by_late_acks(std::uint32_t number,
-                                               std::span<const SampledRoute> routes,
+bool SymptomClassifier::is_caused_by_late_acks(std::span<const SampledRoute> routes,
                                                double traffic_share) const {
   const double count = sum_events(routes);
-  // A packet that is late itself arrives as the duplicate, and senders avoid its route.
-  if (2 * duplicates_->count_events(number) >= count && traffic_share < kMaxAvoidedTrafficShare &&
-      !is_fan_in(routes)) {
+  // Senders avoid a route whose own packets are late.
+  if (traffic_share < kMaxAvoidedTrafficShare && !is_fan_in(routes)) {
     return false;
   }
   const auto [declared_count, spurious_count] = balance_->sum_connections(routes);
@@ -272,7 +270,7 @@ bool SymptomClassifier::is_caused_by_late_acks(std::uint32_t number,
 bool SymptomClassifier::is_receiver_overflow(const Component& component,
                                              std::span<const SampledRoute> routes,
                                              bool is_avoided) const {
-  if (!has_one_receiver(routes)) {
+  if (!has_one_receiver(routes) || classify_losses(component) != Symptom::kLossy) {
     return false;
   }
   const FabricConfig& fabric = topology_->get_config();
@@ -284,7 +282,7 @@ bool SymptomClassifier::is_receiver_overflow(const Component& component,
   }
   // With trimming, a full queue can still delay every answer, which looks like a short outage.
   return (!fabric.trimming || routes.front().kind == EvidenceKind::kOutage) &&
-         has_full_queue(receiver, component.plane) && classify_losses(component) == Symptom::kLossy;
+         has_full_queue(receiver, component.plane);
 }
 
 bool SymptomClassifier::has_common_receiver(std::span<const SampledRoute> routes, double count,

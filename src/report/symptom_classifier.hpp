@@ -69,8 +69,7 @@ class SymptomClassifier {
                                                    const RouteIndex& index) const;
   // Whether the packets of the lost `routes` arrived on time, and their ACKs did not.
   // `traffic_share` compares the component's traffic with the nominal.
-  [[nodiscard]] bool is_caused_by_late_acks(std::uint32_t number,
-                                            std::span<const SampledRoute> routes,
+  [[nodiscard]] bool is_caused_by_late_acks(std::span<const SampledRoute> routes,
                                             double traffic_share) const;
   // Whether the queue before one receiver explains the lost `routes`.
   [[nodiscard]] bool is_receiver_overflow(const Component& component,
