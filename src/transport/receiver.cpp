@@ -123,6 +123,9 @@ void Receiver::handle_query(NicContext& nic, const PathHealth& health, const Pac
   PendingAck reply;
   initialize_ack(reply, header, query.stripe_id, now);
   reply.return_planes = PlaneMask{1} << member.plane;
+  // The routes that carry the data may return nothing.
+  reply.status = static_cast<std::uint8_t>(
+      rejections_.find_refusal(header.source, header.sequence).value_or(WriteStatus::kOk));
   send_ack(nic, health, reply, query.member_count, now);
 }
 
@@ -353,7 +356,7 @@ void Receiver::send_ack(NicContext& nic, const PathHealth& health, const Pending
   // The ACK retraces a route that has just delivered a packet.
   const PlaneMask planes =
       select_nonempty(ack.return_planes & health.get_usable_planes(nic), ack.return_planes);
-  // No later ACK or query reply repeats a rejection, so it takes every such route.
+  // No ACK of another stripe repeats a rejection, so it takes every such route.
   const bool is_rejection = ack.status != static_cast<std::uint8_t>(WriteStatus::kOk);
   PacketHeader& header = nic.queue_control_packet(
       PacketKind::kAck, ack.source,

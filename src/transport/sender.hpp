@@ -219,7 +219,7 @@ class Sender {
   void handle_stripe_timeout(NicContext& nic, PathHealth& health, std::uint32_t stripe_id,
                              Picoseconds now);
   void send_query(NicContext& nic, const PathHealth& health, std::uint32_t stripe_id,
-                  const LossRecovery::TimeoutResult& timeout);
+                  const LossRecovery::TimeoutResult& timeout, Picoseconds now);
   void probe_silent_peer(NicContext& nic, std::uint32_t connection_index, Picoseconds now);
   bool pause_on_lockout(const Profile& profile, const SendConnection& connection, Picoseconds now);
 

@@ -13,9 +13,15 @@ void Sender::handle_probe_reply(NicContext& nic, PathHealth& health, const Packe
   }
   SendConnection& connection = connections_[*index];
   ConnectionLiveness& liveness = connection.liveness;
-  health.handle_probe_reply(nic, &connection.paths, header, plane, liveness.is_silent(), now);
-  label_balancer_.handle_probe_reply(*index, plane, header.label);
-  if (liveness.is_silent()) {
+  // A host's reply this late shows that the peer runs, but a few round trips on its route would
+  // time a write out.
+  const bool is_route_usable =
+      profile.has_bounded_delay || header.probe.compute_rtt(now) <= profile.config.timeout / 4;
+  if (is_route_usable) {
+    health.handle_probe_reply(nic, &connection.paths, header, plane, liveness.is_silent(), now);
+    label_balancer_.handle_probe_reply(*index, plane, header.label);
+  }
+  if (liveness.is_silent() && is_route_usable) {
     prober_.end_silence(now);
     connection.paths.has_verified_route = true;
     connection.paths.verified_plane = static_cast<std::uint8_t>(plane);
@@ -87,7 +93,7 @@ void Sender::handle_stripe_timeout(NicContext& nic, PathHealth& health, std::uin
     path_selector_.record_loss(*nic.profile, index, now);
   }
   if (result.query_plane_count != 0) {
-    send_query(nic, health, stripe_id, result);
+    send_query(nic, health, stripe_id, result, now);
   }
   if (result.begins_silence) {
     prober_.begin_silence(nic, connection.liveness, index, now, data_pause_);
@@ -101,7 +107,7 @@ void Sender::handle_stripe_timeout(NicContext& nic, PathHealth& health, std::uin
 }
 
 void Sender::send_query(NicContext& nic, const PathHealth& health, std::uint32_t stripe_id,
-                        const LossRecovery::TimeoutResult& timeout) {
+                        const LossRecovery::TimeoutResult& timeout, Picoseconds now) {
   const SentStripe& stripe = recovery_.get_stripes()[stripe_id];
   const SendConnection& connection = connections_[stripe.connection_index];
   const PlaneMask peer_planes =
@@ -116,6 +122,9 @@ void Sender::send_query(NicContext& nic, const PathHealth& health, std::uint32_t
   if (timeout.follows_stripe) {
     header.plane_mask = stripe.get_planes(stripe.outstanding);
     header.label = stripe.label;
+  } else if (!nic.profile->has_bounded_delay) {
+    header.plane_mask |= SilenceProber::select_extra_planes(nic, connection.liveness, now);
+    header.label = static_cast<std::uint16_t>(nic.draw_below(nic.profile->label_count));
   }
   // Members below the cumulative sequence are resolved, but the first of them may be among those.
   const std::int32_t unacknowledged_count =

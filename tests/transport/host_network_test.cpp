@@ -196,6 +196,45 @@ TEST(HostNetworkTest, LeavesAVerifiedRouteThatLosesData) {
   EXPECT_THAT(network.get_statuses(0), ElementsAre(WriteStatus::kOk));
 }
 
+// Plane 1 loses 2% of the packets from NIC 0, and every other plane delays them by three timeouts.
+void expect_no_timeout_beside_delayed_planes(std::uint32_t plane_count) {
+  TestNetwork network({.mtu = 1392, .timeout = 500ms}, 1, HostNetwork{.plane_count = plane_count});
+  network.set_filter([packet_count = 0](TestPacket& packet) mutable {
+    if (packet.stripe.header.source != 0) {
+      return true;
+    }
+    packet.delay = packet.member.plane != 1 ? 1500ms : Picoseconds{50us};
+    return packet.member.plane != 1 || hash_values(1, ++packet_count) % 50 != 0;
+  });
+  for (std::size_t index = 0; index < 20'000; ++index) {
+    network.post_write(0, TestNetwork::make_request(1, 0, 4096));
+    while (network.get_completions(0).size() == index) {
+      ASSERT_LT(network.get_time(), 1h);
+      network.run_for(200us);
+    }
+    ASSERT_EQ(network.get_completions(0).back().status, WriteStatus::kOk) << "write " << index;
+  }
+}
+
+TEST(HostNetworkTest, DelayedPlanesBesideALossyOneTimeOutNoWrite) {
+  expect_no_timeout_beside_delayed_planes(2);
+  expect_no_timeout_beside_delayed_planes(8);
+}
+
+TEST(HostNetworkTest, AQueryLearnsOfARejectionWhoseAcksAreLost) {
+  TestNetwork network = make_host_network();
+  network.set_filter([](TestPacket& packet) {
+    const PacketHeader& header = packet.stripe.header;
+    return header.kind != PacketKind::kAck || header.ack.arrived == 0;
+  });
+  WriteRequest request = TestNetwork::make_request(1, 0, 64);
+  ++request.key;
+  network.post_write(0, request);
+
+  ASSERT_TRUE(network.run_until_idle(20s));
+  EXPECT_THAT(network.get_statuses(0), ElementsAre(WriteStatus::kInvalidKey));
+}
+
 TEST(HostNetworkTest, OnePeersPauseDoesNotDelayTheRepairsToAnother) {
   TestNetwork network({.mtu = 1392, .timeout = 5s}, 2, HostNetwork{.plane_count = 8});
   const auto complete_write = [&](NicId peer) {

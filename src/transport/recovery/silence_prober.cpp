@@ -23,6 +23,12 @@ Picoseconds compute_min_probe_interval(const Profile& profile, std::size_t silen
                                                        remaining_time / kMinRemainingProbeCount));
 }
 
+// From then on a host spends a system call for each plane, rather than miss the only one that
+// works.
+bool is_near_timeout(const Profile& profile, const ConnectionLiveness& liveness, Picoseconds now) {
+  return liveness.get_stall_time(now) > profile.config.timeout * 2 / 3;
+}
+
 // Uniform between a half and one and a half of `mean_interval`.
 Picoseconds draw_interval(NicContext& nic, Picoseconds mean_interval) {
   constexpr std::uint32_t kStepCount = 256;
@@ -79,13 +85,20 @@ std::uint32_t SilenceProber::count_probe_planes(const Profile& profile,
                                                 const ConnectionLiveness& liveness,
                                                 Picoseconds now) const {
   if (!profile.has_control_priority) {
-    return 2;
+    return is_near_timeout(profile, liveness, now) ? kMaxStripeSize : 2;
   }
   if (now - silence_end_time_ < 2 * liveness.get_backoff(now)) {
     return kMaxStripeSize;
   }
   const auto silent_count = static_cast<std::uint32_t>(timers_.get_size());
   return std::clamp(2 * kMaxStripeSize / std::max(silent_count, 1U), 2U, kMaxStripeSize);
+}
+
+PlaneMask SilenceProber::select_extra_planes(NicContext& nic, const ConnectionLiveness& liveness,
+                                             Picoseconds now) {
+  const PlaneMask planes = select_nonempty(nic.up_planes, nic.location.plane_mask);
+  return is_near_timeout(*nic.profile, liveness, now) ? planes
+                                                      : PlaneMask{1} << nic.draw_plane(planes);
 }
 
 void SilenceProber::begin_silence(NicContext& nic, ConnectionLiveness& liveness,

@@ -10,6 +10,12 @@ namespace spray::transport {
 // Probes the peers of one NIC that have stopped answering, until they answer or time out.
 class SilenceProber {
  public:
+  // The planes that a host adds to a repeated query, whatever their verdicts: with unbounded delay,
+  // a plane that answers late looks healthier than one that loses a few packets.
+  [[nodiscard]] static PlaneMask select_extra_planes(NicContext& nic,
+                                                     const ConnectionLiveness& liveness,
+                                                     Picoseconds now);
+
   enum class Outcome : std::uint8_t {
     kNone,       // The connection is active again, or has no write.
     kProbe,      // A probe is due.
