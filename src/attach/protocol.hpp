@@ -13,9 +13,9 @@
 // can be different builds, so no struct has padding and kProtocolVersion covers every layout.
 namespace spray::attach {
 
-inline constexpr std::uint32_t kProtocolVersion = 2;
-// Version 1 differs only in that it never sets ClientCommand::kHasHighPriority, and has no
-// EvidenceIncrements.
+inline constexpr std::uint32_t kProtocolVersion = 3;
+// Version 2 differs only in that it has no UploadCredit. Version 1 also has no EvidenceIncrements,
+// and never sets ClientCommand::kHasHighPriority.
 inline constexpr std::uint32_t kMinProtocolVersion = 1;
 inline constexpr NicId kAnyNic = UINT32_MAX;
 // The NIC answers this request number once it has the client.
@@ -26,10 +26,14 @@ inline constexpr std::uint64_t kAttachRequestNumber = 1;
 // A batch has at most this size, and one that ends within a write has no less. It stays in the
 // processor's cache on its way through the gateway.
 inline constexpr std::size_t kMaxBatchSize = std::size_t{256} << 10;
-// A client uploads a write only while its outstanding writes are charged less than this.
-inline constexpr std::uint64_t kClientWindowSize = std::uint64_t{4} << 30;
 inline constexpr std::size_t kMaxRegionCount = std::size_t{1} << 22;
 inline constexpr std::uint64_t kMaxOpenRequestCount = 1 << 16;  // One for each waiting thread.
+
+// A client uploads a large write only while its outstanding writes are charged less than this. The
+// gateway does not check it, because the library of 0.2.0 has no such window.
+inline constexpr std::uint64_t kClientWindowSize = std::uint64_t{4} << 30;
+// A client sends a batch only while less than this lacks an UploadCredit.
+inline constexpr std::uint64_t kUploadWindowSize = std::uint64_t{4} << 20;
 
 // A write's share of a window: its bytes, and its records at the NIC.
 inline std::uint64_t get_charged_size(std::uint64_t write_size) { return write_size + 256; }
@@ -86,6 +90,12 @@ struct WriteBatch {
   }
 };
 
+// A batch's share of kUploadWindowSize.
+inline std::uint64_t get_charged_size(const WriteBatch& batch) {
+  return get_charged_size(batch.payload.size() +
+                          batch.commands.size() * sizeof(nic::ClientCommand));
+}
+
 // The client has applied its oldest unconfirmed NicEvents for which needs_confirmation holds.
 struct Confirmation {
   template <typename Archive>
@@ -136,6 +146,12 @@ struct EvidenceIncrements {
   }
 };
 
-using GatewayMessage = std::variant<NicEvents, NicRestarted, TimeReply, EvidenceIncrements>;
+// Batches of this charged size have left the gateway, or were discarded.
+struct UploadCredit {
+  std::uint64_t size = 0;
+};
+
+using GatewayMessage =
+    std::variant<NicEvents, NicRestarted, TimeReply, EvidenceIncrements, UploadCredit>;
 
 }  // namespace spray::attach

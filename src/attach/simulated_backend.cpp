@@ -273,14 +273,16 @@ class SimulatedBackend final : public backend::Backend {
   }
 
   // One batch at a time, so that source bytes are copied no faster than the socket takes them.
+  // Within kUploadWindowSize the gateway keeps reading, so no request waits behind an upload.
   void schedule_upload() {
-    if (!writes_.has_upload() || is_upload_scheduled_) {
+    if (!writes_.has_upload() || is_upload_scheduled_ || uncredited_size_ >= kUploadWindowSize) {
       return;
     }
     network_->post_task([this] {
       Lock lock(mutex_);
       WriteBatch batch = writes_.take_batch();
       batch.restart_count = restart_count_;
+      uncredited_size_ += get_charged_size(batch);
       lock.unlock();
       is_batch_queued_ = true;
       send_message(std::move(batch));
@@ -327,6 +329,13 @@ class SimulatedBackend final : public backend::Backend {
     for (std::size_t plane = 0; plane < increments.planes.size(); ++plane) {
       plane_evidence_[plane].merge(increments.planes[plane]);
     }
+  }
+
+  void handle_body(const UploadCredit& credit) {
+    const Lock lock(mutex_);
+    SPRAY_CHECK(credit.size <= uncredited_size_);
+    uncredited_size_ -= credit.size;
+    schedule_upload();
   }
 
   void handle_body(const TimeReply& reply) {
@@ -410,6 +419,7 @@ class SimulatedBackend final : public backend::Backend {
   std::uint64_t last_request_number_ = kAttachRequestNumber;
   std::uint64_t answered_request_number_ = 0;
   std::uint64_t unconfirmed_count_ = 0;  // Of the applied NicEvents.
+  std::uint64_t uncredited_size_ = 0;    // Of the sent batches.
   std::uint32_t restart_count_ = 0;
   bool is_upload_scheduled_ = false;  // Until the socket has taken the batch.
   bool is_closing_ = false;

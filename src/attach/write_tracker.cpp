@@ -62,7 +62,9 @@ void WriteTracker::admit_writes(Peer& peer) {
         nic.admitted_peer->admitted_count != 0) {
       return;
     }
-    if (admitted_size_ >= kClientWindowSize) {
+    const std::uint64_t charged_size = get_charged_size(write.request.size);
+    if (admitted_size_ >= kClientWindowSize &&
+        peer.admitted_size + charged_size > kReservedPeerSize) {
       if (!std::exchange(peer.awaits_client_window, true)) {
         waiting_peers_.push_back(&peer);
       }
@@ -75,8 +77,8 @@ void WriteTracker::admit_writes(Peer& peer) {
       peer.admitted_priority_end = index + 1;
     }
     ++peer.admitted_count;
-    peer.admitted_size += get_charged_size(write.request.size);
-    admitted_size_ += get_charged_size(write.request.size);
+    peer.admitted_size += charged_size;
+    admitted_size_ += charged_size;
   }
 }
 

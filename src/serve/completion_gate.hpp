@@ -18,6 +18,7 @@ class CompletionGate {
     nic::ClientId sender;
     NicId sender_nic;
     nic::ClientCompletion completion;
+    bool is_flushed = false;  // By the sender's NIC. A conversion of the status leaves this.
   };
 
   // Takes an output for the receiver that needs confirmation, also after close_gate.

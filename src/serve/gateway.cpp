@@ -14,6 +14,7 @@
 #include "cluster/channel/log.hpp"
 #include "cluster/worker/clock_pacer.hpp"
 #include "serve/completion_gate.hpp"
+#include "serve/input_window.hpp"
 #include "serve/nic_allocator.hpp"
 #include "serve/output_queue.hpp"
 #include "serve/outstanding_writes.hpp"
@@ -25,8 +26,7 @@ namespace {
 using cluster::ChannelPointer;
 using CommandKind = nic::ClientCommand::Kind;
 
-// The gateway reads nothing from a client that has this much queued for its owner, or for itself.
-constexpr std::size_t kMaxQueuedInputSize = std::size_t{8} << 20;
+// The gateway reads nothing from a client that has this much queued for itself.
 constexpr std::size_t kMaxQueuedOutputSize = 4 * cluster::ClientPayload::kWindowSize;
 
 // A running client can be silent for two keepalive intervals before it is stopped, and for longer
@@ -49,24 +49,12 @@ struct Client {
   std::uint32_t restart_count = 0;
   std::uint32_t first_incarnation = nic::ClientOutput::kNoIncarnation;
   OutstandingWrites writes;
-  // Shared with the orders in the owner's channel, which can outlive the client.
-  std::shared_ptr<std::size_t> queued_input_size = std::make_shared<std::size_t>(0);
+  std::shared_ptr<InputWindow> input_window = std::make_shared<InputWindow>();
   OutputQueue outputs;
   std::uint64_t forwarded_size = 0;  // Of the payloads that still count towards the owner's window.
   CompletionGate gate;
   std::uint32_t protocol_version = attach::kMinProtocolVersion;
 };
-
-// The message counts towards `total_size` until its channel has released it.
-std::shared_ptr<const cluster::Bytes> make_counted_message(
-    cluster::Bytes message, std::shared_ptr<std::size_t> total_size) {
-  *total_size += message.size();
-  return {new cluster::Bytes(std::move(message)),
-          [total_size = std::move(total_size)](const cluster::Bytes* bytes) {
-            *total_size -= bytes->size();
-            delete bytes;
-          }};
-}
 
 class Gateway final : public cluster::ClientService {
  public:
@@ -86,6 +74,9 @@ class Gateway final : public cluster::ClientService {
     try {
       Client& client = add_client(channel, choose_nic(request));
       client.protocol_version = request.version;
+      if (request.version > 2) {
+        client.input_window->enable_credits(channel);
+      }
       reply.address = {cluster_id_, client.id, client.nic,
                        topology_.get_location(client.nic).plane_mask};
       reply.liveness = liveness_;
@@ -170,6 +161,7 @@ class Gateway final : public cluster::ClientService {
     allocator_.acquire_nic(nic);
     ++attached_count_;
     Client& client = clients_[nic] = Client{};
+    closed_flags_.push_back(false);
     client.id = ++last_client_id_;
     client.nic = nic;
     client.channel = channel;
@@ -185,8 +177,7 @@ class Gateway final : public cluster::ClientService {
            remove_client(client, CommandKind::kCrash);
          },
          [this, &client] { return_payload_window(client); }, 2 * attach::kMaxBatchSize,
-         kMaxQueuedOutputSize,
-         [&client] { return *client.queued_input_size > kMaxQueuedInputSize; }});
+         kMaxQueuedOutputSize, [&client] { return client.input_window->is_congested(); }});
     send_input(make_attach_input(client));
     return client;
   }
@@ -197,6 +188,7 @@ class Gateway final : public cluster::ClientService {
     --attached_count_;
     upload_holds_.end_hold(client.nic);
     client.has_crashed = kind == CommandKind::kCrash;
+    closed_flags_[client.id] = !client.has_crashed;
     client.region_sizes.clear();
     client.writes = {};
     client.outputs = {};
@@ -239,20 +231,26 @@ class Gateway final : public cluster::ClientService {
   }
 
   void handle_message(Client& client, attach::WriteBatch batch) {
+    const std::uint64_t credit_size = attach::get_charged_size(batch);
     if (batch.restart_count != client.restart_count) {
+      client.input_window->return_credit(credit_size);
       return;
     }
-    client.writes.add_batch(batch);
     for (const nic::ClientCommand& command : batch.commands) {
       validate_peer(client, command);
     }
+    client.writes.add_batch(batch,
+                            [this](nic::ClientId peer) -> bool { return closed_flags_[peer]; });
     if (batch.has_successor) {
       upload_holds_.extend_hold(client.nic, cluster::Clock::now());
     } else {
       upload_holds_.end_hold(client.nic);
     }
-    if (!batch.commands.empty()) {
-      send_input({client.id, client.nic, 0, std::move(batch.commands), std::move(batch.payload)});
+    if (batch.commands.empty()) {
+      client.input_window->return_credit(credit_size);
+    } else {
+      send_input({client.id, client.nic, 0, std::move(batch.commands), std::move(batch.payload)},
+                 /*forwarded_size=*/0, credit_size);
     }
   }
 
@@ -299,7 +297,9 @@ class Gateway final : public cluster::ClientService {
     std::vector<CompletionGate::Entry> entries;
     for (const auto& [client, output] : outputs) {
       for (const nic::ClientCompletion& completion : std::exchange(output->completions, {})) {
-        entries.push_back({client->id, client->nic, completion});
+        entries.push_back(
+            {client->id, client->nic, completion,
+             completion.status == static_cast<std::uint32_t>(transport::WriteStatus::kFlushed)});
       }
       forward_output(*client, std::move(*output));
     }
@@ -372,8 +372,15 @@ class Gateway final : public cluster::ClientService {
     for (const CompletionGate::Entry& entry : entries) {
       if (Client* sender = find_client(entry.sender, entry.sender_nic);
           sender != nullptr && sender->channel) {
-        sender->writes.remove_write(entry.completion.peer);
-        outputs[sender].completions.push_back(entry.completion);
+        nic::ClientCompletion& completion =
+            outputs[sender].completions.emplace_back(entry.completion);
+        // No process has the bytes of a write that follows the close, whatever the NIC reports.
+        if (sender->writes.remove_write(completion.peer) &&
+            completion.status != nic::kHostCrashedStatus) {
+          completion.status =
+              static_cast<std::uint32_t>(entry.is_flushed ? transport::WriteStatus::kFlushed
+                                                          : transport::WriteStatus::kInvalidKey);
+        }
       }
     }
     for (auto& [sender, output] : outputs) {
@@ -398,20 +405,21 @@ class Gateway final : public cluster::ClientService {
   }
 
   // Before the first epoch there is no owner; start_epoch sends what matters again.
-  void send_input(nic::ClientInput input, std::uint64_t forwarded_size = 0) {
+  void send_input(nic::ClientInput input, std::uint64_t forwarded_size = 0,
+                  std::uint64_t credit_size = 0) {
     if (owners_.empty()) {
       return;
     }
     ++input_count_;
     const std::uint32_t rank = get_owner_rank(input.nic);
-    send_order(rank, std::move(input), /*is_active=*/true, forwarded_size);
+    send_order(rank, std::move(input), /*is_active=*/true, forwarded_size, credit_size);
     if (rank != 0) {
       send_order(0, {}, /*is_active=*/true);
     }
   }
 
   void send_order(std::uint32_t rank, nic::ClientInput input, bool is_active,
-                  std::uint64_t forwarded_size = 0) {
+                  std::uint64_t forwarded_size = 0, std::uint64_t credit_size = 0) {
     const cluster::Clock::time_point now = cluster::Clock::now();
     if (is_active) {
       next_activity_time_ = now + cluster::ClockPacer::kGracePeriod / 10;
@@ -423,11 +431,12 @@ class Gateway final : public cluster::ClientService {
     const Client* const client = find_client(input.client, input.nic);
     cluster::Bytes message = cluster::encode_message<cluster::Order>(
         cluster::ClientOrder{epoch_, status, std::move(input), forwarded_size});
-    if (const ChannelPointer& owner = owners_[rank]; owner && client != nullptr) {
-      owner->send_shared_message(
-          make_counted_message(std::move(message), client->queued_input_size));
-    } else if (owner) {
-      owner->send_message(std::move(message));
+    auto shared_message =
+        client != nullptr
+            ? client->input_window->make_counted_message(std::move(message), credit_size)
+            : std::make_shared<const cluster::Bytes>(std::move(message));
+    if (const ChannelPointer& owner = owners_[rank]) {
+      owner->send_shared_message(std::move(shared_message));
     }
   }
 
@@ -438,7 +447,8 @@ class Gateway final : public cluster::ClientService {
   std::map<NicId, Client> clients_;
   std::atomic<std::size_t> attached_count_ = 0;
   nic::ClientId last_client_id_ = 0;
-  Picoseconds time_{0};  // The latest of any epoch.
+  std::vector<bool> closed_flags_{false};  // By client id: whether it has closed its endpoint.
+  Picoseconds time_{0};                    // The latest of any epoch.
 
   std::uint64_t epoch_ = 0;
   std::vector<std::uint32_t> leaf_owners_;

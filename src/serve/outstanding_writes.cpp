@@ -1,18 +1,13 @@
 #include "serve/outstanding_writes.hpp"
 
-#include <fmt/core.h>
-
 #include <utility>
 
 namespace spray::serve {
 
-void OutstandingWrites::add_batch(const attach::WriteBatch& batch) {
+void OutstandingWrites::add_batch(const attach::WriteBatch& batch,
+                                  const std::function<bool(nic::ClientId peer)>& is_closed) {
   std::uint64_t payload_size = 0;
   for (const nic::ClientCommand& command : batch.commands) {
-    if (total_charged_size_ >= attach::kClientWindowSize) {
-      throw RunError(fmt::format("its outstanding writes exceed {} bytes; update its libspray",
-                                 attach::kClientWindowSize));
-    }
     payload_size += command.payload_size;
     uploaded_size_ += command.payload_size;
     SPRAY_CHECK(uploaded_size_ <= command.size && command.size <= nic::kMaxClientWriteSize &&
@@ -23,21 +18,21 @@ void OutstandingWrites::add_batch(const attach::WriteBatch& batch) {
     } else {
       SPRAY_CHECK(command.kind == nic::ClientCommand::Kind::kPost &&
                   std::exchange(uploaded_size_, 0) == command.size);
-      charged_sizes_[command.peer].push_back(attach::get_charged_size(command.size));
-      total_charged_size_ += attach::get_charged_size(command.size);
+      closed_flags_[command.peer].push_back(is_closed(command.peer));
     }
   }
   SPRAY_CHECK(payload_size == batch.payload.size());
 }
 
-void OutstandingWrites::remove_write(nic::ClientId peer) {
-  const auto entry = charged_sizes_.find(peer);
-  SPRAY_CHECK(entry != charged_sizes_.end());
-  total_charged_size_ -= entry->second.front();
+bool OutstandingWrites::remove_write(nic::ClientId peer) {
+  const auto entry = closed_flags_.find(peer);
+  SPRAY_CHECK(entry != closed_flags_.end());
+  const bool was_closed = entry->second.front();
   entry->second.pop_front();
   if (entry->second.empty()) {
-    charged_sizes_.erase(entry);
+    closed_flags_.erase(entry);
   }
+  return was_closed;
 }
 
 }  // namespace spray::serve

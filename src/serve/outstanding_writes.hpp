@@ -2,25 +2,26 @@
 
 #include <cstdint>
 #include <deque>
+#include <functional>
 #include <map>
 
 #include "attach/protocol.hpp"
 
 namespace spray::serve {
 
-// One client's writes from their upload to their completion. It checks their sizes, which bound
-// what the cluster holds for that client.
+// One client's writes from their upload to their completion.
 class OutstandingWrites {
  public:
-  // Throws RunError if `batch` is malformed or exceeds attach::kClientWindowSize.
-  void add_batch(const attach::WriteBatch& batch);
-  // Requires an outstanding write to `peer`, and removes the oldest.
-  void remove_write(nic::ClientId peer);
+  // Throws RunError if `batch` is malformed.
+  void add_batch(const attach::WriteBatch& batch,
+                 const std::function<bool(nic::ClientId peer)>& is_closed);
+  // Requires an outstanding write to `peer`, and removes the oldest. Returns whether `peer` had
+  // closed before that write arrived.
+  [[nodiscard]] bool remove_write(nic::ClientId peer);
 
  private:
-  std::map<nic::ClientId, std::deque<std::uint64_t>> charged_sizes_;  // By peer; none is empty.
-  std::uint64_t total_charged_size_ = 0;
-  std::uint64_t uploaded_size_ = 0;  // Of an incomplete write.
+  std::map<nic::ClientId, std::deque<bool>> closed_flags_;  // By peer; none is empty.
+  std::uint64_t uploaded_size_ = 0;                         // Of an incomplete write.
 };
 
 }  // namespace spray::serve

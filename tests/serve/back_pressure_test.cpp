@@ -4,6 +4,7 @@
 
 #include <csignal>
 #include <deque>
+#include <future>
 #include <thread>
 
 #include "attach/protocol.hpp"
@@ -137,19 +138,19 @@ TEST(BackPressureTest, RollbackDiscardsPayloadsThatWaitAtOwner) {
   EXPECT_TRUE(std::ranges::equal(receiver.memory.first(new_source.size()), new_source));
 }
 
-TEST(BackPressureTest, RefusesWritesBeyondClientWindow) {
+// The library of 0.2.0 has no such window.
+TEST(BackPressureTest, AcceptsWritesBeyondClientWindow) {
   serve::OutstandingWrites writes;
+  const auto is_closed = [](nic::ClientId) { return false; };
   attach::WriteBatch batch{0, false, {}, cluster::Bytes(std::size_t{16} << 20)};
   batch.commands.push_back({.kind = nic::ClientCommand::Kind::kPost,
                             .payload_size = static_cast<std::uint32_t>(batch.payload.size()),
                             .peer = 1,
                             .size = batch.payload.size()});
   for (std::uint64_t size = 0; size < attach::kClientWindowSize; size += batch.payload.size()) {
-    writes.add_batch(batch);
+    writes.add_batch(batch, is_closed);
   }
-  writes.remove_write(1);
-  writes.add_batch(batch);
-  EXPECT_THROW(writes.add_batch(batch), RunError);
+  EXPECT_NO_THROW(writes.add_batch(batch, is_closed));
 }
 
 TEST(BackPressureTest, EndsOnlyConnectionOfOversizedMessage) {
@@ -169,6 +170,25 @@ TEST(BackPressureTest, EndsOnlyConnectionOfOversizedMessage) {
   EXPECT_TRUE(reasons.wait_for_value({}, cluster::Clock::now() + kTestTimeout));
   EXPECT_EQ(host.complete_write(make_write(host.connect_to(host), host.region.get_key(), 0, {})),
             SPRAY_WRITE_OK);
+}
+
+TEST(BackPressureTest, AnswersTimeRequestAndCloseDuringUploadToStoppedWorker) {
+  const std::vector<std::byte> source(4 * kWriteSize);
+  const ServeProcess cluster("", {"--workers=1", "--worker-timeout=3600s"});
+  std::optional<Host> host(std::in_place, 0, cluster.make_options());
+  const spray_write write = make_write(host->connect_to(*host), 0, 0, source);
+  host->region = {};  // A revocation waits for the worker.
+  cluster.pause_worker(0);
+  host->endpoint.post_write(write);
+  std::this_thread::sleep_for(500ms);  // A correct build passes with any duration.
+
+  auto result = std::async(std::launch::async, [&] {
+    std::ignore = host->endpoint.get_time();
+    host.reset();
+  });
+  EXPECT_EQ(result.wait_for(kTestTimeout), std::future_status::ready);
+  cluster.signal_worker(0, SIGCONT);
+  result.get();
 }
 
 }  // namespace

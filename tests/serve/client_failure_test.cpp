@@ -142,5 +142,14 @@ TEST_F(ClientFailureTest, FailsRegistrationThatWaitsWhenClusterEnds) {
             SPRAY_ERROR_SYSTEM);
 }
 
+TEST_F(ClientFailureTest, RejectsWritesToClosedClientWhoseNicHasSuccessor) {
+  peer_ = sender_.endpoint.connect_peer(Endpoint(cluster_.make_options("14")).get_address());
+  const Endpoint successor(cluster_.make_options("14"));
+
+  sender_.endpoint.post_writes(std::vector(2, make_write(peer_, ReceiverProcess::kKey, 0, {})));
+  EXPECT_THAT(sender_.wait_for_statuses(2),
+              testing::ElementsAre(SPRAY_WRITE_INVALID_KEY, SPRAY_WRITE_FLUSHED));
+}
+
 }  // namespace
 }  // namespace spray::test

@@ -1,5 +1,6 @@
 #include "cluster/worker/clock_pacer.hpp"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace spray::cluster {
@@ -22,6 +23,30 @@ class ClockPacerTest : public testing::Test {
   [[nodiscard]] Picoseconds compute_step(Clock::duration delay) const {
     return pacer_.compute_time_limit(kTime, true, kStart + delay) - kTime;
   }
+
+  // Runs a round in each millisecond of kRunDuration, and returns the simulated time that passes.
+  // `status` arrives once in each `period`. `state` is that of the rounds in which it arrives.
+  Picoseconds run_idle_rounds(const GatewayStatus& status, Clock::duration period,
+                              const ClockPacer::RoundState& state = {}) {
+    start_waiting({}, kNever);
+    Picoseconds time = kTime;
+    for (Clock::duration delay{0}; delay < kRunDuration; delay += 1ms) {
+      ClockPacer::RoundState round;
+      if (delay % period == 0ms) {
+        pacer_.handle_gateway_status(status, kStart + delay);
+        round = state;
+      }
+      round.is_held = round.is_held && pacer_.allows_holds();
+      const Picoseconds step = pacer_.compute_time_limit(time, true, kStart + delay) - time;
+      const bool has_waited = round.is_held || step <= 0ms;
+      time += has_waited ? 0ms : step;
+      round.time = time;
+      pacer_.handle_round(round, has_waited, kStart + delay);
+    }
+    return time - kTime;
+  }
+
+  static constexpr Clock::duration kRunDuration = 60s;
 
   ClockPacer pacer_;
 };
@@ -73,6 +98,37 @@ TEST_F(ClockPacerTest, HoldsUntilOwnersHaveAttachedClients) {
 TEST_F(ClockPacerTest, ReturnsToClientTimeAtOnceAfterRollback) {
   start_waiting({.client_time = kTime + 1min}, kNever);
   EXPECT_EQ(compute_step(0ms), 1min);
+}
+
+TEST_F(ClockPacerTest, AdvancesBesideActivityOfAnyPeriod) {
+  for (Clock::duration period = 1ms; period <= 250ms; period += 2ms) {
+    pacer_ = {};
+    EXPECT_GT(run_idle_rounds({.is_active = 1}, period), kRunDuration / 3) << period.count();
+  }
+}
+
+TEST_F(ClockPacerTest, AdvancesBesideUploadsThatOverlapWithoutEnd) {
+  EXPECT_GT(run_idle_rounds({.is_active = 1, .upload_hold = ClockPacer::kGracePeriod}, 1ms),
+            kRunDuration / 3);
+}
+
+TEST_F(ClockPacerTest, AdvancesBesideReceiverThatIsAlwaysBehind) {
+  EXPECT_GT(run_idle_rounds({.is_active = 1}, 1ms, {.open_write_count = 1, .is_held = true}),
+            kRunDuration / 3);
+}
+
+TEST_F(ClockPacerTest, GrantsNoHoldWhileClientRetriesOnCrashedHost) {
+  EXPECT_GT(run_idle_rounds({.is_active = 1, .upload_hold = ClockPacer::kGracePeriod}, 50ms,
+                            {.crashed_write_count = 1}),
+            kRunDuration * 9 / 10);
+}
+
+using KnownIssueClockPacerTest = ClockPacerTest;
+
+// journal/bug-serve-holds-stop-clock.md has the reason.
+TEST_F(KnownIssueClockPacerTest, AdvancesIdleClockBesideClientThatWritesPeriodically) {
+  const Picoseconds duration = run_idle_rounds({.is_active = 1}, 50ms, {.open_write_count = 1});
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(duration, kRunDuration / 3), "duration");
 }
 
 }  // namespace

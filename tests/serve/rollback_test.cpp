@@ -93,5 +93,13 @@ TEST_F(RollbackTest, KeepsDeadClientSilent) {
   EXPECT_EQ(complete_write(), SPRAY_WRITE_TIMEOUT);
 }
 
+TEST_F(RollbackTest, RejectsWriteToClosedClient) {
+  peer_ = sender_.endpoint.connect_peer(Endpoint(cluster_.make_options("14")).get_address());
+  ASSERT_EQ(complete_write(), SPRAY_WRITE_INVALID_KEY);
+
+  lose_worker();
+  EXPECT_EQ(complete_write(), SPRAY_WRITE_INVALID_KEY);
+}
+
 }  // namespace
 }  // namespace spray::test

@@ -1,6 +1,7 @@
 #include "attach/write_tracker.hpp"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "support/api_host.hpp"
 
@@ -32,6 +33,17 @@ class WriteTrackerTest : public testing::Test {
       }
     }
     return peers;
+  }
+
+  // Returns a peer that has no write.
+  nic::ClientId fill_client_window() {
+    nic::ClientId peer = 1;
+    for (; peer <= kClientWindowSize / source_.size(); ++peer) {
+      tracker_.add_peer(peer, peer);
+      post_write(peer, source_.size());
+    }
+    tracker_.add_peer(peer, peer);
+    return peer;
   }
 
   [[nodiscard]] std::vector<spray_write_status> list_statuses() const {
@@ -119,6 +131,25 @@ TEST_F(WriteTrackerTest, KeepsFailureAtEarlierClientFromFlushingWritesToSuccesso
   post_write(1);
   EXPECT_THAT(upload_writes(), IsEmpty());
   EXPECT_THAT(list_statuses(), ElementsAre(SPRAY_WRITE_TIMEOUT, SPRAY_WRITE_INVALID_KEY));
+}
+
+TEST_F(WriteTrackerTest, AdmitsReservedSizeOfEachPeerAtFullClientWindow) {
+  const nic::ClientId peer = fill_client_window();
+  post_write(peer, std::size_t{1} << 20);
+  post_write(peer, source_.size());
+
+  // Only an admitted write can complete.
+  EXPECT_NO_THROW(tracker_.handle_completion({peer, peer, SPRAY_WRITE_OK}));
+  EXPECT_THROW(tracker_.handle_completion({peer, peer, SPRAY_WRITE_OK}), RunError);
+}
+
+using KnownIssueWriteTrackerTest = WriteTrackerTest;
+
+TEST_F(KnownIssueWriteTrackerTest, AdmitsLargeWriteBesidePeersThatFillClientWindow) {
+  const nic::ClientId peer = fill_client_window();
+  post_write(peer, source_.size());
+  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(tracker_.handle_completion({peer, peer, SPRAY_WRITE_OK})),
+                          "handle_completion");
 }
 
 }  // namespace

@@ -23,6 +23,7 @@ void ClientSummary::merge(const ClientSummary& other) {
   open_write_count += other.open_write_count;
   crashed_write_count += other.crashed_write_count;
   holding_client_count += other.holding_client_count;
+  ignores_holds |= other.ignores_holds;
   reporter_count += other.reporter_count;
   time_limit = std::min(time_limit, other.time_limit);
   client_time = std::max(client_time, other.client_time);
@@ -117,6 +118,7 @@ ClientSummary AttachedNics::summarize_round() {
   bool announces_time = false;
   if (pacer_) {
     summary.time_limit = pacer_->compute_time_limit(report.time, is_waiting_, now);
+    summary.ignores_holds = pacer_->allows_holds() ? 0 : 1;
     summary.client_time = pacer_->get_client_time();
     if (pacer_->is_ready() && report.time != announced_time_ && now >= next_announcement_time_) {
       announces_time = true;
@@ -132,7 +134,7 @@ ClientSummary AttachedNics::summarize_round() {
 }
 
 std::optional<ClientReport> AttachedNics::finish_round(const ClientSummary& merged) {
-  const bool is_held = merged.holding_client_count != 0;
+  const bool is_held = merged.holding_client_count != 0 && merged.ignores_holds == 0;
   time_limit_ = is_held ? controller_.get_time() - Picoseconds{1} : merged.time_limit;
   client_time_ = merged.client_time;
   if (pacer_) {

@@ -20,6 +20,7 @@ struct ClientSummary {
   std::uint64_t open_write_count = 0;
   std::uint64_t crashed_write_count = 0;
   std::uint64_t holding_client_count = 0;  // The clock waits until they take their payloads.
+  std::uint64_t ignores_holds = 0;         // From rank 0: it does not wait for them.
   std::uint64_t reporter_count = 0;        // Owners that send a ClientReport for the round.
   Picoseconds time_limit = kNever;         // From rank 0.
   Picoseconds client_time{0};              // From rank 0.

@@ -1,6 +1,7 @@
 #include "cluster/worker/clock_pacer.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace spray::cluster {
 
@@ -10,7 +11,10 @@ void ClockPacer::handle_gateway_status(const GatewayStatus& status, Clock::time_
   upload_end_ = now + status.upload_hold;
   if (status.is_active != 0) {
     if (now >= activity_end_) {
-      max_grace_end_ = now + kMaxGraceDuration;
+      // Activity without a write stops the clock for no longer than it has just run.
+      const Clock::duration running_duration = now - std::max(get_grace_end(), last_hold_time_);
+      max_grace_end_ = std::max(
+          max_grace_end_, now + std::min<Clock::duration>(running_duration, kMaxGraceDuration));
     }
     activity_end_ = now + kGracePeriod;
   }
@@ -33,7 +37,20 @@ void ClockPacer::handle_round(const RoundState& state, bool has_waited, Clock::t
   }
   is_retrying_ = now < retry_end_;
   round_ = state;
+  update_hold_budget(now);
   is_ready_ |= has_gateway_status_ && !has_input_in_transit();
+}
+
+void ClockPacer::update_hold_budget(Clock::time_point now) {
+  const Clock::duration elapsed = now - std::exchange(round_end_, now);
+  hold_budget_ = std::clamp<Clock::duration>(hold_budget_ + (is_holding_ ? -elapsed : elapsed),
+                                             Clock::duration{0}, kMaxHoldBudget);
+  if (is_holding_) {
+    last_hold_time_ = now;
+  }
+  is_hold_suspended_ =
+      is_hold_suspended_ ? hold_budget_ < kGracePeriod : hold_budget_ == Clock::duration{0};
+  is_holding_ = round_.is_held || (is_ready_ && now < get_hold_end());
 }
 
 Clock::time_point ClockPacer::get_hold_end() const {
@@ -41,7 +58,8 @@ Clock::time_point ClockPacer::get_hold_end() const {
     return Clock::time_point::max();
   }
   // No write reaches a NIC before the simulation is back at the clients' time.
-  return round_.time < gateway_.client_time ? Clock::time_point::min() : upload_end_;
+  return round_.time < gateway_.client_time || !allows_holds() ? Clock::time_point::min()
+                                                               : upload_end_;
 }
 
 Picoseconds ClockPacer::get_idle_step() const {
@@ -57,8 +75,7 @@ Clock::time_point ClockPacer::get_idle_end() const {
     return Clock::time_point::min();
   }
   const Clock::time_point start =
-      has_waiting_client() ? paced_time_
-                           : std::max(paced_time_, std::min(activity_end_, max_grace_end_));
+      has_waiting_client() ? paced_time_ : std::max(paced_time_, get_grace_end());
   // The round runs the window in which the step ends.
   return start + std::chrono::ceil<Clock::duration>(step + round_.window_duration);
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "cluster/protocol/control_messages.hpp"
 
 namespace spray::cluster {
@@ -15,6 +17,8 @@ class ClockPacer {
   static constexpr Milliseconds kGracePeriod{100};
   // How long activity can prolong that wait if no write enters the fabric.
   static constexpr Milliseconds kMaxGraceDuration{1000};
+  // By how much the wall time of all holds together can exceed the wall time without a hold.
+  static constexpr Milliseconds kMaxHoldBudget{5000};
 
   // The state of all owners after a round.
   struct RoundState {
@@ -32,6 +36,8 @@ class ClockPacer {
 
   // Whether the gateway has attached its clients in this epoch.
   [[nodiscard]] bool is_ready() const { return is_ready_; }
+  // Whether an upload or a receiver may stop busy time in the next round.
+  [[nodiscard]] bool allows_holds() const { return !is_hold_suspended_ && !is_retrying_; }
   [[nodiscard]] Picoseconds get_client_time() const { return gateway_.client_time; }
   // When a RoundKind::kWait round should end, unless an order arrives first.
   [[nodiscard]] Clock::time_point get_wake_time(Clock::time_point now) const;
@@ -48,6 +54,11 @@ class ClockPacer {
   [[nodiscard]] bool has_waiting_client() const {
     return round_.open_write_count != 0 || is_retrying_;
   }
+  // Charges the wall time since the previous round.
+  void update_hold_budget(Clock::time_point now);
+  [[nodiscard]] Clock::time_point get_grace_end() const {
+    return std::min(activity_end_, max_grace_end_);
+  }
   // Not even busy time advances before this.
   [[nodiscard]] Clock::time_point get_hold_end() const;
   [[nodiscard]] Picoseconds get_idle_step() const;
@@ -63,6 +74,11 @@ class ClockPacer {
   Clock::time_point max_grace_end_;
   Clock::time_point retry_end_;  // Until then, a client is taken to wait for its host's restart.
   bool is_retrying_ = false;
+  Clock::duration hold_budget_ = kMaxHoldBudget;
+  bool is_hold_suspended_ = false;  // From an empty budget until it has kGracePeriod again.
+  bool is_holding_ = false;         // Since `round_end_`.
+  Clock::time_point round_end_;
+  Clock::time_point last_hold_time_;
   Clock::time_point paced_time_;  // Wall time up to this is spent; later time pays for idle steps.
 };
 
