@@ -124,8 +124,10 @@ void Receiver::handle_query(NicContext& nic, const PathHealth& health, const Pac
   initialize_ack(reply, header, query.stripe_id, now);
   reply.return_planes = PlaneMask{1} << member.plane;
   // The routes that carry the data may return nothing.
-  reply.status = static_cast<std::uint8_t>(
-      rejections_.find_refusal(header.source, header.sequence).value_or(WriteStatus::kOk));
+  reply.status =
+      static_cast<std::uint8_t>(
+          rejections_.find_refusal(header.source, header.sequence).value_or(WriteStatus::kOk)) &
+      0xfU;
   send_ack(nic, health, reply, query.member_count, now);
 }
 
