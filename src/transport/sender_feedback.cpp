@@ -46,8 +46,8 @@ void Sender::handle_ack(NicContext& nic, PathHealth& health, const PacketHeader&
     connection.next_plane = nic.draw_plane(
         PathHealth::get_usable_planes(connection.paths, health.get_usable_planes(nic)));
   }
-  const bool was_stalled = connection.writes.has_unacknowledged_packets() &&
-                           connection.liveness.get_stall_time(now) > nic.profile->loss_deadline;
+  const Picoseconds stall_time = connection.liveness.get_stall_time(now);
+  const bool was_idle = !connection.writes.has_unacknowledged_packets();
   const bool has_advanced = connection.writes.record_acknowledgement(header.sequence);
   // A trim that is reported too late to slow the sender could recur forever, and is no progress.
   // Nor is a packet that is refused behind a rejection, of which the sender may never learn.
@@ -66,7 +66,10 @@ void Sender::handle_ack(NicContext& nic, PathHealth& health, const PacketHeader&
       handle_announcement(nic, index, ack, now);
     }
     congestion_.record_late_arrivals(index, count_bits(ack.arrived));
-    recovery_.record_late_ack(*nic.profile, header, was_stalled, now);
+    // The packets that a slow link still holds after a step have delayed nothing.
+    if (!was_idle || !nic.profile->has_bounded_delay) {
+      recovery_.record_late_ack(*nic.profile, header, stall_time > nic.profile->loss_deadline, now);
+    }
     // On a route slower than the loss deadline, every rejection outlives its stripe's record.
     const auto status = static_cast<WriteStatus>(ack.status);
     const std::uint32_t write_index =

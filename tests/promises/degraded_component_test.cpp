@@ -95,6 +95,16 @@ TEST(DegradedComponentTest, DropsOfASlowPortDoNotStallARing) {
             1.1);
 }
 
+TEST(DegradedComponentTest, TrimmedRepeatsLengthenTheTimersOfASlowNic) {
+  // The ideal time is 1,426 us.
+  EXPECT_LE(measure_outcome(R"(
+    fabric = { hosts = 8 }
+    traffic = [{ pattern = "all-to-all", size = "2MB" }]
+    fault = [{ target = "nic", nic = 2, kind = "degrade", rate = "10Gbps" }])")
+                .completion_time,
+            1426us * 1.8);
+}
+
 // The time from each step's first post to its last completion.
 std::vector<Picoseconds> measure_step_times(std::string_view text, std::string_view fault) {
   const fuzz::RunRecord record =

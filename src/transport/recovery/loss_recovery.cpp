@@ -131,11 +131,9 @@ void LossRecovery::record_late_ack(const Profile& profile, const PacketHeader& h
     if (ack.arrived != 0 && (header.flags & HeaderFlags::kHasNewBytes) == 0) {
       rtt_.record_duplicate(profile, now);
     }
-  } else if ((ack.trimmed & ~ack.placed) != 0 ||
-             (was_stalled && (header.flags & HeaderFlags::kHasNewBytes) != 0)) {
+  } else if (ack.trimmed != 0 || (was_stalled && (header.flags & HeaderFlags::kHasNewBytes) != 0)) {
     // A deadline that expires before the ACKs come leaves the sender without round-trip samples
-    // and congestion reports, and its repeats then keep the queues full. A packet that was already
-    // placed has delayed nothing.
+    // and congestion reports, and its repeats then keep the queues full.
     rtt_.back_off(profile, now);
     stripes_.set_expiry_age(rtt_.get_query_timeout());
   }
