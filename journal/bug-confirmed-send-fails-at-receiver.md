@@ -19,10 +19,10 @@ A channel failed its receives as soon as one poll of 256 completions showed a fa
 2. Handle completions until libspray's queue is empty, with no flush in between. RMA writes have no flow control, so the count is bounded by the queue's capacity.
 3. Fail what still waits. The error entry of a matched receive has the message's tag.
 
-A placed record can still wait behind a missing earlier write, which a paused peer supplies after step 3. It is then an unexpected message, and is not lost.
+A placed record can still wait behind a missing earlier write, which a paused peer supplies after step 3. It is then an unexpected message, and is not lost: [an open bug](bug-send-succeeds-behind-lost-write.md).
 A receipt for every eager message would close that case too, but would make each send wait for the receiver's poll.
 
 ## Tests
 
-`ProviderFailureOrderTest.FillsDirectedReceiveWithMessageThatWasConfirmed`, `ProviderPeerFailureTest.FailedReceiveHasTheTagOfItsMessage`, `ProviderPlacedPayloadTest`.
-The last one replaces a test that held a grant back by not polling the sender, which the provider's thread now does; it stops the sender's process instead.
+`ProviderFailureOrderTest.FillsDirectedReceiveWithMessageThatWasConfirmed`, `ProviderPeerFailureTest.FailedReceiveHasTheTagOfItsMessage`, `ProviderProtocolTest.FailsRendezvousWhosePlacedPayloadIsNeverReceived`.
+The last one replaces a test that held a grant and a receipt back by not polling, which the provider's thread now does; it drives the sender's part directly.

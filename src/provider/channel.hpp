@@ -52,8 +52,10 @@ class Channel {
   // Frees both sides' rings once the peer agrees or has failed. A later message gets a new ring.
   void remove_peer();
 
-  // For a failure of this process or its endpoint.
-  void fail_channel() { writes_.fail_queue(SPRAY_WRITE_HOST_CRASHED); }
+  // The default `status` is for a failure of this process or its endpoint.
+  void fail_channel(spray_write_status status = SPRAY_WRITE_HOST_CRASHED) {
+    writes_.fail_queue(status);
+  }
 
   // Makes the peer's further records, payloads and replies fail. For a failure or a close.
   void revoke_regions();
@@ -62,19 +64,22 @@ class Channel {
   [[nodiscard]] bool needs_revocation() const { return has_failed() && !is_failure_handled_; }
 
   [[nodiscard]] bool has_outstanding_writes() const { return !writes_.is_empty(); }
-  [[nodiscard]] bool has_unobserved_work() const { return writes_.has_unobserved_work(); }
+  [[nodiscard]] std::size_t get_unobserved_count() const { return writes_.get_unobserved_count(); }
 
   // Whether the peer may wait for a later poll of this side: for a write that flush_writes has
-  // left, or for the report of a failure. A receipt can still fail, and then needs that report.
+  // left, for the receipt of a payload, or for the report of a failure. A receipt can still fail,
+  // and then needs that report.
   [[nodiscard]] bool needs_progress() const {
     if (has_failed()) {
       return peer_use_ != PeerUse::kRemoved && writes_.has_unreported_status();
     }
-    return has_unobserved_work() || writes_.has_deferred_entries() || ring_writer_.has_requests() ||
-           reads_.has_replies();
+    return get_unobserved_count() != 0 || writes_.has_deferred_entries() ||
+           ring_writer_.has_requests() || reads_.has_replies() || receiver_.is_waiting();
   }
 
   [[nodiscard]] spray_peer get_peer() const { return peer_; }
+  // 0 until either side has greeted.
+  [[nodiscard]] spray_key get_contact_key() const { return writes_.get_contact_key(); }
 
   // SPRAY_WRITE_OK while the peer is usable.
   [[nodiscard]] spray_write_status get_failure() const { return writes_.get_failure(); }
@@ -83,9 +88,15 @@ class Channel {
   // That takes a lost operation: a write of the protocol also fails when a peer has simply closed.
   [[nodiscard]] bool is_failed_source() const {
     const bool has_lost_operation = writes_.has_lost_transmit() || has_lost_receive_;
-    return (peer_use_ != PeerUse::kRemoved && has_peer_lost_transmit_) ||
-           (peer_use_ == PeerUse::kNamed && has_lost_operation);
+    if (peer_use_ == PeerUse::kUnnamed) {
+      return has_peer_lost_transmit_ && !has_failed_undirected_receive_;
+    }
+    return peer_use_ == PeerUse::kNamed && (has_peer_lost_transmit_ || has_lost_operation);
   }
+
+  // The application may have no address with which to remove a peer that it has never named, so
+  // such a peer is a failed source only until this call.
+  void record_failed_undirected_receive() { has_failed_undirected_receive_ = true; }
 
  private:
   enum class PeerUse : std::uint8_t { kUnnamed, kNamed, kRemoved };
@@ -111,6 +122,7 @@ class Channel {
   bool is_ring_recalled_ = false;
   bool has_lost_receive_ = false;
   bool has_peer_lost_transmit_ = false;
+  bool has_failed_undirected_receive_ = false;
   bool is_failure_handled_ = false;
   WriteQueue writes_{context_, peer_};
   RingWriter ring_writer_{writes_};

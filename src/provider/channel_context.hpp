@@ -24,6 +24,7 @@ struct ChannelContext {
   std::size_t announced_count = 0;  // Those of them that wait for a matching receive.
   std::size_t write_count = 0;      // Outstanding writes of libspray.
   bool is_closing = false;
+  int close_error = 0;  // Of the last unobserved transmit that has failed while `is_closing`.
 };
 
 }  // namespace spray::provider

@@ -35,6 +35,8 @@ class Matcher {
   [[nodiscard]] std::vector<Operation> take_receives(SourceFilter source);
   [[nodiscard]] bool has_receive(SourceFilter source) const;
 
+  [[nodiscard]] bool has_any_receive() const { return !receives_.empty(); }
+
   // Returns null if no message matches.
   [[nodiscard]] const UnexpectedMessage* find_message(const Operation& receive,
                                                       SourceFilter source) const;

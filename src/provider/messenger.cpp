@@ -1,9 +1,8 @@
 #include "provider/messenger.hpp"
 
-#include <fmt/core.h>
-
 #include <algorithm>
 
+#include "backend/options.hpp"
 #include "base/error.hpp"
 #include "provider/object.hpp"
 
@@ -15,9 +14,8 @@ constexpr std::chrono::milliseconds kLivenessPeriod{500};
 // The longest poll of a call that waits, between two checks of its condition.
 constexpr std::chrono::milliseconds kWaitPeriod{10};
 
-// A closing endpoint abandons its unobserved operations when no transmit has ended for this long.
-// It is libspray's default timeout, within which a silent peer is not considered dead.
-constexpr std::chrono::seconds kLingerTimeout{5};
+// A short timeout of libspray says nothing of how long a live peer computes between two polls.
+constexpr std::chrono::milliseconds kMinLingerTimeout{5000};
 
 // No more completions than this can precede a given one in libspray's queue: docs/api.md#limits.
 constexpr std::size_t kMaxDrainCount = std::size_t{4} * SPRAY_MAX_OUTSTANDING_WRITES;
@@ -31,6 +29,7 @@ Messenger::Messenger(const spray_options& options, CompletionList& transmit_comp
       context_{*endpoint_, transmit_completions, receive_completions},
       contact_region_(endpoint_->register_memory({})),
       progress_thread_(progress_thread),
+      linger_timeout_(std::max(backend::resolve_options(options).timeout, kMinLingerTimeout)),
       has_directed_receive_(has_directed_receive) {
   endpoint_->defer_acknowledgements();
 }
@@ -38,51 +37,64 @@ Messenger::Messenger(const spray_options& options, CompletionList& transmit_comp
 // Outstanding writes read the channels' staged bytes until the endpoint has closed, and a region
 // must be revoked before that.
 Messenger::~Messenger() {
-  const std::size_t transmit_entry_count = context_.transmit_completions.size();
-  const std::size_t receive_entry_count = context_.receive_completions.size();
-  context_.is_closing = true;
-  matcher_ = {};
-  run_operation([this] {
-    linger_before_close();
-    return 0;
-  });
   contact_region_ = {};
   writable_regions_.clear();
   for (auto& [peer, channel] : channels_) {
     channel.revoke_regions();
   }
   endpoint_.reset();
+}
+
+int Messenger::finish_operations() {
+  const std::size_t transmit_entry_count = context_.transmit_completions.size();
+  const std::size_t receive_entry_count = context_.receive_completions.size();
+  context_.is_closing = true;
+  matcher_ = {};
+  const int result = run_operation([this] {
+    linger_before_close();
+    return -context_.close_error;
+  });
   context_.transmit_completions.resize(transmit_entry_count);
   context_.receive_completions.resize(receive_entry_count);
+  return result;
 }
 
 // A channel with unobserved work keeps its regions: a rejected write would fail the peer's side,
-// which would then reject that work.
+// which would then reject that work. While a write is outstanding, libspray's timeout applies, so
+// only the rest of the time counts towards `linger_timeout_`.
 void Messenger::linger_before_close() {
   using Clock = std::chrono::steady_clock;
-  auto deadline = Clock::now() + kLingerTimeout;
-  while (true) {
-    std::size_t lingering_count = 0;
+  struct PeerWait {
+    std::size_t unobserved_count = 0;
+    Clock::duration idle_time{};  // Since `unobserved_count` last reached a new minimum.
+  };
+  std::unordered_map<spray_peer, PeerWait> waits;
+  for (Clock::duration poll_time{};;) {
+    bool is_lingering = false;
     for (auto& [peer, channel] : channels_) {
-      if (channel.has_unobserved_work()) {
-        ++lingering_count;
-      } else {
+      const std::size_t count = channel.get_unobserved_count();
+      if (count == 0) {
         channel.revoke_regions();
+        continue;
+      }
+      is_lingering = true;
+      PeerWait& wait = waits.try_emplace(peer, PeerWait{count}).first->second;
+      if (count < wait.unobserved_count) {
+        wait = {count};
+      } else if (!channel.has_outstanding_writes()) {
+        wait.idle_time += poll_time;
+      }
+      if (wait.idle_time >= linger_timeout_) {
+        channel.fail_channel(SPRAY_WRITE_TIMEOUT);
+        schedule_channel(channel);
       }
     }
-    if (lingering_count == 0) {
+    if (!is_lingering) {
       return;
     }
-    if (Clock::now() >= deadline) {
-      throw RunError(fmt::format(
-          "fi_close discards operations without a completion: {} peers have taken none for {} s",
-          lingering_count, kLingerTimeout.count()));
-    }
-    const std::size_t previous_count = context_.transmit_count;
+    const auto start_time = Clock::now();
     poll_endpoint(kWaitPeriod);
-    if (context_.transmit_count < previous_count) {
-      deadline = Clock::now() + kLingerTimeout;
-    }
+    poll_time = Clock::now() - start_time;
   }
 }
 
@@ -155,6 +167,7 @@ void Messenger::post_receive(const Operation& receive, const Name* source) {
   } else {
     matcher_.add_receive(receive, filter);
   }
+  progress_thread_.request_poll();
 }
 
 void Messenger::peek_message(const Operation& receive, const Name* source, std::uint64_t flags) {
@@ -163,11 +176,17 @@ void Messenger::peek_message(const Operation& receive, const Name* source, std::
     throw InputError("the context of FI_PEEK | FI_CLAIM is null or has already claimed a message");
   }
   // A queue that has an entry makes no progress when it is read, and every peek adds one.
-  make_progress();
+  if (!endpoint_failure_) {
+    run_operation([this] { return static_cast<int>(make_progress()); });
+  }
   const SourceFilter filter = make_filter(source);
   const UnexpectedMessage* match = matcher_.find_message(receive, filter);
   if (match == nullptr) {
-    const spray_write_status failure = find_source_failure(filter);
+    if (endpoint_failure_) {
+      std::rethrow_exception(endpoint_failure_);
+    }
+    const spray_write_status failure =
+        filter ? channels_.at(*filter).get_failure() : take_undirected_failure();
     context_.receive_completions.push_back(failure == SPRAY_WRITE_OK
                                                ? make_entry(receive, FI_ENOMSG)
                                                : make_status_entry(receive, failure));
@@ -223,11 +242,29 @@ Channel& Messenger::get_channel(spray_peer peer) {
   return channel;
 }
 
+// A failed endpoint resolves no address, but holds the messages of the peers that have greeted it.
+// A greeting has the random contact key of the peer's name.
+spray_peer Messenger::connect_peer(const Name& name) {
+  try {
+    return endpoint_->connect_peer(name.expand_address());
+  } catch (const Error&) {
+    drain_completions();
+    flush_channels();
+    const auto has_key = [&](const auto& entry) {
+      return entry.second.get_contact_key() == name.get_contact_key();
+    };
+    if (!endpoint_failure_ || std::ranges::count_if(channels_, has_key) != 1) {
+      throw;
+    }
+    return std::ranges::find_if(channels_, has_key)->first;
+  }
+}
+
 Channel& Messenger::connect_channel(const Name& name) {
   if (const auto entry = peers_.find(name); entry != peers_.end()) {
     return get_channel(entry->second);
   }
-  const spray_peer peer = endpoint_->connect_peer(name.expand_address());
+  const spray_peer peer = connect_peer(name);
   // That call has cleared the peer's error state. If the peer has opened the channel, a write may
   // have failed already, and the channel must learn of it before it posts past the gap.
   if (get_channel(peer).has_outstanding_writes()) {
@@ -249,11 +286,17 @@ SourceFilter Messenger::make_filter(const Name* source) {
   return source == nullptr ? SourceFilter{} : open_channel(*source).get_peer();
 }
 
-spray_write_status Messenger::find_source_failure(SourceFilter source) const {
-  if (!source && has_directed_receive_ && !failed_sources_.empty()) {
-    source = *failed_sources_.begin();
+spray_write_status Messenger::take_undirected_failure() {
+  if (!has_directed_receive_ || failed_sources_.empty()) {
+    return SPRAY_WRITE_OK;
   }
-  return source ? channels_.at(*source).get_failure() : SPRAY_WRITE_OK;
+  const spray_write_status failure = channels_.at(*failed_sources_.begin()).get_failure();
+  std::erase_if(failed_sources_, [this](spray_peer peer) {
+    Channel& channel = channels_.at(peer);
+    channel.record_failed_undirected_receive();
+    return !channel.is_failed_source();
+  });
+  return failure;
 }
 
 void Messenger::flush_channels() {
@@ -275,7 +318,9 @@ void Messenger::flush_channels() {
     std::erase_if(unflushed_channels_,
                   [](const Channel* channel) { return !channel->needs_revocation(); });
   }
-  if (const spray_write_status failure = find_source_failure({}); failure != SPRAY_WRITE_OK) {
+  const spray_write_status failure =
+      matcher_.has_receive({}) ? take_undirected_failure() : SPRAY_WRITE_OK;
+  if (failure != SPRAY_WRITE_OK) {
     for (const Operation& receive : matcher_.take_receives({})) {
       context_.receive_completions.push_back(make_status_entry(receive, failure));
     }

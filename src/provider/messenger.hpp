@@ -23,9 +23,12 @@ class Messenger {
             bool has_directed_receive);
   Messenger(const Messenger&) = delete;
   Messenger& operator=(const Messenger&) = delete;
-  // Discards the outstanding operations, with no completions. It first lingers for the unobserved
-  // ones, since the application cannot know when they end.
   ~Messenger();
+
+  // The last call before the destructor. Discards the outstanding operations, with no completions.
+  // It first lingers for the unobserved ones, since the application cannot know when they end.
+  // Returns the negative libfabric code of one that has failed meanwhile, or 0.
+  [[nodiscard]] int finish_operations();
 
   [[nodiscard]] Name get_name() const;
 
@@ -58,15 +61,19 @@ class Messenger {
   // Returns whether there was a completion. Throws Error if libspray's endpoint has failed.
   bool make_progress() { return poll_endpoint({}); }
 
-  // Whether a transmit, or an answer that a peer waits for, may depend on make_progress.
+  // Whether an operation, or an answer that a peer waits for, may depend on make_progress. For a
+  // posted receive, that is the ring, the credit or the grant that its sender needs.
   [[nodiscard]] bool needs_progress() const {
-    return !endpoint_failure_ && (context_.transmit_count != 0 || !pending_channels_.empty());
+    return !endpoint_failure_ && (context_.transmit_count != 0 || matcher_.has_any_receive() ||
+                                  !pending_channels_.empty() || !unflushed_channels_.empty());
   }
 
  private:
   struct NameHash {
     std::size_t operator()(const Name& name) const { return name.get_contact_key(); }
   };
+
+  spray_peer connect_peer(const Name& name);
 
   // These also schedule the channel for flush_channels.
   void schedule_channel(Channel& channel);
@@ -76,8 +83,9 @@ class Messenger {
   Channel& open_channel(const Name& name);
 
   SourceFilter make_filter(const Name* source);
-  // Returns the status with which an unmatched receive from `source` fails, or SPRAY_WRITE_OK.
-  [[nodiscard]] spray_write_status find_source_failure(SourceFilter source) const;
+  // Returns the status with which the caller must fail its unmatched receives from any source, or
+  // SPRAY_WRITE_OK.
+  [[nodiscard]] spray_write_status take_undirected_failure();
   void flush_channels();
   void flush_channel(Channel& channel);
   // Returns the number of completions. An error of libspray sets `endpoint_failure_`, and fails
@@ -99,6 +107,7 @@ class Messenger {
   std::vector<Channel*> unflushed_channels_;  // May have duplicates.
   std::set<spray_peer> pending_channels_;     // Those for which Channel::needs_progress holds.
   ProgressThread& progress_thread_;
+  std::chrono::milliseconds linger_timeout_;
   std::exception_ptr endpoint_failure_;
   bool has_deferred_acknowledgements_ = false;
   bool has_directed_receive_;

@@ -8,7 +8,7 @@
 
 namespace spray::provider {
 
-// Polls in place of an application that has stopped polling, so that a posted transmit needs no
+// Polls in place of an application that has stopped polling, so that a posted operation needs no
 // later call. It sleeps while no poll is requested.
 class ProgressThread {
  public:

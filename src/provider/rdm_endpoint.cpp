@@ -5,6 +5,7 @@
 
 #include <cstdlib>
 #include <limits>
+#include <memory>
 #include <system_error>
 
 namespace spray::provider {
@@ -38,8 +39,8 @@ SourceAddress read_source_address(const fi_info& info) {
 
 }  // namespace
 
-const fi_ops RdmEndpoint::kOperations = {sizeof(fi_ops), close_object, bind_object, run_command,
-                                         kUnsupported,   nullptr,      kUnsupported};
+const fi_ops RdmEndpoint::kOperations = {sizeof(fi_ops), close_endpoint, bind_object, run_command,
+                                         kUnsupported,   nullptr,        kUnsupported};
 
 int RdmEndpoint::open_endpoint(fid_domain* domain, fi_info* info, fid_ep** output, void* context) {
   if (info == nullptr || info->ep_attr == nullptr || info->ep_attr->type != FI_EP_RDM) {
@@ -73,12 +74,17 @@ RdmEndpoint::RdmEndpoint(Domain& domain, const fi_info& info, void* context)
   receive_.default_flags = info.rx_attr == nullptr ? 0 : info.rx_attr->op_flags;
 }
 
-RdmEndpoint::~RdmEndpoint() {
-  if (messenger_) {
-    const auto lock = domain_->lock_objects();
-    domain_->remove_messenger(*messenger_);
-    messenger_.reset();
+// No other object refers to an endpoint, so it closes whatever the result is.
+int RdmEndpoint::close_endpoint(::fid* handle) {
+  const std::unique_ptr<RdmEndpoint> endpoint(&convert_handle(handle));
+  if (!endpoint->messenger_) {
+    return FI_SUCCESS;
   }
+  const auto lock = endpoint->domain_->lock_objects();
+  endpoint->domain_->remove_messenger(*endpoint->messenger_);
+  const int result = endpoint->messenger_->finish_operations();
+  endpoint->messenger_.reset();
+  return result;
 }
 
 int RdmEndpoint::Direction::bind_queue(CompletionQueue& new_queue, std::uint64_t flags) {

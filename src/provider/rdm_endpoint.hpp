@@ -22,7 +22,6 @@ class RdmEndpoint : public Object<RdmEndpoint, fid_ep> {
   static int open_endpoint(fid_domain* domain, fi_info* info, fid_ep** output, void* context);
 
   RdmEndpoint(Domain& domain, const fi_info& info, void* context);
-  ~RdmEndpoint();
 
   // Every data transfer call reduces to one of these. `kind` has the flags of its completion, such
   // as FI_TAGGED | FI_SEND. Only RMA has a `target`.
@@ -44,6 +43,7 @@ class RdmEndpoint : public Object<RdmEndpoint, fid_ep> {
                                                           std::uint64_t flags) const;
   };
 
+  static int close_endpoint(::fid* handle);
   static int bind_object(::fid* handle, ::fid* target, std::uint64_t flags);
   static int run_command(::fid* handle, int command, void* argument);
   static int copy_name(::fid* handle, void* output, std::size_t* size);

@@ -77,6 +77,9 @@ void WriteQueue::finish_transmit(const Operation& operation, spray_write_status 
   if (status != SPRAY_WRITE_OK || operation.reports_success) {
     context_.transmit_completions.push_back(make_status_entry(operation, status));
   }
+  if (status != SPRAY_WRITE_OK && context_.is_closing && operation.is_unobserved()) {
+    context_.close_error = context_.transmit_completions.back().err;
+  }
 }
 
 // libspray delays a write by a round trip if it overlaps an outstanding one, unless it repeats the

@@ -40,6 +40,7 @@ class WriteQueue {
 
   // The peer's empty region, to which notifications go. It must be set before any is appended.
   void set_contact_key(spray_key key) { contact_key_ = key; }
+  [[nodiscard]] spray_key get_contact_key() const { return contact_key_; }
   [[nodiscard]] bool has_contact_key() const { return contact_key_ != 0; }
 
   // The result is valid until flush_entries.
@@ -97,8 +98,8 @@ class WriteQueue {
   [[nodiscard]] bool is_empty() const { return entries_.empty(); }
   [[nodiscard]] bool has_deferred_entries() const { return !deferred_entries_.empty(); }
 
-  // Whether a receipt or a transmit is outstanding for which the application cannot wait.
-  [[nodiscard]] bool has_unobserved_work() const { return unobserved_count_ != 0; }
+  // The outstanding receipts and transmits for which the application cannot wait.
+  [[nodiscard]] std::size_t get_unobserved_count() const { return unobserved_count_; }
 
   // SPRAY_WRITE_OK while the peer is usable.
   [[nodiscard]] spray_write_status get_failure() const { return failure_; }

@@ -86,9 +86,9 @@ std::vector<std::byte> FabricNode::get_name() const {
   return name;
 }
 
-void FabricNode::close_endpoint() {
+void FabricNode::close_endpoint(int expected_result) {
   if (endpoint != nullptr) {
-    EXPECT_EQ(fi_close(&std::exchange(endpoint, nullptr)->fid), 0);
+    EXPECT_EQ(fi_close(&std::exchange(endpoint, nullptr)->fid), expected_result);
   }
 }
 

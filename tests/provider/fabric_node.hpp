@@ -54,7 +54,7 @@ class FabricNode {
   void poll_queue();
 
   [[nodiscard]] std::vector<std::byte> get_name() const;
-  void close_endpoint();
+  void close_endpoint(int expected_result = 0);
 
   fid_fabric* fabric = nullptr;
   fid_domain* domain = nullptr;

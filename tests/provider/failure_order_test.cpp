@@ -91,11 +91,15 @@ TEST_F(ProviderFailureOrderTest, FillsDirectedReceiveWithMessageThatWasConfirmed
   PeerSide& side = *process.side;
   complete_first_receive(side);
   time_out_write(process, [&] {
-    side.post_receive(side.memory, side.peer);
+    // An empty peek causes a liveness check too, but no poll of the provider's thread.
+    const fi_msg_tagged peek{nullptr, nullptr, 0, side.peer, 0, 0, &side, 0};
+    fi_trecvmsg(side.node.endpoint, &peek, FI_PEEK);
     std::this_thread::sleep_for(600ms);  // The next poll checks the peer's liveness.
     side.node.poll_queue();
   });
   ASSERT_EQ(side.control.receive_value<int>(), 0);
+  side.post_receive(side.memory, side.peer);
+  ASSERT_EQ(side.node.wait_for_entry().err, FI_ENOMSG);
 
   EXPECT_EQ(count_successes(side, kOperationCount + 1), kOperationCount + 1);
 }
@@ -121,6 +125,52 @@ TEST_F(ProviderFailureOrderTest, ReportsLostInjectWithoutLaterCall) {
   side.control.send_value(0);
 
   EXPECT_EQ(side.control.receive_value<int>(), FI_ETIMEDOUT);
+}
+
+TEST_F(ProviderFailureOrderTest, CloseReportsInjectThatTimesOut) {
+  PeerProcess process(complete_first_receive);
+  PeerSide& side = *process.side;
+  complete_first_send(side);
+  process.child->pause_process();
+  ASSERT_EQ(fi_inject(side.node.endpoint, "", 0, side.peer), 0);
+
+  side.node.close_endpoint(-FI_ETIMEDOUT);
+  side.node.poll_queue();
+  EXPECT_TRUE(side.node.entries.empty());
+}
+
+TEST_F(ProviderFailureOrderTest, SlowCloseWaitsForTheTimeoutOfTheEndpoint) {
+  setenv("SPRAY_TIMEOUT_MS", "60000", 1);
+  FabricNode sender(find_info(*make_hints()), FI_SELECTIVE_COMPLETION);
+  sender.is_polled = false;
+  FabricNode receiver;
+  ASSERT_EQ(fi_send(sender.endpoint, "", 0, nullptr, sender.insert_peer(receiver), nullptr), 0);
+  const std::jthread closing_thread([&] { sender.close_endpoint(); });
+  std::this_thread::sleep_for(6s);  // Above the default timeout.
+
+  ASSERT_EQ(fi_recv(receiver.endpoint, nullptr, 0, nullptr, FI_ADDR_UNSPEC, nullptr), 0);
+  EXPECT_EQ(receiver.wait_for_entry().err, 0);
+}
+
+TEST_F(ProviderFailureOrderTest, UnnamedPeerFailsReceivesFromAnySourceOnce) {
+  PeerProcess process([](PeerSide& side) {
+    side.wait_for_other_side();
+    const fi_msg_tagged message{nullptr, nullptr, 0, FI_ADDR_UNSPEC, 0, 0, &side, 0};
+    for (const std::uint64_t flags : {std::uint64_t{0}, std::uint64_t{FI_PEEK}}) {
+      fi_trecvmsg(side.node.endpoint, &message, flags);
+      side.control.send_value(side.node.wait_for_entry().err);
+    }
+  });
+  PeerSide& side = *process.side;
+  side.control.receive_value<int>();
+  process.child->pause_process();
+  side.post_send({});
+  ASSERT_EQ(side.node.wait_for_entry().err, FI_ETIMEDOUT);
+  process.child->resume_process();
+  side.control.send_value(0);
+
+  EXPECT_EQ(side.poll_for_value(), FI_ETIMEDOUT);
+  EXPECT_EQ(side.poll_for_value(), FI_ENOMSG);
 }
 
 enum class FirstUse : std::uint8_t { kWrite, kDirectedReceive, kRemoval };

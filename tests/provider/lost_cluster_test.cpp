@@ -66,15 +66,38 @@ TEST_F(ProviderLostClusterTest, DeliversConfirmedMessageBehindAnnouncement) {
   side.post_receive({});
   side.node.wait_for_entry();
   side.node.is_polled = false;
-  side.post_receive({});
-  side.post_receive({});
   side.wait_for_other_side();
   ASSERT_EQ(side.control.receive_value<int>(), 0);
   end_cluster(side.node);
+  side.post_receive({});
+  side.post_receive({});
 
   const std::vector entries = read_remaining_entries(side.node);
   ASSERT_EQ(entries.size(), 2);
   EXPECT_EQ(entries[0].err, FI_EIO);
+  EXPECT_EQ(entries[1].err, 0);
+}
+
+TEST_F(ProviderLostClusterTest, FindsConfirmedMessageWithPeekAndFirstDirectedReceive) {
+  PeerProcess process([](PeerSide& side) {
+    const fi_msg_tagged message{nullptr, nullptr, 0, side.peer, 7, 0, &side, 0};
+    fi_tsendmsg(side.node.endpoint, &message, FI_DELIVERY_COMPLETE);
+    side.control.send_value(side.node.wait_for_entry().err);
+    pause();
+  });
+  PeerSide& side = *process.side;
+  ASSERT_EQ(side.poll_for_value(), 0);
+  side.node.is_polled = false;
+  end_cluster(side.node);
+
+  fi_msg_tagged message{nullptr, nullptr, 0, FI_ADDR_UNSPEC, 7, 0, &side, 0};
+  EXPECT_EQ(fi_trecvmsg(side.node.endpoint, &message, FI_PEEK), 0);
+  message.addr = side.peer;
+  EXPECT_EQ(fi_trecvmsg(side.node.endpoint, &message, 0), 0);
+  EXPECT_EQ(fi_trecvmsg(side.node.endpoint, &message, FI_PEEK), -FI_EIO);
+  const std::vector entries = read_remaining_entries(side.node);
+  ASSERT_EQ(entries.size(), 2);
+  EXPECT_EQ(entries[0].err, 0);
   EXPECT_EQ(entries[1].err, 0);
 }
 

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "provider/peer_process.hpp"
+#include "provider/fabric_node.hpp"
 
 namespace spray::test {
 namespace {
@@ -149,45 +149,6 @@ TEST_F(ProviderPeerFailureTest, RemovalFromAnotherAddressVectorLeavesTheFailure)
   EXPECT_EQ(fi_close(&other_vector->fid), 0);
 
   EXPECT_EQ(complete_receive(node_, FI_ADDR_UNSPEC, FI_PEEK), FI_ETIMEDOUT);
-}
-
-// The receiver's side can fail, and end the receive with an error, until it polls the payload.
-// The sender is stopped while the receiver polls, since its thread would answer the grant at once.
-TEST(ProviderPlacedPayloadTest, FailsRendezvousWhosePlacedPayloadIsNeverReceived) {
-  setenv("SPRAY_TIMEOUT_MS", "2000", 1);
-  const std::vector<std::byte> source = generate_bytes(200'000, 4);
-  std::vector<std::byte> destination(source.size());
-  // The connection is ordered, so every earlier write is placed when an eager send has succeeded.
-  const auto complete_eager_send = [](PeerSide& side) {
-    side.post_send({});
-    const fi_cq_err_entry entry = side.node.wait_for_entry();
-    SPRAY_CHECK(entry.err == 0 && entry.op_context == nullptr);
-  };
-  PeerProcess process([&](PeerSide& sender) {
-    sender.post_send(source);
-    complete_eager_send(sender);
-    sender.control.send_value(0);
-    sender.poll_for_value();
-    // The grant precedes the first acknowledgement, and the payload the next send.
-    for (int index = 0; index < 3; ++index) {
-      complete_eager_send(sender);
-    }
-    sender.control.send_value(0);
-    const fi_cq_err_entry entry = sender.node.wait_for_entry();
-    sender.control.send_value(entry.op_context == source.data() ? entry.err : -1);
-  });
-  PeerSide& receiver = *process.side;
-  receiver.poll_for_value();
-  complete_eager_send(receiver);  // It requests the ring for the grant.
-  process.child->pause_process();
-  receiver.post_receive(destination);
-  receiver.node.poll_queue();
-  process.child->resume_process();
-  receiver.wait_for_other_side();
-  receiver.node.close_endpoint();
-
-  EXPECT_TRUE(destination == source);
-  EXPECT_EQ(receiver.control.receive_value<int>(), FI_ETIMEDOUT);
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
-// Posted operations that must end without a later call of their sender, and the close.
+// Posted operations that must end without a later call, and the close.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <thread>
@@ -72,6 +73,35 @@ TEST_F(ProviderProgressTest, SendBehindRejectedWriteNeedsNoLaterCall) {
             0);
   post_send(100);
   expect_message(100);
+
+  sender_.is_polled = true;
+  EXPECT_EQ(sender_.wait_for_entry().err, FI_EINVAL);
+}
+
+// The messages need a ring, and then credit.
+TEST_F(ProviderProgressTest, PostedReceivesNeedNoLaterCall) {
+  constexpr std::size_t kSize = provider::kMaxInjectSize;
+  constexpr std::size_t kCount = 2 * provider::kMaxRingSize / kSize;
+  receiver_.is_polled = false;
+  for (std::size_t index = 0; index < kCount; ++index) {
+    post_receive();
+  }
+  for (std::size_t index = 0; index < kCount; ++index) {
+    ASSERT_EQ(FabricNode::retry_post(
+                  [&] { return fi_inject(sender_.endpoint, source_.data(), kSize, address_); }),
+              0);
+  }
+  sender_.close_endpoint();
+}
+
+TEST_F(ProviderProgressTest, ReceiveOfAnnouncedMessageNeedsNoLaterCall) {
+  post_send(kLargeSize);
+  post_send(0, FI_DELIVERY_COMPLETE);
+  ASSERT_EQ(sender_.wait_for_entry().err, 0);  // The receiver has buffered the announcement.
+  receiver_.is_polled = false;
+  post_receive();
+
+  EXPECT_EQ(sender_.wait_for_entry().err, 0);
 }
 
 TEST_F(ProviderProgressTest, InjectedMessagesBeyondTheBufferLimitOutliveTheirSender) {
@@ -100,6 +130,13 @@ TEST_F(ProviderProgressTest, CloseWaitsForSendWithoutCompletion) {
   std::this_thread::sleep_for(1s);  // The receiver computes.
 
   expect_message(100);
+}
+
+TEST_F(ProviderProgressTest, SlowCloseReportsSendThatThePeerNeverTakes) {
+  FabricNode client(find_info(*make_hints()), FI_SELECTIVE_COMPLETION);
+  ASSERT_EQ(fi_send(client.endpoint, "", 0, nullptr, client.insert_peer(receiver_), nullptr), 0);
+
+  client.close_endpoint(-FI_ETIMEDOUT);
 }
 
 TEST_F(ProviderProgressTest, ClosingEndpointConfirmsNoDelivery) {
@@ -141,6 +178,32 @@ TEST_F(ProviderProgressTest, UnmatchedOperationsBeyondTheQueueSizeBlockNoOther) 
             }),
             0);
   EXPECT_EQ(sender_.wait_for_entry().flags, FI_RMA | FI_WRITE);
+}
+
+class KnownIssueProviderMemoryTest : public ProviderProgressTest {};
+
+TEST_F(KnownIssueProviderMemoryTest, BuffersInjectedMessagesOnlyUpToTheLimit) {
+  constexpr std::size_t kSize = provider::kMaxInjectSize;
+  constexpr std::size_t kCount = 2 * provider::kMaxBufferedSize / kSize;
+  for (std::size_t index = 0; index < kCount; ++index) {
+    ASSERT_EQ(FabricNode::retry_post(
+                  [&] { return fi_inject(sender_.endpoint, source_.data(), kSize, address_); }),
+              0);
+  }
+  const std::uint64_t key = receiver_.register_memory({});
+  ASSERT_EQ(fi_inject_writedata(sender_.endpoint, "", 0, 0, address_, 0, key), 0);
+  ASSERT_EQ(receiver_.wait_for_entry().err, 0);  // The receiver has processed every message.
+  for (std::size_t index = 0; index < kCount; ++index) {
+    post_receive();
+  }
+
+  // A queue that has entries makes no progress, so it holds the messages that were buffered.
+  std::vector<fi_cq_tagged_entry> entries(kCount);
+  const ssize_t buffered_count = fi_cq_read(receiver_.queue, entries.data(), entries.size());
+  ASSERT_GT(buffered_count, 0);
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_LE(static_cast<std::size_t>(buffered_count) * kSize, provider::kMaxBufferedSize),
+      "kMaxBufferedSize");
 }
 
 }  // namespace

@@ -67,6 +67,27 @@ TEST_F(ProviderProtocolTest, RingTellsAnUnconsumedRecordFromStaleBytes) {
   }
 }
 
+// The receiver's side can fail, and end the receive with an error, until it polls the payload.
+TEST_F(ProviderProtocolTest, FailsRendezvousWhosePlacedPayloadIsNeverReceived) {
+  std::vector<std::byte> source = test::generate_bytes(200'000, 4);
+  std::vector<std::byte> destination(source.size());
+  const Region region = endpoint_.register_memory(destination);
+  MessageSender sender(context_, writes_, writer_);
+  const Operation send{.buffer = source};
+  ASSERT_TRUE(sender.post_send(send));
+  writes_.begin_transmit(send);
+  sender.handle_grant({.id = 1, .size = source.size(), .destination_key = region.get_key()});
+  sender.flush_sends();
+  complete_writes();
+  sender.flush_sends();
+  EXPECT_TRUE(destination == source);
+  EXPECT_TRUE(completions_.empty());
+
+  sender.fail_sends(SPRAY_WRITE_TIMEOUT);
+  ASSERT_EQ(completions_.size(), 1);
+  EXPECT_EQ(completions_[0].err, FI_ETIMEDOUT);
+}
+
 TEST_F(ProviderProtocolTest, LateReceiptOfFailedSendConfirmsNoOther) {
   MessageSender sender(context_, writes_, writer_);
   for (const CompletionLevel level : {CompletionLevel::kDelivery, CompletionLevel::kMatch}) {

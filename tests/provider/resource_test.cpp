@@ -91,7 +91,6 @@ TEST_F(ProviderResourceTest, CloseDiscardsOperationsToDeadPeer) {
   const fi_addr_t address = node.insert_peer(peer);
   transfer_value(node, address, peer, 1);
   peer.close_endpoint();
-  ASSERT_EQ(fi_inject(node.endpoint, "", 1, address), 0);
   ASSERT_EQ(fi_send(node.endpoint, "", 1, nullptr, address, nullptr), 0);
 
   node.close_endpoint();

@@ -1,0 +1,78 @@
+// Losses of chosen packets, in a network namespace of the test's own.
+
+#include <fcntl.h>
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+#include <sched.h>
+
+#include <thread>
+
+#include "provider/fabric_node.hpp"
+#include "socket/file_descriptor.hpp"
+
+namespace spray::test {
+namespace {
+
+using namespace std::chrono_literals;
+
+class KnownIssueProviderLossTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    if (std::getenv("SPRAY_CLUSTER") != nullptr || unshare(CLONE_NEWNET) != 0) {
+      GTEST_SKIP() << "needs UDP and the permission to create a network namespace";
+    }
+    if (!run_command("ip link set lo up && nft add table ip faults && "
+                     "nft add chain ip faults input '{ type filter hook input priority 0; }'")) {
+      GTEST_SKIP() << "needs ip and nft";
+    }
+  }
+  void TearDown() override {
+    setns(outer_namespace_.get_value(), CLONE_NEWNET);
+    unsetenv("SPRAY_TIMEOUT_MS");
+  }
+
+  static bool run_command(const char* command) { return std::system(command) == 0; }
+
+  static InfoPointer find_info_with_timeout(const char* timeout_ms) {
+    setenv("SPRAY_TIMEOUT_MS", timeout_ms, 1);
+    return find_info(*make_hints(FI_MSG | FI_RMA | FI_DIRECTED_RECV));
+  }
+
+  FileDescriptor outer_namespace_{open("/proc/self/ns/net", O_RDONLY | O_CLOEXEC), "open"};
+};
+
+// The message is placed, but its notification waits for the lost write until the receive has
+// failed.
+TEST_F(KnownIssueProviderLossTest, SlowSendBehindLostWriteFailsWithItsReceive) {
+  FabricNode sender(find_info_with_timeout("50000"));
+  FabricNode receiver(find_info_with_timeout("2000"));
+  const fi_addr_t destination = sender.insert_peer(receiver);
+  const fi_addr_t source = receiver.insert_peer(sender);
+  const std::vector<std::byte> bytes(1000);
+  std::vector<std::byte> memory(bytes.size());
+  const std::uint64_t key = receiver.register_memory(memory);
+  ASSERT_EQ(fi_recv(receiver.endpoint, nullptr, 0, nullptr, source, nullptr), 0);
+  ASSERT_EQ(fi_send(sender.endpoint, nullptr, 0, nullptr, destination, nullptr), 0);
+  ASSERT_EQ(sender.wait_for_entry().err, 0);
+  ASSERT_EQ(receiver.wait_for_entry().err, 0);
+
+  // The limit is below the smallest fragment that libspray falls back to.
+  ASSERT_TRUE(run_command("nft add rule ip faults input meta length '>' 200 drop"));
+  ASSERT_EQ(
+      fi_write(sender.endpoint, bytes.data(), bytes.size(), nullptr, destination, 0, key, nullptr),
+      0);
+  ASSERT_EQ(fi_send(sender.endpoint, nullptr, 0, nullptr, destination, nullptr), 0);
+  std::this_thread::sleep_for(1s);
+  ASSERT_TRUE(run_command("nft add rule ip faults input drop"));
+  ASSERT_EQ(fi_recv(receiver.endpoint, nullptr, 0, nullptr, source, nullptr), 0);
+  ASSERT_EQ(receiver.wait_for_entry().err, FI_ETIMEDOUT);
+  ASSERT_TRUE(run_command("nft flush chain ip faults input"));
+
+  sender.wait_for_entry();
+  const fi_cq_err_entry send = sender.wait_for_entry();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(send.err, FI_ETIMEDOUT), "send.err");
+  receiver.close_regions();
+}
+
+}  // namespace
+}  // namespace spray::test
