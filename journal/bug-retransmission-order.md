@@ -16,6 +16,8 @@ behind hundreds of the second's, which are repeated at 1/512 of the line rate.
 Lost stripes are in `SequenceHeap`, a pairing heap linked through their records. A sorted list would be quadratic in a window of 32,768 one-packet stripes.
 The script gives 1.24 to 1.25. `compare.py` meets 124 of 124 targets.
 
+A first write of 4 KiB or less still takes 3 to 11 times its own fair share in the first step on most fabrics, since the large writes' first bursts fill the link. 16 KiB takes 1.9 on the default fabric, and 3.4 at worst.
+
 A wrong guess: the first version of the test gave 2.4 to 3.6, which looked like a second cause. Its two blocks drew different senders from 1,024 NICs.
 
 ## Tests

@@ -203,5 +203,13 @@ TEST(KnownIssueIncastTest, ShortWritesBesideALongOneFinishInTime) {
   EXPECT_NONFATAL_FAILURE(expect_bounded_steps(overrides, 10us), "fair_time");
 }
 
+TEST(KnownIssueIncastTest, TinyFirstWritesFinishInTimeBeforeLargeOnes) {
+  EXPECT_NONFATAL_FAILURE(
+      expect_bounded_steps({"job.steps=1", "traffic.0.size=64",
+                            R"(traffic.1={ pattern = "incast", size = "1MiB" })"},
+                           10us),
+      "fair_time");
+}
+
 }  // namespace
 }  // namespace spray::promises
