@@ -46,5 +46,36 @@ TEST(ConnectionStateTest, StaysBelow384BytesInAnAllToAll) {
   EXPECT_LE(totals.transport_memory_size, 384 * totals.counters.opened_connections);
 }
 
+// The longest time from a sender's first loss on the link of `fault` to its last use of that link.
+Picoseconds measure_departure_time(const std::string& fault, const std::string& path_label) {
+  const std::string text = R"(
+    fabric = { hosts = 8 }
+    traffic = [{ pattern = "ring", placement = "strided", group_size = 2, size = "32MB" }]
+    fault = [{ kind = "drop", probability = 0.02, plane = 1, )" +
+                           fault + " }]";
+  const metrics::FaultTotals totals =
+      fuzz::record_run(parse_scenario(text, {"transport.path_label=" + path_label}))
+          .totals.faults.get_value(0);
+  Picoseconds departure_time{0};
+  for (const auto& [nic, sender] : totals.senders) {
+    if (sender.first_loss_time != kNever) {
+      departure_time = std::max(departure_time, sender.last_use_time - sender.first_loss_time);
+    }
+  }
+  return departure_time;
+}
+
+TEST(KnownIssueGrayLinkTest, LongWritesLeaveANicLinkWithinTensOfMicroseconds) {
+  const Picoseconds time =
+      measure_departure_time(R"(target = "nic-link", nic = 0)", "source-route");
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(time, 100us), "time");
+}
+
+TEST(KnownIssueGrayLinkTest, EntropyLabelsLeaveAFabricLinkWithinTensOfMicroseconds) {
+  const Picoseconds time =
+      measure_departure_time(R"(target = "fabric-link", leaf = 0, spine = 1)", "entropy");
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(time, 100us), "time");
+}
+
 }  // namespace
 }  // namespace spray::promises
