@@ -10,6 +10,7 @@ Found by an independent test of the results; the last was in the project's own r
 | `results/known-C7-p4-not-tested-under-unrelated-fault` | `not_tested` for failed writes, by a fault after the run's end | Any fault in the scenario excused any failure | Only faults that cover all paths of the failed write, while it is open |
 
 The earlier rule for a connection without a path looked at its longest stall. That is not enough for the p99: a sender that is paused after its last placement has no stall, but a late completion.
+Leaving such connections out of both tests was wrong too: [they now get an allowance](bug-incast-drops-slow-flows.md).
 
 A survey on new seeds then gave `broken` at 50x for empty writes whose only link had a `delay` fault of 200 us. Both limits now include what faults add to the connection's own ideal time.
 One test had planted its stall with such a delay; it now uses a single path through a silently dead spine.

@@ -1,6 +1,7 @@
 #include "metrics/incast_tracker.hpp"
 
 #include <algorithm>
+#include <functional>
 #include <map>
 #include <set>
 #include <tuple>
@@ -16,6 +17,8 @@ namespace {
 
 constexpr Picoseconds kMinStallLimit = std::chrono::milliseconds{1};
 constexpr double kStallPacketCount = 40;
+// A sender that backs off exponentially can notice the end of an outage as late again.
+constexpr int kStallOutageFactor = 2;
 
 bool is_incast(const LeafContext& context, const WriteRecord& write) {
   return context.scenario->traffic[write.traffic_block].pattern == TrafficPattern::kIncast;
@@ -46,24 +49,22 @@ void sort_by_post(std::vector<WriteRecord>& writes) {
   });
 }
 
-// The longest time in which a connection with `gaps` placed nothing while one of `writes` had
-// unplaced bytes.
-IncastTracker::Gap find_longest_stall(std::span<const IncastTracker::Gap> gaps,
-                                      std::span<const WriteRecord> writes) {
+// The times in which a connection with `gaps` placed nothing while one of `writes` had unplaced
+// bytes.
+std::vector<IncastTracker::Gap> list_stalls(std::span<const IncastTracker::Gap> gaps,
+                                            std::span<const WriteRecord> writes) {
   std::vector<IncastTracker::Gap> open_intervals;
   for (const WriteRecord& write : writes) {
     open_intervals.push_back({write.post_time, write.placement_time});
   }
-  IncastTracker::Gap longest;
+  std::vector<IncastTracker::Gap> stalls;
   for (const IncastTracker::Gap& interval : merge_intervals(std::move(open_intervals))) {
     for (auto gap = std::ranges::upper_bound(gaps, interval.start, {}, &IncastTracker::Gap::end);
          gap != gaps.end() && gap->start < interval.end; ++gap) {
-      const IncastTracker::Gap stall{std::max(gap->start, interval.start),
-                                     std::min(gap->end, interval.end)};
-      longest = stall.get_duration() > longest.get_duration() ? stall : longest;
+      stalls.push_back({std::max(gap->start, interval.start), std::min(gap->end, interval.end)});
     }
   }
-  return longest;
+  return stalls;
 }
 
 // Counts the connections that have posted bytes at an instant.
@@ -136,12 +137,6 @@ Picoseconds compute_fault_delay(const LeafContext& context, const StepFaults& sc
                   Picoseconds{0});
 }
 
-bool has_outage(const LeafContext& context, const FaultList& faults, const WriteRecord& write) {
-  FaultList outages = select_write_faults(*context.topology, faults, write);
-  std::erase_if(outages, [](const Fault* fault) { return !stops_packets(*fault); });
-  return covers_all_paths(*context.topology, outages, write);
-}
-
 // Any fault that delays or loses packets can cause a timeout, but only if no path avoids it.
 bool has_excused_failure(const LeafContext& context, const FaultList& faults,
                          std::span<const WriteRecord> writes) {
@@ -155,10 +150,12 @@ bool has_excused_failure(const LeafContext& context, const FaultList& faults,
   });
 }
 
-// Returns the flows that are judged: those that had no failed write and always had a path.
+using OutageTable = std::map<NicId, PathOutages>;  // By source.
+
+// Returns the flows that are judged: those that had no failed write.
 std::set<Flow> measure_stalls(const LeafContext& context, const StepFaults& schedule,
                               const InboundPorts& ports, const IncastTracker::Receiver& receiver,
-                              Totals& totals) {
+                              const OutageTable& outages, Totals& totals) {
   ActiveConnections active_connections;
   for (const auto& [source, connection] : receiver.connections) {
     active_connections.add_connection(connection.writes);
@@ -182,30 +179,40 @@ std::set<Flow> measure_stalls(const LeafContext& context, const StepFaults& sche
         ++(has_excused_failure(context, schedule.faults, connection.writes)
                ? incast.excused_failure_count
                : incast.failure_count);
-      } else if (std::ranges::any_of(writes, [&](const WriteRecord& write) {
-                   return has_outage(context, schedule.faults, write);
-                 })) {
-        ++incast.unjudged_count;
-      } else {
-        judged_flows.emplace(source, block);
-        const IncastTracker::Gap gap = find_longest_stall(connection.gaps, writes);
-        const Picoseconds share_end = ports.compute_finish_time(
-            gap.start,
-            share_size * static_cast<double>(active_connections.count_connections(gap.start)));
-        incast.max_stall = std::max(incast.max_stall, gap.get_duration());
-        const Picoseconds limit = std::max(share_end - gap.start, kMinStallLimit) +
-                                  compute_fault_delay(context, schedule, writes.front(), gap.start,
-                                                      static_cast<std::uint64_t>(share_size));
-        incast.worst_stall.merge({gap.get_duration(), limit, source});
+        continue;
       }
+      judged_flows.emplace(source, block);
+      IncastTracker::Gap gap;
+      Picoseconds outage_allowance{0};
+      for (const IncastTracker::Gap& stall : list_stalls(connection.gaps, writes)) {
+        const Picoseconds outage_duration =
+            outages.at(source).sum_durations(stall.start, stall.end);
+        incast.max_stall = std::max(incast.max_stall, stall.get_duration() - outage_duration);
+        if (stall.get_duration() - kStallOutageFactor * outage_duration >
+            gap.get_duration() - outage_allowance) {
+          gap = stall;
+          outage_allowance = kStallOutageFactor * outage_duration;
+        }
+      }
+      const Picoseconds share_end = ports.compute_finish_time(
+          gap.start,
+          share_size * static_cast<double>(active_connections.count_connections(gap.start)));
+      const Picoseconds fault_delay = compute_fault_delay(
+          context, schedule, writes.front(), gap.start, static_cast<std::uint64_t>(share_size));
+      incast.worst_stall.merge({gap.get_duration(),
+                                std::max(share_end - gap.start, kMinStallLimit) +
+                                    std::max(fault_delay, outage_allowance),
+                                source});
     }
   }
   return judged_flows;
 }
 
-Picoseconds select_tail_duration(std::vector<Picoseconds>& durations) {
-  const auto tail = durations.begin() + (std::ssize(durations) * 99 + 99) / 100 - 1;
-  std::ranges::nth_element(durations, tail);
+// The p99 of `values`, by the key that `projection` gives.
+template <typename Value, typename Projection = std::identity>
+Value select_tail(std::vector<Value> values, Projection projection = {}) {
+  const auto tail = values.begin() + (std::ssize(values) * 99 + 99) / 100 - 1;
+  std::ranges::nth_element(values, tail, {}, projection);
   return *tail;
 }
 
@@ -235,7 +242,7 @@ Picoseconds compute_priority_delay(const LeafContext& context, const InboundPort
 
 void measure_tails(const LeafContext& context, const StepFaults& schedule,
                    const InboundPorts& ports, const IncastTracker::Receiver& receiver,
-                   const std::set<Flow>& judged_flows, Totals& totals) {
+                   const OutageTable& outages, const std::set<Flow>& judged_flows, Totals& totals) {
   std::vector<WriteRecord> writes;
   for (const auto& [source, connection] : receiver.connections) {
     std::ranges::copy_if(
@@ -243,32 +250,56 @@ void measure_tails(const LeafContext& context, const StepFaults& schedule,
         [](const WriteRecord& write) { return write.first_placement_time != kNever; });
   }
   sort_by_post(writes);
-  const std::vector<Picoseconds> fair_durations = ports.compute_fair_durations(writes);
-  struct Durations {
-    std::vector<Picoseconds> measured;
-    std::vector<Picoseconds> fair;
+  const auto compute_fair_durations = [&](const InboundPorts& shared_ports) {
+    std::vector<Picoseconds> durations = shared_ports.compute_fair_durations(writes);
+    for (std::size_t index = 0; index < writes.size(); ++index) {
+      durations[index] += compute_mean_round_trip(*context.scenario, writes[index].size);
+    }
+    return durations;
   };
-  std::map<std::uint32_t, Durations> blocks;
+  const std::vector<Picoseconds> fair_durations = compute_fair_durations(ports);
+  // An outage of the receiver's ports must not count twice.
+  const std::vector<Picoseconds> fault_free_durations =
+      schedule.faults.empty() || writes.empty()
+          ? fair_durations
+          : compute_fair_durations({context, {}, writes.front().destination, schedule.horizon});
+  struct BlockWrites {
+    std::vector<std::size_t> indexes;  // In `writes`.
+    std::vector<Picoseconds> fair_durations;
+  };
+  std::map<std::uint32_t, BlockWrites> blocks;
   std::map<NicId, ConnectionBound> connections;
+  std::vector<Picoseconds> min_durations;
   for (std::size_t index = 0; index < writes.size(); ++index) {
     const WriteRecord& write = writes[index];
-    const Picoseconds min_duration =
+    min_durations.push_back(
         connections.try_emplace(write.source, context, schedule, write)
             .first->second.add_bytes(write.post_time,
-                                     get_wire_size(write.size, context.scenario->transport.mtu));
+                                     get_wire_size(write.size, context.scenario->transport.mtu)));
     if (judged_flows.contains({write.source, write.traffic_block})) {
-      blocks[write.traffic_block].measured.push_back(write.completion_time - write.post_time);
-      blocks[write.traffic_block].fair.push_back(
-          std::max(min_duration,
-                   fair_durations[index] + compute_mean_round_trip(*context.scenario, write.size)));
+      blocks[write.traffic_block].indexes.push_back(index);
+      blocks[write.traffic_block].fair_durations.push_back(fair_durations[index]);
     }
   }
-  for (auto& [block, durations] : blocks) {
-    totals.incasts[block].worst_tail.merge(
-        {select_tail_duration(durations.measured),
-         select_tail_duration(durations.fair) +
-             compute_priority_delay(context, ports, writes, block),
-         writes.front().step});
+  for (const auto& [block, block_writes] : blocks) {
+    const Picoseconds fair_tail = select_tail(block_writes.fair_durations) +
+                                  compute_priority_delay(context, ports, writes, block);
+    // Each write has its own allowance, so that one sender's faults excuse no other sender.
+    std::vector<DurationRatio> ratios;
+    for (const std::size_t index : block_writes.indexes) {
+      const WriteRecord& write = writes[index];
+      const Picoseconds outage_delay = outages.at(write.source)
+                                           .compute_delay(write, fault_free_durations[index],
+                                                          IncastTotals::kMaxTailRatio * fair_tail);
+      const Picoseconds duration_with_faults =
+          std::max({fair_durations[index], min_durations[index],
+                    fault_free_durations[index] + outage_delay});
+      ratios.push_back({write.completion_time - write.post_time,
+                        fair_tail + duration_with_faults - fair_durations[index], write.step});
+    }
+    totals.incasts[block].worst_tail.merge(select_tail(
+        std::move(ratios),
+        [](const DurationRatio& ratio) { return std::pair(ratio.get_ratio(), ratio.duration); }));
   }
 }
 
@@ -329,13 +360,18 @@ void IncastTracker::end_step(Picoseconds start_time, Picoseconds next_start_time
                             start_time, next_start_time};
   for (auto& [nic, receiver] : receivers_) {
     const InboundPorts ports(context_, schedule.faults, nic, next_start_time);
+    OutageTable outages;
     for (auto& [source, connection] : receiver.connections) {
       std::erase_if(connection.writes,
                     [](const WriteRecord& write) { return write.post_time == kNever; });
       sort_by_post(connection.writes);
+      if (!connection.writes.empty()) {
+        outages.try_emplace(source, *context_.topology, schedule.faults, connection.writes);
+      }
     }
-    const std::set<Flow> judged_flows = measure_stalls(context_, schedule, ports, receiver, totals);
-    measure_tails(context_, schedule, ports, receiver, judged_flows, totals);
+    const std::set<Flow> judged_flows =
+        measure_stalls(context_, schedule, ports, receiver, outages, totals);
+    measure_tails(context_, schedule, ports, receiver, outages, judged_flows, totals);
     receiver = {};
   }
 }

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <span>
+#include <vector>
+
 #include "metrics/fault_scope.hpp"
 #include "metrics/write_record.hpp"
 
@@ -10,11 +13,34 @@ namespace spray::metrics {
 FaultList select_write_faults(const Topology& topology, const FaultList& faults,
                               const WriteRecord& write);
 
-// Whether `fault` lets no packet pass, at least in its outages.
-bool stops_packets(const Fault& fault);
-
 // Whether `faults` together, at some instant from the post of `write` on, cover every path of its
 // data or of its ACKs.
 bool covers_all_paths(const Topology& topology, const FaultList& faults, const WriteRecord& write);
+
+// The times in which faults leave one connection no path for its data or for its ACKs. A flap whose
+// outages are shorter than a round trip only lowers the capacity, and is left out.
+class PathOutages {
+ public:
+  // Covers the times at which one of `writes` was open. They are of one connection, not empty, and
+  // sorted by post time.
+  PathOutages(const Topology& topology, const FaultList& faults,
+              std::span<const WriteRecord> writes);
+
+  // The time without a path in [`start`, `end`).
+  [[nodiscard]] Picoseconds sum_durations(Picoseconds start, Picoseconds end) const;
+
+  // What outages add to `write` if it needs a path for `duration`: all those in that time, or the
+  // longest that starts before it has had a path for `max_duration`, whichever is more.
+  [[nodiscard]] Picoseconds compute_delay(const WriteRecord& write, Picoseconds duration,
+                                          Picoseconds max_duration) const;
+
+ private:
+  struct Outage {
+    Picoseconds start;
+    Picoseconds end;
+  };
+
+  std::vector<Outage> outages_;  // Disjoint, in time order.
+};
 
 }  // namespace spray::metrics

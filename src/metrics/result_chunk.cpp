@@ -93,7 +93,6 @@ void IncastTotals::merge(const IncastTotals& other) {
   update_maximum(max_stall, other.max_stall);
   worst_stall.merge(other.worst_stall);
   worst_tail.merge(other.worst_tail);
-  unjudged_count += other.unjudged_count;
   excused_failure_count += other.excused_failure_count;
   failure_count += other.failure_count;
 }

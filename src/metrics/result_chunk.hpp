@@ -139,12 +139,13 @@ struct DurationRatio {
 // What an incast block shows about promise 4. In a stall, a connection with posted bytes places
 // none.
 struct IncastTotals {
+  static constexpr int kMaxTailRatio = 3;
+
   Picoseconds max_stall = kUnset;
   DurationRatio worst_stall;  // Over its limit. The index is the sender.
   DurationRatio
       worst_tail;  // The p99 completion time over that of equal shares. The index is the step.
   // These count a connection once in each step.
-  std::uint64_t unjudged_count = 0;         // Those that faults left without a path.
   std::uint64_t excused_failure_count = 0;  // With a failed write whose paths all had a fault.
   std::uint64_t failure_count = 0;          // With any other failed write.
 

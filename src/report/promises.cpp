@@ -12,8 +12,6 @@
 namespace spray::report {
 namespace {
 
-constexpr double kMaxIncastRatio = 3.0;
-
 // The simulated memory checks P1 and P2 on every write, and a violation ends the run.
 PromiseResult judge_self_check(const RunSummary& summary, PromiseResult result) {
   if (summary.status == RunStatus::kFailed) {
@@ -41,7 +39,8 @@ IncastResult judge_incast_block(const TrafficBlock& block, const metrics::Incast
   }
   const metrics::DurationRatio& tail = incast.worst_tail;
   const metrics::DurationRatio& stall = incast.worst_stall;
-  const double severity = std::max(tail.get_ratio() / kMaxIncastRatio, stall.get_ratio());
+  const double severity =
+      std::max(tail.get_ratio() / metrics::IncastTotals::kMaxTailRatio, stall.get_ratio());
   if (incast.excused_failure_count != 0 && severity <= 1.0) {
     // This hides a block that held, but not one that broke the promise.
     return {
@@ -50,17 +49,16 @@ IncastResult judge_incast_block(const TrafficBlock& block, const metrics::Incast
   }
   if (tail.duration == metrics::kUnset) {
     return {0.0, Verdict::kNotTested,
-            fmt::format("No sender to NIC {} posted a write and kept a path.", block.receiver)};
+            fmt::format("No sender to NIC {} posted a write.", block.receiver)};
   }
   std::string evidence = fmt::format(
       "{}-to-1: p99 is {}, {:.2f}x the fair-share time. The worst stall of a connection took {} "
       "(from NIC {}), against a limit of {}.",
       block.sender_count, format_time(tail.duration), tail.get_ratio(), format_time(stall.duration),
       stall.index, format_time(stall.reference));
-  if (const std::uint64_t count = incast.unjudged_count + incast.excused_failure_count;
-      count != 0) {
-    evidence += fmt::format(" Connections that lost every path and are not judged: {}.",
-                            format_count(count));
+  if (incast.excused_failure_count != 0) {
+    evidence += fmt::format(" Connections whose writes failed under faults on all their paths: {}.",
+                            format_count(incast.excused_failure_count));
   }
   return {severity, severity <= 1.0 ? Verdict::kHeld : Verdict::kBroken, std::move(evidence)};
 }

@@ -110,25 +110,61 @@ TEST_F(IncastTrackerTest, StallLimitIsFortyPacketsAtTheEqualShareOnSlowLinks) {
   EXPECT_NEAR(test::to_microseconds(end_step().worst_stall.reference), 2 * 40 * 41.6, 0.01);
 }
 
-TEST_F(IncastTrackerTest, IgnoresTheStallOfAPausedSender) {
-  create_tracker({"fault.0={target='host', host=1, kind='pause', at='1ms', duration='5ms'}"});
-  add_write(1, 0ms, {900us, 6100us});
-  add_write(2, 0ms, {300us});
-  EXPECT_EQ(end_step().max_stall, 300us);
+TEST_F(IncastTrackerTest, StallExcludesTheTimeWithoutAPath) {
+  create_tracker({"fault.0={target='host', host=1, kind='pause', at='100us', duration='5ms'}"});
+  add_write(1, 0ms, {50us, 5250us});
+  EXPECT_EQ(end_step().max_stall, 200us);
+
+  // The longest gap is the outage's, and must not hide the other one.
+  add_write(1, 0ms, {50us, 5250us, 7250us});
+  const IncastTotals totals = end_step();
+  EXPECT_EQ(totals.worst_stall.duration, 2ms);
+  EXPECT_EQ(totals.worst_stall.reference, 1ms);
 }
 
-TEST_F(IncastTrackerTest, TailOmitsAConnectionThatLosesEveryPath) {
+TEST_F(IncastTrackerTest, TailAllowsForTheOutageOfAConnection) {
   for (const std::string fault :
        {"target='host', host=1, kind='pause'", "target='nic', nic=1, kind='drop', probability=1.0",
         "target='nic', nic=1, kind='down', direction='down'",
+        "target='nic', nic=1, kind='flap', period='10ms', down_time='5ms'",
         "target='leaf', leaf=0, count=8, kind='down'"}) {
     create_tracker({"fault.0={at='1ms', duration='5ms', " + fault + "}"});
     add_write(1, 0ms, {900us, 6100us});
     add_write(2, 0ms, {300us});
     const IncastTotals totals = end_step();
-    EXPECT_EQ(totals.worst_tail.duration, 304us) << fault;
-    EXPECT_EQ(totals.unjudged_count, 1) << fault;
+    EXPECT_EQ(totals.worst_tail.duration, 6104us) << fault;
+    EXPECT_NEAR(test::to_microseconds(totals.worst_tail.reference), 5840 + kForwardingTime, 0.01)
+        << fault;
+    EXPECT_LT(totals.worst_stall.get_ratio(), 1.0) << fault;
   }
+}
+
+TEST_F(IncastTrackerTest, OutageExcusesNoOtherDelay) {
+  // A brief outage, one after the write's limit, and two flaps that are never down together.
+  for (const std::vector<std::string>& faults : std::vector<std::vector<std::string>>{
+           {"fault.0={target='nic', nic=0, kind='down', at='1ms', duration='1ns'}"},
+           {"fault.0={target='nic', nic=1, kind='down', at='3ms', duration='3ms'}"},
+           {"fabric.planes=2", "fabric.link_rate=400Gbps",
+            "fault.0={target='plane', plane=0, kind='flap', at='1ms', period='1ms', "
+            "down_time='100us'}",
+            "fault.1={target='plane', plane=1, kind='flap', at='1500us', period='1ms', "
+            "down_time='100us'}"}}) {
+    create_tracker(faults);
+    add_write(1, 0ms, {900us, 6100us});
+    add_write(2, 0ms, {300us});
+    const DurationRatio tail = end_step().worst_tail;
+    EXPECT_EQ(tail.duration, 6104us) << faults.back();
+    EXPECT_LT(tail.reference, 842us) << faults.back();
+  }
+}
+
+TEST_F(IncastTrackerTest, OutageOfOneSenderExcusesNoOtherSender) {
+  create_tracker({"fault.0={target='host', host=1, kind='pause', duration='5ms'}"});
+  add_write(1, 0ms, {5500us});
+  add_write(2, 0ms, {3ms});
+  const DurationRatio tail = end_step().worst_tail;
+  EXPECT_EQ(tail.duration, 3004us);
+  EXPECT_LT(tail.reference, 842us);
 }
 
 TEST_F(IncastTrackerTest, JudgesAConnectionThatKeepsAPath) {
