@@ -12,7 +12,7 @@ Found by independent tests of the results and of failover; two were in the proje
 The same mistakes were in three more places:
 
 - A failed write gave `broken` if the scenario had one fault, and `not_tested` if it had two, whether or not they met the write. Now the faults on its paths while it was open decide.
-- The pace test owed bytes one nominal round trip after their post. On 1 Gbit/s links the first packet cannot have arrived by then, and a write that was posted after a failure scored 0.77; it now scores 0.98.
+- The pace test owed bytes one nominal round trip after their post. On 1 Gbit/s links the first packet cannot have arrived by then, and a write that was posted after a failure scored 0.77. Owing them later [hid real dips, and was undone](bug-pace-owed-late.md).
 - The outside judge took every write as posted at time 0, and said `held` of untested failures.
 
 ## What failed: a second control

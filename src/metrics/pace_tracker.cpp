@@ -22,17 +22,6 @@ std::int64_t round_up_to_slot(Picoseconds time) {
   return time / kPaceSlot + (time % kPaceSlot != Picoseconds{0} ? 1 : 0);
 }
 
-// From a post until its bytes are owed: one round trip, or the longest that the first packet can
-// take on an idle fabric.
-Picoseconds compute_owed_delay(const Scenario& scenario) {
-  const HardwareConfig& hardware = scenario.hardware;
-  const Picoseconds round_trip = scenario.fabric.get_unloaded_round_trip();
-  return std::max(round_trip,
-                  round_trip / 2 + 4 * get_packet_duration(scenario) +
-                      2 * (hardware.nic_link_delay_spread + hardware.fabric_link_delay_spread +
-                           hardware.nic_latency.max));
-}
-
 double compute_drain_rate(Picoseconds drain_time) {
   return drain_time == kNever
              ? 0.0
@@ -47,7 +36,6 @@ PaceTracker::PaceTracker(const LeafContext& context)
       fault_selector_(context.scenario->get_judged_faults()),
       capacity_fault_selector_(context.scenario->faults),
       on_time_posts_(*context.scenario),
-      owed_delay_(compute_owed_delay(*context.scenario)),
       min_owed_size_(kMinOwedPacketCount * (context.scenario->transport.mtu + kHeaderSize) *
                      PaceWindows::kUnitsPerByte),
       memories_(context.get_nics().size()) {
@@ -103,10 +91,11 @@ void PaceTracker::update_period() {
   const FaultList& faults = get_judged_faults(window_start_);
   const auto first_failure = std::ranges::find_if(
       faults, [&](const Fault* fault) { return is_judged_failure(*fault, fabric); });
-  // An earlier post is owed by the time that the first window starts.
+  // An earlier post is a round trip old when the first window starts.
   notice_start_ = first_failure == faults.end()
                       ? kNever
-                      : (*first_failure)->start + std::max(kMaxRecoveryTime - owed_delay_, {});
+                      : (*first_failure)->start +
+                            std::max(kMaxRecoveryTime - fabric.get_unloaded_round_trip(), {});
   fault_count_ = context_.scenario->faults.size();
 
   const FailurePeriod period = find_failure_period(faults, fabric, window_start_);
@@ -209,7 +198,9 @@ void PaceTracker::record_post_notice(std::uint32_t nic_index, std::uint32_t inco
   Receiver& receiver = receivers_[nic_index];
   receiver.noticed_size += size;
   receiver.recent_sizes[sender_class] += size;
-  receiver.recent_posts.append() = {round_up_to_slot(time + owed_delay_), size, sender_class};
+  receiver.recent_posts.append() = {
+      round_up_to_slot(time + context_.scenario->fabric.get_unloaded_round_trip()), size,
+      sender_class};
 }
 
 void PaceTracker::record_drain_sample(const DrainSample& sample) {

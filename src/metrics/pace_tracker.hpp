@@ -159,7 +159,6 @@ class PaceTracker {
   FaultSelector fault_selector_;
   FaultSelector capacity_fault_selector_;
   OnTimePosts on_time_posts_;
-  Picoseconds owed_delay_;  // From a post until its bytes are owed.
   std::int64_t min_owed_size_;
   std::vector<std::span<const workload::ReceiverHalf>> memories_;
 

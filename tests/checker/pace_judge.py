@@ -155,20 +155,6 @@ class Progress:
         return list(map(operator.mul, self._estimates[write][start:end], corrections))
 
 
-def compute_owed_delay(scenario: Table) -> float:
-    """From a post until its bytes are owed: one round trip, or the longest that the first packet
-    can take on an idle fabric."""
-    fabric, hardware = scenario["fabric"], scenario.get("hardware", {})
-    path_delay = 4 * parse_quantity(fabric["link_delay"])
-    path_delay += 3 * parse_quantity(fabric["switch_latency"])
-    packet_size = int(scenario["transport"]["mtu"]) + HEADER_SIZE
-    extra_delay = 4 * packet_size / parse_quantity(fabric["link_rate"])
-    for key in ("nic_link_delay_spread", "fabric_link_delay_spread", "nic_latency"):
-        value = hardware.get(key, "0us")
-        extra_delay += 2 * parse_quantity(value[-1] if isinstance(value, list) else value)
-    return path_delay + max(path_delay, extra_delay)
-
-
 class PaceJudge:
     def __init__(self, scenario: Table, directory: Path, has_faults: bool) -> None:
         self._fabric = scenario["fabric"]
@@ -176,7 +162,6 @@ class PaceJudge:
         self._has_faults = has_faults
         mtu = int(scenario["transport"]["mtu"])
         self._min_owed_size = MIN_OWED_PACKET_COUNT * (mtu + HEADER_SIZE)
-        self._owed_delay = compute_owed_delay(scenario)
         self._progress = Progress(directory, mtu)
 
     def _compute_max_capacity(self, start: float, end: float) -> Capacity:
@@ -218,10 +203,12 @@ class PaceJudge:
         ]
         capacity = Capacity(self._fabric, faults if self._has_faults else [])
         drain_times = self._compute_drain_times(capacity, planes, times)
+        round_trip = 8 * parse_quantity(self._fabric["link_delay"])
+        round_trip += 6 * parse_quantity(self._fabric["switch_latency"])
         backlogs = {nic: [0.0] * len(times) for nic in self._progress.placed_sizes}
         weighted_rates = {nic: [0.0] * len(times) for nic in backlogs}
         for write in self._progress.writes:
-            start = max(times.start, math.ceil(write.post_time + self._owed_delay))
+            start = max(times.start, math.ceil(write.post_time + round_trip))
             sizes = self._progress.estimate_unplaced_sizes(write, start, times.stop)
             rate = sum(capacity.compute_plane_rates(write.source, write.destination))
             offset = start - times.start
