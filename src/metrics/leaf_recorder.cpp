@@ -139,9 +139,19 @@ void LeafRecorder::record_write(const WriteRecord& record) {
 }
 
 void LeafRecorder::attribute_failed_write(const WriteRecord& record) {
+  // These follow from a crash or from an earlier write's error, which can precede the post.
+  if (record.outcome == WriteOutcome::kHostCrashed || record.outcome == WriteOutcome::kFlushed) {
+    return;
+  }
+  // A timeout fails all open writes of its connection, also those that were posted while it ran.
+  WriteRecord exposure = record;
+  if (record.outcome == WriteOutcome::kTimeout) {
+    exposure.post_time =
+        std::min(record.post_time, record.completion_time - context_.scenario->transport.timeout);
+  }
   const FaultList faults = select_write_faults(
       *context_.topology, fault_selector_.get_faults(chunk_.start_time, record.completion_time),
-      record);
+      exposure);
   if (faults.size() == 1) {
     ++chunk_.totals.faults[fault_selector_.get_index(*faults.front())].failed_writes;
   }
