@@ -63,22 +63,24 @@ struct FailureTests {
   }
 };
 
-// Whether `fault` covers a path of any write.
-bool covers_traffic(const RunSummary& summary, const Fault& fault) {
+// Whether `fault` covers a path of any write of `step` whose planned start is before `max_start`.
+bool covers_traffic(const RunSummary& summary, const Fault& fault, std::uint32_t step = 0,
+                    Picoseconds max_start = kNever) {
   const auto covers_write = [&](const workload::PlannedWrite& write) {
-    return metrics::covers_connection(fault, summary.topology, write.source, write.destination);
+    return write.start < max_start &&
+           metrics::covers_connection(fault, summary.topology, write.source, write.destination);
   };
   for (NicId nic = 0; nic < summary.scenario.fabric.get_nic_count(); ++nic) {
     if (!metrics::covers_paths(fault, summary.topology, nic)) {
       continue;
     }
     for (std::uint32_t index = 0; index < summary.plan.get_outgoing_count(nic); ++index) {
-      if (covers_write(summary.plan.get_outgoing_write(0, nic, index))) {
+      if (covers_write(summary.plan.get_outgoing_write(step, nic, index))) {
         return true;
       }
     }
     for (std::uint32_t index = 0; index < summary.plan.get_incoming_count(nic); ++index) {
-      if (covers_write(summary.plan.get_incoming_write(0, nic, index))) {
+      if (covers_write(summary.plan.get_incoming_write(step, nic, index))) {
         return true;
       }
     }
@@ -88,18 +90,19 @@ bool covers_traffic(const RunSummary& summary, const Fault& fault) {
 
 // Whether the dip after `failure` can be another fault's, or come from both together. The control
 // has neither. An earlier failure that has ended had its own kMaxRecoveryTime; any other fault can
-// affect the rest of its step.
+// affect the rest of its step, unless it ends before the first write on its links can be posted.
 bool has_other_fault(const RunSummary& summary, const Fault& failure) {
   const std::vector<StepResult>& steps = summary.results.steps;
   const auto next_step =
       std::ranges::upper_bound(steps, failure.start, {}, &StepResult::start_time);
   const Picoseconds step_start =
       next_step == steps.begin() ? Picoseconds{0} : next_step[-1].start_time;
+  const auto step = static_cast<std::uint32_t>(std::max(next_step - steps.begin() - 1, {}));
   return std::ranges::any_of(summary.scenario.faults, [&](const Fault& other) {
     const bool is_active = metrics::is_judged_failure(other, summary.scenario.fabric)
                                ? other.start < failure.start && other.end > failure.start
                                : other.start <= failure.start && other.end > step_start;
-    return is_active && covers_traffic(summary, other);
+    return is_active && covers_traffic(summary, other, step, other.end - step_start);
   });
 }
 
