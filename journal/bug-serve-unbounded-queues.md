@@ -47,6 +47,7 @@ than 8 MiB behind, for as long as it makes progress every 100 ms.
 | 1,024 of 1 MiB | 1.64, 2.04, 2.07 | 1.84, 2.08, 2.27 |
 | 16 of 64 MiB | 2.21, 2.69, 2.94 | 2.83, 2.98, 3.30 |
 
-Writes beyond 4 GiB from one client no longer start with the others. A library of an earlier release with more than that outstanding is disconnected.
+Writes beyond 4 GiB from one client no longer start with the others. A library of an earlier release with more than that outstanding was disconnected,
+until [bug-serve-release-client-disconnected.md](bug-serve-release-client-disconnected.md).
 
 **Tests.** `SlowBackPressureTest`, `BackPressureTest`, `NetworkLimitsTest` and `WriteTrackerTest.GivesPeersTurnsAtFullClientWindow`.
