@@ -113,7 +113,8 @@ TEST_F(ClockPacerTest, AdvancesBesideUploadsThatOverlapWithoutEnd) {
 }
 
 TEST_F(ClockPacerTest, AdvancesBesideReceiverThatIsAlwaysBehind) {
-  EXPECT_GT(run_idle_rounds({.is_active = 1}, 1ms, {.open_write_count = 1, .is_held = true}),
+  EXPECT_GT(run_idle_rounds({.is_active = 1}, 1ms,
+                            {.open_write_count = 1, .is_held = true, .has_slow_receiver = true}),
             kRunDuration / 3);
 }
 
@@ -121,6 +122,24 @@ TEST_F(ClockPacerTest, GrantsNoHoldWhileClientRetriesOnCrashedHost) {
   EXPECT_GT(run_idle_rounds({.is_active = 1, .upload_hold = ClockPacer::kGracePeriod}, 50ms,
                             {.crashed_write_count = 1}),
             kRunDuration * 9 / 10);
+}
+
+// Each write takes 2 s to upload, one round in the fabric, and 2 s to reach its receiver.
+TEST_F(ClockPacerTest, SkipsNoIdleTimeInStreamThatExhaustsHoldBudget) {
+  start_waiting({}, kNever);
+  for (Clock::duration delay{0}; delay < kRunDuration; delay += 1ms) {
+    const Clock::duration phase = delay % 4s;
+    const bool has_slow_receiver = phase > 2s;
+    pacer_.handle_gateway_status(
+        {.is_active = 1, .upload_hold = phase < 2s ? ClockPacer::kGracePeriod : 0ms},
+        kStart + delay);
+    ASSERT_LE(compute_step(delay), 0ms) << delay.count();
+    pacer_.handle_round({.time = kTime,
+                         .open_write_count = phase == 2s ? 1U : 0U,
+                         .is_held = has_slow_receiver && pacer_.allows_holds(),
+                         .has_slow_receiver = has_slow_receiver},
+                        phase != 2s, kStart + delay);
+  }
 }
 
 using KnownIssueClockPacerTest = ClockPacerTest;

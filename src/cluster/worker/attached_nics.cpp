@@ -134,13 +134,14 @@ ClientSummary AttachedNics::summarize_round() {
 }
 
 std::optional<ClientReport> AttachedNics::finish_round(const ClientSummary& merged) {
-  const bool is_held = merged.holding_client_count != 0 && merged.ignores_holds == 0;
+  const bool has_slow_receiver = merged.holding_client_count != 0;
+  const bool is_held = has_slow_receiver && merged.ignores_holds == 0;
   time_limit_ = is_held ? controller_.get_time() - Picoseconds{1} : merged.time_limit;
   client_time_ = merged.client_time;
   if (pacer_) {
     pacer_->handle_round({controller_.get_time(), controller_.get_status().next_event_time,
                           merged.input_count, merged.open_write_count, merged.crashed_write_count,
-                          controller_.get_window_duration(), is_held},
+                          controller_.get_window_duration(), is_held, has_slow_receiver},
                          is_waiting_, Clock::now());
   }
   if (report_) {

@@ -18,6 +18,17 @@ void ClockPacer::handle_gateway_status(const GatewayStatus& status, Clock::time_
     }
     activity_end_ = now + kGracePeriod;
   }
+  if (upload_end_ > now) {
+    extend_transfer_grace(upload_end_);
+  }
+}
+
+void ClockPacer::extend_transfer_grace(Clock::time_point end_time) {
+  // The transfer could be the next retry of a client that waits for its host's restart.
+  if (end_time >= retry_end_ + kMaxHoldBudget) {
+    transfer_grace_end_ =
+        std::max(transfer_grace_end_, std::min(end_time, last_write_time_ + kMaxHoldBudget));
+  }
 }
 
 void ClockPacer::handle_round(const RoundState& state, bool has_waited, Clock::time_point now) {
@@ -31,6 +42,10 @@ void ClockPacer::handle_round(const RoundState& state, bool has_waited, Clock::t
   }
   if (round_.open_write_count != 0 || state.open_write_count != 0) {
     max_grace_end_ = now + kMaxGraceDuration;
+    last_write_time_ = now;
+  }
+  if (state.has_slow_receiver) {
+    extend_transfer_grace(now + kGracePeriod);
   }
   if (state.crashed_write_count != 0) {
     retry_end_ = now + kGracePeriod;
@@ -74,8 +89,9 @@ Clock::time_point ClockPacer::get_idle_end() const {
   if (step == Picoseconds{0} || round_.time < gateway_.client_time) {
     return Clock::time_point::min();
   }
-  const Clock::time_point start =
-      has_waiting_client() ? paced_time_ : std::max(paced_time_, get_grace_end());
+  const Clock::time_point start = has_waiting_client()
+                                      ? paced_time_
+                                      : std::max({paced_time_, get_grace_end(), last_hold_time_});
   // The round runs the window in which the step ends.
   return start + std::chrono::ceil<Clock::duration>(step + round_.window_duration);
 }

@@ -28,7 +28,8 @@ class ClockPacer {
     std::uint64_t open_write_count = 0;
     std::uint64_t crashed_write_count = 0;  // Ended in the round, because their host is down.
     Picoseconds window_duration{0};
-    bool is_held = false;  // For a receiver, whose progress comes with an order.
+    bool is_held = false;            // For a receiver, whose progress comes with an order.
+    bool has_slow_receiver = false;  // It asks for that hold, whether or not it gets it.
   };
 
   void handle_gateway_status(const GatewayStatus& status, Clock::time_point now);
@@ -57,8 +58,11 @@ class ClockPacer {
   // Charges the wall time since the previous round.
   void update_hold_budget(Clock::time_point now);
   [[nodiscard]] Clock::time_point get_grace_end() const {
-    return std::min(activity_end_, max_grace_end_);
+    return std::max(std::min(activity_end_, max_grace_end_), transfer_grace_end_);
   }
+  // Without a budget, an upload or a slow receiver still stops idle time for kMaxHoldBudget after a
+  // write in the fabric. Otherwise a stream of large writes would measure its wall time.
+  void extend_transfer_grace(Clock::time_point end_time);
   // Not even busy time advances before this.
   [[nodiscard]] Clock::time_point get_hold_end() const;
   [[nodiscard]] Picoseconds get_idle_step() const;
@@ -72,6 +76,8 @@ class ClockPacer {
   Clock::time_point upload_end_;
   Clock::time_point activity_end_;  // kGracePeriod after the latest activity.
   Clock::time_point max_grace_end_;
+  Clock::time_point transfer_grace_end_;
+  Clock::time_point last_write_time_;  // Of the latest round with a write in the fabric.
   Clock::time_point retry_end_;  // Until then, a client is taken to wait for its host's restart.
   bool is_retrying_ = false;
   Clock::duration hold_budget_ = kMaxHoldBudget;
