@@ -184,7 +184,8 @@ class SuspectFinder {
     const bool is_alike = count / components_.get_nominal_traffic(fault.get_number()) <
                               kMinNestedRateRatio * (other_count - fault.revealing_count) /
                                   components_.get_nominal_traffic(other.get_number()) ||
-                          std::ranges::count(other.candidates, fault.get_number()) != 0;
+                          std::ranges::count(other.candidates, fault.get_number()) != 0 ||
+                          std::ranges::count(fault.candidates, other.get_number()) != 0;
     // A fault that ends leaves queues behind, which last while their links are fully loaded.
     if (fault.is_delay() &&
         (is_alike || faults_.is_active(other, fault.first_time, fault.get_number()))) {
