@@ -189,13 +189,16 @@ spray_result spray_post_writes(spray_endpoint* endpoint, const spray_write* writ
     spray::backend::Backend& backend = get_backend(endpoint);
     const std::span batch = require_array(writes, write_count, "writes");
     std::ranges::for_each(batch, check_write);
-    const std::size_t previous_count = endpoint->outstanding_write_count.fetch_add(write_count);
-    try {
+    std::size_t previous_count = endpoint->outstanding_write_count;
+    do {
       if (previous_count + write_count > SPRAY_MAX_OUTSTANDING_WRITES) {
         throw QueueFullError(
             fmt::format("{} outstanding and {} new writes exceed SPRAY_MAX_OUTSTANDING_WRITES, {}",
                         previous_count, write_count, SPRAY_MAX_OUTSTANDING_WRITES));
       }
+    } while (!endpoint->outstanding_write_count.compare_exchange_weak(
+        previous_count, previous_count + write_count));
+    try {
       backend.post_writes(batch);
     } catch (...) {
       endpoint->outstanding_write_count -= write_count;

@@ -249,6 +249,20 @@ TEST_F(ContractTest, RefusesMoreThanMaxOutstandingWrites) {
   EXPECT_EQ(sender_.complete_write(writes.front()), SPRAY_WRITE_OK);
 }
 
+TEST_F(ContractTest, ARefusedBatchFillsNoOtherThreadsQueue) {
+  const std::vector writes(SPRAY_MAX_OUTSTANDING_WRITES + 1, make_prefix_write(0, 0));
+  spray_endpoint* const endpoint = sender_.endpoint.get_handle();
+  const std::future refusals = std::async(std::launch::async, [&] {
+    for (int index = 0; index < 20; ++index) {
+      EXPECT_EQ(spray_post_writes(endpoint, writes.data(), writes.size()), SPRAY_ERROR_QUEUE_FULL);
+    }
+  });
+
+  while (refusals.wait_for(std::chrono::seconds{0}) != std::future_status::ready) {
+    ASSERT_EQ(spray_post_writes(endpoint, writes.data(), 0), SPRAY_SUCCESS);
+  }
+}
+
 TEST_F(ContractTest, RefusesInvalidArguments) {
   spray_endpoint* endpoint = sender_.endpoint.get_handle();
   const spray_key used_key = sender_.region.get_key();
