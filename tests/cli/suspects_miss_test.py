@@ -1,0 +1,102 @@
+"""Scenarios in which suspects.csv missed a fault or named a healthy component, on most seeds."""
+
+import tomllib
+import unittest
+from collections import defaultdict
+from typing import Any
+
+from cli_testing import CliTestCase
+
+SEEDS = (1, 3, 4)
+
+
+def format_component(entry: dict[str, Any]) -> str:
+    """Of a fault, or of a row of suspects.csv."""
+    keys = ("target", "plane", "leaf", "spine", "nic", "host")
+    return " ".join(f"{key}={entry[key]}" for key in keys if entry.get(key, "") != "")
+
+
+class DiagnosisTestCase(CliTestCase):
+    def assert_exact_diagnosis(self, fabric: str, traffic: str, faults: list[str]) -> None:
+        """For each of SEEDS, each fault is a candidate, and each group has a fault."""
+        tables = ", ".join(f"{{{fault}}}" for fault in faults)
+        self.write_file(
+            "job.toml", f"fabric = {{{fabric}}}\ntraffic = [{{{traffic}}}]\nfault = [{tables}]"
+        )
+        for seed in SEEDS:
+            self.compute_digest("job.toml", "--set=output.writes=false", f"--seed={seed}")
+            scenario = tomllib.loads(self.read_file("last/scenario.toml"))
+            expected = set(map(format_component, scenario.get("fault", [])))
+            groups: defaultdict[str, set[str]] = defaultdict(set)
+            for row in self.read_rows("last/suspects.csv"):
+                groups[row["group"]].add(format_component(row))
+            missed = sorted(expected.difference(*groups.values()))
+            healthy = [group for group in groups.values() if not group & expected]
+            self.assertEqual((missed, healthy), ([], []), f"seed {seed}: missed, healthy suspects")
+
+
+class KnownIssueDiagnosisTest(DiagnosisTestCase):
+    @unittest.expectedFailure
+    def test_three_delayed_ports_do_not_name_their_leaf(self) -> None:
+        fault = "target='nic-link', plane=1, kind='delay', extra_delay='6us'"
+        self.assert_exact_diagnosis(
+            "hosts=16",
+            "pattern='all-to-all', size='1MiB'",
+            [f"{fault}, nic={nic}" for nic in (1, 10, 20)],
+        )
+
+    @unittest.expectedFailure
+    def test_small_writes_under_oversubscription_name_nothing(self) -> None:
+        self.assert_exact_diagnosis(
+            "hosts=16, spines=8", "pattern='permutation', size='5kB', writes=200", []
+        )
+
+    @unittest.expectedFailure
+    def test_outage_of_the_uplinks_of_a_nic_names_it(self) -> None:
+        fault = "target='nic', kind='down', silent=true, direction='up'"
+        self.assert_exact_diagnosis(
+            "hosts=16", "pattern='ring', size='4MB'", [f"{fault}, at='20us', duration='100us'"]
+        )
+
+    @unittest.expectedFailure
+    def test_lossy_nic_is_named_under_congestion(self) -> None:
+        self.assert_exact_diagnosis(
+            "hosts=16",
+            "pattern='all-to-all', size='1MiB', skew=1",
+            ["target='nic', kind='drop', probability=0.05"],
+        )
+
+    @unittest.expectedFailure
+    def test_paused_hosts_are_named_under_congestion(self) -> None:
+        self.assert_exact_diagnosis(
+            "hosts=32",
+            "pattern='all-to-all', size='256KiB'",
+            ["target='host', kind='pause', at='10us', duration='1ms', count=2"],
+        )
+
+    @unittest.expectedFailure
+    def test_two_crashed_hosts_of_one_leaf_are_named(self) -> None:
+        fault = "target='host', kind='crash', at='10us', duration='1ms'"
+        self.assert_exact_diagnosis(
+            "hosts=8",
+            "pattern='all-to-all', size='256KiB'",
+            [f"{fault}, host={host}" for host in (4, 5)],
+        )
+
+    @unittest.expectedFailure
+    def test_dead_spines_of_one_index_in_two_planes_are_named(self) -> None:
+        fault = "target='spine', spine=7, kind='down', silent=true"
+        self.assert_exact_diagnosis(
+            "hosts=16",
+            "pattern='incast', senders=64, size='4MB'",
+            [f"{fault}, plane={plane}" for plane in (1, 5)],
+        )
+
+    @unittest.expectedFailure
+    def test_dead_leaves_of_one_index_in_four_planes_are_named(self) -> None:
+        fault = "target='leaf', leaf=1, kind='down', silent=true, at='20us', duration='200us'"
+        self.assert_exact_diagnosis(
+            "hosts=16",
+            "pattern='permutation', size='4MB'",
+            [f"{fault}, plane={plane}" for plane in range(4)],
+        )
