@@ -24,6 +24,9 @@ constexpr std::size_t compute_max_eager_size(std::size_t ring_size) { return rin
 inline constexpr std::size_t kMaxBufferedSize = 4 << 20;
 inline constexpr std::size_t kBufferCreditThreshold = kMaxBufferedSize / 4;
 
+// What a message of `size` bytes counts towards that limit. The rest is its entry in the matcher.
+constexpr std::size_t compute_buffered_size(std::size_t size) { return size + 208; }
+
 inline constexpr std::size_t kMaxInjectSize = compute_max_eager_size(kMinRingSize);
 
 // Outstanding transmits of an endpoint. Sends and receives that wait for a match have no limit: a

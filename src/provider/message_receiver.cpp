@@ -30,7 +30,7 @@ void MessageReceiver::deliver_message(std::uint64_t sequence, const Record& mess
   }
   std::copy_n(message.payload.begin(), destination.size(), destination.begin());
   add_ready_completion(sequence, entry);
-  unreported_credit_ += static_cast<std::uint32_t>(sizeof(header) + header.size);
+  unreported_credit_ += static_cast<std::uint32_t>(compute_buffered_size(header.size));
   if (unreported_credit_ >= kBufferCreditThreshold) {
     writes_.append_notification(
         {NotificationKind::kBufferCredit, std::exchange(unreported_credit_, 0)});

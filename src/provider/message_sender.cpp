@@ -45,7 +45,7 @@ bool MessageSender::append_message(const Operation& operation) {
   const bool is_eager =
       has_ended || (operation.level != CompletionLevel::kMatch &&
                     header.size <= compute_max_eager_size(ring_.get_ring_size()) &&
-                    buffered_size_ + sizeof(header) + header.size <= kMaxBufferedSize);
+                    buffered_size_ + compute_buffered_size(header.size) <= kMaxBufferedSize);
   return is_eager ? append_eager_message(operation, header)
                   : append_announcement(operation, header);
 }
@@ -59,7 +59,7 @@ bool MessageSender::append_eager_message(const Operation& operation, RecordHeade
   if (entry == nullptr) {
     return false;
   }
-  buffered_size_ += sizeof(header) + header.size;
+  buffered_size_ += compute_buffered_size(header.size);
   if (needs_receipt) {
     unconfirmed_sends_.push_back({operation});
   } else {

@@ -180,6 +180,29 @@ TEST_F(ProviderProgressTest, UnmatchedOperationsBeyondTheQueueSizeBlockNoOther) 
   EXPECT_EQ(sender_.wait_for_entry().flags, FI_RMA | FI_WRITE);
 }
 
+TEST_F(ProviderProgressTest, SlowSmallMessagesCountWithTheirBookkeeping) {
+  constexpr std::size_t kCount = provider::kMaxBufferedSize / 200;
+  for (std::size_t index = 0; index < kCount; ++index) {
+    ASSERT_EQ(FabricNode::retry_post([&] {
+                return fi_send(sender_.endpoint, source_.data(), 1, nullptr, address_, nullptr);
+              }),
+              0);
+  }
+  // This write completes after every send that the receiver has buffered.
+  const std::uint64_t key = receiver_.register_memory({});
+  ASSERT_EQ(FabricNode::retry_post([&] {
+              return fi_writedata(sender_.endpoint, "", 0, nullptr, 0, address_, 0, key, this);
+            }),
+            0);
+
+  std::size_t buffered_count = 0;
+  while (sender_.wait_for_entry().op_context != this) {
+    ++buffered_count;
+  }
+  EXPECT_GT(buffered_count, kCount / 2);
+  EXPECT_LT(buffered_count, kCount);
+}
+
 class KnownIssueProviderMemoryTest : public ProviderProgressTest {};
 
 TEST_F(KnownIssueProviderMemoryTest, BuffersInjectedMessagesOnlyUpToTheLimit) {
