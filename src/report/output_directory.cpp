@@ -29,6 +29,34 @@ void require_absent(const AnchoredPath& path) {
   }
 }
 
+bool is_row_file(const AnchoredPath& directory, const std::string& name) {
+  return (name == kWritesName || name == kThroughputName) &&
+         has_output_signature(directory, kResolvedScenarioName);
+}
+
+// Rows whose header is damaged look like a file of the user's, so they are kept under another name.
+std::vector<std::string> find_unrecognized_rows(const AnchoredPath& directory,
+                                                std::vector<std::string> names) {
+  std::erase_if(names, [&](const std::string& name) {
+    return !is_row_file(directory, name) || has_output_signature(directory, name) ||
+           get_entry_type(directory / name) != EntryType::kRegularFile;
+  });
+  for (const std::string& name : names) {
+    require_absent(directory / (name + kDisplacedSuffix));
+  }
+  return names;
+}
+
+// Returns the new paths.
+std::vector<AnchoredPath> displace_files(const AnchoredPath& directory,
+                                         std::span<const std::string> names) {
+  std::vector<AnchoredPath> paths;
+  for (const std::string& name : names) {
+    rename_file(directory / name, paths.emplace_back(directory / (name + kDisplacedSuffix)));
+  }
+  return paths;
+}
+
 // Removes those of `names` that are in `run_files`.
 void remove_run_files(const AnchoredPath& directory, std::span<const std::string> run_files,
                       std::vector<std::string> names) {
@@ -100,22 +128,31 @@ void OutputDirectory::start_run(const Scenario& scenario, bool overwrites) const
   }
 }
 
-void OutputDirectory::reopen_run(const Scenario& scenario) const {
+void OutputDirectory::inherit_sweep_membership() {
+  const std::optional<Manifest> manifest = read_manifest(path_ / kRunManifestName);
+  is_sweep_run_ = is_sweep_run_ || (manifest && manifest->is_sweep_run);
+}
+
+std::vector<AnchoredPath> OutputDirectory::prepare_restart(const Scenario& scenario) const {
+  std::vector<std::string> names = list_output_names(scenario);
+  const std::vector<std::string> displaced_names = find_unrecognized_rows(path_, names);
+  std::erase_if(names,
+                [&](const std::string& name) { return contains_name(displaced_names, name); });
+  check_start(names, /*overwrites=*/true);
+  return displace_files(path_, displaced_names);
+}
+
+std::vector<AnchoredPath> OutputDirectory::reopen_run(const Scenario& scenario) const {
   const std::vector<std::string> names = list_output_names(scenario);
-  const bool has_scenario = has_output_signature(path_, kResolvedScenarioName);
-  std::vector<std::string> displaced_names;
+  const std::vector<std::string> displaced_names = find_unrecognized_rows(path_, names);
   for (const std::string& name : names) {
-    if (has_output_signature(path_, name) || !has_entry(path_ / name)) {
-      continue;
+    // Rows may be on another disk, behind a symbolic link. The record's checksum identifies them.
+    const bool has_rows = is_row_file(path_, name) && !read_regular_file(path_ / name, 1).empty();
+    if (!has_rows && !has_output_signature(path_, name)) {
+      require_absent(path_ / name);
     }
-    // Rows whose header is damaged look like a file of the user's, so they are kept.
-    const bool has_rows = has_scenario && (name == kWritesName || name == kThroughputName);
-    require_absent(path_ / (has_rows ? name + kDisplacedSuffix : name));
-    displaced_names.push_back(name);
   }
-  for (const std::string& name : displaced_names) {
-    rename_file(path_ / name, path_ / (name + kDisplacedSuffix));
-  }
+  std::vector<AnchoredPath> displaced_paths = displace_files(path_, displaced_names);
   for (const char* name : {kWritesName, kThroughputName}) {
     if (contains_name(names, name) && has_entry(path_ / name)) {
       unshare_file(path_ / name);  // With a snapshot, such as that of `cp -al`.
@@ -123,6 +160,7 @@ void OutputDirectory::reopen_run(const Scenario& scenario) const {
   }
   remove_run_files(path_, names, {kSummaryName, kReportName, kSuspectsName});
   save_scenario(scenario, {});
+  return displaced_paths;
 }
 
 void OutputDirectory::remove_rows(const Scenario& scenario) const {

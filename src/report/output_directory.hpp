@@ -4,6 +4,7 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "base/files.hpp"
 #include "report/run_files.hpp"
@@ -38,10 +39,17 @@ class OutputDirectory {
   // Leaves the files of `scenario` and no results. Throws InputError if that or check_start fails.
   void start_run(const Scenario& scenario, bool overwrites) const;
 
+  // For a resume, which keeps a sweep's run in its sweep.
+  void inherit_sweep_membership();
+
+  // Precedes start_run in a resume without a record. Renames the CSV files that lack their header,
+  // and returns their new paths. Throws InputError if check_start fails for another file.
+  [[nodiscard]] std::vector<AnchoredPath> prepare_restart(const Scenario& scenario) const;
+
   // For the run of `scenario` that the directory's record describes: saves `scenario`, and removes
   // the summary, which must not outlive its rows. Throws InputError if the user has put a file in
-  // the place of one of the run's.
-  void reopen_run(const Scenario& scenario) const;
+  // the place of one of the run's. Renames and returns as prepare_restart does.
+  [[nodiscard]] std::vector<AnchoredPath> reopen_run(const Scenario& scenario) const;
   // Requires reopen_run.
   void remove_rows(const Scenario& scenario) const;
 

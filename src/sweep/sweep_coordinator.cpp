@@ -29,6 +29,9 @@ constexpr int kMaxStartsPerTick = 16;
 // How long a run keeps too few workers, in case the lost ones return.
 constexpr int kStarvationLimitInTimeouts = 5;
 
+// How long a worker must stay connected for its earlier losses not to count.
+constexpr int kStableTimeInTimeouts = 2;
+
 // Runs that may wait for their output, however few have had workers at once.
 constexpr std::size_t kMinOutputBacklog = 4;
 
@@ -129,6 +132,10 @@ class SweepCoordinator {
 
   void handle_tick() {
     gateway_.advance_time(kTickInterval);
+    if (pool_.advance_time(kTickInterval,
+                           kStableTimeInTimeouts * options_.cluster.worker_timeout)) {
+      needs_assignment_ = true;
+    }
     if (*options_.cluster.interrupt_flag) {
       stop_sweep("interrupted");
     }
@@ -198,6 +205,9 @@ class SweepCoordinator {
       return;
     }
     assign_workers();
+    if (runs_.empty() && pool_.end_quarantines()) {  // The remaining runs may need those workers.
+      assign_workers();
+    }
     if (!runs_.empty()) {
       return;
     }
@@ -260,7 +270,9 @@ class SweepCoordinator {
     }
     cluster::CoordinatorOptions options = options_.cluster;
     options.output_directory = directory_.get_path() / run.name;
-    if (options.open_mode == cluster::OpenMode::kResume || run.run_id) {
+    // A run that was interrupted during its setup has a directory, but has reported no id.
+    const bool is_repeated = !started_runs_.insert(index).second;
+    if (options.open_mode == cluster::OpenMode::kResume || run.run_id || is_repeated) {
       options.open_mode = run.run_id ? cluster::OpenMode::kResume : cluster::OpenMode::kOverwrite;
     }
     options.listen_address.reset();
@@ -460,6 +472,7 @@ class SweepCoordinator {
   std::atomic<std::size_t> active_run_count_ = 0;
   RateMeter rate_meter_;
   std::map<std::uint64_t, RunIndex> run_indices_;  // By run id.
+  std::set<RunIndex> started_runs_;
 
   Clock::time_point next_tick_time_;
   Clock::time_point next_table_time_;

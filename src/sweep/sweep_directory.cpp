@@ -154,7 +154,7 @@ void SweepDirectory::read_runs() {
     const AnchoredPath path = path_ / run.name;
     if (cluster::contains_run(path) && (has_entry(path / report::kSummaryName) ||
                                         has_entry(cluster::get_cluster_directory(path)))) {
-      run.run_id = cluster::identify_run(sweep_.load_scenario(run), path);
+      run.run_id = cluster::identify_run(sweep_.load_scenario(run), path, /*is_sweep_run=*/true);
       run.result = read_run_result(path);
     }
   }

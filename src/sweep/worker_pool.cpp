@@ -4,6 +4,11 @@
 #include <utility>
 
 namespace spray::sweep {
+namespace {
+
+constexpr std::uint32_t kQuarantineLossCount = 3;
+
+}  // namespace
 
 void WorkerPool::add_worker(const cluster::WorkerDescription& description,
                             std::set<RunIndex> image_runs) {
@@ -11,6 +16,7 @@ void WorkerPool::add_worker(const cluster::WorkerDescription& description,
   entry->second.image_runs = std::move(image_runs);
   if (is_new) {
     entry->second.description = description;
+    entry->second.is_quarantined = loss_counts_[description.storage_id] >= kQuarantineLossCount;
     Machine& machine = machines_[description.machine_id];
     ++machine.worker_count;
     machine.speed = description.thread_speed * (1.0 - description.steal_share);
@@ -22,10 +28,33 @@ void WorkerPool::remove_worker(WorkerId id) {
   const PoolWorker& worker = workers_.at(id);
   if (worker.run) {
     std::erase(members_.at(*worker.run), &worker);
+    ++loss_counts_[worker.description.storage_id];
   }
   --machines_.at(worker.description.machine_id).worker_count;
   workers_.erase(id);
   sorted_workers_.clear();
+}
+
+bool WorkerPool::advance_time(std::chrono::milliseconds tick,
+                              std::chrono::milliseconds stable_time) {
+  bool has_ended_quarantine = false;
+  for (auto& [id, worker] : workers_) {
+    const bool was_stable = worker.connected_time >= stable_time;
+    worker.connected_time += tick;
+    if (!was_stable && worker.connected_time >= stable_time) {
+      loss_counts_.erase(worker.description.storage_id);
+      has_ended_quarantine |= std::exchange(worker.is_quarantined, false);
+    }
+  }
+  return has_ended_quarantine;
+}
+
+bool WorkerPool::end_quarantines() {
+  bool has_ended_quarantine = false;
+  for (auto& [id, worker] : workers_) {
+    has_ended_quarantine |= std::exchange(worker.is_quarantined, false);
+  }
+  return has_ended_quarantine;
 }
 
 void WorkerPool::lease_worker(WorkerId id, RunIndex run) {
@@ -71,7 +100,10 @@ const WorkerPool::Workers& WorkerPool::list_workers() const {
 
 WorkerPool::Workers WorkerPool::list_idle_workers() const {
   Workers workers = list_workers();
-  std::erase_if(workers, [](const PoolWorker* worker) { return worker->run.has_value(); });
+  const bool has_healthy_worker = !std::ranges::all_of(workers, &PoolWorker::is_quarantined);
+  std::erase_if(workers, [&](const PoolWorker* worker) {
+    return worker->run || (worker->is_quarantined && has_healthy_worker);
+  });
   return workers;
 }
 

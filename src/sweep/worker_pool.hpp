@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -17,6 +18,8 @@ struct PoolWorker {
   cluster::WorkerDescription description;
   std::optional<RunIndex> run;    // Unset while it is idle.
   std::set<RunIndex> image_runs;  // The unfinished runs of which its disk may hold images.
+  std::chrono::milliseconds connected_time{0};
+  bool is_quarantined = false;  // It has joined after repeated losses.
 };
 
 // A sweep's workers, and the runs to which they are leased.
@@ -28,6 +31,11 @@ class WorkerPool {
   void add_worker(const cluster::WorkerDescription& description, std::set<RunIndex> image_runs);
   void remove_worker(WorkerId id);
 
+  // Forgets the losses of each worker whose connection reaches the age `stable_time`. Both
+  // functions return whether a quarantine has ended.
+  bool advance_time(std::chrono::milliseconds tick, std::chrono::milliseconds stable_time);
+  bool end_quarantines();
+
   // Requires an idle worker.
   void lease_worker(WorkerId id, RunIndex run);
   // Returns the workers that have become idle.
@@ -38,6 +46,7 @@ class WorkerPool {
 
   // Fastest first, and those of one machine together.
   [[nodiscard]] const Workers& list_workers() const;
+  // Without the quarantined workers, unless the pool has no others.
   [[nodiscard]] Workers list_idle_workers() const;
   [[nodiscard]] const Workers& list_members(RunIndex run) const;
   [[nodiscard]] std::optional<RunIndex> get_run(WorkerId id) const { return workers_.at(id).run; }
@@ -55,6 +64,8 @@ class WorkerPool {
   std::map<WorkerId, PoolWorker> workers_;
   std::map<std::uint64_t, Machine> machines_;
   std::map<RunIndex, Workers> members_;
+  // Of leased workers, by storage id, which outlasts a worker's process.
+  std::map<std::uint64_t, std::uint32_t> loss_counts_;
   mutable Workers sorted_workers_;  // A cache; empty if outdated.
 };
 

@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import signal
 import unittest
 from collections.abc import Callable
 from pathlib import Path
@@ -22,7 +23,12 @@ def create_image(output_directory: Path, state_directory: Path) -> Path:
 
 
 class DamagedRowsTest(ClusterTestCase):
-    def check_resume(self, name: str, damage_contents: Callable[[bytes], bytes]) -> None:
+    def check_resume(
+        self,
+        name: str,
+        damage_contents: Callable[[bytes], bytes],
+        expected_reason: str = "fail their checksum",
+    ) -> None:
         """Without its summary, a finished run is one whose record has every row."""
         self.write_file("job.toml", SMALL_SCENARIO + "[job]\nsteps = 3\n")
         self.run_spray(*RUN, "--workers=1")
@@ -34,7 +40,7 @@ class DamagedRowsTest(ClusterTestCase):
 
         self.assert_undisturbed_results(process, 0)
         self.assertEqual(path.read_bytes(), (self.directory / "last" / name).read_bytes())
-        self.assertRegex(process.log, f"out/{name} .*; recomputing every step")
+        self.assertRegex(process.log, f"out/{name} {expected_reason}; recomputing every step")
 
     def test_converted_line_ends(self) -> None:
         self.check_resume("writes.csv", lambda contents: contents.replace(b"\n", b"\r\n"))
@@ -43,8 +49,103 @@ class DamagedRowsTest(ClusterTestCase):
         self.check_resume("writes.csv", lambda data: data[:4096] + bytes(4096) + data[8192:])
 
     def test_a_changed_header(self) -> None:
-        self.check_resume("throughput.csv", lambda contents: b"x" + contents[1:])
+        reason = r"has \d+ bytes, but the saved state needs its first \d+"
+        self.check_resume("throughput.csv", lambda contents: b"x" + contents[1:], reason)
         self.assertTrue(self.read_file("out/throughput.csv.unrecognized").startswith("xime_ns"))
+
+    def test_a_zeroed_header_without_a_record(self) -> None:
+        self.write_file("job.toml", SMALL_SCENARIO)
+        self.run_spray(*RUN)
+        (self.directory / "out/summary.json").unlink()
+        damaged_text = "\0" * 512 + self.read_file("out/writes.csv")[512:]
+        self.write_file("out/writes.csv", damaged_text)
+
+        process = self.start_spray(*RUN, "--resume")
+
+        self.assert_undisturbed_results(process, 0)
+        self.assertEqual(self.read_file("out/writes.csv.unrecognized"), damaged_text)
+        self.assertIn("out/writes.csv.unrecognized", process.log)
+
+
+class LinkedRowsTest(ClusterTestCase):
+    def setUp(self) -> None:
+        super().setUp()
+        self.write_file("job.toml", SMALL_SCENARIO)
+        self.run_spray(*RUN, "--workers=1")
+        (self.directory / "out/summary.json").unlink()
+        (self.directory / "out/writes.csv").rename(self.directory / "moved.csv")
+        (self.directory / "out/writes.csv").symlink_to("../moved.csv")
+
+    def test_moved_rows_keep_the_progress(self) -> None:
+        process = self.start_spray(*RUN, "--resume")
+
+        self.assert_undisturbed_results(process, 0)
+        self.assertNotIn("recomputing", process.log)
+        self.assertTrue((self.directory / "out/writes.csv").is_symlink())
+
+    def test_a_target_that_fails_the_checksum_is_unchanged(self) -> None:
+        expected_text = self.read_file("moved.csv").replace("1", "2")
+        self.write_file("moved.csv", expected_text)
+
+        self.assert_undisturbed_results(self.start_spray(*RUN, "--resume"), 0)
+
+        self.assertEqual(self.read_file("moved.csv"), expected_text)
+
+    def test_a_dangling_link_is_refused(self) -> None:
+        (self.directory / "moved.csv").unlink()
+        expected_files = self.read_output_files()
+
+        self.run_spray(*RUN, "--resume", expected_status=2)
+
+        self.assert_output_files(expected_files)
+
+
+class SlowInjectedFaultTest(ClusterTestCase):
+    def run_with_fault(self, name: str, *options: str, finishes: bool = False) -> None:
+        options += (f"--listen={self.address}", "--expect-workers=1")
+        coordinator = self.start_spray("run", "job.toml", f"--output={name}", *options)
+        coordinator.wait_for_log("listening at")
+        injection = self.start_spray("inject", name, "target=plane", "kind=down", "duration=20us")
+        worker = self.start_worker(0)
+        self.assertEqual(injection.wait_for_exit(), 0, injection.log)
+        if finishes:
+            self.assertEqual(coordinator.wait_for_exit(), 0, coordinator.log)
+        coordinator.kill_process()
+        worker.kill_process()
+
+    def check_restore(self, signal_number: signal.Signals) -> None:
+        coordinator = self.start_coordinator(1)
+        coordinator.send_signal(signal_number)
+        coordinator.wait_for_exit()
+        backup = {path: path.read_bytes() for path in self.directory.glob("out/[!.]*")}
+        self.run_with_fault("out", "--resume")
+        for path in self.directory.glob("out/[!.]*"):
+            path.unlink()
+        for path, contents in backup.items():
+            path.write_bytes(contents)
+
+        process = self.start_spray(*RUN, "--resume")
+
+        self.assert_undisturbed_results(process, 0)
+        self.assertIn("scenario.toml lists 0", process.log)
+
+    def test_a_restored_interrupted_run_gets_no_later_fault(self) -> None:
+        self.check_restore(signal.SIGINT)
+
+    def test_a_restored_killed_run_gets_no_later_fault(self) -> None:
+        self.check_restore(signal.SIGKILL)
+
+    def test_a_sweep_refuses_a_run_with_an_injected_fault(self) -> None:
+        sweep = ("sweep", *RUN[1:], "--seeds=1")
+        self.run_spray(*sweep, "--set=job.steps=1")
+        for finishes in (False, True):
+            self.run_with_fault("out/run-0", "--seed=1", "--overwrite", finishes=finishes)
+            expected_files = self.read_output_files()
+
+            message = self.run_spray(*sweep, "--resume", expected_status=2)
+
+            self.assertIn("1 injected faults", message)
+            self.assert_output_files(expected_files)
 
 
 class SlowDamagedRecordTest(ClusterTestCase):

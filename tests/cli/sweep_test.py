@@ -1,6 +1,8 @@
 """`spray sweep` on workers, and its --resume."""
 
+import contextlib
 import html
+import os
 import re
 import shutil
 import signal
@@ -8,7 +10,7 @@ import unittest
 from pathlib import Path
 from statistics import mean, median
 
-from cli_testing import PROGRAM, SMALL_SCENARIO, CliTestCase, wait_until
+from cli_testing import PROGRAM, SMALL_FABRIC, SMALL_SCENARIO, CliTestCase, wait_until
 from cluster_testing import RESUMED_EPOCH, SECRET, SprayProcess
 from machine_network import can_create_namespaces
 from report_test import BROWSER, render_page
@@ -88,6 +90,57 @@ class LocalWorkerSweepTest(SweepTestCase):
 
         self.assertRegex(message, r"need about [\d.]+ PiB .* output\.writes")
         self.assertEqual(list(self.directory.glob("out/*")), [])
+
+
+class SetupLossTest(SweepTestCase):
+    sweep_options = ("--set=traffic.file=first.csv,second.csv",)
+
+    def test_a_run_that_loses_its_worker_during_its_setup_starts_again(self) -> None:
+        rows = "src,dst,bytes,start_ns\n0,9,4096,0\n"
+        traffic = '[[traffic]]\npattern = "list"\nfile = "first.csv"\n'
+        self.write_file("job.toml", SMALL_FABRIC + traffic)
+        for name in ("first.csv", "second.csv"):
+            self.write_file(name, rows)
+        coordinator = self.start_sweep(1, "--worker-timeout=60s")
+        path = self.directory / "first.csv"
+        path.unlink()
+        os.mkfifo(path)  # The setup of run-0 blocks until the test has written the list.
+        worker = self.start_worker(0)
+        descriptors: list[int] = []
+
+        def open_fifo() -> bool:
+            with contextlib.suppress(OSError):  # It has no reader yet.
+                descriptors.append(os.open(path, os.O_WRONLY | os.O_NONBLOCK))
+            return bool(descriptors)
+
+        wait_until(open_fifo)
+        with open(descriptors[0], "w") as fifo:
+            worker.kill_process()
+            self.start_worker(1)
+            wait_until(lambda: "0 queued" in self.query_status())
+            path.unlink()
+            self.write_file("first.csv", rows)
+            fifo.write(rows)
+
+        self.assert_undisturbed_sweep(coordinator)
+        self.assertIn("run-0: queued again", coordinator.log)
+
+
+class KnownIssueKilledWorkersTest(SweepTestCase):
+    def setUp(self) -> None:
+        """Kills the only worker, as the kernel does if run-0 exhausts the memory."""
+        super().setUp()
+        options = ("--workers=1", "--set=job.steps=1000000,1", "--set=output.writes=false")
+        self.coordinator = self.start_spray("sweep", "job.toml", "--output=out", *options)
+        self.coordinator.wait_for_log("run-0: epoch 1 starts")
+        process_id = self.coordinator.process.pid
+        children = Path(f"/proc/{process_id}/task/{process_id}/children").read_text()
+        os.kill(int(children), signal.SIGKILL)
+        self.coordinator.wait_for_log("run-0: queued again")
+
+    @unittest.expectedFailure
+    def test_the_other_combination_finishes(self) -> None:
+        self.coordinator.wait_for_log("run-1: finished")
 
 
 class SlowSweepFailureTest(SweepTestCase):

@@ -148,6 +148,17 @@ class SweepUserFilesTest(UserFilesTestCase):
 
         self.assert_refused("run-1 exists and is not", *SWEEP, "--overwrite")
 
+    def test_a_separately_resumed_run_stays_the_sweeps(self) -> None:
+        for options in ((), ("--workers=1",)):
+            self.run_spray(*SWEEP, "--overwrite", *options)
+            (self.directory / "out/run-1/summary.json").unlink()
+            arguments = ("run", "job.toml", "--seed=2", "--output=out/run-1", "--threads=1")
+            self.run_spray(*arguments, "--resume")
+
+            self.run_spray(*SWEEP[:-1], "--seeds=1", "--overwrite")
+
+            self.assertFalse((self.directory / "out/run-1").exists())
+
     def test_overwrite_follows_no_link(self) -> None:
         self.run_spray(*SWEEP)
         (self.directory / "out/run-1").rename(self.directory / "archive")

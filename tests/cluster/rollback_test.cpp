@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "cluster/coordinator/epoch_driver.hpp"
 #include "cluster/null_channel.hpp"
@@ -156,6 +157,24 @@ TEST_F(RollbackTest, AWorkerThatKeepsRestartingIsLeftOut) {
   join_worker(43);
   start_epoch();
   EXPECT_THAT(list_member_ids(), UnorderedElementsAre(1, 2));
+}
+
+using KnownIssueRestartTest = RollbackTest;
+
+TEST_F(KnownIssueRestartTest, AWorkerThatKeepsRestartingWithAnEmptyStateDirectoryIsLeftOut) {
+  start_workers({1, 2, 3});
+  for (std::uint64_t id = 3; id < 9; ++id) {
+    lose_worker(id);
+    JoinRequest request;
+    request.worker.id = request.worker.storage_id = id + 1;
+    request.worker.machine_id = 3;
+    request.worker.memory_size = kLargeMemorySize;
+    membership.add_worker(request, std::make_shared<OrderChannel>());
+    driver.handle_worker_join(Clock::now());
+    start_epoch();
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list_member_ids(), UnorderedElementsAre(1, 2)),
+                          "list_member_ids");
 }
 
 TEST_F(RollbackTest, LossesBetweenDifferentCheckpointsQuarantineNoWorker) {

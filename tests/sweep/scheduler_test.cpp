@@ -245,5 +245,50 @@ TEST_F(SchedulerTest, ARunThatKeepsLosingWorkersWaitsForTheOtherCombinations) {
   EXPECT_FALSE(lose_worker());
 }
 
+// Worker 0 is the fastest, and has been lost three times in run 0. Worker 1 has run 1.
+class FlappingSchedulerTest : public SchedulerTest {
+ protected:
+  void SetUp() override {
+    queue_runs({kSmallShape}, 4);
+    add_worker(0, {}, 2.0);
+    add_worker(1);
+    ASSERT_THAT(assign_workers(), ElementsAre(0, 1));
+    for (int index = 0; index < 3; ++index) {
+      ASSERT_EQ(pool_.get_run(0), 0);
+      pool_.remove_worker(0);
+      ASSERT_FALSE(scheduler_->record_worker_loss(0));
+      add_worker(0, {0}, 2.0);
+      ASSERT_THAT(assign_workers(), IsEmpty());
+    }
+  }
+};
+
+TEST_F(FlappingSchedulerTest, TheRunWaitsForTheHealthyWorker) {
+  EXPECT_EQ(pool_.get_run(0), std::nullopt);
+
+  scheduler_->release_run(1);
+
+  EXPECT_THAT(assign_workers(), IsEmpty());
+  EXPECT_EQ(pool_.get_run(1), 0);
+}
+
+TEST_F(FlappingSchedulerTest, AWorkerThatStaysConnectedIsLeasedAgain) {
+  constexpr std::chrono::seconds kTick{1};
+  EXPECT_FALSE(pool_.advance_time(kTick, 2 * kTick));
+  EXPECT_TRUE(pool_.advance_time(kTick, 2 * kTick));
+
+  assign_workers();
+
+  EXPECT_EQ(pool_.get_run(0), 0);
+}
+
+TEST_F(FlappingSchedulerTest, TheLastWorkerIsLeasedDespiteItsLosses) {
+  pool_.remove_worker(1);
+
+  assign_workers();
+
+  EXPECT_EQ(pool_.get_run(0), 0);
+}
+
 }  // namespace
 }  // namespace spray::sweep

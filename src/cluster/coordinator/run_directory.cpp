@@ -32,6 +32,21 @@ std::optional<StoredRecord> read_record(const AnchoredPath& output_directory) {
   }
 }
 
+void require_no_injected_faults(const MatchedRun& run) {
+  if (!run.injected_faults.empty()) {
+    throw RunError(fmt::format(
+        "its run has {} injected faults, so the sweep's table would mislabel it; move that "
+        "directory, and the sweep recomputes the run",
+        run.injected_faults.size()));
+  }
+}
+
+void log_displaced_files(std::span<const AnchoredPath> paths) {
+  for (const AnchoredPath& path : paths) {
+    log_event(fmt::format("a CSV file without its header is now {}", path.to_string()));
+  }
+}
+
 }  // namespace
 
 AnchoredPath get_cluster_directory(const AnchoredPath& output_directory) {
@@ -61,10 +76,13 @@ AnchoredPath require_run(const AnchoredPath& output_directory) {
 }
 
 std::optional<std::uint64_t> identify_run(const Scenario& scenario,
-                                          const AnchoredPath& output_directory) {
+                                          const AnchoredPath& output_directory, bool is_sweep_run) {
   try {
     const std::optional<StoredRecord> record = read_record(output_directory);
-    match_run(scenario, output_directory, record);
+    const MatchedRun run = match_run(scenario, output_directory, record);
+    if (is_sweep_run) {
+      require_no_injected_faults(run);
+    }
     return record ? std::optional(record->inputs.run_id) : std::nullopt;
   } catch (const std::runtime_error& error) {
     throw InputError(fmt::format("cannot resume in output directory {}: {}",
@@ -109,6 +127,10 @@ void RunDirectory::start_run(bool overwrites) {
 void RunDirectory::resume_run() {
   const std::optional<StoredRecord> stored = read_record(directory_.get_path());
   MatchedRun run = match_run(scenario_, directory_.get_path(), stored);
+  if (worker_group_ != nullptr) {
+    require_no_injected_faults(run);
+  }
+  directory_.inherit_sweep_membership();
   scenario_ = std::move(run.initial_scenario);
   record_.scenario_checksum = compute_scenario_checksum(scenario_);
   record_.injected_faults = std::move(run.injected_faults);
@@ -124,17 +146,24 @@ void RunDirectory::resume_run() {
     log_event(fmt::format(
         "the run has no checkpoint; recomputing it from time 0, with its {} injected faults",
         record_.injected_faults.size()));
+    log_displaced_files(directory_.prepare_restart(scenario_));
     start_run(/*overwrites=*/true);
     return;
   }
-  directory_.reopen_run(scenario_);
-  if (!stored->progress) {
+  log_displaced_files(directory_.reopen_run(scenario_));
+  const bool is_record_stale = stored->inputs.injected_faults != record_.injected_faults;
+  if (is_record_stale) {
+    log_event(fmt::format(
+        "the checkpoint has {} injected faults, but scenario.toml lists {}; recomputing every step "
+        "from time 0, with the listed ones",
+        stored->inputs.injected_faults.size(), record_.injected_faults.size()));
+  } else if (!stored->progress) {
     log_event(fmt::format(
         "another build of spray started the run, and its checkpoint is of no use to this one; "
         "recomputing every step from time 0, with the scenario and its {} injected faults",
         record_.injected_faults.size()));
   }
-  if (!stored->progress || !restore_progress(*stored->progress)) {
+  if (is_record_stale || !stored->progress || !restore_progress(*stored->progress)) {
     directory_.remove_rows(scenario_);
     remove_local_images();
     writer_.emplace(scenario_, directory_.get_path());

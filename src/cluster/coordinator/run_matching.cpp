@@ -22,6 +22,7 @@ struct SummaryIdentity {
   bool is_finished = false;
   std::optional<std::uint64_t> scenario_checksum;  // With the injected faults.
   std::size_t injected_fault_count = 0;
+  std::size_t fault_count = 0;  // With the injected faults.
 };
 
 SummaryIdentity read_summary_identity(const AnchoredPath& output_directory) {
@@ -29,6 +30,7 @@ SummaryIdentity read_summary_identity(const AnchoredPath& output_directory) {
       read_regular_file(output_directory / report::kSummaryName), nullptr, false);
   SummaryIdentity identity;
   identity.is_finished = summary.contains("status") && summary["status"] == "finished";
+  identity.fault_count = summary.contains("faults") ? summary["faults"].size() : 0;
   if (summary.contains("run")) {
     const nlohmann::json& run = summary["run"];
     if (run.contains("scenario_checksum")) {
@@ -93,6 +95,28 @@ bool has_record_scenario(const AnchoredPath& output_directory, const RunInputs& 
   }
 }
 
+// A fault is confirmed once scenario.toml lists it. One that only the record has is unconfirmed, or
+// belongs to a later state of the run than the restored files, unless summary.json counts it.
+void remove_unlisted_faults(const AnchoredPath& output_directory, const SummaryIdentity& summary,
+                            RunInputs& inputs) {
+  std::vector<Fault>& faults = inputs.injected_faults;
+  if (faults.empty() || summary.is_finished || summary.injected_fault_count == faults.size()) {
+    return;
+  }
+  try {
+    const Scenario saved_scenario = load_saved_scenario(output_directory);
+    const std::size_t initial_count =
+        compute_scenario_checksum(saved_scenario) == inputs.scenario_checksum
+            ? saved_scenario.faults.size()
+            : remove_injected_faults(saved_scenario, faults).faults.size();
+    if (summary.scenario_checksum || summary.fault_count != initial_count + faults.size()) {
+      faults.resize(saved_scenario.faults.size() - initial_count);
+    }
+  } catch (const InputError&) {
+    return;  // scenario.toml is damaged, so only the record has the faults.
+  }
+}
+
 // Another build may write the same scenario differently, so this compares parsed scenarios.
 std::optional<MatchedRun> match_saved_scenario(const Scenario& scenario,
                                                const AnchoredPath& output_directory,
@@ -134,8 +158,11 @@ std::optional<MatchedRun> match_saved_scenario(const Scenario& scenario,
 }  // namespace
 
 MatchedRun match_run(const Scenario& scenario, const AnchoredPath& output_directory,
-                     const std::optional<StoredRecord>& record) {
+                     std::optional<StoredRecord> record) {
   const SummaryIdentity summary = read_summary_identity(output_directory);
+  if (record) {
+    remove_unlisted_faults(output_directory, summary, record->inputs);
+  }
   const AnchoredPath saved_path = output_directory / kResolvedScenarioName;
   std::optional<MatchedRun> run;
   if (summary.is_finished) {

@@ -17,6 +17,6 @@ struct MatchedRun {
 // with or without the injected faults. The visible files decide where they can: a copy or a restore
 // may lack the hidden ones, or leave another run's.
 MatchedRun match_run(const Scenario& scenario, const AnchoredPath& output_directory,
-                     const std::optional<StoredRecord>& record);
+                     std::optional<StoredRecord> record);
 
 }  // namespace spray::cluster
