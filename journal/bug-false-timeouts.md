@@ -2,7 +2,7 @@
 
 | Found by | Case | Cause | Fix |
 | --- | --- | --- | --- |
-| An independent test of the transport | Buffers so deep that the loss deadline exceeds the timeout, a NIC that is busy with another peer, and a pause of 100 us or one dead link | After two queries nothing was sent until the loss deadline. By then the connection had failed | After half a timeout without progress, a stripe is lost at a quarter of the timeout |
+| An independent test of the transport | Buffers so deep that the loss deadline exceeds the timeout, a NIC that is busy with another peer, and a pause of 100 us or one dead link | After two queries nothing was sent until the loss deadline. By then the connection had failed | After half a timeout without progress, a stripe is lost at a quarter of the timeout ([changed since](bug-deep-incast-false-timeouts.md)) |
 | The project's fault campaign; `transport/known-A6-unjustified-timeout` | One flapping link, 32:1 and a control buffer of one header: 11 to 15 of 18,240 writes | Hardly any probe and its reply passed the full control queues. The data pause exists for that, but lasted 63 us, and each connection probed every 130 us | Silent connections probe in a pause that is shorter than their interval, and short pauses come twice as often |
 
 For the first, a cap of a quarter of the timeout on the loss timeout also passed. It repeated 5,944 packets instead of 925 in an incast whose queue really was that deep, and raised its p99 from 432 to 662 ms.

@@ -32,6 +32,8 @@ struct alignas(16) SendConnection {
   bool is_uplink_paced : 1 = false;  // Behind oversubscribed uplinks. Constant.
   bool is_starting : 1 = false;      // In the first burst after an idle period, with no ACK yet.
   bool is_in_repair_queue : 1 = false;
+  // A write without an all-to-all hint was posted since it last had no unsent packets.
+  bool has_unhinted_write : 1 = false;
 
   [[nodiscard]] NicId get_key() const { return paths.peer; }
   [[nodiscard]] std::uint8_t get_priority_flag() const {

@@ -36,6 +36,9 @@ std::uint32_t Sender::post_write(NicContext& nic, const WriteRequest& request, P
   if (connection.writes.is_empty()) {
     connection.liveness.restart_timeouts(now);
   }
+  connection.has_unhinted_write =
+      request.all_to_all.group_size == 0 ||
+      (connection.has_unhinted_write && connection.writes.has_unsent_packets());
   // A write that is posted after the first burst, such as a ring's next round, is not held back.
   if (!connection.writes.has_unsent_packets()) {
     connection.is_starting = connection.writes.is_empty();

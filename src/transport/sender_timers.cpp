@@ -68,12 +68,8 @@ void Sender::handle_stripe_timeout(NicContext& nic, PathHealth& health, std::uin
       .is_receiver_overloaded = congestion_.has_overload_since(index, stripe.send_time),
       .may_overflow = !nic.profile->has_trimming && congestion_.is_congested(),
       .min_query_interval = congestion_.get_min_query_interval(index),
-      // A window does not follow the queue, so its packets can wait for a whole buffer.
-      .flight_time = !nic.profile->grants_rates
-                         ? nic.profile->drain_time
-                         : convert_to_duration(convert_to_float(nic.profile->round_trip) *
-                                               static_cast<float>(connection.flight.packet_count) /
-                                               congestion_.get_window_size(*nic.profile, index))};
+      .flight_time =
+          congestion_.compute_flight_time(*nic.profile, index, connection.flight.packet_count)};
   const LossRecovery::TimeoutResult result =
       recovery_.handle_timeout({nic, health, connection, now}, stripe_id, load);
   if (result.has_timed_out) {

@@ -7,11 +7,9 @@ namespace spray::transport {
 bool Sender::poll_local_peers(NicContext& nic, const PathHealth& health,
                               SendOpportunity& opportunity, Stripe& stripe) {
   // The members of an all-to-all collide once they leave its order, as they do after a fault.
-  if (scheduler_.has_collective() && !recovery_.has_recent_fault(opportunity.now) &&
-      health.get_retired_link_count() == 0 &&
-      opportunity.usable_planes == nic.location.plane_mask) {
-    return false;
-  }
+  const bool is_order_intact = !recovery_.has_recent_fault(opportunity.now) &&
+                               health.get_retired_link_count() == 0 &&
+                               opportunity.usable_planes == nic.location.plane_mask;
   for (std::uint32_t count = local_queue_.get_size(); count > 0 && opportunity.ready.planes != 0;
        --count) {
     const std::uint32_t index = local_queue_[0];
@@ -21,6 +19,9 @@ bool Sender::poll_local_peers(NicContext& nic, const PathHealth& health,
       continue;
     }
     local_queue_.append() = index;
+    if (is_order_intact && !connections_[index].has_unhinted_write) {
+      continue;
+    }
     const Turn turn = take_turn(nic, health, index, opportunity, stripe);
     if (turn == Turn::kSent || turn == Turn::kFinished) {
       return true;

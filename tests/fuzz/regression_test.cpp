@@ -309,6 +309,38 @@ TEST(RegressionTest, IncastIntoBuffersDeeperThanTheTimeoutCausesNoError) {
   EXPECT_TRUE(std::ranges::all_of(record.writes, &WriteRow::is_ok));
 }
 
+// The queue grows to several timeouts, and repeats of queued packets would lengthen it.
+TEST(RegressionTest, SlowDeepIncastKeepsItsQueuedPackets) {
+  const RunRecord record = record_run(parse_scenario(R"(
+    fabric = { hosts = 129, nics_per_host = 1, nics_per_leaf = 8, planes = 2, link_rate = "1Gbps", port_buffer = "16MiB" }
+    transport = { path_label = "entropy", timeout = "20ms" }
+    traffic = [{ pattern = "incast", size = 300000, senders = 128 }])"));
+  EXPECT_TRUE(std::ranges::all_of(record.writes, &WriteRow::is_ok));
+}
+
+// The loss deadline is as long as the timeout.
+TEST(RegressionTest, DeepIncastProbesItsReceiverBeforeTheTimeout) {
+  const RunRecord record = record_run(parse_scenario(R"(
+    seed = 4
+    fabric = { hosts = 129, nics_per_host = 1, nics_per_leaf = 8, planes = 2, link_rate = "1Gbps", port_buffer = "4MiB", trimming = false }
+    transport = { path_label = "entropy" }
+    traffic = [{ pattern = "incast", size = 77519, senders = 128 }]
+    fault = [{ target = "plane", plane = 0, kind = "down", silent = true, at = "100us" }])"));
+  EXPECT_TRUE(std::ranges::all_of(record.writes, &WriteRow::is_ok));
+}
+
+// A retransmission waits in the queue for longer than the progress timeout.
+TEST(KnownIssueDeepQueueTest, DeadPlaneCausesNoTimeout) {
+  const RunRecord record = record_run(parse_scenario(R"(
+    seed = 304
+    fabric = { hosts = 65, nics_per_host = 1, nics_per_leaf = 32, planes = 2, spines = 2, link_rate = "1Gbps", port_buffer = "64MiB" }
+    transport = { path_label = "entropy", timeout = "20ms" }
+    traffic = [{ pattern = "incast", size = 300000, senders = 64 }]
+    fault = [{ target = "plane", plane = 0, kind = "down", silent = true, at = "0us" }])"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(std::ranges::all_of(record.writes, &WriteRow::is_ok)),
+                          "is_ok");
+}
+
 // The packets that survive could carry the write in 1.6 ms.
 TEST(KnownIssueHeavyLossTest, WriteTakesAtMostTenTimesItsIdealTime) {
   const RunRecord record = record_run(parse_scenario(R"(

@@ -255,6 +255,17 @@ TEST(MeasuredRttTest, NsccIncastIntoDeepBuffersCausesFewSpuriousRetransmissions)
             0.005);
 }
 
+// A buffer drains in 54 ms, and the incast takes 5.4 ms without the fault.
+TEST(MeasuredRttTest, NsccDoesNotWaitForEmptyDeepBuffersAfterAFault) {
+  EXPECT_LE(measure_outcome(R"(
+    fabric = { hosts = 9, nics_per_host = 1, link_rate = "10Gbps", port_buffer = "64MiB", trimming = false }
+    transport = { congestion_control = "nscc" }
+    traffic = [{ pattern = "incast", size = 6666666, senders = 8 }]
+    fault = [{ target = "plane", plane = 0, kind = "down", silent = true, at = "2ms" }])")
+                .completion_time,
+            8ms);
+}
+
 // The round trip is 400 times the nominal one, and the loss deadline as long.
 TEST(MeasuredRttTest, EarlyRetransmissionsBackOff) {
   const transport::Counters counters = fuzz::record_run(parse_scenario(R"(

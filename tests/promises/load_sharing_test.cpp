@@ -346,5 +346,15 @@ TEST(LoadSharingTest, LocalMembersOfAnAllToAllKeepItsOrder) {
   EXPECT_EQ(counters.retransmitted_packets, counters.spurious_packets);  // None was dropped.
 }
 
+// The all-to-all alone takes 1,050 us, and leaves the ports idle for most of that.
+TEST(LoadSharingTest, LocalWriteBesideAnAllToAllTakesTheIdlePorts) {
+  const fuzz::RunRecord record = fuzz::record_run(parse_scenario(R"(
+    fabric = { hosts = 64, nics_per_host = 1, spines = 4 }
+    traffic = [{ pattern = "all-to-all", size = "400kB" },
+               { pattern = "incast", hosts = "0-1", senders = 1, size = "64MB" }])"));
+  EXPECT_LE(std::ranges::max(record.writes, {}, &fuzz::WriteRow::completion_time).completion_time,
+            std::chrono::microseconds{1200});
+}
+
 }  // namespace
 }  // namespace spray::promises

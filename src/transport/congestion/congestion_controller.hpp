@@ -97,6 +97,18 @@ class CongestionController {
     return host_windows_.empty() ? nscc_windows_[index].get_size()
                                  : host_windows_[index].get_size();
   }
+  // The time that the connection's `in_flight_count` packets may need. A window does not follow the
+  // queue, so its packets can wait behind those of all other senders.
+  [[nodiscard]] Picoseconds compute_flight_time(const Profile& profile, std::uint32_t index,
+                                                std::uint32_t in_flight_count) const {
+    if (profile.grants_rates) {
+      return convert_to_duration(convert_to_float(profile.round_trip) *
+                                 static_cast<float>(in_flight_count) /
+                                 pacers_[index].get_size(profile));
+    }
+    return host_windows_.empty() ? nscc_windows_[index].get_max_queue_time(profile)
+                                 : profile.drain_time;
+  }
   [[nodiscard]] std::size_t get_memory_size() const {
     return pacers_.get_memory_size() + nscc_windows_.get_memory_size() +
            host_windows_.get_memory_size();

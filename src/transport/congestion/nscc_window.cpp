@@ -28,9 +28,23 @@ std::uint32_t NsccWindow::get_burst_limit(const Profile& profile,
   return in_flight_count >= size ? 0 : std::min(size - in_flight_count, profile.stripe_size);
 }
 
+Picoseconds NsccWindow::get_max_queue_time(const Profile& profile) const {
+  const float round_trip_count =
+      static_cast<float>(sender_count_) * get_max_size(profile) / profile.bandwidth_delay_product;
+  return sender_count_ == 0
+             ? profile.drain_time
+             : std::min(
+                   convert_to_duration(round_trip_count * convert_to_float(profile.round_trip)),
+                   profile.drain_time);
+}
+
 void NsccWindow::handle_feedback(const Profile& profile, const CongestionFeedback& feedback,
                                  Picoseconds now) {
   last_overload_time_ = feedback.trim_share >= kOverloadTrimShare ? now : last_overload_time_;
+  // The first report can precede the other senders' first packets.
+  if (feedback.sender_count != 0 && period_end_time_.count() != 0) {
+    sender_count_ = static_cast<std::uint16_t>(feedback.sender_count);
+  }
   if (feedback.arrived_count + feedback.dropped_count == 0) {
     return;
   }

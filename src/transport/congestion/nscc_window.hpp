@@ -19,6 +19,8 @@ class NsccWindow {
     return last_overload_time_ >= time;
   }
   [[nodiscard]] float get_size() const { return size_; }
+  // The time in which the receiver's queue drains if each of its senders has the largest window.
+  [[nodiscard]] Picoseconds get_max_queue_time(const Profile& profile) const;
 
  private:
   struct Constants;
@@ -43,6 +45,7 @@ class NsccWindow {
   std::uint32_t unadjusted_count_ = 0;
   std::uint32_t period_delivered_count_ = 0;
   std::uint32_t ignored_count_ = 0;  // Packets in flight at the last quick adapt, yet to report.
+  std::uint16_t sender_count_ = 0;   // The receiver's latest report; 0 if there is none.
   bool is_quick_adapt_triggered_ = false;
 };
 

@@ -38,10 +38,11 @@ LossRecovery::TimeoutResult LossRecovery::handle_timeout(const Context& context,
   // A stripe that was never queried is asked about first, even past the loss timeout: the endpoint
   // itself may have been paused.
   const Picoseconds age = now - stripe.send_time - stripe.timer_jitter * profile.packet_time;
-  // Deep buffers can make the loss timeout longer than a connection may stall.
+  // Deep buffers can make the loss timeout longer than a connection may stall. The stripe may still
+  // be queued, so it is repeated only when the stall leaves time for three attempts.
   const bool is_near_failure =
       profile.has_bounded_delay &&
-      connection.liveness.get_stall_time(now) >= profile.config.timeout / 2 &&
+      connection.liveness.get_stall_time(now) >= profile.config.timeout * 5 / 4 &&
       age >= std::max(profile.config.timeout / 4, 2 * rtt_.get_query_timeout());
   const bool is_past_timeout =
       stripe.due_time != kNever &&
@@ -188,6 +189,8 @@ LossRecovery::TimeoutResult LossRecovery::handle_overdue_stripe(const Context& c
     return handle_lost_stripe(context, stripe_id, load);
   }
   TimeoutResult result;
+  // Probes pass the queues, and show whether the peer is alive while the stripe may be in one.
+  result.begins_silence = now - liveness.last_answer_time >= profile.config.timeout / 2;
   result.query_plane_count = is_query_due ? admit_query(context, stripe, load) : 0;
   // An early retransmission costs an idle NIC nothing, and each delay is its slowest write's.
   const bool has_fault = has_recent_fault(now) || health.get_retired_link_count() != 0;

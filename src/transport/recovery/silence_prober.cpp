@@ -107,6 +107,11 @@ void SilenceProber::begin_silence(NicContext& nic, ConnectionLiveness& liveness,
   liveness.state = ConnectionLiveness::State::kSilent;
   if (!liveness.has_probe_timer) {
     liveness.has_probe_timer = true;
+    // Behind deep queues a stripe's timer can outlast the timeout, which must leave time to probe.
+    if (nic.profile->has_bounded_delay) {
+      liveness.last_answer_time =
+          std::max(liveness.last_answer_time, now - nic.profile->config.timeout * 3 / 4);
+    }
     const bool is_first_attempt = liveness.get_stall_time(now) <= 2 * nic.profile->loss_deadline;
     timers_.push(is_first_attempt
                      ? now

@@ -122,8 +122,6 @@ class Scheduler {
   }
   // Connections that are not in the state kIdle.
   [[nodiscard]] std::uint32_t get_scheduled_count() const { return scheduled_count_; }
-  // Whether the NIC has had an all-to-all hint since it was last idle.
-  [[nodiscard]] bool has_collective() const { return collective_.start_time != 0; }
   // Connections with a backlog.
   [[nodiscard]] std::uint32_t get_active_count() const { return shares_.get_count(); }
 

@@ -1,0 +1,30 @@
+# False timeouts in an incast behind deep buffers (partly fixed)
+
+An independent test of this release's transport fixes found both cases, at 1 Gbit/s with 128 senders.
+
+| Script | Symptom | Cause | Fix |
+| --- | --- | --- | --- |
+| `transport-deep-incast-times-out-without-fault` | With no fault, 16 MiB buffers and a timeout of 20 ms, 9 to 15 writes failed; 0.2.0 failed none | [An earlier fix](bug-false-timeouts.md) declared a stripe lost after half a timeout without progress. It was only queued, and the repeats lengthened the queue beyond the progress timeout | That happens after 1.25 timeouts, which leaves three attempts |
+| `transport-dead-plane-times-out-deep-incast` | With a dead plane and 4 MiB buffers, up to 4 writes failed | Nothing was sent while a stripe waited for its loss timeout, and the connection then failed before its first probe | A connection with an overdue stripe probes after half a timeout without an answer, and probes for at least a quarter of the timeout |
+
+Failed writes in 8 seeds of the first case, with the probes in place:
+
+| Rule for the repeat | Failed |
+| --- | ---: |
+| After half a timeout | 102 |
+| The same, but not with evidence of an overflow | 102 |
+| The same, but not after a measured queue of a 32nd of the timeout | 86 |
+| The same, but at an age of 16 query timeouts | 33 |
+| After 1.25 timeouts (kept), 1.5 timeouts, or never | 0 |
+
+I expected the measured round trip to tell a queue from a loss. It does not; presumably the samples lag too far behind the queue.
+600 scenarios of the earlier fix's kind, a busy NIC and a brief fault, still have no timeout.
+
+## Open
+
+With a fault and a queue that can exceed the progress timeout, writes still fail. Of 24 scenarios that failed in a survey of 466, 12 still do, with 1 to 337 writes; a few of them fail more writes than before
+(337 instead of 284 of 512). Four slower ones were not rerun. A progress timeout that grows with the buffers might remove them, but would change the documented limit, and was not tried.
+
+## Tests
+
+`RegressionTest.SlowDeepIncastKeepsItsQueuedPackets` and `DeepIncastProbesItsReceiverBeforeTheTimeout`. Expected failure: `KnownIssueDeepQueueTest.DeadPlaneCausesNoTimeout`.
