@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <map>
+#include <optional>
+#include <ranges>
 #include <set>
 #include <tuple>
 #include <utility>
@@ -13,6 +15,8 @@ namespace {
 
 // This many delayed ports of one leaf name the leaf. With two, it is a candidate.
 constexpr std::size_t kMinDelayedPortCount = 3;
+// Fewer sampled packets of a leaf's other ports do not refute its delay.
+constexpr std::size_t kMinOtherPacketCount = 8;
 // The cause of a fault is on this share of its routes. Congestion can add the others.
 constexpr double kMinCauseRouteShare = 0.75;
 
@@ -158,9 +162,37 @@ class FaultMerger {
   FaultSet* faults_;
 };
 
+// Whether leaf `number` delivered its other packets without delay at the onsets of its `ports`.
+bool has_undelayed_ports(const ComponentIndex& components, const StripeSample& stripes,
+                         const ArrivalSkews& skews, const FaultSet& faults, std::uint32_t number,
+                         std::span<const std::uint32_t> ports) {
+  const auto [first_time, last_time] =
+      std::ranges::minmax(ports | std::views::transform([&](std::uint32_t port) {
+                            return faults.get_fault(port).first_time;
+                          }));
+  const TimeSpan span{first_time,
+                      last_time + get_detection_time(components.get_topology().get_config())};
+  const std::uint32_t plane = components.get_component(number).plane;
+  std::size_t packet_count = 0;
+  std::size_t skewed_count = 0;
+  for (const std::uint32_t index : stripes.find_stripes(number, span)) {
+    SampledRoute route = stripes.get_route(index);
+    route.plane = static_cast<std::uint8_t>(plane);
+    const std::optional<Picoseconds> delay = skews.find_excess_delay(index, plane);
+    if (delay && std::ranges::none_of(ports, [&](std::uint32_t port) {
+          return components.is_on_route(port, route);
+        })) {
+      ++packet_count;
+      skewed_count += *delay > skews.get_min_excess_delay() ? 1 : 0;
+    }
+  }
+  return packet_count >= kMinOtherPacketCount && 4 * skewed_count < packet_count;
+}
+
 }  // namespace
 
-void add_delayed_leaves(const ComponentIndex& components, FaultSet& faults) {
+void add_delayed_leaves(const ComponentIndex& components, const StripeSample& stripes,
+                        const ArrivalSkews& skews, FaultSet& faults) {
   std::map<std::uint32_t, std::vector<std::uint32_t>> ports;  // By their leaf's number.
   for (const auto& [number, fault] : faults) {
     if (const Component port = components.get_component(number);
@@ -170,7 +202,8 @@ void add_delayed_leaves(const ComponentIndex& components, FaultSet& faults) {
     }
   }
   for (const auto& [number, leaf_ports] : ports) {
-    if (leaf_ports.size() < 2 || faults.contains(number)) {
+    if (leaf_ports.size() < 2 || faults.contains(number) ||
+        has_undelayed_ports(components, stripes, skews, faults, number, leaf_ports)) {
       continue;
     }
     if (leaf_ports.size() >= kMinDelayedPortCount) {

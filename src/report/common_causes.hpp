@@ -1,13 +1,15 @@
 #pragma once
 
+#include "report/arrival_skew.hpp"
 #include "report/fault_set.hpp"
 
 // Finds one wider fault behind the faults of several components.
 namespace spray::report {
 
 // A leaf's delay lasts longest on its busiest ports. Several ports of one leaf are far less likely
-// to have a delay each.
-void add_delayed_leaves(const ComponentIndex& components, FaultSet& faults);
+// to have a delay each, unless its other ports show none.
+void add_delayed_leaves(const ComponentIndex& components, const StripeSample& stripes,
+                        const ArrivalSkews& skews, FaultSet& faults);
 
 // Only NICs with traffic notice a fault, each at its own time, and they then avoid it. Its events
 // are therefore bursts on some parts of its component. Replaces several faults with a component on

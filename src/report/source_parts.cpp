@@ -20,12 +20,14 @@ constexpr double kMaxOtherRouteShare = 0.05;
 std::vector<std::uint32_t> select_parts(const ComponentIndex& components, std::uint32_t source,
                                         std::vector<SampledRoute> routes) {
   const double max_other_count = kMaxOtherRouteShare * static_cast<double>(routes.size());
+  // Only a NIC or a host loses whole stripes.
+  const bool has_lost_stripes = routes.front().kind == metrics::EvidenceKind::kStripeLost;
   std::vector<std::uint32_t> parts;
   while (static_cast<double>(routes.size()) > max_other_count) {
     std::map<std::uint32_t, std::size_t> counts;
     for (const SampledRoute& route : routes) {
       components.visit_components(route, [&](std::uint32_t number) {
-        if (!components.spans_planes(number) &&
+        if (components.is_hardware(number) && components.spans_planes(number) == has_lost_stripes &&
             2 * components.get_nominal_traffic(number) <= components.get_nominal_traffic(source)) {
           ++counts[number];
         }
@@ -79,8 +81,17 @@ std::vector<EventSource> split_into_parts(const ComponentIndex& components,
                          return std::ranges::count(parts, component) != 0;
                        });
   // Less the sampling error.
-  const double other_share = (coverage.unaffected_count - std::sqrt(coverage.unaffected_count)) /
-                             (coverage.total_count + 1);
+  double other_share = (coverage.unaffected_count - std::sqrt(coverage.unaffected_count)) /
+                       (coverage.total_count + 1);
+  // A source that is no hardware cannot have failed, so its nominal traffic replaces a small
+  // sample.
+  if (!components.is_hardware(number)) {
+    double part_traffic = 0.0;
+    for (const std::uint32_t part : parts) {
+      part_traffic += components.get_nominal_traffic(part);
+    }
+    other_share = std::max(other_share, 1 - part_traffic / components.get_nominal_traffic(number));
+  }
   if (other_share < 1 - kMaxPartShare) {
     return {std::move(source)};
   }
@@ -97,6 +108,13 @@ std::vector<EventSource> split_into_parts(const ComponentIndex& components,
     std::ranges::copy_if(
         source.routes, std::back_inserter(part_source.routes),
         [&](const SampledRoute& route) { return components.is_on_route(part, route); });
+    // The routes cannot tell the part from a component that carries the same traffic.
+    for (const std::uint32_t other : list_common_components(components, part_source.routes, 1.0)) {
+      if (other != part && components.is_hardware(other) &&
+          components.get_nominal_traffic(other) <= components.get_nominal_traffic(part)) {
+        part_source.candidates.push_back(other);
+      }
+    }
   }
   return gain > 0.0 ? sources : std::vector{std::move(source)};
 }

@@ -58,7 +58,7 @@ class SuspectFinder {
     if (faults_.empty()) {
       return {};
     }
-    add_delayed_leaves(components_, faults_);
+    add_delayed_leaves(components_, stripes_, skews_, faults_);
     remove_redundant_faults();
     if (merge_common_causes(components_, stripes_, faults_)) {
       remove_redundant_faults();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 namespace spray::report {
 namespace {
@@ -242,16 +243,43 @@ bool SymptomClassifier::has_losses_without_congestion(std::uint32_t number,
       routes, [&](const SampledRoute& route) { return is_uncongested(route.peer); });
   if (2 * uncongested_count <= std::ssize(routes)) {
     return count > 4 * duplicate_count && topology_->get_config().trimming &&
-           (is_silent(number, routes) ||
+           (is_silent(number, routes) || has_lossy_sender(number, routes, index) ||
             classify_losses(components_->get_component(number)) == Symptom::kDown) &&
            !has_common_receiver(routes, count, index);
   }
   if (routes.front().kind == EvidenceKind::kStripeLost) {
-    return count > 4 * duplicate_count;
+    // An outage in one direction drops the ACKs of a window that arrived, but then nothing arrives.
+    return count > 4 * duplicate_count ||
+           (2 * count > 3 * duplicate_count && is_silent(number, routes));
   }
   // A fault that drops single packets drops ACKs too, and each of those duplicates a whole stripe.
   // That gives about as many duplicates as losses.
   return 4 * count > duplicate_count && 2 * balance_->sum_connections(routes).spurious < count;
+}
+
+// Congestion drops the packets of all senders to one receiver, and not those of one sender to
+// several receivers.
+bool SymptomClassifier::has_lossy_sender(std::uint32_t number, std::span<const SampledRoute> routes,
+                                         const RouteIndex& index) const {
+  const Component component = components_->get_component(number);
+  if (!components_->spans_planes(number)) {
+    return false;
+  }
+  std::set<NicId> receivers;
+  double sent_count = 0.0;
+  for (const SampledRoute& route : routes) {
+    if (route.observer == component.nic ||
+        route.observer / topology_->get_config().nics_per_host == component.host) {
+      receivers.insert(route.peer);
+      sent_count += route.estimate_count();
+    }
+  }
+  const double expected_count = (sum_events(index.get_routes()) - index.count_events(number)) *
+                                components_->get_nominal_traffic(number) /
+                                components_->get_nominal_traffic(0);
+  return receivers.size() >= kMinIndependentRouteCount &&
+         sent_count >=
+             kBurstEventCount + kMinPlaneRatio * expected_count + duplicates_->count_events(number);
 }
 
 bool SymptomClassifier::is_caused_by_late_acks(std::span<const SampledRoute> routes,
@@ -305,9 +333,10 @@ bool SymptomClassifier::is_silent(std::uint32_t number,
   double arrived_count = 0.0;
   for (const std::span<const SampledRoute> burst :
        split_into_bursts(routes, topology_->get_config())) {
-    // The first half of the losses can be of packets that were sent while others still arrived.
+    // The first half of the losses can be of packets that were sent while others still arrived,
+    // and the last tenth can be declared after the component works again.
     const TimeSpan span{burst[burst.size() / 2].first_time - detection_time,
-                        burst.back().first_time - detection_time / 2};
+                        burst[burst.size() * 9 / 10].first_time - detection_time / 2};
     for (const std::uint32_t index : stripes_->find_stripes(number, span)) {
       arrived_count +=
           stripes_->get_route(index).scale * std::popcount(stripes_->get_stripes()[index]->arrived);

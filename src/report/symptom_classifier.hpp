@@ -67,6 +67,8 @@ class SymptomClassifier {
   [[nodiscard]] bool has_losses_without_congestion(std::uint32_t number,
                                                    std::span<const SampledRoute> routes,
                                                    const RouteIndex& index) const;
+  [[nodiscard]] bool has_lossy_sender(std::uint32_t number, std::span<const SampledRoute> routes,
+                                      const RouteIndex& index) const;
   // Whether the packets of the lost `routes` arrived on time, and their ACKs did not.
   // `traffic_share` compares the component's traffic with the nominal.
   [[nodiscard]] bool is_caused_by_late_acks(std::span<const SampledRoute> routes,

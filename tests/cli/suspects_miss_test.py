@@ -17,14 +17,17 @@ def format_component(entry: dict[str, Any]) -> str:
 
 
 class DiagnosisTestCase(CliTestCase):
-    def assert_exact_diagnosis(self, fabric: str, traffic: str, faults: list[str]) -> None:
+    def assert_exact_diagnosis(
+        self, fabric: str, traffic: str, faults: list[str], expected_status: int = 0
+    ) -> None:
         """For each of SEEDS, each fault is a candidate, and each group has a fault."""
         tables = ", ".join(f"{{{fault}}}" for fault in faults)
         self.write_file(
             "job.toml", f"fabric = {{{fabric}}}\ntraffic = [{{{traffic}}}]\nfault = [{tables}]"
         )
         for seed in SEEDS:
-            self.compute_digest("job.toml", "--set=output.writes=false", f"--seed={seed}")
+            options = "--output=last", "--overwrite", "--threads=2", f"--seed={seed}"
+            self.run_spray("run", "job.toml", *options, expected_status=expected_status)
             scenario = tomllib.loads(self.read_file("last/scenario.toml"))
             expected = set(map(format_component, scenario.get("fault", [])))
             groups: defaultdict[str, set[str]] = defaultdict(set)
@@ -35,8 +38,7 @@ class DiagnosisTestCase(CliTestCase):
             self.assertEqual((missed, healthy), ([], []), f"seed {seed}: missed, healthy suspects")
 
 
-class KnownIssueDiagnosisTest(DiagnosisTestCase):
-    @unittest.expectedFailure
+class DiagnosisTest(DiagnosisTestCase):
     def test_three_delayed_ports_do_not_name_their_leaf(self) -> None:
         fault = "target='nic-link', plane=1, kind='delay', extra_delay='6us'"
         self.assert_exact_diagnosis(
@@ -45,20 +47,12 @@ class KnownIssueDiagnosisTest(DiagnosisTestCase):
             [f"{fault}, nic={nic}" for nic in (1, 10, 20)],
         )
 
-    @unittest.expectedFailure
-    def test_small_writes_under_oversubscription_name_nothing(self) -> None:
-        self.assert_exact_diagnosis(
-            "hosts=16, spines=8", "pattern='permutation', size='5kB', writes=200", []
-        )
-
-    @unittest.expectedFailure
     def test_outage_of_the_uplinks_of_a_nic_names_it(self) -> None:
         fault = "target='nic', kind='down', silent=true, direction='up'"
         self.assert_exact_diagnosis(
             "hosts=16", "pattern='ring', size='4MB'", [f"{fault}, at='20us', duration='100us'"]
         )
 
-    @unittest.expectedFailure
     def test_lossy_nic_is_named_under_congestion(self) -> None:
         self.assert_exact_diagnosis(
             "hosts=16",
@@ -66,7 +60,6 @@ class KnownIssueDiagnosisTest(DiagnosisTestCase):
             ["target='nic', kind='drop', probability=0.05"],
         )
 
-    @unittest.expectedFailure
     def test_paused_hosts_are_named_under_congestion(self) -> None:
         self.assert_exact_diagnosis(
             "hosts=32",
@@ -74,29 +67,59 @@ class KnownIssueDiagnosisTest(DiagnosisTestCase):
             ["target='host', kind='pause', at='10us', duration='1ms', count=2"],
         )
 
-    @unittest.expectedFailure
     def test_two_crashed_hosts_of_one_leaf_are_named(self) -> None:
         fault = "target='host', kind='crash', at='10us', duration='1ms'"
         self.assert_exact_diagnosis(
             "hosts=8",
             "pattern='all-to-all', size='256KiB'",
             [f"{fault}, host={host}" for host in (4, 5)],
+            expected_status=1,
+        )
+
+
+class KnownIssueDiagnosisTest(DiagnosisTestCase):
+    @unittest.expectedFailure
+    def test_small_writes_under_oversubscription_name_nothing(self) -> None:
+        self.assert_exact_diagnosis(
+            "hosts=16, spines=8", "pattern='permutation', size='5kB', writes=200", []
         )
 
     @unittest.expectedFailure
-    def test_dead_spines_of_one_index_in_two_planes_are_named(self) -> None:
+    def test_dead_spines_of_one_index_in_several_planes_are_named(self) -> None:
         fault = "target='spine', spine=7, kind='down', silent=true"
         self.assert_exact_diagnosis(
             "hosts=16",
             "pattern='incast', senders=64, size='4MB'",
             [f"{fault}, plane={plane}" for plane in (1, 5)],
         )
-
-    @unittest.expectedFailure
-    def test_dead_leaves_of_one_index_in_four_planes_are_named(self) -> None:
-        fault = "target='leaf', leaf=1, kind='down', silent=true, at='20us', duration='200us'"
         self.assert_exact_diagnosis(
             "hosts=16",
-            "pattern='permutation', size='4MB'",
-            [f"{fault}, plane={plane}" for plane in range(4)],
+            "pattern='all-to-all', size='256KiB'",
+            [f"{fault}, plane={plane}, at='20us'" for plane in range(8)],
+        )
+
+    @unittest.expectedFailure
+    def test_dead_leaves_of_one_index_in_several_planes_are_named(self) -> None:
+        fault = "target='leaf', leaf=1, kind='down', silent=true, at='20us', duration='200us'"
+        for plane_count in (4, 8):
+            self.assert_exact_diagnosis(
+                "hosts=16",
+                "pattern='permutation', size='4MB'",
+                [f"{fault}, plane={plane}" for plane in range(plane_count)],
+            )
+
+    @unittest.expectedFailure
+    def test_lossy_receiver_of_an_incast_is_named(self) -> None:
+        self.assert_exact_diagnosis(
+            "hosts=16",
+            "pattern='incast', senders=32, receiver=0, size='4MB'",
+            ["target='nic', nic=0, kind='drop', probability=0.05"],
+        )
+
+    @unittest.expectedFailure
+    def test_paused_host_is_named_without_trimming(self) -> None:
+        self.assert_exact_diagnosis(
+            "hosts=16, trimming=false",
+            "pattern='all-to-all', size='256KiB'",
+            ["target='host', host=5, kind='pause', duration='1ms'"],
         )
