@@ -22,8 +22,11 @@ I expected the measured round trip to tell a queue from a loss. It does not; pre
 
 ## Open
 
-With a fault and a queue that can exceed the progress timeout, writes still fail. Of 24 scenarios that failed in a survey of 466, 12 still do, with 1 to 337 writes; a few of them fail more writes than before
-(337 instead of 284 of 512). Four slower ones were not rerun. A progress timeout that grows with the buffers might remove them, but would change the documented limit, and was not tried.
+With a fault and a queue that can exceed the progress timeout, writes still fail. Of 28 scenarios that failed in a survey of 466, 13 still do, with 1 to 337 writes; a few of them fail more writes than before
+(337 instead of 284 of 512). The 434 that passed still do.
+
+Two of the 13 pass in 0.2.0: 64 and 128 senders with `adaptive`, entropy labels, 64 MiB buffers, two spines and a timeout of 20 ms. They also fail without the early repeat, and the change that caused them was not found.
+The expected-failure test is the first of them. A progress timeout that grows with the buffers might remove them, but would change the documented limit, and was not tried.
 
 ## Tests
 
