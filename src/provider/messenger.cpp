@@ -20,6 +20,19 @@ constexpr std::chrono::milliseconds kMinLingerTimeout{5000};
 // No more completions than this can precede a given one in libspray's queue: docs/api.md#limits.
 constexpr std::size_t kMaxDrainCount = std::size_t{4} * SPRAY_MAX_OUTSTANDING_WRITES;
 
+// Removes the entries that a queue gains during its life. Other endpoints may share the queue.
+class EntryDiscarder {
+ public:
+  explicit EntryDiscarder(CompletionList& entries) : entries_(&entries), size_(entries.size()) {}
+  EntryDiscarder(const EntryDiscarder&) = delete;
+  EntryDiscarder& operator=(const EntryDiscarder&) = delete;
+  ~EntryDiscarder() { entries_->resize(size_); }
+
+ private:
+  CompletionList* entries_;
+  std::size_t size_;
+};
+
 }  // namespace
 
 Messenger::Messenger(const spray_options& options, CompletionList& transmit_completions,
@@ -45,24 +58,19 @@ Messenger::~Messenger() {
   endpoint_.reset();
 }
 
-int Messenger::finish_operations() {
-  const std::size_t transmit_entry_count = context_.transmit_completions.size();
-  const std::size_t receive_entry_count = context_.receive_completions.size();
+int Messenger::finish_operations(const std::function<void()>& poll_other_endpoints) {
   context_.is_closing = true;
   matcher_ = {};
-  const int result = run_operation([this] {
-    linger_before_close();
+  return run_operation([&] {
+    linger_before_close(poll_other_endpoints);
     return -context_.close_error;
   });
-  context_.transmit_completions.resize(transmit_entry_count);
-  context_.receive_completions.resize(receive_entry_count);
-  return result;
 }
 
 // A channel with unobserved work keeps its regions: a rejected write would fail the peer's side,
 // which would then reject that work. While a write is outstanding, libspray's timeout applies, so
 // only the rest of the time counts towards `linger_timeout_`.
-void Messenger::linger_before_close() {
+void Messenger::linger_before_close(const std::function<void()>& poll_other_endpoints) {
   using Clock = std::chrono::steady_clock;
   struct PeerWait {
     std::size_t unobserved_count = 0;
@@ -70,6 +78,10 @@ void Messenger::linger_before_close() {
   };
   std::unordered_map<spray_peer, PeerWait> waits;
   for (Clock::duration poll_time{};;) {
+    const auto start_time = Clock::now();
+    poll_other_endpoints();
+    const EntryDiscarder transmit_discarder(context_.transmit_completions);
+    const EntryDiscarder receive_discarder(context_.receive_completions);
     bool is_lingering = false;
     for (auto& [peer, channel] : channels_) {
       const std::size_t count = channel.get_unobserved_count();
@@ -92,7 +104,6 @@ void Messenger::linger_before_close() {
     if (!is_lingering) {
       return;
     }
-    const auto start_time = Clock::now();
     poll_endpoint(kWaitPeriod);
     poll_time = Clock::now() - start_time;
   }

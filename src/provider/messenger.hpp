@@ -28,7 +28,8 @@ class Messenger {
   // The last call before the destructor. Discards the outstanding operations, with no completions.
   // It first lingers for the unobserved ones, since the application cannot know when they end.
   // Returns the negative libfabric code of one that has failed meanwhile, or 0.
-  [[nodiscard]] int finish_operations();
+  // The wait calls `poll_other_endpoints`, since the peer may wait for one of those in turn.
+  [[nodiscard]] int finish_operations(const std::function<void()>& poll_other_endpoints);
 
   [[nodiscard]] Name get_name() const;
 
@@ -94,7 +95,7 @@ class Messenger {
   // Handles every completion that libspray has queued before the call, and flushes no channel.
   void drain_completions();
   bool poll_endpoint(std::chrono::nanoseconds timeout);
-  void linger_before_close();
+  void linger_before_close(const std::function<void()>& poll_other_endpoints);
 
   std::optional<Endpoint> endpoint_;
   ChannelContext context_;

@@ -82,7 +82,8 @@ int RdmEndpoint::close_endpoint(::fid* handle) {
   }
   const auto lock = endpoint->domain_->lock_objects();
   endpoint->domain_->remove_messenger(*endpoint->messenger_);
-  const int result = endpoint->messenger_->finish_operations();
+  const int result =
+      endpoint->messenger_->finish_operations([&] { endpoint->domain_->make_progress(); });
   endpoint->messenger_.reset();
   return result;
 }

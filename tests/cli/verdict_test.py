@@ -266,6 +266,26 @@ fault = [{ target = "fabric-link", kind = "down", count = 2400 }]
 
 class KnownIssueVerdictTest(CliTestCase):
     @unittest.expectedFailure
+    def test_brief_outage_does_not_excuse_a_timeout(self) -> None:
+        self.write_file("timeout.toml", SMALL_INCAST)
+        plane = "--set=fault.0={target='plane', plane=0, kind='down', silent=true}"
+        outage = "--set=fault.1={target='nic', nic=0, kind='down', at='30us', duration='1ns'}"
+        command = ("run", "timeout.toml", "--output=last", *SINGLE_PATH, plane, outage)
+        self.run_spray(*command, expected_status=1)
+        self.assertEqual(self.read_summary("last")["promises"][3]["verdict"], "broken")
+
+    @unittest.expectedFailure
+    def test_fair_share_counts_writes_that_a_pause_delayed(self) -> None:
+        scenario = """fabric = { hosts = 4 }
+traffic = [{ pattern = "incast", hosts = "1-1", senders = 8, size = "4MB" },
+           { pattern = "incast", hosts = "2-2", senders = 1, size = "2MB", start = "2050us" }]
+fault = [{ target = "host", host = 1, kind = "pause", at = "1us", duration = "2ms" }]
+"""
+        self.write_file("paused.toml", scenario)
+        self.compute_digest("paused.toml")
+        self.assertEqual(self.read_summary("last")["promises"][3]["verdict"], "held")
+
+    @unittest.expectedFailure
     def test_bytes_are_owed_only_once_they_can_have_arrived(self) -> None:
         self.write_file("late.toml", FAILOVER)
         late_start = ("--set=traffic.0.start=400us", "--set=fabric.planes=8")

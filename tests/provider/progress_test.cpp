@@ -203,6 +203,25 @@ TEST_F(ProviderProgressTest, SlowSmallMessagesCountWithTheirBookkeeping) {
   EXPECT_LT(buffered_count, kCount);
 }
 
+// A closing endpoint holds the domain's lock.
+TEST_F(ProviderProgressTest, CloseAdvancesOtherEndpointsOfItsDomain) {
+  fid_ep* endpoint = nullptr;
+  ASSERT_EQ(fi_endpoint(receiver_.domain, find_info(*make_hints()).get(), &endpoint, this), 0);
+  ASSERT_EQ(fi_ep_bind(endpoint, &receiver_.address_vector->fid, 0), 0);
+  ASSERT_EQ(
+      fi_ep_bind(endpoint, &receiver_.queue->fid, FI_TRANSMIT | FI_RECV | FI_SELECTIVE_COMPLETION),
+      0);
+  ASSERT_EQ(fi_enable(endpoint), 0);
+  post_receive();
+  ASSERT_EQ(fi_send(endpoint, source_.data(), kLargeSize, nullptr, receiver_.insert_peer(receiver_),
+                    this),
+            0);
+
+  EXPECT_EQ(fi_close(&endpoint->fid), 0);
+  EXPECT_EQ(receiver_.wait_for_entry().len, kLargeSize);
+  EXPECT_TRUE(buffer_ == source_);
+}
+
 class KnownIssueProviderMemoryTest : public ProviderProgressTest {};
 
 TEST_F(KnownIssueProviderMemoryTest, BuffersInjectedMessagesOnlyUpToTheLimit) {

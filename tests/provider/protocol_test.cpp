@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "provider/fabric_node.hpp"
+#include "provider/message_receiver.hpp"
 #include "provider/message_sender.hpp"
 #include "provider/name.hpp"
 #include "provider/receive_ring.hpp"
@@ -86,6 +87,24 @@ TEST_F(ProviderProtocolTest, FailsRendezvousWhosePlacedPayloadIsNeverReceived) {
   sender.fail_sends(SPRAY_WRITE_TIMEOUT);
   ASSERT_EQ(completions_.size(), 1);
   EXPECT_EQ(completions_[0].err, FI_ETIMEDOUT);
+}
+
+TEST_F(ProviderProtocolTest, ConfirmsRendezvousOnlyAfterItsPayloadIsPolled) {
+  std::vector<std::byte> destination(200'000);
+  WriteQueue receipts(context_, peer_);
+  MessageReceiver receiver(context_, receipts, writer_);
+  const Record announcement{
+      .header = {.kind = RecordKind::kAnnouncement, .id = 1, .size = destination.size()},
+      .payload = {}};
+  receiver.deliver_message(receiver.accept_message(announcement.header), announcement,
+                           Operation{.buffer = destination});
+  receiver.flush_grants();
+  receiver.flush_receipts();
+  EXPECT_EQ(receipts.get_unobserved_count(), 0);
+
+  receiver.handle_payload(1);
+  receiver.flush_receipts();
+  EXPECT_EQ(receipts.get_unobserved_count(), 1);
 }
 
 TEST_F(ProviderProtocolTest, LateReceiptOfFailedSendConfirmsNoOther) {
