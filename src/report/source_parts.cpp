@@ -4,6 +4,7 @@
 #include <cmath>
 #include <map>
 #include <set>
+#include <tuple>
 #include <utility>
 
 #include "report/fault_coverage.hpp"
@@ -54,13 +55,16 @@ std::vector<EventSource> split_into_parts(const ComponentIndex& components,
   if (is_port_event(source.routes.front().kind)) {
     return {std::move(source)};
   }
-  // The events of one connection are correlated, and count as one observation.
+  // The events of one connection are correlated, and count as one observation. The parts must
+  // cover each of its planes.
   std::set<std::pair<NicId, NicId>> connections;
+  std::set<std::tuple<NicId, NicId, std::uint8_t>> connection_planes;
   std::vector<SampledRoute> routes;
   for (std::size_t index = 0; index < source.routes.size();
        index += source.routes.size() / kSelectionRouteCount + 1) {
     if (const SampledRoute& route = source.routes[index];
-        connections.emplace(route.observer, route.peer).second) {
+        connection_planes.emplace(route.observer, route.peer, route.plane).second) {
+      connections.emplace(route.observer, route.peer);
       routes.push_back(route);
     }
   }
@@ -97,7 +101,7 @@ std::vector<EventSource> split_into_parts(const ComponentIndex& components,
   }
   // The log-likelihood ratio of the routes' division between the parts and the rest.
   double gain =
-      static_cast<double>(routes.size()) *
+      static_cast<double>(connections.size()) *
       ((1 - kMaxOtherRouteShare) * std::log((1 - kMaxOtherRouteShare) / (1 - other_share)) +
        kMaxOtherRouteShare * std::log(kMaxOtherRouteShare / other_share));
   std::vector<EventSource> sources;

@@ -76,6 +76,14 @@ class DiagnosisTest(DiagnosisTestCase):
             expected_status=1,
         )
 
+    def test_dead_spines_of_one_index_in_two_planes_are_named(self) -> None:
+        fault = "target='spine', spine=7, kind='down', silent=true"
+        self.assert_exact_diagnosis(
+            "hosts=16",
+            "pattern='incast', senders=64, size='4MB'",
+            [f"{fault}, plane={plane}" for plane in (1, 5)],
+        )
+
 
 class KnownIssueDiagnosisTest(DiagnosisTestCase):
     @unittest.expectedFailure
@@ -87,11 +95,6 @@ class KnownIssueDiagnosisTest(DiagnosisTestCase):
     @unittest.expectedFailure
     def test_dead_spines_of_one_index_in_several_planes_are_named(self) -> None:
         fault = "target='spine', spine=7, kind='down', silent=true"
-        self.assert_exact_diagnosis(
-            "hosts=16",
-            "pattern='incast', senders=64, size='4MB'",
-            [f"{fault}, plane={plane}" for plane in (1, 5)],
-        )
         self.assert_exact_diagnosis(
             "hosts=16",
             "pattern='all-to-all', size='256KiB'",
