@@ -12,3 +12,4 @@ A check for the newer protocol version alone would protect nothing, because a cl
 **Cost.** The workers hold up to 16 MiB plus one write for each peer of such a client, as in 0.2.0.
 
 **Test.** `BackPressureTest.AcceptsWritesBeyondClientWindow`. It replaces `RefusesWritesBeyondClientWindow`, which required the bug.
+An independent check found the replacement right but less strict: only the library now enforces the window, for every version. It also noted that no test attaches as version 2.
