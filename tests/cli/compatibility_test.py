@@ -3,6 +3,7 @@
 import shutil
 import struct
 import tomllib
+import unittest
 from pathlib import Path
 from typing import Any
 
@@ -247,3 +248,17 @@ class SecondReleaseInterruptedRunTest(StoredInterruptedRunTest):
 class SecondReleaseSweepTest(ReleasedSweepTest):
     fixture_directory = SECOND_RELEASE_DIRECTORY
     version = "0.2.0"
+
+
+class KnownIssueReleasedRunTest(FixtureTestCase):
+    fixture_directory = SECOND_RELEASE_DIRECTORY
+
+    @unittest.expectedFailure
+    def test_a_separately_resumed_run_stays_the_sweeps(self) -> None:
+        self.copy_fixture("sweep")
+        (self.directory / "out/run-1/summary.json").unlink()
+        self.run_spray("run", "out/run-1/scenario.toml", "--output=out/run-1", "--resume")
+
+        self.run_spray(*ReleasedSweepTest.arguments, "--overwrite")
+
+        self.assertTrue((self.directory / "out/run-1/summary.json").exists())
