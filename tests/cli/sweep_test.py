@@ -222,6 +222,7 @@ class SlowSweepFailureTest(SweepTestCase):
 
         worker.kill_process()  # As the kernel does when the run exhausts its memory.
         coordinator.wait_for_log("run-0: queued again after the other combinations")
+        self.assertRegex(coordinator.log, "run-0: worker 0 .* is lost")
         self.start_worker(1)
 
         coordinator.wait_for_log("run-0: epoch 1 starts")

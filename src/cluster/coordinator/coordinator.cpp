@@ -271,7 +271,15 @@ class Coordinator {
       return;
     }
     next_tick_time_ = now + kTickInterval;
-    if (options_.interrupt_flag != nullptr && *options_.interrupt_flag) {
+    // A sweep queues a worker's loss before it sets the flag, so this poll logs that loss.
+    const bool has_interrupt = options_.interrupt_flag != nullptr && *options_.interrupt_flag;
+    if (options_.worker_group != nullptr) {
+      poll_worker_group();
+      if (directory_->is_finished()) {
+        return;
+      }
+    }
+    if (has_interrupt) {
       is_interrupted_ = true;
       if (client_service_) {
         return;
@@ -279,9 +287,6 @@ class Coordinator {
       throw RunError(fmt::format("interrupted after {} of {} steps; continue the run with --resume",
                                  directory_->get_writer().get_finished_step_count(),
                                  directory_->get_scenario().job.step_count));
-    }
-    if (options_.worker_group != nullptr) {
-      poll_worker_group();
     }
     if (!driver_->is_running()) {
       start_epoch_if_ready(now);
