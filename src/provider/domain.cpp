@@ -116,8 +116,15 @@ spray_key Domain::add_region(std::span<std::byte> memory, std::uint64_t access) 
 }
 
 void Domain::remove_region(spray_key key) {
+  // No endpoint may accept a further read while another waits for its accepted ones.
+  std::vector<std::pair<Messenger*, std::shared_ptr<ReadableRegion>>> readable_regions;
   for (const EnabledEndpoint& endpoint : endpoints_) {
-    endpoint.messenger->revoke_region(key);
+    if (auto region = endpoint.messenger->revoke_region(key)) {
+      readable_regions.emplace_back(endpoint.messenger, std::move(region));
+    }
+  }
+  for (const auto& [messenger, region] : readable_regions) {
+    messenger->finish_reads(region, [this] { make_progress(); });
   }
   regions_.erase(key);
 }

@@ -122,16 +122,18 @@ void Messenger::expose_region(spray_key key, std::span<std::byte> memory, std::u
   }
 }
 
-void Messenger::revoke_region(spray_key key) {
+std::shared_ptr<ReadableRegion> Messenger::revoke_region(spray_key key) {
   writable_regions_.erase(key);
   const auto node = context_.readable_regions.extract(key);
-  if (node.empty()) {
-    return;
-  }
-  const std::shared_ptr<ReadableRegion>& region = node.mapped();
+  return node.empty() ? nullptr : std::move(node.mapped());
+}
+
+void Messenger::finish_reads(const std::shared_ptr<ReadableRegion>& region,
+                             const std::function<void()>& poll_other_endpoints) {
   run_operation([&] {
     while (region.use_count() > 1) {
       poll_endpoint(kWaitPeriod);
+      poll_other_endpoints();
     }
     return 0;
   });

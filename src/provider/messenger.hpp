@@ -35,8 +35,11 @@ class Messenger {
 
   // `access` has FI_REMOTE_READ, FI_REMOTE_WRITE or both.
   void expose_region(spray_key key, std::span<std::byte> memory, std::uint64_t access);
-  // Waits until the replies to reads of the region have been copied.
-  void revoke_region(spray_key key);
+  // Refuses further writes and reads. Returns the region for finish_reads if it is readable.
+  [[nodiscard]] std::shared_ptr<ReadableRegion> revoke_region(spray_key key);
+  // Waits until the replies to the accepted reads of `region` have been copied.
+  void finish_reads(const std::shared_ptr<ReadableRegion>& region,
+                    const std::function<void()>& poll_other_endpoints);
 
   // Later rings get the share of memory that `count` peers leave each.
   void expect_peers(std::size_t count);

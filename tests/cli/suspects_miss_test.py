@@ -145,7 +145,7 @@ class KnownIssueDiagnosisTest(DiagnosisTestCase):
         )
 
 
-class KnownIssueSlowIncastTest(CliTestCase):
+class KnownIssueLongQueueTest(CliTestCase):
     """Healthy incasts on 1 Gbit/s links, with queues far longer than transport.timeout."""
 
     def run_incast(self, fabric: str, traffic: str) -> None:
