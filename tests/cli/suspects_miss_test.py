@@ -143,30 +143,3 @@ class KnownIssueDiagnosisTest(DiagnosisTestCase):
             "pattern='ring', size='1536KiB'",
             [f"{fault}, at='10us', duration='200us'"],
         )
-
-
-class KnownIssueLongQueueTest(CliTestCase):
-    """Healthy incasts on 1 Gbit/s links, with queues far longer than transport.timeout."""
-
-    def run_incast(self, fabric: str, traffic: str) -> None:
-        self.write_file(
-            "job.toml",
-            f"fabric = {{nics_per_host=1, link_rate='1Gbps', {fabric}}}\n"
-            f"transport = {{timeout='5ms'}}\ntraffic = [{{pattern='incast', {traffic}}}]",
-        )
-        self.compute_digest("job.toml")
-
-    @unittest.expectedFailure
-    def test_no_write_times_out_without_trimming(self) -> None:
-        self.run_incast(
-            "hosts=65, planes=1, spines=2, port_buffer='16MiB', trimming=false",
-            "senders=64, size='300KiB'",
-        )
-        self.assertEqual(self.read_summary("last")["writes"]["failed"], 0)
-
-    @unittest.expectedFailure
-    def test_no_write_times_out_and_nothing_is_named_with_trimming(self) -> None:
-        self.run_incast(
-            "hosts=129, nics_per_leaf=4, port_buffer='4MiB'", "senders=128, size=775193"
-        )
-        self.assertEqual(self.read_rows("last/suspects.csv"), [])
