@@ -7,8 +7,8 @@ Script: `metrics-p3-held-at-sixfold-slowdown`. Found by an independent test of [
 - **Fix.** That change is undone, in `spray` and in `pace_judge.py`. The six seeds score 0.56 to 0.71, and are `broken`.
 - **Test.** `test_slow_all_reduce_on_typical_hardware_is_broken` in `cli/verdict_test.py`.
 
-## Open again
+## Slow links
 
-On 1 Gbit/s links, a healthy write that is posted after a failure scores 0.77, as in 0.2.0: its first packet takes longer than the unloaded round trip. The verdict is `inconclusive`, also with a control,
-which is less harm than a false `held`. A fix would have to delay the credit for placed bytes as much as their owing; that was not built.
-Expected failure: `KnownIssueVerdictTest.test_bytes_are_owed_only_once_they_can_have_arrived`.
+Undoing it brought back a bug of 0.2.0. On 1 Gbit/s links, a healthy write that is posted after a failure scored 0.77, and P3 was `inconclusive`: its first packet takes longer than the unloaded round trip.
+Bytes are now owed from the least time in which their write's first packet can be stored and forwarded, if that is longer. Unlike the hardware's largest delays this is a lower bound, so no full packet is placed before it.
+Test: `test_bytes_are_owed_only_once_they_can_have_arrived`.

@@ -1,15 +1,46 @@
 #include "metrics/inbound_ports.hpp"
 
 #include <algorithm>
-#include <functional>
-#include <queue>
+#include <set>
 #include <unordered_map>
 #include <utility>
 
+#include "base/flat_array.hpp"
 #include "metrics/capacity.hpp"
 #include "metrics/resource_bound.hpp"
 
 namespace spray::metrics {
+namespace {
+
+// A change of what one connection can send.
+struct Event {
+  enum class Kind : std::uint8_t { kPost, kOutageStart, kOutageEnd };
+
+  Picoseconds time;
+  NicId source;
+  Kind kind;
+  std::size_t write_index = 0;  // Of a post.
+};
+
+// In time order.
+std::vector<Event> list_events(std::span<const WriteRecord> writes, const OutageTable& outages) {
+  std::vector<Event> events;
+  for (std::size_t index = 0; index < writes.size(); ++index) {
+    events.push_back({writes[index].post_time, writes[index].source, Event::Kind::kPost, index});
+  }
+  for (const auto& [source, path_outages] : outages) {
+    for (const PathOutages::Outage& outage : path_outages.get_outages()) {
+      if (outage.end != kNever) {
+        events.push_back({outage.start, source, Event::Kind::kOutageStart});
+        events.push_back({outage.end, source, Event::Kind::kOutageEnd});
+      }
+    }
+  }
+  std::ranges::stable_sort(events, {}, &Event::time);
+  return events;
+}
+
+}  // namespace
 
 InboundPorts::InboundPorts(const LeafContext& context, const FaultList& faults, NicId nic,
                            Picoseconds end_time)
@@ -49,36 +80,71 @@ Picoseconds InboundPorts::compute_finish_time(Picoseconds time, double size) con
 }
 
 // Processor sharing in virtual time: the bytes that a connection that is always active has got.
-std::vector<Picoseconds> InboundPorts::compute_fair_durations(
-    std::span<const WriteRecord> writes) const {
-  using FinishTag = std::pair<double, std::size_t>;  // A virtual time and an index in `writes`.
-  std::priority_queue<FinishTag, std::vector<FinishTag>, std::greater<>> open_writes;
-  std::unordered_map<NicId, double> last_tags;  // Of the active connections.
+std::vector<Picoseconds> InboundPorts::compute_fair_durations(std::span<const WriteRecord> writes,
+                                                              const OutageTable& outages) const {
+  struct Connection {
+    RingQueue<std::size_t> open_writes;  // Indexes in `writes`.
+    // When its first open write ends, in virtual time. During an outage, the bytes left of it.
+    double tag = 0.0;
+    bool has_path = true;
+
+    [[nodiscard]] bool is_active() const { return has_path && !open_writes.is_empty(); }
+  };
+  std::unordered_map<NicId, Connection> connections;
+  std::set<std::pair<double, NicId>> active_tags;
   std::vector<Picoseconds> durations(writes.size());
   Picoseconds time{0};
   double virtual_time = 0.0;
+  const auto get_size = [&](std::size_t index) {
+    return static_cast<double>(get_wire_size(writes[index].size, context_.scenario->transport.mtu));
+  };
+  const auto activate_connection = [&](NicId source, Connection& connection) {
+    if (connection.is_active()) {
+      connection.tag += virtual_time;
+      active_tags.emplace(connection.tag, source);
+    }
+  };
   const auto run_until = [&](Picoseconds deadline) {
-    for (; !open_writes.empty(); open_writes.pop()) {
-      const auto [tag, index] = open_writes.top();
-      const auto connection_count = static_cast<double>(last_tags.size());
+    while (!active_tags.empty()) {
+      const auto [tag, source] = *active_tags.begin();
+      const auto connection_count = static_cast<double>(active_tags.size());
       const double remaining_size =
           carry_bytes(time, deadline, (tag - virtual_time) * connection_count);
       virtual_time = tag - remaining_size / connection_count;
       if (remaining_size > 0.0) {
         break;
       }
+      active_tags.erase(active_tags.begin());
+      Connection& connection = connections.at(source);
+      const std::size_t index = connection.open_writes[0];
       durations[index] = time - writes[index].post_time;
-      if (last_tags.at(writes[index].source) == tag) {
-        last_tags.erase(writes[index].source);
+      if (const auto entry = outages.find(source); entry != outages.end()) {
+        durations[index] -= entry->second.sum_durations(writes[index].post_time, time);
+      }
+      connection.open_writes.pop_front();
+      if (connection.is_active()) {
+        connection.tag = get_size(connection.open_writes[0]);
+        activate_connection(source, connection);
       }
     }
     time = deadline;
   };
-  for (std::size_t index = 0; index < writes.size(); ++index) {
-    run_until(writes[index].post_time);
-    double& tag = last_tags.try_emplace(writes[index].source, virtual_time).first->second;
-    tag += static_cast<double>(get_wire_size(writes[index].size, context_.scenario->transport.mtu));
-    open_writes.emplace(tag, index);
+  for (const Event& event : list_events(writes, outages)) {
+    run_until(event.time);
+    Connection& connection = connections[event.source];
+    if (connection.is_active()) {
+      active_tags.erase({connection.tag, event.source});
+      connection.tag -= virtual_time;
+    }
+    if (event.kind == Event::Kind::kPost) {
+      if (connection.open_writes.is_empty()) {
+        connection.tag = get_size(event.write_index);
+      }
+      connection.open_writes.append() = event.write_index;
+    } else {
+      connection.has_path = event.kind == Event::Kind::kOutageEnd;
+    }
+    activate_connection(event.source, connection);
   }
   run_until(kNever);
   return durations;

@@ -5,6 +5,7 @@
 
 #include "metrics/fault_scope.hpp"
 #include "metrics/leaf_context.hpp"
+#include "metrics/path_outage.hpp"
 #include "metrics/write_record.hpp"
 
 namespace spray::metrics {
@@ -20,9 +21,10 @@ class InboundPorts {
   [[nodiscard]] Picoseconds compute_finish_time(Picoseconds time, double size) const;
 
   // For each of `writes`, which are sorted by post time: how long it takes from its post to its
-  // last byte, if the connections with posted bytes share the ports equally.
-  [[nodiscard]] std::vector<Picoseconds> compute_fair_durations(
-      std::span<const WriteRecord> writes) const;
+  // last byte, if the connections with posted bytes share the ports equally. A connection gets
+  // no share during its `outages`, and their time is left out of its writes' durations.
+  [[nodiscard]] std::vector<Picoseconds> compute_fair_durations(std::span<const WriteRecord> writes,
+                                                                const OutageTable& outages) const;
 
  private:
   // Carries up to `size` bytes before `deadline`. Advances `time`, and returns the bytes left.

@@ -137,7 +137,8 @@ Picoseconds compute_fault_delay(const LeafContext& context, const StepFaults& sc
                   Picoseconds{0});
 }
 
-// Any fault that delays or loses packets can cause a timeout, but only if no path avoids it.
+// A crash fails writes at once. Any fault that delays or loses packets can cause a timeout, but
+// only if no path avoids it for half of the timeout: the sender's backoff can take the other half.
 bool has_excused_failure(const LeafContext& context, const FaultList& faults,
                          std::span<const WriteRecord> writes) {
   return std::ranges::any_of(writes, [&](const WriteRecord& write) {
@@ -146,11 +147,12 @@ bool has_excused_failure(const LeafContext& context, const FaultList& faults,
     }
     FaultList causes = select_write_faults(*context.topology, faults, write);
     std::erase_if(causes, [](const Fault* fault) { return fault->kind == FaultKind::kDuplicate; });
-    return covers_all_paths(*context.topology, causes, write);
+    return std::ranges::count(causes, FaultKind::kCrash, &Fault::kind) != 0 ||
+           2 * compute_covered_duration(*context.topology, causes, write) >=
+               std::min(context.scenario->transport.timeout,
+                        write.completion_time - write.post_time);
   });
 }
-
-using OutageTable = std::map<NicId, PathOutages>;  // By source.
 
 // Returns the flows that are judged: those that had no failed write.
 std::set<Flow> measure_stalls(const LeafContext& context, const StepFaults& schedule,
@@ -251,9 +253,14 @@ void measure_tails(const LeafContext& context, const StepFaults& schedule,
   }
   sort_by_post(writes);
   const auto compute_fair_durations = [&](const InboundPorts& shared_ports) {
-    std::vector<Picoseconds> durations = shared_ports.compute_fair_durations(writes);
+    // A connection keeps its share in an outage until the receiver notices it, and competes again
+    // afterwards. Each of the two bounds some writes.
+    std::vector<Picoseconds> durations = shared_ports.compute_fair_durations(writes, {});
+    const std::vector<Picoseconds> deferred_durations =
+        schedule.faults.empty() ? durations : shared_ports.compute_fair_durations(writes, outages);
     for (std::size_t index = 0; index < writes.size(); ++index) {
-      durations[index] += compute_mean_round_trip(*context.scenario, writes[index].size);
+      durations[index] = std::max(durations[index], deferred_durations[index]) +
+                         compute_mean_round_trip(*context.scenario, writes[index].size);
     }
     return durations;
   };

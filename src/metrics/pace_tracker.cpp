@@ -5,6 +5,7 @@
 #include <numeric>
 #include <utility>
 
+#include "metrics/path_latency.hpp"
 #include "metrics/resource_bound.hpp"
 
 namespace spray::metrics {
@@ -20,6 +21,18 @@ constexpr Picoseconds kFaultLookahead = std::chrono::milliseconds{2};
 // The first slot that starts at or after `time`.
 std::int64_t round_up_to_slot(Picoseconds time) {
   return time / kPaceSlot + (time % kPaceSlot != Picoseconds{0} ? 1 : 0);
+}
+
+// From the post of a write of `size` payload bytes until they are owed: a round trip, or on slow
+// links the least time in which its first packet can be placed.
+Picoseconds compute_owing_delay(const Scenario& scenario, std::uint64_t size, bool is_local) {
+  const auto payload_size =
+      static_cast<std::uint32_t>(std::min<std::uint64_t>(size, scenario.transport.mtu));
+  return std::max(
+      scenario.fabric.get_unloaded_round_trip(),
+      get_round_trip(scenario.fabric, is_local) / 2 +
+          scenario.fabric.link_rate.compute_serialization_delay(payload_size + kHeaderSize) +
+          compute_forwarding_delay(scenario, payload_size, is_local));
 }
 
 double compute_drain_rate(Picoseconds drain_time) {
@@ -91,11 +104,12 @@ void PaceTracker::update_period() {
   const FaultList& faults = get_judged_faults(window_start_);
   const auto first_failure = std::ranges::find_if(
       faults, [&](const Fault* fault) { return is_judged_failure(*fault, fabric); });
-  // An earlier post is a round trip old when the first window starts.
+  // An earlier post is owed when the first window starts.
+  const Picoseconds max_owing_delay =
+      compute_owing_delay(*context_.scenario, context_.scenario->transport.mtu, false);
   notice_start_ = first_failure == faults.end()
                       ? kNever
-                      : (*first_failure)->start +
-                            std::max(kMaxRecoveryTime - fabric.get_unloaded_round_trip(), {});
+                      : (*first_failure)->start + std::max(kMaxRecoveryTime - max_owing_delay, {});
   fault_count_ = context_.scenario->faults.size();
 
   const FailurePeriod period = find_failure_period(faults, fabric, window_start_);
@@ -198,9 +212,15 @@ void PaceTracker::record_post_notice(std::uint32_t nic_index, std::uint32_t inco
   Receiver& receiver = receivers_[nic_index];
   receiver.noticed_size += size;
   receiver.recent_sizes[sender_class] += size;
-  receiver.recent_posts.append() = {
-      round_up_to_slot(time + context_.scenario->fabric.get_unloaded_round_trip()), size,
+  const bool is_local = is_local_connection(*context_.topology, write.source, write.destination);
+  RingQueue<RecentPost>& posts = receiver.recent_posts;
+  posts.append() = {
+      round_up_to_slot(time + compute_owing_delay(*context_.scenario, write.size, is_local)), size,
       sender_class};
+  for (std::uint32_t index = posts.get_size() - 1;
+       index != 0 && posts[index - 1].slot > posts[index].slot; --index) {
+    std::swap(posts[index - 1], posts[index]);
+  }
 }
 
 void PaceTracker::record_drain_sample(const DrainSample& sample) {

@@ -112,7 +112,7 @@ class PaceTracker {
     std::uint32_t fault_count = 0;  // When the segment was computed.
     bool is_judged = false;
     BacklogTracker::ClassSizes recent_sizes{};
-    RingQueue<RecentPost> recent_posts;
+    RingQueue<RecentPost> recent_posts;  // In slot order.
 
     template <typename Archive>
     void visit_state(Archive& archive) {

@@ -1,7 +1,6 @@
 #include "metrics/path_outage.hpp"
 
 #include <algorithm>
-#include <set>
 #include <vector>
 
 #include "metrics/capacity.hpp"
@@ -55,20 +54,27 @@ FaultList select_write_faults(const Topology& topology, const FaultList& faults,
   return selection;
 }
 
-bool covers_all_paths(const Topology& topology, const FaultList& faults, const WriteRecord& write) {
+Picoseconds compute_covered_duration(const Topology& topology, const FaultList& faults,
+                                     const WriteRecord& write) {
+  Picoseconds duration{0};
+  if (!can_cover_all_paths(topology, faults, write)) {
+    return duration;
+  }
   std::vector<Fault> storage;
   storage.reserve(faults.size());
   FaultList outages;
-  std::set<Picoseconds> start_times;
   for (const Fault* fault : faults) {
     storage.emplace_back(*fault).kind = FaultKind::kDown;
     outages.push_back(&storage.back());
-    start_times.insert(std::max(fault->start, write.post_time));
   }
-  return can_cover_all_paths(topology, faults, write) &&
-         std::ranges::any_of(start_times, [&](Picoseconds time) {
-           return !has_path(topology, outages, write, time);
-         });
+  for (Picoseconds time = write.post_time; time < write.completion_time;) {
+    const Picoseconds end = std::min(get_next_change(outages, time), write.completion_time);
+    if (!has_path(topology, outages, write, time)) {
+      duration += end - time;
+    }
+    time = end;
+  }
+  return duration;
 }
 
 PathOutages::PathOutages(const Topology& topology, const FaultList& faults,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <span>
 #include <vector>
 
@@ -13,18 +14,27 @@ namespace spray::metrics {
 FaultList select_write_faults(const Topology& topology, const FaultList& faults,
                               const WriteRecord& write);
 
-// Whether `faults` together, at some instant from the post of `write` on, cover every path of its
+// For how long, while `write` was open, `faults` of any kind together covered every path of its
 // data or of its ACKs.
-bool covers_all_paths(const Topology& topology, const FaultList& faults, const WriteRecord& write);
+Picoseconds compute_covered_duration(const Topology& topology, const FaultList& faults,
+                                     const WriteRecord& write);
 
 // The times in which faults leave one connection no path for its data or for its ACKs. A flap whose
 // outages are shorter than a round trip only lowers the capacity, and is left out.
 class PathOutages {
  public:
+  struct Outage {
+    Picoseconds start;
+    Picoseconds end;
+  };
+
   // Covers the times at which one of `writes` was open. They are of one connection, not empty, and
   // sorted by post time.
   PathOutages(const Topology& topology, const FaultList& faults,
               std::span<const WriteRecord> writes);
+
+  // Disjoint, in time order.
+  [[nodiscard]] std::span<const Outage> get_outages() const { return outages_; }
 
   // The time without a path in [`start`, `end`).
   [[nodiscard]] Picoseconds sum_durations(Picoseconds start, Picoseconds end) const;
@@ -35,12 +45,9 @@ class PathOutages {
                                           Picoseconds max_duration) const;
 
  private:
-  struct Outage {
-    Picoseconds start;
-    Picoseconds end;
-  };
-
-  std::vector<Outage> outages_;  // Disjoint, in time order.
+  std::vector<Outage> outages_;
 };
+
+using OutageTable = std::map<NicId, PathOutages>;  // Of one receiver, by source.
 
 }  // namespace spray::metrics

@@ -161,7 +161,8 @@ class PaceJudge:
         self._faults: list[Table] = scenario["fault"]
         self._has_faults = has_faults
         mtu = int(scenario["transport"]["mtu"])
-        self._min_owed_size = MIN_OWED_PACKET_COUNT * (mtu + HEADER_SIZE)
+        self._packet_size = mtu + HEADER_SIZE
+        self._min_owed_size = MIN_OWED_PACKET_COUNT * self._packet_size
         self._progress = Progress(directory, mtu)
 
     def _compute_max_capacity(self, start: float, end: float) -> Capacity:
@@ -196,6 +197,16 @@ class PaceJudge:
             )
         return [max(values) for values in zip(*drain_times)]
 
+    def _compute_owing_delay(self, write: Write) -> float:
+        """The unloaded round trip, or the least time of the first packet if that is longer."""
+        link_delay = parse_quantity(self._fabric["link_delay"])
+        switch_latency = parse_quantity(self._fabric["switch_latency"])
+        leaves = {nic // self._fabric["nics_per_leaf"] for nic in (write.source, write.destination)}
+        link_count = 2 * len(leaves)
+        serialization = min(write.size, self._packet_size) / parse_quantity(self._fabric["link_rate"])
+        first_packet_time = link_count * (link_delay + serialization + switch_latency) - switch_latency
+        return max(8 * link_delay + 6 * switch_latency, first_packet_time)
+
     def _compute_owed_sizes(self, planes: set[int], times: range) -> dict[int, Series]:
         """By receiver. No fault may start or end within `times`."""
         faults = [
@@ -203,12 +214,10 @@ class PaceJudge:
         ]
         capacity = Capacity(self._fabric, faults if self._has_faults else [])
         drain_times = self._compute_drain_times(capacity, planes, times)
-        round_trip = 8 * parse_quantity(self._fabric["link_delay"])
-        round_trip += 6 * parse_quantity(self._fabric["switch_latency"])
         backlogs = {nic: [0.0] * len(times) for nic in self._progress.placed_sizes}
         weighted_rates = {nic: [0.0] * len(times) for nic in backlogs}
         for write in self._progress.writes:
-            start = max(times.start, math.ceil(write.post_time + round_trip))
+            start = max(times.start, math.ceil(write.post_time + self._compute_owing_delay(write)))
             sizes = self._progress.estimate_unplaced_sizes(write, start, times.stop)
             rate = sum(capacity.compute_plane_rates(write.source, write.destination))
             offset = start - times.start

@@ -263,35 +263,38 @@ fault = [{ target = "fabric-link", kind = "down", count = 2400 }]
             verdict, _ = self.judge_promise("P4", SMALL_INCAST, fault, *SINGLE_PATH, expected_status=1)
             self.assertEqual(verdict, expected_verdict)
 
-
-class KnownIssueVerdictTest(CliTestCase):
-    @unittest.expectedFailure
-    def test_brief_outage_does_not_excuse_a_timeout(self) -> None:
-        self.write_file("timeout.toml", SMALL_INCAST)
+    def test_only_a_long_outage_excuses_a_timeout(self) -> None:
         plane = "--set=fault.0={target='plane', plane=0, kind='down', silent=true}"
-        outage = "--set=fault.1={target='nic', nic=0, kind='down', at='30us', duration='1ns'}"
-        command = ("run", "timeout.toml", "--output=last", *SINGLE_PATH, plane, outage)
-        self.run_spray(*command, expected_status=1)
-        self.assertEqual(self.read_summary("last")["promises"][3]["verdict"], "broken")
+        for keys, expected_verdict in (
+            ("kind='down', duration='1ns'", "broken"),
+            ("kind='down', duration='2ms'", "broken"),
+            ("kind='down', duration='6ms'", "not_tested"),
+            ("kind='delay', duration='6ms', extra_delay='20ms'", "not_tested"),
+        ):
+            outage = f"--set=fault.1={{target='nic', nic=0, at='30us', {keys}}}"
+            options = (*SINGLE_PATH, plane, outage)
+            verdict, _ = self.judge_promise("P4", SMALL_INCAST, *options, expected_status=1)
+            self.assertEqual(verdict, expected_verdict, keys)
 
-    @unittest.expectedFailure
     def test_fair_share_counts_writes_that_a_pause_delayed(self) -> None:
         scenario = """fabric = { hosts = 4 }
 traffic = [{ pattern = "incast", hosts = "1-1", senders = 8, size = "4MB" },
            { pattern = "incast", hosts = "2-2", senders = 1, size = "2MB", start = "2050us" }]
 fault = [{ target = "host", host = 1, kind = "pause", at = "1us", duration = "2ms" }]
 """
-        self.write_file("paused.toml", scenario)
-        self.compute_digest("paused.toml")
-        self.assertEqual(self.read_summary("last")["promises"][3]["verdict"], "held")
+        self.assertEqual(self.judge_promise("P4", scenario)[0], "held")
+        # The paused writes have ended by then, and do not excuse a write on one of eight ports.
+        options = ("--set=transport.path_selection=single-path", "--set=traffic.0.size=4KiB")
+        verdict, _ = self.judge_promise("P4", scenario, *options, "--set=traffic.1.start=4ms")
+        self.assertEqual(verdict, "broken")
 
-    @unittest.expectedFailure
     def test_bytes_are_owed_only_once_they_can_have_arrived(self) -> None:
-        self.write_file("late.toml", FAILOVER)
-        late_start = ("--set=traffic.0.start=400us", "--set=fabric.planes=8")
-        self.compute_digest("late.toml", *late_start, "--set=fabric.link_rate=1Gbps")
-        self.assertEqual(self.read_summary("last")["promises"][2]["verdict"], "held")
+        options = ["--set=traffic.0.start=400us", "--set=fabric.planes=8"]
+        options.append("--set=fabric.link_rate=1Gbps")
+        self.assertEqual(self.judge_promise("P3", FAILOVER, *options)[0], "held")
 
+
+class KnownIssueVerdictTest(CliTestCase):
     @unittest.expectedFailure
     def test_writes_that_overlap_only_after_a_failure_are_no_dip(self) -> None:
         # Without the failure the first write ends at 414 us, before the second takes its share.
