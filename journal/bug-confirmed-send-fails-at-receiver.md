@@ -19,7 +19,7 @@ A channel failed its receives as soon as one poll of 256 completions showed a fa
 2. Handle completions until libspray's queue is empty, with no flush in between. RMA writes have no flow control, so the count is bounded by the queue's capacity.
 3. Fail what still waits. The error entry of a matched receive has the message's tag.
 
-A placed record can still wait behind a missing earlier write, which a paused peer supplies after step 3. It is then an unexpected message, and is not lost: [an open bug](bug-send-succeeds-behind-lost-write.md).
+A placed record can still wait behind a missing earlier write, which a paused peer supplies after step 3. Its send then succeeded: [a further bug](bug-send-succeeds-behind-lost-write.md).
 A receipt for every eager message would close that case too, but would make each send wait for the receiver's poll.
 
 ## Tests

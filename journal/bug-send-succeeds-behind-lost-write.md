@@ -1,4 +1,4 @@
-# A send behind a lost write succeeds after its receive has failed (open)
+# A send behind a lost write succeeded after its receive had failed
 
 Found by an independent test of the provider's fixes.
 
@@ -11,7 +11,17 @@ The message is not lost: a later receive gets it.
 
 A revocation does not fail a write that is wholly placed, and the write's notification waits for the earlier one. That one goes to the application's region or to the contact region, which a failure does not revoke.
 
-## Options
+## Fix
+
+- Notifications go to the ring's key while there is a ring. A lost credit or receipt is then rejected after the revocation, and the records behind it are flushed.
+- That leaves RMA writes and the writes to the contact key. An eager send behind one of them is tentative. When that write has completed, the sender posts an empty write to the ring.
+  Its success shows that the record and all earlier writes were placed before the revocation, so the receiver handles the message before it fails a receive.
+- The probe fails if the receiver takes the message and closes. So the receiver sends a receipt too, and the first of the two confirms the send.
+- The probe is a notification, so that the receiver's `fi_close` does not wait for a receipt to a sender that has probed and closed.
+- A side that has failed its receives drops a late record that needs a receipt, since its send fails.
+- The release of a ring waits for the probes.
+
+## Options not taken
 
 These were analysed, and none was built.
 
@@ -19,12 +29,15 @@ These were analysed, and none was built.
 | --- | --- |
 | The revocation fails the placed write | The sender may already have its acknowledgement, and the transport cannot withdraw one |
 | The receive waits while the ring may hold a record | It never ends if the sender is dead |
-| A receipt for such a send | The send then waits for the receiver's poll |
-| An empty write to the ring confirms such a send | It fails when the receiver takes the message and closes, so a fault-free job would get an error. It would have to race with a receipt |
-| No record is posted behind an outstanding write to another region | A round trip, and a poll of the sender, before each send that follows a write, a credit or a receipt |
+| Only a receipt | The send then waits for the receiver's poll |
+| No record is posted behind an outstanding write to another region | The message itself waits for a round trip and a poll of the sender, and a stream of writes and sends becomes stop-and-wait |
+| Probes, with notifications to the contact key | Each receipt makes the reply behind it tentative, which asks for the next receipt |
 
-The last two are the ones to try.
+## Cost
+
+A tentative send completes up to a round trip later, and takes up to two more empty writes. Its message arrives no later.
 
 ## Tests
 
-`KnownIssueProviderLossTest.SlowSendBehindLostWriteFailsWithItsReceive` is an expected failure.
+`ProviderLossTest.SlowSendBehindLostWriteFailsWithItsReceive`, the two `SendBehindWrite` tests of `ProviderProgressTest`, and in `ProviderProtocolTest`:
+`RevocationOfRingFailsLostNotification`, `SendBehindIrrevocableWriteNeedsProbeOrReceipt` and `CloseWaitsForReceiptOfProbedMessageOnlyUntilTheProbe`.

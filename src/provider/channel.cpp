@@ -93,7 +93,7 @@ void Channel::handle_notification(Notification notification, std::uint64_t size)
       ring_writer_.handle_credit(value);
       break;
     case kRingRecall:
-      ring_writer_.release_ring();
+      is_ring_release_due_ = true;
       break;
     case kRingRelease:
       receive_ring_.reset();
@@ -129,6 +129,8 @@ void Channel::handle_peer_status(PeerStatus status) {
     writes_.append_status(PeerStatus::kAlive);  // A failed side drops it, and reports instead.
   } else if (status == PeerStatus::kAlive) {
     unanswered_check_count_ = 0;
+  } else if (status == PeerStatus::kProbed) {
+    receiver_.handle_probe();
   } else {
     has_peer_lost_transmit_ |= status == PeerStatus::kLostTransmit;
     writes_.handle_failure_report();
@@ -150,6 +152,9 @@ void Channel::handle_records(std::size_t offset, std::size_t size) {
 }
 
 void Channel::handle_message(const Record& message) {
+  if (has_failed_operations_ && (message.header.flags & RecordHeader::kNeedsReceipt) != 0) {
+    return;  // Its send fails, and so may have the receive that was posted for it.
+  }
   const std::uint64_t sequence = receiver_.accept_message(message.header);
   if (const auto receive = matcher_.take_receive(peer_, message.header)) {
     receiver_.deliver_message(sequence, message, receive);
@@ -164,11 +169,13 @@ void Channel::handle_message(const Record& message) {
 void Channel::flush_writes() {
   if (!has_failed()) {
     run_or_fail([this] {
+      release_ring_if_due();
       receiver_.flush_receipts();
       receiver_.flush_grants();
       ring_writer_.flush_requests();
       sender_.flush_sends();
       reads_.flush_replies();
+      release_ring_if_due();
       writes_.flush_entries();
     });
   } else if (is_failure_handled_) {
@@ -206,9 +213,16 @@ bool Channel::check_liveness() {
 
 void Channel::remove_peer() {
   peer_use_ = PeerUse::kRemoved;
-  ring_writer_.release_ring();
+  is_ring_release_due_ = true;
   if (receive_ring_ && !std::exchange(is_ring_recalled_, true)) {
     writes_.append_notification({NotificationKind::kRingRecall});
+  }
+}
+
+void Channel::release_ring_if_due() {
+  if (is_ring_release_due_ && !sender_.needs_ring()) {
+    is_ring_release_due_ = false;
+    ring_writer_.release_ring();
   }
 }
 
@@ -222,6 +236,7 @@ void Channel::revoke_regions() {
 }
 
 void Channel::fail_waiting_operations(spray_write_status status) {
+  has_failed_operations_ = true;
   has_lost_receive_ |= receiver_.is_waiting() || matcher_.has_receive(peer_);
   sender_.fail_sends(status);
   receiver_.fail_receives(status);

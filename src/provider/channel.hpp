@@ -64,7 +64,9 @@ class Channel {
   [[nodiscard]] bool needs_revocation() const { return has_failed() && !is_failure_handled_; }
 
   [[nodiscard]] bool has_outstanding_writes() const { return !writes_.is_empty(); }
-  [[nodiscard]] std::size_t get_unobserved_count() const { return writes_.get_unobserved_count(); }
+  [[nodiscard]] std::size_t get_unobserved_count() const {
+    return writes_.get_unobserved_count() + receiver_.get_unprobed_receipt_count();
+  }
 
   // Whether the peer may wait for a later poll of this side: for a write that flush_writes has
   // left, for the receipt of a payload, or for the report of a failure. A receipt can still fail,
@@ -108,6 +110,7 @@ class Channel {
   void handle_peer_status(PeerStatus status);
   void handle_records(std::size_t offset, std::size_t size);
   void handle_message(const Record& message);
+  void release_ring_if_due();
   void fail_waiting_operations(spray_write_status status);
 
   [[nodiscard]] bool has_failed() const { return get_failure() != SPRAY_WRITE_OK; }
@@ -120,10 +123,12 @@ class Channel {
   PeerUse peer_use_ = PeerUse::kUnnamed;
   bool has_retried_operation_ = false;  // A refused post or an empty peek, since check_liveness.
   bool is_ring_recalled_ = false;
+  bool is_ring_release_due_ = false;
   bool has_lost_receive_ = false;
   bool has_peer_lost_transmit_ = false;
   bool has_failed_undirected_receive_ = false;
   bool is_failure_handled_ = false;
+  bool has_failed_operations_ = false;  // The last step of a failure has run.
   WriteQueue writes_{context_, peer_};
   RingWriter ring_writer_{writes_};
   std::optional<ReceiveRing> receive_ring_;

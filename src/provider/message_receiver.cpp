@@ -9,6 +9,10 @@ namespace spray::provider {
 
 std::uint64_t MessageReceiver::accept_message(const RecordHeader& header) {
   unreported_receipt_count_ += (header.flags & RecordHeader::kNeedsReceipt) != 0 ? 1 : 0;
+  if ((header.flags & RecordHeader::kIsProbed) != 0) {
+    ++unreported_probed_count_;
+    has_unprobed_message_ = true;
+  }
   return next_sequence_++;
 }
 
@@ -57,8 +61,16 @@ void MessageReceiver::handle_remote_write(std::uint64_t size, std::uint32_t remo
 
 // A closing endpoint has discarded its receives, so it confirms nothing.
 void MessageReceiver::flush_receipts() {
-  if (unreported_receipt_count_ != 0 && !context_.is_closing) {
-    writes_.append_receipts(std::exchange(unreported_receipt_count_, 0));
+  if (unreported_receipt_count_ == 0 || context_.is_closing) {
+    return;
+  }
+  const std::uint32_t count = std::exchange(unreported_receipt_count_, 0);
+  if (std::exchange(unreported_probed_count_, 0) == count) {
+    // After its probe the peer may close, and fi_close must not wait for this write's timeout.
+    writes_.append_notification({NotificationKind::kReceipt, count})
+        .attach_counter(optional_receipt_write_count_);
+  } else {
+    writes_.append_receipts(count);
   }
 }
 

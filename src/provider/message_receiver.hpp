@@ -25,6 +25,9 @@ class MessageReceiver {
   void handle_payload(std::uint32_t id);
   void handle_remote_write(std::uint64_t size, std::uint32_t remote_data);
 
+  // The peer's sends with kIsProbed need no receipt so far.
+  void handle_probe() { has_unprobed_message_ = false; }
+
   void flush_receipts();
   // Registers the buffers of the announced messages that have matched, and queues their grants.
   void flush_grants();
@@ -37,6 +40,11 @@ class MessageReceiver {
 
   [[nodiscard]] bool is_waiting() const {
     return !matched_receives_.empty() || !granted_receives_.empty();
+  }
+
+  // The outstanding receipts that only sends with kIsProbed wait for.
+  [[nodiscard]] std::size_t get_unprobed_receipt_count() const {
+    return has_unprobed_message_ ? optional_receipt_write_count_ : 0;
   }
 
  private:
@@ -65,6 +73,9 @@ class MessageReceiver {
   std::map<std::uint64_t, PendingCompletion> pending_completions_;  // By sequence number.
   std::uint64_t next_sequence_ = 0;
   std::uint32_t unreported_receipt_count_ = 0;
+  std::uint32_t unreported_probed_count_ = 0;  // The part of that count with kIsProbed.
+  std::size_t optional_receipt_write_count_ = 0;
+  bool has_unprobed_message_ = false;
   std::uint32_t unreported_credit_ = 0;
 };
 

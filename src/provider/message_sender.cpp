@@ -1,5 +1,6 @@
 #include "provider/message_sender.hpp"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/error.hpp"
@@ -19,6 +20,7 @@ bool MessageSender::post_send(const Operation& operation) {
 
 void MessageSender::flush_sends() {
   finish_unconfirmed_sends(SPRAY_WRITE_OK);
+  append_probe();
   while (!backlog_.empty() && append_message(backlog_.front())) {
     backlog_.pop_front();
   }
@@ -52,8 +54,12 @@ bool MessageSender::append_message(const Operation& operation) {
 
 bool MessageSender::append_eager_message(const Operation& operation, RecordHeader header) {
   const bool needs_receipt = operation.level == CompletionLevel::kDelivery;
+  const std::uint64_t irrevocable_number = writes_.get_last_irrevocable_number();
+  const bool is_tentative = !writes_.has_completed(irrevocable_number);
   if (needs_receipt) {
     header.flags |= RecordHeader::kNeedsReceipt;
+  } else if (is_tentative) {
+    header.flags |= RecordHeader::kNeedsReceipt | RecordHeader::kIsProbed;
   }
   WriteQueue::Entry* entry = ring_.append_record(header, operation.buffer);
   if (entry == nullptr) {
@@ -61,7 +67,9 @@ bool MessageSender::append_eager_message(const Operation& operation, RecordHeade
   }
   buffered_size_ += compute_buffered_size(header.size);
   if (needs_receipt) {
-    unconfirmed_sends_.push_back({operation});
+    unconfirmed_sends_.push_back({operation, ++last_receipt_number_});
+  } else if (is_tentative) {
+    unprobed_sends_.push_back({operation, ++last_receipt_number_, irrevocable_number});
   } else {
     entry->operations.push_back(operation);
   }
@@ -89,7 +97,8 @@ void MessageSender::append_payload(const RecordHeader& grant) {
   --context_.announced_count;
   auto& [operation, injected_bytes] = node.mapped();
   std::size_t& write_count =
-      unconfirmed_sends_.emplace_back(UnconfirmedSend{operation}).write_count;
+      unconfirmed_sends_.emplace_back(UnconfirmedSend{operation, ++last_receipt_number_})
+          .write_count;
   WriteQueue::Entry& entry =
       writes_.append_payload(grant.destination_key, operation.buffer.first(grant.size),
                              {NotificationKind::kPayload, grant.id}, write_count);
@@ -97,14 +106,42 @@ void MessageSender::append_payload(const RecordHeader& grant) {
   entry.staged_bytes = std::move(injected_bytes);
 }
 
+void MessageSender::append_probe() {
+  const auto end = std::ranges::find_if(unprobed_sends_, [this](const TentativeSend& send) {
+    return !writes_.has_completed(send.write_number);
+  });
+  if (end == unprobed_sends_.begin()) {
+    return;
+  }
+  writes_.append_ring_probe(end == unprobed_sends_.end()
+                                ? std::optional{make_status_notification(PeerStatus::kProbed)}
+                                : std::nullopt);
+  for (auto send = unprobed_sends_.begin(); send != end; ++send) {
+    send->write_number = writes_.get_last_number();
+  }
+  probed_sends_.splice(probed_sends_.end(), unprobed_sends_, unprobed_sends_.begin(), end);
+}
+
 void MessageSender::finish_unconfirmed_sends(spray_write_status failure) {
+  // Returns false if the first of `sends` must wait.
+  const auto finish_first_send = [&](auto& sends, bool has_successful_probe) {
+    const bool is_confirmed =
+        has_successful_probe || sends.front().receipt_number <= receipt_count_;
+    if (!is_confirmed && failure == SPRAY_WRITE_OK) {
+      return false;
+    }
+    writes_.finish_transmit(sends.front().operation, is_confirmed ? SPRAY_WRITE_OK : failure);
+    sends.pop_front();
+    return true;
+  };
+  while (
+      !probed_sends_.empty() &&
+      finish_first_send(probed_sends_, writes_.has_completed(probed_sends_.front().write_number))) {
+  }
+  while (!unprobed_sends_.empty() && finish_first_send(unprobed_sends_, false)) {
+  }
   while (!unconfirmed_sends_.empty() && unconfirmed_sends_.front().write_count == 0 &&
-         (receipt_count_ != 0 || failure != SPRAY_WRITE_OK)) {
-    const bool has_receipt = receipt_count_ != 0;
-    writes_.finish_transmit(unconfirmed_sends_.front().operation,
-                            has_receipt ? SPRAY_WRITE_OK : failure);
-    unconfirmed_sends_.pop_front();
-    receipt_count_ -= has_receipt ? 1 : 0;
+         finish_first_send(unconfirmed_sends_, false)) {
   }
 }
 

@@ -31,8 +31,11 @@ class MessageSender {
 
   [[nodiscard]] bool has_backlog() const { return !backlog_.empty(); }
   [[nodiscard]] bool is_waiting() const {
-    return has_backlog() || !announced_sends_.empty() || !unconfirmed_sends_.empty();
+    return has_backlog() || !announced_sends_.empty() || !unconfirmed_sends_.empty() ||
+           !probed_sends_.empty() || needs_ring();
   }
+  // Whether a send has yet to probe the current ring.
+  [[nodiscard]] bool needs_ring() const { return !unprobed_sends_.empty(); }
 
  private:
   struct AnnouncedSend {
@@ -44,7 +47,18 @@ class MessageSender {
   // failed, and ended the receive with an error, before it polled that write's completion.
   struct UnconfirmedSend {
     Operation operation;
+    std::uint64_t receipt_number = 0;
     std::size_t write_count = 0;  // Outstanding writes that read its buffer.
+  };
+
+  // Nor is the success of a record behind a write that the peer cannot revoke: the record can be
+  // placed before the peer's side fails, and notified afterwards, when that write arrives. A probe
+  // of the ring after that write's completion excludes this, and needs no poll of the peer. The
+  // probe fails if the peer takes the message and closes, so a receipt confirms the send too.
+  struct TentativeSend {
+    Operation operation;
+    std::uint64_t receipt_number = 0;
+    std::uint64_t write_number = 0;  // Of the irrevocable write, and later of the probe.
   };
 
   // These return false if the ring lacks the space.
@@ -53,7 +67,8 @@ class MessageSender {
   bool append_announcement(const Operation& operation, RecordHeader header);
 
   void append_payload(const RecordHeader& grant);
-  // Ends the sends that have a receipt and, unless `failure` is SPRAY_WRITE_OK, the others too.
+  void append_probe();
+  // Ends the confirmed sends and, unless `failure` is SPRAY_WRITE_OK, the others too.
   void finish_unconfirmed_sends(spray_write_status failure);
 
   ChannelContext& context_;
@@ -61,7 +76,10 @@ class MessageSender {
   RingWriter& ring_;
   std::list<Operation> backlog_;
   std::list<UnconfirmedSend> unconfirmed_sends_;  // In the order of their receipts.
-  std::size_t receipt_count_ = 0;                 // The prefix of those that has one.
+  std::list<TentativeSend> probed_sends_;
+  std::list<TentativeSend> unprobed_sends_;
+  std::uint64_t last_receipt_number_ = 0;  // Receipts are numbered from 1.
+  std::uint64_t receipt_count_ = 0;        // Those that have arrived.
   std::map<std::uint32_t, AnnouncedSend> announced_sends_;
   std::list<RecordHeader> grants_;
   std::size_t buffered_size_ = 0;  // An upper bound of what the peer buffers.

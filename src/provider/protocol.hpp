@@ -20,6 +20,8 @@ struct RecordHeader {
   static constexpr std::uint16_t kIsTagged = 1;
   static constexpr std::uint16_t kHasRemoteData = 2;
   static constexpr std::uint16_t kNeedsReceipt = 4;
+  // With kNeedsReceipt: a successful probe of the ring confirms the send too.
+  static constexpr std::uint16_t kIsProbed = 8;
 
   RecordKind kind = RecordKind::kEagerMessage;
   std::uint16_t flags = 0;  // Messages only.
@@ -65,6 +67,7 @@ enum class NotificationKind : std::uint8_t {
 enum class PeerStatus : std::uint8_t {
   kWaiting,       // A liveness check, which asks for the receiver's status.
   kAlive,         // The answer of a side that has not failed.
+  kProbed,        // A probe of the ring that confirms every earlier message with kIsProbed.
   kFailed,        // No send, write or read of the application has failed with the channel so far.
   kLostTransmit,  // One has, so a receive may wait for a message that cannot come.
 };
@@ -78,6 +81,10 @@ struct Notification {
   NotificationKind kind;
   std::uint32_t value = 0;
 };
+
+constexpr Notification make_status_notification(PeerStatus status) {
+  return {NotificationKind::kPeerStatus, static_cast<std::uint32_t>(status)};
+}
 
 constexpr bool has_upper_bits(NotificationKind kind) { return kind < NotificationKind::kUpperBits; }
 

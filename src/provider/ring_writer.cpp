@@ -18,7 +18,7 @@ WriteQueue::Entry* RingWriter::append_record(RecordHeader header,
   }
   const std::size_t offset = is_wrapping ? 0 : offset_;
   WriteQueue::Entry* entry = writes_.find_last_deferred_entry();
-  if (entry == nullptr || entry->write.key != key_ || is_wrapping) {
+  if (entry == nullptr || entry->write.key != key_ || entry->staged_bytes.empty() || is_wrapping) {
     entry = &writes_.append_write(
         {key_, offset}, {},
         Notification{NotificationKind::kRecords, static_cast<std::uint32_t>(offset)});
@@ -43,10 +43,12 @@ void RingWriter::flush_requests() {
 void RingWriter::handle_key(spray_key key) {
   stream_offset_ = key_ = key;
   ring_size_ = free_size_ = offered_size_;
+  writes_.set_ring_key(key);
 }
 
 void RingWriter::release_ring() {
   if (ring_size_ != 0) {
+    writes_.set_ring_key(0);
     writes_.append_notification({NotificationKind::kRingRelease});
     ring_size_ = offset_ = 0;
     is_requested_ = false;

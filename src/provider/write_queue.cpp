@@ -49,8 +49,12 @@ WriteQueue::Entry& WriteQueue::append_write(RmaTarget target, std::span<const st
 
 WriteQueue::Entry& WriteQueue::append_entry(RmaTarget target, std::span<const std::byte> source,
                                             std::optional<Notification> notification) {
-  return deferred_entries_.emplace_back(
+  Entry& entry = deferred_entries_.emplace_back(
       Entry{.write = make_write(peer_, target, source, notification)});
+  if (target.key == contact_key_) {
+    last_irrevocable_number_ = get_last_number();
+  }
+  return entry;
 }
 
 WriteQueue::Entry& WriteQueue::append_payload(spray_key key, std::span<const std::byte> source,
@@ -116,8 +120,10 @@ bool WriteQueue::post_rma_write(const Operation& operation, RmaTarget target) {
     flush_entries();
   } catch (const Error&) {
     deferred_entries_.pop_back();
+    last_irrevocable_number_ = std::min(last_irrevocable_number_, get_last_number());
     throw;
   }
+  last_irrevocable_number_ = get_last_number();
   return true;
 }
 
@@ -183,6 +189,7 @@ void WriteQueue::handle_completion(spray_write_status status) {
   } else if (Entry& entry =
                  *std::next(entries_.begin(), static_cast<std::ptrdiff_t>(flushed_count_));
              status == SPRAY_WRITE_OK) {
+    completed_count_ += failure_ == SPRAY_WRITE_OK ? 1 : 0;
     finish_first_entry(entries_, entry.rejection);
   } else if (failure_ == SPRAY_WRITE_OK && is_rejected_rma_write(entry, status)) {
     entry.write = make_write(peer_, {contact_key_}, {}, std::nullopt);

@@ -38,16 +38,20 @@ class WriteQueue {
 
   WriteQueue(ChannelContext& context, spray_peer peer) : context_(context), peer_(peer) {}
 
-  // The peer's empty region, to which notifications go. It must be set before any is appended.
+  // The peer's empty region. It must be set before a notification is appended.
   void set_contact_key(spray_key key) { contact_key_ = key; }
   [[nodiscard]] spray_key get_contact_key() const { return contact_key_; }
   [[nodiscard]] bool has_contact_key() const { return contact_key_ != 0; }
+
+  // The key of the peer's ring, or 0 without one. Notifications go there if they can, so that the
+  // revocation of the ring fails a lost notification, and with it the records behind it.
+  void set_ring_key(spray_key key) { ring_key_ = key; }
 
   // The result is valid until flush_entries.
   Entry& append_write(RmaTarget target, std::span<const std::byte> source,
                       std::optional<Notification> notification);
   Entry& append_notification(Notification notification) {
-    return append_write({contact_key_}, {}, notification);
+    return append_write({ring_key_ != 0 ? ring_key_ : contact_key_}, {}, notification);
   }
 
   // Fills the region `key` from `source`, in as many writes as that takes. `write_count` counts
@@ -55,8 +59,13 @@ class WriteQueue {
   Entry& append_payload(spray_key key, std::span<const std::byte> source, Notification notification,
                         std::size_t& write_count);
 
+  // It reaches a peer whose side has failed, too.
   void append_status(PeerStatus status) {
-    append_notification({NotificationKind::kPeerStatus, static_cast<std::uint32_t>(status)});
+    append_write({contact_key_}, {}, make_status_notification(status));
+  }
+  // Succeeds only if the peer has not revoked its ring, which must exist.
+  void append_ring_probe(std::optional<Notification> notification) {
+    append_write({ring_key_}, {}, notification);
   }
   // Shows whether the peer's endpoint is open, and gives it no completion.
   void append_empty_write() { append_write({contact_key_}, {}, std::nullopt); }
@@ -95,6 +104,19 @@ class WriteQueue {
   // The peer has reported that its side has failed.
   void handle_failure_report();
 
+  // Writes are numbered from 1, in the order in which they are appended. Applies before a failure.
+  [[nodiscard]] std::uint64_t get_last_number() const {
+    return completed_count_ + entries_.size() + deferred_entries_.size();
+  }
+  // The last write to a region that a failure of the peer's side does not revoke, or 0.
+  [[nodiscard]] std::uint64_t get_last_irrevocable_number() const {
+    return last_irrevocable_number_;
+  }
+  // Whether the write `number` has completed before any failure.
+  [[nodiscard]] bool has_completed(std::uint64_t number) const {
+    return number <= completed_count_;
+  }
+
   [[nodiscard]] bool is_empty() const { return entries_.empty(); }
   [[nodiscard]] bool has_deferred_entries() const { return !deferred_entries_.empty(); }
 
@@ -123,6 +145,9 @@ class WriteQueue {
   ChannelContext& context_;
   spray_peer peer_;
   spray_key contact_key_ = 0;
+  spray_key ring_key_ = 0;
+  std::uint64_t completed_count_ = 0;
+  std::uint64_t last_irrevocable_number_ = 0;
   std::uint32_t upper_bits_ = 0;  // The value of the latest kUpperBits.
   spray_write_status failure_ = SPRAY_WRITE_OK;
   bool has_lost_transmit_ = false;

@@ -1,10 +1,11 @@
 // Losses of chosen packets, in a network namespace of the test's own.
 
 #include <fcntl.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <sched.h>
 
+#include <algorithm>
+#include <array>
 #include <thread>
 
 #include "provider/fabric_node.hpp"
@@ -15,7 +16,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-class KnownIssueProviderLossTest : public testing::Test {
+class ProviderLossTest : public testing::Test {
  protected:
   void SetUp() override {
     if (std::getenv("SPRAY_CLUSTER") != nullptr || unshare(CLONE_NEWNET) != 0) {
@@ -43,7 +44,7 @@ class KnownIssueProviderLossTest : public testing::Test {
 
 // The message is placed, but its notification waits for the lost write until the receive has
 // failed.
-TEST_F(KnownIssueProviderLossTest, SlowSendBehindLostWriteFailsWithItsReceive) {
+TEST_F(ProviderLossTest, SlowSendBehindLostWriteFailsWithItsReceive) {
   FabricNode sender(find_info_with_timeout("50000"));
   FabricNode receiver(find_info_with_timeout("2000"));
   const fi_addr_t destination = sender.insert_peer(receiver);
@@ -68,9 +69,13 @@ TEST_F(KnownIssueProviderLossTest, SlowSendBehindLostWriteFailsWithItsReceive) {
   ASSERT_EQ(receiver.wait_for_entry().err, FI_ETIMEDOUT);
   ASSERT_TRUE(run_command("nft flush chain ip faults input"));
 
-  sender.wait_for_entry();
-  const fi_cq_err_entry send = sender.wait_for_entry();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(send.err, FI_ETIMEDOUT), "send.err");
+  // The sender's completions have no order.
+  const std::array entries = {sender.wait_for_entry(), sender.wait_for_entry()};
+  const auto send = std::ranges::find(entries, FI_MSG | FI_SEND, &fi_cq_err_entry::flags);
+  ASSERT_NE(send, entries.end());
+  EXPECT_EQ(send->err, FI_ETIMEDOUT);
+  ASSERT_EQ(fi_recv(receiver.endpoint, nullptr, 0, nullptr, source, nullptr), 0);
+  EXPECT_EQ(receiver.wait_for_entry().err, FI_ETIMEDOUT);
   receiver.close_regions();
 }
 

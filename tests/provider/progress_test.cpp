@@ -80,6 +80,30 @@ TEST_F(ProviderProgressTest, SendBehindRejectedWriteNeedsNoLaterCall) {
   EXPECT_EQ(sender_.wait_for_entry().err, FI_EINVAL);
 }
 
+TEST_F(ProviderProgressTest, SendBehindWriteNeedsNoCallOfReceiver) {
+  complete_first_contact();
+  receiver_.is_polled = false;
+  ASSERT_EQ(fi_inject_write(sender_.endpoint, "", 0, address_, 0, receiver_.register_memory({})),
+            0);
+  post_send(100);
+  ASSERT_EQ(fi_av_remove(sender_.address_vector, &address_, 1, 0), 0);
+
+  EXPECT_EQ(sender_.wait_for_entry().err, 0);
+}
+
+TEST_F(ProviderProgressTest, SendBehindWriteSucceedsIfReceiverTakesItAndCloses) {
+  complete_first_contact();
+  sender_.is_polled = false;
+  ASSERT_EQ(fi_inject_write(sender_.endpoint, "", 0, address_, 0, receiver_.register_memory({})),
+            0);
+  post_send(100);
+  expect_message(100);
+  receiver_.close_endpoint();
+
+  sender_.is_polled = true;
+  EXPECT_EQ(sender_.wait_for_entry().err, 0);
+}
+
 // The messages need a ring, and then credit.
 TEST_F(ProviderProgressTest, PostedReceivesNeedNoLaterCall) {
   constexpr std::size_t kSize = provider::kMaxInjectSize;

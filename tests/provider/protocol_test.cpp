@@ -125,6 +125,47 @@ TEST_F(ProviderProtocolTest, LateReceiptOfFailedSendConfirmsNoOther) {
   EXPECT_EQ(completions_[1].err, FI_ETIMEDOUT);
 }
 
+// A record behind it could otherwise succeed after the receiver's side has failed.
+TEST_F(ProviderProtocolTest, RevocationOfRingFailsLostNotification) {
+  ring_.revoke_region();
+  writes_.append_notification({NotificationKind::kRingCredit});
+  complete_writes();
+
+  EXPECT_EQ(writes_.get_failure(), SPRAY_WRITE_TIMEOUT);
+}
+
+TEST_F(ProviderProtocolTest, SendBehindIrrevocableWriteNeedsProbeOrReceipt) {
+  MessageSender sender(context_, writes_, writer_);
+  writes_.append_status(PeerStatus::kAlive);
+  for (int index = 0; index < 2; ++index) {
+    const Operation send{.buffer = {}};
+    ASSERT_TRUE(sender.post_send(send));
+    writes_.begin_transmit(send);
+  }
+  complete_writes();
+  ring_.revoke_region();
+  sender.flush_sends();
+  complete_writes();
+  sender.handle_receipts(1);
+  sender.fail_sends(writes_.get_failure());
+
+  ASSERT_EQ(completions_.size(), 2);
+  EXPECT_EQ(completions_[0].err, 0);
+  EXPECT_EQ(completions_[1].err, FI_ETIMEDOUT);
+}
+
+// The sender may have closed after its probe.
+TEST_F(ProviderProtocolTest, CloseWaitsForReceiptOfProbedMessageOnlyUntilTheProbe) {
+  MessageReceiver receiver(context_, writes_, writer_);
+  std::ignore =
+      receiver.accept_message({.flags = RecordHeader::kNeedsReceipt | RecordHeader::kIsProbed});
+  receiver.flush_receipts();
+  EXPECT_EQ(receiver.get_unprobed_receipt_count(), 1);
+
+  receiver.handle_probe();
+  EXPECT_EQ(receiver.get_unprobed_receipt_count() + writes_.get_unobserved_count(), 0);
+}
+
 // This endpoint stands for a peer that does not poll, and so answers no check.
 TEST_F(ProviderProtocolTest, LivenessChecksLeaveFewCompletionsAtThePeer) {
   test::FabricNode node(test::find_info(*test::make_hints(FI_MSG | FI_DIRECTED_RECV)));
