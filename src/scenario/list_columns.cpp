@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <tuple>
 
 #include "base/error.hpp"
 #include "scenario/quantity.hpp"
@@ -17,7 +18,12 @@ ShiftDetector::ShiftDetector(const ListHeader& header, const ListRowReader& read
       is_text_column_(header.has_unnamed_tail && header.field_count == ignored_index_ + 1) {}
 
 void ShiftDetector::add_row(const std::vector<std::string>& fields) {
-  if (header_->separator != ',' || ignored_index_ == header_->field_count) {
+  if (header_->separator == ' ') {
+    check_units(fields);
+  } else if (header_->separator != ',') {
+    return;
+  }
+  if (ignored_index_ == header_->field_count) {
     return;
   }
   if (fields.size() <= ignored_index_ || !parse_decimal(fields[ignored_index_])) {
@@ -36,11 +42,29 @@ void ShiftDetector::add_row(const std::vector<std::string>& fields) {
   } else if (!error_ || is_too_long) {
     error_ = reader_->format_error(
         {kColumnNames[column - indices.begin()], fields[*column]},
-        fmt::format("it may be one number with the next field, {}; write it without a comma, and "
+        fmt::format("it may be one number with the next field, {}; write it without a {}, and "
                     "give each row the header's {} fields",
-                    quote_text(fields[*column + 1]), header_->field_count));
+                    quote_text(fields[*column + 1]), header_->separator == ' ' ? "space" : "comma",
+                    header_->field_count));
     if (is_too_long) {
       throw InputError(*error_);
+    }
+  }
+}
+
+void ShiftDetector::check_units(const std::vector<std::string>& fields) const {
+  // The columns bytes and start_ns, with the units that they have by default.
+  for (const auto& [column, is_unit, default_unit] :
+       {std::tuple(2, &is_size_unit, "b"), std::tuple(3, &is_duration_unit, "ns")}) {
+    const std::size_t index = header_->column_indices[column];
+    if (index + 1 < fields.size() && parse_decimal(fields[index], 1, Rounding::kNearest) &&
+        is_unit(fields[index + 1]) &&
+        (index + 1 != ignored_index_ || convert_to_lowercase(fields[index + 1]) != default_unit)) {
+      reader_->throw_error(
+          {kColumnNames[column], fields[index]},
+          fmt::format("the next field, {}, may be its unit; write the value as one field, or "
+                      "separate the fields with commas",
+                      quote_text(fields[index + 1])));
     }
   }
 }

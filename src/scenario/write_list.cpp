@@ -64,8 +64,8 @@ class RecordSplitter {
   std::vector<std::string> fields_;
 };
 
-// Returns nothing if `line` names fewer than two columns, as a title does.
-std::optional<ListHeader> parse_header(std::string_view line, const ListRowReader& reader) {
+// Returns nothing unless `line` names each column once. If it names two or more, sets `error`.
+std::optional<ListHeader> parse_header(std::string_view line, std::string& error) {
   ListHeader header{};
   // "start ns" and "Start-NS" name start_ns too, and numpy.savetxt puts "#" before the header.
   std::string names = convert_to_lowercase(line.substr(line.starts_with('#') ? 1 : 0));
@@ -90,45 +90,80 @@ std::optional<ListHeader> parse_header(std::string_view line, const ListRowReade
   for (std::size_t column = 0; column < kColumnNames.size(); ++column) {
     const std::string_view name = kColumnNames[column];
     if (count_fields(name) != 1) {
-      reader.throw_error(fmt::format("header {} has {} columns named {}; expected 1",
-                                     quote_text(line), count_fields(name), name));
+      error = fmt::format("header {} has {} columns named {}; expected 1", quote_text(line),
+                          count_fields(name), name);
+      return std::nullopt;
     }
     header.column_indices[column] = std::find(fields.begin(), fields.end(), name) - fields.begin();
   }
   return header;
 }
 
+bool starts_with_number(std::string_view field) {
+  const std::size_t position = field.find_first_not_of('"');
+  return position != std::string_view::npos && field[position] >= '0' && field[position] <= '9';
+}
+
+std::vector<std::string_view> split_cells(std::string_view line) {
+  return split_tokens(line, ",;\t| \"");
+}
+
 bool resembles_data_row(std::string_view line) {
-  const std::vector<std::string_view> tokens = split_tokens(line, ",;\t| \"");
+  const std::vector<std::string_view> tokens = split_cells(line);
   return tokens.size() >= kColumnNames.size() &&
          std::all_of(tokens.begin(), tokens.end(),
                      [](std::string_view token) { return parse_decimal(token).has_value(); });
 }
 
-// Removes the lines up to and including the header from `text`.
+// Also true of a row with units or text columns.
+bool has_row_numbers(std::string_view line) {
+  return !line.starts_with("# ") &&
+         std::ranges::count_if(split_cells(line), starts_with_number) >= std::ssize(kColumnNames);
+}
+
+// Whether the first line of `text` that is neither empty nor a comment is a header.
+bool starts_with_header(std::string_view text) {
+  while (!text.empty()) {
+    const std::string_view line = pop_line(text).substr(0, kMaxListRowSize);
+    if (!line.starts_with('#') && !split_cells(line).empty()) {
+      std::string error;
+      return parse_header(line, error).has_value();
+    }
+  }
+  return false;
+}
+
+// Removes the lines up to and including the header from `text`. A title may name columns too.
 ListHeader pop_header(std::string_view& text, ListRowReader& reader) {
   const std::string_view first_line = text.substr(0, text.find('\n'));
+  std::string error;  // Of the last line that names only some columns.
+  std::size_t error_line_number = 1;
   for (std::size_t number = 1; number <= kMaxTitleLineCount && !text.empty(); ++number) {
     reader.set_line_number(number);
     const std::string_view line = pop_line(text);
     reader.check_row_size(line.size());
-    if (const std::optional<ListHeader> header = parse_header(line, reader)) {
+    std::string line_error;
+    if (const std::optional<ListHeader> header = parse_header(line, line_error);
+        header && !starts_with_header(text)) {
       return *header;
     }
-    if (resembles_data_row(line)) {
+    if (!line_error.empty()) {
+      error = std::move(line_error);
+      error_line_number = number;
+    } else if (!error.empty() && has_row_numbers(line)) {
+      break;
+    } else if (resembles_data_row(line)) {
       reader.throw_error(fmt::format("row {} comes before the header {}", quote_text(line),
                                      fmt::join(kColumnNames, ",")));
     }
   }
-  reader.set_line_number(1);
+  reader.set_line_number(error_line_number);
+  if (!error.empty()) {
+    reader.throw_error(error);
+  }
   reader.throw_error(fmt::format(
       R"(expected the header {}, found {} (for a connection matrix, set format = "htsim"))",
       fmt::join(kColumnNames, ","), quote_text(first_line)));
-}
-
-bool starts_with_number(std::string_view field) {
-  const std::size_t position = field.find_first_not_of('"');
-  return position != std::string_view::npos && field[position] >= '0' && field[position] <= '9';
 }
 
 // How many of the header's four columns have a number in `fields`.
@@ -193,7 +228,11 @@ ListedWrite parse_row(std::vector<std::string>& fields, const ListHeader& header
                       const ListRowReader& reader, NumberNormalizer& normalizer) {
   // An unquoted "1,024" shifts the later columns, which shows as a field past the header's last.
   const auto& indices = header.column_indices;
-  const std::size_t min_field_count = std::ranges::max(indices) + 1;
+  std::size_t min_field_count = std::ranges::max(indices) + 1;
+  // Between spaces an empty cell leaves no field, so it could be any of the ignored ones.
+  if (header.separator == ' ' && min_field_count > indices.size()) {
+    min_field_count = header.field_count;
+  }
   while (fields.size() > header.field_count && fields.back().empty()) {
     fields.pop_back();
   }

@@ -152,6 +152,36 @@ TEST(WriteListTest, AnEmptyLastFieldHidesNoShift) {
             load_list(kCleanList, {}));
 }
 
+TEST(WriteListTest, SpacesShiftNoColumn) {
+  const std::string header = "src dst start_ns bytes note\n";
+  for (const auto& [contents, expected_error] : std::vector<std::pair<std::string, std::string>>{
+           {header + "0 9 0 64 MiB", R"(bytes = "64": the next field, "MiB", may be its unit)"},
+           {header + "0 9 0 1.5 kb", R"(bytes = "1.5": the next field)"},
+           {"src dst bytes start_ns note\n0 9 64 5 us", R"(start_ns = "5": the next field)"},
+           {"bytes a src dst start_ns b\n64 B 7 0 9 0", R"(bytes = "64": the next field)"},
+           {header + "0 9 0 65 536\n1 9 0 5 a", R"(bytes = "65": it may be one number)"},
+           {"job src dst bytes start_ns note\n    1 9 16 0 7",
+            "row \"1 9 16 0 7\" has 5 fields"}}) {
+    EXPECT_THAT(capture_input_error([&] { load_list(contents, {}); }),
+                HasSubstr("list.txt:2: " + expected_error));
+  }
+  for (const char* rows : {"0 9 0 1MiB\n1200 3 2.5 4096 B", "0 9 0 \"1 MiB\" a\n1200 3 2.5 4096"}) {
+    EXPECT_EQ(load_list(header + rows, {}), load_list(kCleanList, {})) << rows;
+  }
+}
+
+TEST(WriteListTest, ATitleMayNameColumns) {
+  for (const std::string title :
+       {"# src and dst are NIC ids\n", "Traffic from src to dst\nof 2 steps\n",
+        "# src,dst,bytes,start_ns\n# 1 2 3 4\n\n", "Columns: src dst bytes start_ns\n"}) {
+    EXPECT_EQ(load_list(title + std::string(kCleanList), {}), load_list(kCleanList, {})) << title;
+  }
+  // The row above the second header must not be dropped as a title.
+  const std::string contents = "src,dst,size,start_ns\n0,9,1MiB,0\n" + std::string(kCleanList);
+  EXPECT_THAT(capture_input_error([&] { load_list(contents, {}); }),
+              HasSubstr("list.txt:1: header"));
+}
+
 TEST(WriteListTest, RefusesRowAcrossPlanes) {
   EXPECT_THAT(capture_input_error([] { load_list(kCleanList, {"fabric.nic_ports=one-plane"}); }),
               HasSubstr("list.txt:2: NICs 0 and 9 are in different planes"));

@@ -1,0 +1,8 @@
+# A space-separated list was read with shifted columns
+
+Script: `inputs-space-separated-columns-shift`. Found by an independent test of the operator's tools. 0.2.0 has it too.
+
+- **Symptom.** Under `src dst start_ns bytes note`, `64 MiB` was 64 bytes with the note "MiB". An empty cell in an ignored first column moved each number one column to the left. Both gave status 0.
+- **Cause.** Shifts were looked for only between commas, and a row may omit its last ignored cells.
+- **Fix.** Between spaces, a unit after `bytes` or `start_ns` is refused, `65 536` gets the check of `65,536`, and a row must be complete if an ignored column precedes a used one.
+- **Test.** `WriteListTest.SpacesShiftNoColumn`.

@@ -1,0 +1,8 @@
+# A title that names two columns was taken for a list's header
+
+Script: `inputs-title-with-column-names-refused`. Found by an independent test of the operator's tools. 0.2.0 has it too.
+
+- **Symptom.** `# src and dst are NIC ids` above a correct header gave status 2.
+- **Cause.** The first line with two column names was the header.
+- **Fix.** Its error is kept until a line with four numbers, so that no row is dropped as a title, and is raised only if no header came by then. A line with all four names is a title if a header follows it directly.
+- **Test.** `WriteListTest.ATitleMayNameColumns`.
