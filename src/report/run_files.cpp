@@ -56,7 +56,8 @@ std::vector<std::string> infer_output_names(const AnchoredPath& directory, bool 
 // Also of a temporary file of replace_private_file.
 bool is_coordinator_file_name(std::string_view name) {
   return std::ranges::any_of(
-      std::array<std::string_view, 4>{kRecordName, kInitialFaultsName, kContactName, kStatusName},
+      std::array<std::string_view, 5>{kRecordName, kInitialFaultsName, kLocationName, kContactName,
+                                      kStatusName},
       [name](std::string_view file_name) {
         return name == file_name || (name.starts_with(file_name) && name.ends_with(".tmp"));
       });

@@ -22,6 +22,7 @@ inline constexpr const char* kControlDirectoryName = ".spray-control";
 inline constexpr const char* kClusterDirectoryName = ".cluster";
 inline constexpr const char* kRecordName = "record";
 inline constexpr const char* kInitialFaultsName = "initial-faults";
+inline constexpr const char* kLocationName = "location";
 inline constexpr const char* kContactName = "contact";
 inline constexpr const char* kStatusName = "status.txt";
 inline constexpr const char* kStateDirectoryName = "state";

@@ -44,7 +44,7 @@ RunOutcome ActiveRun::coordinate_run() {
       const auto permit = services_.model_limit.acquire_permit();
       model.emplace(services_.load_scenario());
     }
-    cluster::run_coordinator(*model, options_);
+    outcome.run_id = cluster::run_coordinator(*model, options_).run_id;
     outcome.result = read_run_result(options_.output_directory);
     SPRAY_CHECK(outcome.result);
     outcome.directory_size = measure_directory_size(options_.output_directory);

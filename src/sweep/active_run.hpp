@@ -35,6 +35,7 @@ struct RunSnapshot {
 
 struct RunOutcome {
   std::optional<RunResult> result;
+  std::uint64_t run_id = 0;  // If there is a result. A copied run has changed its id.
   std::uint64_t directory_size = 0;
   std::string error;      // If there is no result.
   bool is_fatal = false;  // The coordinator's machine failed, as it would for any other run.

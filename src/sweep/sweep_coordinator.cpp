@@ -71,6 +71,9 @@ class SweepCoordinator {
       if (const auto run_id = sweep.runs[index].run_id) {
         run_indices_[*run_id] = index;
       }
+      if (const std::uint64_t run_id = sweep.runs[index].checkpoint_run_id; run_id != 0) {
+        run_indices_.emplace(run_id, index);
+      }
     }
     directory_.start_sweep(/*uses_workers=*/true);
   }
@@ -347,6 +350,7 @@ class SweepCoordinator {
     start_policy_.handle_start();  // Its waits count from the end of the last run.
     SweepRun& run = sweep_.runs[index];
     if (outcome.result) {
+      record_run_id(index, outcome.run_id);
       run.result = std::move(outcome.result);
       has_unwritten_results_ = true;
       record_progress(index, entry, 1.0);

@@ -154,7 +154,11 @@ void SweepDirectory::read_runs() {
     const AnchoredPath path = path_ / run.name;
     if (cluster::contains_run(path) && (has_entry(path / report::kSummaryName) ||
                                         has_entry(cluster::get_cluster_directory(path)))) {
-      run.run_id = cluster::identify_run(sweep_.load_scenario(run), path, /*is_sweep_run=*/true);
+      if (const auto ids =
+              cluster::identify_run(sweep_.load_scenario(run), path, /*is_sweep_run=*/true)) {
+        run.run_id = ids->run_id;
+        run.checkpoint_run_id = ids->checkpoint_run_id;
+      }
       run.result = read_run_result(path);
     }
   }

@@ -267,21 +267,78 @@ class UnsavedFaultTest(ClusterTestCase):
         self.assertEqual(coordinator.wait_for_exit(), 3)
 
 
-class KnownIssueCopiedRunTest(ClusterTestCase):
-    @unittest.expectedFailure
-    def test_resuming_a_copy_keeps_the_images_of_the_original(self) -> None:
+class CopiedRunTest(ClusterTestCase):
+    """The run in "out" lacks only its summary, and worker 0 holds one of its images."""
+
+    command = "run"
+    run_name = "."
+
+    def setUp(self) -> None:
+        super().setUp()
         self.write_file("job.toml", SMALL_SCENARIO)
-        self.run_spray(*RUN, "--workers=1")
-        (self.directory / "out/summary.json").unlink()
+        self.run_spray(self.command, *RUN[1:], "--workers=1")
+        run_directory = self.directory / "out" / self.run_name
+        (run_directory / "summary.json").unlink()
         shutil.copytree(self.directory / "out", self.directory / "copy")
-        image_path = create_image(self.directory / "out", self.directory / "state0")
+        self.image_path = create_image(run_directory, self.directory / "state0")
+
+    def resume_in_directory(self, name: str) -> None:
         options = (f"--listen={self.address}", "--expect-workers=1", "--worker-timeout=60s")
+        coordinator = self.start_spray(
+            self.command, "job.toml", f"--output={name}", "--resume", *options
+        )
+        self.assertEqual(self.start_worker(0).wait_for_exit(), 0)
+        self.assertEqual(coordinator.wait_for_exit(), 0, coordinator.log)
 
-        coordinator = self.start_spray("run", "job.toml", "--output=copy", "--resume", *options)
-        self.start_worker(0).wait_for_exit()
-        coordinator.wait_for_exit()
+    def test_resuming_a_copy_keeps_the_images_of_the_original(self) -> None:
+        for _ in range(2):
+            self.resume_in_directory("copy")
+            self.assertTrue(self.image_path.exists())
 
-        self.assertTrue(image_path.exists())
+        self.resume_in_directory("out")
+
+        self.assertFalse(self.image_path.exists())
+
+    def test_a_renamed_original_keeps_its_images(self) -> None:
+        (self.directory / "out").rename(self.directory / "original")
+        (self.directory / "copy").rename(self.directory / "out")
+
+        self.resume_in_directory("out")
+
+        self.assertTrue(self.image_path.exists())
+
+    def test_a_moved_directory_removes_its_images(self) -> None:
+        shutil.rmtree(self.directory / "out")
+
+        self.resume_in_directory("copy")
+
+        self.assertFalse(self.image_path.exists())
+
+
+class CopiedSweepTest(CopiedRunTest):
+    command = "sweep"
+    run_name = "run-0"
+
+
+class CopiedCheckpointTest(ClusterTestCase):
+    def test_the_copy_and_then_the_original_continue_from_the_checkpoint(self) -> None:
+        def run_to_checkpoint(name: str, *options: str) -> str:
+            coordinator = self.start_spray(
+                *("run", "job.toml", f"--output={name}", "--set=job.steps=1000000", *options),
+                *(f"--listen={self.address}", "--expect-workers=1", "--checkpoint-interval=20ms"),
+            )
+            worker = self.start_worker(0)
+            for _ in range(2):  # The worker has then handled the removals of the first.
+                coordinator.wait_for_log(r"checkpoint \d+ at")
+            coordinator.send_signal(signal.SIGINT)
+            self.assertEqual([coordinator.wait_for_exit(), worker.wait_for_exit()], [3, 3])
+            return coordinator.log
+
+        run_to_checkpoint("out")
+        shutil.copytree(self.directory / "out", self.directory / "copy")
+
+        for name in ("copy", "out", "copy"):
+            self.assertRegex(run_to_checkpoint(name, "--resume"), r"epoch 1 starts at (?!0us)")
 
 
 class FinishedRunTest(ClusterTestCase):

@@ -34,6 +34,7 @@ class PlannerTest : public ::testing::Test {
   // Records the copies that the owners of `plan` would make.
   void take_checkpoint(const Plan& plan) {
     checkpoint.sequence = 1;
+    checkpoint.run_id = kRunId;
     for (std::uint32_t leaf = 0; leaf < kLeafCount; ++leaf) {
       checkpoint.image_checksums.push_back(leaf);
       const std::uint32_t owner = plan.leaf_owners[leaf];

@@ -44,8 +44,7 @@ void CheckpointRetention::commit_checkpoint(const Checkpoint& checkpoint) {
 bool CheckpointRetention::has_two_copies(const Checkpoint& checkpoint) const {
   return checkpoint.sequence != 0 &&
          std::ranges::all_of(checkpoint.image_checksums, [&](std::uint64_t checksum) {
-           const ImageId image{directory_.get_record().run_id, checkpoint.sequence, checksum};
-           return membership_.get_image_storages(image).size() >= 2;
+           return membership_.get_image_storages(checkpoint.make_image_id(checksum)).size() >= 2;
          });
 }
 

@@ -75,7 +75,7 @@ class Coordinator {
       return {*failure_count,
               fmt::format("The run in {} has finished already; its results are unchanged.\n",
                           directory_->get_path().to_string()),
-              address_};
+              address_, directory_->get_record().run_id};
     }
     try {
       start_accepting_workers();
@@ -104,7 +104,8 @@ class Coordinator {
     dismiss_workers("");
     directory_->remove_local_images();
     const report::OutputWriter& writer = directory_->get_writer();
-    return {writer.get_failed_write_count(), writer.format_result_table(), address_};
+    return {writer.get_failed_write_count(), writer.format_result_table(), address_,
+            directory_->get_record().run_id};
   }
 
  private:

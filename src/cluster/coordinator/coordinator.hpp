@@ -72,6 +72,7 @@ struct CoordinatorResult {
   std::uint64_t failed_write_count;
   std::string result_table;
   Address address;  // At which the coordinator listened.
+  std::uint64_t run_id = 0;
 };
 
 // Runs `model` on workers and writes every output file. Throws InputError before any work, and

@@ -325,6 +325,7 @@ void EpochDriver::handle_body(const Replica& replica, CheckpointSaved report) {
     return;
   }
   const Clock::time_point now = Clock::now();
+  report.checkpoint.run_id = plan_.run_id;
   const auto outcome = checkpoints_.add_report(std::move(report), now);
   if (!outcome) {
     return;
@@ -339,7 +340,7 @@ void EpochDriver::handle_body(const Replica& replica, CheckpointSaved report) {
   for (const SavedImage& image : outcome->images) {
     for (const std::uint32_t holder : image.holders) {
       membership_.record_image(replicas_.get_worker(holder).description.storage_id,
-                               {plan_.run_id, checkpoint.sequence, image.checksum});
+                               checkpoint.make_image_id(image.checksum));
     }
   }
   replace_checkpoint(checkpoint);

@@ -352,7 +352,7 @@ Planner::IndexLists Planner::find_image_holders(const Workers& workers,
     std::vector<std::uint32_t>& leaf_holders = holders.emplace_back();
     bool is_offered = false;
     for (const std::uint64_t storage_id :
-         membership_.get_image_storages({run_id_, checkpoint.sequence, checksum})) {
+         membership_.get_image_storages(checkpoint.make_image_id(checksum))) {
       is_offered |= offered_storages.contains(storage_id);
       const auto entry = storage_workers.find(storage_id);
       if (entry != storage_workers.end() && leaf_holders.size() < kMaxListedHolderCount) {

@@ -9,6 +9,7 @@
 #include "cluster/channel/authentication.hpp"
 #include "cluster/channel/log.hpp"
 #include "cluster/coordinator/result_spool.hpp"
+#include "cluster/coordinator/run_location.hpp"
 #include "cluster/coordinator/run_matching.hpp"
 #include "report/manifest.hpp"
 #include "scenario/writer.hpp"
@@ -75,15 +76,19 @@ AnchoredPath require_run(const AnchoredPath& output_directory) {
                                output_directory.to_string(), problem));
 }
 
-std::optional<std::uint64_t> identify_run(const Scenario& scenario,
-                                          const AnchoredPath& output_directory, bool is_sweep_run) {
+std::optional<StoredRunIds> identify_run(const Scenario& scenario,
+                                         const AnchoredPath& output_directory, bool is_sweep_run) {
   try {
     const std::optional<StoredRecord> record = read_record(output_directory);
     const MatchedRun run = match_run(scenario, output_directory, record);
     if (is_sweep_run) {
       require_no_injected_faults(run);
     }
-    return record ? std::optional(record->inputs.run_id) : std::nullopt;
+    if (!record) {
+      return std::nullopt;
+    }
+    return StoredRunIds{record->inputs.run_id,
+                        record->progress ? record->progress->checkpoint.run_id : 0};
   } catch (const std::runtime_error& error) {
     throw InputError(fmt::format("cannot resume in output directory {}: {}",
                                  output_directory.to_string(), error.what()));
@@ -115,6 +120,7 @@ void RunDirectory::start_run(bool overwrites) {
   directory_.start_run(scenario_, overwrites);
   create_private_directory(get_cluster_directory(directory_.get_path()));
   writer_.emplace(scenario_, directory_.get_path());
+  save_run_location(get_path());
   record_.run_id = generate_id();
   record_.scenario_checksum = compute_scenario_checksum(get_initial_scenario());
   save_record();
@@ -168,7 +174,13 @@ void RunDirectory::resume_run() {
     remove_local_images();
     writer_.emplace(scenario_, directory_.get_path());
   }
+  // Workers remove images by the run's id.
+  if (is_copied_run(get_path(), record_.run_id)) {
+    log_event("the directory is a copy, so the run leaves the original's checkpoint images");
+    record_.run_id = generate_id();
+  }
   save_record();
+  save_run_location(get_path());  // Last: it would hide a copy that still had the original's id.
 }
 
 bool RunDirectory::restore_progress(const RunProgress& progress) {

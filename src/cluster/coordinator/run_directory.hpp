@@ -25,11 +25,16 @@ bool contains_run(const AnchoredPath& output_directory);
 // Throws InputError unless contains_run.
 AnchoredPath require_run(const AnchoredPath& output_directory);
 
-// Returns the id of that run, if it has a record. Changes nothing. Throws InputError if the run has
-// another scenario than `scenario`, or with `is_sweep_run` has injected faults.
-std::optional<std::uint64_t> identify_run(const Scenario& scenario,
-                                          const AnchoredPath& output_directory,
-                                          bool is_sweep_run = false);
+struct StoredRunIds {
+  std::uint64_t run_id = 0;
+  std::uint64_t checkpoint_run_id = 0;  // See Checkpoint::run_id. 0 without a checkpoint.
+};
+
+// Returns the ids of that run, if it has a record. Changes nothing. Throws InputError if the run
+// has another scenario than `scenario`, or with `is_sweep_run` has injected faults.
+std::optional<StoredRunIds> identify_run(const Scenario& scenario,
+                                         const AnchoredPath& output_directory,
+                                         bool is_sweep_run = false);
 
 // A coordinator's output directory: the results, and the record that makes them resumable. Each
 // step reaches the files once, whatever the rollbacks; a resume cuts them back to the last record.

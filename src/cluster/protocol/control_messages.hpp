@@ -292,7 +292,7 @@ struct SavedImage {
 };
 
 struct CheckpointSaved {
-  Checkpoint checkpoint;  // Without image_checksums.
+  Checkpoint checkpoint;  // Without image_checksums and run_id.
   std::vector<SavedImage> images;
   double pause_seconds = 0.0;  // For which the worker ran no round.
   ReplayPoint replay_point{};

@@ -37,10 +37,16 @@ struct Checkpoint {
   Picoseconds fault_horizon{0};  // A fault that starts earlier would have changed this state.
   Bytes controller_state;
   std::vector<std::uint64_t> image_checksums;  // By leaf.
+  // Names the images. A copied run has the original's checkpoint until it takes one of its own.
+  std::uint64_t run_id = 0;
+
+  [[nodiscard]] ImageId make_image_id(std::uint64_t checksum) const {
+    return {run_id, sequence, checksum};
+  }
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(sequence, time, fault_horizon, controller_state, image_checksums);
+    archive(sequence, time, fault_horizon, controller_state, image_checksums, run_id);
   }
 };
 
@@ -115,7 +121,7 @@ struct Plan {
   bool recovers_locally = false;  // Replicas log their messages and report silent neighbors.
 
   [[nodiscard]] ImageId get_image_id(std::uint32_t leaf) const {
-    return {run_id, checkpoint.sequence, checkpoint.image_checksums[leaf]};
+    return checkpoint.make_image_id(checkpoint.image_checksums[leaf]);
   }
 
   // Precedes each report, so that the coordinator can ignore those of a worker's earlier roles.

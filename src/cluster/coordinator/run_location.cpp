@@ -1,0 +1,86 @@
+#include "cluster/coordinator/run_location.hpp"
+
+#include <fmt/core.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <system_error>
+
+#include "base/files.hpp"
+#include "cluster/coordinator/run_record.hpp"
+#include "report/run_files.hpp"
+#include "scenario/quantity.hpp"
+
+namespace spray::cluster {
+namespace {
+
+namespace fs = std::filesystem;
+
+AnchoredPath get_location_path(const AnchoredPath& output_directory) {
+  return output_directory / report::kClusterDirectoryName / report::kLocationName;
+}
+
+// The name that the user gave may be another directory's by now.
+fs::path get_descriptor_path(const AnchoredPath& directory) {
+  return fmt::format("/proc/self/fd/{}", directory.get_anchor_descriptor());
+}
+
+// The paths that `directory` can have after a rename of itself or of its parent, such as a sweep.
+std::vector<fs::path> list_renamed_paths(const fs::path& directory) {
+  std::vector<fs::path> paths;
+  for (const fs::path& renamed_path : {directory, directory.parent_path()}) {
+    std::error_code error;
+    for (fs::directory_iterator entry(renamed_path.parent_path(), error);
+         !error && entry != fs::directory_iterator(); entry.increment(error)) {
+      paths.push_back(entry->path() / directory.lexically_relative(renamed_path));
+    }
+  }
+  return paths;
+}
+
+bool may_hold_run(const fs::path& directory, std::uint64_t run_id) {
+  const fs::path path = directory / report::kClusterDirectoryName / report::kRecordName;
+  try {
+    return has_entry(path) && decode_run_record(read_file(path)).inputs.run_id == run_id;
+  } catch (const std::runtime_error&) {  // Such as another user's record.
+    return true;
+  }
+}
+
+}  // namespace
+
+void save_run_location(const AnchoredPath& output_directory) {
+  std::error_code ignored_error;  // Without a path, a copy counts as moved.
+  const std::string text =
+      fmt::format("{} {}", find_inode_number(output_directory),
+                  fs::read_symlink(get_descriptor_path(output_directory), ignored_error).string());
+  if (text != read_regular_file(get_location_path(output_directory))) {
+    replace_private_file(get_location_path(output_directory), std::as_bytes(std::span(text)));
+  }
+}
+
+bool is_copied_run(const AnchoredPath& output_directory, std::uint64_t run_id) {
+  const std::string text = read_regular_file(get_location_path(output_directory));
+  const std::size_t separator = text.find(' ');
+  const std::optional<std::uint64_t> inode_number = parse_decimal(text.substr(0, separator));
+  const fs::path saved_path = text.substr(separator + 1);
+  if (!inode_number || !saved_path.is_absolute()) {
+    return false;
+  }
+  const auto is_original = [&](const fs::path& path) {
+    std::error_code ignored_error;
+    return !fs::equivalent(path, get_descriptor_path(output_directory), ignored_error) &&
+           may_hold_run(path, run_id);
+  };
+  if (find_inode_number(output_directory) == *inode_number) {
+    return is_original(saved_path);  // A file system's snapshot keeps the inode numbers.
+  }
+  return is_original(saved_path) ||
+         std::ranges::any_of(list_renamed_paths(saved_path), [&](const fs::path& path) {
+           struct stat status {};  // An unrelated directory may deny access.
+           return stat(path.c_str(), &status) == 0 && status.st_ino == *inode_number &&
+                  is_original(path);
+         });
+}
+
+}  // namespace spray::cluster
