@@ -130,7 +130,12 @@ void OutputDirectory::start_run(const Scenario& scenario, bool overwrites) const
 
 void OutputDirectory::inherit_sweep_membership() {
   const std::optional<Manifest> manifest = read_manifest(path_ / kRunManifestName);
-  is_sweep_run_ = is_sweep_run_ || (manifest && manifest->is_sweep_run);
+  try {
+    // A sweep counts a listed run without a manifest, such as one of 0.2.0, as its own.
+    is_sweep_run_ =
+        is_sweep_run_ || (manifest ? manifest->is_sweep_run : has_sweep_table(path_ / ".."));
+  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): it is another user's table.
+  }
 }
 
 std::vector<AnchoredPath> OutputDirectory::prepare_restart(const Scenario& scenario) const {

@@ -94,6 +94,10 @@ bool has_output_signature(const AnchoredPath& directory, const std::string& name
   return has_signature(directory / name, signature == kSignatures.end() ? "" : signature->text);
 }
 
+bool has_sweep_table(const AnchoredPath& directory) {
+  return has_signature(directory / kSweepTableName, "seed,status,slowest_ns,ideal_ns");
+}
+
 std::vector<std::string> find_run_files(const AnchoredPath& directory, bool is_sweep_run) {
   const std::optional<Manifest> manifest = read_manifest(directory / kRunManifestName);
   // `rm DIR/*` leaves the manifest, which then describes nothing.

@@ -18,6 +18,9 @@ inline constexpr const char* kSuspectsName = "suspects.csv";
 inline constexpr const char* kRunManifestName = ".spray-run";
 inline constexpr const char* kControlDirectoryName = ".spray-control";
 
+// In a sweep's directory, beside those of its runs.
+inline constexpr const char* kSweepTableName = "sweep.csv";
+
 // A coordinator's directory, and its entries.
 inline constexpr const char* kClusterDirectoryName = ".cluster";
 inline constexpr const char* kRecordName = "record";
@@ -37,6 +40,8 @@ std::uint64_t compute_saved_scenario_checksum(const AnchoredPath& directory);
 
 // Whether `directory` has a regular file `name` that starts as a run's file of that name does.
 bool has_output_signature(const AnchoredPath& directory, const std::string& name);
+
+bool has_sweep_table(const AnchoredPath& directory);
 
 // The existing files in `directory` that a run wrote, apart from hidden ones. `is_sweep_run`: a
 // sweep lists the directory, which proves that it is a run's.

@@ -17,7 +17,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kTableName = "sweep.csv";
+constexpr const char* kTableName = report::kSweepTableName;
 constexpr const char* kPageName = "sweep.html";
 constexpr const char* kManifestName = ".spray-sweep";
 constexpr std::string_view kRunPrefix = "run-";
@@ -40,7 +40,7 @@ std::vector<std::string> infer_run_names(const AnchoredPath& directory) {
 // The existing tables and run directories in `directory` that a sweep wrote.
 std::set<std::string> find_sweep_entries(const AnchoredPath& directory) {
   std::set<std::string> names;
-  if (report::has_signature(directory / kTableName, "seed,status,slowest_ns,ideal_ns")) {
+  if (report::has_sweep_table(directory)) {
     names.insert(kTableName);
   }
   if (report::has_signature(directory / kPageName, "<title>spray sweep</title>")) {

@@ -3,7 +3,6 @@
 import shutil
 import struct
 import tomllib
-import unittest
 from pathlib import Path
 from typing import Any
 
@@ -226,6 +225,22 @@ class ReleasedSweepTest(FixtureTestCase):
         names = {path.name for path in self.directory.glob("out/run-*")}
         self.assertEqual(names, {"run-0", "run-2027"})
 
+    def test_a_separately_resumed_run_stays_the_sweeps(self) -> None:
+        (self.directory / "out/run-1/summary.json").unlink()
+        self.run_spray("run", "out/run-1/scenario.toml", "--output=out/run-1", "--resume")
+
+        self.run_spray(*self.arguments, "--overwrite")
+
+        self.assertTrue((self.directory / "out/run-1/summary.json").exists())
+
+    def test_a_run_that_was_resumed_outside_the_sweep_is_not_overwritten(self) -> None:
+        (self.directory / "out/run-1/summary.json").unlink()
+        (self.directory / "out/run-1").rename(self.directory / "single")
+        self.run_spray("run", "single/scenario.toml", "--output=single", "--resume")
+        (self.directory / "single").rename(self.directory / "out/run-1")
+
+        self.run_spray(*self.arguments, "--overwrite", expected_status=2)
+
     def test_resume_keeps_a_run_whose_rows_the_user_has_removed(self) -> None:
         for name in ("writes.csv", "throughput.csv"):
             (self.directory / "out/run-0" / name).unlink()
@@ -248,17 +263,3 @@ class SecondReleaseInterruptedRunTest(StoredInterruptedRunTest):
 class SecondReleaseSweepTest(ReleasedSweepTest):
     fixture_directory = SECOND_RELEASE_DIRECTORY
     version = "0.2.0"
-
-
-class KnownIssueReleasedRunTest(FixtureTestCase):
-    fixture_directory = SECOND_RELEASE_DIRECTORY
-
-    @unittest.expectedFailure
-    def test_a_separately_resumed_run_stays_the_sweeps(self) -> None:
-        self.copy_fixture("sweep")
-        (self.directory / "out/run-1/summary.json").unlink()
-        self.run_spray("run", "out/run-1/scenario.toml", "--output=out/run-1", "--resume")
-
-        self.run_spray(*ReleasedSweepTest.arguments, "--overwrite")
-
-        self.assertTrue((self.directory / "out/run-1/summary.json").exists())
