@@ -10,8 +10,7 @@ workers led to a quarantine.
 process with the state directory of a lost worker takes over that history. Losses do not count if every member was lost, because the cause is then
 at the coordinator. A worker's first such quarantine restarts the count of 30 attempts, so several flapping workers do not end the run either.
 
-A worker that is restarted with a new state directory each time is not recognised. The machine as the identity was rejected: it would quarantine
-the healthy workers of that machine.
+A worker that is restarted with a new state directory each time needed [another fix](bug-worker-restarts-with-empty-state.md).
 
 **Tests.** `RollbackTest.AWorkerThatIsLostThreeTimesBetweenCheckpointsIsLeftOut`, `AWorkerThatKeepsRestartingIsLeftOut`,
 `LossesBetweenDifferentCheckpointsQuarantineNoWorker` and `LossesOfAllWorkersAtOnceQuarantineNone`.

@@ -16,6 +16,7 @@ void WorkerPool::add_worker(const cluster::WorkerDescription& description,
   entry->second.image_runs = std::move(image_runs);
   if (is_new) {
     entry->second.description = description;
+    inherit_loss_count(description.storage_id);
     entry->second.is_quarantined = loss_counts_[description.storage_id] >= kQuarantineLossCount;
     Machine& machine = machines_[description.machine_id];
     ++machine.worker_count;
@@ -24,11 +25,23 @@ void WorkerPool::add_worker(const cluster::WorkerDescription& description,
   }
 }
 
+// A restart can change the state directory, so a new one is presumed to replace the last lost one.
+void WorkerPool::inherit_loss_count(std::uint64_t storage_id) {
+  if (std::erase(lost_storage_ids_, storage_id) == 0 && !loss_counts_.contains(storage_id) &&
+      !lost_storage_ids_.empty()) {
+    loss_counts_[storage_id] = loss_counts_[lost_storage_ids_.back()];
+    lost_storage_ids_.pop_back();
+  }
+}
+
 void WorkerPool::remove_worker(WorkerId id) {
   const PoolWorker& worker = workers_.at(id);
   if (worker.run) {
     std::erase(members_.at(*worker.run), &worker);
     ++loss_counts_[worker.description.storage_id];
+  }
+  if (loss_counts_[worker.description.storage_id] != 0) {
+    lost_storage_ids_.push_back(worker.description.storage_id);
   }
   --machines_.at(worker.description.machine_id).worker_count;
   workers_.erase(id);
@@ -42,7 +55,7 @@ bool WorkerPool::advance_time(std::chrono::milliseconds tick,
     const bool was_stable = worker.connected_time >= stable_time;
     worker.connected_time += tick;
     if (!was_stable && worker.connected_time >= stable_time) {
-      loss_counts_.erase(worker.description.storage_id);
+      loss_counts_[worker.description.storage_id] = 0;
       has_ended_quarantine |= std::exchange(worker.is_quarantined, false);
     }
   }

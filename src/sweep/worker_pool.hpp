@@ -61,11 +61,15 @@ class WorkerPool {
     double speed = 0.0;
   };
 
+  void inherit_loss_count(std::uint64_t storage_id);
+
   std::map<WorkerId, PoolWorker> workers_;
   std::map<std::uint64_t, Machine> machines_;
   std::map<RunIndex, Workers> members_;
   // Of leased workers, by storage id, which outlasts a worker's process.
   std::map<std::uint64_t, std::uint32_t> loss_counts_;
+  // Of the lost workers that no later one has replaced; the last loss is at the back.
+  std::vector<std::uint64_t> lost_storage_ids_;
   mutable Workers sorted_workers_;  // A cache; empty if outdated.
 };
 

@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "cluster/coordinator/epoch_driver.hpp"
 #include "cluster/null_channel.hpp"
@@ -51,6 +50,15 @@ class RollbackTest : public ::testing::Test {
     request.stored_images = disks[id % 10];
     channels[id] = std::make_shared<OrderChannel>();
     membership.add_worker(request, channels[id]);
+    driver.handle_worker_join(Clock::now());
+  }
+
+  void join_empty_worker(std::uint64_t id, std::uint64_t machine_id) {
+    JoinRequest request;
+    request.worker.id = request.worker.storage_id = id;
+    request.worker.machine_id = machine_id;
+    request.worker.memory_size = kLargeMemorySize;
+    membership.add_worker(request, std::make_shared<OrderChannel>());
     driver.handle_worker_join(Clock::now());
   }
 
@@ -159,22 +167,49 @@ TEST_F(RollbackTest, AWorkerThatKeepsRestartingIsLeftOut) {
   EXPECT_THAT(list_member_ids(), UnorderedElementsAre(1, 2));
 }
 
-using KnownIssueRestartTest = RollbackTest;
-
-TEST_F(KnownIssueRestartTest, AWorkerThatKeepsRestartingWithAnEmptyStateDirectoryIsLeftOut) {
+TEST_F(RollbackTest, AWorkerThatKeepsRestartingWithAnEmptyStateDirectoryIsLeftOut) {
   start_workers({1, 2, 3});
   for (std::uint64_t id = 3; id < 9; ++id) {
     lose_worker(id);
-    JoinRequest request;
-    request.worker.id = request.worker.storage_id = id + 1;
-    request.worker.machine_id = 3;
-    request.worker.memory_size = kLargeMemorySize;
-    membership.add_worker(request, std::make_shared<OrderChannel>());
-    driver.handle_worker_join(Clock::now());
+    join_empty_worker(id + 1, /*machine_id=*/3);
     start_epoch();
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list_member_ids(), UnorderedElementsAre(1, 2)),
-                          "list_member_ids");
+  EXPECT_THAT(list_member_ids(), UnorderedElementsAre(1, 2));
+}
+
+TEST_F(RollbackTest, AWorkerThatKeepsRestartingOnANewMachineIsLeftOut) {
+  start_workers({1, 2, 3});
+  for (std::uint64_t id = 3; id < 9; ++id) {
+    lose_worker(id);
+    join_empty_worker(id + 1, /*machine_id=*/id + 1);
+    start_epoch();
+  }
+  EXPECT_THAT(list_member_ids(), UnorderedElementsAre(1, 2));
+
+  join_empty_worker(100, /*machine_id=*/100);
+  start_epoch();
+  EXPECT_THAT(list_member_ids(), UnorderedElementsAre(1, 2, 100));
+}
+
+TEST_F(RollbackTest, ReplacementsOfDifferentWorkersAreNotQuarantined) {
+  start_workers({1, 2, 3, 4});
+  for (const std::uint64_t id : {1, 2, 3}) {
+    lose_worker(id);
+    join_empty_worker(id + 4, /*machine_id=*/id + 4);
+    start_epoch();
+  }
+  EXPECT_THAT(list_member_ids(), UnorderedElementsAre(4, 5, 6, 7));
+}
+
+TEST_F(RollbackTest, AWorkerKeepsItsLossesIfAnotherJoinsBeforeItsRestart) {
+  start_workers({1, 2, 3});
+  reconnect_worker(3);
+  lose_worker(3);
+  join_worker(4);
+  start_workers({13});
+  lose_worker(13);
+  start_workers({23});
+  EXPECT_THAT(list_member_ids(), UnorderedElementsAre(1, 2, 4));
 }
 
 TEST_F(RollbackTest, LossesBetweenDifferentCheckpointsQuarantineNoWorker) {

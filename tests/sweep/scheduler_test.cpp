@@ -245,6 +245,24 @@ TEST_F(SchedulerTest, ARunThatKeepsLosingWorkersWaitsForTheOtherCombinations) {
   EXPECT_FALSE(lose_worker());
 }
 
+TEST_F(SchedulerTest, AWorkerThatKeepsRestartingWithAnEmptyStateDirectoryGetsNoRun) {
+  queue_runs({kSmallShape}, 4);
+  add_worker(10, {}, 2.0);
+  add_worker(1);
+  ASSERT_THAT(assign_workers(), ElementsAre(0, 1));
+  for (WorkerId id = 10; id < 16; ++id) {
+    EXPECT_EQ(pool_.get_run(id).has_value(), id < 13) << id;
+    pool_.remove_worker(id);
+    add_worker(id + 1, {}, 2.0);
+    assign_workers();
+  }
+
+  add_worker(2);
+  assign_workers();
+
+  EXPECT_EQ(pool_.get_run(2), 0);
+}
+
 // Worker 0 is the fastest, and has been lost three times in run 0. Worker 1 has run 1.
 class FlappingSchedulerTest : public SchedulerTest {
  protected:

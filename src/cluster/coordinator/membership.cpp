@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <tuple>
 
 namespace spray::cluster {
 namespace {
@@ -35,7 +36,7 @@ WorkerRecord& Membership::add_worker(const JoinRequest& request, ChannelPointer 
   WorkerRecord& worker = entry->second;
   SPRAY_CHECK(!worker.channel);
   worker.description = request.worker;
-  worker.has_successor = false;
+  worker.has_successor = worker.has_presumed_successor = false;
   if (is_new) {
     worker.number = static_cast<std::uint32_t>(workers_.size() - 1);
     inherit_history(worker);
@@ -57,26 +58,48 @@ WorkerRecord& Membership::add_worker(const JoinRequest& request, ChannelPointer 
   return worker;
 }
 
-void Membership::inherit_history(WorkerRecord& worker) {
+// A restart can change the state directory and, in a container, the machine's id. So a worker that
+// matches in neither is presumed to replace the last one that has a history.
+WorkerRecord* Membership::find_predecessor(const WorkerRecord& worker) {
+  const auto compute_priority = [&worker](const WorkerRecord& other) {
+    return std::tuple(other.description.storage_id == worker.description.storage_id,
+                      other.description.machine_id == worker.description.machine_id, other.number);
+  };
   WorkerRecord* predecessor = nullptr;
   for (auto& [id, other] : workers_) {
-    if (&other != &worker && !other.channel && !other.has_successor &&
-        other.description.storage_id == worker.description.storage_id &&
-        (predecessor == nullptr || other.number > predecessor->number)) {
+    const bool is_plausible =
+        other.description.storage_id == worker.description.storage_id ||
+        (!other.has_presumed_successor && (other.loss_count != 0 || other.is_flapping));
+    if (&other != &worker && !other.channel && !other.has_successor && is_plausible &&
+        (predecessor == nullptr || compute_priority(other) > compute_priority(*predecessor))) {
       predecessor = &other;
     }
   }
+  return predecessor;
+}
+
+void Membership::inherit_history(WorkerRecord& worker) {
+  WorkerRecord* const predecessor = find_predecessor(worker);
   if (predecessor == nullptr) {
     return;
   }
-  predecessor->has_successor = true;
-  worker.loss_count = std::exchange(predecessor->loss_count, 0);
-  worker.failed_transfer_count = predecessor->failed_transfer_count;
+  worker.loss_count = predecessor->loss_count;
   if (predecessor->is_flapping) {
     worker.is_flapping = true;
     worker.quarantine_count = predecessor->quarantine_count;
     worker.quarantine_end = predecessor->quarantine_end;
   }
+  if (predecessor->description.storage_id == worker.description.storage_id) {
+    predecessor->has_successor = true;
+    predecessor->loss_count = 0;
+    worker.failed_transfer_count = predecessor->failed_transfer_count;
+    return;
+  }
+  // The presumption may be wrong: the predecessor keeps its history, and this worker waits for the
+  // shortest quarantine at most.
+  predecessor->has_presumed_successor = true;
+  worker.quarantine_end =
+      std::min(worker.quarantine_end, Clock::now() + kQuarantineInTimeouts * worker_timeout_);
 }
 
 void Membership::remove_worker(std::uint64_t id, CloseReason reason) {
@@ -166,7 +189,7 @@ bool Membership::has_failed_link(std::uint64_t id, std::uint64_t other_id,
 std::vector<std::uint64_t> Membership::quarantine_flapping_workers(Clock::time_point now) {
   std::vector<std::uint64_t> quarantined_ids;
   for (auto& [id, worker] : workers_) {
-    if (worker.loss_count >= kFlappingLossCount) {
+    if (worker.loss_count >= kFlappingLossCount && !worker.has_presumed_successor) {
       worker.loss_count = 0;
       quarantine_worker(worker, /*is_flapping=*/true, now);
       quarantined_ids.push_back(id);

@@ -24,6 +24,7 @@ struct WorkerRecord {
   std::uint32_t loss_count = 0;  // While it ran a replica, since the last checkpoint.
   std::uint32_t failed_transfer_count = 0;  // Of images to the coordinator.
   bool has_successor = false;               // A later process has taken over its history.
+  bool has_presumed_successor = false;      // The same, but with another state directory.
   WorkerProgress progress;
   // As an owner, relative to the median worker. It replaces the benchmark's speed.
   std::optional<double> measured_speed;
@@ -44,8 +45,8 @@ class Membership {
  public:
   explicit Membership(Milliseconds worker_timeout) : worker_timeout_(worker_timeout) {}
 
-  // A worker that joins again keeps its number and its history. A new one with the state directory
-  // of a lost one counts as its restart, and takes over the history of its losses.
+  // A worker that joins again keeps its number and its history. A new one counts as the restart of
+  // a lost one, preferably with its state directory, and takes over the history of its losses.
   WorkerRecord& add_worker(const JoinRequest& request, ChannelPointer channel);
   void remove_worker(std::uint64_t id, CloseReason reason);
 
@@ -87,6 +88,8 @@ class Membership {
   [[nodiscard]] const std::set<std::uint64_t>& get_image_storages(const ImageId& image) const;
 
  private:
+  // Null if there is none.
+  WorkerRecord* find_predecessor(const WorkerRecord& worker);
   void inherit_history(WorkerRecord& worker);
   void quarantine_worker(WorkerRecord& worker, bool is_flapping, Clock::time_point now);
 
