@@ -261,14 +261,9 @@ void remove_tree(const AnchoredPath& path) {
   remove_entry(path);
 }
 
-void unshare_file(const AnchoredPath& path) {
+void replace_with_copy(const AnchoredPath& path) {
   constexpr std::size_t kChunkSize = std::size_t{1} << 20;
   const File source(path, O_RDONLY);
-  struct stat status {};
-  call_checked("read", path.get_path(), [&] { return fstat(source.get_descriptor(), &status); });
-  if (status.st_nlink == 1) {
-    return;
-  }
   remove_entry(get_partial_path(path));
   const File copy(get_partial_path(path), O_WRONLY | O_CREAT | O_EXCL);
   for (std::uint64_t offset = 0; offset < source.get_size(); offset += kChunkSize) {
@@ -276,6 +271,12 @@ void unshare_file(const AnchoredPath& path) {
   }
   copy.sync_to_disk();
   rename_partial_file(path);
+}
+
+void unshare_file(const AnchoredPath& path) {
+  if (const auto status = find_status(path, 0); status && status->st_nlink > 1) {
+    replace_with_copy(path);
+  }
 }
 
 AnchoredPath get_partial_path(const AnchoredPath& path) {

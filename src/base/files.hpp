@@ -76,7 +76,9 @@ std::uint64_t measure_free_size(const AnchoredPath& path);
 bool remove_entry(const AnchoredPath& path);
 void remove_tree(const AnchoredPath& path);
 void rename_file(const AnchoredPath& source, const AnchoredPath& target);
-// Replaces a file that has several hard links by a copy, so that a write changes no other.
+// Replaces a file or a symbolic link by a copy of its contents, so that a write changes no other.
+void replace_with_copy(const AnchoredPath& path);
+// The same, only if the file has several hard links.
 void unshare_file(const AnchoredPath& path);
 
 // The two halves of replace_file. The first leaves no file if it throws.

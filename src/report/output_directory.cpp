@@ -172,6 +172,15 @@ void OutputDirectory::remove_rows(const Scenario& scenario) const {
   remove_run_files(path_, list_output_names(scenario), {kWritesName, kThroughputName});
 }
 
+void OutputDirectory::copy_linked_rows(const Scenario& scenario) const {
+  const std::vector<std::string> names = list_output_names(scenario);
+  for (const char* name : {kWritesName, kThroughputName}) {
+    if (contains_name(names, name) && get_entry_type(path_ / name) == EntryType::kOther) {
+      replace_with_copy(path_ / name);
+    }
+  }
+}
+
 void OutputDirectory::save_injected_faults(const Scenario& scenario) const {
   replace_file(path_ / kResolvedScenarioName, format_scenario(scenario));
 }

@@ -50,8 +50,10 @@ class OutputDirectory {
   // the summary, which must not outlive its rows. Throws InputError if the user has put a file in
   // the place of one of the run's. Renames and returns as prepare_restart does.
   [[nodiscard]] std::vector<AnchoredPath> reopen_run(const Scenario& scenario) const;
-  // Requires reopen_run.
+  // Both require reopen_run. The second replaces symbolic links by copies of their targets, which
+  // another directory may link to as well.
   void remove_rows(const Scenario& scenario) const;
+  void copy_linked_rows(const Scenario& scenario) const;
 
   void save_injected_faults(const Scenario& scenario) const;
 

@@ -83,6 +83,26 @@ class LinkedRowsTest(ClusterTestCase):
         self.assertNotIn("recomputing", process.log)
         self.assertTrue((self.directory / "out/writes.csv").is_symlink())
 
+    def check_resumed_copy(self, original_name: str) -> None:
+        expected_text = self.read_file("moved.csv") + "a later row of the original\n"
+        self.write_file("moved.csv", expected_text)
+        original = self.directory / original_name
+        original.parent.mkdir(exist_ok=True)
+        shutil.copytree(self.directory / "out", self.directory / "copy", symlinks=True)
+        (self.directory / "out").rename(original)
+        (self.directory / "copy").rename(self.directory / "out")
+        process = self.start_spray(*RUN, "--resume")
+
+        self.assert_undisturbed_results(process, 0)
+        self.assertNotIn("recomputing", process.log)
+        self.assertEqual(self.read_file("moved.csv"), expected_text)
+
+    def test_a_copy_leaves_the_rows_of_the_original(self) -> None:
+        self.check_resumed_copy("original")
+
+    def test_a_copy_leaves_the_rows_of_an_original_that_it_cannot_find(self) -> None:
+        self.check_resumed_copy("archive/original")
+
     def test_a_target_that_fails_the_checksum_is_unchanged(self) -> None:
         expected_text = self.read_file("moved.csv").replace("1", "2")
         self.write_file("moved.csv", expected_text)

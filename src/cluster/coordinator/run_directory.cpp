@@ -169,13 +169,18 @@ void RunDirectory::resume_run() {
         "recomputing every step from time 0, with the scenario and its {} injected faults",
         record_.injected_faults.size()));
   }
-  if (is_record_stale || !stored->progress || !restore_progress(*stored->progress)) {
+  const RunOrigin origin = find_run_origin(get_path(), record_.run_id);
+  const bool has_progress = !is_record_stale && stored->progress;
+  if (has_progress && origin != RunOrigin::kSameDirectory) {
+    directory_.copy_linked_rows(scenario_);
+  }
+  if (!has_progress || !restore_progress(*stored->progress)) {
     directory_.remove_rows(scenario_);
     remove_local_images();
     writer_.emplace(scenario_, directory_.get_path());
   }
   // Workers remove images by the run's id.
-  if (is_copied_run(get_path(), record_.run_id)) {
+  if (origin == RunOrigin::kCopy) {
     log_event("the directory is a copy, so the run leaves the original's checkpoint images");
     record_.run_id = generate_id();
   }

@@ -59,28 +59,32 @@ void save_run_location(const AnchoredPath& output_directory) {
   }
 }
 
-bool is_copied_run(const AnchoredPath& output_directory, std::uint64_t run_id) {
+RunOrigin find_run_origin(const AnchoredPath& output_directory, std::uint64_t run_id) {
   const std::string text = read_regular_file(get_location_path(output_directory));
   const std::size_t separator = text.find(' ');
   const std::optional<std::uint64_t> inode_number = parse_decimal(text.substr(0, separator));
   const fs::path saved_path = text.substr(separator + 1);
   if (!inode_number || !saved_path.is_absolute()) {
-    return false;
+    return RunOrigin::kUnknown;
   }
   const auto is_original = [&](const fs::path& path) {
     std::error_code ignored_error;
     return !fs::equivalent(path, get_descriptor_path(output_directory), ignored_error) &&
            may_hold_run(path, run_id);
   };
-  if (find_inode_number(output_directory) == *inode_number) {
-    return is_original(saved_path);  // A file system's snapshot keeps the inode numbers.
+  if (is_original(saved_path)) {  // First, because a file system's snapshot keeps inode numbers.
+    return RunOrigin::kCopy;
   }
-  return is_original(saved_path) ||
-         std::ranges::any_of(list_renamed_paths(saved_path), [&](const fs::path& path) {
-           struct stat status {};  // An unrelated directory may deny access.
-           return stat(path.c_str(), &status) == 0 && status.st_ino == *inode_number &&
-                  is_original(path);
-         });
+  if (find_inode_number(output_directory) == *inode_number) {
+    return RunOrigin::kSameDirectory;
+  }
+  const auto is_renamed_original = [&](const fs::path& path) {
+    struct stat status {};  // An unrelated directory may deny access.
+    return stat(path.c_str(), &status) == 0 && status.st_ino == *inode_number && is_original(path);
+  };
+  return std::ranges::any_of(list_renamed_paths(saved_path), is_renamed_original)
+             ? RunOrigin::kCopy
+             : RunOrigin::kUnknown;
 }
 
 }  // namespace spray::cluster

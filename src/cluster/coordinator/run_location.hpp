@@ -12,8 +12,13 @@ namespace spray::cluster {
 // `output_directory` is anchored at itself in both functions.
 void save_run_location(const AnchoredPath& output_directory);
 
-// Whether the directory at the saved location is another one that still holds the run `run_id`.
-// That directory or its parent may have been renamed.
-bool is_copied_run(const AnchoredPath& output_directory, std::uint64_t run_id);
+enum class RunOrigin : std::uint8_t {
+  kSameDirectory,  // It may have been renamed.
+  kUnknown,        // Another directory, and no original is found: it is probably moved or restored.
+  kCopy            // The original, or its parent, has at most been renamed.
+};
+
+// The original is the directory at the saved location, if it still holds the run `run_id`.
+RunOrigin find_run_origin(const AnchoredPath& output_directory, std::uint64_t run_id);
 
 }  // namespace spray::cluster
