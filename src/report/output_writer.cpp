@@ -161,7 +161,12 @@ void OutputWriter::write_summary(RunStatus status, const RunCost& cost,
   summary.cost.wall_seconds +=
       std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count();
   summary.cost.peak_rss_size = std::max(cost.peak_rss_size, get_peak_rss_size());
-  append_run_json(summary_text, summary.cost, scenario_checksum);
+  std::map<std::string, std::uint64_t> row_file_sizes{
+      {kThroughputName, state.throughput_file.get_committed_size()}};
+  if (state.writes_file) {
+    row_file_sizes[kWritesName] = state.writes_file->get_committed_size();
+  }
+  append_run_json(summary_text, summary.cost, scenario_checksum, row_file_sizes);
   replace_file(state.output_directory / kSummaryName, summary_text);
   state.result_table = report::format_result_table(summary);
 }

@@ -23,6 +23,8 @@ class RowFile {
   void check_size() const;
   void commit_rows() noexcept;
 
+  [[nodiscard]] std::uint64_t get_committed_size() const { return committed_size_; }
+
   // Drops the rows of a step that a failed write cut short.
   void sync_committed_rows() const;
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
 #include <string>
@@ -15,7 +16,8 @@ using Json = nlohmann::ordered_json;
 // of many steps can be the peak of the run's memory.
 std::string format_summary_json(const RunSummary& summary);
 void append_run_json(std::string& summary_text, const RunCost& cost,
-                     std::uint64_t scenario_checksum);
+                     std::uint64_t scenario_checksum,
+                     const std::map<std::string, std::uint64_t>& row_file_sizes);
 
 // Its parts, which the report shares. The totals are the keys whose size is bounded, without `run`.
 Json make_totals_json(const RunSummary& summary);

@@ -223,6 +223,34 @@ class FinishedResultsTest(ClusterTestCase):
         self.assert_output_files(expected_files)
 
 
+class ShortenedRowsTest(ClusterTestCase):
+    """An earlier state of a CSV file stands beside the finished run's summary.json."""
+
+    def check_resume(self, command: str, run_name: str, name: str, *options: str) -> None:
+        self.write_file("job.toml", SMALL_SCENARIO)
+        self.run_spray(command, *RUN[1:], *options)
+        expected_text = self.read_file(f"{run_name}/{name}")
+        self.write_file(f"{run_name}/{name}", "".join(expected_text.splitlines(True)[:-1]))
+        expected_files = self.read_output_files()
+
+        message = self.run_spray(command, *RUN[1:], "--resume", expected_status=2)
+
+        self.assertRegex(message, f"{name} has .* remove summary.json")
+        self.assert_output_files(expected_files)
+        (self.directory / run_name / "summary.json").unlink()
+        self.run_spray(command, *RUN[1:], "--resume")
+        self.assertEqual(self.read_file(f"{run_name}/{name}"), expected_text)
+
+    def test_a_run_on_workers(self) -> None:
+        self.check_resume("run", "out", "writes.csv", "--workers=1")
+
+    def test_a_run_in_one_process(self) -> None:
+        self.check_resume("run", "out", "throughput.csv")
+
+    def test_a_sweep(self) -> None:
+        self.check_resume("sweep", "out/run-0", "writes.csv")
+
+
 class RestoredResultsTest(ClusterTestCase):
     def setUp(self) -> None:
         super().setUp()

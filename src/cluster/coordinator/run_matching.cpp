@@ -1,8 +1,10 @@
 #include "cluster/coordinator/run_matching.hpp"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <map>
 #include <nlohmann/json.hpp>
 
 #include "base/files.hpp"
@@ -22,7 +24,8 @@ struct SummaryIdentity {
   bool is_finished = false;
   std::optional<std::uint64_t> scenario_checksum;  // With the injected faults.
   std::size_t injected_fault_count = 0;
-  std::size_t fault_count = 0;  // With the injected faults.
+  std::size_t fault_count = 0;                          // With the injected faults.
+  std::map<std::string, std::uint64_t> row_file_sizes;  // By name.
 };
 
 SummaryIdentity read_summary_identity(const AnchoredPath& output_directory) {
@@ -37,9 +40,27 @@ SummaryIdentity read_summary_identity(const AnchoredPath& output_directory) {
       identity.scenario_checksum =
           std::strtoull(run["scenario_checksum"].get<std::string>().c_str(), nullptr, 16);
       identity.injected_fault_count = run.value("injected_faults", std::size_t{0});
+      identity.row_file_sizes = run.value("csv_bytes", identity.row_file_sizes);
     }
   }
   return identity;
+}
+
+// A backup that is restored in place leaves a later summary.json beside its rows. A user may remove
+// or empty a CSV file, but a shorter one would pass for the results.
+void require_complete_rows(const AnchoredPath& output_directory, const SummaryIdentity& summary) {
+  for (const auto& [name, expected_size] : summary.row_file_sizes) {
+    const AnchoredPath path = output_directory / name;
+    if (read_regular_file(path, 1).empty()) {
+      continue;
+    }
+    if (const std::uint64_t size = File(path, O_RDONLY).get_size(); size < expected_size) {
+      throw RunError(fmt::format(
+          "{0} has {1} bytes, but the finished run of summary.json wrote {2}; remove summary.json "
+          "to compute the missing rows, or rename {0} to keep the run as it is",
+          name, size, expected_size));
+    }
+  }
 }
 
 // `scenario` without the faults at its end that were injected. A run's scenario.toml lists them,
@@ -197,6 +218,9 @@ MatchedRun match_run(const Scenario& scenario, const AnchoredPath& output_direct
   if (!run) {
     throw RunError(fmt::format("its run has another scenario, seed or --set value, which {} holds",
                                saved_path.to_string()));
+  }
+  if (summary.is_finished) {
+    require_complete_rows(output_directory, summary);
   }
   return std::move(*run);
 }
