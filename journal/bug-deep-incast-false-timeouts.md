@@ -1,4 +1,4 @@
-# False timeouts in an incast behind deep buffers (partly fixed)
+# False timeouts in an incast behind deep buffers
 
 An independent test of this release's transport fixes found both cases, at 1 Gbit/s with 128 senders.
 
@@ -20,14 +20,14 @@ Failed writes in 8 seeds of the first case, with the probes in place:
 I expected the measured round trip to tell a queue from a loss. It does not; presumably the samples lag too far behind the queue.
 600 scenarios of the earlier fix's kind, a busy NIC and a brief fault, still have no timeout.
 
-## Open
+## What remained
 
-With a fault and a queue that can exceed the progress timeout, writes still fail. Of 28 scenarios that failed in a survey of 466, 13 still do, with 1 to 337 writes; a few of them fail more writes than before
+With a fault and a queue that can exceed the progress timeout, writes still failed. Of 28 scenarios that failed in a survey of 466, 13 still did, with 1 to 337 writes; a few of them fail more writes than before
 (337 instead of 284 of 512). The 434 that passed still do.
 
 Two of the 13 pass in 0.2.0: 64 and 128 senders with `adaptive`, entropy labels, 64 MiB buffers, two spines and a timeout of 20 ms. They also fail without the early repeat, and the change that caused them was not found.
-The expected-failure test is the first of them. A progress timeout that grows with the buffers might remove them, but would change the documented limit, and was not tried.
+[A progress timeout that grows with the buffers](bug-healthy-incast-long-queue.md) was the later fix.
 
 ## Tests
 
-`RegressionTest.SlowDeepIncastKeepsItsQueuedPackets` and `DeepIncastProbesItsReceiverBeforeTheTimeout`. Expected failure: `KnownIssueDeepQueueTest.DeadPlaneCausesNoTimeout`.
+`RegressionTest.SlowDeepIncastKeepsItsQueuedPackets` and `DeepIncastProbesItsReceiverBeforeTheTimeout`. `DeadPlaneCausesNoTimeoutBehindDeepQueue` has the first of those two scenarios.

@@ -67,6 +67,7 @@ void Sender::handle_stripe_timeout(NicContext& nic, PathHealth& health, std::uin
       .is_nic_idle = count_sending_connections() == 0,
       .is_receiver_overloaded = congestion_.has_overload_since(index, stripe.send_time),
       .may_overflow = !nic.profile->has_trimming && congestion_.is_congested(),
+      .follows_outage = prober_.has_outage_since(stripe.send_time),
       .min_query_interval = congestion_.get_min_query_interval(index),
       .flight_time =
           congestion_.compute_flight_time(*nic.profile, index, connection.flight.packet_count)};

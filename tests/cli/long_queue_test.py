@@ -1,11 +1,9 @@
 """Incasts whose queue is longer than transport.timeout."""
 
-import unittest
-
 from cli_testing import CliTestCase
 
 
-class KnownIssueLongQueueTest(CliTestCase):
+class LongQueueTest(CliTestCase):
     """Healthy incasts on 1 Gbit/s links, with queues far longer than transport.timeout."""
 
     def run_incast(self, fabric: str, traffic: str) -> None:
@@ -16,7 +14,6 @@ class KnownIssueLongQueueTest(CliTestCase):
         )
         self.compute_digest("job.toml")
 
-    @unittest.expectedFailure
     def test_no_write_times_out_without_trimming(self) -> None:
         self.run_incast(
             "hosts=65, planes=1, spines=2, port_buffer='16MiB', trimming=false",
@@ -24,7 +21,6 @@ class KnownIssueLongQueueTest(CliTestCase):
         )
         self.assertEqual(self.read_summary("last")["writes"]["failed"], 0)
 
-    @unittest.expectedFailure
     def test_no_write_times_out_and_nothing_is_named_with_trimming(self) -> None:
         self.run_incast(
             "hosts=129, nics_per_leaf=4, port_buffer='4MiB'", "senders=128, size=775193"

@@ -330,15 +330,32 @@ TEST(RegressionTest, DeepIncastProbesItsReceiverBeforeTheTimeout) {
 }
 
 // A retransmission waits in the queue for longer than the progress timeout.
-TEST(KnownIssueDeepQueueTest, DeadPlaneCausesNoTimeout) {
+TEST(RegressionTest, DeadPlaneCausesNoTimeoutBehindDeepQueue) {
   const RunRecord record = record_run(parse_scenario(R"(
     seed = 304
     fabric = { hosts = 65, nics_per_host = 1, nics_per_leaf = 32, planes = 2, spines = 2, link_rate = "1Gbps", port_buffer = "64MiB" }
     transport = { path_label = "entropy", timeout = "20ms" }
     traffic = [{ pattern = "incast", size = 300000, senders = 64 }]
     fault = [{ target = "plane", plane = 0, kind = "down", silent = true, at = "0us" }])"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(std::ranges::all_of(record.writes, &WriteRow::is_ok)),
-                          "is_ok");
+  EXPECT_TRUE(std::ranges::all_of(record.writes, &WriteRow::is_ok));
+}
+
+// The last answer precedes the outage by the queueing delay.
+TEST(RegressionTest, OutageShorterThanTheTimeoutCausesNoErrorOnSlowLinks) {
+  for (const std::string fault : {R"(target = "host", host = 0, kind = "pause")",
+                                  R"(target = "nic", nic = 0, kind = "down", silent = true)"}) {
+    for (const std::string duration : {"4ms", "4.95ms", "1s"}) {
+      std::string text = R"(
+        fabric = { hosts = 33, nics_per_host = 1, planes = 2, link_rate = "1Gbps", port_buffer = "4MiB" }
+        transport = { timeout = "5ms" }
+        traffic = [{ pattern = "incast", size = 300000, senders = 32 }]
+        fault = [{ at = "12ms", )";
+      text.append(fault).append(", duration = '").append(duration).append("' }]");
+      const RunRecord record = record_run(parse_scenario(text));
+      EXPECT_EQ(std::ranges::all_of(record.writes, &WriteRow::is_ok), duration != "1s")
+          << fault << ", " << duration;
+    }
+  }
 }
 
 // The packets that survive could carry the write in 1.6 ms.

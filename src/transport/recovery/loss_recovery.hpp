@@ -24,7 +24,8 @@ class LossRecovery {
   struct Load {
     bool is_nic_idle = false;             // No connection can send.
     bool is_receiver_overloaded = false;  // Since the stripe was sent.
-    bool may_overflow = false;  // A full queue may have dropped the packet with no other sign.
+    bool may_overflow = false;    // A full queue may have dropped the packet with no other sign.
+    bool follows_outage = false;  // Probes were lost since the stripe was sent.
     Picoseconds min_query_interval{0};  // Of FlowLimit.
     // In which the granted rate delivers the packets in flight. A deep buffer can hold them all.
     Picoseconds flight_time{0};
@@ -130,6 +131,10 @@ class LossRecovery {
                                                 float excess_delay);
 
   // loss_timers.cpp
+  [[nodiscard]] bool has_known_fault(const Context& context) const;
+  [[nodiscard]] bool is_repeat_due(const Context& context, const SentStripe& stripe,
+                                   const Load& load) const;
+  [[nodiscard]] Picoseconds estimate_queue_time(const Context& context, const Load& load) const;
   [[nodiscard]] Picoseconds get_max_age(const Context& context, const SentStripe& stripe,
                                         bool is_nic_idle) const;
   void confirm_losses(const Context& context, SentStripe& stripe, const Load& load);

@@ -38,15 +38,9 @@ LossRecovery::TimeoutResult LossRecovery::handle_timeout(const Context& context,
   // A stripe that was never queried is asked about first, even past the loss timeout: the endpoint
   // itself may have been paused.
   const Picoseconds age = now - stripe.send_time - stripe.timer_jitter * profile.packet_time;
-  // Deep buffers can make the loss timeout longer than a connection may stall. The stripe may still
-  // be queued, so it is repeated only when the stall leaves time for three attempts.
-  const bool is_near_failure =
-      profile.has_bounded_delay &&
-      connection.liveness.get_stall_time(now) >= profile.config.timeout * 5 / 4 &&
-      age >= std::max(profile.config.timeout / 4, 2 * rtt_.get_query_timeout());
   const bool is_past_timeout =
-      stripe.due_time != kNever &&
-      (stripe.has_sibling || is_near_failure || age >= rtt_.get_loss_timeout(profile));
+      stripe.due_time != kNever && (stripe.has_sibling || age >= rtt_.get_loss_timeout(profile) ||
+                                    is_repeat_due(context, stripe, load));
   if (stripe.due_time != kNever && connection.liveness.has_progress_timeout(profile, now) &&
       (is_past_timeout || stripe.query_count > 1)) {
     return {.has_timed_out = true};
@@ -87,6 +81,34 @@ Picoseconds LossRecovery::get_max_age(const Context& context, const SentStripe& 
   return std::min(std::max(rtt_.get_query_timeout(),
                            context.health.get_min_rtt(profile) + profile.drain_time + margin),
                   loss_timeout);
+}
+
+bool LossRecovery::has_known_fault(const Context& context) const {
+  return has_recent_fault(context.now) || context.health.get_retired_link_count() != 0;
+}
+
+// Deep buffers can make the loss timeout far longer than the timeout. A stalled connection does not
+// wait for it if there is evidence of a loss. `stripe` may still be queued, so the interval
+// doubles.
+bool LossRecovery::is_repeat_due(const Context& context, const SentStripe& stripe,
+                                 const Load& load) const {
+  const Profile& profile = *context.nic.profile;
+  const Picoseconds stall_time = context.connection.liveness.get_stall_time(context.now);
+  const Picoseconds age = context.now - stripe.send_time;
+  return profile.has_bounded_delay && stall_time >= profile.config.timeout * 5 / 4 &&
+         age >= std::max(stall_time / 2, 2 * rtt_.get_query_timeout()) &&
+         (load.follows_outage || stripe.has_placed_member || has_known_fault(context) ||
+          age >= estimate_queue_time(context, load));
+}
+
+// The age up to which a packet of the connection is likely to be in a queue.
+Picoseconds LossRecovery::estimate_queue_time(const Context& context, const Load& load) const {
+  const Profile& profile = *context.nic.profile;
+  const Picoseconds queueing_delay =
+      rtt_.get_query_timeout() - context.health.get_min_rtt(profile) - rtt_.get_ack_margin();
+  // Queues that together have exceeded one buffer can grow further.
+  return std::min(2 * std::max(load.flight_time, queueing_delay),
+                  std::max(profile.drain_time, queueing_delay * 5 / 4));
 }
 
 // The suspected members of `stripe` have not turned up.
@@ -179,10 +201,7 @@ LossRecovery::TimeoutResult LossRecovery::handle_overdue_stripe(const Context& c
   }
   // Behind deep buffers the loss timeout is far longer than any measured round trip.
   const Picoseconds age = now - stripe.send_time;
-  // Queues that together have exceeded one buffer can grow further.
-  const Picoseconds queueing_delay = rtt_.get_query_timeout() - reply_timeout;
-  const bool may_be_queued = age < std::min(2 * std::max(load.flight_time, queueing_delay),
-                                            std::max(profile.drain_time, queueing_delay * 5 / 4));
+  const bool may_be_queued = age < estimate_queue_time(context, load);
   if (is_reported_missing && !has_overflow && !may_be_queued &&
       age >= kMaxQueryTimeoutCount * rtt_.get_query_timeout() &&
       liveness.get_stall_time(now) < age / 2) {
@@ -190,14 +209,20 @@ LossRecovery::TimeoutResult LossRecovery::handle_overdue_stripe(const Context& c
   }
   TimeoutResult result;
   // Probes pass the queues, and show whether the peer is alive while the stripe may be in one.
-  result.begins_silence = now - liveness.last_answer_time >= profile.config.timeout / 2;
+  // The timeout runs from the first probe, so that follows soon on unanswered queries. Otherwise
+  // the probes back off, since they delay the queue that the stripe waits in.
+  const bool has_unanswered_queries =
+      !is_query_due && liveness.last_answer_time <= stripe.send_time;
+  result.begins_silence =
+      now - liveness.last_answer_time >=
+      (has_unanswered_queries ? profile.config.timeout / 32
+                              : std::max(profile.config.timeout / 2, liveness.get_backoff(now)));
   result.query_plane_count = is_query_due ? admit_query(context, stripe, load) : 0;
   // An early retransmission costs an idle NIC nothing, and each delay is its slowest write's.
-  const bool has_fault = has_recent_fault(now) || health.get_retired_link_count() != 0;
   // Its interval doubles while nothing arrives, since the loss deadline can be thousands of them.
   if (may_repeat_early && !may_be_queued &&
       liveness.get_stall_time(now) <= 2 * age + reply_timeout &&
-      (has_fault || (stripe.query_count > 1 && !has_overflow))) {
+      (has_known_fault(context) || (stripe.query_count > 1 && !has_overflow))) {
     // Under light load every loss ends here. A single packet's ACK takes the same route, so the
     // loss of either counts against it.
     if (count_bits(stripe.planes) == 1) {

@@ -52,14 +52,27 @@ Picoseconds include_pause(NicContext& nic, const DataPause& pause, Picoseconds p
 
 }  // namespace
 
+// A peer has nothing to answer while the data is queued, so an outage may have begun only with the
+// first probe, and the probes after its end need a few round trips. If that probe follows the last
+// answer within a few propagation delays, the answer marks the start of the outage closely enough.
+Picoseconds SilenceProber::get_deadline(const Profile& profile, const ConnectionLiveness& liveness,
+                                        std::uint32_t connection_index, Picoseconds now) const {
+  const Picoseconds first_probe_time = std::min(first_probe_times_[connection_index], now);
+  const bool is_start_uncertain =
+      profile.has_bounded_delay &&
+      first_probe_time - liveness.last_answer_time > 2 * profile.timeout_threshold;
+  return profile.config.timeout + (is_start_uncertain ? first_probe_time + profile.probe_interval
+                                                      : liveness.last_answer_time);
+}
+
 // The interval is random, so that it cannot lock on to a flapping link. It shrinks again before the
 // timeout, so that a peer that is back by then is heard.
 Picoseconds SilenceProber::draw_probe_time(NicContext& nic, const ConnectionLiveness& liveness,
-                                           Picoseconds now) const {
+                                           std::uint32_t connection_index, Picoseconds now) const {
   const Profile& profile = *nic.profile;
   const Picoseconds timeout = profile.config.timeout;
   const Picoseconds remaining_time =
-      std::max(liveness.last_answer_time + timeout - now, Picoseconds{0});
+      std::max(get_deadline(profile, liveness, connection_index, now) - now, Picoseconds{0});
   const Picoseconds backoff = liveness.is_flapping() ? Picoseconds{0} : liveness.get_backoff(now);
   // A host spends a system call on each probe, and thousands of senders may be waiting for it.
   const Picoseconds bounded_backoff =
@@ -70,7 +83,7 @@ Picoseconds SilenceProber::draw_probe_time(NicContext& nic, const ConnectionLive
       std::max(std::min(bounded_backoff, remaining_time / 2),
                compute_min_probe_interval(profile, timers_.get_size() + 1, remaining_time));
   const Picoseconds probe_time = now + std::min(draw_interval(nic, interval), remaining_time);
-  if (!profile.has_control_priority ||
+  if (!profile.has_control_priority || first_probe_times_[connection_index] != kNever ||
       liveness.get_stall_time(liveness.last_answer_time) <= timeout) {
     return probe_time;
   }
@@ -104,19 +117,20 @@ PlaneMask SilenceProber::select_extra_planes(NicContext& nic, const ConnectionLi
 void SilenceProber::begin_silence(NicContext& nic, ConnectionLiveness& liveness,
                                   std::uint32_t connection_index, Picoseconds now,
                                   const DataPause& pause) {
+  if (liveness.state == ConnectionLiveness::State::kActive) {
+    first_probe_times_.resize(
+        std::max<std::size_t>(first_probe_times_.size(), connection_index + 1));
+    first_probe_times_[connection_index] = kNever;
+  }
   liveness.state = ConnectionLiveness::State::kSilent;
   if (!liveness.has_probe_timer) {
     liveness.has_probe_timer = true;
-    // Behind deep queues a stripe's timer can outlast the timeout, which must leave time to probe.
-    if (nic.profile->has_bounded_delay) {
-      liveness.last_answer_time =
-          std::max(liveness.last_answer_time, now - nic.profile->config.timeout * 3 / 4);
-    }
     const bool is_first_attempt = liveness.get_stall_time(now) <= 2 * nic.profile->loss_deadline;
-    timers_.push(is_first_attempt
-                     ? now
-                     : include_pause(nic, pause, draw_probe_time(nic, liveness, now), now),
-                 connection_index);
+    timers_.push(
+        is_first_attempt
+            ? now
+            : include_pause(nic, pause, draw_probe_time(nic, liveness, connection_index, now), now),
+        connection_index);
   }
 }
 
@@ -134,7 +148,7 @@ SilenceProber::Outcome SilenceProber::handle_timeout(NicContext& nic, SendConnec
     liveness.state = State::kActive;
   }
   const Picoseconds silent_time = now - liveness.last_answer_time;
-  if (!liveness.is_silent() || silent_time >= nic.profile->config.timeout) {
+  if (!liveness.is_silent() || now >= get_deadline(*nic.profile, liveness, connection_index, now)) {
     liveness.has_probe_timer = false;
     return liveness.is_silent() ? Outcome::kTimeout : Outcome::kNone;
   }
@@ -154,8 +168,14 @@ SilenceProber::Outcome SilenceProber::handle_timeout(NicContext& nic, SendConnec
     timers_.push(now + loss_timeout, connection_index);
     return Outcome::kDataProbe;
   }
-  timers_.push(include_pause(nic, pause, draw_probe_time(nic, liveness, now), now),
-               connection_index);
+  Picoseconds& first_probe_time = first_probe_times_[connection_index];
+  first_probe_time = std::min(first_probe_time, now);
+  if (now - first_probe_time > nic.profile->probe_interval) {
+    last_outage_time_ = now;
+  }
+  timers_.push(
+      include_pause(nic, pause, draw_probe_time(nic, liveness, connection_index, now), now),
+      connection_index);
   return Outcome::kProbe;
 }
 

@@ -28,6 +28,9 @@ class SilenceProber {
   // A silent peer has answered.
   void end_silence(Picoseconds now) { silence_end_time_ = now; }
 
+  // Whether some peer has left probes unanswered for several round trips, after `time`.
+  [[nodiscard]] bool has_outage_since(Picoseconds time) const { return last_outage_time_ > time; }
+
   [[nodiscard]] Picoseconds get_next_deadline() const {
     return timers_.is_empty() ? kNever : timers_.get_top().key;
   }
@@ -43,19 +46,26 @@ class SilenceProber {
                                                  const ConnectionLiveness& liveness,
                                                  Picoseconds now) const;
 
-  [[nodiscard]] std::size_t get_memory_size() const { return timers_.get_memory_size(); }
+  [[nodiscard]] std::size_t get_memory_size() const {
+    return timers_.get_memory_size() + first_probe_times_.get_memory_size();
+  }
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(timers_, silence_end_time_);
+    archive(timers_, first_probe_times_, silence_end_time_, last_outage_time_);
   }
 
  private:
+  [[nodiscard]] Picoseconds get_deadline(const Profile& profile, const ConnectionLiveness& liveness,
+                                         std::uint32_t connection_index, Picoseconds now) const;
   [[nodiscard]] Picoseconds draw_probe_time(NicContext& nic, const ConnectionLiveness& liveness,
-                                            Picoseconds now) const;
+                                            std::uint32_t connection_index, Picoseconds now) const;
 
   IndexHeap<Picoseconds> timers_;
+  // Of each connection's latest silence; kNever until that probe.
+  FlatArray<Picoseconds> first_probe_times_;
   Picoseconds silence_end_time_{0};
+  Picoseconds last_outage_time_{0};
 };
 
 }  // namespace spray::transport
