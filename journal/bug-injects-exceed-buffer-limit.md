@@ -1,23 +1,42 @@
-# A receiver buffers unmatched injects without limit (open)
+# A receiver buffered unmatched injects without limit (fixed as far as possible)
 
-A cost of [the fix for injects that were lost at a close](bug-returned-send-needs-later-call.md). 0.2.0 buffered at most 4 MiB of one peer's payloads.
+A cost of [the fix for injects that were lost at a close](bug-returned-send-needs-later-call.md). 0.2.0 buffered at most 4 MiB of one peer's payloads, and kept the rest at the sender.
 
 ## Cause
 
-An inject has ended for its application, which may close the endpoint before any match. Its payload must then be at the receiver.
+An inject has ended for its application, which may close the endpoint before any match. Its payload must then be at the receiver. Nothing slowed a sender that was faster than its receiver.
 
-## Options
+## Fix
 
-These were analysed, and none was built.
+- At 4 MiB an inject call returns `-FI_EAGAIN`, and asks the receiver for credit. The receiver answers with the first message that it takes.
+- Other sends become rendezvous 256 KiB earlier, so that a barrier behind many unmatched sends is not refused.
+- A receiver that polls for an operation for 100 ms, and takes no buffered message, allows each blocked peer another 4 MiB. At most 10 ms of an interval between two polls count,
+  so a consumer that computes beside a standing receive does not qualify.
+- A sender whose request has no answer for 5 s allows itself the same. Its receiver may wait out of band, or take other peers' messages without end.
 
-| Option | Obstacle |
+## Why no fixed limit is possible
+
+Rank 1 sends N small messages and enters a barrier, and rank 0 receives them after the barrier. That finishes on `tcp;ofi_rxm` for any N that fits in memory. All N sends have returned before
+the first receive, so some process holds them all. Until the barrier's message arrives, the provider cannot tell this program from one whose receiver is only late.
+
+| Option, not built | Obstacle |
 | --- | --- |
-| `-FI_EAGAIN` at the limit | It refuses the message that the receiver may be waiting for: a hang |
-| A copy waits at the sender, as in 0.2.0 | A close before the match loses it |
-| The close pushes those copies through the ring | It loses them if the receiver does not poll for the timeout, and exceeds the limit all the same |
+| Only `-FI_EAGAIN` | That program hangs |
+| A copy waits at the sender, as in 0.2.0 | It moves the growth to the sender, and a close or an exit before the match loses the message |
+| An extension only for a receive that the blocked peer can match | In a barrier, a rank waits for that peer through a third one |
 
-Memory is the smaller harm. An application that needs the bound uses sends with a completion.
+## Results and cost
+
+Open MPI 4.1.4 on loopback, one run each on a heavily loaded machine. The time and the peak RSS are those of rank 0.
+
+| Program | Before | After |
+| --- | --- | --- |
+| Two ranks send 20,000 x 8 KiB each to a consumer that sleeps 200 us after each, beside a standing receive | 13.1 s, 333 MiB | 15.5 s, 25 MiB |
+| A stream of 100,000 x 8 KiB | 1.9 s, 54 MiB | 1.1 s, 21 MiB |
+| 20,000 x 8 KiB before a barrier | 0.3 s, 176 MiB | 4.1 s, 176 MiB |
+| Three ranks send as much around a ring before they receive | 0.7 s, 177 MiB | 4.3 s, 175 MiB |
 
 ## Tests
 
-`KnownIssueProviderMemoryTest.BuffersInjectedMessagesOnlyUpToTheLimit` is an expected failure.
+`ProviderProgressTest.InjectsWaitForReceiverAtTheBufferLimit` and `SlowWaitingReceiveGetsMessageBehindInjectsBeyondTheBufferLimit`, `ProviderBufferWindowTest` and `ProviderStallDetectorTest`.
+`KnownIssueProviderMemoryTest.SlowBuffersInjectedMessagesOnlyUpToTheLimit`, whose receiver takes no message, is still an expected failure.

@@ -19,7 +19,7 @@ Only the sender's poll sent its backlog and answered grants. Beyond 4 MiB of unm
 - `fi_close` also waits for sends without a completion, and for 5 s without progress instead of 0.5 s: a peer that is silent for less than the timeout is alive.
 
 The costs are one thread for each domain, a close of up to 5 s after an inject to a dead peer, and no bound on the unmatched injected messages that a receiver buffers.
-[The wait](bug-close-ignores-timeout.md) now follows the timeout; [the bound](bug-injects-exceed-buffer-limit.md) is open.
+[The wait](bug-close-ignores-timeout.md) now follows the timeout; injects now have [back pressure](bug-injects-exceed-buffer-limit.md).
 
 ## Tests
 

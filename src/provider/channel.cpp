@@ -131,6 +131,10 @@ void Channel::handle_peer_status(PeerStatus status) {
     unanswered_check_count_ = 0;
   } else if (status == PeerStatus::kProbed) {
     receiver_.handle_probe();
+  } else if (status == PeerStatus::kBufferFull) {
+    receiver_.handle_full_buffer();
+  } else if (status == PeerStatus::kBufferExtended) {
+    sender_.handle_buffer_extension();
   } else {
     has_peer_lost_transmit_ |= status == PeerStatus::kLostTransmit;
     writes_.handle_failure_report();
@@ -170,6 +174,7 @@ void Channel::flush_writes() {
   if (!has_failed()) {
     run_or_fail([this] {
       release_ring_if_due();
+      receiver_.flush_credit();
       receiver_.flush_receipts();
       receiver_.flush_grants();
       ring_writer_.flush_requests();

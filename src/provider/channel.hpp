@@ -46,6 +46,12 @@ class Channel {
   // A directed FI_PEEK has found no message, so the application may be polling for one.
   void record_empty_peek() { has_retried_operation_ = true; }
 
+  // Whether the peer refuses injects, because this side buffers its limit.
+  [[nodiscard]] bool is_sender_blocked() const {
+    return receiver_.is_sender_blocked() && !has_failed();
+  }
+  void extend_buffer() { receiver_.extend_buffer(); }
+
   // The application has named the peer in an operation.
   void record_use() { peer_use_ = PeerUse::kNamed; }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstddef>
 #include <cstdint>
 
@@ -20,9 +21,17 @@ inline constexpr std::size_t kMaxRingSize = 512 << 10;
 constexpr std::size_t compute_max_eager_size(std::size_t ring_size) { return ring_size / 4; }
 
 // Bytes of one peer's eager messages that an endpoint buffers until receives match them. Beyond
-// that, the peer uses the rendezvous protocol for every size, except in inject calls.
+// that, the peer refuses inject calls. Its other sends use the rendezvous protocol for every size,
+// and leave kReservedInjectSize.
 inline constexpr std::size_t kMaxBufferedSize = 4 << 20;
+inline constexpr std::size_t kReservedInjectSize = 256 << 10;
 inline constexpr std::size_t kBufferCreditThreshold = kMaxBufferedSize / 4;
+
+// A receiver that takes no message may depend on one behind a refused inject. The sender may then
+// inject another kMaxBufferedSize: after kMaxReceiverStall in which the receiver polls for an
+// operation, or else after kMaxInjectStall.
+inline constexpr std::chrono::milliseconds kMaxReceiverStall{100};
+inline constexpr std::chrono::milliseconds kMaxInjectStall{5000};
 
 // What a message of `size` bytes counts towards that limit. The rest is its entry in the matcher.
 constexpr std::size_t compute_buffered_size(std::size_t size) { return size + 208; }

@@ -36,9 +36,25 @@ void MessageReceiver::deliver_message(std::uint64_t sequence, const Record& mess
   add_ready_completion(sequence, entry);
   unreported_credit_ += static_cast<std::uint32_t>(compute_buffered_size(header.size));
   if (unreported_credit_ >= kBufferCreditThreshold) {
-    writes_.append_notification(
-        {NotificationKind::kBufferCredit, std::exchange(unreported_credit_, 0)});
+    append_credit();
   }
+}
+
+void MessageReceiver::append_credit() {
+  writes_.append_notification(
+      {NotificationKind::kBufferCredit, std::exchange(unreported_credit_, 0)});
+  is_sender_blocked_ = false;
+}
+
+void MessageReceiver::flush_credit() {
+  if (is_sender_blocked_ && unreported_credit_ != 0) {
+    append_credit();
+  }
+}
+
+void MessageReceiver::extend_buffer() {
+  writes_.append_notification(make_status_notification(PeerStatus::kBufferExtended));
+  is_sender_blocked_ = false;
 }
 
 void MessageReceiver::handle_payload(std::uint32_t id) {

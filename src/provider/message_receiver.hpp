@@ -28,6 +28,12 @@ class MessageReceiver {
   // The peer's sends with kIsProbed need no receipt so far.
   void handle_probe() { has_unprobed_message_ = false; }
 
+  // The peer has refused an inject, until flush_credit or extend_buffer answers.
+  void handle_full_buffer() { is_sender_blocked_ = true; }
+  [[nodiscard]] bool is_sender_blocked() const { return is_sender_blocked_; }
+  void extend_buffer();
+
+  void flush_credit();
   void flush_receipts();
   // Registers the buffers of the announced messages that have matched, and queues their grants.
   void flush_grants();
@@ -64,6 +70,7 @@ class MessageReceiver {
 
   void add_ready_completion(std::uint64_t sequence, const std::optional<fi_cq_err_entry>& entry);
   void report_completions();
+  void append_credit();
 
   ChannelContext& context_;
   WriteQueue& writes_;
@@ -76,6 +83,7 @@ class MessageReceiver {
   std::uint32_t unreported_probed_count_ = 0;  // The part of that count with kIsProbed.
   std::size_t optional_receipt_write_count_ = 0;
   bool has_unprobed_message_ = false;
+  bool is_sender_blocked_ = false;
   std::uint32_t unreported_credit_ = 0;
 };
 

@@ -42,12 +42,13 @@ bool MessageSender::append_message(const Operation& operation) {
                             .remote_data = operation.remote_data.value_or(0),
                             .tag = operation.tag};
   // An inject call has ended for the application, which may close the endpoint before any match.
-  const bool has_ended = operation.is_injected && !operation.reports_success;
+  if (operation.is_injected && !operation.reports_success) {
+    return window_.admit_inject(header.size) && append_eager_message(operation, header);
+  }
   // A rendezvous ends in the receive buffer, which satisfies every completion level.
-  const bool is_eager =
-      has_ended || (operation.level != CompletionLevel::kMatch &&
-                    header.size <= compute_max_eager_size(ring_.get_ring_size()) &&
-                    buffered_size_ + compute_buffered_size(header.size) <= kMaxBufferedSize);
+  const bool is_eager = operation.level != CompletionLevel::kMatch &&
+                        header.size <= compute_max_eager_size(ring_.get_ring_size()) &&
+                        window_.admits_send(header.size);
   return is_eager ? append_eager_message(operation, header)
                   : append_announcement(operation, header);
 }
@@ -65,7 +66,7 @@ bool MessageSender::append_eager_message(const Operation& operation, RecordHeade
   if (entry == nullptr) {
     return false;
   }
-  buffered_size_ += compute_buffered_size(header.size);
+  window_.add_message(header.size);
   if (needs_receipt) {
     unconfirmed_sends_.push_back({operation, ++last_receipt_number_});
   } else if (is_tentative) {

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "provider/buffer_window.hpp"
 #include "provider/ring_writer.hpp"
 
 namespace spray::provider {
@@ -13,7 +14,7 @@ class MessageSender {
       : context_(context), writes_(writes), ring_(ring) {}
 
   // A send waits in a backlog while the ring is absent or full. An injected one is refused instead,
-  // since its buffer is valid only during the call.
+  // since its buffer is valid only during the call. So is an inject call at the peer's limit.
   [[nodiscard]] bool post_send(const Operation& operation);
 
   // Ends the confirmed sends. Appends the backlog as far as the ring has space, and then the
@@ -23,7 +24,8 @@ class MessageSender {
   void handle_grant(const RecordHeader& grant) { grants_.push_back(grant); }
   // After fail_sends, a receipt may be that of a send that has already failed.
   void handle_receipts(std::uint32_t count) { receipt_count_ += has_failed_ ? 0 : count; }
-  void handle_buffer_credit(std::uint32_t size) { buffered_size_ -= size; }
+  void handle_buffer_credit(std::uint32_t size) { window_.handle_credit(size); }
+  void handle_buffer_extension() { window_.handle_extension(); }
 
   // Ends every send that waits for the peer. One whose payload is still being written ends in a
   // call after that write.
@@ -61,7 +63,7 @@ class MessageSender {
     std::uint64_t write_number = 0;  // Of the irrevocable write, and later of the probe.
   };
 
-  // These return false if the ring lacks the space.
+  // These return false if the ring lacks the space, or the peer the buffer for an inject.
   bool append_message(const Operation& operation);
   bool append_eager_message(const Operation& operation, RecordHeader header);
   bool append_announcement(const Operation& operation, RecordHeader header);
@@ -82,7 +84,7 @@ class MessageSender {
   std::uint64_t receipt_count_ = 0;        // Those that have arrived.
   std::map<std::uint32_t, AnnouncedSend> announced_sends_;
   std::list<RecordHeader> grants_;
-  std::size_t buffered_size_ = 0;  // An upper bound of what the peer buffers.
+  BufferWindow window_{writes_};
   std::uint32_t last_id_ = 0;
   bool has_failed_ = false;
 };

@@ -162,6 +162,9 @@ bool Messenger::post_transmit(const Name& destination, const Operation& operatio
   }
   Channel& channel = open_channel(destination);
   const bool is_accepted = channel.post_transmit(operation, target);
+  if (!is_accepted) {
+    stall_detector_.record_retry();
+  }
   if (has_successor) {
     progress_thread_.request_poll();
   } else {
@@ -177,6 +180,7 @@ void Messenger::post_receive(const Operation& receive, const Name* source) {
   if (const UnexpectedMessage* match = matcher_.find_message(receive, filter)) {
     const UnexpectedMessage message = matcher_.take_message(*match);
     get_channel(message.source).deliver_message(message, receive);
+    stall_detector_.reset_stall();
   } else {
     matcher_.add_receive(receive, filter);
   }
@@ -206,6 +210,7 @@ void Messenger::peek_message(const Operation& receive, const Name* source, std::
     if (filter) {
       get_channel(*filter).record_empty_peek();
     }
+    stall_detector_.record_retry();
     return;
   }
   context_.receive_completions.push_back(make_peek_entry(receive, match->header));
@@ -214,6 +219,7 @@ void Messenger::peek_message(const Operation& receive, const Name* source, std::
   } else if ((flags & FI_DISCARD) != 0) {
     const UnexpectedMessage message = matcher_.take_message(*match);
     get_channel(message.source).deliver_message(message, std::nullopt);
+    stall_detector_.reset_stall();
     flush_channels();
   }
 }
@@ -229,6 +235,7 @@ void Messenger::receive_claimed_message(const Operation& receive, bool is_discar
   }
   get_channel(message.source)
       .deliver_message(message, is_discarded ? std::nullopt : std::optional{receive});
+  stall_detector_.reset_stall();
   flush_channels();
 }
 
@@ -359,6 +366,7 @@ void Messenger::flush_channel(Channel& channel) {
   };
   update_set(failed_sources_, channel.is_failed_source());
   update_set(pending_channels_, channel.needs_progress());
+  update_set(blocked_senders_, channel.is_sender_blocked());
 }
 
 std::size_t Messenger::handle_completions(std::chrono::nanoseconds timeout) {
@@ -398,6 +406,19 @@ void Messenger::drain_completions() {
   }
 }
 
+// The operation that waits can depend on any blocked peer through a third one, as in a barrier.
+void Messenger::extend_buffers_if_stalled(std::chrono::steady_clock::time_point now) {
+  if (blocked_senders_.empty()) {
+    stall_detector_.reset_stall();
+  } else if (stall_detector_.record_poll(matcher_.has_any_receive() || context_.transmit_count != 0,
+                                         now)) {
+    for (const spray_peer peer : blocked_senders_) {
+      get_channel(peer).extend_buffer();
+    }
+    flush_channels();
+  }
+}
+
 bool Messenger::poll_endpoint(std::chrono::nanoseconds timeout) {
   flush_channels();
   const bool has_completion = handle_completions(timeout) != 0;
@@ -405,7 +426,9 @@ bool Messenger::poll_endpoint(std::chrono::nanoseconds timeout) {
   if (endpoint_failure_) {
     std::rethrow_exception(endpoint_failure_);
   }
-  if (const auto now = std::chrono::steady_clock::now(); now >= next_liveness_check_) {
+  const auto now = std::chrono::steady_clock::now();
+  extend_buffers_if_stalled(now);
+  if (now >= next_liveness_check_) {
     next_liveness_check_ = now + kLivenessPeriod;
     for (auto& [peer, channel] : channels_) {
       if (channel.check_liveness()) {

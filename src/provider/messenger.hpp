@@ -8,6 +8,7 @@
 #include "provider/channel.hpp"
 #include "provider/name.hpp"
 #include "provider/progress_thread.hpp"
+#include "provider/stall_detector.hpp"
 
 namespace spray::provider {
 
@@ -98,6 +99,7 @@ class Messenger {
   // Handles every completion that libspray has queued before the call, and flushes no channel.
   void drain_completions();
   bool poll_endpoint(std::chrono::nanoseconds timeout);
+  void extend_buffers_if_stalled(std::chrono::steady_clock::time_point now);
   void linger_before_close(const std::function<void()>& poll_other_endpoints);
 
   std::optional<Endpoint> endpoint_;
@@ -115,7 +117,9 @@ class Messenger {
   std::exception_ptr endpoint_failure_;
   bool has_deferred_acknowledgements_ = false;
   bool has_directed_receive_;
-  std::set<spray_peer> failed_sources_;  // The channels for which is_failed_source holds.
+  std::set<spray_peer> failed_sources_;   // The channels for which is_failed_source holds.
+  std::set<spray_peer> blocked_senders_;  // Those for which is_sender_blocked holds.
+  StallDetector stall_detector_;
   std::chrono::steady_clock::time_point next_liveness_check_;
 };
 

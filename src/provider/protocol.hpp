@@ -65,11 +65,13 @@ enum class NotificationKind : std::uint8_t {
 
 // The state of the sender's side of a channel, in ascending order of severity.
 enum class PeerStatus : std::uint8_t {
-  kWaiting,       // A liveness check, which asks for the receiver's status.
-  kAlive,         // The answer of a side that has not failed.
-  kProbed,        // A probe of the ring that confirms every earlier message with kIsProbed.
-  kFailed,        // No send, write or read of the application has failed with the channel so far.
-  kLostTransmit,  // One has, so a receive may wait for a message that cannot come.
+  kWaiting,     // A liveness check, which asks for the receiver's status.
+  kAlive,       // The answer of a side that has not failed.
+  kProbed,      // A probe of the ring that confirms every earlier message with kIsProbed.
+  kBufferFull,  // An inject is refused. Asks for any kBufferCredit, or else for kBufferExtended.
+  kBufferExtended,  // Allows injects of kMaxBufferedSize beyond the limit.
+  kFailed,          // No send, write or read of the application has failed with the channel so far.
+  kLostTransmit,    // One has, so a receive may wait for a message that cannot come.
 };
 
 inline constexpr int kNotificationValueBitCount = 28;

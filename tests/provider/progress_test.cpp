@@ -145,6 +145,50 @@ TEST_F(ProviderProgressTest, InjectedMessagesBeyondTheBufferLimitOutliveTheirSen
   }
 }
 
+TEST_F(ProviderProgressTest, InjectsWaitForReceiverAtTheBufferLimit) {
+  constexpr std::size_t kSize = provider::kMaxInjectSize;
+  constexpr std::size_t kCount = 2 * provider::kMaxBufferedSize / kSize;
+  const std::uint64_t key = receiver_.register_memory({}, FI_REMOTE_READ);
+  const auto inject_message = [&] {
+    return fi_inject(sender_.endpoint, source_.data(), kSize, address_);
+  };
+  std::size_t received_count = 0;
+  for (std::size_t sent_count = 0; sent_count < kCount;) {
+    ssize_t result = inject_message();
+    if (result == -FI_EAGAIN) {
+      // The reply follows every credit that the receiver can give.
+      ASSERT_EQ(fi_read(sender_.endpoint, nullptr, 0, nullptr, address_, 0, key, nullptr), 0);
+      ASSERT_EQ(sender_.wait_for_entry().err, 0);
+      result = inject_message();
+    }
+    if (result == -FI_EAGAIN) {
+      ASSERT_GT((sent_count - received_count) * kSize, provider::kMaxBufferedSize / 4 * 3);
+      ASSERT_NO_FATAL_FAILURE(expect_message(kSize));
+      ++received_count;
+    } else {
+      ASSERT_EQ(result, 0);
+      ASSERT_LE((++sent_count - received_count) * kSize, provider::kMaxBufferedSize);
+    }
+  }
+}
+
+// With only the extensions after kMaxInjectStall, this would exceed kTestTimeout.
+TEST_F(ProviderProgressTest, SlowWaitingReceiveGetsMessageBehindInjectsBeyondTheBufferLimit) {
+  constexpr std::size_t kSize = provider::kMaxInjectSize;
+  constexpr std::size_t kCount = 16 * provider::kMaxBufferedSize / kSize;
+  ASSERT_EQ(fi_trecv(receiver_.endpoint, nullptr, 0, nullptr, FI_ADDR_UNSPEC, 1, 0, nullptr), 0);
+  std::size_t sent_count = 0;
+  poll_until([&] {
+    while (sent_count < kCount &&
+           fi_inject(sender_.endpoint, source_.data(), kSize, address_) == 0) {
+      ++sent_count;
+    }
+    return sent_count == kCount && fi_tinject(sender_.endpoint, "", 0, address_, 1) == 0;
+  });
+
+  EXPECT_EQ(receiver_.wait_for_entry().flags, FI_TAGGED | FI_RECV);
+}
+
 // Open MPI acknowledges a synchronous send in this way.
 TEST_F(ProviderProgressTest, CloseWaitsForSendWithoutCompletion) {
   FabricNode client(find_info(*make_hints()), FI_SELECTIVE_COMPLETION);
@@ -288,7 +332,8 @@ TEST_F(ProviderProgressTest, SlowRegionCloseAdvancesOtherEndpointsOfItsDomain) {
 
 class KnownIssueProviderMemoryTest : public ProviderProgressTest {};
 
-TEST_F(KnownIssueProviderMemoryTest, BuffersInjectedMessagesOnlyUpToTheLimit) {
+// A receiver that takes no message may be waiting for the sender out of band.
+TEST_F(KnownIssueProviderMemoryTest, SlowBuffersInjectedMessagesOnlyUpToTheLimit) {
   constexpr std::size_t kSize = provider::kMaxInjectSize;
   constexpr std::size_t kCount = 2 * provider::kMaxBufferedSize / kSize;
   for (std::size_t index = 0; index < kCount; ++index) {
