@@ -19,11 +19,28 @@ registrations the clock advances by 4.0 s in 10 s.
 
 **Cost.** With an empty budget, a batch may start in several windows, and a slow receiver sees its completions later in simulated time.
 
-**Still open.** A client whose writes enter the fabric without a pause of 100 ms keeps the *idle* clock still. Packets, the timers of open writes and restarts
-that a client waits for are not affected, but a later step or fault is, and so is a client that only watches `spray_get_time`. Charging that wait to the
-budget was rejected without a trial: a stream of 64 MiB writes leaves the fabric idle during each upload, and one idle step of 10 ms is 14 times
-such a write's duration, so every long measurement would be wrong. The pacer cannot tell that stream from a client that writes and sleeps.
+**A client that writes and sleeps** still kept the *idle* clock still, since each write renewed the grace period. Packets, the timers of open writes and restarts
+that a client waits for were not affected, but a later step or fault was, and so was a client that only watches `spray_get_time`.
+
+Charging that wait to the budget of holds was rejected without a trial: a stream of 64 MiB writes leaves the fabric idle during each upload, and one idle step of 10 ms is 14 times
+such a write's duration. The pacer now has a second budget of 5 s, which only gaps of more than 10 ms without any activity, upload or open write spend, and all other time earns.
+While it is empty, there is no grace period. A stream has such gaps only when its process is delayed.
+
+| Client, one run each on a loaded machine | Before | After |
+| --- | --- | --- |
+| 64 B and 50 ms of sleep: simulated time in 20 s | 0.003 s | 10.3 s |
+| Then 1 MiB and 20 ms of sleep | 0.012 s | 13.2 s |
+| `spray perf --verify`, 50 x 64 MiB, average MiB/s | 92,432 | 92,464 |
+| The same, 4,000 x 1 MiB | 68,343 | 73,115 |
+| The same, 4 x 1 GiB with `--depth 2` | 18,307 | 16,385 |
+| `spray perf latency`, 15,000 x 64 B, average | 12.00 us | 12.00 us |
+
+The cost: a program that computes for most of its wall time, in spans of 10 to 100 ms, sees that time on the simulated clock after about 5 s.
+
+**Still open.** A client that writes without a gap of 10 ms, or is busy for more than half of the wall time, keeps the idle clock still. Its posts and their times are those of a ping-pong or a stream,
+whose measurement needs exactly that: 1 ms of idle time is 80 times its latency. No rule on what the server sees can serve both.
 
 **Tests.** `ClockPacerTest.AdvancesBesideActivityOfAnyPeriod`, `AdvancesBesideUploadsThatOverlapWithoutEnd`, `AdvancesBesideReceiverThatIsAlwaysBehind`,
-`SkipsNoIdleTimeInStreamThatExhaustsHoldBudget` and
-`GrantsNoHoldWhileClientRetriesOnCrashedHost`. Expected failure: `KnownIssueClockPacerTest.AdvancesIdleClockBesideClientThatWritesPeriodically`.
+`SkipsNoIdleTimeInStreamThatExhaustsHoldBudget`,
+`GrantsNoHoldWhileClientRetriesOnCrashedHost`, `AdvancesIdleClockBesideClientThatWritesPeriodically`, `AdvancesIdleClockInPausesOfAnyLengthAboveTick` and `SkipsNoIdleTimeInPingPongWithDelays`.
+Expected failure: `KnownIssueClockPacerTest.AdvancesIdleClockBesideClientThatWritesWithoutPause`.

@@ -46,6 +46,27 @@ class ClockPacerTest : public testing::Test {
     return time - kTime;
   }
 
+  // The same, for a write in each `period` that completes in two busy rounds.
+  Picoseconds run_periodic_writes(const GatewayStatus& status, Clock::duration period) {
+    pacer_ = {};
+    start_waiting({}, kNever);
+    Picoseconds time = kTime;
+    for (Clock::duration delay{0}; delay < kRunDuration; delay += 1ms) {
+      const Clock::time_point now = kStart + delay;
+      if (delay % period == 0ms) {
+        pacer_.handle_gateway_status(status, now);
+        pacer_.handle_gateway_status({.is_active = 1}, now);
+        pacer_.handle_round({.time = time, .open_write_count = 1}, false, now);
+        pacer_.handle_round({.time = time}, false, now);
+      }
+      const Picoseconds step =
+          std::max(pacer_.compute_time_limit(time, true, now) - time, Picoseconds{0});
+      time += step;
+      pacer_.handle_round({.time = time}, step == 0ms, now);
+    }
+    return time - kTime;
+  }
+
   static constexpr Clock::duration kRunDuration = 60s;
 
   ClockPacer pacer_;
@@ -142,11 +163,39 @@ TEST_F(ClockPacerTest, SkipsNoIdleTimeInStreamThatExhaustsHoldBudget) {
   }
 }
 
+TEST_F(ClockPacerTest, AdvancesIdleClockBesideClientThatWritesPeriodically) {
+  EXPECT_GT(run_idle_rounds({.is_active = 1}, 50ms, {.open_write_count = 1}), kRunDuration / 3);
+}
+
+TEST_F(ClockPacerTest, AdvancesIdleClockInPausesOfAnyLengthAboveTick) {
+  for (Clock::duration period = ClockPacer::kTick + 1ms; period <= 250ms; period += 4ms) {
+    for (const Milliseconds upload_hold : {0ms, ClockPacer::kGracePeriod}) {
+      EXPECT_GT(run_periodic_writes({.is_active = 1, .upload_hold = upload_hold}, period),
+                kRunDuration / 3)
+          << period.count();
+    }
+  }
+}
+
+// In each second, its process is delayed four times for 90 ms.
+TEST_F(ClockPacerTest, SkipsNoIdleTimeInPingPongWithDelays) {
+  start_waiting({}, kNever);
+  for (Clock::duration delay{0}; delay < kRunDuration; delay += 1ms) {
+    const bool has_write = delay % 250ms < 160ms && delay % 4ms == 0ms;
+    if (has_write) {
+      pacer_.handle_gateway_status({.is_active = 1}, kStart + delay);
+    }
+    ASSERT_LE(compute_step(delay), 0ms) << delay.count();
+    pacer_.handle_round({.time = kTime, .open_write_count = has_write ? 1U : 0U}, !has_write,
+                        kStart + delay);
+  }
+}
+
 using KnownIssueClockPacerTest = ClockPacerTest;
 
 // journal/bug-serve-holds-stop-clock.md has the reason.
-TEST_F(KnownIssueClockPacerTest, AdvancesIdleClockBesideClientThatWritesPeriodically) {
-  const Picoseconds duration = run_idle_rounds({.is_active = 1}, 50ms, {.open_write_count = 1});
+TEST_F(KnownIssueClockPacerTest, AdvancesIdleClockBesideClientThatWritesWithoutPause) {
+  const Picoseconds duration = run_periodic_writes({.is_active = 1}, 5ms);
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(duration, kRunDuration / 3), "duration");
 }
 

@@ -6,6 +6,9 @@
 namespace spray::cluster {
 
 void ClockPacer::handle_gateway_status(const GatewayStatus& status, Clock::time_point now) {
+  if (status.is_active != 0) {
+    update_pause_budget(now);
+  }
   gateway_ = status;
   has_gateway_status_ = true;
   upload_end_ = now + status.upload_hold;
@@ -41,6 +44,7 @@ void ClockPacer::handle_round(const RoundState& state, bool has_waited, Clock::t
     paced_time_ = std::clamp(paced_time_ + advance, now - max_lag, now);
   }
   if (round_.open_write_count != 0 || state.open_write_count != 0) {
+    update_pause_budget(now);
     max_grace_end_ = now + kMaxGraceDuration;
     last_write_time_ = now;
   }
@@ -54,6 +58,19 @@ void ClockPacer::handle_round(const RoundState& state, bool has_waited, Clock::t
   round_ = state;
   update_hold_budget(now);
   is_ready_ |= has_gateway_status_ && !has_input_in_transit();
+}
+
+// A stream or a ping-pong pauses only when its process is delayed, so it keeps its grace period.
+void ClockPacer::update_pause_budget(Clock::time_point now) {
+  const Clock::duration gap = now - std::exchange(last_work_time_, now);
+  const bool is_pause = gap > kTick && round_.open_write_count == 0 && now >= upload_end_ &&
+                        now < last_write_time_ + kMaxGraceDuration;
+  const Clock::duration pause =
+      is_pause ? std::min<Clock::duration>(gap, kGracePeriod) : Clock::duration{0};
+  pause_budget_ = std::clamp<Clock::duration>(pause_budget_ + (gap - pause) - pause,
+                                              Clock::duration{0}, kMaxPauseBudget);
+  is_grace_suspended_ =
+      is_grace_suspended_ ? pause_budget_ < kGracePeriod : pause_budget_ == Clock::duration{0};
 }
 
 void ClockPacer::update_hold_budget(Clock::time_point now) {

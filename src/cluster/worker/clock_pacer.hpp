@@ -19,6 +19,9 @@ class ClockPacer {
   static constexpr Milliseconds kMaxGraceDuration{1000};
   // By how much the wall time of all holds together can exceed the wall time without a hold.
   static constexpr Milliseconds kMaxHoldBudget{5000};
+  // By how much the clients' pauses between writes can exceed their other wall time before the
+  // grace period ceases. A pause is a gap of more than kTick, and counts up to kGracePeriod.
+  static constexpr Milliseconds kMaxPauseBudget{5000};
 
   // The state of all owners after a round.
   struct RoundState {
@@ -57,8 +60,12 @@ class ClockPacer {
   }
   // Charges the wall time since the previous round.
   void update_hold_budget(Clock::time_point now);
+  // Charges the wall time since the previous call. Called for every sign of a client's work.
+  void update_pause_budget(Clock::time_point now);
   [[nodiscard]] Clock::time_point get_grace_end() const {
-    return std::max(std::min(activity_end_, max_grace_end_), transfer_grace_end_);
+    const Clock::time_point end_time =
+        std::max(std::min(activity_end_, max_grace_end_), transfer_grace_end_);
+    return is_grace_suspended_ ? std::min(end_time, last_work_time_) : end_time;
   }
   // Without a budget, an upload or a slow receiver still stops idle time for kMaxHoldBudget after a
   // write in the fabric. Otherwise a stream of large writes would measure its wall time.
@@ -83,6 +90,9 @@ class ClockPacer {
   Clock::duration hold_budget_ = kMaxHoldBudget;
   bool is_hold_suspended_ = false;  // From an empty budget until it has kGracePeriod again.
   bool is_holding_ = false;         // Since `round_end_`.
+  Clock::duration pause_budget_ = kMaxPauseBudget;
+  bool is_grace_suspended_ = false;  // From an empty budget until it has kGracePeriod again.
+  Clock::time_point last_work_time_;
   Clock::time_point round_end_;
   Clock::time_point last_hold_time_;
   Clock::time_point paced_time_;  // Wall time up to this is spent; later time pays for idle steps.
