@@ -4,4 +4,4 @@
 - **Symptom.** One endpoint served over 5 s of reads when their region was closed. A message to another endpoint of the domain was lost: its sender's close returned `-FI_ETIMEDOUT`, and the receive got nothing.
 - **Cause.** The close holds the domain's lock while it waits for the accepted reads, and polled only their endpoint.
 - **Fix.** It removes the key from every endpoint first, so that none accepts a further read, and then polls all of them while it waits.
-- **Test.** `ProviderProgressTest.SlowRegionCloseAdvancesOtherEndpointsOfItsDomain`, by the finder, failed 3 of 3 runs without the fix. It relies on 2 GiB of reads outlasting one message of 200 KB.
+- **Test.** `ProviderBlockingCallTest.RegionCloseAdvancesOtherEndpointsOfItsDomain` stops the reader, so the close lasts until the message has arrived. The finder's version relied on 2 GiB of reads outlasting that message.

@@ -7,7 +7,7 @@ PeerSide::PeerSide(TcpStream stream) : control(std::move(stream)) {
   std::array<std::byte, 256> name{};
   std::ranges::copy(node.get_name(), name.begin());
   control.send_value(name);
-  control.send_value(node.register_memory(memory, FI_REMOTE_READ | FI_REMOTE_WRITE));
+  control.send_value(local_key);
   peer = node.insert_name(control.receive_value<decltype(name)>().data());
   peer_key = control.receive_value<std::uint64_t>();
 }

@@ -27,6 +27,7 @@ struct PeerSide {
   TcpStream control;
   FabricNode node{find_info(*make_hints(FI_MSG | FI_TAGGED | FI_RMA | FI_DIRECTED_RECV))};
   fi_addr_t peer = 0;
+  std::uint64_t local_key = node.register_memory(memory, FI_REMOTE_READ | FI_REMOTE_WRITE);
   std::uint64_t peer_key = 0;
 };
 

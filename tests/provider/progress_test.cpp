@@ -3,8 +3,6 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
-#include <array>
-#include <atomic>
 #include <thread>
 
 #include "provider/fabric_node.hpp"
@@ -290,44 +288,6 @@ TEST_F(ProviderProgressTest, CloseAdvancesOtherEndpointsOfItsDomain) {
   EXPECT_EQ(fi_close(&endpoint->fid), 0);
   EXPECT_EQ(receiver_.wait_for_entry().len, kLargeSize);
   EXPECT_TRUE(buffer_ == source_);
-}
-
-// A closing region holds the domain's lock while it waits for its reads.
-TEST_F(ProviderProgressTest, SlowRegionCloseAdvancesOtherEndpointsOfItsDomain) {
-  constexpr int kReadCount = 64;
-  std::vector<std::byte> memory(32 << 20);
-  std::vector<std::byte> destination(memory.size());
-  fid_ep* endpoint = nullptr;
-  ASSERT_EQ(fi_endpoint(receiver_.domain, find_info(*make_hints()).get(), &endpoint, this), 0);
-  ASSERT_EQ(fi_ep_bind(endpoint, &receiver_.address_vector->fid, 0), 0);
-  ASSERT_EQ(fi_ep_bind(endpoint, &receiver_.queue->fid, FI_TRANSMIT | FI_RECV), 0);
-  ASSERT_EQ(fi_enable(endpoint), 0);
-  std::array<std::byte, 256> name{};
-  std::size_t name_size = name.size();
-  ASSERT_EQ(fi_getname(&endpoint->fid, name.data(), &name_size), 0);
-  FabricNode reader;
-  const fi_addr_t target = reader.insert_name(name.data());
-  const std::uint64_t key = receiver_.register_memory(memory, FI_REMOTE_READ);
-  for (int index = 0; index < kReadCount; ++index) {
-    ASSERT_EQ(
-        fi_read(reader.endpoint, destination.data(), memory.size(), nullptr, target, 0, key, this),
-        0);
-  }
-  ASSERT_EQ(reader.wait_for_entry().err, 0);
-  post_receive();
-
-  receiver_.is_polled = false;
-  std::atomic<bool> is_closed = false;
-  std::thread closer([&] {
-    receiver_.close_regions();
-    is_closed = true;
-  });
-  std::this_thread::sleep_for(20ms);
-  post_send(kLargeSize);
-  EXPECT_EQ(sender_.wait_for_entry().err, 0);
-  EXPECT_FALSE(is_closed);
-  closer.join();
-  EXPECT_EQ(fi_close(&endpoint->fid), 0);
 }
 
 class KnownIssueProviderMemoryTest : public ProviderProgressTest {};
