@@ -6,10 +6,11 @@
 
 **Cause.** The gateway enforced the client's new window of 4 GiB, which that library does not have.
 
-**Fix.** The check is gone. Pausing the reads of such a client would also pause its confirmations, so two of them that write to each other would deadlock.
-A check for the newer protocol version alone would protect nothing, because a client states its own version.
+**Fix.** The gateway checks that window only from protocol version 3 on. Pausing the reads of an earlier client would also pause its confirmations, so two of them that write to each other would deadlock.
 
-**Cost.** The workers hold up to 16 MiB plus one write for each peer of such a client, as in 0.2.0.
+**A wrong first fix** removed the check altogether, because a client states its own version. That left no bound at all for a client that ignores its windows.
+The gateway now checks the window of 16 MiB for each destination NIC, which every release has, for every version.
 
-**Test.** `BackPressureTest.AcceptsWritesBeyondClientWindow`. It replaces `RefusesWritesBeyondClientWindow`, which required the bug.
-An independent check found the replacement right but less strict: only the library now enforces the window, for every version. It also noted that no test attaches as version 2.
+**Cost.** The workers hold up to 16 MiB plus two writes for each destination NIC of an earlier client.
+
+**Tests.** `OutstandingWritesTest` has both windows. `AttachVersionTest` attaches with each protocol version.

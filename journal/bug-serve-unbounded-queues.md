@@ -15,7 +15,7 @@ coordinator, when a receiver of 48 writes of 16 MiB was stopped. Both aborted on
 | --- | --- | --- |
 | Client to gateway | One batch | The next is copied when the socket has taken the last |
 | Gateway to owner | 8 MiB for each client | The gateway reads nothing from that client, and does not count its silence |
-| Copies in the workers | 16 MiB for each peer, and now 4 GiB for each client, plus one write | The client keeps the write. The gateway checks the regions and the open requests, but [not the total](bug-serve-release-client-disconnected.md) |
+| Copies in the workers | 16 MiB for each peer, and now 4 GiB for each client, plus one write | The client keeps the write. The gateway checks the regions, the open requests and [the windows of the client's version](bug-serve-release-client-disconnected.md) |
 | Owner to gateway to receiver | 8 MiB for each client, plus one round | The owner keeps the payloads. Their writes stay outstanding, so the senders' windows bound them |
 | Replies to a client that does not read | 32 MiB | The gateway reads nothing from it, so it is lost as silent |
 | Unpolled completions | 2,097,152, as on UDP, plus the senders' windows | The client withholds its confirmations |

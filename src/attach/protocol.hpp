@@ -14,8 +14,8 @@
 namespace spray::attach {
 
 inline constexpr std::uint32_t kProtocolVersion = 3;
-// Version 2 differs only in that it has no UploadCredit. Version 1 also has no EvidenceIncrements,
-// and never sets ClientCommand::kHasHighPriority.
+// Version 2 differs only in that it has no UploadCredit and no kClientWindowSize. Version 1 also
+// has no EvidenceIncrements, and never sets ClientCommand::kHasHighPriority.
 inline constexpr std::uint32_t kMinProtocolVersion = 1;
 inline constexpr NicId kAnyNic = UINT32_MAX;
 // The NIC answers this request number once it has the client.
@@ -29,14 +29,28 @@ inline constexpr std::size_t kMaxBatchSize = std::size_t{256} << 10;
 inline constexpr std::size_t kMaxRegionCount = std::size_t{1} << 22;
 inline constexpr std::uint64_t kMaxOpenRequestCount = 1 << 16;  // One for each waiting thread.
 
-// A client uploads a large write only while its outstanding writes are charged less than this. The
-// gateway does not check it, because the library of 0.2.0 has no such window.
+// A write to a NIC is uploaded once less than this is outstanding to that NIC, or if it is the only
+// outstanding one with high priority. It bounds the cluster's memory, and is many times a fabric's
+// bandwidth-delay product.
+inline constexpr std::uint64_t kPeerWindowSize = std::uint64_t{16} << 20;
+// From version 3 on, it also waits until less than this is outstanding to all peers.
 inline constexpr std::uint64_t kClientWindowSize = std::uint64_t{4} << 30;
+// Each peer may have this much outstanding although kClientWindowSize is full, so that peers that
+// have stopped do not block the small writes to the others.
+inline constexpr std::uint64_t kReservedPeerSize = std::uint64_t{2} << 20;
+
 // A client sends a batch only while less than this lacks an UploadCredit.
 inline constexpr std::uint64_t kUploadWindowSize = std::uint64_t{4} << 20;
 
 // A write's share of a window: its bytes, and its records at the NIC.
 inline std::uint64_t get_charged_size(std::uint64_t write_size) { return write_size + 256; }
+
+// `total_size` and `peer_size` are the charged sizes of the outstanding writes.
+inline bool fits_client_window(std::uint64_t total_size, std::uint64_t peer_size,
+                               std::uint64_t write_size) {
+  return total_size < kClientWindowSize ||
+         peer_size + get_charged_size(write_size) <= kReservedPeerSize;
+}
 
 // The first message. AttachRequest and AttachReply::error keep their layouts in every version.
 struct AttachRequest {

@@ -63,8 +63,7 @@ void WriteTracker::admit_writes(Peer& peer) {
       return;
     }
     const std::uint64_t charged_size = get_charged_size(write.request.size);
-    if (admitted_size_ >= kClientWindowSize &&
-        peer.admitted_size + charged_size > kReservedPeerSize) {
+    if (!fits_client_window(admitted_size_, peer.admitted_size, write.request.size)) {
       if (!std::exchange(peer.awaits_client_window, true)) {
         waiting_peers_.push_back(&peer);
       }

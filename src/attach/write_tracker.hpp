@@ -14,14 +14,6 @@ namespace spray::attach {
 // the error state of each peer, and the order of the completions. Not thread-safe.
 class WriteTracker {
  public:
-  // A write to a peer is uploaded once less than this is outstanding to that peer at the NIC. It
-  // bounds the cluster's memory, and is many times a fabric's bandwidth-delay product.
-  static constexpr std::uint64_t kPeerWindowSize = std::uint64_t{16} << 20;
-
-  // Each peer may have this much outstanding although kClientWindowSize is full, so that peers that
-  // have stopped do not block the small writes to the others.
-  static constexpr std::uint64_t kReservedPeerSize = std::uint64_t{2} << 20;
-
   // Send completions are appended to `completions`, which must outlive the tracker.
   explicit WriteTracker(std::deque<spray_completion>& completions) : completions_(completions) {}
 

@@ -239,7 +239,7 @@ class Gateway final : public cluster::ClientService {
     for (const nic::ClientCommand& command : batch.commands) {
       validate_peer(client, command);
     }
-    client.writes.add_batch(batch,
+    client.writes.add_batch(batch, client.protocol_version,
                             [this](nic::ClientId peer) -> bool { return closed_flags_[peer]; });
     if (batch.has_successor) {
       upload_holds_.extend_hold(client.nic, cluster::Clock::now());

@@ -126,5 +126,89 @@ TEST(AttachmentTest, EndsOnlyConnectionOfMalformedBatch) {
             SPRAY_WRITE_OK);
 }
 
+// A client that speaks the attach protocol itself. `host_` is client 1, on NIC 0.
+class AttachVersionTest : public testing::TestWithParam<std::uint32_t> {
+ protected:
+  AttachVersionTest() {
+    channel_->send_message(cluster::serialize_values(attach::AttachRequest{.version = GetParam()}));
+    attach::AttachReply reply;
+    cluster::deserialize_values(wait_for_message(), reply);
+    SPRAY_CHECK(reply.error.empty());
+    address_ = reply.address;
+  }
+
+  // The message is empty if the gateway has closed the connection.
+  cluster::Bytes wait_for_message() {
+    std::optional message = messages_.wait_for_value({}, cluster::Clock::now() + kTestTimeout);
+    SPRAY_CHECK(message.has_value());
+    return std::move(message).value_or(cluster::Bytes{});
+  }
+
+  void post_write(nic::ClientId peer, NicId nic, spray_key key) {
+    const nic::ClientCommand command{.kind = nic::ClientCommand::Kind::kPost,
+                                     .payload_size = static_cast<std::uint32_t>(source_.size()),
+                                     .key = key,
+                                     .peer = peer,
+                                     .peer_nic = nic,
+                                     .size = source_.size()};
+    channel_->send_message(cluster::encode_message<attach::ClientMessage>(
+        attach::WriteBatch{0, false, {command}, source_}));
+  }
+
+  const std::vector<std::byte> source_ = generate_bytes(attach::kMaxBatchSize / 2, 1);
+  const ServeProcess cluster_{"", {"--workers=1", "--worker-timeout=3600s"}};
+  Host host_{source_.size(), cluster_.make_options("0")};
+  attach::ClientAddress address_;
+  cluster::Mailbox<cluster::Bytes> messages_;
+  cluster::Network network_{cluster::make_library_credentials("")};
+  const cluster::ChannelPointer channel_ = network_.connect_to(
+      cluster::parse_address(cluster_.get_address(), ""), {1s, 3600s},
+      {[this](cluster::Bytes message) { messages_.push_value(std::move(message)); },
+       [this](cluster::CloseReason, const std::string&) { messages_.push_value({}); }});
+};
+
+TEST_P(AttachVersionTest, CompletesWritesWithOnlyTheMessagesOfItsVersion) {
+  constexpr std::size_t kWriteCount = attach::kUploadWindowSize / attach::kMaxBatchSize * 2;
+  for (std::size_t index = 0; index < kWriteCount; ++index) {
+    post_write(1, 0, host_.region.get_key());
+  }
+  bool has_evidence = false;
+  bool has_credit = false;
+  for (std::size_t completed_count = 0; completed_count < kWriteCount;) {
+    const auto message = cluster::decode_message<attach::GatewayMessage>(wait_for_message());
+    has_evidence |= std::holds_alternative<attach::EvidenceIncrements>(message);
+    has_credit |= std::holds_alternative<attach::UploadCredit>(message);
+    if (const auto* events = std::get_if<attach::NicEvents>(&message)) {
+      for (const nic::ClientCompletion& completion : events->output.completions) {
+        EXPECT_EQ(completion.status, SPRAY_WRITE_OK);
+        ++completed_count;
+      }
+    }
+  }
+
+  EXPECT_TRUE(host_.memory == source_);
+  EXPECT_EQ(has_evidence, GetParam() >= 2);
+  EXPECT_EQ(has_credit, GetParam() >= 3);
+}
+
+// No write completes, because this client confirms none of its own bytes.
+TEST_P(AttachVersionTest, EndsOnlyConnectionThatExceedsPeerWindow) {
+  channel_->send_message(cluster::encode_message<attach::ClientMessage>(attach::RegionRequest{
+      attach::kAttachRequestNumber + 1,
+      {.kind = nic::ClientCommand::Kind::kRegister, .key = 7, .size = source_.size()}}));
+  for (std::uint64_t size = 0; size <= attach::kPeerWindowSize; size += source_.size()) {
+    post_write(address_.client, address_.nic, 7);
+  }
+  while (!wait_for_message().empty()) {
+  }
+
+  EXPECT_EQ(
+      host_.complete_write(make_write(host_.connect_to(host_), host_.region.get_key(), 0, {})),
+      SPRAY_WRITE_OK);
+}
+
+INSTANTIATE_TEST_SUITE_P(EveryVersion, AttachVersionTest,
+                         testing::Range(attach::kMinProtocolVersion, attach::kProtocolVersion + 1));
+
 }  // namespace
 }  // namespace spray::test

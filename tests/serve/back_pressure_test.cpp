@@ -10,7 +10,6 @@
 #include "attach/protocol.hpp"
 #include "cluster/channel/mailbox.hpp"
 #include "cluster/channel/network.hpp"
-#include "serve/outstanding_writes.hpp"
 #include "serve/processes.hpp"
 
 namespace spray::test {
@@ -136,21 +135,6 @@ TEST(BackPressureTest, RollbackDiscardsPayloadsThatWaitAtOwner) {
   EXPECT_EQ(sender.complete_write(make_write(peer, ReceiverProcess::kKey, 0, new_source)),
             SPRAY_WRITE_OK);
   EXPECT_TRUE(std::ranges::equal(receiver.memory.first(new_source.size()), new_source));
-}
-
-// The library of 0.2.0 has no such window.
-TEST(BackPressureTest, AcceptsWritesBeyondClientWindow) {
-  serve::OutstandingWrites writes;
-  const auto is_closed = [](nic::ClientId) { return false; };
-  attach::WriteBatch batch{0, false, {}, cluster::Bytes(std::size_t{16} << 20)};
-  batch.commands.push_back({.kind = nic::ClientCommand::Kind::kPost,
-                            .payload_size = static_cast<std::uint32_t>(batch.payload.size()),
-                            .peer = 1,
-                            .size = batch.payload.size()});
-  for (std::uint64_t size = 0; size < attach::kClientWindowSize; size += batch.payload.size()) {
-    writes.add_batch(batch, is_closed);
-  }
-  EXPECT_NO_THROW(writes.add_batch(batch, is_closed));
 }
 
 TEST(BackPressureTest, EndsOnlyConnectionOfOversizedMessage) {

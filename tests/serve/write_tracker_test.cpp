@@ -52,7 +52,7 @@ class WriteTrackerTest : public testing::Test {
     return statuses;
   }
 
-  std::vector<std::byte> source_{WriteTracker::kPeerWindowSize};
+  std::vector<std::byte> source_{kPeerWindowSize};
   std::vector<std::uint32_t> uploaded_flags_;
   std::deque<spray_completion> completions_;
   WriteTracker tracker_{completions_};
@@ -89,7 +89,7 @@ TEST_F(WriteTrackerTest, GivesNicPriorityOfWriteBehindFullWindow) {
 }
 
 TEST_F(WriteTrackerTest, GivesPeersTurnsAtFullClientWindow) {
-  constexpr nic::ClientId kAdmittedCount = kClientWindowSize / WriteTracker::kPeerWindowSize;
+  constexpr nic::ClientId kAdmittedCount = kClientWindowSize / kPeerWindowSize;
   for (nic::ClientId peer = 1; peer <= kAdmittedCount + 2; ++peer) {
     tracker_.add_peer(peer, peer);
     post_write(peer, source_.size());
