@@ -425,6 +425,22 @@ class FinishedRunTest(ClusterTestCase):
     def test_a_sweep(self) -> None:
         self.check_resume("sweep", "out/run-0")
 
+    def test_the_images_of_another_crashed_run_stay(self) -> None:
+        for command in ("run", "sweep"):
+            arguments = (command, "job.toml", f"--output={command}", "--set=job.steps=1")
+            self.run_spray(*arguments)
+            coordinator = self.start_coordinator(1, "--overwrite", "--set=job.steps=1000000")
+            worker = self.start_worker(0)
+            coordinator.wait_for_log(r"checkpoint \d+ at")
+            coordinator.kill_process()
+            options = (f"--listen={self.address}", "--expect-workers=1", "--worker-timeout=60s")
+
+            coordinator = self.start_spray(*arguments, "--resume", *options)
+
+            self.assertEqual([coordinator.wait_for_exit(), worker.wait_for_exit()], [0, 0])
+            self.assertTrue(any(self.directory.glob("state0/*.leaf")), command)
+            shutil.rmtree(self.directory / "state0")
+
 
 class ReinstallationTest(ClusterTestCase):
     def test_local_workers_start_after_the_program_is_replaced(self) -> None:

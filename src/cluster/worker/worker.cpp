@@ -144,6 +144,7 @@ class Worker {
       throw InputError(message);
     }
     leave_run();
+    run_id_ = 0;  // The next coordinator may end another run, and this one's images must stay.
     if (Clock::now() >= join_deadline_) {
       throw RunError(fmt::format("{}; --join-timeout of {:g} s has passed", message,
                                  Seconds(options_.join_timeout).count()));
