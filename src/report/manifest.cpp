@@ -28,6 +28,7 @@ std::optional<Manifest> read_manifest(const AnchoredPath& path) {
     const auto document = nlohmann::json::parse(text);
     document.at("files").get_to(manifest.names);
     manifest.is_sweep_run = document.value("is_sweep_run", false);
+    manifest.deferred_names = document.value("deferred", manifest.deferred_names);
   } catch (const nlohmann::json::exception&) {
     return std::nullopt;
   }
@@ -44,6 +45,9 @@ void write_manifest(const AnchoredPath& path, const Manifest& manifest) {
   nlohmann::json document{{"files", names}};
   if (manifest.is_sweep_run) {
     document["is_sweep_run"] = true;
+  }
+  if (!manifest.deferred_names.empty()) {
+    document["deferred"] = manifest.deferred_names;
   }
   if (const std::string text = document.dump() + '\n'; text != read_regular_file(path)) {
     replace_file(path, text);

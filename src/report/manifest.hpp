@@ -16,6 +16,8 @@ namespace spray::report {
 struct Manifest {
   std::vector<std::string> names;
   bool is_sweep_run = false;  // Of a run's manifest.
+  // Of a sweep's: a run of each combination that a resume starts after the others.
+  std::vector<std::string> deferred_names{};
 };
 
 // Returns nothing if the file is missing, as in a directory of 0.1.0 or 0.2.0, or is damaged.

@@ -293,7 +293,10 @@ bool Scheduler::record_worker_loss(RunIndex run) {
       std::ranges::any_of(groups_, [&](const auto& entry) { return is_at_risk(entry.first); })) {
     group.is_stopping = true;
     deferred_points_.insert(point_index);
+  } else if (!group.is_stopping) {
+    next_deferred_points_.clear();  // They may have been deferred for another cause.
   }
+  next_deferred_points_.insert(point_index);
   return group.is_stopping;
 }
 

@@ -43,6 +43,11 @@ class Scheduler {
   // The runs of its combination start once the others have ended, which they would put at risk.
   [[nodiscard]] bool record_worker_loss(RunIndex run);
 
+  // The points that a resumed sweep should defer, should this one lose all its workers.
+  [[nodiscard]] const std::set<std::size_t>& get_next_deferred_points() const {
+    return next_deferred_points_;
+  }
+
   // The run needs no workers any more. Returns the workers that it had.
   WorkerPool::Workers release_run(RunIndex run);
 
@@ -97,7 +102,8 @@ class Scheduler {
   SchedulerPolicy policy_;
   std::set<QueueKey> queue_;
   std::map<RunIndex, Group> groups_;
-  std::set<std::size_t> deferred_points_;
+  std::set<std::size_t> deferred_points_ = sweep_.deferred_points;
+  std::set<std::size_t> next_deferred_points_ = deferred_points_;
   std::map<RunIndex, std::uint64_t> insufficient_sizes_;  // Memory that could not hold a run.
   std::vector<WorkerId> leased_ids_;                      // By the current call of assign_workers.
 };

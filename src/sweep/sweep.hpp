@@ -42,6 +42,7 @@ struct Sweep {
   std::vector<SweepRun> runs;  // Ordered by point, then by seed.
   // Thread-safe. Throws InputError.
   std::function<Scenario(const SweepRun&)> load_scenario;
+  std::set<std::size_t> deferred_points{};      // By an earlier coordinator: see Scheduler.
   std::set<std::filesystem::path> input_paths;  // The scenario file and every list file.
 
   [[nodiscard]] std::span<const SweepRun> get_point_runs(std::size_t point_index) const {

@@ -23,6 +23,8 @@ using cluster::StartDecision;
 
 constexpr Milliseconds kTickInterval{20};
 
+constexpr Milliseconds kWorkerRestartInterval{250};
+
 // A run polls for its workers, which it gets once the tick's other runs have started.
 constexpr int kMaxStartsPerTick = 16;
 
@@ -145,6 +147,11 @@ class SweepCoordinator {
     if (stop_reason_ || count_remaining_runs() == 0) {
       return;
     }
+    // The kernel kills the workers of a run that exhausts the memory, and the other runs may fit.
+    if (Clock::now() >= next_restart_time_) {
+      local_workers_.restart_killed_workers();
+      next_restart_time_ = Clock::now() + kWorkerRestartInterval;
+    }
     for (auto& [index, entry] : runs_) {
       poll_run(index, entry);
     }
@@ -154,6 +161,7 @@ class SweepCoordinator {
       assign_workers();
     }
     active_run_count_ = runs_.size();
+    directory_.save_deferred_points(scheduler_.get_next_deferred_points());
     write_tables_if_due();
     options_.handle_progress(sweep_.runs.size() - count_remaining_runs());
   }
@@ -200,9 +208,10 @@ class SweepCoordinator {
   void start_first_runs() {
     const std::size_t worker_count = pool_.get_worker_count();
     const std::size_t running_count = local_workers_.count_running_workers();
-    const bool is_complete = worker_count >= (options_.cluster.is_self_contained()
-                                                  ? running_count
-                                                  : options_.cluster.expected_worker_count);
+    const bool is_complete =
+        worker_count >= (options_.cluster.is_self_contained()
+                             ? running_count + local_workers_.get_killed_count()
+                             : options_.cluster.expected_worker_count);
     const StartDecision decision = start_policy_.advance_time(kTickInterval, is_complete);
     if (decision == StartDecision::kWait) {
       return;
@@ -480,6 +489,7 @@ class SweepCoordinator {
 
   Clock::time_point next_tick_time_;
   Clock::time_point next_table_time_;
+  Clock::time_point next_restart_time_;
   std::optional<Clock::time_point> first_start_time_;
   std::size_t released_count_ = 0;  // Of `runs_`: those that only have their output left.
   std::size_t max_output_backlog_ = kMinOutputBacklog;

@@ -162,6 +162,13 @@ void SweepDirectory::read_runs() {
       run.result = read_run_result(path);
     }
   }
+  const auto manifest = report::read_manifest(path_ / kManifestName).value_or(report::Manifest{});
+  for (const std::string& name : manifest.deferred_names) {
+    if (const auto index = parse_run_name(name); index && *index < sweep_.runs.size()) {
+      deferred_points_.insert(sweep_.runs[*index].point_index);
+    }
+  }
+  sweep_.deferred_points = deferred_points_;
 }
 
 void SweepDirectory::check_unfinished_runs() const {
@@ -191,6 +198,24 @@ std::uint64_t SweepDirectory::measure_available_size() const {
   return size;
 }
 
+report::Manifest SweepDirectory::make_manifest() const {
+  report::Manifest manifest{{kTableName, kPageName}};
+  for (const SweepRun& run : sweep_.runs) {
+    manifest.names.push_back(run.name);
+  }
+  for (const std::size_t point_index : deferred_points_) {
+    manifest.deferred_names.push_back(sweep_.get_point_runs(point_index).front().name);
+  }
+  return manifest;
+}
+
+void SweepDirectory::save_deferred_points(const std::set<std::size_t>& point_indices) {
+  if (point_indices != deferred_points_) {
+    deferred_points_ = point_indices;
+    report::write_manifest(path_ / kManifestName, make_manifest());
+  }
+}
+
 void SweepDirectory::start_sweep(bool uses_workers) {
   try {
     const bool has_run = cluster::contains_run(path_);
@@ -203,10 +228,7 @@ void SweepDirectory::start_sweep(bool uses_workers) {
     if (uses_workers && !has_attempt && has_entry(cluster::get_cluster_directory(path_))) {
       throw_foreign_entry_error(cluster::get_cluster_directory(path_));
     }
-    report::Manifest manifest{{kTableName, kPageName}};
-    for (const SweepRun& run : sweep_.runs) {
-      manifest.names.push_back(run.name);
-    }
+    const report::Manifest manifest = make_manifest();
     report::Manifest combined_manifest = manifest;
     std::ranges::copy(replaced_runs_, std::back_inserter(combined_manifest.names));
     report::write_manifest(path_ / kManifestName, combined_manifest);

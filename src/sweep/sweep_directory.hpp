@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "cluster/coordinator/run_directory.hpp"
+#include "report/manifest.hpp"
 #include "report/output_directory.hpp"
 #include "sweep/sweep.hpp"
 
@@ -32,10 +33,14 @@ class SweepDirectory {
   // the status and the images of an earlier attempt with workers. Throws InputError.
   void start_sweep(bool uses_workers);
 
+  // For the Sweep::deferred_points of a resume. Requires start_sweep.
+  void save_deferred_points(const std::set<std::size_t>& point_indices);
+
   // Replaces sweep.csv and sweep.html.
   void write_tables() const;
 
  private:
+  [[nodiscard]] report::Manifest make_manifest() const;
   void check_tables() const;
   void check_replacement(bool overwrites);
   void read_runs();
@@ -45,6 +50,7 @@ class SweepDirectory {
   AnchoredPath path_;
   std::set<std::string> earlier_names_;  // The existing tables and runs of an earlier sweep.
   std::vector<std::string> replaced_runs_;
+  std::set<std::size_t> deferred_points_;  // Those of the manifest.
 };
 
 }  // namespace spray::sweep

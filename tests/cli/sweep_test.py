@@ -126,21 +126,47 @@ class SetupLossTest(SweepTestCase):
         self.assertIn("run-0: queued again", coordinator.log)
 
 
-class KnownIssueKilledWorkersTest(SweepTestCase):
-    def setUp(self) -> None:
-        """Kills the only worker, as the kernel does if run-0 exhausts the memory."""
-        super().setUp()
-        options = ("--workers=1", "--set=job.steps=1000000,1", "--set=output.writes=false")
-        self.coordinator = self.start_spray("sweep", "job.toml", "--output=out", *options)
-        self.coordinator.wait_for_log("run-0: epoch 1 starts")
-        process_id = self.coordinator.process.pid
+class KilledWorkersTest(SweepTestCase):
+    """Kills the only worker, as the kernel does if run-0 exhausts the memory."""
+
+    sweep_options = ("--set=job.steps=1000000,1", "--set=output.writes=false")
+
+    def start_local_sweep(self, *options: str) -> SprayProcess:
+        return self.start_spray("sweep", "job.toml", "--output=out", "--workers=1", *options)
+
+    def kill_local_worker(self, coordinator: SprayProcess) -> None:
+        coordinator.wait_for_log(r"run-0: epoch \d+ starts")
+        process_id = coordinator.process.pid
         children = Path(f"/proc/{process_id}/task/{process_id}/children").read_text()
         os.kill(int(children), signal.SIGKILL)
-        self.coordinator.wait_for_log("run-0: queued again")
 
-    @unittest.expectedFailure
     def test_the_other_combination_finishes(self) -> None:
-        self.coordinator.wait_for_log("run-1: finished")
+        coordinator = self.start_local_sweep(*self.sweep_options)
+
+        self.kill_local_worker(coordinator)
+
+        coordinator.wait_for_log("run-0: queued again")
+        coordinator.wait_for_log("run-1: finished")
+
+    def test_a_run_continues_on_the_restarted_worker(self) -> None:
+        coordinator = self.start_local_sweep(*ENDLESS_SWEEP)
+
+        for _ in range(4):
+            self.kill_local_worker(coordinator)
+
+        coordinator.wait_for_log("run-0: epoch 5 starts")
+
+    def test_a_resume_starts_the_deferred_combination_last(self) -> None:
+        coordinator = self.start_sweep(1, "--worker-timeout=1s")
+        worker = self.start_worker(0)
+        coordinator.wait_for_log("run-0: epoch 1 starts")
+        worker.kill_process()
+        self.assertEqual(coordinator.wait_for_exit(), 3)
+
+        coordinator = self.start_sweep(1, "--resume")
+        self.start_worker(0)
+
+        self.assertEqual(coordinator.wait_for_log(r"(run-\d): epoch 1 starts")[1], "run-1")
 
 
 class SlowSweepFailureTest(SweepTestCase):

@@ -245,6 +245,19 @@ TEST_F(SchedulerTest, ARunThatKeepsLosingWorkersWaitsForTheOtherCombinations) {
   EXPECT_FALSE(lose_worker());
 }
 
+TEST_F(SchedulerTest, AResumeDefersOnlyTheLastOfAllCombinationsThatLostWorkers) {
+  queue_runs({kSmallShape, kSmallShape}, 1);
+  for (const RunIndex run : {0, 1}) {
+    add_worker(run);
+    ASSERT_THAT(assign_workers(), ElementsAre(run));
+    pool_.remove_worker(run);
+    EXPECT_EQ(scheduler_->record_worker_loss(run), run == 0);
+    EXPECT_THAT(scheduler_->get_next_deferred_points(), ElementsAre(run));
+    scheduler_->release_run(run);
+    scheduler_->requeue_run(run);
+  }
+}
+
 TEST_F(SchedulerTest, AWorkerThatKeepsRestartingWithAnEmptyStateDirectoryGetsNoRun) {
   queue_runs({kSmallShape}, 4);
   add_worker(10, {}, 2.0);

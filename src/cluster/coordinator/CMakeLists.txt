@@ -1,1 +1,1 @@
-spray_add_library(coordinator spray_report spray_worker)
+spray_add_library(coordinator spray_report spray_socket spray_worker)

@@ -3,10 +3,12 @@
 #include <sys/types.h>
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/anchored_path.hpp"
+#include "cluster/system/process.hpp"
 
 namespace spray::cluster {
 
@@ -25,11 +27,21 @@ class LocalWorkers {
 
   // Also reaps the children that have exited.
   std::size_t count_running_workers();
+  // The reaped ones that a signal has ended, and that are not restarted yet.
+  [[nodiscard]] std::size_t get_killed_count() const { return killed_count_; }
+
+  // Call on the main thread. Throws std::system_error.
+  void restart_killed_workers();
 
   void stop_workers();
 
  private:
+  void start_worker();
+
+  std::optional<ProgramCall> call_;
+  AnchoredPath working_directory_;
   std::vector<pid_t> process_ids_;
+  std::size_t killed_count_ = 0;
 };
 
 }  // namespace spray::cluster
