@@ -68,6 +68,31 @@ TEST_F(NetworkLimitsTest, ClosesChannelOfOversizedFirstMessage) {
   EXPECT_TRUE(replies_.is_empty());
 }
 
+TEST_F(NetworkLimitsTest, ClosesOnlyChannelWhoseMessageExceedsFreeMemory) {
+  constexpr std::size_t kFreeSize = std::size_t{48} << 20;
+  Network server(make_credentials(""), [](std::uint64_t size) { return size <= kFreeSize; });
+  const Address address =
+      server.listen_at(any_address_, [this](const ChannelPointer& channel, const Bytes&) {
+        channel->set_handlers({[channel](const Bytes&) { channel->send_message(Bytes(1)); },
+                               [this](CloseReason reason, const std::string&) {
+                                 server_reasons_.push_value(reason);
+                               }});
+      });
+  const ChannelPointer other_channel = send_first_message(address, Bytes(1));
+
+  send_first_message(address, Bytes(1))->send_message(Bytes(2 * kFreeSize));
+
+  ASSERT_EQ(wait_for_value(server_reasons_), CloseReason::kOutOfMemory);
+  other_channel->send_message(Bytes(kFreeSize));
+  EXPECT_EQ(wait_for_value(replies_), Bytes(1));
+  EXPECT_TRUE(server_reasons_.is_empty());
+}
+
+TEST(FreeMemoryTest, IsThatOfTheMachine) {
+  EXPECT_TRUE(has_free_memory(std::uint64_t{1} << 20));
+  EXPECT_FALSE(has_free_memory(std::uint64_t{1} << 60));
+}
+
 TEST_F(NetworkLimitsTest, RefusesUnexpectedMessageBeforeItsEnd) {
   Mailbox<std::string> descriptions;
   const Address address =

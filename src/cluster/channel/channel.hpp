@@ -34,6 +34,9 @@ struct Liveness {
   Milliseconds timeout{20'000};
 };
 
+// Returns whether this process can allocate and touch `size` more bytes.
+using MemoryCheck = bool (*)(std::uint64_t size);
+
 // The functions run on the network thread, and none runs once the channel is closed.
 struct ChannelHandlers {
   // A RunError from it closes the channel. See Network for other exceptions.
@@ -43,7 +46,8 @@ struct ChannelHandlers {
   // The socket has taken every queued message.
   std::function<void()> handle_drain{};
 
-  // A longer message closes the channel, at the latest a frame after this size.
+  // A longer message closes the channel, at the latest a frame after this size. So does one that
+  // this process lacks the memory to decode.
   std::size_t max_message_size = SIZE_MAX;
   // The channel reads nothing while its own messages queue beyond this size, so a peer that only
   // sends is lost as silent. At most one end may set it.

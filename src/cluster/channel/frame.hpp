@@ -45,6 +45,8 @@ class FrameDecoder {
 
   // Of the complete frames of a message that continues.
   [[nodiscard]] std::size_t get_partial_message_size() const { return partial_message_.size(); }
+  // Frees its memory. The decoder must not be used afterwards.
+  void drop_partial_message() { partial_message_ = Bytes(); }
 
  private:
   // Returns the bytes after the last complete frame.

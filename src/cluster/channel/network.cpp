@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <malloc.h>
 #include <pthread.h>
 #include <sys/resource.h>
 
@@ -11,6 +12,7 @@
 #include <mutex>
 #include <thread>
 
+#include "base/machine.hpp"
 #include "cluster/channel/handshake_limiter.hpp"
 #include "cluster/channel/log.hpp"
 #include "cluster/channel/tcp_channel.hpp"
@@ -32,14 +34,15 @@ void raise_descriptor_limit() {
 // Creates channels and can close them all, which frees the handlers that refer to their channel.
 class ChannelRegistry {
  public:
-  ChannelRegistry(asio::io_context& context, const Credentials& credentials)
-      : context_(context), credentials_(credentials) {}
+  ChannelRegistry(asio::io_context& context, const Credentials& credentials,
+                  MemoryCheck can_allocate)
+      : context_(context), credentials_(credentials), can_allocate_(can_allocate) {}
 
   [[nodiscard]] const Credentials& get_credentials() const { return credentials_; }
 
   std::shared_ptr<TcpChannel> create_channel(const Liveness& liveness, ChannelHandlers handlers) {
-    auto channel =
-        std::make_shared<TcpChannel>(context_, credentials_, liveness, std::move(handlers));
+    auto channel = std::make_shared<TcpChannel>(context_, credentials_, can_allocate_, liveness,
+                                                std::move(handlers));
     const std::lock_guard lock(mutex_);
     std::erase_if(channels_, [](const auto& entry) { return entry.expired(); });
     channels_.push_back(channel);
@@ -73,6 +76,7 @@ class ChannelRegistry {
  private:
   asio::io_context& context_;
   Credentials credentials_;
+  MemoryCheck can_allocate_;
   std::mutex mutex_;
   std::vector<std::weak_ptr<TcpChannel>> channels_;
 };
@@ -151,8 +155,15 @@ std::string get_wildcard_host() {
   return error ? "0.0.0.0" : "::";
 }
 
+bool has_free_memory(std::uint64_t size) {
+  const std::uint64_t available_size = get_available_memory_size(/*counts_swap=*/true);
+  // The heap's free blocks count as used, and take long to sum.
+  return size <= available_size || size - available_size <= mallinfo2().fordblks;
+}
+
 struct Network::State {
-  explicit State(const Credentials& credentials) : channels(context, credentials) {}
+  State(const Credentials& credentials, MemoryCheck can_allocate)
+      : channels(context, credentials, can_allocate) {}
 
   asio::io_context context{1};
   ChannelRegistry channels;
@@ -160,7 +171,8 @@ struct Network::State {
   std::thread thread;
 };
 
-Network::Network(const Credentials& credentials) : state_(std::make_unique<State>(credentials)) {
+Network::Network(const Credentials& credentials, MemoryCheck can_allocate)
+    : state_(std::make_unique<State>(credentials, can_allocate)) {
   state_->thread = std::thread([this] {
     while (!state_->context.stopped()) {
       try {

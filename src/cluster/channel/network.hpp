@@ -12,6 +12,9 @@ namespace spray::cluster {
 // The host at which a listener accepts every connection: "::", or "0.0.0.0" without IPv6.
 std::string get_wildcard_host();
 
+// The kernel grants an allocation that it cannot back, and later kills the process.
+bool has_free_memory(std::uint64_t size);
+
 // A process's sockets and the one thread that serves them, so that keepalives and relayed packets
 // flow while the other threads compute. Every method may be called on any thread.
 //
@@ -26,7 +29,7 @@ class Network {
   // Far above any request to a coordinator.
   static constexpr std::size_t kMaxRequestSize = std::size_t{64} << 20;
 
-  explicit Network(const Credentials& credentials);
+  explicit Network(const Credentials& credentials, MemoryCheck can_allocate = has_free_memory);
   Network(const Network&) = delete;
   Network& operator=(const Network&) = delete;
   ~Network();

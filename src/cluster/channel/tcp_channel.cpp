@@ -22,6 +22,7 @@ using asio::ip::tcp;
 constexpr std::size_t kMinReadSize = 4096;
 constexpr std::size_t kMaxReadSize = std::size_t{256} * 1024;
 constexpr std::size_t kQueuedMessageOverhead = 256;
+constexpr std::size_t kMemoryCheckInterval = std::size_t{32} << 20;  // Of a message's bytes.
 constexpr Milliseconds kReadRetryInterval{2};
 
 template <typename Value>
@@ -32,12 +33,13 @@ auto get_buffer(Value& value) {
 }  // namespace
 
 TcpChannel::TcpChannel(asio::io_context& context, const Credentials& credentials,
-                       const Liveness& liveness, ChannelHandlers handlers)
+                       MemoryCheck can_allocate, const Liveness& liveness, ChannelHandlers handlers)
     : context_(context),
       socket_(context),
       timer_(context),
       read_timer_(context),
       credentials_(credentials),
+      can_allocate_(can_allocate),
       liveness_(liveness),
       handlers_(std::make_shared<const ChannelHandlers>(std::move(handlers))) {}
 
@@ -228,6 +230,7 @@ void TcpChannel::read_frames() {
 }
 
 void TcpChannel::deliver_messages(ByteSpan input) {
+  const std::size_t earlier_size = decoder_->get_partial_message_size();
   std::vector<Bytes> messages;
   try {
     messages = decoder_->decode_messages(input);
@@ -248,6 +251,13 @@ void TcpChannel::deliver_messages(ByteSpan input) {
     }
   } catch (const RunError& error) {
     close_with_exception(error);
+  }
+  // Results and images have no fixed limit. Both growing and decoding a message copy it.
+  if (const std::size_t size = decoder_->get_partial_message_size();
+      !is_closed_ && size / kMemoryCheckInterval > earlier_size / kMemoryCheckInterval &&
+      !can_allocate_(size)) {
+    close_with_error(CloseReason::kOutOfMemory,
+                     fmt::format("a message of more than {} bytes exceeds the free memory", size));
   }
 }
 
@@ -341,6 +351,9 @@ void TcpChannel::close_socket() {
   read_timer_.cancel();
   queued_messages_.clear();
   handlers_.reset();
+  if (decoder_) {
+    decoder_->drop_partial_message();
+  }
 }
 
 void TcpChannel::close_with_exception(const std::exception& error) {

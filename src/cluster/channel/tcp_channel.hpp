@@ -16,8 +16,8 @@ namespace spray::cluster {
 // Stays alive until it is closed, whoever else holds it.
 class TcpChannel final : public Channel, public std::enable_shared_from_this<TcpChannel> {
  public:
-  TcpChannel(asio::io_context& context, const Credentials& credentials, const Liveness& liveness,
-             ChannelHandlers handlers);
+  TcpChannel(asio::io_context& context, const Credentials& credentials, MemoryCheck can_allocate,
+             const Liveness& liveness, ChannelHandlers handlers);
 
   // Call one of these, once, on the network thread.
   void start_connecting(const Address& address);
@@ -61,6 +61,7 @@ class TcpChannel final : public Channel, public std::enable_shared_from_this<Tcp
   asio::steady_timer timer_;
   asio::steady_timer read_timer_;  // Runs while the handlers' limits forbid reading.
   Credentials credentials_;
+  MemoryCheck can_allocate_;
   Liveness liveness_;
   std::shared_ptr<const ChannelHandlers> handlers_;
   std::string remote_host_;
