@@ -12,8 +12,9 @@ namespace spray::sweep {
 
 // The figures of a run that finished. Times are whole nanoseconds.
 struct RunResult {
-  Picoseconds slowest_time{0};  // Of the slowest step, as is `ideal_time`.
-  Picoseconds ideal_time{0};
+  // Both are of the slowest step. Nothing and kNever stand for null in summary.json.
+  std::optional<Picoseconds> slowest_time;
+  Picoseconds ideal_time = kNever;
   Picoseconds p99_step_time = kNever;
   std::optional<double> slowdown;         // The largest of any step; nothing if a write failed.
   std::vector<Picoseconds> step_times;    // The slowest write of each step that had one.

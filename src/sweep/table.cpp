@@ -33,25 +33,29 @@ std::string format_csv_figures(const RunResult& result) {
   const auto format_nanoseconds = [](Picoseconds time) {
     return time == kNever ? "" : std::to_string(time / std::chrono::nanoseconds{1});
   };
-  return fmt::format("{},{},{},{},{},{},{},{},{},{},{},{},{}",
-                     result.failed_write_count == 0 ? "ok" : "writes_failed",
-                     format_nanoseconds(result.slowest_time), format_nanoseconds(result.ideal_time),
-                     format_nanoseconds(result.p99_step_time),
-                     result.slowdown ? fmt::format("{:.6f}", *result.slowdown) : "",
-                     result.failed_write_count, result.data_packet_count,
-                     result.retransmitted_packet_count, result.trimmed_packet_count,
-                     result.lost_packet_count, result.timeout_count, result.digest, result.version);
+  return fmt::format(
+      "{},{},{},{},{},{},{},{},{},{},{},{},{}",
+      result.failed_write_count == 0 ? "ok" : "writes_failed",
+      format_nanoseconds(result.slowest_time.value_or(kNever)),
+      format_nanoseconds(result.ideal_time), format_nanoseconds(result.p99_step_time),
+      result.slowdown ? fmt::format("{:.6f}", *result.slowdown) : "", result.failed_write_count,
+      result.data_packet_count, result.retransmitted_packet_count, result.trimmed_packet_count,
+      result.lost_packet_count, result.timeout_count, result.digest, result.version);
 }
 
 Row summarize_runs(std::span<const SweepRun> runs) {
   std::vector<Picoseconds> slowest_times;
+  std::size_t finished_count = 0;
   std::optional<double> max_slowdown;
   std::uint64_t failed_write_count = 0;
   std::uint64_t max_lost_count = 0;
   double max_retransmitted_share = 0.0;
   for (const SweepRun& run : runs) {
     if (const std::optional<RunResult>& result = run.result) {
-      slowest_times.push_back(result->slowest_time);
+      ++finished_count;
+      if (result->slowest_time) {
+        slowest_times.push_back(*result->slowest_time);
+      }
       max_slowdown = std::max(max_slowdown, result->slowdown);
       failed_write_count += result->failed_write_count;
       max_lost_count = std::max(max_lost_count, result->lost_packet_count);
@@ -61,14 +65,16 @@ Row summarize_runs(std::span<const SweepRun> runs) {
                        static_cast<double>(std::max<std::uint64_t>(result->data_packet_count, 1)));
     }
   }
-  if (slowest_times.empty()) {
+  if (finished_count == 0) {
     return {fmt::format("0 of {}", runs.size())};
   }
   // The median is by nearest rank, as are the percentiles of the page and of summary.json.
   std::sort(slowest_times.begin(), slowest_times.end());
-  return {fmt::format("{} of {}", slowest_times.size(), runs.size()),
-          report::format_time(slowest_times[(slowest_times.size() - 1) / 2]),
-          report::format_time(slowest_times.back()),
+  return {fmt::format("{} of {}", finished_count, runs.size()),
+          slowest_times.empty()
+              ? "-"
+              : report::format_time(slowest_times[(slowest_times.size() - 1) / 2]),
+          slowest_times.empty() ? "-" : report::format_time(slowest_times.back()),
           failed_write_count == 0 && max_slowdown ? fmt::format("{:.3f}", *max_slowdown) : "-",
           fmt::format("{:.2f}%", 100 * max_retransmitted_share),
           report::format_count(max_lost_count),

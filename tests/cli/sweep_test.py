@@ -60,6 +60,19 @@ class LocalWorkerSweepTest(SweepTestCase):
             self.assert_equals_sweep_in_one_process()
         self.assertIn("no run with --workers", self.run_spray("status", "out", expected_status=3))
 
+    def test_a_time_that_is_null_in_the_summary_is_empty_in_the_table(self) -> None:
+        self.write_file("list.csv", "src,dst,bytes,start_ns\n0,9,4096,0\n")
+        traffic = '[[traffic]]\npattern = "list"\nfile = "list.csv"\n'
+        crash = '[[fault]]\ntarget = "host"\nkind = "crash"\nhost = 0\n'
+        self.sweep_options = ("--overwrite",)
+        for text, status, expected_times in [(traffic + crash, 1, ["0", ""]), ("", 0, ["", ""])]:
+            self.write_file("job.toml", SMALL_FABRIC + text)
+
+            self.run_sweep(expected_status=status)
+
+            row = self.read_rows("out/sweep.csv")[0]
+            self.assertEqual([row["slowest_ns"], row["ideal_ns"]], expected_times)
+
     def test_resume_refuses_another_sweep(self) -> None:
         self.assertIn("holds no sweep", self.run_sweep("--resume", expected_status=2))
         self.run_sweep("--workers=1")
