@@ -38,7 +38,7 @@ std::vector<std::string> infer_run_names(const AnchoredPath& directory) {
 }
 
 // The existing tables and run directories in `directory` that a sweep wrote.
-std::set<std::string> find_sweep_entries(const AnchoredPath& directory) {
+std::set<std::string> find_sweep_entries(const AnchoredPath& directory, bool resumes) {
   std::set<std::string> names;
   if (report::has_sweep_table(directory)) {
     names.insert(kTableName);
@@ -46,7 +46,10 @@ std::set<std::string> find_sweep_entries(const AnchoredPath& directory) {
   if (report::has_signature(directory / kPageName, "<title>spray sweep</title>")) {
     names.insert(kPageName);
   }
-  if (names.empty()) {  // `rm -r DIR/*` leaves the manifest, which then describes nothing.
+  // `rm -r DIR/*` leaves the manifest, which then describes nothing. A resume also finds the runs
+  // of tables that were moved away: it checks their scenarios, and removes no finished run.
+  const bool has_tables = !names.empty();
+  if (!has_tables && !resumes) {
     return names;
   }
   const auto manifest = report::read_manifest(directory / kManifestName);
@@ -58,7 +61,7 @@ std::set<std::string> find_sweep_entries(const AnchoredPath& directory) {
     }
     // A separate run can have taken a listed name. A run of 0.1.0 or 0.2.0 does not say.
     if (const auto run = report::read_manifest(path / report::kRunManifestName);
-        !run || run->is_sweep_run) {
+        run ? run->is_sweep_run : has_tables) {
       names.insert(name);
     }
   }
@@ -66,11 +69,17 @@ std::set<std::string> find_sweep_entries(const AnchoredPath& directory) {
 }
 
 AnchoredPath require_sweep(const AnchoredPath& directory) {
-  if (std::error_code error; !fs::exists(directory.get_path() / kTableName, error)) {
-    throw InputError(fmt::format("cannot resume in output directory {}: it holds no sweep",
-                                 directory.to_string()));
+  std::string problem = "it holds no sweep";
+  try {
+    if (has_entry(directory / kTableName) ||
+        !find_sweep_entries(directory, /*resumes=*/true).empty()) {
+      return directory;
+    }
+  } catch (const std::system_error& error) {
+    problem = error.what();
   }
-  return directory;
+  throw InputError(
+      fmt::format("cannot resume in output directory {}: {}", directory.to_string(), problem));
 }
 
 [[noreturn]] void throw_foreign_entry_error(const AnchoredPath& path) {
@@ -90,7 +99,7 @@ SweepDirectory::SweepDirectory(Sweep& sweep, const AnchoredPath& path, cluster::
       path_(report::lock_output_directory(mode == cluster::OpenMode::kResume ? require_sweep(path)
                                                                              : path)) {
   try {
-    earlier_names_ = find_sweep_entries(path_);
+    earlier_names_ = find_sweep_entries(path_, mode == cluster::OpenMode::kResume);
     check_tables();
     if (mode == cluster::OpenMode::kResume) {
       read_runs();

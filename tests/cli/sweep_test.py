@@ -73,6 +73,18 @@ class LocalWorkerSweepTest(SweepTestCase):
             row = self.read_rows("out/sweep.csv")[0]
             self.assertEqual([row["slowest_ns"], row["ideal_ns"]], expected_times)
 
+    def test_resume_rebuilds_missing_tables(self) -> None:
+        self.run_sweep()
+        expected_summaries = self.read_finished_summaries()
+        for names in (["sweep.csv"], ["sweep.csv", "sweep.html"]):
+            for name in names:
+                (self.directory / "out" / name).unlink()
+
+            self.run_sweep("--resume")
+
+            self.assertEqual(self.read_finished_summaries(), expected_summaries)
+            self.assert_equals_sweep_in_one_process()
+
     def test_resume_refuses_another_sweep(self) -> None:
         self.assertIn("holds no sweep", self.run_sweep("--resume", expected_status=2))
         self.run_sweep("--workers=1")
