@@ -35,6 +35,14 @@ std::vector<std::string> list_result_names(bool has_write_rows) {
   return names;
 }
 
+// As the run wrote it, if an editor or a checkout has added carriage returns or a byte-order mark.
+std::string read_saved_scenario(const AnchoredPath& directory) {
+  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+  std::string text = read_regular_file(directory / kResolvedScenarioName);
+  std::erase(text, '\r');
+  return text.starts_with(kByteOrderMark) ? text.substr(kByteOrderMark.size()) : text;
+}
+
 // For a directory without a manifest. The heading of scenario.toml alone proves no run: users copy
 // that file to start a scenario of their own.
 std::vector<std::string> infer_output_names(const AnchoredPath& directory, bool is_sweep_run) {
@@ -44,7 +52,7 @@ std::vector<std::string> infer_output_names(const AnchoredPath& directory, bool 
       !has_entry(directory / kControlDirectoryName)) {
     return {};
   }
-  const std::string text = read_regular_file(directory / kResolvedScenarioName);
+  const std::string text = read_saved_scenario(directory);
   std::vector<std::string> names = list_saved_scenario_files(text);
   if (!names.empty()) {
     std::ranges::move(list_result_names(text.find("\nwrites = false\n") == std::string::npos),
@@ -82,8 +90,7 @@ std::uint64_t compute_scenario_checksum(const Scenario& scenario) {
 
 std::uint64_t compute_saved_scenario_checksum(const AnchoredPath& directory) {
   std::string text;
-  for (const std::string& name :
-       list_saved_scenario_files(read_regular_file(directory / kResolvedScenarioName))) {
+  for (const std::string& name : list_saved_scenario_files(read_saved_scenario(directory))) {
     text += read_regular_file(directory / name);
   }
   return XXH3_64bits(text.data(), text.size());

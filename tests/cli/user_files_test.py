@@ -24,6 +24,25 @@ class UserFilesTestCase(CliTestCase):
 
 
 class RunUserFilesTest(UserFilesTestCase):
+    def test_converted_files_without_a_manifest_are_the_runs(self) -> None:
+        self.write_file("job.toml", LIST_SCENARIO.format("list.csv"))
+        self.write_file("list.csv", WRITE_LIST)
+        for arguments, prefix in [(RUN, b""), (RUN, b"\xef\xbb\xbf"), (SWEEP, b"")]:
+            self.run_spray(*arguments)
+            for path in list(self.directory.glob("out/**/*.*")):
+                if path.name.startswith("."):
+                    path.unlink()
+                else:
+                    path.write_bytes(prefix + path.read_bytes().replace(b"\n", b"\r\n"))
+            expected_summaries = {p: p.read_bytes() for p in self.directory.rglob("summary.json")}
+
+            self.run_spray(*arguments, "--resume")
+
+            for path, expected_summary in expected_summaries.items():
+                self.assertEqual(path.read_bytes(), expected_summary)
+            self.run_spray(*arguments, "--overwrite")
+            shutil.rmtree(self.directory / "out")
+
     def test_a_printed_or_copied_scenario_does_not_make_a_directory_a_runs(self) -> None:
         self.compute_digest("job.toml")
         printed_text = self.run_spray("check", "job.toml", "--print-scenario")
