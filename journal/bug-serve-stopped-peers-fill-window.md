@@ -5,10 +5,18 @@
 **Cause.** All peers share the client's window of 4 GiB. A write to a stopped peer keeps its share for up to `--worker-timeout`, and one to a dead peer
 for `transport.timeout`.
 
-**Fix, in part.** Each peer may have 2 MiB outstanding although the window is full.
+**Fix.** Each peer may have 2 MiB outstanding although the window is full. A larger write then goes in parts of 1 MiB, one at a time, until its rest fits.
 
-**Still open.** A larger write waits until a peer continues or fails. A write is uploaded whole, and the workers hold its bytes for the stopped peer.
-Admitting one write of any size for each peer would let 1 GiB to each of 100 peers take 100 GiB there. A full fix needs a NIC that fetches source bytes as it sends.
+- Parts are taken from the end, so the first one checks the bounds, and a rejected write changes no byte.
+- Only the last part has the immediate. Its command counts the earlier parts, and the sender's NIC reports the whole size with the connection's incarnation.
+  The gateway gives that size to the next delivery of that incarnation, so a receiver of any release sees one write. A failed last part ends its incarnation.
+- The queue of peers that waited for the window is gone, since every peer now progresses.
 
-**Tests.** `WriteTrackerTest.AdmitsReservedSizeOfEachPeerAtFullClientWindow`. Expected failure:
-`KnownIssueWriteTrackerTest.AdmitsLargeWriteBesidePeersThatFillClientWindow`.
+**Options not taken.** Admitting one write of any size for each peer would let 1 GiB to each of 100 peers take 100 GiB in the workers. Leaving stalled peers out of the window only moves the threshold.
+A NIC that fetches source bytes as it sends would need a transport that can wait for them.
+
+**Result and cost.** Four stopped receivers held 1 GiB each. Writes of 5 B, 40 MiB, 7 B and 3 MiB to a fifth arrived intact, with their sizes, in 880 us of simulated time; the line rate allows 460 us.
+The same 40 MiB at offset 1 ended with `OUT_OF_BOUNDS` and changed no byte. One run.
+
+**Tests.** In `WriteTrackerTest`: `AdmitsReservedSizeOfEachPeerAtFullClientWindow`, `AdmitsLargeWriteBesidePeersThatFillClientWindow`, `AdmitsRestOfSplitWriteOnceClientWindowHasSpace`
+and `FailsSplitWriteWithItsPart`. `AttachVersionTest.DeliversLastPartOfSplitWriteWithTheWholeSize`.
