@@ -381,8 +381,10 @@ Route Sender::select_route(NicContext& nic, const PathHealth& health,
   if (profile.retires_links && count_bits(ready.planes) > kMaxStripeSize) [[unlikely]] {
     // A port that changes its stripe repeats and skips spines, so the planes rotate only if
     // they are idle or shared. A peer would otherwise always get the same ones.
-    if (count_sending_connections() == 1 &&
-        nic.ports.find_earliest_idle_time(ready.planes) + profile.packet_time / 2 > now) {
+    // A port that has never been used is idle, even at time 0.
+    const Picoseconds idle_time = nic.ports.find_earliest_idle_time(ready.planes);
+    if (count_sending_connections() == 1 && idle_time.count() != 0 &&
+        idle_time + profile.packet_time / 2 > now) {
       connection.next_plane = 0;
     }
     // The spine follows the start time, which must be that of the stripe's own ports.

@@ -358,6 +358,32 @@ TEST(RegressionTest, OutageShorterThanTheTimeoutCausesNoErrorOnSlowLinks) {
   }
 }
 
+// One packet of each sender in a sixteenth of the timeout would be 43 times the receiver's rate.
+TEST(RegressionTest, SlowReceiverKeepsItsGrantUnderAShortTimeout) {
+  const RunRecord record = record_run(parse_scenario(R"(
+    seed = 23
+    fabric = { hosts = 33, nics_per_host = 1, planes = 2, link_rate = "1Gbps", port_buffer = "16MiB", trimming = false }
+    transport = { path_label = "entropy", timeout = "2ms" }
+    traffic = [{ pattern = "incast", size = 775193, senders = 32 }]
+    fault = [{ target = "nic", nic = 0, kind = "degrade", rate = "100Mbps", silent = true }])"));
+  for (const WriteRow& write : record.writes) {
+    EXPECT_TRUE(write.is_ok());
+    EXPECT_LE(write.completion_time, std::chrono::seconds{2});  // Twice the wire time.
+  }
+}
+
+// Other senders lock a connection out of the full queue for longer than its progress timeout.
+TEST(KnownIssueSlowReceiverTest, IncastWithoutTrimmingCausesNoTimeout) {
+  const RunRecord record = record_run(parse_scenario(R"(
+    seed = 27
+    fabric = { hosts = 65, nics_per_host = 1, nics_per_leaf = 4, planes = 1, link_rate = "1Gbps", trimming = false }
+    transport = { timeout = "5ms" }
+    traffic = [{ pattern = "incast", size = 77519, senders = 64 }]
+    fault = [{ target = "nic", nic = 0, kind = "degrade", rate = "100Mbps" }])"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(std::ranges::all_of(record.writes, &WriteRow::is_ok)),
+                          "is_ok");
+}
+
 // The packets that survive could carry the write in 1.6 ms.
 TEST(KnownIssueHeavyLossTest, WriteTakesAtMostTenTimesItsIdealTime) {
   const RunRecord record = record_run(parse_scenario(R"(

@@ -170,6 +170,24 @@ TEST(ShortWriteIncastTest, TrimmedShortPacketsDoNotWaitAsLongAsFullOnes) {
       16'600ns);
 }
 
+TEST(ShortWriteIncastTest, FirstWritesUseAllOfMoreThanEightPlanes) {
+  expect_bounded_steps({"traffic.0.size=4KiB", "fabric.planes=12"}, 23'500ns);
+}
+
+// One buffer of packets would pass in each round trip.
+TEST(ShortWriteIncastTest, TrimmedSendersDoNotRepeatTogetherIntoSmallBuffers) {
+  expect_bounded_steps(
+      {"traffic.0.size=4KiB", "fabric.link_rate=400Gbps", "fabric.port_buffer=32KiB"}, 13'600ns);
+}
+
+TEST(KnownIssueIncastTest, ShortWritesFinishInTimeIfTheBufferIsFarBelowTheBandwidthDelayProduct) {
+  EXPECT_NONFATAL_FAILURE(
+      expect_bounded_steps({"traffic.0.size=8KiB", "fabric.link_rate=800Gbps",
+                            "fabric.link_delay=3us", "fabric.port_buffer=32KiB"},
+                           29'500ns),
+      "fair_time");
+}
+
 TEST(DeepBufferIncastTest, DeadPlaneIsNotTakenForAnOverload) {
   expect_bounded_steps(
       {"traffic.0.size=1MB", "job.steps=1", "fabric.trimming=false", "fabric.port_buffer=256MiB",

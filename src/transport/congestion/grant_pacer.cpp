@@ -9,9 +9,11 @@ constexpr float kMaxStripeInterval = 2;
 // The wait for a port or a turn that a fast connection can make up, in round trips.
 constexpr float kMinCredit = 0.15F;
 
-// The bound keeps a connection from being silent for so long that it would time out.
+// The bound keeps a connection from being silent for so long that it would time out. The progress
+// timeout allows for many loss deadlines, so a short timeout need not force a minimum rate.
 Picoseconds convert_to_wait(const Profile& profile, float picoseconds) {
-  return convert_to_duration(std::min(picoseconds, convert_to_float(profile.config.timeout) / 16));
+  const Picoseconds max_wait = std::max(profile.config.timeout / 16, profile.loss_deadline);
+  return convert_to_duration(std::min(picoseconds, convert_to_float(max_wait)));
 }
 
 // A grant is uncertain after a round trip. Later credit grows by half as much again, so that the
@@ -98,8 +100,8 @@ bool GrantPacer::handle_feedback(NicContext& nic, const CongestionFeedback& feed
   const bool has_overrun =
       ratio > 2 && static_cast<float>(feedback.in_flight_count) >
                        static_cast<float>(profile.stripe_size) + 3 * get_size(profile);
-  const bool has_lost_stripe = feedback.in_flight_count == feedback.dropped_count &&
-                               feedback.dropped_count != 0 && next_send_time_ > now;
+  const bool has_lost_stripe =
+      feedback.in_flight_count == feedback.dropped_count && feedback.dropped_count != 0;
   if (has_overrun || has_lost_stripe) [[unlikely]] {
     draw_send_time(nic, kMaxStripeSize, feedback.packet_size, now);
     return has_lost_stripe;

@@ -90,6 +90,7 @@ bool LossRecovery::has_known_fault(const Context& context) const {
 // Deep buffers can make the loss timeout far longer than the timeout. A stalled connection does not
 // wait for it if there is evidence of a loss. `stripe` may still be queued, so the interval
 // doubles.
+// Without a granted rate the estimate of the queue can be a whole buffer, and is no reason to wait.
 bool LossRecovery::is_repeat_due(const Context& context, const SentStripe& stripe,
                                  const Load& load) const {
   const Profile& profile = *context.nic.profile;
@@ -98,7 +99,7 @@ bool LossRecovery::is_repeat_due(const Context& context, const SentStripe& strip
   return profile.has_bounded_delay && stall_time >= profile.config.timeout * 5 / 4 &&
          age >= std::max(stall_time / 2, 2 * rtt_.get_query_timeout()) &&
          (load.follows_outage || stripe.has_placed_member || has_known_fault(context) ||
-          age >= estimate_queue_time(context, load));
+          !profile.grants_rates || age >= estimate_queue_time(context, load));
 }
 
 // The age up to which a packet of the connection is likely to be in a queue.
