@@ -79,6 +79,10 @@ void WriteTracker::admit_writes(Peer& peer) {
       complete_oldest_write(peer, is_flushed ? SPRAY_WRITE_FLUSHED : SPRAY_WRITE_INVALID_KEY);
       continue;
     }
+    // The NIC may still reject a write from before the reset, and would flush this one with it.
+    if (peer.writes.front().generation != write.generation) {
+      return;
+    }
     if (nic.admitted_peer != nullptr && nic.admitted_peer != &peer &&
         nic.admitted_peer->admitted_count != 0) {
       return;

@@ -119,6 +119,21 @@ TEST_F(WriteTrackerTest, FlushesRejectedWriteBehindTimeout) {
   EXPECT_THAT(list_statuses(), ElementsAre(SPRAY_WRITE_TIMEOUT, SPRAY_WRITE_FLUSHED));
 }
 
+// The gateway has turned the first write's success into a timeout, so the NIC has yet to fail.
+TEST_F(WriteTrackerTest, KeepsRejectionBeforeResetFromFlushingLaterWrite) {
+  tracker_.add_peer(1, kNic);
+  post_write(1);
+  post_write(1);
+  upload_writes();
+  tracker_.handle_completion({1, kNic, SPRAY_WRITE_TIMEOUT});
+  tracker_.clear_error_state(1);
+  post_write(1);
+  EXPECT_THAT(upload_writes(), IsEmpty());
+
+  tracker_.handle_completion({1, kNic, SPRAY_WRITE_INVALID_KEY});
+  EXPECT_THAT(upload_writes(), ElementsAre(1));
+}
+
 TEST_F(WriteTrackerTest, KeepsFailureAtEarlierClientFromFlushingWritesToSuccessor) {
   tracker_.add_peer(1, kNic);
   post_write(1);
