@@ -153,7 +153,11 @@ void WriteQueue::handle_failure_report() {
 // No write may overtake those that wait to be posted again. libspray's error state does not ensure
 // that, since spray_connect_peer clears it.
 std::size_t WriteQueue::get_free_write_count() const {
-  return flushed_count_ != 0 ? 0 : SPRAY_MAX_OUTSTANDING_WRITES - context_.write_count;
+  if (flushed_count_ != 0) {
+    return 0;
+  }
+  const std::size_t count = SPRAY_MAX_OUTSTANDING_WRITES - context_.write_count;
+  return repost_window_ ? std::min(count, *repost_window_ - entries_.size()) : count;
 }
 
 void WriteQueue::post_deferred_entries() {
@@ -174,6 +178,9 @@ void WriteQueue::post_deferred_entries() {
   context_.endpoint.post_writes(writes);
   context_.write_count += count;
   entries_.splice(entries_.end(), deferred_entries_, deferred_entries_.begin(), entry);
+  if (deferred_entries_.empty()) {
+    repost_window_.reset();
+  }
 }
 
 void WriteQueue::handle_completion(spray_write_status status) {
@@ -190,6 +197,9 @@ void WriteQueue::handle_completion(spray_write_status status) {
                  *std::next(entries_.begin(), static_cast<std::ptrdiff_t>(flushed_count_));
              status == SPRAY_WRITE_OK) {
     completed_count_ += failure_ == SPRAY_WRITE_OK ? 1 : 0;
+    if (repost_window_ && entry.rejection == SPRAY_WRITE_OK) {
+      ++*repost_window_;
+    }
     finish_first_entry(entries_, entry.rejection);
   } else if (failure_ == SPRAY_WRITE_OK && is_rejected_rma_write(entry, status)) {
     entry.write = make_write(peer_, {contact_key_}, {}, std::nullopt);
@@ -204,6 +214,7 @@ void WriteQueue::handle_completion(spray_write_status status) {
     context_.endpoint.reset_peer(peer_);
     deferred_entries_.splice(deferred_entries_.begin(), entries_);
     flushed_count_ = 0;
+    repost_window_ = 2;  // The replacement of the rejected write, and the next write.
   }
 }
 

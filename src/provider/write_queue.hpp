@@ -157,6 +157,9 @@ class WriteQueue {
   std::list<Entry> deferred_entries_;
   std::list<Entry> entries_;
   std::size_t flushed_count_ = 0;  // The prefix of `entries_` that waits to be posted again.
+  // Limits `entries_` from a rejection until no entry is deferred, since the next rejection flushes
+  // them all again. It grows with each success.
+  std::optional<std::size_t> repost_window_;
   std::size_t unobserved_count_ = 0;
 };
 

@@ -166,6 +166,23 @@ TEST_F(ProviderProtocolTest, CloseWaitsForReceiptOfProbedMessageOnlyUntilTheProb
   EXPECT_EQ(receiver.get_unprobed_receipt_count() + writes_.get_unobserved_count(), 0);
 }
 
+TEST_F(ProviderProtocolTest, PostsEachOfManyRejectedWritesOnlyAFewTimes) {
+  constexpr std::size_t kCount = 200;
+  const Operation write{.buffer = {}, .completion_flags = FI_RMA | FI_WRITE};
+  for (std::size_t index = 0; index < kCount; ++index) {
+    ASSERT_TRUE(writes_.post_rma_write(write, {contact_region_.get_key() + 1}));
+    writes_.begin_transmit(write);
+  }
+  std::size_t posted_count = 0;
+  for (; !writes_.is_empty(); ++posted_count) {
+    writes_.handle_completion(wait_for_completion().status);
+    writes_.flush_entries();
+  }
+
+  EXPECT_EQ(std::ranges::count(completions_, FI_EACCES, &fi_cq_err_entry::err), kCount);
+  EXPECT_LE(posted_count, 6 * kCount);
+}
+
 // This endpoint stands for a peer that does not poll, and so answers no check.
 TEST_F(ProviderProtocolTest, LivenessChecksLeaveFewCompletionsAtThePeer) {
   test::FabricNode node(test::find_info(*test::make_hints(FI_MSG | FI_DIRECTED_RECV)));
