@@ -160,7 +160,9 @@ TEST_F(ProviderProgressTest, InjectsWaitForReceiverAtTheBufferLimit) {
       result = inject_message();
     }
     if (result == -FI_EAGAIN) {
-      ASSERT_GT((sent_count - received_count) * kSize, provider::kMaxBufferedSize / 4 * 3);
+      // The receiver may owe a credit of just below kBufferCreditThreshold.
+      ASSERT_GT((sent_count - received_count + 1) * provider::compute_buffered_size(kSize),
+                provider::kMaxBufferedSize - provider::kBufferCreditThreshold);
       ASSERT_NO_FATAL_FAILURE(expect_message(kSize));
       ++received_count;
     } else {
@@ -168,6 +170,7 @@ TEST_F(ProviderProgressTest, InjectsWaitForReceiverAtTheBufferLimit) {
       ASSERT_LE((++sent_count - received_count) * kSize, provider::kMaxBufferedSize);
     }
   }
+  sender_.close_endpoint();  // Its last inject is outstanding, and the receiver would close first.
 }
 
 // With only the extensions after kMaxInjectStall, this would exceed kTestTimeout.
