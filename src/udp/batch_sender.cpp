@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "base/hash.hpp"
 #include "transport/bits.hpp"
 #include "transport/wire_format.hpp"
 #include "udp/fragments.hpp"
@@ -76,7 +77,7 @@ void BatchSender::add_control_stripe(const transport::PacketHeader& header, Peer
   visit_planes(header.plane_mask, [&](std::uint32_t plane) {
     Burst* burst = find_open_burst(peer, [&](const Burst& candidate) {
       return !candidate.has_data && candidate.plane == plane &&
-             candidate.port_index == header.label % sockets_.get_ports_per_plane();
+             candidate.port_index == select_port_index(header);
     });
     if (burst == nullptr) {
       burst = &open_burst(peer, plane, header);
@@ -98,6 +99,16 @@ void BatchSender::add_control_stripe(const transport::PacketHeader& header, Peer
   });
 }
 
+// A reply has its request's label, but switches hash the two directions independently. The replies
+// to probes and queries therefore change their port with each batch, which tries every pair of
+// routes.
+std::uint32_t BatchSender::select_port_index(const transport::PacketHeader& header) const {
+  const bool is_reply = header.kind == transport::PacketKind::kProbeReply ||
+                        (header.kind == transport::PacketKind::kAck && header.ack.arrived == 0);
+  const std::uint32_t port_count = sockets_.get_ports_per_plane();
+  return is_reply ? reduce_to_range(mix_bits(batch_count_), port_count) : header.label % port_count;
+}
+
 BatchSender::Burst& BatchSender::open_burst(Peer& peer, std::uint32_t plane,
                                             const transport::PacketHeader& header) {
   SPRAY_CHECK(plane < sockets_.get_address().plane_count);
@@ -107,7 +118,7 @@ BatchSender::Burst& BatchSender::open_burst(Peer& peer, std::uint32_t plane,
   Burst& burst = bursts_.emplace_back(burst_pool_[bursts_.size()]);
   burst.peer = &peer;
   burst.plane = plane;
-  burst.port_index = header.label % sockets_.get_ports_per_plane();
+  burst.port_index = select_port_index(header);
   burst.has_data = transport::is_data_class(header);
   burst.has_only_acks = !burst.has_data;
   burst.needs_introduction = peer.needs_introduction;
@@ -156,6 +167,7 @@ void BatchSender::piggyback_acks() {
 }
 
 PlaneMask BatchSender::send_batch(Picoseconds now, const SendThreads::SideTask& side_task) {
+  ++batch_count_;
   now_ = now;
   piggyback_acks();
   for (Burst& burst : bursts_) {

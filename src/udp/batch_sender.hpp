@@ -112,6 +112,7 @@ class BatchSender {
 
   // The latest burst to `peer` that satisfies `is_match`; null if there is none or it is complete.
   Burst* find_open_burst(const Peer& peer, auto is_match);
+  [[nodiscard]] std::uint32_t select_port_index(const transport::PacketHeader& header) const;
   Burst& open_burst(Peer& peer, std::uint32_t plane, const transport::PacketHeader& header);
   Datagram& add_datagram(Burst& burst, std::span<const std::byte> payload) const;
   void record_packet(Burst& burst, std::size_t size);
@@ -138,6 +139,7 @@ class BatchSender {
   // A burst is never relocated, since it points into itself.
   std::deque<Burst> burst_pool_;
   std::vector<std::reference_wrapper<Burst>> bursts_;  // Of the batch.
+  std::uint64_t batch_count_ = 0;
   std::size_t batch_size_ = 0;
   bool is_full_ = false;
   std::uint64_t error_count_ = 0;

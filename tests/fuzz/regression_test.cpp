@@ -358,6 +358,16 @@ TEST(RegressionTest, OutageShorterThanTheTimeoutCausesNoErrorOnSlowLinks) {
   }
 }
 
+// The timeout has 12 round trips, and one probe in four returns.
+TEST(RegressionTest, DeadSpineCausesNoTimeoutOnLongLinks) {
+  const RunRecord record = record_run(parse_scenario(R"(
+    fabric = { hosts = 64, nics_per_host = 1, planes = 1, nics_per_leaf = 2, link_delay = "1ms" }
+    transport = { path_label = "entropy" }
+    traffic = [{ pattern = "all-to-all", size = 8 }]
+    fault = [{ target = "spine", kind = "down", silent = true }])"));
+  EXPECT_TRUE(std::ranges::all_of(record.writes, &WriteRow::is_ok));
+}
+
 // One packet of each sender in a sixteenth of the timeout would be 43 times the receiver's rate.
 TEST(RegressionTest, SlowReceiverKeepsItsGrantUnderAShortTimeout) {
   const RunRecord record = record_run(parse_scenario(R"(

@@ -119,6 +119,28 @@ TEST_F(BatchTest, StartsADatagramForAnotherPeerPortOrBatch) {
   EXPECT_THAT(receive_packet_counts(4), ElementsAre(2, 1, 3, 1));
 }
 
+// The route back from one source port may be dead although the request's route works.
+TEST_F(BatchTest, RepliesWithOneLabelLeaveFromEveryPort) {
+  Peer& peer = add_socket_peer(2);
+  for (const auto kind : {transport::PacketKind::kProbeReply, transport::PacketKind::kAck}) {
+    transport::PacketHeader header{};
+    header.kind = kind;
+    header.plane_mask = 1;
+    std::set<std::uint16_t> source_ports;
+    for (int index = 0; index < 64; ++index) {
+      sender.add_control_stripe(header, peer);
+      sender.send_batch({});
+      sockaddr_in source{};
+      socklen_t size = sizeof(source);
+      ASSERT_GT(recvfrom(socket.get_descriptor(), nullptr, 0, MSG_TRUNC,
+                         reinterpret_cast<sockaddr*>(&source), &size),
+                0);
+      source_ports.insert(source.sin_port);
+    }
+    EXPECT_EQ(source_ports.size(), sockets.get_ports_per_plane());
+  }
+}
+
 TEST_F(BatchTest, EachOfManyPeersGetsItsOwnControlPackets) {
   constexpr std::uint16_t kPeerCount = 40;
   for (std::uint16_t identity = 2; identity < 2 + kPeerCount; ++identity) {

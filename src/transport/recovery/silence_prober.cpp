@@ -18,9 +18,17 @@ Picoseconds compute_min_probe_interval(const Profile& profile, std::size_t silen
   constexpr std::int64_t kMinRemainingProbeCount = 14;
   const Picoseconds header_slot_time =
       profile.slot_time / (profile.packet_time / profile.header_time);
-  return std::max(profile.probe_interval / 4, std::min(kHeaderSlotsPerProbe * header_slot_time *
-                                                           static_cast<std::int64_t>(silent_count),
-                                                       remaining_time / kMinRemainingProbeCount));
+  // On long links a timeout has too few round trips, so the probes do not wait for each other's
+  // replies.
+  const Picoseconds serialization_time = 4 * (profile.packet_time + profile.header_time);
+  const Picoseconds reply_time =
+      profile.has_bounded_delay
+          ? std::min(profile.round_trip,
+                     serialization_time + profile.config.timeout / kMinProbeCount)
+          : profile.probe_interval / 4;
+  return std::max(reply_time, std::min(kHeaderSlotsPerProbe * header_slot_time *
+                                           static_cast<std::int64_t>(silent_count),
+                                       remaining_time / kMinRemainingProbeCount));
 }
 
 // From then on a host spends a system call for each plane, rather than miss the only one that
