@@ -16,15 +16,15 @@ The same limit caused [the timeouts beside a dead plane](bug-deep-incast-false-t
 ## Fix
 
 A connection whose peer answers does not fail before one timeout and 32 loss deadlines have passed. A loss deadline bounds the time that a packet can be queued, so each of 32 attempts has had its chance.
-The early repeats now need evidence of a loss, and their interval doubles. The probes of a peer that answers back off too.
+The early repeats now need evidence of a loss, and their interval doubles. NSCC needs no evidence, since it has no rate from which to estimate the queue: with the rule, two of its jobs with an outage took 14 and 41 times as long. The probes of a peer that answers back off too.
 On the default fabric the 32 loss deadlines are 1.4 ms, and change no limit for a timeout above that.
 
 Random jobs at 1 to 100 Gbit/s, with buffers of 128 KiB to 64 MiB and timeouts of 2 to 100 ms, 200 of each kind:
 
 | Fault | Jobs with a failed write, before | After | Time of the other jobs, after over before |
 | --- | ---: | ---: | --- |
-| None | 3 | 0 | 0.36 to 1.01 |
-| A dead plane, spine or NIC link | 10 | 0 | 0.59 to 1.10, and one of 1.40 |
+| None | 3 | 0 | 0.35 to 1.01 |
+| A dead plane, spine or NIC link | 10 | 0 | 0.59 to 1.14 |
 
 The cost: behind deep buffers, a path that carries control packets but no data is reported later.
 

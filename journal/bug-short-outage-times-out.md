@@ -17,7 +17,7 @@ The time of the first probe has its own table. `last_answer_time`, which the ear
 
 ## Cost
 
-A dead peer is reported later on such fabrics. In 56 of those jobs with a lasting outage, the last error came at a median of 1.22 timeouts after its start instead of 1.00, and at most 3.5 instead of 2.7.
+A dead peer is reported later on such fabrics. In 56 of those jobs with a lasting outage, the last error came at a median of 1.19 timeouts after its start instead of 1.00, and at most 3.5 instead of 2.7.
 The first error came after at least 1.00 timeouts instead of 0.66.
 If the first probe follows the last answer within 12 propagation round trips (96 us on the default fabric), the timeout still runs from that answer. An outage within about that much of the timeout can thus go either way.
 I first omitted only delays below 1/1024 of the timeout. An outage of exactly a timeout of 1 ms then gave no error on the default fabric, and two tests failed.
