@@ -6,5 +6,5 @@
 - **First fix.** `split_into_parts` needs sampled stripes that the rest of the source delivered, and an incast has few. A source that is no hardware now uses its nominal traffic too. A part also gets the components that are on all its routes and no wider as candidates. 2 of 8 seeds still failed.
 - **Second fix.** A debug print showed the main cause. The parts were selected from the first lost packet of each connection, which was nearly always in the lower plane, so there was one part.
   They now cover each plane of each connection. 0 of 8 seeds fail, and 150 seeds of `survey_suspects.py` give the same figures as without it.
-- **Open.** One spine index in all eight planes is still missed, probably because its losses count as [lost stripes](bug-suspects-leaves-of-four-planes.md).
-- **Tests.** `DiagnosisTest.test_dead_spines_of_one_index_in_two_planes_are_named` and `KnownIssueDiagnosisTest.test_dead_spines_of_one_index_in_several_planes_are_named`.
+- **Tests.** `DiagnosisTest.test_dead_spines_of_one_index_in_two_planes_are_named` and `DiagnosisTest.test_dead_spines_of_one_index_in_several_planes_are_named`.
+- **All eight planes** lose whole stripes, and are named from [the delivery log](suspects-delivery-log.md).

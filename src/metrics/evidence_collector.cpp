@@ -21,16 +21,39 @@ constexpr std::uint32_t kMaxStratumRouteCount = 512;
 constexpr std::uint32_t kFullStratumCount = 16;  // Of one leaf and kind, after a step.
 constexpr double kMinSamplingPeriod = 16;
 
+std::uint32_t get_stripe_size(const FabricConfig& fabric) {
+  return fabric.nic_ports == NicPorts::kOnePlane
+             ? 1
+             : std::min(fabric.plane_count, transport::kMaxStripeSize);
+}
+
 std::uint64_t compute_sampling_period(const LeafContext& context) {
-  const FabricConfig& fabric = context.scenario->fabric;
-  const std::uint32_t stripe_size = fabric.nic_ports == NicPorts::kOnePlane
-                                        ? 1
-                                        : std::min(fabric.plane_count, transport::kMaxStripeSize);
+  const std::uint32_t stripe_size = get_stripe_size(context.scenario->fabric);
   const double stripe_count = context.plan->compute_incoming_load(context.get_nics()).packet_count *
                               context.scenario->job.step_count / stripe_size;
   return static_cast<std::uint64_t>(
       std::clamp(stripe_count * context.topology->get_leaf_count() / kSampledStripeCount,
                  kMinSamplingPeriod, 0x1p32));
+}
+
+// All leaves have the same, so that both ends of a connection log the same stripes.
+std::uint64_t compute_logging_period(const LeafContext& context) {
+  const double stripe_count =
+      std::max(context.plan->get_packet_count() / get_stripe_size(context.scenario->fabric),
+               static_cast<double>(context.plan->get_write_count())) *
+      context.scenario->job.step_count;
+  return static_cast<std::uint64_t>(std::min(1 + stripe_count / kSampledStripeCount, 0x1p32));
+}
+
+std::uint64_t hash_header(const transport::PacketHeader& header) {
+  return hash_values(
+      std::uint64_t{header.destination} << 32 | header.source, header.data.stripe_id,
+      std::uint64_t{header.incarnation} << 32 | header.sequence,
+      std::uint64_t{header.plane_mask} << 32 | std::uint32_t{header.label} << 8 | header.flags);
+}
+
+std::uint32_t get_last_payload_size(const transport::PacketHeader& header, std::uint32_t mtu) {
+  return transport::get_payload_size(header, std::popcount(header.plane_mask) - 1, mtu);
 }
 
 }  // namespace
@@ -41,6 +64,8 @@ EvidenceCollector::EvidenceCollector(const LeafContext& context)
       nic_count_(static_cast<std::uint32_t>(context.get_nics().size())),
       last_spine_(std::max(count_named_spines(*context.scenario), 1U) - 1),
       sampling_threshold_(UINT64_MAX / compute_sampling_period(context)),
+      logging_threshold_(UINT64_MAX / compute_logging_period(context)),
+      max_threshold_(std::max(sampling_threshold_, logging_threshold_)),
       context_(context),
       evidence_(make_empty_evidence()) {
   counters_.resize(std::size_t{nic_count_ + last_spine_ + 2} * plane_count_);
@@ -63,6 +88,7 @@ LeafEvidence EvidenceCollector::make_empty_evidence() const {
         EventSample(epoch_shift, route_count, kFullStratumCount / 4 * route_count);
   }
   evidence.sampling_period = UINT64_MAX / sampling_threshold_;
+  evidence.logging_period = UINT64_MAX / logging_threshold_;
   return evidence;
 }
 
@@ -71,21 +97,46 @@ std::uint16_t EvidenceCollector::get_spine(NicId peer, std::uint16_t label) cons
                                                                                     : kNoSpine;
 }
 
-[[gnu::noinline]] void EvidenceCollector::record_sampled_member(
-    const transport::PacketHeader& header, std::uint32_t member_index, std::uint8_t marks,
-    Picoseconds time) {
+[[gnu::noinline]] void EvidenceCollector::record_departure(const transport::PacketHeader& header,
+                                                           Picoseconds time) {
+  if (evidence_.departures.size() < kMaxLoggedStripeCount) {
+    const std::uint32_t mtu = context_.scenario->transport.mtu;
+    evidence_.departures.push_back({hash_header(header), time, header.source, header.destination,
+                                    header.plane_mask, get_spine(header.destination, header.label),
+                                    static_cast<std::uint16_t>(std::min<std::uint32_t>(
+                                        mtu - get_last_payload_size(header, mtu), UINT16_MAX))});
+  }
+}
+
+[[gnu::noinline]] void EvidenceCollector::record_selected_member(
+    const transport::PacketHeader& header, transport::Member member, Picoseconds time) {
+  if (hash_sequence(header) < sampling_threshold_) {
+    record_sampled_member(header, member.index, member.marks, time);
+  }
+  if (hash_sequence(header) < logging_threshold_ && receipts_.size() < kMaxLoggedStripeCount) {
+    const std::uint64_t key = hash_header(header);
+    StripeReceipt& receipt = receipts_[key];
+    receipt.key = key;
+    receipt.time = std::min(receipt.time, time);
+    const PlaneMask bit = PlaneMask{1} << member.plane;
+    receipt.arrived |= (member.marks & transport::PacketMarks::kTrimmed) == 0 ? bit : 0;
+    receipt.marked |= is_marked(member.marks) ? bit : 0;
+  }
+}
+
+void EvidenceCollector::record_sampled_member(const transport::PacketHeader& header,
+                                              std::uint32_t member_index, std::uint8_t marks,
+                                              Picoseconds time) {
   const std::uint32_t plane = std::countr_zero(header.plane_mask);
   if (get_ports(context_.topology->get_location(header.destination).index)[plane].is_half_full() ||
       get_uplinks(header.source, header.label)[plane].is_half_full()) {
     flush_counters();
   }
-  SampledStripe& stripe = stripes_[hash_values(
-      std::uint64_t{header.destination} << 32 | header.source,
-      std::uint64_t{header.incarnation} << 32 | header.sequence,
-      std::uint64_t{header.plane_mask} << 32 | std::uint32_t{header.label} << 8 | header.flags)];
+  SampledStripe& stripe = stripes_[hash_header(header)];
   if (stripe.first_time == kNever) {
     stripe = {time, header.source, header.destination, header.plane_mask,
               get_spine(header.source, header.label)};
+    stripe.last_payload_size = get_last_payload_size(header, context_.scenario->transport.mtu);
   }
   const auto bit = static_cast<transport::MemberMask>(1U << member_index);
   stripe.marked |= is_marked(marks) ? bit : transport::MemberMask{0};
@@ -179,6 +230,10 @@ PathEvidence EvidenceCollector::end_step() {
     evidence_.stripes.push_back(stripe);
   }
   std::ranges::sort(evidence_.stripes);
+  for (const auto& [key, receipt] : std::exchange(receipts_, {})) {
+    evidence_.receipts.push_back(receipt);
+  }
+  std::ranges::sort(evidence_.receipts, {}, &StripeReceipt::key);
   std::ranges::for_each(evidence_.events, &EventSample::limit_total_size);
   PathEvidence evidence;
   evidence[context_.leaf] = std::exchange(evidence_, make_empty_evidence());

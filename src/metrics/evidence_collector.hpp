@@ -27,7 +27,8 @@ class EvidenceCollector {
  public:
   explicit EvidenceCollector(const LeafContext& context);
 
-  void record_sent_data(std::uint32_t nic_index, const transport::PacketHeader& header) {
+  void record_sent_data(std::uint32_t nic_index, const transport::PacketHeader& header,
+                        Picoseconds time) {
     const PlaneMask planes = header.plane_mask;
     for (LinkCounters* const row :
          {get_ports(nic_index), get_uplinks(header.destination, header.label)}) {
@@ -35,6 +36,9 @@ class EvidenceCollector {
         flush_counters();
       }
       visit_planes(planes, [row](std::uint32_t plane) { row[plane].count_sent_packet(); });
+    }
+    if (hash_sequence(header) < logging_threshold_) [[unlikely]] {
+      record_departure(header, time);
     }
   }
 
@@ -56,8 +60,8 @@ class EvidenceCollector {
         [[unlikely]] {
       flush_counters();
     }
-    if (is_sampled(header)) [[unlikely]] {
-      record_sampled_member(header, member.index, member.marks, time);
+    if (hash_sequence(header) < max_threshold_) [[unlikely]] {
+      record_selected_member(header, member, time);
     }
   }
 
@@ -85,7 +89,7 @@ class EvidenceCollector {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(counters_, outage_ids_, stripes_, evidence_);
+    archive(counters_, outage_ids_, stripes_, receipts_, evidence_);
   }
 
  private:
@@ -108,12 +112,13 @@ class EvidenceCollector {
     return (marks & (transport::PacketMarks::kEcn | transport::PacketMarks::kTrimmed)) != 0;
   }
 
-  [[nodiscard, gnu::always_inline]] bool is_sampled(const transport::PacketHeader& header) const {
+  // Selects a stripe for a sample if it is below that sample's threshold.
+  [[gnu::always_inline]] static std::uint64_t hash_sequence(const transport::PacketHeader& header) {
     constexpr std::uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
     static_assert(offsetof(transport::PacketHeader, plane_mask) == 2 * sizeof(NicId));
     std::uint64_t connection = 0;  // The source and the destination, in one load.
     std::memcpy(&connection, &header, sizeof(connection));
-    return (connection + header.sequence) * kGoldenRatio < sampling_threshold_;
+    return (connection + header.sequence) * kGoldenRatio;
   }
   [[nodiscard, gnu::always_inline]] LinkCounters* get_ports(std::uint32_t nic_index) {
     return &counters_[nic_index * plane_count_];
@@ -128,6 +133,9 @@ class EvidenceCollector {
   }
   [[nodiscard]] std::uint16_t get_spine(NicId peer, std::uint16_t label) const;
 
+  void record_departure(const transport::PacketHeader& header, Picoseconds time);
+  void record_selected_member(const transport::PacketHeader& header, transport::Member member,
+                              Picoseconds time);
   void record_sampled_member(const transport::PacketHeader& header, std::uint32_t member_index,
                              std::uint8_t marks, Picoseconds time);
   void add_event(const RouteEvents& event);
@@ -143,10 +151,13 @@ class EvidenceCollector {
   std::uint32_t nic_count_;
   std::uint32_t last_spine_;
   std::uint64_t sampling_threshold_;
+  std::uint64_t logging_threshold_;
+  std::uint64_t max_threshold_;  // Of those two.
   LeafContext context_;
   // The packet count, modulo 2^16, at which each link's latest outage began.
   HashedTable<LinkId, std::uint16_t> outage_ids_;
-  HashedTable<std::uint64_t, SampledStripe> stripes_;  // By a hash of the header.
+  HashedTable<std::uint64_t, SampledStripe> stripes_;   // By a hash of the header.
+  HashedTable<std::uint64_t, StripeReceipt> receipts_;  // The same.
   LeafEvidence evidence_;
 };
 

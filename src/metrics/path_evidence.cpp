@@ -1,8 +1,18 @@
 #include "metrics/path_evidence.hpp"
 
 #include <algorithm>
+#include <iterator>
 
 namespace spray::metrics {
+namespace {
+
+template <typename Entry>
+void append_log(std::vector<Entry>& log, const std::vector<Entry>& entries) {
+  std::copy_n(entries.begin(), std::min(entries.size(), kMaxLoggedStripeCount - log.size()),
+              std::back_inserter(log));
+}
+
+}  // namespace
 
 void LinkOutages::merge(const LinkOutages& other) {
   loss_count += other.loss_count;
@@ -21,6 +31,9 @@ void LeafEvidence::merge(const LeafEvidence& other) {
   outages.merge(other.outages);
   stripes.insert(stripes.end(), other.stripes.begin(), other.stripes.end());
   sampling_period = std::max(sampling_period, other.sampling_period);
+  append_log(departures, other.departures);
+  append_log(receipts, other.receipts);
+  logging_period = std::max(logging_period, other.logging_period);
 }
 
 }  // namespace spray::metrics

@@ -25,6 +25,7 @@ struct SampledStripe {
   transport::MemberMask marked = 0;   // With an ECN mark, or trimmed.
   // By member, after `first_time`.
   std::array<std::uint32_t, transport::kMaxStripeSize> arrival_offsets_ns{};
+  std::uint64_t last_payload_size = 0;  // Of the last member; the others have a full MTU.
 
   [[nodiscard]] std::uint32_t get_member_index(std::uint32_t plane) const {
     return std::popcount(planes & ((PlaneMask{1} << plane) - 1));
@@ -34,6 +35,26 @@ struct SampledStripe {
   }
   auto operator<=>(const SampledStripe&) const = default;
 };
+
+// Both ends of a connection log the same sample of its data stripes. Together the two logs show
+// which packets never arrived, and when they were sent.
+struct StripeDeparture {
+  std::uint64_t key = 0;  // A hash of the header.
+  Picoseconds time{0};
+  NicId source = 0;
+  NicId destination = 0;
+  PlaneMask planes = 0;
+  std::uint16_t spine = kNoSpine;
+  std::uint16_t missing_size = 0;  // The MTU less the last member's payload, at most UINT16_MAX.
+};
+struct StripeReceipt {
+  std::uint64_t key = 0;
+  Picoseconds time = kNever;  // Of the first member to arrive.
+  PlaneMask arrived = 0;      // Untrimmed.
+  PlaneMask marked = 0;       // With an ECN mark, or trimmed.
+};
+// Of each of a leaf's logs. Only retransmissions far beyond the planned traffic reach it.
+inline constexpr std::size_t kMaxLoggedStripeCount = 1 << 18;
 
 struct LinkTraffic {
   std::uint64_t data_packets = 0;    // Sent and received.
@@ -63,6 +84,9 @@ struct LeafEvidence {
   HashedTable<LinkId, LinkOutages> outages;
   std::vector<SampledStripe> stripes;
   std::uint64_t sampling_period = 0;  // Received stripes for each of `stripes`.
+  std::vector<StripeDeparture> departures;
+  std::vector<StripeReceipt> receipts;  // Incomplete if there are kMaxLoggedStripeCount.
+  std::uint64_t logging_period = 0;     // Sent stripes for each of `departures`, in all leaves.
 
   [[nodiscard]] const EventSample& get_events(EvidenceKind kind) const {
     return events.at(static_cast<std::size_t>(kind));
@@ -75,7 +99,7 @@ struct LeafEvidence {
     for (EventSample& sample : events) {
       archive(sample);
     }
-    archive(traffic, outages, stripes, sampling_period);
+    archive(traffic, outages, stripes, sampling_period, departures, receipts, logging_period);
   }
 };
 

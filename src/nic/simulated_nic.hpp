@@ -174,7 +174,7 @@ class BasicSimulatedNic {
       drain_observations(now);
       if (has_stripe) {
         if (transport::is_data_class(stripe.header) && !is_client_packet(stripe.header)) {
-          recorder_->get_evidence_collector().record_sent_data(index_, stripe.header);
+          recorder_->get_evidence_collector().record_sent_data(index_, stripe.header, now);
         }
         return true;
       }

@@ -37,6 +37,7 @@ void add_wider_fault(FaultSet& faults, std::uint32_t number, std::span<const std
     std::ranges::copy(part.event_times, std::back_inserter(fault.event_times));
     fault.first_time = std::min(fault.first_time, part.first_time);
     fault.has_outage = fault.has_outage || part.has_outage;
+    fault.has_multi_plane_outage = fault.has_multi_plane_outage || part.has_multi_plane_outage;
   }
   std::ranges::stable_sort(fault.routes, {}, &SampledRoute::first_time);
   std::ranges::sort(fault.event_times);
@@ -71,9 +72,16 @@ class FaultMerger {
     std::map<std::pair<std::uint32_t, metrics::EvidenceKind>, std::set<std::uint32_t>> parts;
     for (const auto& [part, fault] : *faults_) {
       const metrics::EvidenceKind kind = fault.get_evidence_class();
+      // The logged packets have ruled out a NIC or a host as the cause of such an outage.
+      const bool is_switch_outage =
+          fault.has_multi_plane_outage &&
+          std::ranges::none_of(fault.candidates, [&](std::uint32_t number) {
+            return components_->get_component(number).nic != Component::kAny;
+          });
       for (const std::uint32_t number :
            list_common_components(*components_, fault.routes, kMinCauseRouteShare)) {
-        if (number != part && components_->is_hardware(number) &&
+        if (number != part && !(is_switch_outage && components_->spans_planes(number)) &&
+            components_->is_hardware(number) &&
             components_->get_exposure(number, kind) >= components_->get_exposure(part, kind)) {
           parts[{number, kind}].insert(part);
         }

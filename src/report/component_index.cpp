@@ -128,6 +128,9 @@ bool ComponentIndex::is_outbound(const Component& component, NicId sender, NicId
   if (component.nic != Component::kAny) {
     return sender == component.nic;
   }
+  if (component.host != Component::kAny) {
+    return sender / topology_->get_config().nics_per_host == component.host;
+  }
   return component.leaf == Component::kAny ? sender < receiver : leaf == component.leaf;
 }
 

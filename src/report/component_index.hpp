@@ -58,6 +58,9 @@ class ComponentIndex {
     return number - number % stride_;
   }
   [[nodiscard]] bool spans_planes(std::uint32_t number) const { return number % stride_ == 0; }
+  [[nodiscard]] PlaneMask get_planes(std::uint32_t number) const {
+    return spans_planes(number) ? ~PlaneMask{0} : PlaneMask{1} << (number % stride_ - 1);
+  }
   // Only NICs and hosts span the planes.
   [[nodiscard]] bool is_hardware(std::uint32_t number) const {
     return !spans_planes(number) || number >= get_nic_number(0);

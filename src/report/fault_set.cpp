@@ -11,6 +11,12 @@ void FaultHypothesis::add_candidate(std::uint32_t number) {
   }
 }
 
+void FaultHypothesis::add_event_times(std::span<const SampledRoute> new_routes) {
+  std::ranges::transform(new_routes, std::back_inserter(event_times), &SampledRoute::first_time);
+  std::inplace_merge(event_times.begin(), event_times.end() - std::ssize(new_routes),
+                     event_times.end());
+}
+
 metrics::EvidenceKind FaultHypothesis::get_evidence_class() const {
   using metrics::EvidenceKind;
   switch (get_kind()) {

@@ -16,6 +16,7 @@ struct FaultHypothesis {
   Picoseconds first_time;
   Picoseconds epoch_duration;
   bool has_outage;
+  bool has_multi_plane_outage = false;  // Then it explains lost stripes, as a NIC or a host does.
   std::vector<Picoseconds> event_times{};  // Of its sources of any kind, ascending.
   // On all routes through the first candidate.
   std::array<double, metrics::kEvidenceKindCount> event_counts{};
@@ -23,6 +24,8 @@ struct FaultHypothesis {
 
   // Does nothing if `number` is a candidate already.
   void add_candidate(std::uint32_t number);
+  // `new_routes` must be in time order.
+  void add_event_times(std::span<const SampledRoute> new_routes);
   [[nodiscard]] std::uint32_t get_number() const { return candidates.front(); }
   [[nodiscard]] metrics::EvidenceKind get_kind() const { return routes.front().kind; }
   // As get_kind, but kLost for all losses and kLate for all delays.

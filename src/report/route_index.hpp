@@ -36,6 +36,13 @@ inline Picoseconds get_detection_time(const FabricConfig& fabric) {
   return 2 * fabric.get_unloaded_round_trip();
 }
 
+// The longest time from a packet's departure until its sender declares it lost, unless the sender
+// backs off: a round trip and three full queues, with a margin.
+inline Picoseconds compute_loss_declaration_delay(const FabricConfig& fabric) {
+  return 2 * get_detection_time(fabric) +
+         4 * fabric.link_rate.compute_serialization_delay(fabric.port_buffer_size);
+}
+
 // In time order, and without the losses that proved spurious.
 std::vector<SampledRoute> list_sampled_routes(const Topology& topology,
                                               const metrics::PathEvidence& evidence,

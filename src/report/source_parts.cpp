@@ -47,13 +47,36 @@ std::vector<std::uint32_t> select_parts(const ComponentIndex& components, std::u
   return parts;
 }
 
+// The ports of one leaf index that fail in several planes are those of one switch in each. A host
+// that has the leaf to itself would have lost its ports in all planes.
+std::vector<EventSource> split_port_events(const ComponentIndex& components, EventSource source) {
+  std::map<std::uint8_t, std::vector<SampledRoute>> plane_routes;
+  for (const SampledRoute& route : source.routes) {
+    plane_routes[route.plane].push_back(route);
+  }
+  const auto leaf = std::ranges::find_if(
+      source.candidates, [&](std::uint32_t number) { return !components.is_hardware(number); });
+  const std::uint32_t number = source.candidates.front();
+  if (leaf == source.candidates.end() || !components.spans_planes(number) ||
+      (components.is_hardware(number) &&
+       plane_routes.size() == components.get_topology().get_config().plane_count)) {
+    return {std::move(source)};
+  }
+  std::vector<EventSource> sources;
+  sources.reserve(plane_routes.size());
+  for (auto& [plane, routes] : plane_routes) {
+    sources.push_back({{*leaf + 1 + plane}, std::move(routes)});
+  }
+  return sources;
+}
+
 }  // namespace
 
 std::vector<EventSource> split_into_parts(const ComponentIndex& components,
                                           const StripeSample& stripes, EventSource source) {
   const std::uint32_t number = source.candidates.front();
   if (is_port_event(source.routes.front().kind)) {
-    return {std::move(source)};
+    return split_port_events(components, std::move(source));
   }
   // The events of one connection are correlated, and count as one observation. The parts must
   // cover each of its planes.

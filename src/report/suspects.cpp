@@ -5,13 +5,16 @@
 #include <cmath>
 #include <map>
 #include <numeric>
+#include <set>
 #include <tuple>
 
 #include "report/arrival_skew.hpp"
 #include "report/burst_localization.hpp"
 #include "report/common_causes.hpp"
+#include "report/delivery_checks.hpp"
 #include "report/event_attribution.hpp"
 #include "report/fault_set.hpp"
+#include "report/outage_finder.hpp"
 #include "report/source_parts.hpp"
 #include "report/symptom_classifier.hpp"
 
@@ -36,12 +39,15 @@ class SuspectFinder {
   SuspectFinder(const Scenario& scenario, const Topology& topology,
                 const metrics::PathEvidence& evidence)
       : evidence_(&evidence),
+        mtu_(scenario.transport.mtu),
         components_(scenario, topology, evidence),
         stripes_(components_, evidence),
+        log_(scenario, components_, evidence),
+        checks_(scenario, components_, log_),
         skews_(scenario, components_, stripes_),
         duplicates_(components_, list_sampled_routes(topology, evidence, EvidenceKind::kDuplicate)),
         balance_(topology, evidence),
-        classifier_(scenario, components_, stripes_, skews_, duplicates_, balance_),
+        classifier_(scenario, components_, stripes_, skews_, duplicates_, balance_, checks_),
         faults_(components_, stripes_) {
     for (const EvidenceKind kind : kSearchOrder) {
       routes_[kind] = kind == EvidenceKind::kSkewed ? skews_.list_skewed_routes()
@@ -53,7 +59,13 @@ class SuspectFinder {
 
   std::vector<Suspect> find_suspects() {
     for (const EvidenceKind kind : kSearchOrder) {
+      if (kind == EvidenceKind::kStripeLost) {
+        add_multi_plane_outages();
+      }
       add_faults(kind);
+      if (kind == EvidenceKind::kOutage) {
+        add_logged_losses();
+      }
     }
     if (faults_.empty()) {
       return {};
@@ -63,6 +75,7 @@ class SuspectFinder {
     if (merge_common_causes(components_, stripes_, faults_)) {
       remove_redundant_faults();
     }
+    add_other_ends();
     for (const auto& [kind, routes] : routes_) {
       for (const SampledRoute& route : routes) {
         if (FaultHypothesis* const fault = find_fault(route)) {
@@ -101,7 +114,8 @@ class SuspectFinder {
     FaultHypothesis* best_fault = nullptr;
     components_.visit_components(route, [&](std::uint32_t number) {
       if (faults_.contains(number) &&
-          (route.kind != EvidenceKind::kStripeLost || components_.spans_planes(number))) {
+          (route.kind != EvidenceKind::kStripeLost || components_.spans_planes(number) ||
+           faults_.get_fault(number).has_multi_plane_outage)) {
         FaultHypothesis& fault = faults_.get_fault(number);
         if ((best_fault == nullptr || takes_precedence(fault, *best_fault)) &&
             faults_.is_active(fault, route.first_time, /*ignored_number=*/0)) {
@@ -110,6 +124,96 @@ class SuspectFinder {
       }
     });
     return best_fault;
+  }
+
+  [[nodiscard]] std::uint32_t find_epoch_shift(EvidenceKind kind) const {
+    std::uint32_t epoch_shift = 0;
+    for (const auto& [leaf, evidence] : *evidence_) {
+      epoch_shift = std::max(epoch_shift, evidence.get_events(kind).get_epoch_shift());
+    }
+    return epoch_shift;
+  }
+
+  void add_multi_plane_outages() {
+    std::vector<SampledRoute> routes;
+    std::ranges::merge(routes_[EvidenceKind::kStripeLost], routes_[EvidenceKind::kLost],
+                       std::back_inserter(routes), {}, &SampledRoute::first_time,
+                       &SampledRoute::first_time);
+    const RouteIndex losses(components_, std::move(routes));
+    const Picoseconds delay =
+        compute_loss_declaration_delay(components_.get_topology().get_config());
+    const Picoseconds epoch_duration{std::int64_t{1} << find_epoch_shift(EvidenceKind::kLost)};
+    for (const Outage& outage : find_multi_plane_outages(components_, log_, losses, mtu_)) {
+      const auto known = std::ranges::find_if(
+          outage.candidates, [&](std::uint32_t candidate) { return faults_.contains(candidate); });
+      const std::uint32_t number =
+          known == outage.candidates.end() ? outage.candidates.front() : *known;
+      std::vector<SampledRoute> outage_routes;
+      for (const std::uint32_t index :
+           losses.find_routes(number, {outage.span.start, outage.span.end + delay})) {
+        outage_routes.push_back(losses.get_routes()[index]);
+      }
+      if (outage_routes.empty()) {
+        continue;
+      }
+      if (known == outage.candidates.end()) {
+        faults_.add_fault({outage.candidates, outage_routes, sum_events(outage_routes), kNever,
+                           epoch_duration, /*has_outage=*/true});
+      }
+      FaultHypothesis& fault = faults_.get_fault(number);
+      fault.first_time = std::min(fault.first_time, outage_routes.front().first_time);
+      fault.has_multi_plane_outage = true;
+      fault.add_event_times(outage_routes);
+    }
+  }
+
+  // Congestion hides a fault's losses among those that senders declare, but not among
+  // the logged ones.
+  void add_logged_losses() {
+    std::set<std::uint32_t> suspect_numbers;
+    for (const auto& [number, fault] : faults_) {
+      suspect_numbers.insert(fault.candidates.begin(), fault.candidates.end());
+    }
+    std::vector<SampledRoute> routes = log_.list_unexplained_losses();
+    std::erase_if(routes, [&](const SampledRoute& route) {
+      bool has_suspect = false;
+      components_.visit_components(route, [&](std::uint32_t number) {
+        has_suspect = has_suspect || suspect_numbers.contains(number);
+      });
+      return has_suspect;
+    });
+    if (routes.empty()) {
+      return;
+    }
+    const std::uint32_t epoch_shift = find_epoch_shift(EvidenceKind::kLost);
+    const RouteIndex index(components_, std::move(routes));
+    for (EventSource& source : find_sources(index, epoch_shift)) {
+      const std::uint32_t number = source.candidates.front();
+      std::erase_if(source.candidates,
+                    [&](std::uint32_t candidate) { return !components_.is_hardware(candidate); });
+      if (components_.is_hardware(number) && !faults_.contains(number) &&
+          checks_.is_lossy(number, source.routes)) {
+        faults_
+            .add_fault({source.candidates, source.routes, sum_events(source.routes),
+                        source.routes.front().first_time,
+                        Picoseconds{std::int64_t{1} << epoch_shift},
+                        /*has_outage=*/false})
+            .add_event_times(source.routes);
+      }
+    }
+  }
+
+  // Either end of a connection can have dropped its packets.
+  void add_other_ends() {
+    for (auto& [number, fault] : faults_) {
+      if (components_.spans_planes(number) && !fault.has_multi_plane_outage &&
+          fault.get_evidence_class() == EvidenceKind::kLost) {
+        if (const auto other = checks_.find_other_end(number, fault.routes);
+            other && !faults_.contains(*other)) {
+          fault.add_candidate(*other);
+        }
+      }
+    }
   }
 
   void add_faults(EvidenceKind kind) {
@@ -123,10 +227,7 @@ class SuspectFinder {
     if (routes.empty()) {
       return;
     }
-    std::uint32_t epoch_shift = 0;
-    for (const auto& [leaf, evidence] : *evidence_) {
-      epoch_shift = std::max(epoch_shift, evidence.get_events(kind).get_epoch_shift());
-    }
+    const std::uint32_t epoch_shift = find_epoch_shift(kind);
     const RouteIndex index(components_, std::move(routes));
     for (EventSource& source : kind == EvidenceKind::kSkewed ? skews_.find_sources(index)
                                                              : find_sources(index, epoch_shift)) {
@@ -170,9 +271,7 @@ class SuspectFinder {
                                         classifier_.find_onset_time(*number, source.routes, index),
                                         epoch_duration, has_outage});
     }
-    std::vector<Picoseconds>& times = faults_.get_fault(*number).event_times;
-    std::ranges::transform(source.routes, std::back_inserter(times), &SampledRoute::first_time);
-    std::inplace_merge(times.begin(), times.end() - std::ssize(source.routes), times.end());
+    faults_.get_fault(*number).add_event_times(source.routes);
   }
 
   // Whether `other` can have caused the events of `route`, which revealed `fault`.
@@ -263,7 +362,10 @@ class SuspectFinder {
       }
     }
     const EventTotals& events = fault.totals;
-    const Symptom symptom = classifier_.classify_events(fault.get_number(), fault.routes, events);
+    Symptom symptom = classifier_.classify_events(fault.get_number(), fault.routes, events);
+    if (fault.has_multi_plane_outage && symptom >= Symptom::kLossy) {
+      symptom = Symptom::kDown;
+    }
     return {.candidates = candidates,
             .symptom = symptom,
             .first_time = std::min(fault.first_time,
@@ -278,8 +380,11 @@ class SuspectFinder {
   }
 
   const metrics::PathEvidence* evidence_;
+  std::uint32_t mtu_;
   ComponentIndex components_;
   StripeSample stripes_;
+  DeliveryLog log_;
+  DeliveryChecks checks_;
   ArrivalSkews skews_;
   RouteIndex duplicates_;
   LossBalance balance_;

@@ -107,13 +107,15 @@ double EventTotals::get_mean_excess_delay_ns() const {
 
 SymptomClassifier::SymptomClassifier(const Scenario& scenario, const ComponentIndex& components,
                                      const StripeSample& stripes, const ArrivalSkews& skews,
-                                     const RouteIndex& duplicates, const LossBalance& balance)
+                                     const RouteIndex& duplicates, const LossBalance& balance,
+                                     const DeliveryChecks& checks)
     : components_(&components),
       topology_(&components.get_topology()),
       stripes_(&stripes),
       skews_(&skews),
       duplicates_(&duplicates),
       balance_(&balance),
+      checks_(&checks),
       max_skew_(compute_max_cable_skew(scenario) + scenario.hardware.nic_latency.max -
                 scenario.hardware.nic_latency.min),
       full_queue_delay_(scenario.fabric.link_rate.compute_serialization_delay(
@@ -122,6 +124,12 @@ SymptomClassifier::SymptomClassifier(const Scenario& scenario, const ComponentIn
 double SymptomClassifier::compute_mark_share(std::uint32_t number) const {
   const metrics::LinkTraffic traffic = components_->sum_traffic(components_->get_component(number));
   return divide_counts(traffic.marked_packets, traffic.data_packets);
+}
+
+bool SymptomClassifier::has_excess_marks(std::uint32_t number) const {
+  const double usual_share =
+      std::max(compute_mark_share(components_->get_all_planes(number)), kMinCongestedMarkShare);
+  return compute_mark_share(number) >= kMinSlowMarkRatio * usual_share;
 }
 
 double SymptomClassifier::compute_usual_count(std::uint32_t number, std::span<const TimeSpan> spans,
@@ -184,6 +192,12 @@ bool SymptomClassifier::is_faulty(std::uint32_t number, std::span<const SampledR
   const FabricConfig& fabric = topology_->get_config();
   const std::uint32_t all_planes = components_->get_all_planes(number);
   const Component component = components_->get_component(number);
+  const double traffic_share =
+      static_cast<double>(components_->sum_traffic(component).data_packets) /
+      components_->get_nominal_traffic(number);
+  if (is_refuted(number, routes, traffic_share)) {
+    return false;
+  }
   if (number == all_planes || fabric.plane_count == 1 || fabric.nic_ports == NicPorts::kOnePlane) {
     // No other plane carries the same traffic.
     return (kind == EvidenceKind::kLost || kind == EvidenceKind::kStripeLost) &&
@@ -195,9 +209,6 @@ bool SymptomClassifier::is_faulty(std::uint32_t number, std::span<const SampledR
   }
   const Picoseconds margin = kCongestionDetectionTimes * get_detection_time(fabric);
   const double usual_count = compute_usual_count(number, list_burst_spans(routes, margin), index);
-  const double traffic_share =
-      static_cast<double>(components_->sum_traffic(component).data_packets) /
-      components_->get_nominal_traffic(number);
   if (kind == EvidenceKind::kSkewed) {
     const double plane_ratio = count / (usual_count + kSkewSamplingError * routes.front().scale);
     return has_delay_step(number, routes, plane_ratio, traffic_share);
@@ -232,6 +243,29 @@ bool SymptomClassifier::is_faulty(std::uint32_t number, std::span<const SampledR
   return kind == EvidenceKind::kLost &&
          count >= kMinPlaneRatio * (fabric.trimming ? usual_count : 2 * usual_count) &&
          !may_be_overflow;
+}
+
+bool SymptomClassifier::is_refuted(std::uint32_t number, std::span<const SampledRoute> routes,
+                                   double traffic_share) const {
+  const EvidenceKind kind = routes.front().kind;
+  const bool is_avoided = traffic_share < kMaxAvoidedTrafficShare;
+  const bool is_delay = kind == EvidenceKind::kLate || kind == EvidenceKind::kSkewed;
+  if (!is_delay && !checks_->has_only_congestion_losses(number, routes)) {
+    return false;
+  }
+  if (components_->spans_planes(number)) {
+    return !is_delay;
+  }
+  if (checks_->has_larger_packets(number, traffic_share)) {
+    return true;
+  }
+  if (is_delay) {
+    return !is_avoided && checks_->is_within_queue_skew(number, routes);
+  }
+  // Senders avoid a delayed link and declare its packets lost. A slow one has a standing queue.
+  return !is_avoided || (2 * checks_->estimate_loss_count(number, routes) > sum_events(routes) &&
+                         !has_excess_marks(number) &&
+                         classify_losses(components_->get_component(number)) == Symptom::kLossy);
 }
 
 bool SymptomClassifier::has_losses_without_congestion(std::uint32_t number,
@@ -487,10 +521,7 @@ Symptom SymptomClassifier::classify_events(std::uint32_t number,
               (loss_symptom == Symptom::kLossy ? events.get_count(EvidenceKind::kLate) : 0.0)) {
     return loss_symptom;
   }
-  const double usual_share =
-      std::max(compute_mark_share(components_->get_all_planes(number)), kMinCongestedMarkShare);
-  return compute_mark_share(number) >= kMinSlowMarkRatio * usual_share ? Symptom::kSlow
-                                                                       : Symptom::kDelayed;
+  return has_excess_marks(number) ? Symptom::kSlow : Symptom::kDelayed;
 }
 
 }  // namespace spray::report

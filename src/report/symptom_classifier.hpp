@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "report/arrival_skew.hpp"
+#include "report/delivery_checks.hpp"
 #include "report/loss_balance.hpp"
 #include "report/suspects.hpp"
 
@@ -42,7 +43,8 @@ class SymptomClassifier {
   // The arguments must outlive the classifier.
   SymptomClassifier(const Scenario& scenario, const ComponentIndex& components,
                     const StripeSample& stripes, const ArrivalSkews& skews,
-                    const RouteIndex& duplicates, const LossBalance& balance);
+                    const RouteIndex& duplicates, const LossBalance& balance,
+                    const DeliveryChecks& checks);
 
   // Whether congestion does not explain `routes`.
   [[nodiscard]] bool is_faulty(std::uint32_t number, std::span<const SampledRoute> routes,
@@ -57,12 +59,18 @@ class SymptomClassifier {
 
  private:
   [[nodiscard]] double compute_mark_share(std::uint32_t number) const;
+  // Whether it has far more ECN marks than the same component across all planes.
+  [[nodiscard]] bool has_excess_marks(std::uint32_t number) const;
   // From `margin` before each burst of `routes` until `margin` after it.
   [[nodiscard]] std::vector<TimeSpan> list_burst_spans(std::span<const SampledRoute> routes,
                                                        Picoseconds margin) const;
   // The median count of the same component in the other planes; 0 if there is none.
   [[nodiscard]] double compute_usual_count(std::uint32_t number, std::span<const TimeSpan> spans,
                                            const RouteIndex& index) const;
+  // Whether the logged packets show that queues caused the events of `routes`. `traffic_share`
+  // compares the component's traffic with the nominal.
+  [[nodiscard]] bool is_refuted(std::uint32_t number, std::span<const SampledRoute> routes,
+                                double traffic_share) const;
   // For a component without a counterpart in another plane.
   [[nodiscard]] bool has_losses_without_congestion(std::uint32_t number,
                                                    std::span<const SampledRoute> routes,
@@ -103,6 +111,7 @@ class SymptomClassifier {
   const ArrivalSkews* skews_;
   const RouteIndex* duplicates_;
   const LossBalance* balance_;
+  const DeliveryChecks* checks_;
   std::chrono::duration<double, std::nano> max_skew_;  // Between healthy routes without queues.
   // Of a packet behind a full port buffer and a packet in transmission, with its own.
   Picoseconds full_queue_delay_;

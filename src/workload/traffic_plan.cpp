@@ -73,6 +73,7 @@ TrafficPlan::TrafficPlan(const Scenario& scenario, const Topology& topology)
                                               : static_cast<std::uint32_t>(writes_per_edge)});
   }
   index_segments(scenario.fabric.get_nic_count());
+  packet_count_ = compute_total_load().packet_count;
   for (NicId nic = 0; nic < scenario.fabric.get_nic_count(); ++nic) {
     write_count_ += get_outgoing_count(nic);
   }

@@ -74,6 +74,7 @@ class TrafficPlan {
 
   // Of one step.
   [[nodiscard]] std::uint64_t get_write_count() const { return write_count_; }
+  [[nodiscard]] double get_packet_count() const { return packet_count_; }
   // Of those, the writes that can release another: all in a block with internal dependencies, and
   // each NIC's last in any other block with a successor.
   [[nodiscard]] std::uint64_t get_awaited_write_count() const { return awaited_write_count_; }
@@ -168,6 +169,7 @@ class TrafficPlan {
   const Scenario* scenario_;
   std::uint64_t write_count_ = 0;
   std::uint64_t awaited_write_count_ = 0;
+  double packet_count_ = 0.0;
   bool has_block_progress_ = false;
   std::vector<Block> blocks_;
   std::vector<std::vector<std::uint32_t>> successors_;  // By traffic block.

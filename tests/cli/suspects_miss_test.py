@@ -1,7 +1,6 @@
 """Scenarios in which suspects.csv missed a fault or named a healthy component, on most seeds."""
 
 import tomllib
-import unittest
 from collections import defaultdict
 from typing import Any
 
@@ -84,15 +83,11 @@ class DiagnosisTest(DiagnosisTestCase):
             [f"{fault}, plane={plane}" for plane in (1, 5)],
         )
 
-
-class KnownIssueDiagnosisTest(DiagnosisTestCase):
-    @unittest.expectedFailure
     def test_small_writes_under_oversubscription_name_nothing(self) -> None:
         self.assert_exact_diagnosis(
             "hosts=16, spines=8", "pattern='permutation', size='5kB', writes=200", []
         )
 
-    @unittest.expectedFailure
     def test_dead_spines_of_one_index_in_several_planes_are_named(self) -> None:
         fault = "target='spine', spine=7, kind='down', silent=true"
         self.assert_exact_diagnosis(
@@ -101,7 +96,6 @@ class KnownIssueDiagnosisTest(DiagnosisTestCase):
             [f"{fault}, plane={plane}, at='20us'" for plane in range(8)],
         )
 
-    @unittest.expectedFailure
     def test_dead_leaves_of_one_index_in_several_planes_are_named(self) -> None:
         fault = "target='leaf', leaf=1, kind='down', silent=true, at='20us', duration='200us'"
         for plane_count in (4, 8):
@@ -111,7 +105,6 @@ class KnownIssueDiagnosisTest(DiagnosisTestCase):
                 [f"{fault}, plane={plane}" for plane in range(plane_count)],
             )
 
-    @unittest.expectedFailure
     def test_lossy_receiver_of_an_incast_is_named(self) -> None:
         self.assert_exact_diagnosis(
             "hosts=16",
@@ -119,7 +112,6 @@ class KnownIssueDiagnosisTest(DiagnosisTestCase):
             ["target='nic', nic=0, kind='drop', probability=0.05"],
         )
 
-    @unittest.expectedFailure
     def test_paused_host_is_named_without_trimming(self) -> None:
         self.assert_exact_diagnosis(
             "hosts=16, trimming=false",
@@ -127,7 +119,6 @@ class KnownIssueDiagnosisTest(DiagnosisTestCase):
             ["target='host', host=5, kind='pause', duration='1ms'"],
         )
 
-    @unittest.expectedFailure
     def test_incast_behind_small_buffers_names_nothing(self) -> None:
         self.assert_exact_diagnosis(
             "hosts=65, nics_per_leaf=8, port_buffer='64KiB'",
@@ -135,7 +126,6 @@ class KnownIssueDiagnosisTest(DiagnosisTestCase):
             [],
         )
 
-    @unittest.expectedFailure
     def test_outage_of_the_uplinks_of_a_nic_behind_deep_buffers_names_it(self) -> None:
         fault = "target='nic', nic=23, kind='down', silent=true, direction='up'"
         self.assert_exact_diagnosis(

@@ -1,0 +1,29 @@
+# Suspects: a log of what became of each packet
+
+## Problem
+
+The suspects rested on the losses that senders declare. Such a loss may be a late packet, a lost ACK or an overflow, and is declared up to several
+queue drain times after the packet left. Faults that span the planes have no other plane to compare with, so each fix was one more threshold, and some named healthy components.
+
+## Design
+
+Sender and receiver select the same stripes by a hash of the header, and log them: all in a run of up to 32,000 stripes, and about that many in a longer one.
+Joined, the logs tell which packets never arrived, when they were sent, and what their neighbors met.
+
+| File | Use |
+| --- | --- |
+| `delivery_log.cpp` | The join. A loss is unexplained if no link of its route trimmed or marked the packets around it |
+| `outage_finder.cpp` | A greedy cover of the lost packets with runs of losses, for NICs, hosts, and switches of one index in several planes |
+| `delivery_checks.cpp` | Refutes sources of declared events, and accepts those of unexplained losses |
+
+## What failed
+
+- **The first test for congestion in a run of losses** looked for marks beside it. Switches mark at dequeue, so the marks are on packets sent a drain time earlier: 59 of 800 runs with a faulty NIC or host had a healthy suspect, against 26 before.
+- **A run's length proves nothing without trimming.** A full queue refused all packets of one spine for 320 us, while the others lost 9%. Such a run now needs many senders and receivers, or a longer time.
+- **Naming outages of one plane from the log too** found no further fault in 1,050 runs, and raised the suspects that are only a part of a fault from 16 to 32.
+- **Scoring a host by its lost stripes** let it beat a dead leaf, since short stripes count as whole ones. Scores are per plane, and a stopped host must lose no outbound packets.
+- **Refuting every source without unexplained losses** would drop about 150 slow or delayed links, which are found by their spurious losses. A component that senders avoid is exempt, unless its packets were really dropped and it has no excess of marks.
+- **Twice the common queueing delay as the least delay** lost a link with 2 us. That factor now holds only at one receiver.
+- **The send time in each loss observation** was the first plan. It would not have told real losses from spurious ones.
+- **No mark in a sparse log is no evidence.** With every 32nd stripe kept, 35 of 1,200 healthy runs with small buffers named something, more than the 28 without a log. Without trimming,
+  a receiver with any mark now explains its losses unless a full queue holds four logged packets: 10 of 1,200.

@@ -1,0 +1,197 @@
+#include "report/delivery_checks.hpp"
+
+#include <algorithm>
+#include <map>
+#include <set>
+#include <utility>
+
+#include "report/arrival_skew.hpp"
+
+namespace spray::report {
+namespace {
+
+// A sample that should have fewer lost stripes than this refutes nothing.
+constexpr double kMinExpectedLossCount = 6.0;
+// A fault causes at least this share of the losses that are declared on it.
+constexpr double kMinUnexplainedShare = 1.0 / 16;
+// Without trimming, the marks of a small buffer leave some of its overflows unexplained.
+constexpr double kMinUntrimmedUnexplainedShare = 1.0 / 8;
+// Of a component's losses, if they are those of one connection.
+constexpr double kMinOneConnectionLossShare = 0.9;
+// Fewer logged stripes with an unexplained loss name nothing.
+constexpr int kMinLossyStripeCount = 6;
+// A component with fewer logged packets has the packet sizes of its plane.
+constexpr double kMinSizedPacketCount = 32.0;
+// A plane whose packets are this much larger than the mean is not avoided for a fault if it has
+// this share of its nominal bytes.
+constexpr double kMinUnevenSizeRatio = 1.01;
+constexpr double kMinBalancedByteShare = 0.85;
+// The queues of the planes differ by up to this many times the shortest: at one receiver, and if
+// the late packets go to several.
+constexpr double kMaxIncastSkewRatio = 2.0;
+constexpr double kMaxQueueSkewRatio = 1.0;
+
+}  // namespace
+
+DeliveryChecks::DeliveryChecks(const Scenario& scenario, const ComponentIndex& components,
+                               const DeliveryLog& log)
+    : components_(&components),
+      log_(&log),
+      min_unexplained_share_(scenario.fabric.trimming ? kMinUnexplainedShare
+                                                      : kMinUntrimmedUnexplainedShare),
+      wire_size_(scenario.transport.mtu + kHeaderSize),
+      max_latency_(scenario.fabric.get_unloaded_round_trip() / 2 +
+                   scenario.fabric.link_rate.compute_serialization_delay(
+                       4 * (scenario.transport.mtu + kHeaderSize)) +
+                   compute_max_cable_skew(scenario) + scenario.hardware.nic_latency.max) {}
+
+std::vector<std::uint32_t> DeliveryChecks::list_stripes(
+    std::uint32_t number, std::span<const SampledRoute> routes) const {
+  const FabricConfig& fabric = components_->get_topology().get_config();
+  std::set<std::pair<NicId, NicId>> connections;
+  for (const SampledRoute& route : routes) {
+    connections.emplace(route.observer, route.peer);
+  }
+  const bool is_sampled =
+      std::ranges::any_of(routes, [](const SampledRoute& route) { return route.scale > 1.0; });
+  const Picoseconds delay = compute_loss_declaration_delay(fabric);
+  std::vector<std::uint32_t> indexes;
+  Picoseconds next_time{0};
+  for (const std::span<const SampledRoute> burst : split_into_bursts(routes, fabric)) {
+    const TimeSpan span{std::max(burst.front().first_time - delay, next_time),
+                        burst.back().first_time + 2 * get_detection_time(fabric)};
+    next_time = span.end + Picoseconds{1};
+    std::ranges::copy_if(log_->find_stripes(number, span), std::back_inserter(indexes),
+                         [&](std::uint32_t index) {
+                           const SampledRoute& route = log_->get_route(index);
+                           return is_sampled || connections.contains({route.observer, route.peer});
+                         });
+  }
+  return indexes;
+}
+
+DeliveryCounts DeliveryChecks::count_packets(std::uint32_t number,
+                                             std::span<const SampledRoute> routes) const {
+  DeliveryCounts counts;
+  for (const std::uint32_t index : list_stripes(number, routes)) {
+    counts.add_stripe(log_->get_stripes()[index], components_->get_planes(number));
+  }
+  return counts;
+}
+
+bool DeliveryChecks::has_only_congestion_losses(std::uint32_t number,
+                                                std::span<const SampledRoute> routes) const {
+  const DeliveryCounts counts = count_packets(number, routes);
+  const double expected_count = sum_events(routes) / log_->get_period();
+  const double stripe_size =
+      routes.front().kind == metrics::EvidenceKind::kStripeLost ? transport::kMaxStripeSize : 1.0;
+  return counts.sent > 0.0 &&
+         (log_->get_period() == 1.0 || expected_count >= kMinExpectedLossCount * stripe_size) &&
+         counts.unexplained < kMinUnexplainedShare * expected_count;
+}
+
+bool DeliveryChecks::is_lossy(std::uint32_t number, std::span<const SampledRoute> routes) const {
+  PlaneMask planes = 0;
+  std::set<Picoseconds> times;
+  for (const SampledRoute& route : routes) {
+    planes |= PlaneMask{1} << route.plane;
+    times.insert(route.first_time);
+  }
+  const DeliveryCounts counts = log_->count_packets(number);
+  return times.size() >= kMinLossyStripeCount &&
+         (!components_->spans_planes(number) ||
+          2 * std::popcount(planes) >
+              std::min<int>(components_->get_topology().get_config().plane_count,
+                            kMinLossyStripeCount)) &&
+         static_cast<double>(routes.size()) >= min_unexplained_share_ * counts.lost;
+}
+
+std::optional<std::uint32_t> DeliveryChecks::find_other_end(
+    std::uint32_t number, std::span<const SampledRoute> routes) const {
+  const Component component = components_->get_component(number);
+  const SampledRoute& sample = routes[routes.size() / 2];
+  const auto count = std::ranges::count_if(routes, [&](const SampledRoute& route) {
+    return route.observer == sample.observer && route.peer == sample.peer;
+  });
+  if (static_cast<double>(count) <
+      kMinOneConnectionLossShare * static_cast<double>(routes.size())) {
+    return std::nullopt;
+  }
+  const bool is_sender = components_->is_outbound(component, sample.observer, sample.peer);
+  const std::uint32_t other =
+      components_->get_nic_number(is_sender ? sample.peer : sample.observer);
+  double own_count = 0.0;
+  double other_count = 0.0;
+  const Picoseconds delay = get_detection_time(components_->get_topology().get_config());
+  for (const std::uint32_t index :
+       log_->find_stripes(other, {routes.front().first_time - delay, routes.back().first_time})) {
+    const SampledRoute& route = log_->get_route(index);
+    if (is_sender ? route.peer == sample.peer : route.observer == sample.observer) {
+      (route.peer == sample.peer && route.observer == sample.observer ? own_count : other_count) +=
+          1;
+    }
+  }
+  return other_count <= own_count ? std::optional(other) : std::nullopt;
+}
+
+// Senders balance the planes' bytes, and a slow component would carry fewer.
+bool DeliveryChecks::has_larger_packets(std::uint32_t number, double traffic_share) const {
+  const double size_ratio = compute_size_ratio(number);
+  return size_ratio > kMinUnevenSizeRatio &&
+         traffic_share * size_ratio >= std::max(kMinBalancedByteShare, 1 - 2 * (size_ratio - 1));
+}
+
+bool DeliveryChecks::is_within_queue_skew(std::uint32_t number,
+                                          std::span<const SampledRoute> routes) const {
+  std::chrono::duration<double, std::nano> excess_delay{0};
+  std::map<NicId, std::size_t> receiver_counts;
+  std::size_t max_count = 0;
+  for (const SampledRoute& route : routes) {
+    excess_delay += route.scale * std::chrono::nanoseconds{route.excess_delay_ns};
+    max_count = std::max(max_count, ++receiver_counts[route.peer]);
+  }
+  const double max_ratio =
+      3 * max_count >= 2 * routes.size() ? kMaxIncastSkewRatio : kMaxQueueSkewRatio;
+  return excess_delay / sum_events(routes) <
+         max_ratio * compute_common_queueing_delay(number, routes);
+}
+
+double DeliveryChecks::compute_size_ratio(std::uint32_t number) const {
+  const PlaneMask plane = components_->get_planes(number);
+  double packet_count = 0.0;
+  double size = 0.0;
+  double total_packet_count = 0.0;
+  double total_size = 0.0;
+  for (const std::uint32_t index : log_->find_stripes(number)) {
+    const StripeDelivery& stripe = log_->get_stripes()[index];
+    total_packet_count += std::popcount(stripe.sent);
+    total_size += std::popcount(stripe.sent) * wire_size_ - stripe.missing_size;
+    if ((stripe.sent & plane) != 0) {
+      packet_count += 1;
+      size += wire_size_ - (std::bit_floor(stripe.sent) == plane ? stripe.missing_size : 0);
+    }
+  }
+  if (packet_count >= kMinSizedPacketCount) {
+    return size / packet_count / (total_size / total_packet_count);
+  }
+  return components_->get_all_planes(number) == 0
+             ? 1.0
+             : compute_size_ratio(number - components_->get_all_planes(number));
+}
+
+Picoseconds DeliveryChecks::compute_common_queueing_delay(
+    std::uint32_t number, std::span<const SampledRoute> routes) const {
+  std::vector<Picoseconds> latencies;
+  for (const std::uint32_t index : list_stripes(number, routes)) {
+    if (const StripeDelivery& stripe = log_->get_stripes()[index];
+        stripe.trimmed == 0 &&
+        (stripe.sent & ~stripe.lost & ~components_->get_planes(number)) != 0) {
+      latencies.push_back(stripe.arrival_time - log_->get_route(index).first_time);
+    }
+  }
+  std::ranges::sort(latencies);
+  return latencies.empty() ? Picoseconds{0}
+                           : std::max(latencies[latencies.size() / 2] - max_latency_, {});
+}
+
+}  // namespace spray::report

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "report/delivery_log.hpp"
+
+namespace spray::report {
+
+// Tests the events that senders declared against what became of the logged packets. `number` and
+// `routes` are as for SymptomClassifier. Each test is false if too few packets were logged.
+class DeliveryChecks {
+ public:
+  // The last two arguments must outlive the checks.
+  DeliveryChecks(const Scenario& scenario, const ComponentIndex& components,
+                 const DeliveryLog& log);
+
+  // The component's packets that never arrived, around the lost `routes`.
+  [[nodiscard]] double estimate_loss_count(std::uint32_t number,
+                                           std::span<const SampledRoute> routes) const {
+    return count_packets(number, routes).lost * log_->get_period();
+  }
+  // Whether the packets of the lost `routes` arrived after all, or met a queue that overflowed.
+  [[nodiscard]] bool has_only_congestion_losses(std::uint32_t number,
+                                                std::span<const SampledRoute> routes) const;
+  // Whether the unexplained losses `routes` are more than the stray ones of congestion, and for a
+  // NIC or a host in most of its planes.
+  [[nodiscard]] bool is_lossy(std::uint32_t number, std::span<const SampledRoute> routes) const;
+  // If the lost `routes` of a NIC or a host are those of one connection: the NIC at its other end,
+  // unless that mostly had other connections in the same direction.
+  [[nodiscard]] std::optional<std::uint32_t> find_other_end(
+      std::uint32_t number, std::span<const SampledRoute> routes) const;
+  // Whether the component has less than its nominal packets, `traffic_share` of them, only because
+  // they are larger than those of the other planes.
+  [[nodiscard]] bool has_larger_packets(std::uint32_t number, double traffic_share) const;
+  // Whether the late `routes` are no later than the long queues of several planes differ.
+  [[nodiscard]] bool is_within_queue_skew(std::uint32_t number,
+                                          std::span<const SampledRoute> routes) const;
+
+ private:
+  // The mean wire size of the component's packets, over that in all planes. The short last packet
+  // of a write takes the highest plane of its stripe, so the lowest planes carry more bytes.
+  [[nodiscard]] double compute_size_ratio(std::uint32_t number) const;
+  // The median time for which the stripes of the late `routes` queued in their fastest plane.
+  [[nodiscard]] Picoseconds compute_common_queueing_delay(
+      std::uint32_t number, std::span<const SampledRoute> routes) const;
+  // The indexes of the component's stripes on the connections of `routes`, in their bursts.
+  [[nodiscard]] std::vector<std::uint32_t> list_stripes(std::uint32_t number,
+                                                        std::span<const SampledRoute> routes) const;
+  [[nodiscard]] DeliveryCounts count_packets(std::uint32_t number,
+                                             std::span<const SampledRoute> routes) const;
+
+  const ComponentIndex* components_;
+  const DeliveryLog* log_;
+  double min_unexplained_share_;
+  double wire_size_;         // Of a full packet.
+  Picoseconds max_latency_;  // One way, without queues.
+};
+
+}  // namespace spray::report

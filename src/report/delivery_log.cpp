@@ -1,0 +1,155 @@
+#include "report/delivery_log.hpp"
+
+#include <algorithm>
+#include <set>
+#include <unordered_map>
+#include <utility>
+
+namespace spray::report {
+namespace {
+
+// Of a lost packet, on each side. This share of those that arrived are trimmed or, without
+// trimming, marked if their queue overflows. Headers are only dropped under heavy trimming.
+constexpr std::ptrdiff_t kNeighborCount = 8;
+constexpr double kMinTrimmedShare = 0.25;
+constexpr double kMinMarkedShare = 0.1;
+// A full queue shows in the log if it holds this many logged packets.
+constexpr double kMinQueuedPacketCount = 4.0;
+
+// In time order, and without the stripes to a leaf whose receipts are incomplete.
+std::vector<metrics::StripeDeparture> list_departures(const Topology& topology,
+                                                      const metrics::PathEvidence& evidence) {
+  std::vector<metrics::StripeDeparture> departures;
+  for (const auto& [leaf, leaf_evidence] : evidence) {
+    for (const metrics::StripeDeparture& departure : leaf_evidence.departures) {
+      if (evidence.get_value(topology.get_location(departure.destination).leaf).receipts.size() <
+          metrics::kMaxLoggedStripeCount) {
+        departures.push_back(departure);
+      }
+    }
+  }
+  std::ranges::stable_sort(departures, {}, &metrics::StripeDeparture::time);
+  return departures;
+}
+
+}  // namespace
+
+DeliveryLog::DeliveryLog(const Scenario& scenario, const ComponentIndex& components,
+                         const metrics::PathEvidence& evidence)
+    : components_(&components),
+      buffer_packet_count_(static_cast<double>(scenario.fabric.port_buffer_size) /
+                           (scenario.transport.mtu + kHeaderSize)),
+      index_(components, {}) {
+  // A stripe that arrives while a step ends has two receipts.
+  std::unordered_map<std::uint64_t, metrics::StripeReceipt> receipts;
+  for (const auto& [leaf, leaf_evidence] : evidence) {
+    period_ = std::max(period_, static_cast<double>(leaf_evidence.logging_period));
+    for (const metrics::StripeReceipt& receipt : leaf_evidence.receipts) {
+      metrics::StripeReceipt& sum = receipts[receipt.key];
+      sum.time = std::min(sum.time, receipt.time);
+      sum.arrived |= receipt.arrived;
+      sum.marked |= receipt.marked;
+    }
+  }
+  std::vector<SampledRoute> routes;
+  for (const metrics::StripeDeparture& departure :
+       list_departures(components.get_topology(), evidence)) {
+    const metrics::StripeReceipt& receipt = receipts[departure.key];
+    stripes_.push_back({.sent = departure.planes,
+                        .lost = departure.planes & ~(receipt.arrived | receipt.marked),
+                        .trimmed = receipt.marked & ~receipt.arrived,
+                        .marked = receipt.marked,
+                        .missing_size = departure.missing_size,
+                        .arrival_time = receipt.time});
+    routes.push_back({{departure.source, departure.destination, departure.spine, 0,
+                       metrics::EvidenceKind::kLost, 1, departure.time, 0},
+                      period_});
+  }
+  index_ = RouteIndex(components, std::move(routes));
+  for (std::uint32_t index = 0; index < stripes_.size(); ++index) {
+    SampledRoute route = get_route(index);
+    visit_planes(stripes_[index].lost, [&](std::uint32_t plane) {
+      route.plane = static_cast<std::uint8_t>(plane);
+      bool has_overflow = false;
+      components.visit_components(route, [&](std::uint32_t number) {
+        const FaultTarget target = components.get_component(number).target;
+        has_overflow = has_overflow ||
+                       (!components.spans_planes(number) &&
+                        (target == FaultTarget::kNicLink || target == FaultTarget::kFabricLink) &&
+                        shows_overflow(index, number));
+      });
+      stripes_[index].unexplained |= has_overflow ? 0 : PlaneMask{1} << plane;
+    });
+  }
+}
+
+bool DeliveryLog::shows_overflow(std::uint32_t index, std::uint32_t number) const {
+  const FabricConfig& fabric = components_->get_topology().get_config();
+  const SampledRoute& route = get_route(index);
+  const Picoseconds margin = fabric.get_unloaded_round_trip() +
+                             fabric.link_rate.compute_serialization_delay(fabric.port_buffer_size);
+  const std::span<const std::uint32_t> indexes =
+      find_stripes(number, {route.first_time - margin, route.first_time + margin});
+  const std::ptrdiff_t position = std::ranges::lower_bound(indexes, index) - indexes.begin();
+  const Component link = components_->get_component(number);
+  const bool is_outbound = components_->is_outbound(link, route.observer, route.peer);
+  const auto has_signals = [&](std::ptrdiff_t first, std::ptrdiff_t end, std::ptrdiff_t stride) {
+    DeliveryCounts counts;
+    for (; first < std::min(end, std::ssize(indexes)); first += stride) {
+      const SampledRoute& other = get_route(indexes[first]);
+      if (components_->is_outbound(link, other.observer, other.peer) == is_outbound) {
+        counts.add_stripe(stripes_[indexes[first]], components_->get_planes(number));
+      }
+    }
+    return fabric.trimming ? counts.trimmed > kMinTrimmedShare * counts.get_arrived_count()
+                           : counts.marked > kMinMarkedShare * counts.get_arrived_count();
+  };
+  // A switch marks a packet as it leaves, so the marks are on packets that were sent earlier.
+  return has_signals(std::max<std::ptrdiff_t>(position - kNeighborCount, 0),
+                     position + kNeighborCount + 1, 1) ||
+         has_signals(0, position, position / (8 * kNeighborCount) + 1);
+}
+
+bool DeliveryLog::may_hide_overflow(const SampledRoute& route) const {
+  if (components_->get_topology().get_config().trimming || period_ == 1.0 ||
+      buffer_packet_count_ >= kMinQueuedPacketCount * period_) {
+    return false;
+  }
+  return components_->sum_traffic({.target = FaultTarget::kNic, .nic = route.peer})
+             .marked_packets != 0;
+}
+
+std::vector<SampledRoute> DeliveryLog::list_unexplained_losses() const {
+  const Picoseconds delay = get_detection_time(components_->get_topology().get_config());
+  std::set<std::pair<NicId, NicId>> delivering_connections;
+  std::vector<SampledRoute> routes;
+  for (auto index = static_cast<std::uint32_t>(stripes_.size()); index-- != 0;) {
+    SampledRoute route = get_route(index);
+    route.first_time += delay;
+    if (stripes_[index].lost != stripes_[index].sent) {
+      delivering_connections.emplace(route.observer, route.peer);
+    }
+    // A run can end while the last retransmissions of a connection are in a queue.
+    if (delivering_connections.contains({route.observer, route.peer})) {
+      visit_planes(stripes_[index].unexplained, [&](std::uint32_t plane) {
+        route.plane = static_cast<std::uint8_t>(plane);
+        if (!may_hide_overflow(route)) {
+          routes.push_back(route);
+        }
+      });
+    }
+  }
+  std::ranges::reverse(routes);
+  return routes;
+}
+
+DeliveryCounts DeliveryLog::count_packets(std::uint32_t number, TimeSpan span) const {
+  const PlaneMask planes = components_->get_planes(number);
+  DeliveryCounts counts;
+  for (const std::uint32_t index : find_stripes(number, span)) {
+    counts.add_stripe(stripes_[index], planes);
+  }
+  return counts;
+}
+
+}  // namespace spray::report
