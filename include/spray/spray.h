@@ -21,6 +21,7 @@ extern "C" {
 
 #define SPRAY_ADDRESS_SIZE 192
 #define SPRAY_MAX_COMPACT_ADDRESS_SIZE 162
+#define SPRAY_SHORT_COMPACT_ADDRESS_SIZE 50
 #define SPRAY_MAX_WRITE_SIZE (UINT64_C(64) << 30)
 /* Per endpoint: writes that were posted and whose completion has not been polled. */
 #define SPRAY_MAX_OUTSTANDING_WRITES (UINT32_C(1) << 20)
@@ -153,6 +154,10 @@ SPRAY_EXPORT spray_result spray_get_address(spray_endpoint* endpoint, spray_addr
  * its length in `size`. libspray(3) says when that is at most 50. */
 SPRAY_EXPORT spray_result spray_compress_address(const spray_address* address, uint8_t* bytes,
                                                  size_t* size);
+
+/* Omits planes from `address`, if its short form exceeds SPRAY_SHORT_COMPACT_ADDRESS_SIZE. A peer
+ * learns them at its first contact, which needs one of the remaining planes. */
+SPRAY_EXPORT spray_result spray_shorten_address(spray_address* address);
 
 /* The inverse of spray_compress_address. */
 SPRAY_EXPORT spray_result spray_expand_address(const uint8_t* bytes, size_t size,

@@ -28,11 +28,13 @@ constexpr udp::IpAddress kMappedIpv4Prefix = {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff
 
 // Each plane's IP address and port follow, unless they can be derived: the planes use the first
 // `address_count` addresses in turn, and the ports from `first_port` on if that is not 0.
+// With `is_partial`, only the first `address_count` planes are known.
 // With `has_byte_mask`, a ByteMask comes first, and the addresses after the first omit its bytes.
 struct UdpFields {
   std::uint8_t kind = kUdpKind;
   std::uint8_t plane_count = 0;
-  std::uint8_t address_count : 7 = 1;
+  std::uint8_t address_count : 6 = 1;
+  std::uint8_t is_partial : 1 = 0;
   std::uint8_t has_byte_mask : 1 = 0;
   std::uint8_t ipv4_mask = 0;
   std::uint16_t mtu = 0;
@@ -94,12 +96,16 @@ ByteMask find_shared_bytes(std::span<const udp::IpAddress> addresses) {
 }
 
 void append_udp_address(Bytes& bytes, udp::EndpointAddress address) {
-  const auto planes = std::span(address.ip_addresses).first(address.plane_count);
-  UdpFields fields{.plane_count = static_cast<std::uint8_t>(planes.size()),
+  const auto planes = std::span(address.ip_addresses).first(address.count_known_planes());
+  const bool is_partial = planes.size() != address.plane_count;
+  UdpFields fields{.plane_count = static_cast<std::uint8_t>(address.plane_count),
+                   .is_partial = is_partial,
                    .mtu = static_cast<std::uint16_t>(address.mtu),
                    .first_port = address.ports[0],
                    .identity = address.identity};
-  while (!std::equal(planes.begin() + fields.address_count, planes.end(), planes.begin())) {
+  while (is_partial
+             ? fields.address_count != planes.size()
+             : !std::equal(planes.begin() + fields.address_count, planes.end(), planes.begin())) {
     ++fields.address_count;
   }
   for (std::size_t plane = 0; plane < fields.address_count; ++plane) {
@@ -130,11 +136,14 @@ void append_udp_address(Bytes& bytes, udp::EndpointAddress address) {
 
 spray_address expand_udp_address(ByteSpan bytes) {
   const auto fields = take_value<UdpFields>(bytes);
-  check_address(fields.plane_count <= backend::kMaxUdpPlaneCount);
+  const std::size_t known_count =
+      fields.is_partial != 0 ? fields.address_count : fields.plane_count;
+  check_address(known_count <= fields.plane_count &&
+                fields.plane_count <= backend::kMaxUdpPlaneCount);
   const ByteMask shared_bytes = fields.has_byte_mask != 0 ? take_value<ByteMask>(bytes) : 0;
   udp::EndpointAddress address{
       .identity = fields.identity, .mtu = fields.mtu, .plane_count = fields.plane_count};
-  for (std::size_t plane = 0; plane < fields.plane_count; ++plane) {
+  for (std::size_t plane = 0; plane < known_count; ++plane) {
     udp::IpAddress& ip_address = address.ip_addresses[plane];
     if (plane < fields.address_count) {
       const ByteMask omitted_bytes = plane == 0 ? 0 : shared_bytes;
@@ -171,6 +180,20 @@ Bytes compress_address(const spray_address& address) {
     check_address(!content.empty() && bytes.size() <= SPRAY_MAX_COMPACT_ADDRESS_SIZE);
   }
   return bytes;
+}
+
+spray_address shorten_address(const spray_address& address) {
+  spray_address result = address;
+  // Only a UDP address can exceed the size, and none with one plane does.
+  while (compress_address(result).size() > SPRAY_SHORT_COMPACT_ADDRESS_SIZE) {
+    udp::EndpointAddress decoded = udp::decode_address(result).value_or(udp::EndpointAddress{});
+    check_address(decoded.count_known_planes() > 1);
+    const std::uint32_t plane = decoded.count_known_planes() - 1;
+    decoded.ip_addresses[plane] = {};
+    decoded.ports[plane] = 0;
+    result = udp::encode_address(decoded);
+  }
+  return result;
 }
 
 spray_address expand_address(ByteSpan bytes) {

@@ -135,6 +135,13 @@ spray_result spray_compress_address(const spray_address* address, uint8_t* bytes
   });
 }
 
+spray_result spray_shorten_address(spray_address* address) {
+  return run_call([&] {
+    spray_address& value = require_argument(address, "address");
+    value = spray::api::shorten_address(value);
+  });
+}
+
 spray_result spray_expand_address(const uint8_t* bytes, size_t size, spray_address* address) {
   return run_call([&] {
     require_argument(address, "address") =

@@ -74,6 +74,13 @@ bool Name::is_valid() const {
          spray_expand_address(address.data(), address_size, &result) == SPRAY_SUCCESS;
 }
 
+Name Name::make_short_name() const {
+  static_assert(offsetof(Name, address) + SPRAY_SHORT_COMPACT_ADDRESS_SIZE == kShortNameSize);
+  spray_address short_address = expand_address();
+  SPRAY_CHECK(spray_shorten_address(&short_address) == SPRAY_SUCCESS);
+  return make_name(short_address, get_contact_key());
+}
+
 std::size_t Name::get_size() const {
   const bool is_long =
       version == kProtocolVersion && offsetof(Name, address) + address_size > kShortNameSize;

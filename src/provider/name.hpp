@@ -40,6 +40,9 @@ struct Name {
   // kShortNameSize unless the address does not fit, as with three unrelated IPv6 addresses.
   [[nodiscard]] std::size_t get_size() const;
 
+  // A name of kShortNameSize for the same endpoint. It may omit planes.
+  [[nodiscard]] Name make_short_name() const;
+
   bool operator==(const Name& other) const = default;
 };
 

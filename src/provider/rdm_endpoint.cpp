@@ -1,12 +1,10 @@
 #include "provider/rdm_endpoint.hpp"
 
-#include <fmt/core.h>
 #include <rdma/fi_cm.h>
 
 #include <cstdlib>
 #include <limits>
 #include <memory>
-#include <system_error>
 
 namespace spray::provider {
 namespace {
@@ -170,19 +168,12 @@ int RdmEndpoint::copy_name(::fid* handle, void* output, std::size_t* size) {
     if (!endpoint.messenger_) {
       return -FI_EOPBADSTATE;
     }
-    const std::size_t capacity = *size;
-    if (export_name(endpoint.messenger_->get_name(), output, size)) {
-      return 0;
+    Name name = endpoint.messenger_->get_name();
+    // A smaller buffer is a query of the size.
+    if (*size >= kShortNameSize && *size < name.get_size()) {
+      name = name.make_short_name();
     }
-    if (capacity < kShortNameSize) {
-      return -FI_ETOOSMALL;  // A query of the size.
-    }
-    throw std::system_error(
-        FI_ETOOSMALL, std::generic_category(),
-        fmt::format(
-            "fi_getname: the name has {} bytes and the buffer {}; give SPRAY_ADDRESSES fewer "
-            "IPv6 addresses, or ones that differ in fewer bytes",
-            *size, capacity));
+    return export_name(name, output, size) ? 0 : -FI_ETOOSMALL;
   });
 }
 

@@ -46,7 +46,8 @@ spray_address encode_address(const EndpointAddress& address) {
 std::optional<EndpointAddress> decode_address(const spray_address& bytes) {
   const auto encoded = std::bit_cast<EncodedAddress>(bytes);
   if (encoded.kind != backend::AddressKind::kUdp || encoded.version != kFormatVersion ||
-      encoded.checksum != compute_checksum(encoded) || encoded.content.identity == 0) {
+      encoded.checksum != compute_checksum(encoded) || encoded.content.identity == 0 ||
+      encoded.content.count_known_planes() == 0) {
     return std::nullopt;
   }
   return encoded.content;

@@ -2,11 +2,13 @@
 
 #include <spray/spray.h>
 
+#include <algorithm>
 #include <array>
 #include <bit>
 #include <cstddef>
 #include <cstdint>
 #include <optional>
+#include <span>
 
 #include "backend/options.hpp"
 #include "base/units.hpp"
@@ -30,6 +32,13 @@ struct Envelope {
 struct Introduction {
   Envelope envelope;
   spray_address source_address;
+};
+
+// Asks for an Introduction, while the sender has only a partial address of the peer. Its size tells
+// it from an Introduction.
+struct AddressRequest {
+  Introduction introduction;
+  std::uint64_t reserved = 0;
 };
 
 // The byte after the envelope, unless that is an introduction's. A packet starts with its NIC ids,
@@ -76,6 +85,12 @@ struct EndpointAddress {
   std::uint32_t plane_count = 0;
   std::array<IpAddress, backend::kMaxUdpPlaneCount> ip_addresses{};
   std::array<std::uint16_t, backend::kMaxUdpPlaneCount> ports{};
+
+  // A partial address omits the planes from this one on. Their IP addresses and ports are 0.
+  [[nodiscard]] std::uint32_t count_known_planes() const {
+    const auto planes = std::span(ports).first(std::min<std::size_t>(plane_count, ports.size()));
+    return static_cast<std::uint32_t>(std::ranges::find(planes, 0) - planes.begin());
+  }
 };
 
 spray_address encode_address(const EndpointAddress& address);

@@ -212,7 +212,7 @@ void Driver::handle_datagram(const ReceivedDatagram& datagram) {
   const std::optional<NicId> source = peers_.find_peer(envelope.source);
   const auto kind = static_cast<DatagramKind>(datagram.bytes[sizeof(Envelope)]);
   if (is_for_endpoint && envelope.source == 0) {
-    handle_introduction(datagram.bytes);
+    handle_introduction(datagram);
   } else if (!is_for_endpoint || !source) {
     ++stray_count_;
   } else if (kind > DatagramKind::kFragment) {
@@ -254,10 +254,11 @@ void Driver::handle_fragment(NicId source, ReceivedDatagram datagram) {
   }
 }
 
-void Driver::handle_introduction(std::span<const std::byte> bytes) {
+void Driver::handle_introduction(const ReceivedDatagram& datagram) {
   Introduction introduction{};
-  if (bytes.size() == sizeof(introduction)) {
-    std::memcpy(&introduction, bytes.data(), sizeof(introduction));
+  const bool is_request = datagram.bytes.size() == sizeof(AddressRequest);
+  if (is_request || datagram.bytes.size() == sizeof(introduction)) {
+    std::memcpy(&introduction, datagram.bytes.data(), sizeof(introduction));
   }
   const std::optional<EndpointAddress> address = decode_address(introduction.source_address);
   if (!address) {
@@ -265,9 +266,26 @@ void Driver::handle_introduction(std::span<const std::byte> bytes) {
     return;
   }
   try {
-    peers_.get_peer(peers_.add_peer(*address)).needs_introduction = false;
+    Peer& peer = peers_.get_peer(peers_.add_peer(*address));
+    peer.needs_introduction = false;
+    if (is_request) {
+      sockets_.send_introduction(peer, datagram.plane, backend::draw_secret<std::uint32_t>(),
+                                 /*is_request=*/false);
+    }
   } catch (const InputError&) {
     ++stray_count_;
+  }
+}
+
+// The transport's own packets and their repetitions pace the requests.
+void Driver::request_address(Peer& peer) {
+  if (wall_time_ < peer.next_address_request_time) {
+    return;
+  }
+  peer.next_address_request_time = wall_time_ + std::chrono::milliseconds{1};
+  for (std::uint32_t plane = 0; plane < peer.known_plane_count; ++plane) {
+    sockets_.send_introduction(peer, plane, backend::draw_secret<std::uint32_t>(),
+                               /*is_request=*/true);
   }
 }
 
@@ -336,6 +354,7 @@ void Driver::handle_packet(const transport::DecodedPacket& packet,
 
 bool Driver::send_batch() {
   deferral_time_.reset();
+  peers_.complete_addresses();
   const Picoseconds now = clock_.get_time();
   bool has_sent = false;
   transport::Stripe stripe;
@@ -372,6 +391,9 @@ void Driver::add_stripe(transport::Stripe& stripe) {
   const Picoseconds now = clock_.get_time();
   transport::PacketHeader& header = stripe.header;
   Peer& peer = peers_.get_peer(header.destination);
+  if (peer.known_plane_count != sockets_.get_address().plane_count) {
+    request_address(peer);
+  }
   if (transport::is_data_class(header)) {
     const std::uint64_t retransmission_count = endpoint_.get_counters().retransmitted_packets;
     if (std::exchange(retransmission_count_, retransmission_count) != retransmission_count) {

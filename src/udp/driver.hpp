@@ -84,7 +84,8 @@ class Driver {
   // Handles those of the first `count` deferred queries that no earlier datagram can follow.
   void handle_deferred_queries(std::size_t count);
   void handle_datagram(const ReceivedDatagram& datagram);
-  void handle_introduction(std::span<const std::byte> bytes);
+  void handle_introduction(const ReceivedDatagram& datagram);
+  void request_address(Peer& peer);
   void handle_notice(NicId source, const ReceivedDatagram& datagram);
   void handle_fragment(NicId source, ReceivedDatagram datagram);
   void handle_packets(NicId source, const ReceivedDatagram& datagram);

@@ -40,6 +40,9 @@ struct ControlRoute {
 struct Peer {
   Identity identity = 0;
   std::array<SocketAddress, backend::kMaxUdpPlaneCount> plane_addresses;
+  // Below the plane count after a partial address. The other planes then borrow these addresses.
+  std::uint32_t known_plane_count = 0;
+  WallTime next_address_request_time;
   bool needs_introduction = true;  // No datagram has arrived from the peer.
   bool is_in_error_state = false;
   std::uint32_t sent_notice_number = 0;  // Of the latest pause or admission in each direction.
@@ -69,6 +72,10 @@ class PeerTable {
   // MTU differ from the local ones, or the table is full.
   NicId add_peer(const EndpointAddress& address);
 
+  // Stores the planes that add_peer has learned of known peers. No batch may be in a send call,
+  // since its threads read the addresses.
+  void complete_addresses();
+
   [[nodiscard]] std::optional<NicId> find_peer(Identity identity) const {
     const auto entry = ids_.find(identity);
     return entry == ids_.end() ? std::nullopt : std::optional{entry->second};
@@ -80,7 +87,10 @@ class PeerTable {
   [[nodiscard]] Peer& get_peer(NicId id) { return peers_[id - 1]; }
 
  private:
+  void check_address(const EndpointAddress& address) const;
+
   EndpointAddress local_address_;
+  std::unordered_map<NicId, EndpointAddress> learned_addresses_;
   std::deque<Peer> peers_;
   std::unordered_map<Identity, NicId> ids_;
 };

@@ -159,4 +159,13 @@ void PlaneSockets::send_notice(const Peer& peer, std::uint32_t plane, DatagramKi
          destination.get_data(), destination.get_size());
 }
 
+void PlaneSockets::send_introduction(const Peer& peer, std::uint32_t plane, std::uint32_t number,
+                                     bool is_request) const {
+  const AddressRequest request{{{peer.identity, 0}, encode_address(address_)}};
+  const SocketAddress& destination = peer.plane_addresses[plane];
+  sendto(get_socket(plane, number % ports_per_plane_), &request,
+         is_request ? sizeof(AddressRequest) : sizeof(Introduction), 0, destination.get_data(),
+         destination.get_size());
+}
+
 }  // namespace spray::udp

@@ -32,6 +32,9 @@ class PlaneSockets {
   // Sends a Notice at once. One that the kernel refuses is lost like any other.
   void send_notice(const Peer& peer, std::uint32_t plane, DatagramKind kind, std::uint32_t number,
                    std::uint32_t value) const;
+  // The same, for an Introduction or an AddressRequest. `number` selects the source port.
+  void send_introduction(const Peer& peer, std::uint32_t plane, std::uint32_t number,
+                         bool is_request) const;
 
  private:
   std::uint32_t ports_per_plane_;

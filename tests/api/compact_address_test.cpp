@@ -1,6 +1,5 @@
 #include "api/compact_address.hpp"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -51,9 +50,24 @@ TEST(CompactAddressTest, StoresTheSharedBytesOfIpv6AddressesOnce) {
 }
 
 // Open MPI 4.1 takes names of 64 bytes, 6 of which the provider needs for itself.
-TEST(KnownIssueCompactAddressTest, UnrelatedIpv6AddressesFitInOpenMpi4) {
-  const std::size_t size = check_round_trip(make_udp_address(4, false, 1, 9));
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(size, 58), "size");
+TEST(CompactAddressTest, UnrelatedIpv6AddressesFitInOpenMpi4) {
+  for (std::size_t address_count = 3; address_count <= 8; ++address_count) {
+    for (const std::size_t port_stride : {1, 3}) {
+      for (const std::size_t varying_size : {9, 16}) {
+        const spray_address address =
+            api::shorten_address(make_udp_address(address_count, false, port_stride, varying_size));
+        EXPECT_LE(check_round_trip(address), SPRAY_SHORT_COMPACT_ADDRESS_SIZE);
+        EXPECT_GE(
+            udp::decode_address(address).value_or(udp::EndpointAddress{}).count_known_planes(),
+            port_stride == 1 ? 2 : 1);
+      }
+    }
+  }
+}
+
+TEST(CompactAddressTest, ShortensNoAddressThatFits) {
+  const spray_address address = make_udp_address(8, true, 1);
+  EXPECT_EQ(api::compress_address(api::shorten_address(address)), api::compress_address(address));
 }
 
 TEST(CompactAddressTest, RefusesDamagedAndTruncatedBytes) {

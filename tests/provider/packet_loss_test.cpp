@@ -30,6 +30,7 @@ class ProviderLossTest : public testing::Test {
   void TearDown() override {
     setns(outer_namespace_.get_value(), CLONE_NEWNET);
     unsetenv("SPRAY_TIMEOUT_MS");
+    unsetenv("SPRAY_ADDRESSES");
   }
 
   static bool run_command(const char* command) { return std::system(command) == 0; }
@@ -77,6 +78,43 @@ TEST_F(ProviderLossTest, SlowSendBehindLostWriteFailsWithItsReceive) {
   ASSERT_EQ(fi_recv(receiver.endpoint, nullptr, 0, nullptr, source, nullptr), 0);
   EXPECT_EQ(receiver.wait_for_entry().err, FI_ETIMEDOUT);
   receiver.close_regions();
+}
+
+// Open MPI 4.1 passes a buffer of 64 bytes, which holds two of these addresses.
+TEST_F(ProviderLossTest, ShortNameOfUnrelatedIpv6AddressesReachesEveryPlane) {
+  const std::array<std::string, 4> addresses = {
+      "fd01:1:1:1:1:1:1:1", "fd22:2222:2222:2222:2222:2222:2222:2222",
+      "fc33:3333:3333:3333:3333:3333:3333:3333", "fc44:4444:4444:4444:4444:4444:4444:4444"};
+  std::string address_list;
+  for (const std::string& address : addresses) {
+    if (!run_command(("ip address add " + address + "/128 dev lo nodad").c_str())) {
+      GTEST_SKIP() << "needs IPv6";
+    }
+    address_list += (address_list.empty() ? "" : ",") + address;
+  }
+  setenv("SPRAY_ADDRESSES", address_list.c_str(), 1);
+  ASSERT_TRUE(
+      run_command("nft add table ip6 faults && "
+                  "nft add chain ip6 faults input '{ type filter hook input priority 0; }'"));
+  const auto drop_packets_to = [](const std::string& address) {
+    return run_command(("nft add rule ip6 faults input ip6 daddr " + address + " drop").c_str());
+  };
+  FabricNode sender(find_info_with_timeout("20000"));
+  FabricNode receiver(find_info_with_timeout("20000"));
+  ASSERT_GT(receiver.get_name().size(), 64);
+  std::array<std::byte, 64> name{};
+  std::size_t name_size = name.size();
+  ASSERT_EQ(fi_getname(&receiver.endpoint->fid, name.data(), &name_size), 0);
+  const fi_addr_t destination = sender.insert_name(name.data());
+
+  // The first contact survives the loss of one known address, and later messages that of both.
+  for (const std::string& address : std::span(addresses).first(2)) {
+    ASSERT_TRUE(drop_packets_to(address));
+    ASSERT_EQ(fi_recv(receiver.endpoint, nullptr, 0, nullptr, FI_ADDR_UNSPEC, nullptr), 0);
+    ASSERT_EQ(fi_send(sender.endpoint, nullptr, 0, nullptr, destination, nullptr), 0);
+    ASSERT_EQ(sender.wait_for_entry().err, 0);
+    ASSERT_EQ(receiver.wait_for_entry().err, 0);
+  }
 }
 
 }  // namespace
