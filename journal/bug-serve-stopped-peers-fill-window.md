@@ -18,5 +18,5 @@ A NIC that fetches source bytes as it sends would need a transport that can wait
 **Result and cost.** Four stopped receivers held 1 GiB each. Writes of 5 B, 40 MiB, 7 B and 3 MiB to a fifth arrived intact, with their sizes, in 880 us of simulated time; the line rate allows 460 us.
 The same 40 MiB at offset 1 ended with `OUT_OF_BOUNDS` and changed no byte. One run.
 
-**Tests.** In `WriteTrackerTest`: `AdmitsReservedSizeOfEachPeerAtFullClientWindow`, `AdmitsLargeWriteBesidePeersThatFillClientWindow`, `AdmitsRestOfSplitWriteOnceClientWindowHasSpace`
+**Tests.** In `WriteTrackerTest`: `AdmitsReservedSizeOfEachPeerAtFullClientWindow`, `SlowAdmitsLargeWriteBesidePeersThatFillClientWindow`, `AdmitsRestOfSplitWriteOnceClientWindowHasSpace`
 and `FailsSplitWriteWithItsPart`. `AttachVersionTest.DeliversLastPartOfSplitWriteWithTheWholeSize`.

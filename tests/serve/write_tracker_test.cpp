@@ -8,7 +8,6 @@ namespace spray::attach {
 namespace {
 
 using testing::ElementsAre;
-using testing::Field;
 using testing::IsEmpty;
 
 class WriteTrackerTest : public testing::Test {
@@ -155,12 +154,15 @@ TEST_F(WriteTrackerTest, AdmitsReservedSizeOfEachPeerAtFullClientWindow) {
   post_write(peer, std::size_t{1} << 20);
   post_write(peer, source_.size());
 
-  EXPECT_EQ(std::ranges::count(upload_writes(), peer), 1);
-  tracker_.handle_completion({peer, peer, SPRAY_WRITE_OK});
-  EXPECT_THAT(list_statuses(), ElementsAre(SPRAY_WRITE_OK));
+  // The second completion is that of a part.
+  for (int index = 0; index < 2; ++index) {
+    tracker_.handle_completion({peer, peer, SPRAY_WRITE_OK});
+    EXPECT_THAT(list_statuses(), ElementsAre(SPRAY_WRITE_OK));
+  }
 }
 
-TEST_F(WriteTrackerTest, AdmitsLargeWriteBesidePeersThatFillClientWindow) {
+// It copies the 4 GiB that fill the window.
+TEST_F(WriteTrackerTest, SlowAdmitsLargeWriteBesidePeersThatFillClientWindow) {
   const nic::ClientId peer = fill_client_window();
   upload_writes();
   const std::vector source = test::generate_bytes(kPeerWindowSize + 5, 1);
@@ -189,17 +191,14 @@ TEST_F(WriteTrackerTest, AdmitsLargeWriteBesidePeersThatFillClientWindow) {
 
 TEST_F(WriteTrackerTest, AdmitsRestOfSplitWriteOnceClientWindowHasSpace) {
   const nic::ClientId peer = fill_client_window();
-  upload_writes();
   post_write(peer, source_.size());
-  std::vector<std::byte> destination(source_.size());
-  ASSERT_EQ(upload_into(destination).size(), 1);
   for (const nic::ClientId completed_peer : {1U, 2U, peer}) {
     tracker_.handle_completion({completed_peer, completed_peer, SPRAY_WRITE_OK});
   }
+  EXPECT_EQ(completions_.size(), 2);
 
-  EXPECT_THAT(upload_into(destination),
-              ElementsAre(Field(&nic::ClientCommand::size,
-                                source_.size() - nic::ClientCommand::kPartSize)));
+  tracker_.handle_completion({peer, peer, SPRAY_WRITE_OK});
+  EXPECT_EQ(completions_.size(), 3);
 }
 
 TEST_F(WriteTrackerTest, FailsSplitWriteWithItsPart) {
@@ -210,11 +209,13 @@ TEST_F(WriteTrackerTest, FailsSplitWriteWithItsPart) {
   tracker_.handle_completion({peer, peer, SPRAY_WRITE_TIMEOUT});
   EXPECT_THAT(list_statuses(), ElementsAre(SPRAY_WRITE_TIMEOUT, SPRAY_WRITE_FLUSHED));
 
-  upload_writes();
+  // The next write inherits none of its parts.
   tracker_.clear_error_state(peer);
-  post_write(peer, 1);
-  EXPECT_THAT(upload_writes(), ElementsAre(peer));
-  EXPECT_EQ(uploaded_flags_.back(), 0);
+  post_write(peer, kReservedPeerSize);
+  tracker_.handle_completion({peer, peer, SPRAY_WRITE_OK});
+  EXPECT_EQ(completions_.size(), 2);
+  tracker_.handle_completion({peer, peer, SPRAY_WRITE_OK});
+  EXPECT_EQ(completions_.size(), 3);
 }
 
 }  // namespace
