@@ -27,3 +27,5 @@ Joined, the logs tell which packets never arrived, when they were sent, and what
 - **The send time in each loss observation** was the first plan. It would not have told real losses from spurious ones.
 - **No mark in a sparse log is no evidence.** With every 32nd stripe kept, 35 of 1,200 healthy runs with small buffers named something, more than the 28 without a log. Without trimming,
   a receiver with any mark now explains its losses unless a full queue holds four logged packets: 10 of 1,200.
+- **Long runs** log too few stripes for a brief outage, so declared losses on one switch index in several planes are split by plane there. At first that also ran on dense logs and looked for duplicates
+  on the suspect, and lost ACKs then named healthy links in 2 of 1,200 survey runs. It now counts the receivers' duplicates, and needs four receiving hosts.

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "report/fault_coverage.hpp"
+#include "report/source_parts.hpp"
 
 namespace spray::report {
 namespace {
@@ -45,8 +46,9 @@ void add_wider_fault(FaultSet& faults, std::uint32_t number, std::span<const std
 
 class FaultMerger {
  public:
-  FaultMerger(const ComponentIndex& components, const StripeSample& stripes, FaultSet& faults)
-      : components_(&components), stripes_(&stripes), faults_(&faults) {}
+  FaultMerger(const ComponentIndex& components, const StripeSample& stripes, const DeliveryLog& log,
+              FaultSet& faults)
+      : components_(&components), stripes_(&stripes), log_(&log), faults_(&faults) {}
 
   // Returns whether it replaced a fault.
   bool merge_faults() {
@@ -151,6 +153,11 @@ class FaultMerger {
       }
     }
     if (fault_count > 1) {
+      if (!is_known && cause.evidence_class == metrics::EvidenceKind::kLost &&
+          !components_->spans_planes(cause.number) &&
+          delivers_past_parts(*components_, *log_, cause.number, parts)) {
+        return false;
+      }
       add_wider_fault(*faults_, cause.number, parts);
       for (const std::uint32_t part : parts) {
         faults_->remove_fault(part);
@@ -167,6 +174,7 @@ class FaultMerger {
 
   const ComponentIndex* components_;
   const StripeSample* stripes_;
+  const DeliveryLog* log_;
   FaultSet* faults_;
 };
 
@@ -225,8 +233,8 @@ void add_delayed_leaves(const ComponentIndex& components, const StripeSample& st
 }
 
 bool merge_common_causes(const ComponentIndex& components, const StripeSample& stripes,
-                         FaultSet& faults) {
-  FaultMerger merger(components, stripes, faults);
+                         const DeliveryLog& log, FaultSet& faults) {
+  FaultMerger merger(components, stripes, log, faults);
   bool has_merged = false;
   while (merger.merge_faults()) {
     has_merged = true;

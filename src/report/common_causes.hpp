@@ -16,6 +16,6 @@ void add_delayed_leaves(const ComponentIndex& components, const StripeSample& st
 // their routes that shows no sign of working at that time, and adds such a component to the
 // candidates of a single fault. Returns whether it replaced any.
 bool merge_common_causes(const ComponentIndex& components, const StripeSample& stripes,
-                         FaultSet& faults);
+                         const DeliveryLog& log, FaultSet& faults);
 
 }  // namespace spray::report

@@ -12,6 +12,7 @@ namespace {
 
 // A sample that should have fewer lost stripes than this refutes nothing.
 constexpr double kMinExpectedLossCount = 6.0;
+constexpr double kMinSparsePeriod = 8.0;
 // A fault causes at least this share of the losses that are declared on it.
 constexpr double kMinUnexplainedShare = 1.0 / 16;
 // Without trimming, the marks of a small buffer leave some of its overflows unexplained.
@@ -20,6 +21,7 @@ constexpr double kMinUntrimmedUnexplainedShare = 1.0 / 8;
 constexpr double kMinOneConnectionLossShare = 0.9;
 // Fewer logged stripes with an unexplained loss name nothing.
 constexpr int kMinLossyStripeCount = 6;
+constexpr double kMinConsecutiveLossCount = 3.0;
 // A component with fewer logged packets has the packet sizes of its plane.
 constexpr double kMinSizedPacketCount = 32.0;
 // A plane whose packets are this much larger than the mean is not avoided for a fault if it has
@@ -79,6 +81,12 @@ DeliveryCounts DeliveryChecks::count_packets(std::uint32_t number,
   return counts;
 }
 
+bool DeliveryChecks::is_too_sparse(std::span<const SampledRoute> routes) const {
+  return log_->get_period() >= kMinSparsePeriod &&
+         sum_events(routes) <
+             2 * kMinExpectedLossCount * transport::kMaxStripeSize * log_->get_period();
+}
+
 bool DeliveryChecks::has_only_congestion_losses(std::uint32_t number,
                                                 std::span<const SampledRoute> routes) const {
   const DeliveryCounts counts = count_packets(number, routes);
@@ -87,7 +95,10 @@ bool DeliveryChecks::has_only_congestion_losses(std::uint32_t number,
       routes.front().kind == metrics::EvidenceKind::kStripeLost ? transport::kMaxStripeSize : 1.0;
   return counts.sent > 0.0 &&
          (log_->get_period() == 1.0 || expected_count >= kMinExpectedLossCount * stripe_size) &&
-         counts.unexplained < kMinUnexplainedShare * expected_count;
+         counts.unexplained <
+             kMinUnexplainedShare * std::max(expected_count, components_->spans_planes(number)
+                                                                 ? 2 * counts.lost
+                                                                 : 0.0);
 }
 
 bool DeliveryChecks::is_lossy(std::uint32_t number, std::span<const SampledRoute> routes) const {
@@ -104,6 +115,18 @@ bool DeliveryChecks::is_lossy(std::uint32_t number, std::span<const SampledRoute
               std::min<int>(components_->get_topology().get_config().plane_count,
                             kMinLossyStripeCount)) &&
          static_cast<double>(routes.size()) >= min_unexplained_share_ * counts.lost;
+}
+
+bool DeliveryChecks::has_consecutive_losses(std::uint32_t number) const {
+  TimeSpan span{kNever, Picoseconds{0}};
+  for (const std::uint32_t index : log_->find_stripes(number)) {
+    if ((log_->get_stripes()[index].unexplained & components_->get_planes(number)) != 0) {
+      span = {std::min(span.start, log_->get_route(index).first_time),
+              log_->get_route(index).first_time};
+    }
+  }
+  const DeliveryCounts counts = log_->count_packets(number, span);
+  return counts.lost >= kMinConsecutiveLossCount && counts.get_arrived_count() == 0.0;
 }
 
 std::optional<std::uint32_t> DeliveryChecks::find_other_end(

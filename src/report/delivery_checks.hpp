@@ -22,12 +22,16 @@ class DeliveryChecks {
                                            std::span<const SampledRoute> routes) const {
     return count_packets(number, routes).lost * log_->get_period();
   }
+  // Whether the log would have too few of the lost `routes` to show their outage.
+  [[nodiscard]] bool is_too_sparse(std::span<const SampledRoute> routes) const;
   // Whether the packets of the lost `routes` arrived after all, or met a queue that overflowed.
   [[nodiscard]] bool has_only_congestion_losses(std::uint32_t number,
                                                 std::span<const SampledRoute> routes) const;
   // Whether the unexplained losses `routes` are more than the stray ones of congestion, and for a
   // NIC or a host in most of its planes.
   [[nodiscard]] bool is_lossy(std::uint32_t number, std::span<const SampledRoute> routes) const;
+  // Whether the component lost several logged packets, and delivered none between them.
+  [[nodiscard]] bool has_consecutive_losses(std::uint32_t number) const;
   // If the lost `routes` of a NIC or a host are those of one connection: the NIC at its other end,
   // unless that mostly had other connections in the same direction.
   [[nodiscard]] std::optional<std::uint32_t> find_other_end(

@@ -12,7 +12,9 @@ namespace {
 // trimming, marked if their queue overflows. Headers are only dropped under heavy trimming.
 constexpr std::ptrdiff_t kNeighborCount = 8;
 constexpr double kMinTrimmedShare = 0.25;
-constexpr double kMinMarkedShare = 0.1;
+constexpr double kMinMarkedShare = 0.05;
+constexpr double kMaxMarkedShare = 0.3;
+constexpr double kFullyMarkedPacketCount = 64.0;
 // A full queue shows in the log if it holds this many logged packets.
 constexpr double kMinQueuedPacketCount = 4.0;
 
@@ -93,6 +95,9 @@ bool DeliveryLog::shows_overflow(std::uint32_t index, std::uint32_t number) cons
   const std::ptrdiff_t position = std::ranges::lower_bound(indexes, index) - indexes.begin();
   const Component link = components_->get_component(number);
   const bool is_outbound = components_->is_outbound(link, route.observer, route.peer);
+  // A small buffer overflows before it has marked many packets.
+  const double min_marked_share =
+      std::clamp(buffer_packet_count_ / kFullyMarkedPacketCount, kMinMarkedShare, kMaxMarkedShare);
   const auto has_signals = [&](std::ptrdiff_t first, std::ptrdiff_t end, std::ptrdiff_t stride) {
     DeliveryCounts counts;
     for (; first < std::min(end, std::ssize(indexes)); first += stride) {
@@ -102,7 +107,7 @@ bool DeliveryLog::shows_overflow(std::uint32_t index, std::uint32_t number) cons
       }
     }
     return fabric.trimming ? counts.trimmed > kMinTrimmedShare * counts.get_arrived_count()
-                           : counts.marked > kMinMarkedShare * counts.get_arrived_count();
+                           : counts.marked > min_marked_share * counts.get_arrived_count();
   };
   // A switch marks a packet as it leaves, so the marks are on packets that were sent earlier.
   return has_signals(std::max<std::ptrdiff_t>(position - kNeighborCount, 0),

@@ -15,6 +15,7 @@ namespace {
 // arrivals.
 constexpr int kArrivalPenalty = 8;
 constexpr int kMinOutageStripeCount = 4;
+constexpr int kMaxSmallBufferPacketCount = 16;
 // A narrower component with this share of the best score explains the losses as well.
 constexpr double kMinNarrowerScoreShare = 0.9;
 // A NIC or a host is one fault, where a switch in each plane would be several.
@@ -297,7 +298,8 @@ class OutageFinder {
     const Picoseconds start_time =
         log_->get_route(ends.indexes[ends.indexes.size() / 2]).first_time + round_trip / 2 +
         2 * packet_time_;
-    const TimeSpan arrival_span{start_time, start_time + round_trip + 4 * packet_time_};
+    const TimeSpan arrival_span{start_time, std::max(start_time + round_trip + 4 * packet_time_,
+                                                     run.span.end + round_trip / 2)};
     const PlaneMask planes = components_->get_planes(run.number);
     DeliveryCounts queue_counts;
     DeliveryCounts arrival_counts;
@@ -329,11 +331,18 @@ class OutageFinder {
     // The packets in a full queue were sent up to its drain time earlier.
     const TimeSpan queue_span{run.span.start - drain_time_ - round_trip, run.span.end + round_trip};
     const RunEnds ends = list_ends(run);
-    if (run.span.end - run.span.start < packet_time_ || has_own_overflow(run, ends, queue_span)) {
+    // Without trimming, bursts can fill a small buffer before it has marked many packets.
+    const Picoseconds duration = run.span.end - run.span.start;
+    if (duration <
+            std::max(packet_time_,
+                     fabric_->trimming || drain_time_ > kMaxSmallBufferPacketCount * packet_time_
+                         ? Picoseconds{0}
+                         : round_trip) ||
+        has_own_overflow(run, ends, queue_span)) {
       return false;
     }
     // A full queue can refuse every packet of one of its inputs, until the senders react.
-    const bool is_long = run.span.end - run.span.start > kMinLongOutageDelays * declaration_delay_;
+    const bool is_long = duration > kMinLongOutageDelays * declaration_delay_;
     const bool has_many_senders =
         is_long || (ends.senders.size() >= kMinIndependentSenderCount &&
                     components_->get_component(run.number).target != FaultTarget::kNicLink);
@@ -346,7 +355,9 @@ class OutageFinder {
           std::tuple(&ends.senders, FaultTarget::kLeaf, Direction::kOutbound, has_many_senders)}) {
       const DeliveryCounts neighbors = count_neighbors(run, queue_span, *nics, target, direction);
       if (shows_overflow(neighbors)) {
-        if (!is_independent && neighbors.lost >= kMinOverflowLossShare * neighbors.sent) {
+        if (!is_independent &&
+            (neighbors.lost >= kMinOverflowLossShare * neighbors.sent ||
+             (!fabric_->trimming && duration < 2 * kMinOutagePacketTimes * packet_time_))) {
           return false;
         }
         loss_share = std::max(loss_share, fabric_->trimming ? 0.0 : kMaxLossShare);
@@ -366,8 +377,9 @@ class OutageFinder {
     std::vector<std::uint32_t> indexes;
     visit_stripes(run, run.span, [&](std::uint32_t index) { indexes.push_back(index); });
     std::vector<LossRun> candidates;
-    for (const auto& [number, loss_count] :
-         count_losses(indexes, components_->get_planes(run.number))) {
+    const std::map<std::uint32_t, int> loss_counts =
+        count_losses(indexes, components_->get_planes(run.number));
+    for (const auto& [number, loss_count] : loss_counts) {
       if (loss_count >= kMinNarrowerScoreShare * run.score &&
           components_->spans_planes(number) == components_->spans_planes(run.number)) {
         const LossRun other = find_best_run(number, run.span);
@@ -390,6 +402,34 @@ class OutageFinder {
     std::ranges::stable_sort(candidates, {}, [&](const LossRun& candidate) {
       return components_->get_nominal_traffic(candidate.number);
     });
+    if (components_->spans_planes(run.number)) {
+      std::ranges::copy(list_equivalent_leaves(run, loss_counts), std::back_inserter(candidates));
+    }
+    return candidates;
+  }
+
+  // A leaf that is down in all planes looks like the NIC or host of `run` if it has no other
+  // traffic. It would have lost outbound packets too, unless that one never sends.
+  [[nodiscard]] std::vector<LossRun> list_equivalent_leaves(
+      const LossRun& run, const std::map<std::uint32_t, int>& loss_counts) const {
+    const LossRun outbound{run.number, Direction::kOutbound};
+    if (count_packets(outbound, {}).sent != 0.0 && count_packets(outbound, run.span).lost == 0.0) {
+      return {};
+    }
+    std::map<std::uint32_t, std::vector<LossRun>> leaves;  // By the number across all planes.
+    for (const auto& [number, loss_count] : loss_counts) {
+      if (components_->get_component(number).target == FaultTarget::kLeaf) {
+        leaves[components_->get_all_planes(number)].push_back({number});
+      }
+    }
+    std::vector<LossRun> candidates;
+    for (const auto& [number, plane_runs] : leaves) {
+      const DeliveryCounts counts = log_->count_packets(number, run.consecutive_span);
+      if (counts.get_arrived_count() == 0.0 &&
+          counts.lost >= kMinNarrowerScoreShare * count_packets(run, run.consecutive_span).lost) {
+        std::ranges::copy(plane_runs, std::back_inserter(candidates));
+      }
+    }
     return candidates;
   }
 

@@ -19,8 +19,8 @@ constexpr double kMaxOtherRouteShare = 0.05;
 
 // A greedy set cover of `routes` with components narrower than `source`. Empty if it fails.
 std::vector<std::uint32_t> select_parts(const ComponentIndex& components, std::uint32_t source,
-                                        std::vector<SampledRoute> routes) {
-  const double max_other_count = kMaxOtherRouteShare * static_cast<double>(routes.size());
+                                        std::vector<SampledRoute> routes, double max_other_share) {
+  const double max_other_count = max_other_share * static_cast<double>(routes.size());
   // Only a NIC or a host loses whole stripes.
   const bool has_lost_stripes = routes.front().kind == metrics::EvidenceKind::kStripeLost;
   std::vector<std::uint32_t> parts;
@@ -45,6 +45,74 @@ std::vector<std::uint32_t> select_parts(const ComponentIndex& components, std::u
     });
   }
   return parts;
+}
+
+// Of `parts` in place of `source`, in units of log-likelihood.
+double compute_cost(const ComponentIndex& components, std::uint32_t source,
+                    std::span<const std::uint32_t> parts) {
+  double cost = 0.0;
+  for (const std::uint32_t part : parts) {
+    cost += kCandidateLogOdds +
+            std::log(components.count_alternatives(part) / components.count_alternatives(source));
+  }
+  return cost;
+}
+
+std::vector<EventSource> divide_source(const ComponentIndex& components, const EventSource& source,
+                                       std::span<const std::uint32_t> parts) {
+  std::vector<EventSource> sources;
+  for (const std::uint32_t part : parts) {
+    EventSource& part_source = sources.emplace_back(EventSource{{part}, {}});
+    std::ranges::copy_if(
+        source.routes, std::back_inserter(part_source.routes),
+        [&](const SampledRoute& route) { return components.is_on_route(part, route); });
+    // The routes cannot tell the part from a component that carries the same traffic.
+    for (const std::uint32_t other : list_common_components(components, part_source.routes, 1.0)) {
+      if (other != part && components.is_hardware(other) &&
+          components.get_nominal_traffic(other) <= components.get_nominal_traffic(part)) {
+        part_source.candidates.push_back(other);
+      }
+    }
+  }
+  return sources;
+}
+
+// The log-likelihood ratio of the logged packets that passed `source` but none of `parts`, during
+// its losses: of their arrival, against a loss at the parts' rate. 0 if any of them was lost.
+double compute_bypass_gain(const ComponentIndex& components, const DeliveryLog& log,
+                           std::uint32_t source, std::span<const std::uint32_t> parts) {
+  const PlaneMask plane = components.get_planes(source);
+  std::vector<Picoseconds> loss_times;
+  for (const std::uint32_t index : log.find_stripes(source)) {
+    if ((log.get_stripes()[index].unexplained & plane) != 0) {
+      loss_times.push_back(log.get_route(index).first_time);
+    }
+  }
+  if (loss_times.empty()) {
+    return 0.0;
+  }
+  // Near the edges of a fault, some routes still deliver.
+  const TimeSpan span{loss_times[loss_times.size() / 8], loss_times[loss_times.size() * 7 / 8]};
+  if (span.end - span.start < components.get_topology().get_config().get_unloaded_round_trip()) {
+    return 0.0;
+  }
+  DeliveryCounts part_counts;
+  std::set<std::pair<NicId, NicId>> other_connections;
+  for (const std::uint32_t index : log.find_stripes(source, span)) {
+    const StripeDelivery& stripe = log.get_stripes()[index];
+    SampledRoute route = log.get_route(index);
+    route.plane = static_cast<std::uint8_t>(std::countr_zero(plane));
+    if (std::ranges::any_of(
+            parts, [&](std::uint32_t part) { return components.is_on_route(part, route); })) {
+      part_counts.add_stripe(stripe, plane);
+    } else if ((stripe.unexplained & plane) != 0) {
+      return 0.0;
+    } else if ((stripe.sent & ~stripe.lost & plane) != 0) {
+      other_connections.emplace(route.observer, route.peer);
+    }
+  }
+  return -static_cast<double>(other_connections.size()) *
+         std::log((part_counts.sent - part_counts.unexplained + 1) / (part_counts.sent + 1));
 }
 
 // The ports of one leaf index that fail in several planes are those of one switch in each. A host
@@ -72,8 +140,15 @@ std::vector<EventSource> split_port_events(const ComponentIndex& components, Eve
 
 }  // namespace
 
+bool delivers_past_parts(const ComponentIndex& components, const DeliveryLog& log,
+                         std::uint32_t number, std::span<const std::uint32_t> parts) {
+  return compute_bypass_gain(components, log, number, parts) >
+         compute_cost(components, number, parts);
+}
+
 std::vector<EventSource> split_into_parts(const ComponentIndex& components,
-                                          const StripeSample& stripes, EventSource source) {
+                                          const StripeSample& stripes, const DeliveryLog& log,
+                                          EventSource source) {
   const std::uint32_t number = source.candidates.front();
   if (is_port_event(source.routes.front().kind)) {
     return split_port_events(components, std::move(source));
@@ -91,7 +166,14 @@ std::vector<EventSource> split_into_parts(const ComponentIndex& components,
       routes.push_back(route);
     }
   }
-  const std::vector<std::uint32_t> parts = select_parts(components, number, routes);
+  if (!components.spans_planes(number)) {
+    const std::vector<std::uint32_t> parts = select_parts(components, number, routes, 0.0);
+    if (parts.size() > 1 && delivers_past_parts(components, log, number, parts)) {
+      return divide_source(components, source, parts);
+    }
+  }
+  const std::vector<std::uint32_t> parts =
+      select_parts(components, number, routes, kMaxOtherRouteShare);
   // A late ACK causes losses in several planes too, on components that senders prefer.
   const auto is_preferred = [&](std::uint32_t part) {
     return static_cast<double>(
@@ -123,27 +205,12 @@ std::vector<EventSource> split_into_parts(const ComponentIndex& components,
     return {std::move(source)};
   }
   // The log-likelihood ratio of the routes' division between the parts and the rest.
-  double gain =
+  const double gain =
       static_cast<double>(connections.size()) *
       ((1 - kMaxOtherRouteShare) * std::log((1 - kMaxOtherRouteShare) / (1 - other_share)) +
        kMaxOtherRouteShare * std::log(kMaxOtherRouteShare / other_share));
-  std::vector<EventSource> sources;
-  for (const std::uint32_t part : parts) {
-    gain -= kCandidateLogOdds +
-            std::log(components.count_alternatives(part) / components.count_alternatives(number));
-    EventSource& part_source = sources.emplace_back(EventSource{{part}, {}});
-    std::ranges::copy_if(
-        source.routes, std::back_inserter(part_source.routes),
-        [&](const SampledRoute& route) { return components.is_on_route(part, route); });
-    // The routes cannot tell the part from a component that carries the same traffic.
-    for (const std::uint32_t other : list_common_components(components, part_source.routes, 1.0)) {
-      if (other != part && components.is_hardware(other) &&
-          components.get_nominal_traffic(other) <= components.get_nominal_traffic(part)) {
-        part_source.candidates.push_back(other);
-      }
-    }
-  }
-  return gain > 0.0 ? sources : std::vector{std::move(source)};
+  return gain > compute_cost(components, number, parts) ? divide_source(components, source, parts)
+                                                        : std::vector{std::move(source)};
 }
 
 }  // namespace spray::report

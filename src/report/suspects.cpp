@@ -72,7 +72,7 @@ class SuspectFinder {
     }
     add_delayed_leaves(components_, stripes_, skews_, faults_);
     remove_redundant_faults();
-    if (merge_common_causes(components_, stripes_, faults_)) {
+    if (merge_common_causes(components_, stripes_, log_, faults_)) {
       remove_redundant_faults();
     }
     add_other_ends();
@@ -144,27 +144,35 @@ class SuspectFinder {
         compute_loss_declaration_delay(components_.get_topology().get_config());
     const Picoseconds epoch_duration{std::int64_t{1} << find_epoch_shift(EvidenceKind::kLost)};
     for (const Outage& outage : find_multi_plane_outages(components_, log_, losses, mtu_)) {
-      const auto known = std::ranges::find_if(
-          outage.candidates, [&](std::uint32_t candidate) { return faults_.contains(candidate); });
-      const std::uint32_t number =
-          known == outage.candidates.end() ? outage.candidates.front() : *known;
-      std::vector<SampledRoute> outage_routes;
-      for (const std::uint32_t index :
-           losses.find_routes(number, {outage.span.start, outage.span.end + delay})) {
-        outage_routes.push_back(losses.get_routes()[index]);
+      EventSource source{outage.candidates, {}};
+      for (const std::uint32_t index : losses.find_routes(
+               select_candidate(source), {outage.span.start, outage.span.end + delay})) {
+        source.routes.push_back(losses.get_routes()[index]);
       }
-      if (outage_routes.empty()) {
-        continue;
+      if (!source.routes.empty()) {
+        add_outage(source, epoch_duration);
       }
-      if (known == outage.candidates.end()) {
-        faults_.add_fault({outage.candidates, outage_routes, sum_events(outage_routes), kNever,
-                           epoch_duration, /*has_outage=*/true});
-      }
-      FaultHypothesis& fault = faults_.get_fault(number);
-      fault.first_time = std::min(fault.first_time, outage_routes.front().first_time);
-      fault.has_multi_plane_outage = true;
-      fault.add_event_times(outage_routes);
     }
+  }
+
+  // A known fault among the candidates of `source`, or else the first.
+  [[nodiscard]] std::uint32_t select_candidate(const EventSource& source) const {
+    const auto known = std::ranges::find_if(
+        source.candidates, [&](std::uint32_t candidate) { return faults_.contains(candidate); });
+    return known == source.candidates.end() ? source.candidates.front() : *known;
+  }
+
+  // `source` has the losses of an outage that spans several planes, or of its part in one.
+  void add_outage(const EventSource& source, Picoseconds epoch_duration) {
+    const std::uint32_t number = select_candidate(source);
+    if (!faults_.contains(number)) {
+      faults_.add_fault({source.candidates, source.routes, sum_events(source.routes), kNever,
+                         epoch_duration, /*has_outage=*/true});
+    }
+    FaultHypothesis& fault = faults_.get_fault(number);
+    fault.first_time = std::min(fault.first_time, source.routes.front().first_time);
+    fault.has_multi_plane_outage = true;
+    fault.add_event_times(source.routes);
   }
 
   // Congestion hides a fault's losses among those that senders declare, but not among
@@ -231,7 +239,10 @@ class SuspectFinder {
     const RouteIndex index(components_, std::move(routes));
     for (EventSource& source : kind == EvidenceKind::kSkewed ? skews_.find_sources(index)
                                                              : find_sources(index, epoch_shift)) {
-      add_source(std::move(source), index, Picoseconds{std::int64_t{1} << epoch_shift});
+      const Picoseconds epoch_duration{std::int64_t{1} << epoch_shift};
+      if (!try_add_parallel_outages(source, epoch_duration)) {
+        add_source(std::move(source), index, epoch_duration);
+      }
     }
   }
 
@@ -246,11 +257,29 @@ class SuspectFinder {
     std::vector<EventSource> parts;
     for (EventSource& source : sources) {
       for (EventSource& part : localize_bursts(components_, exposure, std::move(source))) {
-        std::ranges::move(split_into_parts(components_, stripes_, std::move(part)),
+        std::ranges::move(split_into_parts(components_, stripes_, log_, std::move(part)),
                           std::back_inserter(parts));
       }
     }
     return parts;
+  }
+
+  // A long run logs too few stripes to show a brief outage of one switch index in several planes.
+  // The senders' own counts of unanswered packets then tell it from congestion.
+  bool try_add_parallel_outages(const EventSource& source, Picoseconds epoch_duration) {
+    const PlaneMask planes = classifier_.find_dead_planes(source.candidates.front(), source.routes);
+    visit_planes(planes, [&](std::uint32_t plane) {
+      EventSource part;
+      for (const std::uint32_t number : source.candidates) {
+        if (!components_.is_hardware(number)) {
+          part.candidates.push_back(number + 1 + plane);
+        }
+      }
+      std::ranges::copy_if(source.routes, std::back_inserter(part.routes),
+                           [&](const SampledRoute& route) { return route.plane == plane; });
+      add_outage(part, epoch_duration);
+    });
+    return planes != 0;
   }
 
   // A source is more evidence for a known fault, a new fault, or congestion.
@@ -363,7 +392,9 @@ class SuspectFinder {
     }
     const EventTotals& events = fault.totals;
     Symptom symptom = classifier_.classify_events(fault.get_number(), fault.routes, events);
-    if (fault.has_multi_plane_outage && symptom >= Symptom::kLossy) {
+    if ((fault.has_multi_plane_outage && symptom >= Symptom::kLossy) ||
+        (symptom == Symptom::kLossy && fault.get_evidence_class() == EvidenceKind::kLost &&
+         checks_.has_consecutive_losses(fault.get_number()))) {
       symptom = Symptom::kDown;
     }
     return {.candidates = candidates,

@@ -1,8 +1,10 @@
 #include "report/symptom_classifier.hpp"
 
 #include <algorithm>
+#include <array>
 #include <map>
 #include <set>
+#include <utility>
 
 namespace spray::report {
 namespace {
@@ -11,6 +13,7 @@ using metrics::EvidenceKind;
 
 // Shares of a component's nominal traffic. Senders avoid a faulty one, which overloads others.
 constexpr double kMinOverloadedTrafficShare = 1.015;
+constexpr double kMinFailoverTrafficShare = 1.1;
 constexpr double kMaxAvoidedTrafficShare = 0.9;
 // A suspect has this many times the events of the same component in the median other plane.
 constexpr double kMinPlaneRatio = 5.0;
@@ -18,6 +21,7 @@ constexpr double kMinAvoidedPlaneRatio = 3.0;
 // One overflow of a queue can cause fewer events than this.
 constexpr double kBurstEventCount = 16.0;
 constexpr std::size_t kMinIndependentRouteCount = 3;
+constexpr std::size_t kMinDeadSwitchHostCount = 4;  // That its lost packets went to.
 // Queues and long cables make some packets late, and a queue delays one direction. A suspect has
 // this share of its packets late if it is avoided or delays both directions, or else most of one.
 constexpr double kMinLateShare = 0.05;
@@ -71,39 +75,6 @@ bool is_fan_in(std::span<const SampledRoute> routes) {
 }
 
 }  // namespace
-
-void EventTotals::add_route(const SampledRoute& route) {
-  const auto kind = static_cast<std::size_t>(route.kind);
-  counts.at(kind) += route.estimate_count();
-  excess_delays_ns.at(kind) += route.scale * static_cast<double>(route.excess_delay_ns);
-  if (route.kind == EvidenceKind::kPortDown &&
-      (!down_ports.emplace(route.observer, route.plane).second || route.count > 1)) {
-    has_repeated_port_outage = true;
-  }
-  if (route.kind == EvidenceKind::kLate) {
-    first_late_time = std::min(first_late_time, route.first_time);
-  }
-  if (route.kind != EvidenceKind::kDuplicate) {
-    observers.insert(route.kind == EvidenceKind::kSkewed ? route.peer : route.observer);
-  }
-}
-
-double EventTotals::get_loss_count() const {
-  return std::max(get_count(EvidenceKind::kLost) + get_count(EvidenceKind::kStripeLost) -
-                      get_count(EvidenceKind::kDuplicate),
-                  0.0) +
-         get_count(EvidenceKind::kCorrupt);
-}
-
-EvidenceKind EventTotals::get_late_kind() const {
-  return get_count(EvidenceKind::kLate) >= get_count(EvidenceKind::kSkewed) ? EvidenceKind::kLate
-                                                                            : EvidenceKind::kSkewed;
-}
-
-double EventTotals::get_mean_excess_delay_ns() const {
-  return excess_delays_ns.at(static_cast<std::size_t>(get_late_kind())) /
-         std::max(get_count(get_late_kind()), 1.0);
-}
 
 SymptomClassifier::SymptomClassifier(const Scenario& scenario, const ComponentIndex& components,
                                      const StripeSample& stripes, const ArrivalSkews& skews,
@@ -245,6 +216,56 @@ bool SymptomClassifier::is_faulty(std::uint32_t number, std::span<const SampledR
          !may_be_overflow;
 }
 
+PlaneMask SymptomClassifier::find_dead_planes(std::uint32_t number,
+                                              std::span<const SampledRoute> routes) const {
+  const EvidenceKind kind = routes.front().kind;
+  const double count = sum_events(routes);
+  if (components_->is_hardware(number) ||
+      (kind != EvidenceKind::kLost && kind != EvidenceKind::kStripeLost) ||
+      !checks_->is_too_sparse(routes)) {
+    return 0;
+  }
+  std::map<std::uint32_t, double> plane_counts;
+  std::map<NicId, double> receiver_counts;
+  std::set<std::uint32_t> hosts;
+  double congested_count = 0.0;
+  double duplicate_count = 0.0;
+  for (const SampledRoute& route : routes) {
+    plane_counts[route.plane] += route.estimate_count();
+    receiver_counts[route.peer] += route.estimate_count();
+    hosts.insert(route.peer / topology_->get_config().nics_per_host);
+  }
+  for (const auto& [receiver, receiver_count] : receiver_counts) {
+    // A retransmission takes another route.
+    duplicate_count += duplicates_->count_events(
+        components_->get_nic_number(receiver),
+        {routes.front().first_time,
+         routes.back().first_time + compute_loss_declaration_delay(topology_->get_config())});
+    // With trimming, only an incast loses packets.
+    const bool may_overflow =
+        !topology_->get_config().trimming || kBurstEventCount * receiver_count > count;
+    congested_count += may_overflow && !is_uncongested(receiver) ? receiver_count : 0.0;
+  }
+  // A few stopped hosts also silence the links that lead to them.
+  if (hosts.size() < kMinDeadSwitchHostCount || count <= 4 * duplicate_count) {
+    return 0;
+  }
+  const bool is_certain = kind == EvidenceKind::kStripeLost &&
+                          std::ranges::all_of(receiver_counts, [&](const auto& entry) {
+                            return is_uncongested(entry.first);
+                          });
+  PlaneMask planes = 0;
+  for (const auto& [plane, plane_count] : plane_counts) {
+    if (plane_count >=
+            std::max(kBurstEventCount, count / 2 / static_cast<double>(plane_counts.size())) &&
+        (is_certain ||
+         classify_losses(components_->get_component(number + 1 + plane)) != Symptom::kLossy)) {
+      planes |= PlaneMask{1} << plane;
+    }
+  }
+  return 2 * congested_count < count && std::popcount(planes) > 1 ? planes : 0;
+}
+
 bool SymptomClassifier::is_refuted(std::uint32_t number, std::span<const SampledRoute> routes,
                                    double traffic_share) const {
   const EvidenceKind kind = routes.front().kind;
@@ -260,11 +281,16 @@ bool SymptomClassifier::is_refuted(std::uint32_t number, std::span<const Sampled
     return true;
   }
   if (is_delay) {
-    return !is_avoided && checks_->is_within_queue_skew(number, routes);
+    // A component that takes over the load of dead ones queues it.
+    return traffic_share > kMinFailoverTrafficShare ||
+           (!is_avoided && checks_->is_within_queue_skew(number, routes));
   }
   // Senders avoid a delayed link and declare its packets lost. A slow one has a standing queue.
-  return !is_avoided || (2 * checks_->estimate_loss_count(number, routes) > sum_events(routes) &&
-                         !has_excess_marks(number) &&
+  const double spurious_count = balance_->sum_connections(routes).spurious;
+  const bool is_late =
+      2 * checks_->estimate_loss_count(number, routes) <= sum_events(routes) &&
+      8 * std::max(spurious_count, duplicates_->count_events(number)) >= sum_events(routes);
+  return !is_avoided || (!is_late && !has_excess_marks(number) &&
                          classify_losses(components_->get_component(number)) == Symptom::kLossy);
 }
 

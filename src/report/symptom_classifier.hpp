@@ -1,39 +1,16 @@
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <optional>
-#include <set>
 #include <span>
-#include <unordered_set>
-#include <utility>
 
 #include "report/arrival_skew.hpp"
 #include "report/delivery_checks.hpp"
+#include "report/event_totals.hpp"
 #include "report/loss_balance.hpp"
 #include "report/suspects.hpp"
 
 namespace spray::report {
-
-// The events of all kinds on some routes.
-struct EventTotals {
-  std::array<double, metrics::kEvidenceKindCount> counts{};
-  std::array<double, metrics::kEvidenceKindCount> excess_delays_ns{};
-  std::set<std::pair<NicId, std::uint8_t>> down_ports;
-  bool has_repeated_port_outage = false;
-  Picoseconds first_late_time = kNever;
-  std::unordered_set<NicId> observers;
-
-  void add_route(const SampledRoute& route);
-  [[nodiscard]] double get_count(metrics::EvidenceKind kind) const {
-    return counts.at(static_cast<std::size_t>(kind));
-  }
-  // Without the packets that arrived after all.
-  [[nodiscard]] double get_loss_count() const;
-  // Both ends can find one packet late. Returns the kind of the end that found more.
-  [[nodiscard]] metrics::EvidenceKind get_late_kind() const;
-  [[nodiscard]] double get_mean_excess_delay_ns() const;
-};
 
 // Tells a faulty component from a congested one, and names its symptom. A `number` is that of the
 // ComponentIndex. `routes` are those of one source, in time order, and `index` has all of their
@@ -52,6 +29,10 @@ class SymptomClassifier {
   [[nodiscard]] Picoseconds find_onset_time(std::uint32_t number,
                                             std::span<const SampledRoute> routes,
                                             const RouteIndex& index) const;
+  // If `number` is a switch or a link across all planes: the planes in which an outage caused the
+  // lost `routes`. None unless there are several.
+  [[nodiscard]] PlaneMask find_dead_planes(std::uint32_t number,
+                                           std::span<const SampledRoute> routes) const;
   // kDown, kFlapping or kLossy.
   [[nodiscard]] Symptom classify_losses(const Component& component) const;
   [[nodiscard]] Symptom classify_events(std::uint32_t number, std::span<const SampledRoute> routes,

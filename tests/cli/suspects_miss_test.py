@@ -1,6 +1,7 @@
 """Scenarios in which suspects.csv missed a fault or named a healthy component, on most seeds."""
 
 import tomllib
+import unittest
 from collections import defaultdict
 from typing import Any
 
@@ -17,12 +18,18 @@ def format_component(entry: dict[str, Any]) -> str:
 
 class DiagnosisTestCase(CliTestCase):
     def assert_exact_diagnosis(
-        self, fabric: str, traffic: str, faults: list[str], expected_status: int = 0
+        self,
+        fabric: str,
+        traffic: str,
+        faults: list[str],
+        expected_status: int = 0,
+        other_tables: str = "",
     ) -> None:
         """For each of SEEDS, each fault is a candidate, and each group has a fault."""
         tables = ", ".join(f"{{{fault}}}" for fault in faults)
         self.write_file(
-            "job.toml", f"fabric = {{{fabric}}}\ntraffic = [{{{traffic}}}]\nfault = [{tables}]"
+            "job.toml",
+            f"fabric = {{{fabric}}}\ntraffic = [{{{traffic}}}]\nfault = [{tables}]\n{other_tables}",
         )
         for seed in SEEDS:
             options = "--output=last", "--overwrite", "--threads=2", f"--seed={seed}"
@@ -132,4 +139,70 @@ class DiagnosisTest(DiagnosisTestCase):
             "hosts=32, nics_per_host=1, nics_per_leaf=4, spines=2, port_buffer='1MiB'",
             "pattern='ring', size='1536KiB'",
             [f"{fault}, at='10us', duration='200us'"],
+        )
+
+    def test_late_packets_behind_deep_buffers_name_no_lossy_nic(self) -> None:
+        self.assert_exact_diagnosis(
+            "hosts=65, nics_per_host=1, link_rate='10Gbps', port_buffer='64MiB', trimming=false",
+            "pattern='incast', senders=64, size=307692}, {pattern='permutation', size=769230",
+            [],
+            other_tables="transport = {congestion_control='nscc', path_label='entropy'}",
+        )
+
+    def test_uneven_queues_of_an_incast_name_no_delayed_leaf(self) -> None:
+        self.assert_exact_diagnosis(
+            "hosts=65, nics_per_host=1, planes=2, nics_per_leaf=4, link_rate='1Gbps',"
+            " port_buffer='1MiB'",
+            "pattern='incast', senders=64, size=1538461",
+            [],
+            other_tables="transport = {congestion_control='nscc'}",
+        )
+
+    def test_paused_host_behind_deep_buffers_does_not_name_its_peer(self) -> None:
+        self.assert_exact_diagnosis(
+            "hosts=8, nics_per_host=4, nics_per_leaf=8, spines=4, link_rate='25Gbps',"
+            " port_buffer='4MiB'",
+            "pattern='ring', size='3125kB'",
+            ["target='host', host=6, kind='pause', at='10us', duration='500us'"],
+            other_tables="transport = {congestion_control='nscc'}",
+        )
+
+    def test_dead_leaves_of_an_incast_receiver_are_candidates(self) -> None:
+        fault = "target='leaf', leaf=0, kind='down', silent=true, duration='200us'"
+        self.assert_exact_diagnosis(
+            "hosts=16, nics_per_leaf=8",
+            "pattern='incast', senders=32, size='256KiB'",
+            [f"{fault}, plane={plane}" for plane in range(8)],
+        )
+
+
+class SlowDiagnosisTest(DiagnosisTestCase):
+    def test_run_of_many_steps_names_dead_spines_of_all_planes(self) -> None:
+        """The run logs about one stripe in 40, and the outage loses few."""
+        fault = "target='spine', spine=3, kind='down', silent=true, duration='100us'"
+        self.assert_exact_diagnosis(
+            "hosts=16, spines=4",
+            "pattern='ring', size='256KiB'",
+            [f"{fault}, plane={plane}" for plane in range(8)],
+            other_tables="job = {steps=1300}",
+        )
+
+
+class KnownIssueSuspectsTest(DiagnosisTestCase):
+    @unittest.expectedFailure
+    def test_bursts_into_small_buffers_without_trimming_name_nothing(self) -> None:
+        self.assert_exact_diagnosis(
+            "hosts=32, nics_per_host=2, port_buffer='16KiB', trimming=false,"
+            " cabling='rail-optimized'",
+            "pattern='permutation', size='760KiB'",
+            [],
+            other_tables="transport = {congestion_control='nscc'}\nhardware = {preset='typical'}",
+        )
+
+    @unittest.expectedFailure
+    def test_slow_link_that_carries_its_load_is_named(self) -> None:
+        self.assert_exact_diagnosis(
+            "hosts=16",
+            "pattern='ring', size='1MiB'",
+            ["target='fabric-link', plane=3, leaf=1, spine=5, kind='degrade', rate='90Gbps'"],
         )

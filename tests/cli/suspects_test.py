@@ -1,7 +1,6 @@
 """suspects.csv against the faults that a scenario has."""
 
 import tomllib
-import unittest
 from collections import defaultdict
 from typing import Any
 
@@ -336,14 +335,10 @@ class SuspectsTest(SuspectsTestCase):
             [f"fabric-link,{plane},{leaf},{spine},,down" for plane, leaf, spine in links],
         )
 
-
-class KnownIssueSuspectsTest(SuspectsTestCase):
-    @unittest.expectedFailure
     def test_most_links_of_a_spine_do_not_name_it(self) -> None:
         suspects = self.diagnose_dead_links([(0, leaf, 1) for leaf in range(6)], "256KiB")
         self.assertNotIn("spine", [suspect.split(",")[0] for suspect in suspects])
 
-    @unittest.expectedFailure
     def test_dead_link_with_few_losses_is_down(self) -> None:
         scenario = f"""
             fabric = {{hosts=32}}
