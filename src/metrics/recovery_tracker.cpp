@@ -119,7 +119,10 @@ void RecoveryTracker::judge_window(const Window& window, const FaultList& faults
     end_judging(window.nic_index, kNever, faults, chunk);
   }
   if (!receiver.judged_faults.empty()) {
-    const bool has_passed = is_saturated(window, chunk, receiver.delivered_writes);
+    // A packet counts only once it is whole, so a window at the required rate can lack almost one.
+    Window rounded_window = window;
+    rounded_window.size += window.size == 0 ? 0 : context_.scenario->transport.mtu - 1;
+    const bool has_passed = is_saturated(rounded_window, chunk, receiver.delivered_writes);
     (has_passed ? receiver.passed_window_end : receiver.failed_window_end) = window.end_time;
   }
 }

@@ -43,7 +43,7 @@ class FailoverJudge:
         self._fabric = scenario["fabric"]
         [self._fault] = scenario["fault"]
         self._fault_time = round(parse_quantity(self._fault["at"]))
-        mtu = int(scenario["transport"]["mtu"])
+        self._mtu = mtu = int(scenario["transport"]["mtu"])
         self._link_goodput = parse_quantity(self._fabric["link_rate"]) * mtu / (mtu + HEADER_SIZE)
         self._incoming_writes: defaultdict[int, list[Write]] = defaultdict(list)
         self._outgoing_writes: defaultdict[int, list[Write]] = defaultdict(list)
@@ -106,8 +106,9 @@ class FailoverJudge:
         bins = self._placed_sizes[receiver]
         totals = [0, *itertools.accumulate(bins.get(time, 0) for time in range(max(bins) + 1))]
 
-        def is_saturated(start_time: int) -> bool:
+        def is_saturated(start_time: int, partial_packet_size: int = 0) -> bool:
             size = totals[start_time + WINDOW_US] - totals[start_time]
+            size += partial_packet_size if size != 0 else 0
             return size >= self._compute_required_size(receiver, start_time)
 
         earlier_time = self._fault_time - WINDOW_US
@@ -125,7 +126,7 @@ class FailoverJudge:
             if sum(write.size for write in writes) - totals[start_time] < tail_size:
                 break
             judged_time = start_time + 1 - self._fault_time
-            if not is_saturated(start_time):
+            if not is_saturated(start_time, self._mtu - 1):
                 recovery_time = judged_time
         return Recovery(recovery_time, judged_time)
 

@@ -58,6 +58,12 @@ TEST(RecoveryTest, IsZeroIfGoodputStaysAboveTheShareOfTheSurvivingCapacity) {
   EXPECT_EQ(measure_fault(kSenderLinkDown, make_outage(100, 0.75)).recovery.duration, 0us);
 }
 
+TEST(RecoveryTest, WindowFailsOnlyIfItLacksAWholePacket) {
+  // A packet is 0.208% of the line rate's window, and 74.375% are required.
+  EXPECT_EQ(measure_fault(kSenderLinkDown, make_outage(100, 0.7418)).recovery.duration, 0us);
+  EXPECT_EQ(measure_fault(kSenderLinkDown, make_outage(100, 0.7415)).recovery.duration, 281us);
+}
+
 TEST(RecoveryTest, EndsAtTheFirstWindowAfterWhichAllPass) {
   // A window passes with 17 of its 20 us at the surviving rate, so it may start 3 us early.
   const Recovery recovery = measure_fault(kSenderLinkDown, make_outage(150, 0.876)).recovery;
