@@ -199,6 +199,8 @@ class Sender {
   // sender_uplinks.cpp
   [[gnu::noinline]] bool poll_local_peers(NicContext& nic, const PathHealth& health,
                                           SendOpportunity& opportunity, Stripe& stripe);
+  [[nodiscard]] bool lends_unreaching_ports(const Profile& profile,
+                                            const SendConnection& connection) const;
   [[nodiscard]] float compute_turn_share(const NicContext& nic, const SendConnection& connection,
                                          PlaneMask usable_planes) const;
   [[nodiscard]] std::uint32_t count_entitled_planes(const NicContext& nic,

@@ -160,9 +160,7 @@ bool Sender::poll_scheduler(NicContext& nic, const PathHealth& health, SendOppor
       return true;
     }
     if (turn == Turn::kFinished || turn == Turn::kIdled) {
-      scheduler_.finish_turn(connection.is_uplink_paced
-                                 ? compute_turn_share(nic, connection, opportunity.usable_planes)
-                                 : 1);
+      scheduler_.finish_turn(compute_turn_share(nic, connection, opportunity.usable_planes));
       if (turn == Turn::kFinished || opportunity.ready.planes == 0) {
         return turn == Turn::kFinished;
       }
@@ -185,6 +183,31 @@ bool Sender::poll_scheduler(NicContext& nic, const PathHealth& health, SendOppor
     }
   }
   return false;
+}
+
+// Whether the ports that do not reach the peer of `connection` serve other peers during its turn.
+// That costs the order of the turns, which an all-to-all needs if it has a hint, or a round that is
+// too long for its receivers' feedback.
+bool Sender::lends_unreaching_ports(const Profile& profile,
+                                    const SendConnection& connection) const {
+  const std::uint32_t peer_count = scheduler_.get_active_count();
+  return connection.has_unhinted_write && !profile.paces_uplinks && peer_count > 1 &&
+         peer_count * profile.slot_time <= profile.round_trip;
+}
+
+// A peer with a failed port has shorter turns, and more of them, unless the other ports idle.
+float Sender::compute_turn_share(const NicContext& nic, const SendConnection& connection,
+                                 PlaneMask usable_planes) const {
+  if (!connection.is_uplink_paced && !lends_unreaching_ports(*nic.profile, connection)) {
+    return 1;
+  }
+  const PlaneMask planes = PathSelector::get_peer_planes(nic, connection.paths, usable_planes);
+  const std::uint32_t full_count =
+      std::min(connection.is_uplink_paced ? count_entitled_planes(nic, connection, planes)
+                                          : nic.profile->stripe_size,
+               count_bits(usable_planes));
+  return static_cast<float>(std::min(count_bits(planes), full_count)) /
+         static_cast<float>(full_count);
 }
 
 Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
@@ -232,7 +255,7 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
     return skip_slots(nic, connection, route, uses_turn ? turn_size : 0, opportunity);
   }
   // A retransmission avoids ports that new data can use.
-  if (!is_paced && !follows_fault(repair)) {
+  if (!is_paced && !follows_fault(repair) && !lends_unreaching_ports(profile, connection)) {
     idle_unreaching_ports(nic, peer_planes, opportunity);
   }
   SentStripe sent;

@@ -70,15 +70,6 @@ std::uint32_t Sender::count_entitled_planes(const NicContext& nic, const SendCon
                   uplink_pacer_.has_settled_planes() ? leaf_plane_count : 0);
 }
 
-// A peer with a failed port has shorter turns, and more of them.
-float Sender::compute_turn_share(const NicContext& nic, const SendConnection& connection,
-                                 PlaneMask usable_planes) const {
-  const PlaneMask planes = PathSelector::get_peer_planes(nic, connection.paths, usable_planes);
-  return static_cast<float>(count_bits(planes)) /
-         static_cast<float>(
-             std::min(count_entitled_planes(nic, connection, planes), count_bits(usable_planes)));
-}
-
 // Charges the uplink pacer for `wire_size` bytes on `sent_planes` of `route`, their ACK and the
 // idle slots. Returns the sum.
 float Sender::charge_uplinks(const NicContext& nic, const SendConnection& connection,

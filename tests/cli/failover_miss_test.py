@@ -1,4 +1,4 @@
-"""Single failures after which some NIC stays below 85% for over 200 us: README.md, Known issues."""
+"""Single failures after which some NIC was below 85% later than 200 us, or still is."""
 
 import unittest
 
@@ -27,9 +27,39 @@ traffic = [
   { pattern = "ring", size = "24MiB", placement = "random", jitter = "20us" },
 ]
 """
+NO_HINT = FAULT.format("leaf", "200us") + """
+fabric = { hosts = 512, nics_per_host = 1, nics_per_leaf = 64 }
+hardware = { preset = "typical" }
+traffic = [{ pattern = "all-to-all", size = ["300KiB", "340KiB"] }]
+"""
+OVERSUBSCRIBED_SMALL_LEAVES = """
+fabric = { hosts = 8, planes = 2, nics_per_leaf = 8, spines = 4, link_delay = "1500ns", port_buffer = "256KiB" }
+traffic = [{ pattern = "all-to-all", size = 1785714 }]
+fault = [{ target = "nic-link", kind = "down", at = "61us", silent = false }]
+"""
+MANY_DEAD_LINKS = """
+fabric = { hosts = 64 }
+traffic = [{ pattern = "all-to-all", size = "1MiB" }]
+fault = [{ target = "fabric-link", kind = "down", count = 410 }]
+"""
+# The others have 64 NICs on 8 leaves.
+SMALL_FABRIC = "[fabric]\nhosts = 8\nnics_per_leaf = 8\nspines = 8\n"
+SHALLOW_QUEUES = FAULT.format("spine", "62us") + """
+traffic = [{ pattern = "permutation", size = 50000000 }]
+transport = { path_label = "entropy" }
+""" + SMALL_FABRIC + """planes = 2
+link_rate = "400Gbps"
+"""
+TRANSIENT_DELAY = FAULT.format("plane", "68us") + """
+traffic = [{ pattern = "ring", size = 12500000 }]
+transport = { path_label = "entropy" }
+""" + SMALL_FABRIC + """planes = 4
+link_rate = "50Gbps"
+link_delay = "1500ns"
+"""
 
 
-class SlowKnownIssueFailoverTest(CliTestCase):
+class FailoverTestCase(CliTestCase):
     def assert_promise_holds(self, scenario: str, *seeds: int) -> None:
         self.write_file("job.toml", scenario)
         verdicts: list[str] = []
@@ -40,18 +70,39 @@ class SlowKnownIssueFailoverTest(CliTestCase):
             verdicts.append(self.read_summary("last")["promises"][2]["verdict"])
         self.assertEqual(set(verdicts), {"held"})
 
-    @unittest.expectedFailure
+
+class SlowFailoverTest(FailoverTestCase):
     def test_all_to_all_beside_a_dead_leaf(self) -> None:
         self.assert_promise_holds(DEAD_LEAF, 11, 12)
 
-    @unittest.expectedFailure
     def test_uneven_all_to_all_beside_a_dead_link(self) -> None:
         self.assert_promise_holds(UNEVEN_SIZES, 11, 12, 13, 14, 15)
 
-    @unittest.expectedFailure
+    def test_all_to_all_and_ring_beside_a_dead_plane(self) -> None:
+        self.assert_promise_holds(DEAD_PLANE, 1, 2)
+
+    def test_dead_links_do_not_retire_a_healthy_port(self) -> None:
+        self.assert_promise_holds(MANY_DEAD_LINKS, 1)
+
+    def test_port_weights_do_not_oscillate_behind_shallow_queues(self) -> None:
+        self.assert_promise_holds(SHALLOW_QUEUES, 960440)
+
+    def test_transient_queue_does_not_exclude_a_plane_later(self) -> None:
+        self.assert_promise_holds(TRANSIENT_DELAY, 961328)
+
     def test_oversubscribed_all_to_all_beside_a_dead_link(self) -> None:
         self.assert_promise_holds(OVERSUBSCRIBED, 1, 2)
 
+
+class SlowKnownIssueFailoverTest(FailoverTestCase):
     @unittest.expectedFailure
-    def test_all_to_all_and_ring_beside_a_dead_plane(self) -> None:
-        self.assert_promise_holds(DEAD_PLANE, 1, 2)
+    def test_uneven_all_to_all_beside_a_dead_leaf(self) -> None:
+        self.assert_promise_holds(UNEVEN_SIZES.replace("nic-link", "leaf"), 105, 106, 113)
+
+    @unittest.expectedFailure
+    def test_large_all_to_all_without_a_hint_beside_a_dead_leaf(self) -> None:
+        self.assert_promise_holds(NO_HINT, 1)
+
+    @unittest.expectedFailure
+    def test_oversubscribed_small_leaves_beside_a_dead_link(self) -> None:
+        self.assert_promise_holds(OVERSUBSCRIBED_SMALL_LEAVES, 960019)

@@ -88,6 +88,15 @@ TEST(ComponentHealthTest, DelayIsAPenaltyUpToTheMaximum) {
   EXPECT_TRUE(health.is_retired());
 }
 
+TEST(ComponentHealthTest, TimelyPacketsLowerTheExcessDelay) {
+  ComponentHealth health;
+  health.record_delay(kPortScale, 40us, 50us);
+  for (int index = 0; index < 256; ++index) {
+    health.record_timely_packet();
+  }
+  EXPECT_LT(health.get_penalty(kMinRtt), 1us);
+}
+
 TEST(ComponentHealthTest, PenaltyOfAPortGrowsWithItsRelapses) {
   ComponentHealth health;
   for (int index = 0; index < 5; ++index) {

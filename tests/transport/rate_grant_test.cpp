@@ -85,6 +85,21 @@ TEST_F(RateGrantTest, PacerSendsAtTheGrantInShorterStripesIfItIsSmall) {
   }
 }
 
+TEST_F(RateGrantTest, TrimmedLonePacketWaitsAtMostItsOwnInterval) {
+  constexpr int kDivisor = 16;
+  for (int index = 0; index < 20; ++index) {
+    pacer_.handle_feedback(nic_,
+                           {.send_time = now_,
+                            .in_flight_count = 1,
+                            .packet_size = 4160,
+                            .dropped_count = 1,
+                            .sender_count = kDivisor,
+                            .grant_divisor = CompactNumber::encode(kDivisor)},
+                           now_);
+    EXPECT_LE(pacer_.get_limit(profile_, 0, now_).time - now_, profile_.packet_time * kDivisor / 8);
+  }
+}
+
 TEST_F(RateGrantTest, RareTurnsSlightlyAboveTheGrantStayWhole) {
   grant_rate(600);
   for (int index = 0; index < 50; ++index) {

@@ -2,9 +2,11 @@
 
 #include <gmock/gmock.h>
 
+#include <climits>
 #include <set>
 
 #include "transport/scheduling/latin_square.hpp"
+#include "transport/scheduling/rank_order.hpp"
 
 namespace spray::transport {
 namespace {
@@ -169,6 +171,78 @@ TEST_F(SchedulerTest, LatinSquareGivesEachSenderAndReceiverDistinctSpines) {
     EXPECT_EQ(outgoing_spines.size(), kNicCount);
     EXPECT_EQ(incoming_spines.size(), kNicCount);
   }
+}
+
+// NIC 0 has a hinted write to each other member of its group, and a bulk write to a further NIC.
+class AllToAllBesideBulkTest : public testing::Test {
+ protected:
+  static constexpr std::uint32_t kGroupSize = 64;
+  static constexpr NicId kBulkPeer = kGroupSize;
+  static constexpr std::uint32_t kStripeSize = kMaxStripeSize * 4096;
+  static constexpr std::uint32_t kRoundCount = 16;
+  static constexpr std::uint32_t kBulkRatio = 16;
+
+  // Returns the peer of each turn. Each post is followed by `turns_per_post` turns.
+  [[nodiscard]] std::vector<NicId> run_step(bool is_bulk_first, int turns_per_post) const {
+    Scheduler scheduler;
+    std::vector<std::uint32_t> stripe_counts(kGroupSize + 1);
+    for (std::size_t index = 0; index < stripe_counts.size(); ++index) {
+      scheduler.add_connection();
+    }
+    std::vector<NicId> peers;
+    const auto take_turns = [&](int count) {
+      for (; count > 0 && scheduler.has_queued_connection(); --count) {
+        scheduler.advance_time(Picoseconds{0});
+        const NicId peer = peers.emplace_back(scheduler.get_first());
+        scheduler.reduce_backlog(peer, kStripeSize + kMaxStripeSize * kHeaderSize);
+        if (--stripe_counts[peer] == 0) {
+          scheduler.clear_backlog(peer);
+        }
+        scheduler.finish_turn(1);
+      }
+    };
+    for (NicId index = 0; index < kGroupSize; ++index) {
+      WriteRequest request{.destination = is_bulk_first ? index : index + 1};
+      if (request.destination % kGroupSize == 0) {
+        request.destination = kBulkPeer;
+      } else {
+        request.all_to_all = {.group_size = kGroupSize, .peer_rank = request.destination};
+      }
+      stripe_counts[request.destination] =
+          kRoundCount * (request.destination == kBulkPeer ? kBulkRatio : 1);
+      request.size = std::uint64_t{stripe_counts[request.destination]} * kStripeSize;
+      scheduler.add_write(profile_, 0, request.destination, request, Priority::kNormal, 0);
+      take_turns(turns_per_post);
+    }
+    take_turns(INT_MAX);
+    return peers;
+  }
+
+  Topology topology_{{.host_count = kGroupSize + 1, .nics_per_host = 1}};
+  Profile profile_{TransportConfig{}, topology_, 1};
+};
+
+TEST_F(AllToAllBesideBulkTest, PositionInTheRoundDoesNotDependOnThePostingOrder) {
+  const auto count_bulk_turns = [&](bool is_bulk_first) {
+    const std::vector<NicId> peers = run_step(is_bulk_first, 2);
+    return static_cast<double>(std::count(peers.begin(), peers.begin() + 400, kBulkPeer));
+  };
+  EXPECT_NEAR(count_bulk_turns(true), count_bulk_turns(false), kBulkRatio);
+}
+
+TEST_F(AllToAllBesideBulkTest, LateBulkWriteCatchesUpBeforeTheLastRound) {
+  const std::vector<NicId> peers = run_step(false, 4);
+  EXPECT_LE(std::count(peers.end() - kGroupSize, peers.end(), kBulkPeer), 2 * kBulkRatio);
+}
+
+TEST_F(AllToAllBesideBulkTest, AdjacentRanksAreSpreadOverTheRound) {
+  constexpr std::uint32_t kLeafSize = 8;
+  std::set<std::uint32_t> quarters;
+  for (std::uint32_t rank = 0; rank < kLeafSize; ++rank) {
+    quarters.insert(permute_ranks(profile_, {.group_size = kGroupSize, .rank = rank}).rank * 4 /
+                    kGroupSize);
+  }
+  EXPECT_THAT(quarters, ElementsAre(0, 1, 2, 3));
 }
 
 class LatinSquareTest : public testing::Test {

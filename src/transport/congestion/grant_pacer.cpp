@@ -103,7 +103,8 @@ bool GrantPacer::handle_feedback(NicContext& nic, const CongestionFeedback& feed
   const bool has_lost_stripe =
       feedback.in_flight_count == feedback.dropped_count && feedback.dropped_count != 0;
   if (has_overrun || has_lost_stripe) [[unlikely]] {
-    draw_send_time(nic, kMaxStripeSize, feedback.packet_size, now);
+    draw_send_time(nic, has_lost_stripe ? feedback.dropped_count : kMaxStripeSize,
+                   feedback.packet_size, now);
     return has_lost_stripe;
   }
   if (next_send_time_ <= now) {

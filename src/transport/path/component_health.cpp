@@ -131,6 +131,12 @@ void ComponentHealth::record_delay(const Scale& scale, Picoseconds excess_delay,
   }
 }
 
+void ComponentHealth::record_timely_packet() {
+  if (excess_delay_ != 0) {
+    excess_delay_ = std::max(excess_delay_ * (1 - kDelayDecay), 1.0F);
+  }
+}
+
 bool ComponentHealth::expire(const Scale& scale, Picoseconds now) {
   if (is_healthy()) {
     return false;

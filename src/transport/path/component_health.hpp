@@ -51,6 +51,8 @@ class ComponentHealth {
   // With the second such loss the component is lossy. It stays in use for the packets that have the
   // slack to be sent again.
   void record_sporadic_loss(const Scale& scale, Picoseconds now);
+  // A packet arrived together with its siblings. The penalty still ends only with expire().
+  void record_timely_packet();
   // A packet arrived `excess_delay` later than by other routes.
   void record_delay(const Scale& scale, Picoseconds excess_delay, Picoseconds now);
   // Retires the component for a time that grows with its relapses.

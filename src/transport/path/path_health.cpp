@@ -12,6 +12,8 @@ using Evidence = ComponentHealth::Evidence;
 
 // This many consecutive symptoms in a plane implicate the port that their routes share.
 constexpr std::uint32_t kPortRunLength = 3;
+// With more retired links than the first symptoms of dead ports explain, a run must be longer.
+constexpr std::size_t kMaxRareLinkCount = 8;
 
 // Bounds the first hold-down of a link, in round trips.
 constexpr std::uint32_t kMaxSiblingCount = 256;
@@ -138,8 +140,12 @@ std::optional<Component> PathHealth::extend_runs(const NicContext& nic, PeerPath
   if (profile.port_count == 1 || is_same_link) {
     return std::nullopt;
   }
-  // Entropy labels keep hashing to a bad link, so short runs happen by chance.
-  const std::uint32_t length = profile.balances_labels ? SymptomRuns::kMaxLength : kPortRunLength;
+  // Entropy labels keep hashing to a bad link, so short runs happen by chance. They also do on a
+  // fabric with many dead links.
+  const std::uint32_t length =
+      profile.balances_labels || get_retired_link_count() > kMaxRareLinkCount
+          ? SymptomRuns::kMaxLength
+          : kPortRunLength;
   if (last_link.get_node() != paths.leaf && symptom_runs_.record_symptom(plane) >= length) {
     return Component::make_port(nic.id, plane);
   }
@@ -278,6 +284,17 @@ void PathHealth::record_delay(NicContext& nic, PeerPaths& paths, const SentRoute
       update_health(nic, link, paths.peer, now, &ComponentHealth::hold_down);
     }
   }
+}
+
+void PathHealth::record_timely_planes(NicContext& nic, const PeerPaths& paths, PlaneMask planes,
+                                      Picoseconds now) {
+  visit_ports(nic, paths.peer, [&](const Entry& entry) {
+    if ((planes & entry.component.get_plane_bit()) != 0 &&
+        entry.health.get_excess_delay().count() != 0) {
+      table_.update_entry(nic, entry.component, now,
+                          [](Entry& port) { port.health.record_timely_packet(); });
+    }
+  });
 }
 
 void PathHealth::report_loss(NicContext& nic, const PeerPaths& paths, const SentRoute& route,

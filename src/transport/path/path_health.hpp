@@ -99,6 +99,9 @@ class PathHealth {
     recent_peer_ = paths.peer;
     remote_peer_ = paths.leaf != nic.location.leaf ? paths.peer : remote_peer_;
   }
+  // The members on `planes` arrived together. Lowers the excess delays of their ports.
+  [[gnu::noinline]] void record_timely_planes(NicContext& nic, const PeerPaths& paths,
+                                              PlaneMask planes, Picoseconds now);
   // A packet was lost. Unless it `is_certain` that no full queue dropped it, its link stays in use
   // until it loses probes too.
   void record_loss(NicContext& nic, PeerPaths& paths, const SentRoute& route, bool is_certain,

@@ -2,12 +2,18 @@
 
 #include <algorithm>
 
+#include "transport/congestion_feedback.hpp"
+
 namespace spray::transport {
 
 // A proportional-integral controller of each plane's excess of marks over the other planes.
 void PortWeights::update_weights(const Profile& profile) {
+  // In a round trip, a change of the weight moves the mark share by round_trip / drain_time times
+  // as much. With a constant gain, a shallow queue would alternate between empty and full.
+  const float gain_scale =
+      std::min(convert_to_float(profile.drain_time) / convert_to_float(profile.round_trip), 1.0F);
   // Behind oversubscribed uplinks, the senders respond to each plane's queues themselves.
-  const float proportional_gain = profile.balances_uplinks ? 0 : 0.4F;
+  const float proportional_gain = profile.balances_uplinks ? 0 : 0.4F * gain_scale;
   // The change of the integral in one round trip. An excess share of trims lowers it by as much.
   constexpr float kMarkGain = 0.1F;
   // The excess share of marks that keeps a slow port busy.

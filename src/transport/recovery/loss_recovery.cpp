@@ -196,6 +196,10 @@ MemberMask LossRecovery::record_rtt(const Context& context, const AckFields& ack
     }
   }
 
+  if (health.has_penalties() && !is_late && arrived_count > 1 &&
+      arrived_count == count_bits(stripe.planes)) [[unlikely]] {
+    health.record_timely_planes(nic, connection.paths, stripe.planes, now);
+  }
   if (stripe.first_rtt == 0) {
     stripe.first_rtt = rtt;
     if (is_majority) {

@@ -2,6 +2,7 @@
 
 #include "base/hash.hpp"
 #include "transport/profile.hpp"
+#include "transport/scheduling/rank_order.hpp"
 #include "transport/write_queue.hpp"
 
 namespace spray::transport {
@@ -14,7 +15,7 @@ namespace spray::transport {
   // Until each spine has had several stripes, the random walk that the square prevents is shorter
   // than the uplink queue that it causes.
   constexpr std::uint64_t kMinStripesPerSpine = 8;
-  const AllToAllHint& hint = request.all_to_all;
+  const AllToAllHint hint = permute_ranks(profile, request.all_to_all);
   const std::uint32_t spine_count = profile.label_count;
   if (hint.group_size < 3 ||
       std::uint64_t{hint.group_size - 1} * profile.count_packets(request.size) <
@@ -27,8 +28,8 @@ namespace spray::transport {
   const std::uint64_t group_offset =
       reduce_to_range(hash_values(profile.seed, hint.root / host_size), spine_count) +
       hint.root % host_size * spine_count / host_size;
-  // The factor spreads the members on one leaf, whose ranks are adjacent, over the spines. With the
-  // stride a round continues where the last one ended, and each write visits every spine.
+  // The factor spreads the members on one leaf, whose ranks are equidistant, over the spines. With
+  // the stride a round continues where the last one ended, and each write visits every spine.
   return {.next = static_cast<std::uint16_t>(
               (std::uint64_t{hint.rank} * profile.port_stride + hint.peer_rank + group_offset) %
               spine_count),

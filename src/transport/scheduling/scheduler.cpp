@@ -1,6 +1,7 @@
 #include "transport/scheduling/scheduler.hpp"
 
 #include "transport/bits.hpp"
+#include "transport/scheduling/rank_order.hpp"
 
 namespace spray::transport {
 namespace {
@@ -31,9 +32,8 @@ void Scheduler::add_write(const Profile& profile, NicId source, std::uint32_t in
         (hint.rank + hint.group_size - hint.peer_rank - 1) % hint.group_size;
     if (hint.root != collective_.root || unposted_count > collective_.unposted_count ||
         hint.group_size == 2 || collective_.start_time == 0) {
-      collective_.start_time = virtual_time_;
-      collective_.root = hint.root;
-      collective_.is_paced = profile.paces_uplinks;
+      collective_ = {
+          .start_time = virtual_time_, .root = hint.root, .is_paced = profile.paces_uplinks};
     }
     collective_.unposted_count = unposted_count;
   }
@@ -63,13 +63,21 @@ void Scheduler::add_write(const Profile& profile, NicId source, std::uint32_t in
       has_stale_keys_ ||
       (shares_.get_count() > 1 && entry.share.size.decode() >= 2 * earlier_weight) ||
       (entry.state == State::kQueued && entry.share.is_high_priority != was_high_priority);
+  collective_.max_size_sum = std::max(collective_.max_size_sum, shares_.get_size_sum());
+  if (hint.group_size != 0) {
+    collective_.interval = std::max(collective_.interval, compute_interval(entry));
+    if (collective_.unposted_count == 0 && collective_.posting_turn_count != 0) {
+      resume_deferred_connections(hint.group_size - 1);
+    }
+  }
   if (entry.state != State::kIdle) {
     return;
   }
   // NICs that serve their peers in cyclic order, each from its own id, do not converge on one
   // receiver. The writes of an all-to-all catch up with its first, as if all were posted at once.
+  const AllToAllHint order = permute_ranks(profile, hint);
   float phase = hint.group_size != 0
-                    ? compute_phase(hint.rank, hint.peer_rank, hint.group_size)
+                    ? compute_phase(order.rank, order.peer_rank, hint.group_size)
                     : compute_phase(source, request.destination, profile.nic_count);
   if (total_packet_count <= static_cast<float>(profile.stripe_size)) {
     phase *= 0x1p-10F;  // A single stripe keeps only its order.
@@ -109,6 +117,8 @@ void Scheduler::finish_turn(float turn_share) {
   auto [key, index] = queue_.pop_first();
   Entry& entry = entries_[index];
   virtual_time_ = std::max(virtual_time_, key);
+  const bool is_posting = collective_.unposted_count != 0 && !collective_.is_paced;
+  collective_.posting_turn_count += is_posting ? 1 : 0;
   if (!entry.share.is_active) {
     entry.state = State::kIdle;
     entry.key = static_cast<std::uint32_t>(key);
@@ -117,7 +127,29 @@ void Scheduler::finish_turn(float turn_share) {
   }
   update_share(entry);
   key += convert_to_key(turn_share * compute_interval(entry)) + 1;
+  if (is_posting && is_deferred(entry)) [[unlikely]] {
+    key = virtual_time_ + convert_to_key(collective_.interval);
+  }
   queue_.push(key, index);
+}
+
+// While an all-to-all is being posted, a heavier connection has only one turn in each round. The
+// NIC's position in the round then does not depend on which of the two was posted first. NICs with
+// different positions would give each receiver an overload and a gap in every round.
+bool Scheduler::is_deferred(const Entry& entry) const {
+  return !entry.share.is_high_priority && 2 * compute_interval(entry) < collective_.interval;
+}
+
+// The first posts, while they were few, have driven the virtual time ahead by a number of rounds
+// that differs between NICs. It returns to what the turns so far take among `peer_count` peers.
+void Scheduler::resume_deferred_connections(std::uint32_t peer_count) {
+  const float round_count =
+      static_cast<float>(collective_.posting_turn_count) / static_cast<float>(peer_count);
+  virtual_time_ = std::min(
+      virtual_time_, collective_.start_time + convert_to_key(round_count * collective_.interval));
+  queue_.update_keys([&](const TurnQueue::Entry& turn) {
+    return is_deferred(entries_[turn.index]) ? std::min(turn.key, virtual_time_) : turn.key;
+  });
 }
 
 std::uint32_t Scheduler::remove_first(State state) {
@@ -127,16 +159,18 @@ std::uint32_t Scheduler::remove_first(State state) {
   return index;
 }
 
-// Near the end, shares follow the backlogs, so that a connection that was held back catches up. The
-// writes of an all-to-all with a hint keep their order unless they lag by several turns.
+// Shares follow the backlogs, so that a connection that was held back catches up: near its end, or
+// beside an all-to-all with a hint as soon as it lags by two turns. Those that do not keep their
+// order.
 void Scheduler::update_share(Entry& entry) {
   float size = entry.posted_size.decode();
   if (collective_.start_time == 0) {
     size = std::min(size, 3 * entry.backlog);
-  } else if (const auto backlog_sum = static_cast<float>(backlog_sum_);
-             !collective_.is_paced && 8 * backlog_sum < shares_.get_size_sum()) [[unlikely]] {
+  } else if (!collective_.is_paced && collective_.unposted_count == 0) {
+    // The sizes leave the sum in the last round, but its turns are as dense as those of any other.
+    const float backlog_sum = std::max(static_cast<float>(backlog_sum_), 1.0F);
     const float excess = entry.backlog - 2 * kMaxStripeSize * entry.packet_size.decode();
-    size = std::clamp(excess / backlog_sum * shares_.get_size_sum(), size, 4 * size);
+    size = std::clamp(excess / backlog_sum * collective_.max_size_sum, size, 4 * size);
   }
   shares_.set_size(entry.share, size,
                    entry.share.is_high_priority ? Priority::kHigh : Priority::kNormal,

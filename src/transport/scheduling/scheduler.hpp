@@ -164,6 +164,9 @@ class Scheduler {
     std::uint64_t start_time = 0;  // Virtual; 0 if there was none since the NIC was idle.
     NicId root = 0;
     std::uint32_t unposted_count = 0;
+    std::uint32_t posting_turn_count = 0;  // Of all connections, while `unposted_count` was not 0.
+    float interval = 0;      // The longest of its connections: the virtual time of a round.
+    float max_size_sum = 0;  // Of all connections, at a post since `start_time`.
     bool is_paced = false;  // By oversubscribed uplinks, where a steady rate needs the exact order.
   };
 
@@ -172,6 +175,8 @@ class Scheduler {
     entry.backlog = backlog;
   }
   void update_share(Entry& entry);
+  [[nodiscard]] bool is_deferred(const Entry& entry) const;
+  [[gnu::noinline]] void resume_deferred_connections(std::uint32_t peer_count);
   std::uint32_t remove_first(State state);
   // The virtual time between two turns.
   [[nodiscard]] float compute_interval(const Entry& entry) const;
