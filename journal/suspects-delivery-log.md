@@ -29,3 +29,21 @@ Joined, the logs tell which packets never arrived, when they were sent, and what
   a receiver with any mark now explains its losses unless a full queue holds four logged packets: 10 of 1,200.
 - **Long runs** log too few stripes for a brief outage, so declared losses on one switch index in several planes are split by plane there. At first that also ran on dense logs and looked for duplicates
   on the suspect, and lost ACKs then named healthy links in 2 of 1,200 survey runs. It now counts the receivers' duplicates, and needs four receiving hosts.
+
+## Results
+
+Random runs on seeds that no tuning had used, over rates, buffers, trimming, congestion control and traffic. The transport changed between the two builds too.
+
+| Runs | With a healthy suspect, before | After | Faults missed, before | After |
+| --- | ---: | ---: | ---: | ---: |
+| 600 healthy, small buffers | 17 | 2 | | |
+| 198 healthy, deep buffers | 9 | 1 | | |
+| 300 healthy, short last packets | 12 | 0 | | |
+| 400 with a faulty NIC or host | 7 | 3 | 112 | 18 |
+| 150 with one switch index down in several planes | 22 | 2 | 610 | 12 |
+| 300 with one faulty link, switch or plane | 6 | 4 | 48 | 44 |
+
+One of those runs named the peer of a crashed host alone, for a few more declared losses. Afterwards, the share of them that keeps a candidate was lowered from 90% to 60%.
+
+`survey_suspects.py` hardly changed on 400 seeds from 8400001. Precision went from 98.2, 96.9 and 96.6% to 98.2, 96.7 and 96.9%, and recall from 96.7, 83.6 and 90.9% to 96.5, 84.6 and 90.8%.
+One of its 203 healthy runs names a component, before and after. The logs' cost in time and memory was not measured.

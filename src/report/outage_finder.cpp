@@ -41,7 +41,7 @@ constexpr double kMinLossShare = 0.04;
 constexpr double kMaxLossShare = 0.6;
 // A NIC that is down in one direction loses the ACKs of the other too, unlike its peer. A candidate
 // is on this share of the declared losses of the one with the most.
-constexpr double kMinDeclaredLossShare = 0.9;
+constexpr double kMinDeclaredLossShare = 0.6;
 
 enum class Direction : std::uint8_t { kBoth, kInbound, kOutbound };
 
