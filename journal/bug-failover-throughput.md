@@ -40,7 +40,19 @@ A connection to a peer with seven planes got 7/8 of its share, and the eighth po
 | Counted in proportion | 1 | 1.0072 | 0 |
 | And no idle port | 1 | 1.0066 | 0 |
 
-With 511 peers the two doubled the trims, hence the limit to rounds of at most R. The margin is thin: three of the script's five seeds have a pace of 0.86 to 0.88.
+With 511 peers the two doubled the trims, hence the limit to rounds of at most R. The margin is thin: three of the script's five seeds had a pace of 0.86 to 0.88.
+
+**Lending the port without a limit was a regression.** Beside a dead leaf, it overloaded the other peers' ports in that plane, and suspects.csv named healthy links. In 207 uneven all-to-alls at 1:1:
+
+| The port serves the next peer | `broken` | Runs with several rows in suspects.csv | The script's seed 11 |
+| --- | ---: | ---: | --- |
+| Before all changes | 20 | 22 | Misses |
+| Always | 15 | 38 | Holds |
+| Never | 11 | 24 | Misses |
+| While the NIC has few marks | 13 | 24 | Misses |
+| While under a fifth of its recent stripes lack a plane (chosen) | 10 | 24 | Holds |
+
+The two further runs name a failed spine that was missed before. Two of the 207 take 3 and 4% longer, and the mean is unchanged. Test: `test_spare_ports_do_not_overload_healthy_links`.
 
 ## Other fabrics at 1:1
 
@@ -63,13 +75,14 @@ Runs that are `broken`, before and after all of the above, the judge's change in
 | Survey's scenarios | 1:1 | 2:1 |
 | --- | ---: | ---: |
 | `survey_failover.py`, 480 from seed 960001 | 5 to 3 of 320 | 10 to 9 of 160 |
-| `survey_recovery.py`, 500 from seed 800001 | 12 to 9 of 257 | 36 to 34 of 243 |
+| `survey_recovery.py`, 500 from seed 800001 | 12 to 7 of 257 | 36 to 34 of 243 |
+| The same, 400 from seed 850001, on which nothing was tuned | 7 to 7 of 211 | 22 to 21 of 189 |
 
 ## Open
 
 `SlowKnownIssueFailoverTest` has a case of each.
 
-- **Uneven sizes beside a dead leaf:** 5 of 30 seeds are `broken`, instead of 11, all by the recovery time. In the two that I traced, a receiver has two senders left, which give it 75 to 80 packets a window in stripes of 7 or 8.
+- **Uneven sizes beside a dead leaf:** 4 of 30 seeds are `broken`, instead of 11, all by the recovery time. In two such runs that I traced, a receiver has two senders left, which give it 75 to 80 packets a window in stripes of 7 or 8.
   One stripe less from each fails the window. Shorter stripes for slow connections were not tried.
 - **511 peers without a hint** (sizes that differ by over 1/16), on typical hardware beside a dead leaf: the pace is 0.2 in the last 200 us, as before, and 0.6 in the control. The slowdown is 1.04.
 - **2:1** is not improved. At 1:1, the three misses of the first survey have entropy labels on two planes of 50 Gbit/s.

@@ -83,7 +83,7 @@ class Sender {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(next_send_time_, port_ready_time_, has_latin_square_, detour_planes_,
+    archive(next_send_time_, port_ready_time_, lacking_share_, has_latin_square_, detour_planes_,
             detour_connection_index_, congestion_, connections_, writes_, scheduler_, repair_queue_,
             local_queue_, recovery_, prober_, data_pause_, path_selector_, label_balancer_,
             uplink_balancer_, uplink_pacer_, connection_indices_, overlaps_, first_incarnation_,
@@ -199,8 +199,10 @@ class Sender {
   // sender_uplinks.cpp
   [[gnu::noinline]] bool poll_local_peers(NicContext& nic, const PathHealth& health,
                                           SendOpportunity& opportunity, Stripe& stripe);
-  [[nodiscard]] bool lends_unreaching_ports(const Profile& profile,
-                                            const SendConnection& connection) const;
+  [[nodiscard]] bool lend_unreaching_ports(const Profile& profile, const SendConnection& connection,
+                                           bool lacks_plane);
+  [[nodiscard]] bool has_flexible_turns(const Profile& profile,
+                                        const SendConnection& connection) const;
   [[nodiscard]] float compute_turn_share(const NicContext& nic, const SendConnection& connection,
                                          PlaneMask usable_planes) const;
   [[nodiscard]] std::uint32_t count_entitled_planes(const NicContext& nic,
@@ -227,6 +229,7 @@ class Sender {
 
   Picoseconds next_send_time_ = kNever;
   Picoseconds port_ready_time_{0};  // No usable port takes data earlier.
+  float lacking_share_ = 0;  // Of the recent stripes, those whose peer lacked a usable plane.
   bool has_latin_square_ = false;
   PlaneMask detour_planes_ = 0;  // Whose routes were retired for the previous stripe.
   std::uint32_t detour_connection_index_ = 0;

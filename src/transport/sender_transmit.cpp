@@ -185,20 +185,32 @@ bool Sender::poll_scheduler(NicContext& nic, const PathHealth& health, SendOppor
   return false;
 }
 
-// Whether the ports that do not reach the peer of `connection` serve other peers during its turn.
-// That costs the order of the turns, which an all-to-all needs if it has a hint, or a round that is
-// too long for its receivers' feedback.
-bool Sender::lends_unreaching_ports(const Profile& profile,
-                                    const SendConnection& connection) const {
+// Whether the turns of `connection` may leave their order if a plane does not reach its peer. An
+// all-to-all needs the order if it has a hint, or a round that is too long for its receivers'
+// feedback.
+bool Sender::has_flexible_turns(const Profile& profile, const SendConnection& connection) const {
   const std::uint32_t peer_count = scheduler_.get_active_count();
   return connection.has_unhinted_write && !profile.paces_uplinks && peer_count > 1 &&
          peer_count * profile.slot_time <= profile.round_trip;
 }
 
-// A peer with a failed port has shorter turns, and more of them, unless the other ports idle.
+// Accounts for a stripe of `connection`, and returns whether the ports that it leaves out may serve
+// other peers. If many stripes did so, they would overload those peers' ports in that plane.
+bool Sender::lend_unreaching_ports(const Profile& profile, const SendConnection& connection,
+                                   bool lacks_plane) {
+  constexpr float kGain = 1.0F / 32;
+  constexpr float kMaxLackingShare = 0.2F;
+  if (!has_flexible_turns(profile, connection)) {
+    return false;
+  }
+  lacking_share_ += kGain * ((lacks_plane ? 1.0F : kMinShare) - lacking_share_);
+  return lacking_share_ < kMaxLackingShare;
+}
+
+// A peer with a failed port has shorter turns, and more of them.
 float Sender::compute_turn_share(const NicContext& nic, const SendConnection& connection,
                                  PlaneMask usable_planes) const {
-  if (!connection.is_uplink_paced && !lends_unreaching_ports(*nic.profile, connection)) {
+  if (!connection.is_uplink_paced && !has_flexible_turns(*nic.profile, connection)) {
     return 1;
   }
   const PlaneMask planes = PathSelector::get_peer_planes(nic, connection.paths, usable_planes);
@@ -255,7 +267,8 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
     return skip_slots(nic, connection, route, uses_turn ? turn_size : 0, opportunity);
   }
   // A retransmission avoids ports that new data can use.
-  if (!is_paced && !follows_fault(repair) && !lends_unreaching_ports(profile, connection)) {
+  if (!is_paced && !follows_fault(repair) &&
+      !lend_unreaching_ports(profile, connection, peer_planes != opportunity.usable_planes)) {
     idle_unreaching_ports(nic, peer_planes, opportunity);
   }
   SentStripe sent;

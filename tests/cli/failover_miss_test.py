@@ -37,6 +37,12 @@ fabric = { hosts = 8, planes = 2, nics_per_leaf = 8, spines = 4, link_delay = "1
 traffic = [{ pattern = "all-to-all", size = 1785714 }]
 fault = [{ target = "nic-link", kind = "down", at = "61us", silent = false }]
 """
+HALF_OF_PEERS_LACK_A_PLANE = """
+fabric = { hosts = 32, nics_per_host = 1, nics_per_leaf = 16, spines = 16, port_buffer = "64KiB", trimming = false }
+hardware = { preset = "typical" }
+traffic = [{ pattern = "all-to-all", size = [8571428, 17142856], jitter = "20us", placement = "random", group_size = 8 }]
+fault = [{ target = "leaf", kind = "down", at = "70us", silent = false }]
+"""
 MANY_DEAD_LINKS = """
 fabric = { hosts = 64 }
 traffic = [{ pattern = "all-to-all", size = "1MiB" }]
@@ -84,6 +90,11 @@ class SlowFailoverTest(FailoverTestCase):
     def test_dead_links_do_not_retire_a_healthy_port(self) -> None:
         self.assert_promise_holds(MANY_DEAD_LINKS, 1)
 
+    def test_spare_ports_do_not_overload_healthy_links(self) -> None:
+        self.write_file("job.toml", HALF_OF_PEERS_LACK_A_PLANE)
+        self.compute_digest("job.toml", "--seed=800221")
+        self.assertEqual(len(self.read_rows("last/suspects.csv")), 1)
+
     def test_port_weights_do_not_oscillate_behind_shallow_queues(self) -> None:
         self.assert_promise_holds(SHALLOW_QUEUES, 960440)
 
@@ -97,7 +108,7 @@ class SlowFailoverTest(FailoverTestCase):
 class SlowKnownIssueFailoverTest(FailoverTestCase):
     @unittest.expectedFailure
     def test_uneven_all_to_all_beside_a_dead_leaf(self) -> None:
-        self.assert_promise_holds(UNEVEN_SIZES.replace("nic-link", "leaf"), 105, 106, 113)
+        self.assert_promise_holds(UNEVEN_SIZES.replace("nic-link", "leaf"), 107, 113, 117)
 
     @unittest.expectedFailure
     def test_large_all_to_all_without_a_hint_beside_a_dead_leaf(self) -> None:
