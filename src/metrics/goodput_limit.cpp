@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/flat_map.hpp"
+#include "fabric/fault_schedule.hpp"
 #include "metrics/capacity.hpp"
 
 namespace spray::metrics {
@@ -55,14 +56,16 @@ GoodputLimit::GoodputLimit(const LeafContext& context, const OutgoingSizesCache&
 
 bool GoodputLimit::is_reached(double size, const Interval& interval, const FaultList& faults,
                               const Progress& progress) {
-  if (segments_.empty() || interval.step != step_ ||
-      context_.scenario->faults.size() != fault_count_) {
+  const std::vector<Fault>& all_faults = context_.scenario->faults;
+  if (segments_.empty() || interval.step != step_ || all_faults.size() != all_faults_.size() ||
+      all_faults.data() != all_faults_.data()) {
     step_ = interval.step;
-    fault_count_ = context_.scenario->faults.size();
+    all_faults_ = all_faults;
     segments_.assign(context_.get_nics().size(), {});
   }
+  select_nic_faults(interval, faults);
   // This does not depend on the progress, so most windows need no pass over the senders.
-  if (size >= compute_allowed_size(interval, faults, nullptr)) {
+  if (size >= compute_allowed_size(interval, nullptr)) {
     return true;
   }
   NicSegments& cache = segments_[interval.nic_index];
@@ -75,16 +78,43 @@ bool GoodputLimit::is_reached(double size, const Interval& interval, const Fault
   std::erase_if(segments,
                 [&](const Segment& segment) { return segment.delivered_count > delivered_count; });
   // A delivery never raises the limit, so the cached one is recomputed only if it is not reached.
-  if (size >= compute_allowed_size(interval, faults, &progress)) {
+  if (size >= compute_allowed_size(interval, &progress)) {
     return true;
   }
   const auto outdated_count = std::erase_if(
       segments, [&](const Segment& segment) { return segment.delivered_count != delivered_count; });
-  return outdated_count != 0 && size >= compute_allowed_size(interval, faults, &progress);
+  return outdated_count != 0 && size >= compute_allowed_size(interval, &progress);
 }
 
-double GoodputLimit::compute_allowed_size(const Interval& interval, const FaultList& faults,
-                                          const Progress* progress) {
+void GoodputLimit::select_nic_faults(const Interval& interval, const FaultList& faults) {
+  NicSegments& cache = segments_[interval.nic_index];
+  if (cache.faults_begin <= interval.begin && interval.end <= cache.faults_end) {
+    return;
+  }
+  cache = {.maximum = {},
+           .current = {},
+           .faults = {},
+           .faults_begin = interval.begin,
+           .faults_end = interval.end + kLookahead};
+  const NicId nic = context_.get_nics()[interval.nic_index];
+  std::vector<Sender> senders;
+  const auto covers_sender = [&](const Fault& fault) {
+    if (senders.empty()) {
+      senders = list_senders(*context_.plan, step_, nic, nullptr);
+    }
+    return std::ranges::any_of(senders, [&](const Sender& sender) {
+      return covers_paths(fault, *context_.topology, sender.nic);
+    });
+  };
+  std::ranges::copy_if(faults, std::back_inserter(cache.faults), [&](const Fault* fault) {
+    // A fault without a change costs no segment, so it is not worth a pass over the senders.
+    return fault->start < cache.faults_end && fault->end > cache.faults_begin &&
+           (fabric::find_next_change(*fault, cache.faults_begin) >= cache.faults_end ||
+            covers_paths(*fault, *context_.topology, nic) || covers_sender(*fault));
+  });
+}
+
+double GoodputLimit::compute_allowed_size(const Interval& interval, const Progress* progress) {
   const Picoseconds begin = interval.begin;
   const Picoseconds end = interval.end;
   const NicId nic = context_.get_nics()[interval.nic_index];
@@ -93,19 +123,18 @@ double GoodputLimit::compute_allowed_size(const Interval& interval, const FaultL
   std::erase_if(segments, [&](const Segment& segment) { return segment.end <= begin; });
 
   double capacity_integral = 0.0;
-  // The sum follows the faults' changes, not the segments, so that the cache cannot alter it.
+  // A segment ends at a fault's change or after the interval, so the cache cannot alter the sum.
   for (Picoseconds time = begin; time < end;) {
     auto segment = std::ranges::find_if(segments, [&](const Segment& candidate) {
       return candidate.begin <= time && time < candidate.end;
     });
-    const Picoseconds next_change = get_next_change(faults, time);
     if (segment == segments.end()) {
-      segment =
-          segments.insert(segment, {time, std::min(next_change, time + kLookahead),
-                                    compute_capacity(nic, faults, time, progress),
-                                    progress == nullptr ? 0 : progress->delivered->get_count()});
+      segment = segments.insert(
+          segment, {time, std::min(get_next_change(cache.faults, time), cache.faults_end),
+                    compute_capacity(nic, cache.faults, time, progress),
+                    progress == nullptr ? 0 : progress->delivered->get_count()});
     }
-    const Picoseconds next_time = std::min(next_change, end);
+    const Picoseconds next_time = std::min(segment->end, end);
     capacity_integral += segment->capacity * static_cast<double>((next_time - time).count());
     time = next_time;
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "metrics/fault_scope.hpp"
@@ -61,11 +62,16 @@ class GoodputLimit {
     std::vector<Segment> maximum;  // Of the fastest sender in the step.
     std::vector<Segment> current;  // After `posted_count` posts.
     std::uint64_t posted_count = 0;
+    // Includes those that affect the NIC's senders or their paths in [faults_begin, faults_end).
+    FaultList faults;
+    Picoseconds faults_begin{0};
+    Picoseconds faults_end{0};
   };
 
+  // Makes the NIC's own list of faults cover `interval`.
+  void select_nic_faults(const Interval& interval, const FaultList& faults);
   // Without `progress`, these give the maximum.
-  double compute_allowed_size(const Interval& interval, const FaultList& faults,
-                              const Progress* progress);
+  double compute_allowed_size(const Interval& interval, const Progress* progress);
   [[nodiscard]] double compute_capacity(NicId receiver, const FaultList& faults, Picoseconds time,
                                         const Progress* progress) const;
 
@@ -74,7 +80,7 @@ class GoodputLimit {
   double port_count_;
   double link_goodput_;  // Payload bytes per picosecond.
   std::uint32_t step_ = 0;
-  std::size_t fault_count_ = 0;
+  std::span<const Fault> all_faults_;  // What the cached lists point into.
   std::vector<NicSegments> segments_;
 };
 

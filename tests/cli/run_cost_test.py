@@ -72,3 +72,16 @@ class SlowCriticalPathTest(RunCostTestCase):
             "traffic = [{ pattern = 'list', file = 'writes.cm', format = 'htsim', start_unit = 'us' }]"
         )
         self.assertGreater(summary["steps"][0]["critical_path"]["writes"], 10_000)
+
+
+class SlowManyFaultsTest(RunCostTestCase):
+    def test_receiver_ignores_changes_of_faults_on_other_paths(self) -> None:
+        summary = self.run_with_timeout(
+            """fabric = { hosts = 128 }
+job = { step_period = "1ms" }
+traffic = [{ pattern = "permutation", size = "4MB" }]
+fault_process = [{ target = "nic-link", kind = "down", per_hour = 8e6, repair_time = "5us" }]
+"""
+        )
+        self.assertGreater(len(summary["faults"]), 15_000)
+        self.assertEqual(summary["writes"]["ok"], 1024)
