@@ -1,4 +1,4 @@
-# P3 is `broken` by writes that overlap only after a failure (open)
+# P3 was `broken` by writes that overlap only after a failure
 
 I found it while looking for other cases of the false verdicts in [bug-failover-verdict.md](bug-failover-verdict.md). It has no script.
 
@@ -10,5 +10,9 @@ Both tests would fail on a healthy fabric with that overlap. The control is comp
 - Always limiting a receiver to what its senders offer. The receiver's leaf does not know which of a sender's other writes are open, and an estimate from the plan would hide real dips
   in the first of several blocks. It would leave the pace as it is.
 - A control whose fault starts at time 0. It would share any lasting defect of the transport, and `--control` is specified as the run without faults.
+- Counting the posts that really found a backlog, in both runs. A slow transport would cause such overlaps, and so excuse itself.
 
-Expected-failure test: `cli/verdict_test.py`, `KnownIssueVerdictTest`.
+The fix is in `report/write_overlap.cpp`. A fluid queue for each sender of the failing window's receiver runs over the planned posts, at the healthy capacity and at 85% of the surviving one.
+If the failure causes most of the backlog that a post finds, and the window lies in that busy period, the verdict is `inconclusive` and says why. Only the worst window of each test is known, so it cannot be `held`.
+
+Tests: `test_writes_that_overlap_only_after_a_failure_are_no_dip` and `test_overlap_that_only_a_slow_transport_has_excuses_no_dip` in `cli/verdict_test.py`.

@@ -10,6 +10,7 @@
 #include "metrics/failure_period.hpp"
 #include "metrics/recovery_tracker.hpp"
 #include "report/derived_metrics.hpp"
+#include "report/write_overlap.hpp"
 
 namespace spray::report {
 namespace {
@@ -24,6 +25,7 @@ struct FailureTests {
   const ControlResults::FaultResult* control;  // Null if none was run.
   bool is_recovery_tested;                     // A window after kMaxRecoveryTime was judged.
   bool has_other_fault;
+  bool has_write_overlap = false;  // It can explain each test that failed.
 
   [[nodiscard]] bool fails_recovery() const {
     return recovery.duration > metrics::kMaxRecoveryTime;
@@ -49,7 +51,7 @@ struct FailureTests {
       return Verdict::kInconclusive;
     }
     if (is_worse_than_control()) {
-      return has_other_fault ? Verdict::kInconclusive : Verdict::kBroken;
+      return has_other_fault || has_write_overlap ? Verdict::kInconclusive : Verdict::kBroken;
     }
     return pace.is_judged() && !fails_pace() ? Verdict::kHeld : Verdict::kInconclusive;
   }
@@ -88,22 +90,41 @@ bool covers_traffic(const RunSummary& summary, const Fault& fault, std::uint32_t
   return false;
 }
 
+// The index of the last step that starts at or before `time`; 0 if there is none.
+std::uint32_t find_step(const RunSummary& summary, Picoseconds time) {
+  const std::vector<StepResult>& steps = summary.results.steps;
+  const auto next_step = std::ranges::upper_bound(steps, time, {}, &StepResult::start_time);
+  return static_cast<std::uint32_t>(std::max(next_step - steps.begin() - 1, {}));
+}
+
 // Whether the dip after `failure` can be another fault's, or come from both together. The control
 // has neither. An earlier failure that has ended had its own kMaxRecoveryTime; any other fault can
 // affect the rest of its step, unless it ends before the first write on its links can be posted.
 bool has_other_fault(const RunSummary& summary, const Fault& failure) {
   const std::vector<StepResult>& steps = summary.results.steps;
-  const auto next_step =
-      std::ranges::upper_bound(steps, failure.start, {}, &StepResult::start_time);
-  const Picoseconds step_start =
-      next_step == steps.begin() ? Picoseconds{0} : next_step[-1].start_time;
-  const auto step = static_cast<std::uint32_t>(std::max(next_step - steps.begin() - 1, {}));
+  const std::uint32_t step = find_step(summary, failure.start);
+  const Picoseconds step_start = steps.empty() ? Picoseconds{0} : steps[step].start_time;
   return std::ranges::any_of(summary.scenario.faults, [&](const Fault& other) {
     const bool is_active = metrics::is_judged_failure(other, summary.scenario.fabric)
                                ? other.start < failure.start && other.end > failure.start
                                : other.start <= failure.start && other.end > step_start;
     return is_active && covers_traffic(summary, other, step, other.end - step_start);
   });
+}
+
+bool is_dip_in_overlap(const RunSummary& summary, const FailureTests& tests) {
+  const Fault& failure = summary.scenario.faults[tests.fault_index];
+  const auto is_in_overlap = [&](std::uint64_t nic, Picoseconds start_time, Picoseconds end_time) {
+    return has_new_overlap(summary, find_step(summary, start_time), failure,
+                           {static_cast<NicId>(nic), start_time, end_time});
+  };
+  const Picoseconds recovery_time = failure.start + tests.recovery.duration;
+  return (tests.fails_recovery() || tests.fails_pace()) &&
+         (!tests.fails_recovery() ||
+          is_in_overlap(tests.recovery.nic, recovery_time,
+                        recovery_time + metrics::RecoveryTracker::kWindow)) &&
+         (!tests.fails_pace() ||
+          is_in_overlap(tests.pace.nic, tests.pace.start_time, tests.pace.end_time));
 }
 
 // The failures that met traffic.
@@ -125,6 +146,8 @@ std::vector<FailureTests> list_failure_tests(const RunSummary& summary) {
                           has_control ? &summary.control->faults[index] : nullptr,
                           is_down && totals.max_testable_recovery > metrics::kMaxRecoveryTime,
                           has_other_fault(summary, faults[index])});
+      failures.back().has_write_overlap =
+          has_control && is_dip_in_overlap(summary, failures.back());
     }
   }
   return failures;
@@ -176,6 +199,12 @@ std::string describe_other_fault(const FailureTests& tests) {
       " Another fault had started by then and may cause the dip; the promise covers a single "
       "failure. To judge fault {} by itself, run a scenario that has no other.",
       tests.fault_index);
+}
+
+std::string_view describe_write_overlap(const FailureTests& tests) {
+  return tests.has_write_overlap && tests.get_verdict() != Verdict::kHeld
+             ? " The failure makes a sender's writes overlap, which may cause the dip."
+             : "";
 }
 
 std::string describe_untested_failures(std::span<const FailureTests> failures) {
@@ -245,13 +274,13 @@ PromiseResult judge_failover(const RunSummary& summary) {
     return result;
   }
   result.evidence = fmt::format(
-      "No write failed.{}{}{}{}{}",
+      "No write failed.{}{}{}{}{}{}",
       summary.scenario.faults.size() == 1
           ? ""
           : fmt::format(" Each failure is judged until the next fault; the worst is fault {}.",
                         worst.fault_index),
       describe_tests(worst), describe_control(worst), describe_other_fault(worst),
-      describe_untested_failures(failures));
+      describe_write_overlap(worst), describe_untested_failures(failures));
   return result;
 }
 

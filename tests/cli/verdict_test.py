@@ -1,7 +1,5 @@
 """The verdicts on P3 and P4, and `spray run --control`."""
 
-import unittest
-
 from cli_testing import CliTestCase
 from cluster_testing import ClusterTestCase
 
@@ -293,21 +291,22 @@ fault = [{ target = "host", host = 1, kind = "pause", at = "1us", duration = "2m
         options.append("--set=fabric.link_rate=1Gbps")
         self.assertEqual(self.judge_promise("P3", FAILOVER, *options)[0], "held")
 
-
-class KnownIssueVerdictTest(CliTestCase):
-    @unittest.expectedFailure
     def test_writes_that_overlap_only_after_a_failure_are_no_dip(self) -> None:
         # Without the failure the first write ends at 414 us, before the second takes its share.
         self.write_file("rows.csv", "src,dst,bytes,start_ns\n0,40,40MB,0\n0,48,40MB,420000\n")
-        self.write_file(
-            "overlap.toml",
-            """fabric = { hosts = 8 }
+        scenario = """fabric = { hosts = 8 }
 traffic = [{ pattern = "list", file = "rows.csv" }]
 fault = [{ target = "plane", kind = "down", at = "50us" }]
-""",
-        )
-        self.compute_digest("overlap.toml", "--control")
-        self.assertNotEqual(self.read_summary("last")["promises"][2]["verdict"], "broken")
+"""
+        verdict, evidence = self.judge_promise("P3", scenario, "--control")
+        self.assertEqual(verdict, "inconclusive")
+        self.assertIn("makes a sender's writes overlap", evidence)
+
+    def test_overlap_that_only_a_slow_transport_has_excuses_no_dip(self) -> None:
+        # At 85% of the surviving capacity the first ring would end at 1,147 us.
+        later_ring = "--set=traffic.1={pattern='permutation', size='12MB', start='1200us'}"
+        verdict, _ = self.judge_promise("P3", OBLIVIOUS_FAILOVER, "--control", later_ring)
+        self.assertEqual(verdict, "broken")
 
 
 class ControlOnWorkersTest(ClusterTestCase):
