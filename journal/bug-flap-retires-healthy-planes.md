@@ -20,7 +20,8 @@ Each row adds to those above. The survey is 160 random rings and permutations un
 
 The report expected 90% from the first fix alone; the second cause hid behind it. Holding down a port that relapses was not needed, and would keep a repaired port unused for up to 38 ms.
 
-The remaining miss is a leaf that is down for 85% of each 55 us, with entropy labels and typical hardware.
+The remaining miss is a leaf that is down for 85% of each 55 us, with entropy labels and typical hardware. I did not record its seed.
+After [the fixes of the port weights](bug-failover-throughput.md), the survey's first 30 seeds with such a flap (45 to 65 us, down for over 75%) had at least 0.868, so it has no expected-failure test.
 
 ## Test
 

@@ -200,6 +200,26 @@ class KnownIssueSuspectsTest(DiagnosisTestCase):
         )
 
     @unittest.expectedFailure
+    def test_ring_on_oversubscribed_leaves_without_trimming_names_nothing(self) -> None:
+        self.write_file(
+            "job.toml",
+            """seed = 8400010
+hardware = { preset = "typical" }
+traffic = [{ pattern = "ring", size = "4MB", rounds = 14, placement = "random" }]
+[fabric]
+hosts = 24
+nics_per_host = 1
+nics_per_leaf = 8
+spines = 4
+link_delay = "1500ns"
+port_buffer = "64KiB"
+trimming = false
+""",
+        )
+        self.compute_digest("job.toml")
+        self.assertEqual(self.read_rows("last/suspects.csv"), [])
+
+    @unittest.expectedFailure
     def test_slow_link_that_carries_its_load_is_named(self) -> None:
         self.assert_exact_diagnosis(
             "hosts=16",
