@@ -61,16 +61,18 @@ PLANTED_DEFECTS: dict[str, Callable[[int, int], float]] = {
 }
 
 
-def plant_run(directory: Path, get_port_count: Callable[[int, int], float]) -> Path:
+def plant_run(
+    directory: Path, get_port_count: Callable[[int, int], float], packet_count: int = PACKET_COUNT
+) -> Path:
     """Writes the CSV files of a ring whose receivers follow `get_port_count`."""
     writes, bins = ["src,dst,bytes,posted_ns,first_placed_ns,placed_ns"], ["time_ns,nic,bytes"]
     for nic in range(NIC_COUNT):
         placed_count, time = 0.0, 0
-        while placed_count < PACKET_COUNT:
-            count = min(placed_count + get_port_count(nic, time) * PORT_PACKET_RATE, PACKET_COUNT)
+        while placed_count < packet_count:
+            count = min(placed_count + get_port_count(nic, time) * PORT_PACKET_RATE, packet_count)
             bins.append(f"{time * 1000},{nic},{(int(count) - int(placed_count)) * 4096}")
             placed_count, time = count, time + 1
-        writes.append(f"{(nic + 4) % NIC_COUNT},{nic},{PACKET_COUNT * 4096},0,0,{time * 1000 - 1}")
+        writes.append(f"{(nic + 4) % NIC_COUNT},{nic},{packet_count * 4096},0,0,{time * 1000 - 1}")
     directory.mkdir(exist_ok=True)
     (directory / "writes.csv").write_text("\n".join(writes))
     (directory / "throughput.csv").write_text("\n".join(bins))
@@ -86,6 +88,32 @@ def check_planted_defects(program: str, parent: Path) -> Iterator[str]:
         verdict = decide_verdict(run_tests(directory), control_tests)
         if verdict != ("held" if name == "no defect" else "broken"):
             yield f"{name}: the verdict is {verdict}"
+    # The window has 153 packets, and 153.2 are required.
+    plant_run(directory, lambda nic, time: 4 if time < 100 else 2.544 if 400 <= time < 420 else 3)
+    if not run_tests(directory).fails_recovery():
+        yield "a window at 84.8% of 180 packets passes"
+
+
+def check_slow_links(program: str, parent: Path) -> Iterator[str]:
+    """The surviving port carries 3 packets in a recovery window, which may lack almost one.
+
+    That test passes down to 67% of the capacity, so the pace must detect the loss.
+    """
+    rate_gbps, packet_count = 5, 400
+    rate_ratio = rate_gbps / 100
+    directory = parent / "slow-links"
+    options = f"--set=fabric.link_rate={rate_gbps}Gbps", "--set=fabric.planes=2"
+    size_option = f"--set=traffic.0.size={packet_count * 4096}"
+    run_scenario(program, HEALTHY_SCENARIO + PLANE_FAILURE, directory, *options, size_option)
+    control = plant_run(parent / "slow-control", lambda nic, time: 2 * rate_ratio, packet_count)
+    control_tests = run_tests(directory, control)
+    for share, expected_verdict in ((0.9, "held"), (0.8, "broken"), (0.7, "broken")):
+        plant_run(
+            directory, lambda nic, time: (2 if time < 100 else share) * rate_ratio, packet_count
+        )
+        verdict = decide_verdict(run_tests(directory), control_tests)
+        if verdict != expected_verdict:
+            yield f"{share:.0%} of a link of {rate_gbps} Gbit/s: the verdict is {verdict}"
 
 
 def check_untested_times(program: str, parent: Path) -> Iterator[str]:
@@ -128,7 +156,7 @@ def main() -> None:
     parser.add_argument("--program", default="build/bin/spray")
     program = parser.parse_args().program
     with tempfile.TemporaryDirectory() as parent:
-        checks = check_planted_defects, check_untested_times, check_agreement
+        checks = check_planted_defects, check_slow_links, check_untested_times, check_agreement
         violations = [line for check in checks for line in check(program, Path(parent))]
     sys.exit("\n".join(violations) or None)
 

@@ -102,13 +102,18 @@ class FailoverJudge:
         capacity = min(sum(capacities.values()) / len(capacities), offered_capacity)
         return REQUIRED_SHARE * capacity * self._link_goodput * WINDOW_US
 
+    def _round_window_size(self, size: int) -> int:
+        """Adds a partial packet only as far as `size` is within two packets of the full capacity."""
+        max_size = int(REQUIRED_SHARE * (size + 2 * self._mtu))
+        return max(size, min(size + self._mtu - 1, max_size)) if size != 0 else 0
+
     def _measure_receiver(self, receiver: int) -> Recovery | None:
         bins = self._placed_sizes[receiver]
         totals = [0, *itertools.accumulate(bins.get(time, 0) for time in range(max(bins) + 1))]
 
-        def is_saturated(start_time: int, partial_packet_size: int = 0) -> bool:
+        def is_saturated(start_time: int, is_rounded: bool = False) -> bool:
             size = totals[start_time + WINDOW_US] - totals[start_time]
-            size += partial_packet_size if size != 0 else 0
+            size = self._round_window_size(size) if is_rounded else size
             return size >= self._compute_required_size(receiver, start_time)
 
         earlier_time = self._fault_time - WINDOW_US
@@ -126,7 +131,7 @@ class FailoverJudge:
             if sum(write.size for write in writes) - totals[start_time] < tail_size:
                 break
             judged_time = start_time + 1 - self._fault_time
-            if not is_saturated(start_time, self._mtu - 1):
+            if not is_saturated(start_time, is_rounded=True):
                 recovery_time = judged_time
         return Recovery(recovery_time, judged_time)
 

@@ -161,6 +161,28 @@ TEST_F(WriteTrackerTest, AdmitsReservedSizeOfEachPeerAtFullClientWindow) {
   }
 }
 
+TEST_F(WriteTrackerTest, RefusesCompletionOfPeerWithoutAdmittedWrite) {
+  tracker_.add_peer(1, kNic);
+  EXPECT_THROW(tracker_.handle_completion({1, kNic, SPRAY_WRITE_OK}), RunError);
+}
+
+// Peer 1 refills the window after each of its completions.
+TEST_F(WriteTrackerTest, CompletesLargeWriteBesidePeerThatRefillsClientWindow) {
+  const nic::ClientId peer = fill_client_window();
+  post_write(peer, source_.size());
+  const auto is_complete = [&] {
+    return std::ranges::count(completions_, peer, &spray_completion::peer) == 1;
+  };
+  for (std::size_t size = 0; size < source_.size() && !is_complete();
+       size += nic::ClientCommand::kPartSize) {
+    post_write(1, source_.size());
+    tracker_.handle_completion({1, 1, SPRAY_WRITE_OK});
+    tracker_.handle_completion({peer, peer, SPRAY_WRITE_OK});
+  }
+  EXPECT_TRUE(is_complete());
+  EXPECT_THAT(list_statuses(), testing::Each(SPRAY_WRITE_OK));
+}
+
 // It copies the 4 GiB that fill the window.
 TEST_F(WriteTrackerTest, SlowAdmitsLargeWriteBesidePeersThatFillClientWindow) {
   const nic::ClientId peer = fill_client_window();
