@@ -226,3 +226,22 @@ trimming = false
             "pattern='ring', size='1MiB'",
             ["target='fabric-link', plane=3, leaf=1, spine=5, kind='degrade', rate='90Gbps'"],
         )
+
+    @unittest.expectedFailure
+    def test_host_that_crashes_during_the_last_packets_names_no_leaves(self) -> None:
+        self.assert_exact_diagnosis(
+            "hosts=8, nics_per_leaf=8",
+            "pattern='ring', size='1MiB'",
+            ["target='host', kind='crash', at='22us', duration='200us'"],
+            expected_status=1,
+            other_tables="hardware = {preset='typical'}",
+        )
+
+    @unittest.expectedFailure
+    def test_incast_without_trimming_on_typical_hardware_names_nothing(self) -> None:
+        self.assert_exact_diagnosis(
+            "hosts=24, link_rate='25Gbps', trimming=false",
+            "pattern='incast', senders=184, size='128KiB'",
+            [],
+            other_tables="transport = {mtu=1024}\nhardware = {preset='typical'}",
+        )
