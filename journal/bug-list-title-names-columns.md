@@ -4,5 +4,7 @@ Script: `inputs-title-with-column-names-refused`. Found by an independent test o
 
 - **Symptom.** `# src and dst are NIC ids` above a correct header gave status 2.
 - **Cause.** The first line with two column names was the header.
-- **Fix.** Its error is kept until a line with four numbers, so that no row is dropped as a title, and is raised only if no header came by then. A line with all four names is a title if a header follows it directly.
+- **Fix.** Its error is kept until a line with two numbers, so that no row is dropped as a title, and is raised only if no header came by then. A line with all four names is a title if a header follows it directly.
+- **Wrong guess.** I first required four numbers. An independent test of the fix showed that rows under `src,dst,bytes` were then dropped if a complete header followed (`v2-cluster-list-drops-rows-above-second-header`).
+  A later title with two numbers is thus still refused, with the line.
 - **Test.** `WriteListTest.ATitleMayNameColumns`.

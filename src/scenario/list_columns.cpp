@@ -31,7 +31,9 @@ void ShiftDetector::add_row(const std::vector<std::string>& fields) {
     return;
   }
   const auto& indices = header_->column_indices;
-  const auto* const column = std::ranges::find_if(indices, [&](std::size_t index) {
+  // Two NIC ids such as "1 200" are far more common than one with a space in it.
+  const auto* const first_column = indices.begin() + (header_->separator == ' ' ? 2 : 0);
+  const auto* const column = std::find_if(first_column, indices.end(), [&](std::size_t index) {
     return fields[index].size() <= 3 && !fields[index].starts_with('0') &&
            std::min(fields[index + 1].find_first_not_of("0123456789"), fields[index + 1].size()) ==
                3;
@@ -57,9 +59,13 @@ void ShiftDetector::check_units(const std::vector<std::string>& fields) const {
   for (const auto& [column, is_unit, default_unit] :
        {std::tuple(2, &is_size_unit, "b"), std::tuple(3, &is_duration_unit, "ns")}) {
     const std::size_t index = header_->column_indices[column];
-    if (index + 1 < fields.size() && parse_decimal(fields[index], 1, Rounding::kNearest) &&
+    const bool can_shift_columns = index + 1 != ignored_index_ &&
+                                   (header_->field_count != kColumnNames.size() + 1 ||
+                                    std::ranges::count(header_->column_indices, index + 1) != 0);
+    if (index + 1 < fields.size() &&
+        fields[index].find_last_of("0123456789.,") + 1 == fields[index].size() &&
         is_unit(fields[index + 1]) &&
-        (index + 1 != ignored_index_ || convert_to_lowercase(fields[index + 1]) != default_unit)) {
+        (can_shift_columns || convert_to_lowercase(fields[index + 1]) != default_unit)) {
       reader_->throw_error(
           {kColumnNames[column], fields[index]},
           fmt::format("the next field, {}, may be its unit; write the value as one field, or "

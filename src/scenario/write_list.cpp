@@ -115,10 +115,10 @@ bool resembles_data_row(std::string_view line) {
                      [](std::string_view token) { return parse_decimal(token).has_value(); });
 }
 
-// Also true of a row with units or text columns.
+// Also true of a row with units, text columns or only two of the columns.
 bool has_row_numbers(std::string_view line) {
   return !line.starts_with("# ") &&
-         std::ranges::count_if(split_cells(line), starts_with_number) >= std::ssize(kColumnNames);
+         std::ranges::count_if(split_cells(line), starts_with_number) >= 2;
 }
 
 // Whether the first line of `text` that is neither empty nor a comment is a header.

@@ -26,3 +26,17 @@ class LongQueueTest(CliTestCase):
             "hosts=129, nics_per_leaf=4, port_buffer='4MiB'", "senders=128, size=775193"
         )
         self.assertEqual(self.read_rows("last/suspects.csv"), [])
+
+
+class ShortTimeoutTest(CliTestCase):
+    """transport.timeout is 8 propagation round trips, and a queue delays the first probe."""
+
+    def test_outage_of_a_third_of_the_timeout_causes_no_error(self) -> None:
+        self.write_file(
+            "job.toml",
+            "fabric = {hosts=72, link_delay='5us', port_buffer='16MiB'}\n"
+            "transport = {timeout='320us'}\ntraffic = [{pattern='incast', size='64KiB'}]\n"
+            "fault = [{target='nic', nic=0, kind='down', silent=true, at='25us', duration='106us'}]",
+        )
+        self.compute_digest("job.toml")
+        self.assertEqual(self.read_summary("last")["writes"]["failed"], 0)

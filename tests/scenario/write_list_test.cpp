@@ -158,6 +158,7 @@ TEST(WriteListTest, SpacesShiftNoColumn) {
            {header + "0 9 0 64 MiB", R"(bytes = "64": the next field, "MiB", may be its unit)"},
            {header + "0 9 0 1.5 kb", R"(bytes = "1.5": the next field)"},
            {"src dst bytes start_ns note\n0 9 64 5 us", R"(start_ns = "5": the next field)"},
+           {"src dst bytes start_ns note\n0 9 64 2,5 us", R"(start_ns = "2,5": the next field)"},
            {"bytes a src dst start_ns b\n64 B 7 0 9 0", R"(bytes = "64": the next field)"},
            {header + "0 9 0 65 536\n1 9 0 5 a", R"(bytes = "65": it may be one number)"},
            {"job src dst bytes start_ns note\n    1 9 16 0 7",
@@ -170,6 +171,13 @@ TEST(WriteListTest, SpacesShiftNoColumn) {
   }
 }
 
+TEST(WriteListTest, SpacesRefuseNoRowWithOneReading) {
+  for (const char* contents : {"src dst bytes class start_ns\n1 9 4096 B 0\n2 3 4096 A 0",
+                               "src dst bytes start_ns job\n1 200 4096 0 7\n2 3 4096 0 warmup"}) {
+    EXPECT_EQ(load_list(contents, {}).traffic.at(0).listed_writes.size(), 2) << contents;
+  }
+}
+
 TEST(WriteListTest, ATitleMayNameColumns) {
   for (const std::string title :
        {"# src and dst are NIC ids\n", "Traffic from src to dst\nof 2 steps\n",
@@ -177,9 +185,10 @@ TEST(WriteListTest, ATitleMayNameColumns) {
     EXPECT_EQ(load_list(title + std::string(kCleanList), {}), load_list(kCleanList, {})) << title;
   }
   // The row above the second header must not be dropped as a title.
-  const std::string contents = "src,dst,size,start_ns\n0,9,1MiB,0\n" + std::string(kCleanList);
-  EXPECT_THAT(capture_input_error([&] { load_list(contents, {}); }),
-              HasSubstr("list.txt:1: header"));
+  for (const std::string rows : {"src,dst,size,start_ns\n0,9,1MiB,0\n", "job,src,dst\na,1,9\n"}) {
+    EXPECT_THAT(capture_input_error([&] { load_list(rows + std::string(kCleanList), {}); }),
+                HasSubstr("list.txt:1: header"));
+  }
 }
 
 TEST(WriteListTest, RefusesRowAcrossPlanes) {

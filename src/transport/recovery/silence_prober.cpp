@@ -62,13 +62,15 @@ Picoseconds include_pause(NicContext& nic, const DataPause& pause, Picoseconds p
 
 // A peer has nothing to answer while the data is queued, so an outage may have begun only with the
 // first probe, and the probes after its end need a few round trips. If that probe follows the last
-// answer within a few propagation delays, the answer marks the start of the outage closely enough.
+// answer within a few propagation delays and a quarter of the timeout, the answer marks the start
+// of the outage closely enough.
 Picoseconds SilenceProber::get_deadline(const Profile& profile, const ConnectionLiveness& liveness,
                                         std::uint32_t connection_index, Picoseconds now) const {
   const Picoseconds first_probe_time = std::min(first_probe_times_[connection_index], now);
   const bool is_start_uncertain =
       profile.has_bounded_delay &&
-      first_probe_time - liveness.last_answer_time > 2 * profile.timeout_threshold;
+      first_probe_time - liveness.last_answer_time >
+          std::min(2 * profile.timeout_threshold, profile.config.timeout / 4);
   return profile.config.timeout + (is_start_uncertain ? first_probe_time + profile.probe_interval
                                                       : liveness.last_answer_time);
 }
