@@ -65,8 +65,10 @@ Of 666 survey fabrics with one peer a NIC, 7 were `broken`.
 ## The judge asked for parts of packets
 
 At 2:1 with two planes, a NIC with one port left sends 59 packets in a window to 15 receivers. Each was allowed 4.007, so 85% meant four whole packets in every window, or 60 in all: no transport could pass.
-A window that is not empty now fails only if it lacks a whole packet. On the default fabric that moves the limit by 0.2% of the line rate. `failover_judge.py` has the same rule, and the choice of the receivers that are judged is unchanged.
-Test: `RecoveryTest.WindowFailsOnlyIfItLacksAWholePacket`. `test_oversubscribed_all_to_all_beside_a_dead_link` passes through this change, not through one of the transport.
+I first let every window that is not empty lack almost a packet. An independent check found that weaker: it passed the real losses of seeds 960356 and 960176, with about 60 packets a window.
+Its replacement, in `spray` and in `failover_judge.py`, adds that part only as far as the window is within two packets of the full capacity. Seed 1 of `test_oversubscribed_all_to_all_beside_a_dead_link` passes through it;
+seed 2 has a real dip, and stays an expected failure. At 3 to 5 Gbit/s, a planted loss to 70% is `held` if too few packets remain for the pace test.
+Tests: `RecoveryTest.WindowOfManyPacketsIsNotRounded`, `check_slow_links`. The surveys below were judged with the weaker rule.
 
 ## Surveys
 

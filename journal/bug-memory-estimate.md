@@ -17,3 +17,5 @@
 - **A wrong guess.** A critical path first had a constant size. It has 1.25 kB for each block of its chain: an independent test of the fix measured 520 MiB against 43.
 - **Not covered.** The bins assume the line rate: the same test measured 41 MiB against 16 with every plane degraded. A burst within one window can still reach the kernel's limit first.
 - **Tests.** `cli/memory_test.py`, `MemoryGuardTest`, `EstimateTest.WideLossesRaiseTheMemoryEstimate`.
+
+`operator/sweep_campaign.py --machines` subtracts a fixed 9.55 MiB for the process from the estimate, which is now 4 MiB larger. It then gives the workers the wrong memory, and failed 3 of 6 seeds. A copy with 13.55 passes all 6.

@@ -15,4 +15,6 @@ Both tests would fail on a healthy fabric with that overlap. The control is comp
 The fix is in `report/write_overlap.cpp`. A fluid queue for each sender of the failing window's receiver runs over the planned posts, at the healthy capacity and at 85% of the surviving one.
 If the failure causes most of the backlog that a post finds, and the window lies in that busy period, the verdict is `inconclusive` and says why. Only the worst window of each test is known, so it cannot be `held`.
 
-Tests: `test_writes_that_overlap_only_after_a_failure_are_no_dip` and `test_overlap_that_only_a_slow_transport_has_excuses_no_dip` in `cli/verdict_test.py`.
+An independent test of this fix (`v2-results-one-byte-excuses-dip`) turned `broken` into `inconclusive` with writes of 1 byte. The overlap must now exceed the 15% of the window that the tests tolerate. A large one still excuses a dip of any depth.
+
+Tests: `test_overlap_with_one_byte_excuses_no_dip`, `test_writes_that_overlap_only_after_a_failure_are_no_dip` and `test_overlap_that_only_a_slow_transport_has_excuses_no_dip` in `cli/verdict_test.py`.

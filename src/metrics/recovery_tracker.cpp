@@ -120,8 +120,14 @@ void RecoveryTracker::judge_window(const Window& window, const FaultList& faults
   }
   if (!receiver.judged_faults.empty()) {
     // A packet counts only once it is whole, so a window at the required rate can lack almost one.
+    // That is added only as far as the window is within two packets of the full capacity.
+    const std::uint64_t mtu = context_.scenario->transport.mtu;
+    const auto max_size =
+        static_cast<std::uint64_t>(kRequiredShare * static_cast<double>(window.size + 2 * mtu));
     Window rounded_window = window;
-    rounded_window.size += window.size == 0 ? 0 : context_.scenario->transport.mtu - 1;
+    if (window.size != 0 && max_size > window.size) {
+      rounded_window.size = std::min(window.size + mtu - 1, max_size);
+    }
     const bool has_passed = is_saturated(rounded_window, chunk, receiver.delivered_writes);
     (has_passed ? receiver.passed_window_end : receiver.failed_window_end) = window.end_time;
   }

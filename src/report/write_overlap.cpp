@@ -64,7 +64,12 @@ bool has_sender_overlap(const RunSummary& summary, std::uint32_t step, const Fau
     const bool is_new = post_time > failure.start && backlog > 2 * healthy_queue.get_backlog(time);
     healthy_queue.add_bytes(time, posts.wire_size);
     degraded_queue.add_bytes(time, posts.wire_size);
-    if (is_new && has_other_destination &&
+    // A smaller overlap cannot take the share of the window that the tests tolerate.
+    const bool is_large = std::min(backlog, posts.wire_size) >
+                          (1 - metrics::RecoveryTracker::kRequiredShare) *
+                              degraded_queue.bytes_per_picosecond *
+                              static_cast<double>((window.end_time - window.start_time).count());
+    if (is_new && is_large && has_other_destination &&
         degraded_queue.end_time > static_cast<double>(window.start_time.count())) {
       return true;
     }

@@ -3,6 +3,7 @@
 import shutil
 import struct
 import tomllib
+import unittest
 from pathlib import Path
 from typing import Any
 
@@ -263,3 +264,17 @@ class SecondReleaseInterruptedRunTest(StoredInterruptedRunTest):
 class SecondReleaseSweepTest(ReleasedSweepTest):
     fixture_directory = SECOND_RELEASE_DIRECTORY
     version = "0.2.0"
+
+
+class KnownIssueReleasedSweepWithoutTablesTest(FixtureTestCase):
+    fixture_directory = SECOND_RELEASE_DIRECTORY
+
+    @unittest.expectedFailure
+    def test_resume_rebuilds_missing_tables(self) -> None:
+        self.copy_fixture("sweep")
+        for path in list(self.directory.glob("out/sweep.*")):
+            path.unlink()
+        for name in ("run-2", "run-3"):
+            shutil.rmtree(self.directory / "out" / name, ignore_errors=True)
+
+        self.run_spray(*ReleasedSweepTest.arguments, "--resume")

@@ -308,6 +308,12 @@ fault = [{ target = "plane", kind = "down", at = "50us" }]
         verdict, _ = self.judge_promise("P3", OBLIVIOUS_FAILOVER, "--control", later_ring)
         self.assertEqual(verdict, "broken")
 
+    def test_overlap_with_one_byte_excuses_no_dip(self) -> None:
+        self.write_file("overlap.toml", OBLIVIOUS_FAILOVER)
+        later_writes = "--set=traffic.1={pattern='permutation', size=1, start='500us'}"
+        self.compute_digest("overlap.toml", "--control", "--set=fault.0.duration=900us", later_writes)
+        self.assertEqual(self.read_summary("last")["promises"][2]["verdict"], "broken")
+
 
 class ControlOnWorkersTest(ClusterTestCase):
     def test_workers_run_the_control_and_a_resume_keeps_it(self) -> None:

@@ -58,10 +58,10 @@ TEST(RecoveryTest, IsZeroIfGoodputStaysAboveTheShareOfTheSurvivingCapacity) {
   EXPECT_EQ(measure_fault(kSenderLinkDown, make_outage(100, 0.75)).recovery.duration, 0us);
 }
 
-TEST(RecoveryTest, WindowFailsOnlyIfItLacksAWholePacket) {
+TEST(RecoveryTest, WindowOfManyPacketsIsNotRounded) {
   // A packet is 0.208% of the line rate's window, and 74.375% are required.
-  EXPECT_EQ(measure_fault(kSenderLinkDown, make_outage(100, 0.7418)).recovery.duration, 0us);
-  EXPECT_EQ(measure_fault(kSenderLinkDown, make_outage(100, 0.7415)).recovery.duration, 281us);
+  EXPECT_EQ(measure_fault(kSenderLinkDown, make_outage(100, 0.7438)).recovery.duration, 0us);
+  EXPECT_EQ(measure_fault(kSenderLinkDown, make_outage(100, 0.7436)).recovery.duration, 281us);
 }
 
 TEST(RecoveryTest, EndsAtTheFirstWindowAfterWhichAllPass) {

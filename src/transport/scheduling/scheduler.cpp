@@ -32,8 +32,10 @@ void Scheduler::add_write(const Profile& profile, NicId source, std::uint32_t in
         (hint.rank + hint.group_size - hint.peer_rank - 1) % hint.group_size;
     if (hint.root != collective_.root || unposted_count > collective_.unposted_count ||
         hint.group_size == 2 || collective_.start_time == 0) {
-      collective_ = {
-          .start_time = virtual_time_, .root = hint.root, .is_paced = profile.paces_uplinks};
+      collective_ = {.start_time = virtual_time_,
+                     .root = hint.root,
+                     .is_paced = profile.paces_uplinks,
+                     .is_first = collective_.start_time == 0};
     }
     collective_.unposted_count = unposted_count;
   }
@@ -117,7 +119,8 @@ void Scheduler::finish_turn(float turn_share) {
   auto [key, index] = queue_.pop_first();
   Entry& entry = entries_[index];
   virtual_time_ = std::max(virtual_time_, key);
-  const bool is_posting = collective_.unposted_count != 0 && !collective_.is_paced;
+  const bool is_posting =
+      collective_.unposted_count != 0 && !collective_.is_paced && collective_.is_first;
   collective_.posting_turn_count += is_posting ? 1 : 0;
   if (!entry.share.is_active) {
     entry.state = State::kIdle;

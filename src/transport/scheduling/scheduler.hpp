@@ -168,6 +168,7 @@ class Scheduler {
     float interval = 0;      // The longest of its connections: the virtual time of a round.
     float max_size_sum = 0;  // Of all connections, at a post since `start_time`.
     bool is_paced = false;  // By oversubscribed uplinks, where a steady rate needs the exact order.
+    bool is_first = false;  // Since the NIC was idle. Only that one defers heavier connections.
   };
 
   void set_backlog(Entry& entry, float backlog) {
