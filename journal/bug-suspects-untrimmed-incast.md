@@ -1,8 +1,28 @@
 # Suspects: an incast without trimming names its receiver
 
-Open. An independent test of the results found it after the delivery log was added (`suspects-delivery-log.md`).
+Mostly fixed. An independent test of the results found it after the delivery log was added (`suspects-delivery-log.md`).
 
-A 184-to-1 incast of 128 KiB at 25 Gbps, with `trimming = false`, `mtu = 1024`, typical hardware and no fault, names the receiver's NIC and host,
-or one of its links, as `down` on 8 of 8 seeds. With trimming or ideal hardware it names nothing.
+A 184-to-1 incast of 128 KiB at 25 Gbps, with `trimming = false`, `mtu = 1024`, typical hardware and no fault, named the receiver's NIC and host,
+or one of its links, as `down` on 8 of 8 seeds. With trimming or ideal hardware it named nothing.
 
-Test: `test_incast_without_trimming_on_typical_hardware_names_nothing`, an expected failure.
+## Cause and fix
+
+`has_own_overflow` expects a full queue to deliver at its rate just after a loss. Here no logged packet arrived from 37 to 59 us. The senders' control packets
+probably occupied the port; that was not traced. Packets that were sent before the loss and arrived after the gap were in the queue throughout,
+so they now count as deliveries, if the port had also delivered before the gap.
+
+| Random runs | Before | After |
+| --- | ---: | ---: |
+| 300 healthy large incasts without trimming: runs with a suspect | 42 | 6 |
+| 270 such incasts whose receiver is down or paused: faults missed | 20 | 32 |
+
+Half of those runs were used for tuning; the other half went from 20 to 6, and from 10 to 18. Two healthy runs that named a component now name more.
+The misses are the cost: a queue can outlast a real outage too. In 2,330 runs of other kinds, healthy or faulty, wrong suspects and misses did not change.
+
+## What failed
+
+- **Counting the queued packets without an earlier delivery** missed 19 faults in 120 runs, against 14 with that condition and 10 before.
+- **Limiting the gap to 4 to 32 headers for each sender** left 21 to 7 of 150 healthy runs with a suspect, against none without a limit and 22 before.
+
+Test: `test_incast_without_trimming_on_typical_hardware_names_nothing`. The six remaining runs name senders or links, for a cause that was not examined:
+`test_incast_on_two_planes_without_trimming_names_nothing` is an expected failure.

@@ -226,6 +226,17 @@ class OutageFinder {
     return ends;
   }
 
+  [[nodiscard]] const SampledRoute& get_median_route(const RunEnds& ends) const {
+    return log_->get_route(ends.indexes[ends.indexes.size() / 2]);
+  }
+
+  // Whether a packet that was sent to `host` in `span` arrived.
+  [[nodiscard]] bool has_host_arrivals(std::uint32_t host, TimeSpan span) const {
+    const std::uint32_t number = fabric_->nics_per_host == 1 ? components_->get_nic_number(host)
+                                                             : components_->get_host_number(host);
+    return count_packets({number, Direction::kInbound}, span).get_arrived_count() != 0.0;
+  }
+
   // A host that has stopped sends nothing, so it loses only inbound packets.
   [[nodiscard]] double compute_priority(const LossRun& run) const {
     const Component component = components_->get_component(run.number);
@@ -243,6 +254,12 @@ class OutageFinder {
     std::set<std::uint32_t> hosts;
     for (const NicId receiver : ends.receivers) {
       hosts.insert(receiver / fabric_->nics_per_host);
+    }
+    // The losses to one host that receives nothing in any plane are no evidence against a switch.
+    // The first half of the run can have stripes that were partly delivered as the host stopped.
+    if (hosts.size() == 1 &&
+        !has_host_arrivals(*hosts.begin(), {get_median_route(ends).first_time, run.span.end})) {
+      return 0.0;
     }
     const DeliveryCounts counts =
         log_->count_packets(components_->get_all_planes(run.number), run.span);
@@ -286,23 +303,20 @@ class OutageFinder {
            kMinOverflowSignalShare * counts.get_arrived_count();
   }
 
-  [[nodiscard]] bool may_hide_overflow(const RunEnds& ends) const {
-    return log_->may_hide_overflow(log_->get_route(ends.indexes[ends.indexes.size() / 2]));
-  }
-
   // Whether a queue of the component itself explains `run`: a port that overflows keeps delivering
   // at its full rate. `queue_span` has the send times of the packets in that queue.
   [[nodiscard]] bool has_own_overflow(const LossRun& run, const RunEnds& ends,
                                       TimeSpan queue_span) const {
     const Picoseconds round_trip = fabric_->get_unloaded_round_trip();
-    const Picoseconds start_time =
-        log_->get_route(ends.indexes[ends.indexes.size() / 2]).first_time + round_trip / 2 +
-        2 * packet_time_;
+    const Picoseconds loss_time = get_median_route(ends).first_time;
+    const Picoseconds start_time = loss_time + round_trip / 2 + 2 * packet_time_;
     const TimeSpan arrival_span{start_time, std::max(start_time + round_trip + 4 * packet_time_,
                                                      run.span.end + round_trip / 2)};
     const PlaneMask planes = components_->get_planes(run.number);
     DeliveryCounts queue_counts;
     DeliveryCounts arrival_counts;
+    DeliveryCounts earlier_counts;  // Arrived before `arrival_span`.
+    DeliveryCounts queued_counts;   // Sent before `loss_time`, and arrived after `arrival_span`.
     visit_stripes(
         run, {queue_span.start - declaration_delay_, arrival_span.end + round_trip},
         [&](std::uint32_t index) {
@@ -313,15 +327,22 @@ class OutageFinder {
           }
           if (arrival_span.contains(stripe.arrival_time)) {
             arrival_counts.add_stripe(stripe, planes);
+          } else if (route.first_time < loss_time) {
+            (stripe.arrival_time < arrival_span.start ? earlier_counts : queued_counts)
+                .add_stripe(stripe, planes);
           }
         });
+    // Unlogged control packets can occupy a working port during `arrival_span`. Its queue then
+    // holds the packets that were sent before `loss_time`, and delivers them later.
+    const double delivered_count =
+        arrival_counts.get_arrived_count() +
+        (earlier_counts.get_arrived_count() == 0.0 ? 0.0 : queued_counts.get_arrived_count());
     const std::chrono::duration<double> busy_time =
         std::min(std::max(drain_time_, (run.span.end - run.span.start) / 2),
                  arrival_span.end - arrival_span.start);
     const double expected_count = busy_time / packet_time_ / log_->get_period();
-    return (shows_overflow(queue_counts) || may_hide_overflow(ends)) &&
-           kMinOutagePacketTimes *
-                   (arrival_counts.get_arrived_count() / count_planes(run.number) + 1) >
+    return (shows_overflow(queue_counts) || log_->may_hide_overflow(get_median_route(ends))) &&
+           kMinOutagePacketTimes * (delivered_count / count_planes(run.number) + 1) >
                expected_count;
   }
 

@@ -175,6 +175,23 @@ class DiagnosisTest(DiagnosisTestCase):
             [f"{fault}, plane={plane}" for plane in range(8)],
         )
 
+    def test_host_that_crashes_during_the_last_packets_names_no_leaves(self) -> None:
+        self.assert_exact_diagnosis(
+            "hosts=8, nics_per_leaf=8",
+            "pattern='ring', size='1MiB'",
+            ["target='host', kind='crash', at='22us', duration='200us'"],
+            expected_status=1,
+            other_tables="hardware = {preset='typical'}",
+        )
+
+    def test_incast_without_trimming_on_typical_hardware_names_nothing(self) -> None:
+        self.assert_exact_diagnosis(
+            "hosts=24, link_rate='25Gbps', trimming=false",
+            "pattern='incast', senders=184, size='128KiB'",
+            [],
+            other_tables="transport = {mtu=1024}\nhardware = {preset='typical'}",
+        )
+
 
 class SlowDiagnosisTest(DiagnosisTestCase):
     def test_run_of_many_steps_names_dead_spines_of_all_planes(self) -> None:
@@ -228,20 +245,11 @@ trimming = false
         )
 
     @unittest.expectedFailure
-    def test_host_that_crashes_during_the_last_packets_names_no_leaves(self) -> None:
+    def test_incast_on_two_planes_without_trimming_names_nothing(self) -> None:
         self.assert_exact_diagnosis(
-            "hosts=8, nics_per_leaf=8",
-            "pattern='ring', size='1MiB'",
-            ["target='host', kind='crash', at='22us', duration='200us'"],
-            expected_status=1,
-            other_tables="hardware = {preset='typical'}",
-        )
-
-    @unittest.expectedFailure
-    def test_incast_without_trimming_on_typical_hardware_names_nothing(self) -> None:
-        self.assert_exact_diagnosis(
-            "hosts=24, link_rate='25Gbps', trimming=false",
-            "pattern='incast', senders=184, size='128KiB'",
+            "hosts=32, planes=2, nics_per_leaf=32, spines=16, trimming=false,"
+            " cabling='rail-optimized'",
+            "pattern='incast', senders=248, size='256KiB'",
             [],
-            other_tables="transport = {mtu=1024}\nhardware = {preset='typical'}",
+            other_tables="transport = {congestion_control='nscc'}\nhardware = {preset='typical'}",
         )
