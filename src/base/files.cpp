@@ -265,11 +265,12 @@ void replace_with_copy(const AnchoredPath& path) {
   constexpr std::size_t kChunkSize = std::size_t{1} << 20;
   const File source(path, O_RDONLY);
   remove_entry(get_partial_path(path));
-  const File copy(get_partial_path(path), O_WRONLY | O_CREAT | O_EXCL);
-  for (std::uint64_t offset = 0; offset < source.get_size(); offset += kChunkSize) {
-    copy.write_text(source.read_text(offset, kChunkSize));
-  }
-  copy.sync_to_disk();
+  const auto copy_contents = [&](const File& copy) {
+    for (std::uint64_t offset = 0; offset < source.get_size(); offset += kChunkSize) {
+      copy.write_text(source.read_text(offset, kChunkSize));
+    }
+  };
+  write_new_file(get_partial_path(path), copy_contents, 0666);
   rename_partial_file(path);
 }
 

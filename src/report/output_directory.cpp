@@ -176,7 +176,14 @@ void OutputDirectory::copy_linked_rows(const Scenario& scenario) const {
   const std::vector<std::string> names = list_output_names(scenario);
   for (const char* name : {kWritesName, kThroughputName}) {
     if (contains_name(names, name) && get_entry_type(path_ / name) == EntryType::kOther) {
-      replace_with_copy(path_ / name);
+      try {
+        replace_with_copy(path_ / name);
+      } catch (const std::system_error& error) {
+        throw InputError(fmt::format(
+            "{}; a copied or moved run needs its own copy of the rows behind the link {}. Free the "
+            "space, or remove the link to recompute them",
+            error.what(), (path_ / name).to_string()));
+      }
     }
   }
 }

@@ -456,3 +456,24 @@ class ReinstallationTest(ClusterTestCase):
 
         self.assertEqual(coordinator.wait_for_exit(), 0, coordinator.log)
         self.assertEqual(self.read_summary("out")["run"]["workers"], 2)
+
+
+class FailedRowCopyTest(ClusterTestCase):
+    def test_a_failed_copy_of_linked_rows_leaves_no_partial_file(self) -> None:
+        arguments = ("run", "job.toml", "--workers=1", "--set=job.steps=20")
+        self.write_file("job.toml", SMALL_SCENARIO)
+        self.run_spray(*arguments, "--output=out")
+        (self.directory / "out/summary.json").unlink()
+        rows_path = (self.directory / "out/writes.csv").rename(self.directory / "rows.csv")
+        (self.directory / "out/writes.csv").symlink_to(rows_path)
+        shutil.copytree(self.directory / "out", self.directory / "copy", symlinks=True)
+        max_size = rows_path.stat().st_size - 1
+        limit_command = ["env", "--ignore-signal=XFSZ", "prlimit", f"--fsize={max_size}"]
+
+        result = run_program(
+            [*limit_command, PROGRAM, *arguments, "--output=copy", "--resume"], self.directory
+        )
+
+        self.assertEqual(result.returncode, 2)
+        self.assertIn("needs its own copy", result.stderr)
+        self.assertEqual(list(self.directory.glob("copy/*.spray-partial")), [])
