@@ -136,11 +136,6 @@ void ClientEndpoint::post_write(const ClientCommand& command, bool is_host_crash
   if (!std::exchange(has_posted_, true)) {
     output_.first_incarnation = incarnation;
   }
-  if (const std::uint64_t part_count = command.flags >> ClientCommand::kPartCountShift;
-      part_count != 0 && (command.flags & ClientCommand::kHasImmediate) != 0) {
-    output_.split_writes.push_back({command.size + part_count * ClientCommand::kPartSize,
-                                    command.peer, command.peer_nic, incarnation});
-  }
   drain_completions();
 }
 
@@ -181,7 +176,7 @@ std::optional<ClientOutput> ClientEndpoint::take_output() {
   // Counts alone wait until the endpoint is idle, which saves a message in each window.
   if (output_.request_number == 0 && output_.first_incarnation == ClientOutput::kNoIncarnation &&
       output_.placements.empty() && output_.deliveries.empty() && output_.completions.empty() &&
-      output_.split_writes.empty() && !(has_new_counts && get_next_deadline() == kNever)) {
+      !(has_new_counts && get_next_deadline() == kNever)) {
     return std::nullopt;
   }
   reported_counters_ = counters;

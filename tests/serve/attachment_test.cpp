@@ -144,25 +144,12 @@ class AttachVersionTest : public testing::TestWithParam<std::uint32_t> {
     return std::move(message).value_or(cluster::Bytes{});
   }
 
-  // Requires a single outstanding write.
-  std::uint32_t wait_for_status() {
-    while (true) {
-      const auto message = cluster::decode_message<attach::GatewayMessage>(wait_for_message());
-      const auto* events = std::get_if<attach::NicEvents>(&message);
-      if (events != nullptr && !events->output.completions.empty()) {
-        return events->output.completions.front().status;
-      }
-    }
-  }
-
-  void post_write(nic::ClientId peer, NicId nic, spray_key key, std::uint32_t flags = 0) {
+  void post_write(nic::ClientId peer, NicId nic, spray_key key) {
     const nic::ClientCommand command{.kind = nic::ClientCommand::Kind::kPost,
                                      .payload_size = static_cast<std::uint32_t>(source_.size()),
                                      .key = key,
                                      .peer = peer,
                                      .peer_nic = nic,
-                                     .generation = generation_,
-                                     .flags = flags,
                                      .size = source_.size()};
     channel_->send_message(cluster::encode_message<attach::ClientMessage>(
         attach::WriteBatch{0, false, {command}, source_}));
@@ -172,7 +159,6 @@ class AttachVersionTest : public testing::TestWithParam<std::uint32_t> {
   const ServeProcess cluster_{"", {"--workers=1", "--worker-timeout=3600s"}};
   Host host_{source_.size(), cluster_.make_options("0")};
   attach::ClientAddress address_;
-  std::uint32_t generation_ = 0;
   cluster::Mailbox<cluster::Bytes> messages_;
   cluster::Network network_{cluster::make_library_credentials("")};
   const cluster::ChannelPointer channel_ = network_.connect_to(
@@ -219,24 +205,6 @@ TEST_P(AttachVersionTest, EndsOnlyConnectionThatExceedsPeerWindow) {
   EXPECT_EQ(
       host_.complete_write(make_write(host_.connect_to(host_), host_.region.get_key(), 0, {})),
       SPRAY_WRITE_OK);
-}
-
-TEST_P(AttachVersionTest, DeliversLastPartOfSplitWriteWithTheWholeSize) {
-  constexpr std::uint32_t kWhole = nic::ClientCommand::kHasImmediate;
-  constexpr std::uint32_t kLastPart = kWhole | 3 << nic::ClientCommand::kPartCountShift;
-  const spray_key key = host_.region.get_key();
-  post_write(1, 0, key + 1, kLastPart);
-  ASSERT_EQ(wait_for_status(), SPRAY_WRITE_INVALID_KEY);
-  ++generation_;
-  post_write(1, 0, key, kWhole);
-  ASSERT_EQ(wait_for_status(), SPRAY_WRITE_OK);
-  post_write(1, 0, key, kLastPart);
-  post_write(1, 0, key, kWhole);
-
-  const std::vector completions = host_.wait_for_completions(3);
-  EXPECT_EQ(completions[0].size, source_.size());
-  EXPECT_EQ(completions[1].size, source_.size() + 3 * nic::ClientCommand::kPartSize);
-  EXPECT_EQ(completions[2].size, source_.size());
 }
 
 INSTANTIATE_TEST_SUITE_P(EveryVersion, AttachVersionTest,
