@@ -8,9 +8,11 @@ bool BufferWindow::admits_send(std::size_t size) const {
   return buffered_size_ + compute_buffered_size(size) <= kMaxBufferedSize - kReservedInjectSize;
 }
 
-bool BufferWindow::admit_inject(std::size_t size) {
-  const std::size_t added_size = compute_buffered_size(size);
-  if (buffered_size_ + added_size <= kMaxBufferedSize || added_size <= extension_size_) {
+bool BufferWindow::admit_inject() {
+  // Every inject needs the space of the largest. Otherwise the credits for small ones would answer
+  // each request of a refused one, without making space for it.
+  constexpr std::size_t kRequiredSize = compute_buffered_size(kMaxInjectSize);
+  if (buffered_size_ + kRequiredSize <= kMaxBufferedSize || kRequiredSize <= extension_size_) {
     return true;
   }
   const auto now = std::chrono::steady_clock::now();

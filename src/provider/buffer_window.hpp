@@ -14,8 +14,8 @@ class BufferWindow {
 
   // `size` is a message's. A send that is not admitted uses the rendezvous protocol.
   [[nodiscard]] bool admits_send(std::size_t size) const;
-  // Asks the peer for credit if it returns false.
-  [[nodiscard]] bool admit_inject(std::size_t size);
+  // For an inject of any size. Asks the peer for credit if it returns false.
+  [[nodiscard]] bool admit_inject();
   void add_message(std::size_t size);
 
   void handle_credit(std::uint32_t size);

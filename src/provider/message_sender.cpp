@@ -43,7 +43,7 @@ bool MessageSender::append_message(const Operation& operation) {
                             .tag = operation.tag};
   // An inject call has ended for the application, which may close the endpoint before any match.
   if (operation.is_injected && !operation.reports_success) {
-    return window_.admit_inject(header.size) && append_eager_message(operation, header);
+    return window_.admit_inject() && append_eager_message(operation, header);
   }
   // A rendezvous ends in the receive buffer, which satisfies every completion level.
   const bool is_eager = operation.level != CompletionLevel::kMatch &&

@@ -18,7 +18,7 @@ class ProviderBufferWindowTest : public testing::Test {
   // Returns the number of admitted injects.
   std::size_t fill_window() {
     std::size_t count = 0;
-    for (; window_.admit_inject(kSize); ++count) {
+    for (; window_.admit_inject(); ++count) {
       window_.add_message(kSize);
     }
     return count;
@@ -47,6 +47,18 @@ TEST_F(ProviderBufferWindowTest, ExtensionAdmitsOnlyInjectsAndOnlyOnRequest) {
   window_.handle_extension();
   EXPECT_FALSE(window_.admits_send(0));
   EXPECT_EQ(fill_window(), count);
+}
+
+// The credit for a small inject would answer the refused one's request, and prevent an extension.
+TEST_F(ProviderBufferWindowTest, SmallInjectsDoNotStarveRefusedInject) {
+  for (int extension_count = 0; extension_count < 3; ++extension_count) {
+    ASSERT_GT(fill_window(), 0) << "extension_count " << extension_count;
+    if (window_.admit_inject()) {
+      window_.add_message(0);
+      window_.handle_credit(compute_buffered_size(0));
+    }
+    window_.handle_extension();
+  }
 }
 
 class ProviderStallDetectorTest : public testing::Test {
