@@ -1,5 +1,6 @@
 // Parts of the provider, in orders of events that a network produces only by chance.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "provider/fabric_node.hpp"
@@ -203,6 +204,27 @@ TEST_F(ProviderProtocolTest, LivenessChecksLeaveFewCompletionsAtThePeer) {
            static_cast<int>(NotificationKind::kPeerStatus);
   };
   EXPECT_LE(std::ranges::count_if(endpoint_.poll_completions(buffer), is_check), 3);
+}
+
+using KnownIssueProviderProtocolTest = ProviderProtocolTest;
+
+// The receiver consumes the record, and exits before the probe arrives and its receipt leaves.
+TEST_F(KnownIssueProviderProtocolTest, SendBehindWriteSucceedsIfReceiverTakesItAndExits) {
+  MessageSender sender(context_, writes_, writer_);
+  writes_.append_status(PeerStatus::kAlive);  // Irrevocable, like an RMA write.
+  const Operation send{.buffer = {}};
+  ASSERT_TRUE(sender.post_send(send));
+  writes_.begin_transmit(send);
+  const spray_completion record = complete_writes();
+  ASSERT_EQ(ring_.consume_bytes(record.immediate & kNotificationValueMask, record.size).size(),
+            sizeof(RecordHeader));
+  ring_.revoke_region();
+  sender.flush_sends();
+  complete_writes();
+  sender.fail_sends(SPRAY_WRITE_TIMEOUT);
+
+  ASSERT_EQ(completions_.size(), 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(completions_[0].err, 0), "err");
 }
 
 }  // namespace
