@@ -88,3 +88,8 @@ Runs that are `broken`, before and after all of the above, the judge's change in
   One stripe less from each fails the window. Shorter stripes for slow connections were not tried.
 - **511 peers without a hint** (sizes that differ by over 1/16), on typical hardware beside a dead leaf: the pace is 0.2 in the last 200 us, as before, and 0.6 in the control. The slowdown is 1.04.
 - **2:1** is not improved. At 1:1, the three misses of the first survey have entropy labels on two planes of 50 Gbit/s.
+
+## The full job
+
+With typical hardware and plane 3 silently down from 3 ms, P3 is `held` for seeds 1 and 2 without a control. Seed 1 recovers in 108 us, where 0.2.0 took 239, and seed 2 in 114 us. Both have a slowdown of 1.008 and a pace of at least 0.89.
+Seed 1 also names one healthy link as lossy (plane 7, leaf 421, spine 96). That run needs 54 GiB, and I have no small case of it, so it has no test of its own.
