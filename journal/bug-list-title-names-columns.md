@@ -8,3 +8,4 @@ Script: `inputs-title-with-column-names-refused`. Found by an independent test o
 - **Wrong guess.** I first required four numbers. An independent test of the fix showed that rows under `src,dst,bytes` were then dropped if a complete header followed (`v2-cluster-list-drops-rows-above-second-header`).
   A later title with two numbers is thus still refused, with the line.
 - **Test.** `WriteListTest.ATitleMayNameColumns`.
+- **Open.** That refusal also meets a title with a date and a time (`v3-list-title-with-two-numbers-refused`): `KnownIssueListTitleTest`. Lead: require numbers under the partial header's named columns.

@@ -133,3 +133,22 @@ class DeferredWriteTest(CliTestCase):
         )
         self.compute_digest("job.toml")
         self.assertLess(self.read_summary("last")["traffic"][0]["slowest_ns"], 700_000)
+
+
+class SlowKnownIssueShortWriteTest(FailoverTestCase):
+    @unittest.expectedFailure
+    def test_short_writes_long_after_a_plane_has_failed(self) -> None:
+        scenario = FAULT.format("plane", "50us") + """
+fabric = { hosts = 16, nics_per_host = 1, nics_per_leaf = 4 }
+hardware = { preset = "typical" }
+traffic = [{ pattern = "permutation", size = "70MB" }, { pattern = "permutation", size = "16KiB", start = "500us" }]
+"""
+        self.assert_promise_holds(scenario, 1, 2, 3)
+
+    @unittest.expectedFailure
+    def test_short_writes_during_an_all_to_all_beside_a_dead_link(self) -> None:
+        scenario = FAULT.format("nic-link", "50us") + """
+fabric = { hosts = 16, nics_per_host = 1, nics_per_leaf = 4, planes = 2 }
+traffic = [{ pattern = "all-to-all", size = 1166666 }, { pattern = "permutation", size = "4KiB", start = "400us" }]
+"""
+        self.assert_promise_holds(scenario, 1, 2, 3)

@@ -1,6 +1,7 @@
 """List files that are empty, oversized or in the wrong unit, and the version in the results."""
 
 import subprocess
+import unittest
 
 from cli_testing import PROGRAM, SMALL_FABRIC, CliTestCase, run_program
 
@@ -50,3 +51,13 @@ class VersionTest(CliTestCase):
         version = self.read_summary("out")["run"]["version"]
 
         self.assertEqual(self.run_spray("--version"), f"spray {version}\n")
+
+
+class KnownIssueListTitleTest(CliTestCase):
+    @unittest.expectedFailure
+    def test_title_with_a_date_may_follow_one_that_names_columns(self) -> None:
+        self.write_file("job.toml", SMALL_FABRIC + '[[traffic]]\npattern = "list"\nfile = "list"\n')
+        titles = "Traffic from src to dst\nExported 2027-01-08 12:00\n"
+        self.write_file("list", f"{titles}{HEADER}0,9,4096,0\n")
+
+        self.run_spray("check", "job.toml")

@@ -237,6 +237,15 @@ trimming = false
         self.assertEqual(self.read_rows("last/suspects.csv"), [])
 
     @unittest.expectedFailure
+    def test_brief_outage_of_a_trimmed_incasts_receiver_is_named(self) -> None:
+        self.assert_exact_diagnosis(
+            "hosts=64, nics_per_host=1, planes=2, nics_per_leaf=16",
+            "pattern='incast', senders=63, size='1MiB'",
+            ["target='nic', nic=0, kind='down', silent=true, at='8us', duration='50us'"],
+            other_tables="hardware = {preset='typical'}",
+        )
+
+    @unittest.expectedFailure
     def test_slow_link_that_carries_its_load_is_named(self) -> None:
         self.assert_exact_diagnosis(
             "hosts=16",
