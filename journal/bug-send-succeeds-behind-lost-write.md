@@ -35,7 +35,7 @@ These were analysed, and none was built.
 
 ## Cost
 
-A tentative send completes up to a round trip later, and takes up to two more empty writes. Its message arrives no later.
+A tentative send takes up to two more empty writes, and completes up to a round trip later. [So does its receive](bug-received-send-times-out.md).
 
 ## Tests
 

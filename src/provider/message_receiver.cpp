@@ -8,12 +8,28 @@
 namespace spray::provider {
 
 std::uint64_t MessageReceiver::accept_message(const RecordHeader& header) {
-  unreported_receipt_count_ += (header.flags & RecordHeader::kNeedsReceipt) != 0 ? 1 : 0;
-  if ((header.flags & RecordHeader::kIsProbed) != 0) {
-    ++unreported_probed_count_;
-    has_unprobed_message_ = true;
+  if ((header.flags & RecordHeader::kNeedsReceipt) != 0) {
+    add_receipt(next_sequence_, (header.flags & RecordHeader::kIsProbed) != 0);
   }
   return next_sequence_++;
+}
+
+void MessageReceiver::add_receipt(std::uint64_t sequence, bool is_probed) {
+  unacknowledged_receipts_[sequence] = is_probed;
+  unsent_receipts_.push_back(sequence);
+  has_unprobed_message_ |= is_probed;
+}
+
+bool MessageReceiver::awaits_receipt(std::uint64_t sequence) const {
+  const auto receipt = unacknowledged_receipts_.find(sequence);
+  return receipt != unacknowledged_receipts_.end() &&
+         !(receipt->second && sequence < probed_sequence_end_);
+}
+
+void MessageReceiver::handle_probe() {
+  has_unprobed_message_ = false;
+  probed_sequence_end_ = next_sequence_;
+  report_completions();
 }
 
 void MessageReceiver::deliver_message(std::uint64_t sequence, const Record& message,
@@ -62,9 +78,8 @@ void MessageReceiver::handle_payload(std::uint32_t id) {
     return;  // The receive has already failed. Without a receipt, so does the send.
   }
   pending_completions_[granted_receives_.front().sequence].is_ready = true;
+  add_receipt(granted_receives_.front().sequence, /*is_probed=*/false);
   granted_receives_.pop_front();
-  ++unreported_receipt_count_;
-  report_completions();
 }
 
 void MessageReceiver::handle_remote_write(std::uint64_t size, std::uint32_t remote_data) {
@@ -77,16 +92,27 @@ void MessageReceiver::handle_remote_write(std::uint64_t size, std::uint32_t remo
 
 // A closing endpoint has discarded its receives, so it confirms nothing.
 void MessageReceiver::flush_receipts() {
-  if (unreported_receipt_count_ == 0 || context_.is_closing) {
+  for (; !sent_receipts_.empty() && writes_.has_completed(sent_receipts_.front().write_number);
+       sent_receipts_.pop_front()) {
+    unacknowledged_receipts_.erase(sent_receipts_.front().sequence);
+  }
+  report_completions();
+  if (unsent_receipts_.empty() || context_.is_closing) {
     return;
   }
-  const std::uint32_t count = std::exchange(unreported_receipt_count_, 0);
-  if (std::exchange(unreported_probed_count_, 0) == count) {
+  const auto count = static_cast<std::uint32_t>(unsent_receipts_.size());
+  const auto is_probed = [this](std::uint64_t sequence) {
+    return unacknowledged_receipts_.at(sequence);
+  };
+  if (std::ranges::all_of(unsent_receipts_, is_probed)) {
     // After its probe the peer may close, and fi_close must not wait for this write's timeout.
     writes_.append_notification({NotificationKind::kReceipt, count})
         .attach_counter(optional_receipt_write_count_);
   } else {
     writes_.append_receipts(count);
+  }
+  for (const std::uint64_t sequence : std::exchange(unsent_receipts_, {})) {
+    sent_receipts_.push_back({sequence, writes_.get_last_number()});
   }
 }
 
@@ -109,6 +135,9 @@ void MessageReceiver::revoke_regions() {
 }
 
 void MessageReceiver::fail_receives(spray_write_status status) {
+  unacknowledged_receipts_.clear();
+  unsent_receipts_.clear();
+  sent_receipts_.clear();
   granted_receives_.splice(granted_receives_.end(), matched_receives_);
   for (const GrantedReceive& receive : std::exchange(granted_receives_, {})) {
     if (receive.operation) {
@@ -128,7 +157,8 @@ void MessageReceiver::add_ready_completion(std::uint64_t sequence,
 
 void MessageReceiver::report_completions() {
   for (auto first = pending_completions_.begin();
-       first != pending_completions_.end() && first->second.is_ready;
+       first != pending_completions_.end() && first->second.is_ready &&
+       !awaits_receipt(first->first);
        first = pending_completions_.erase(first)) {
     if (const std::optional<fi_cq_err_entry>& entry = first->second.entry) {
       context_.receive_completions.push_back(*entry);

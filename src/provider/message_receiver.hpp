@@ -9,6 +9,9 @@ namespace spray::provider {
 
 // One peer's messages, from their match to their completion. Matched messages and writes with
 // remote data complete in the peer's posting order; an unmatched message delays nothing.
+//
+// A receive whose send needs a receipt completes only when that receipt is acknowledged, a probe
+// replaces it, or the channel fails. The application may exit as soon as it has the completion.
 class MessageReceiver {
  public:
   MessageReceiver(ChannelContext& context, WriteQueue& writes, RingWriter& ring)
@@ -26,7 +29,7 @@ class MessageReceiver {
   void handle_remote_write(std::uint64_t size, std::uint32_t remote_data);
 
   // The peer's sends with kIsProbed need no receipt so far.
-  void handle_probe() { has_unprobed_message_ = false; }
+  void handle_probe();
 
   // The peer has refused an inject, until flush_credit or extend_buffer answers.
   void handle_full_buffer() { is_sender_blocked_ = true; }
@@ -34,6 +37,7 @@ class MessageReceiver {
   void extend_buffer();
 
   void flush_credit();
+  // Also reports the completions whose receipts are acknowledged.
   void flush_receipts();
   // Registers the buffers of the announced messages that have matched, and queues their grants.
   void flush_grants();
@@ -41,7 +45,7 @@ class MessageReceiver {
   // Fails the peer's further payloads. Those that are placed can still be handled.
   void revoke_regions();
 
-  // Ends every receive that waits for a payload.
+  // Ends every receive that waits for a payload. One that waits for its receipt succeeds.
   void fail_receives(spray_write_status status);
 
   [[nodiscard]] bool is_waiting() const {
@@ -68,6 +72,13 @@ class MessageReceiver {
     bool is_ready = false;
   };
 
+  struct SentReceipt {
+    std::uint64_t sequence;
+    std::uint64_t write_number;
+  };
+
+  void add_receipt(std::uint64_t sequence, bool is_probed);
+  [[nodiscard]] bool awaits_receipt(std::uint64_t sequence) const;
   void add_ready_completion(std::uint64_t sequence, const std::optional<fi_cq_err_entry>& entry);
   void report_completions();
   void append_credit();
@@ -79,8 +90,11 @@ class MessageReceiver {
   std::list<GrantedReceive> granted_receives_;  // In the order in which the payloads arrive.
   std::map<std::uint64_t, PendingCompletion> pending_completions_;  // By sequence number.
   std::uint64_t next_sequence_ = 0;
-  std::uint32_t unreported_receipt_count_ = 0;
-  std::uint32_t unreported_probed_count_ = 0;  // The part of that count with kIsProbed.
+  // Whether the message has kIsProbed, by sequence number, until its receipt is acknowledged.
+  std::map<std::uint64_t, bool> unacknowledged_receipts_;
+  std::vector<std::uint64_t> unsent_receipts_;  // Sequence numbers.
+  std::list<SentReceipt> sent_receipts_;
+  std::uint64_t probed_sequence_end_ = 0;  // `next_sequence_` at the latest probe.
   std::size_t optional_receipt_write_count_ = 0;
   bool has_unprobed_message_ = false;
   bool is_sender_blocked_ = false;

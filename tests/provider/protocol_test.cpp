@@ -1,6 +1,5 @@
 // Parts of the provider, in orders of events that a network produces only by chance.
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "provider/fabric_node.hpp"
@@ -206,25 +205,62 @@ TEST_F(ProviderProtocolTest, LivenessChecksLeaveFewCompletionsAtThePeer) {
   EXPECT_LE(std::ranges::count_if(endpoint_.poll_completions(buffer), is_check), 3);
 }
 
-using KnownIssueProviderProtocolTest = ProviderProtocolTest;
+// An application may exit as soon as its receive completes, which discards an outstanding receipt.
+class ProviderReceiptTest : public ProviderProtocolTest {
+ protected:
+  static constexpr std::uint16_t kTentativeFlags =
+      RecordHeader::kNeedsReceipt | RecordHeader::kIsProbed;
 
-// The receiver consumes the record, and exits before the probe arrives and its receipt leaves.
-TEST_F(KnownIssueProviderProtocolTest, SendBehindWriteSucceedsIfReceiverTakesItAndExits) {
-  MessageSender sender(context_, writes_, writer_);
-  writes_.append_status(PeerStatus::kAlive);  // Irrevocable, like an RMA write.
-  const Operation send{.buffer = {}};
-  ASSERT_TRUE(sender.post_send(send));
-  writes_.begin_transmit(send);
-  const spray_completion record = complete_writes();
-  ASSERT_EQ(ring_.consume_bytes(record.immediate & kNotificationValueMask, record.size).size(),
-            sizeof(RecordHeader));
-  ring_.revoke_region();
-  sender.flush_sends();
+  void receive_message(const RecordHeader& header) {
+    receiver_.deliver_message(receiver_.accept_message(header), {header, {}},
+                              Operation{.buffer = {}});
+    receiver_.flush_grants();
+    receiver_.flush_receipts();
+  }
+
+  MessageReceiver receiver_{context_, writes_, writer_};
+};
+
+TEST_F(ProviderReceiptTest, CompletesReceivesInOrderAfterReceiptIsAcknowledged) {
+  receive_message({.flags = kTentativeFlags, .tag = 1});
+  receive_message({.tag = 2});
+  EXPECT_TRUE(completions_.empty());
+
   complete_writes();
-  sender.fail_sends(SPRAY_WRITE_TIMEOUT);
+  receiver_.flush_receipts();
+  ASSERT_EQ(completions_.size(), 2);
+  EXPECT_EQ(completions_[0].tag, 1);
+}
+
+TEST_F(ProviderReceiptTest, CompletesRendezvousAfterReceiptIsAcknowledged) {
+  receive_message({.kind = RecordKind::kAnnouncement, .id = 1});
+  receiver_.handle_payload(1);
+  receiver_.flush_receipts();
+  EXPECT_TRUE(completions_.empty());
+
+  complete_writes();
+  receiver_.flush_receipts();
+  EXPECT_EQ(completions_.size(), 1);
+}
+
+TEST_F(ProviderReceiptTest, ProbeReplacesOnlyReceiptsOfEarlierTentativeSends) {
+  receive_message({.flags = kTentativeFlags});
+  receiver_.handle_probe();
+  receive_message({.flags = kTentativeFlags});
+  receive_message({.flags = RecordHeader::kNeedsReceipt});
+  EXPECT_EQ(completions_.size(), 1);
+
+  receiver_.handle_probe();
+  EXPECT_EQ(completions_.size(), 2);
+}
+
+// The receipt may have arrived and confirmed the send.
+TEST_F(ProviderReceiptTest, ReceiveSucceedsIfReceiptFails) {
+  receive_message({.flags = RecordHeader::kNeedsReceipt});
+  receiver_.fail_receives(SPRAY_WRITE_TIMEOUT);
 
   ASSERT_EQ(completions_.size(), 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(completions_[0].err, 0), "err");
+  EXPECT_EQ(completions_[0].err, 0);
 }
 
 }  // namespace
