@@ -1,5 +1,6 @@
 #include "base/machine.hpp"
 
+#include <malloc.h>
 #include <sched.h>
 #include <sys/resource.h>
 #include <unistd.h>
@@ -42,6 +43,20 @@ std::vector<std::string> list_control_groups(const std::string& controller = {})
   }
   directories.push_back(root);
   return directories;
+}
+
+bool is_unlimited(int resource) {
+  rlimit limit{};
+  return getrlimit(resource, &limit) == 0 && limit.rlim_cur == RLIM_INFINITY;
+}
+
+// Without padding, a thread's heap grows in steps that are smaller than a huge page. But resource
+// limits count untouched pages too, and an allocation fails unless its padding fits.
+void set_heap_padding() {
+  constexpr int kPaddingSize = 64 << 20;
+  if (is_unlimited(RLIMIT_DATA) && is_unlimited(RLIMIT_AS)) {
+    mallopt(M_TOP_PAD, kPaddingSize);
+  }
 }
 
 }  // namespace
@@ -89,12 +104,16 @@ std::uint64_t get_peak_rss_size() {
 }
 
 void restart_with_huge_pages(char** arguments) {
-  // Without the padding a thread's heap grows in steps that are smaller than a huge page.
-  constexpr const char* kTunables = "glibc.malloc.hugetlb=1:glibc.malloc.top_pad=67108864";
+  constexpr const char* kTunables = "glibc.malloc.hugetlb=1";
+  if (const char* const tunables = std::getenv("GLIBC_TUNABLES")) {
+    if (std::string_view(tunables) == kTunables) {
+      set_heap_padding();
+    }
+    return;
+  }
   std::error_code error;
   const std::filesystem::path program = std::filesystem::read_symlink("/proc/self/exe", error);
-  if (!error && std::getenv("GLIBC_TUNABLES") == nullptr &&
-      setenv("GLIBC_TUNABLES", kTunables, 0) == 0) {
+  if (!error && setenv("GLIBC_TUNABLES", kTunables, 0) == 0) {
     execv(program.c_str(), arguments);
   }
 }

@@ -1,6 +1,4 @@
-"""The memory that a worker needs for a small run."""
-
-import unittest
+"""The memory that a small run needs under a resource limit."""
 
 from cli_testing import PROGRAM, CliTestCase, run_program
 
@@ -12,12 +10,16 @@ output = { writes = false }
 """
 
 
-class SlowKnownIssueWorkerMemoryTest(CliTestCase):
-    @unittest.expectedFailure
-    def test_run_with_wide_losses_fits_in_120_mebibytes(self) -> None:
+class SlowWorkerMemoryTest(CliTestCase):
+    def assert_run_fits(self, data_size: int, *options: str) -> None:
         self.write_file("job.toml", LOSSY_PLANES)
-        command = [PROGRAM, "run", "job.toml", "--threads=1", "--workers=1", "--output=out"]
-        result = run_program(["prlimit", f"--data={120 << 20}", *command], self.directory)
-        # An expected failure would hide another error. A cleanup's failure counts.
-        self.addCleanup(lambda: self.assertIn(result.returncode, (0, 3), result.stderr))
-        self.assertEqual(result.returncode, 0)
+        command = [PROGRAM, "run", "job.toml", "--output=out", *options]
+        limits = [f"--data={data_size}", f"--stack={8 << 20}"]  # Thread stacks count as data.
+        result = run_program(["prlimit", *limits, *command], self.directory)
+        self.assertEqual(result.returncode, 0, result.stderr)
+
+    def test_run_with_wide_losses_fits_in_120_mebibytes(self) -> None:
+        self.assert_run_fits(120 << 20, "--threads=1", "--workers=1")
+
+    def test_heaps_of_eight_threads_fit_in_240_mebibytes(self) -> None:
+        self.assert_run_fits(240 << 20, "--threads=8")
