@@ -6,6 +6,7 @@ Script: `inputs-title-with-column-names-refused`. Found by an independent test o
 - **Cause.** The first line with two column names was the header.
 - **Fix.** Its error is kept until a line with two numbers, so that no row is dropped as a title, and is raised only if no header came by then. A line with all four names is a title if a header follows it directly.
 - **Wrong guess.** I first required four numbers. An independent test of the fix showed that rows under `src,dst,bytes` were then dropped if a complete header followed (`v2-cluster-list-drops-rows-above-second-header`).
-  A later title with two numbers is thus still refused, with the line.
 - **Test.** `WriteListTest.ATitleMayNameColumns`.
-- **Open.** That refusal also meets a title with a date and a time (`v3-list-title-with-two-numbers-refused`): `KnownIssueListTitleTest`. Lead: require numbers under the partial header's named columns.
+- **Third attempt.** That refusal also met a title with a date and a time (`v3-list-title-with-two-numbers-refused`). A line is now a row if it has numbers under two of the partial header's named columns, or three numbers anywhere; a date or a time is no number.
+  The first condition alone would drop the rows of a header with another separator, or with spaces in a name. A later title with three plain numbers is still refused, with the line.
+  Tests: `ListTitleTest` in `cli/list_input_test.py`, `WriteListTest.TellsLaterTitlesFromRowsOfAPartialHeader`.

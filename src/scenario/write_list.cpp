@@ -64,8 +64,15 @@ class RecordSplitter {
   std::vector<std::string> fields_;
 };
 
-// Returns nothing unless `line` names each column once. If it names two or more, sets `error`.
-std::optional<ListHeader> parse_header(std::string_view line, std::string& error) {
+// A line that names two or more columns, but not each of them once: a title, or a wrong header.
+struct PartialHeader {
+  std::string error;  // Empty if there is no such line.
+  char separator = ' ';
+  std::vector<std::size_t> column_indices;
+};
+
+// Returns nothing unless `line` names each column once, and then may set `partial_header`.
+std::optional<ListHeader> parse_header(std::string_view line, PartialHeader& partial_header) {
   ListHeader header{};
   // "start ns" and "Start-NS" name start_ns too, and numpy.savetxt puts "#" before the header.
   std::string names = convert_to_lowercase(line.substr(line.starts_with('#') ? 1 : 0));
@@ -82,20 +89,26 @@ std::optional<ListHeader> parse_header(std::string_view line, std::string& error
   const auto count_fields = [&](std::string_view name) {
     return std::count(fields.begin(), fields.end(), name);
   };
-  if (std::count_if(kColumnNames.begin(), kColumnNames.end(), count_fields) < 2) {
+  std::vector<std::size_t> column_indices;
+  for (const std::string_view name : kColumnNames) {
+    if (const auto field = std::find(fields.begin(), fields.end(), name); field != fields.end()) {
+      column_indices.push_back(field - fields.begin());
+    }
+  }
+  if (column_indices.size() < 2) {
     return std::nullopt;
   }
   header.field_count = fields.size();
   header.has_unnamed_tail = fields.back().empty();
-  for (std::size_t column = 0; column < kColumnNames.size(); ++column) {
-    const std::string_view name = kColumnNames[column];
+  for (const std::string_view name : kColumnNames) {
     if (count_fields(name) != 1) {
-      error = fmt::format("header {} has {} columns named {}; expected 1", quote_text(line),
-                          count_fields(name), name);
+      partial_header = {fmt::format("header {} has {} columns named {}; expected 1",
+                                    quote_text(line), count_fields(name), name),
+                        header.separator, column_indices};
       return std::nullopt;
     }
-    header.column_indices[column] = std::find(fields.begin(), fields.end(), name) - fields.begin();
   }
+  std::ranges::copy(column_indices, header.column_indices.begin());
   return header;
 }
 
@@ -115,10 +128,20 @@ bool resembles_data_row(std::string_view line) {
                      [](std::string_view token) { return parse_decimal(token).has_value(); });
 }
 
-// Also true of a row with units, text columns or only two of the columns.
-bool has_row_numbers(std::string_view line) {
-  return !line.starts_with("# ") &&
-         std::ranges::count_if(split_cells(line), starts_with_number) >= 2;
+// Whether `line` has numbers under two columns of `header`. The fields of a wrong header need not
+// align with its rows, so as many numbers as a write's src, dst and bytes count anywhere.
+bool has_row_numbers(std::string_view line, const PartialHeader& header) {
+  if (line.starts_with("# ")) {
+    return false;
+  }
+  RecordSplitter splitter(header.separator);
+  splitter.add_line(line);
+  const std::vector<std::string>& fields = splitter.get_fields();
+  const auto has_number = [&](std::size_t index) {
+    return index < fields.size() && resembles_quantity(fields[index]);
+  };
+  return std::ranges::count_if(header.column_indices, has_number) >= 2 ||
+         std::ranges::count_if(split_cells(line), resembles_quantity) >= 3;
 }
 
 // Whether the first line of `text` that is neither empty nor a comment is a header.
@@ -126,40 +149,44 @@ bool starts_with_header(std::string_view text) {
   while (!text.empty()) {
     const std::string_view line = pop_line(text).substr(0, kMaxListRowSize);
     if (!line.starts_with('#') && !split_cells(line).empty()) {
-      std::string error;
-      return parse_header(line, error).has_value();
+      PartialHeader partial_header;
+      return parse_header(line, partial_header).has_value();
     }
   }
   return false;
 }
 
+[[noreturn]] void throw_misplaced_row_error(std::string_view line, const ListRowReader& reader) {
+  reader.throw_error(fmt::format("row {} comes before the header {}", quote_text(line),
+                                 fmt::join(kColumnNames, ",")));
+}
+
 // Removes the lines up to and including the header from `text`. A title may name columns too.
 ListHeader pop_header(std::string_view& text, ListRowReader& reader) {
   const std::string_view first_line = text.substr(0, text.find('\n'));
-  std::string error;  // Of the last line that names only some columns.
+  PartialHeader last_partial_header;
   std::size_t error_line_number = 1;
   for (std::size_t number = 1; number <= kMaxTitleLineCount && !text.empty(); ++number) {
     reader.set_line_number(number);
     const std::string_view line = pop_line(text);
     reader.check_row_size(line.size());
-    std::string line_error;
-    if (const std::optional<ListHeader> header = parse_header(line, line_error);
+    PartialHeader partial_header;
+    if (const std::optional<ListHeader> header = parse_header(line, partial_header);
         header && !starts_with_header(text)) {
       return *header;
     }
-    if (!line_error.empty()) {
-      error = std::move(line_error);
+    if (!partial_header.error.empty()) {
+      last_partial_header = std::move(partial_header);
       error_line_number = number;
-    } else if (!error.empty() && has_row_numbers(line)) {
+    } else if (!last_partial_header.error.empty() && has_row_numbers(line, last_partial_header)) {
       break;
     } else if (resembles_data_row(line)) {
-      reader.throw_error(fmt::format("row {} comes before the header {}", quote_text(line),
-                                     fmt::join(kColumnNames, ",")));
+      throw_misplaced_row_error(line, reader);
     }
   }
   reader.set_line_number(error_line_number);
-  if (!error.empty()) {
-    reader.throw_error(error);
+  if (!last_partial_header.error.empty()) {
+    reader.throw_error(last_partial_header.error);
   }
   reader.throw_error(fmt::format(
       R"(expected the header {}, found {} (for a connection matrix, set format = "htsim"))",
@@ -200,6 +227,19 @@ bool is_error_value(std::string_view cell) {
          (cell.ends_with('!') || cell.ends_with('?') || cell.starts_with("#N/") || cell == "#NV");
 }
 
+// Whether each of the header's four columns has a number, or what may be an error value in any
+// language, such as "#NB" or "#SAKNAS".
+bool fills_required_columns(const std::vector<std::string>& fields, const ListHeader& header) {
+  return std::ranges::all_of(header.column_indices, [&](std::size_t index) {
+    if (index >= fields.size()) {
+      return false;
+    }
+    const std::string& cell = fields[index];
+    const unsigned char initial = cell.starts_with('#') ? cell[1] : '\0';
+    return resembles_quantity(cell) || (initial >= 'A' && initial <= 'Z') || initial >= 0x80;
+  });
+}
+
 // Refuses a line that could be a comment or a row whose first cell starts with "#".
 bool is_comment(std::string_view line, const ListHeader& header, const ListRowReader& reader) {
   if (!line.starts_with('#') || line.starts_with("# ")) {
@@ -216,12 +256,31 @@ bool is_comment(std::string_view line, const ListHeader& header, const ListRowRe
   }
   const bool hides_number = std::ranges::min(header.column_indices) == 0 &&
                             starts_with_number(std::string_view(fields.front()).substr(1));
-  if (!hides_number && count_row_numbers(fields, header) + 1 >= kColumnNames.size()) {
+  if (!hides_number && (count_row_numbers(fields, header) + 1 >= kColumnNames.size() ||
+                        fills_required_columns(fields, header))) {
     reader.throw_error(fmt::format(
         R"(line {} may be a comment or a row; start a comment with "# ", or quote the first field)",
         quote_text(line)));
   }
   return true;
+}
+
+// `titles` is the text up to and including the header, at which `reader` is. A sort by a column of
+// labels puts rows there.
+void check_titles(std::string_view titles, const ListHeader& header, ListRowReader& reader) {
+  const std::size_t header_line_number = reader.get_line_number();
+  for (std::size_t line_number = 1; line_number < header_line_number; ++line_number) {
+    reader.set_line_number(line_number);
+    const std::string_view line = pop_line(titles);
+    RecordSplitter splitter(header.separator);
+    splitter.add_line(line);
+    if ((fills_required_columns(splitter.get_fields(), header) ||
+         count_row_numbers(splitter.get_fields(), header) == kColumnNames.size()) &&
+        !is_comment(line, header, reader)) {
+      throw_misplaced_row_error(line, reader);
+    }
+  }
+  reader.set_line_number(header_line_number);
 }
 
 ListedWrite parse_row(std::vector<std::string>& fields, const ListHeader& header,
@@ -258,7 +317,9 @@ ListedWrite parse_row(std::vector<std::string>& fields, const ListHeader& header
 std::vector<ListedWrite> parse_write_list(std::string_view text, const std::string& file_name,
                                           const Topology& topology) {
   ListRowReader reader(file_name, topology);
+  const std::string_view whole_text = text;
   const ListHeader header = pop_header(text, reader);
+  check_titles(whole_text.substr(0, whole_text.size() - text.size()), header, reader);
   RecordSplitter splitter(header.separator);
   NumberNormalizer normalizer(header.separator, reader);
   ShiftDetector shift_detector(header, reader);

@@ -1,7 +1,6 @@
 """List files that are empty, oversized or in the wrong unit, and the version in the results."""
 
 import subprocess
-import unittest
 
 from cli_testing import PROGRAM, SMALL_FABRIC, CliTestCase, run_program
 
@@ -53,8 +52,7 @@ class VersionTest(CliTestCase):
         self.assertEqual(self.run_spray("--version"), f"spray {version}\n")
 
 
-class KnownIssueListTitleTest(CliTestCase):
-    @unittest.expectedFailure
+class ListTitleTest(CliTestCase):
     def test_title_with_a_date_may_follow_one_that_names_columns(self) -> None:
         self.write_file("job.toml", SMALL_FABRIC + '[[traffic]]\npattern = "list"\nfile = "list"\n')
         titles = "Traffic from src to dst\nExported 2027-01-08 12:00\n"

@@ -178,6 +178,70 @@ TEST(WriteListTest, SpacesRefuseNoRowWithOneReading) {
   }
 }
 
+TEST(WriteListTest, RefusesAGroupedNumberThatCompletesItsRow) {
+  for (const char* contents : {
+           "src dst start_ns bytes note\n0 9 0 65 536\n1 9 0 131 072",
+           "src dst bytes start_ns note\n0 9 65 536 2.5",
+           "src dst bytes start_ns note\n0 9 4096 2 500",
+           "src dst bytes start_ns a b\n0 9 1 048 576 0",
+           "src dst bytes note start_ns\n0 9 65 536 0\n1 9 5 a 0",
+           "src dst start_ns bytes note\n0 9 0 1 024kB",
+           "src dst start_ns bytes job\n0 9 0 65 536\n1 9 0 5\n2 9 0 5 7",
+           "src,dst,bytes,start_ns,note\n0,9,65,536,2.5\n1,9,5,0",
+           "src,dst,start_ns,bytes,note\n0,9,0,1,024 KiB,",
+       }) {
+    EXPECT_THAT(capture_input_error([&] { load_list(contents, {}); }),
+                testing::ContainsRegex("list.txt:2: .* it may be one number"))
+        << contents;
+  }
+}
+
+TEST(WriteListTest, OtherRowsShowThatTwoNumbersAreNotGrouped) {
+  for (const char* contents : {
+           "src dst bytes start_ns job\n0 9 64 100 7\n1 9 64 1000 7",
+           "src dst bytes start_ns weight\n0 9 64 100 0.5\n1 9 64 1000 0.5",
+           "src dst bytes start_ns job\n0 9 64 100 7\n1 9 4096 200 7\n2 9 64 300",
+           "src dst bytes start_ns note\n0 9 64 100 first",
+           "src dst bytes job start_ns\n0 9 64 100 0\n1 9 64 99 5",
+           "id src dst bytes start_ns\n1 0 9 64 100",
+           "src,dst,bytes,start_ns,job\n0,9,64,100,7",
+       }) {
+    EXPECT_EQ(load_list(contents, {}).traffic.at(0).listed_writes.at(0).size, 64) << contents;
+  }
+}
+
+TEST(WriteListTest, TellsLaterTitlesFromRowsOfAPartialHeader) {
+  for (const std::string titles :
+       {"src dst pairs\n2027-01-08 12:00\n", "Traffic from src to dst\n128 hosts, 8 planes\n"}) {
+    EXPECT_EQ(load_list(titles + std::string(kCleanList), {}), load_list(kCleanList, {})) << titles;
+  }
+  for (const std::string rows :
+       {"src,dst,bytes\n0;9;4KiB\n", "name of the job src dst size\na 1 9 5\n"}) {
+    EXPECT_THAT(capture_input_error([&] { load_list(rows + std::string(kCleanList), {}); }),
+                HasSubstr("list.txt:1: header"));
+  }
+}
+
+TEST(WriteListTest, DropsNoRowAsATitle) {
+  for (const std::string& contents :
+       {"Title\nallreduce,0,9,100,0\nname,src,dst,bytes,start_ns\nring,2,9,300,0"s,
+        "Title\n0,9,100,2.5\n" + std::string(kCleanList),
+        "#0,9,5,0\n0,9,1KiB,0\n" + std::string(kCleanList)}) {
+    EXPECT_THAT(capture_input_error([&] { load_list(contents, {}); }),
+                testing::ContainsRegex("list.txt:2: row .* comes before the header"));
+  }
+}
+
+TEST(WriteListTest, DropsNoRowWithLocalizedErrorValues) {
+  for (const char* row :
+       {"#NB,#NB,100,0", "#\u041d/\u0414,#\u041d/\u0414,100,0", "#NB,#NB,#NB,#NB"}) {
+    EXPECT_THAT(capture_input_error([&] { load_list(std::string(kCleanList) + row, {}); }),
+                HasSubstr("may be a comment or a row"));
+  }
+  EXPECT_EQ(load_list(std::string(kCleanList) + "#,##,###,#\n#Total,,4096,0", {}),
+            load_list(kCleanList, {}));
+}
+
 TEST(WriteListTest, ATitleMayNameColumns) {
   for (const std::string title :
        {"# src and dst are NIC ids\n", "Traffic from src to dst\nof 2 steps\n",
