@@ -355,10 +355,19 @@ class CopiedRunTest(ClusterTestCase):
 
         self.assertTrue(self.image_path.exists())
 
-    def test_a_moved_directory_removes_its_images(self) -> None:
-        shutil.rmtree(self.directory / "out")
+    def test_an_original_under_another_parent_keeps_its_images(self) -> None:
+        (self.directory / "archive/2027").mkdir(parents=True)
+        (self.directory / "out").rename(self.directory / "archive/2027/out")
 
         self.resume_in_directory("copy")
+
+        self.assertTrue(self.image_path.exists())
+
+    def test_a_moved_directory_removes_its_images(self) -> None:
+        (self.directory / "archive").mkdir()
+        (self.directory / "out").rename(self.directory / "archive/moved")
+
+        self.resume_in_directory("archive/moved")
 
         self.assertFalse(self.image_path.exists())
 

@@ -1,9 +1,7 @@
 #include "cluster/coordinator/run_location.hpp"
 
 #include <fmt/core.h>
-#include <sys/stat.h>
 
-#include <algorithm>
 #include <system_error>
 
 #include "base/files.hpp"
@@ -23,19 +21,6 @@ AnchoredPath get_location_path(const AnchoredPath& output_directory) {
 // The name that the user gave may be another directory's by now.
 fs::path get_descriptor_path(const AnchoredPath& directory) {
   return fmt::format("/proc/self/fd/{}", directory.get_anchor_descriptor());
-}
-
-// The paths that `directory` can have after a rename of itself or of its parent, such as a sweep.
-std::vector<fs::path> list_renamed_paths(const fs::path& directory) {
-  std::vector<fs::path> paths;
-  for (const fs::path& renamed_path : {directory, directory.parent_path()}) {
-    std::error_code error;
-    for (fs::directory_iterator entry(renamed_path.parent_path(), error);
-         !error && entry != fs::directory_iterator(); entry.increment(error)) {
-      paths.push_back(entry->path() / directory.lexically_relative(renamed_path));
-    }
-  }
-  return paths;
 }
 
 bool may_hold_run(const fs::path& directory, std::uint64_t run_id) {
@@ -67,24 +52,15 @@ RunOrigin find_run_origin(const AnchoredPath& output_directory, std::uint64_t ru
   if (!inode_number || !saved_path.is_absolute()) {
     return RunOrigin::kUnknown;
   }
-  const auto is_original = [&](const fs::path& path) {
-    std::error_code ignored_error;
-    return !fs::equivalent(path, get_descriptor_path(output_directory), ignored_error) &&
-           may_hold_run(path, run_id);
-  };
-  if (is_original(saved_path)) {  // First, because a file system's snapshot keeps inode numbers.
+  if (find_inode_number(output_directory) != *inode_number) {
     return RunOrigin::kCopy;
   }
-  if (find_inode_number(output_directory) == *inode_number) {
-    return RunOrigin::kSameDirectory;
-  }
-  const auto is_renamed_original = [&](const fs::path& path) {
-    struct stat status {};  // An unrelated directory may deny access.
-    return stat(path.c_str(), &status) == 0 && status.st_ino == *inode_number && is_original(path);
-  };
-  return std::ranges::any_of(list_renamed_paths(saved_path), is_renamed_original)
+  // A file system's snapshot keeps inode numbers.
+  std::error_code ignored_error;
+  return !fs::equivalent(saved_path, get_descriptor_path(output_directory), ignored_error) &&
+                 may_hold_run(saved_path, run_id)
              ? RunOrigin::kCopy
-             : RunOrigin::kUnknown;
+             : RunOrigin::kSameDirectory;
 }
 
 }  // namespace spray::cluster
