@@ -1,8 +1,8 @@
-# Open: a released sweep without its tables is refused
+# A released sweep without its tables was refused
 
-Script: `v2-cluster-released-sweep-without-tables`. Found by an independent test of the sweep's fixes. 0.2.0 has it too.
-
-If both sweep.csv and sweep.html of a 0.1.0 or 0.2.0 sweep are moved away, `--resume` and `--overwrite` give status 2. Nothing is lost. Such a sweep has no manifest, so `find_sweep_entries` takes its runs from the tables.
-No fix has been tried. Lead: let `--resume` accept `run-0` without a manifest, since it compares each finished run's scenario; an unfinished one must not be removed unchecked.
-
-Expected failure: `KnownIssueReleasedSweepWithoutTablesTest` in `cli/compatibility_test.py`.
+- **Found by** an independent test of the sweep's fixes: `v2-cluster-released-sweep-without-tables`. 0.2.0 has it too.
+- **How it showed.** With sweep.csv and sweep.html of a 0.1.0 or 0.2.0 sweep moved away, `--resume` gave status 2. Nothing was lost.
+- **Cause.** Such a sweep has no manifest, so `find_sweep_entries` took its runs from the table.
+- **Fix.** Without the table, a resume considers every `run-N`, and compares the scenario of each, also of an unfinished one, before it changes anything.
+- **Unchanged.** `--overwrite` refuses any sweep without tables: it has no scenario to compare, and the runs could be separate ones. It works after a resume.
+- **Tests.** `ReleasedSweepWithoutTablesTest` and `test_resume_without_tables_*` in `cli/compatibility_test.py`.

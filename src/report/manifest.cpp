@@ -29,6 +29,7 @@ std::optional<Manifest> read_manifest(const AnchoredPath& path) {
     document.at("files").get_to(manifest.names);
     manifest.is_sweep_run = document.value("is_sweep_run", false);
     manifest.deferred_names = document.value("deferred", manifest.deferred_names);
+    manifest.replaced_names = document.value("replaced", manifest.replaced_names);
   } catch (const nlohmann::json::exception&) {
     return std::nullopt;
   }
@@ -49,6 +50,9 @@ void write_manifest(const AnchoredPath& path, const Manifest& manifest) {
   if (!manifest.deferred_names.empty()) {
     document["deferred"] = manifest.deferred_names;
   }
+  if (!manifest.replaced_names.empty()) {
+    document["replaced"] = manifest.replaced_names;
+  }
   if (const std::string text = document.dump() + '\n'; text != read_regular_file(path)) {
     replace_file(path, text);
   }
@@ -62,6 +66,13 @@ bool has_signature(const AnchoredPath& path, std::string_view signature) {
   const std::string text = normalize_text(read_regular_file(path, kSearchedSize));
   const std::string expected_text = normalize_text(signature);
   return text.find(expected_text) != std::string::npos || expected_text.starts_with(text);
+}
+
+void remove_released_partial_file(const AnchoredPath& path, std::string_view signature) {
+  if (const AnchoredPath partial_path = path.append_suffix(".partial");
+      has_signature(partial_path, signature)) {
+    remove_entry(partial_path);
+  }
 }
 
 bool contains_name(std::span<const std::string> names, std::string_view name) {

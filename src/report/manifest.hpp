@@ -18,6 +18,8 @@ struct Manifest {
   bool is_sweep_run = false;  // Of a run's manifest.
   // Of a sweep's: a run of each combination that a resume starts after the others.
   std::vector<std::string> deferred_names{};
+  // Of a sweep's: the runs of an earlier sweep, until --overwrite has removed all of them.
+  std::vector<std::string> replaced_names{};
 };
 
 // Returns nothing if the file is missing, as in a directory of 0.1.0 or 0.2.0, or is damaged.
@@ -28,6 +30,10 @@ void write_manifest(const AnchoredPath& path, const Manifest& manifest);
 // space are ignored, since a spreadsheet or an editor changes them. A file that is empty, zeroed or
 // cut off inside the signature matches too: it is a damaged output, with no data of the user's.
 bool has_signature(const AnchoredPath& path, std::string_view signature);
+
+// Removes the temporary file that a killed 0.1.0 or 0.2.0 has left for `path`, if it has
+// `signature`. Only for a directory without a manifest: in any other, that name is the user's.
+void remove_released_partial_file(const AnchoredPath& path, std::string_view signature);
 
 bool contains_name(std::span<const std::string> names, std::string_view name);
 

@@ -164,6 +164,7 @@ std::vector<AnchoredPath> OutputDirectory::reopen_run(const Scenario& scenario) 
     }
   }
   remove_run_files(path_, names, {kSummaryName, kReportName, kSuspectsName});
+  remove_released_partial_files(path_);
   save_scenario(scenario, {});
   return displaced_paths;
 }
@@ -193,6 +194,9 @@ void OutputDirectory::save_injected_faults(const Scenario& scenario) const {
 }
 
 void OutputDirectory::remove_results(std::span<const std::string> run_files) const {
+  if (!run_files.empty()) {
+    remove_released_partial_files(path_);
+  }
   if (has_coordinator_files(run_files)) {
     remove_coordinator_files(path_);
   }

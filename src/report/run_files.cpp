@@ -102,7 +102,7 @@ bool has_output_signature(const AnchoredPath& directory, const std::string& name
 }
 
 bool has_sweep_table(const AnchoredPath& directory) {
-  return has_signature(directory / kSweepTableName, "seed,status,slowest_ns,ideal_ns");
+  return has_signature(directory / kSweepTableName, kSweepTableSignature);
 }
 
 std::vector<std::string> find_run_files(const AnchoredPath& directory, bool is_sweep_run) {
@@ -117,6 +117,17 @@ std::vector<std::string> find_run_files(const AnchoredPath& directory, bool is_s
   std::erase_if(names,
                 [&](const std::string& name) { return !has_output_signature(directory, name); });
   return names;
+}
+
+void remove_released_partial_files(const AnchoredPath& directory) {
+  if (has_entry(directory / kRunManifestName)) {
+    return;
+  }
+  for (const auto& [name, text] : kSignatures) {
+    if (name != kWritesName && name != kThroughputName) {  // Those were written in place.
+      remove_released_partial_file(directory / name, text);
+    }
+  }
 }
 
 bool has_coordinator_directory(const AnchoredPath& directory) {

@@ -20,6 +20,7 @@ inline constexpr const char* kControlDirectoryName = ".spray-control";
 
 // In a sweep's directory, beside those of its runs.
 inline constexpr const char* kSweepTableName = "sweep.csv";
+inline constexpr const char* kSweepTableSignature = "seed,status,slowest_ns,ideal_ns";
 
 // A coordinator's directory, and its entries.
 inline constexpr const char* kClusterDirectoryName = ".cluster";
@@ -46,6 +47,9 @@ bool has_sweep_table(const AnchoredPath& directory);
 // The existing files in `directory` that a run wrote, apart from hidden ones. `is_sweep_run`: a
 // sweep lists the directory, which proves that it is a run's.
 std::vector<std::string> find_run_files(const AnchoredPath& directory, bool is_sweep_run = false);
+
+// Removes the temporary files of 0.1.0 and 0.2.0 from a run's directory, unless it has a manifest.
+void remove_released_partial_files(const AnchoredPath& directory);
 
 // Whether .cluster in the output directory of a run or a sweep is its coordinator's.
 bool has_coordinator_directory(const AnchoredPath& directory);

@@ -19,6 +19,7 @@ namespace fs = std::filesystem;
 
 constexpr const char* kTableName = report::kSweepTableName;
 constexpr const char* kPageName = "sweep.html";
+constexpr const char* kPageSignature = "<title>spray sweep</title>";
 constexpr const char* kManifestName = ".spray-sweep";
 constexpr std::string_view kRunPrefix = "run-";
 
@@ -27,8 +28,12 @@ std::optional<std::uint64_t> parse_run_name(std::string_view name) {
                                       : std::nullopt;
 }
 
-// For a directory without a manifest: the first column of sweep.csv.
-std::vector<std::string> infer_run_names(const AnchoredPath& directory) {
+// For a directory without a manifest: the first column of sweep.csv. Without that table every entry
+// is a candidate for a resume, which checks each run's scenario.
+std::vector<std::string> infer_run_names(const AnchoredPath& directory, bool resumes) {
+  if (resumes && !has_entry(directory / kTableName)) {
+    return list_directory(directory);
+  }
   std::vector<std::string> names;
   const std::string table = read_regular_file(directory / kTableName);
   for (const std::string_view line : split_tokens(table, "\n")) {
@@ -43,7 +48,7 @@ std::set<std::string> find_sweep_entries(const AnchoredPath& directory, bool res
   if (report::has_sweep_table(directory)) {
     names.insert(kTableName);
   }
-  if (report::has_signature(directory / kPageName, "<title>spray sweep</title>")) {
+  if (report::has_signature(directory / kPageName, kPageSignature)) {
     names.insert(kPageName);
   }
   // `rm -r DIR/*` leaves the manifest, which then describes nothing. A resume also finds the runs
@@ -53,7 +58,7 @@ std::set<std::string> find_sweep_entries(const AnchoredPath& directory, bool res
     return names;
   }
   const auto manifest = report::read_manifest(directory / kManifestName);
-  for (const std::string& name : manifest ? manifest->names : infer_run_names(directory)) {
+  for (const std::string& name : manifest ? manifest->names : infer_run_names(directory, resumes)) {
     const AnchoredPath path = directory / name;
     if (!parse_run_name(name) || get_entry_type(path) != EntryType::kDirectory ||
         list_directory(path).empty()) {
@@ -61,7 +66,7 @@ std::set<std::string> find_sweep_entries(const AnchoredPath& directory, bool res
     }
     // A separate run can have taken a listed name. A run of 0.1.0 or 0.2.0 does not say.
     if (const auto run = report::read_manifest(path / report::kRunManifestName);
-        run ? run->is_sweep_run : has_tables) {
+        run ? run->is_sweep_run : has_tables || cluster::contains_run(path)) {
       names.insert(name);
     }
   }
@@ -106,6 +111,7 @@ SweepDirectory::SweepDirectory(Sweep& sweep, const AnchoredPath& path, cluster::
     } else {
       check_replacement(mode == cluster::OpenMode::kOverwrite);
     }
+    check_replaced_runs();
     check_unfinished_runs();
   } catch (const std::exception& error) {
     throw InputError(error.what());
@@ -127,15 +133,17 @@ void SweepDirectory::check_replacement(bool overwrites) {
         "--resume",
         path_.to_string()));
   }
+  std::ranges::copy_if(earlier_names_, std::back_inserter(replaced_runs_),
+                       [](const std::string& name) { return parse_run_name(name).has_value(); });
+}
+
+void SweepDirectory::check_replaced_runs() const {
   std::multimap<std::string, fs::path> inputs;  // By file name, with links resolved.
   for (const fs::path& path : sweep_.input_paths) {
     std::error_code ignored_error;  // A pipe has no canonical path.
     inputs.emplace(fs::canonical(path, ignored_error).filename(), path);
   }
-  for (const std::string& name : earlier_names_) {
-    if (!parse_run_name(name)) {
-      continue;
-    }
+  for (const std::string& name : replaced_runs_) {
     const report::OutputDirectory run(path_ / name);  // Throws if it is in use.
     for (const std::string& file_name :
          report::find_run_files(run.get_path(), /*is_sweep_run=*/true)) {
@@ -146,14 +154,37 @@ void SweepDirectory::check_replacement(bool overwrites) {
         }
       }
     }
-    replaced_runs_.push_back(name);
+  }
+}
+
+bool SweepDirectory::is_resumable_run(const std::string& name) const {
+  const std::optional<std::uint64_t> index = parse_run_name(name);
+  if (!index || *index >= sweep_.runs.size() || !cluster::contains_run(path_ / name)) {
+    return false;
+  }
+  const Scenario scenario = sweep_.load_scenario(sweep_.runs[*index]);
+  try {
+    cluster::identify_run(scenario, path_ / name, /*is_sweep_run=*/true);
+    return true;
+  } catch (const InputError&) {
+    return false;
   }
 }
 
 void SweepDirectory::read_runs() {
+  const auto manifest = report::read_manifest(path_ / kManifestName).value_or(report::Manifest{});
+  // Completes an interrupted --overwrite, but keeps what a resume of the earlier sweep can use.
+  std::set<std::string> replaced_names;
+  for (const std::string& name : manifest.replaced_names) {
+    if (parse_run_name(name) && earlier_names_.contains(name) && !is_resumable_run(name)) {
+      replaced_names.insert(name);
+    }
+  }
+  replaced_runs_.assign(replaced_names.begin(), replaced_names.end());
   for (const std::string& name : earlier_names_) {
-    if (const auto index = parse_run_name(name);
-        index && *index >= sweep_.runs.size() && cluster::contains_run(path_ / name)) {
+    if (const auto index = parse_run_name(name); index && *index >= sweep_.runs.size() &&
+                                                 !replaced_names.contains(name) &&
+                                                 cluster::contains_run(path_ / name)) {
       throw InputError(fmt::format(
           "cannot resume in output directory {}: it holds {}, but --seeds and --set give {} runs",
           path_.to_string(), name, sweep_.runs.size()));
@@ -161,8 +192,14 @@ void SweepDirectory::read_runs() {
   }
   for (SweepRun& run : sweep_.runs) {
     const AnchoredPath path = path_ / run.name;
-    if (cluster::contains_run(path) && (has_entry(path / report::kSummaryName) ||
-                                        has_entry(cluster::get_cluster_directory(path)))) {
+    if (replaced_names.contains(run.name) || !cluster::contains_run(path)) {
+      continue;
+    }
+    // Without either file, only its scenario shows that an unfinished run is this sweep's.
+    const bool has_known_origin = earlier_names_.contains(kTableName) ||
+                                  report::read_manifest(path / report::kRunManifestName);
+    if (!has_known_origin || has_entry(path / report::kSummaryName) ||
+        has_entry(cluster::get_cluster_directory(path))) {
       if (const auto ids =
               cluster::identify_run(sweep_.load_scenario(run), path, /*is_sweep_run=*/true)) {
         run.run_id = ids->run_id;
@@ -171,7 +208,6 @@ void SweepDirectory::read_runs() {
       run.result = read_run_result(path);
     }
   }
-  const auto manifest = report::read_manifest(path_ / kManifestName).value_or(report::Manifest{});
   for (const std::string& name : manifest.deferred_names) {
     if (const auto index = parse_run_name(name); index && *index < sweep_.runs.size()) {
       deferred_points_.insert(sweep_.runs[*index].point_index);
@@ -240,6 +276,11 @@ void SweepDirectory::start_sweep(bool uses_workers) {
     const report::Manifest manifest = make_manifest();
     report::Manifest combined_manifest = manifest;
     std::ranges::copy(replaced_runs_, std::back_inserter(combined_manifest.names));
+    combined_manifest.replaced_names = replaced_runs_;
+    if (!earlier_names_.empty() && !has_entry(path_ / kManifestName)) {
+      report::remove_released_partial_file(path_ / kTableName, report::kSweepTableSignature);
+      report::remove_released_partial_file(path_ / kPageName, kPageSignature);
+    }
     report::write_manifest(path_ / kManifestName, combined_manifest);
     write_tables();
     if (has_attempt && (!uses_workers || !replaced_runs_.empty())) {

@@ -43,6 +43,8 @@ class SweepDirectory {
   [[nodiscard]] report::Manifest make_manifest() const;
   void check_tables() const;
   void check_replacement(bool overwrites);
+  void check_replaced_runs() const;
+  [[nodiscard]] bool is_resumable_run(const std::string& name) const;
   void read_runs();
   void check_unfinished_runs() const;
 

@@ -3,7 +3,6 @@
 import shutil
 import struct
 import tomllib
-import unittest
 from pathlib import Path
 from typing import Any
 
@@ -211,6 +210,39 @@ class ReleasedSweepTest(FixtureTestCase):
     def test_workers_resume_it_too(self) -> None:
         self.check_resume("--workers=2")
 
+    def test_resume_without_tables_keeps_the_finished_runs(self) -> None:
+        stored_files = self.read_output_files()
+        for _ in range(2):  # The second time, the sweep has a manifest and these runs have none.
+            for path in list(self.directory.glob("out/sweep.*")):
+                path.unlink()
+
+            self.run_spray(*self.arguments, "--resume")
+
+            self.assertEqual([row["status"] for row in self.read_rows("out/sweep.csv")], ["ok"] * 4)
+            for path in self.directory.glob("out/run-[01]/*"):
+                self.assertEqual(path.read_bytes(), stored_files[path])
+
+    def test_resume_without_tables_keeps_an_unfinished_run_of_another_scenario(self) -> None:
+        shutil.copytree(self.directory / "out/run-0", self.directory / "out/run-3")
+        for name in ("sweep.csv", "run-3/summary.json"):
+            (self.directory / "out" / name).unlink()
+        expected_files = self.read_output_files()
+
+        error = self.run_spray(*self.arguments, "--resume", expected_status=2)
+
+        self.assertIn("run-3: its run has another scenario", error)
+        self.assert_output_files(expected_files)
+
+    def test_overwrite_removes_the_temporary_files_of_the_release(self) -> None:
+        for name in ("sweep.csv", "run-0/summary.json", "run-1/scenario.toml"):
+            self.write_file(f"out/{name}.partial", self.read_file(f"out/{name}"))
+        self.write_file("out/run-1/summary.json.partial", "the user's")
+
+        self.run_spray(*self.arguments, "--overwrite")
+
+        expected_paths = [self.directory / "out/run-1/summary.json.partial"]
+        self.assertEqual(list(self.directory.rglob("*.partial")), expected_paths)
+
     def test_only_overwrite_replaces_it(self) -> None:
         self.assertIn("--overwrite", self.run_spray(*self.arguments, expected_status=2))
 
@@ -266,10 +298,9 @@ class SecondReleaseSweepTest(ReleasedSweepTest):
     version = "0.2.0"
 
 
-class KnownIssueReleasedSweepWithoutTablesTest(FixtureTestCase):
+class ReleasedSweepWithoutTablesTest(FixtureTestCase):
     fixture_directory = SECOND_RELEASE_DIRECTORY
 
-    @unittest.expectedFailure
     def test_resume_rebuilds_missing_tables(self) -> None:
         self.copy_fixture("sweep")
         for path in list(self.directory.glob("out/sweep.*")):
