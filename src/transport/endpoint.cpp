@@ -108,6 +108,9 @@ SPRAY_FLATTEN bool Endpoint::run_due_events(Picoseconds now, Stripe& stripe) {
         [[unlikely]] {
       continue;
     }
+    if (profile.has_bounded_delay) {
+      report_congestion(stripe.header, now);
+    }
     // A NIC can be the arbiter of its own loss report.
     has_stripe =
         stripe.header.destination != nic_.id || stripe.header.kind != PacketKind::kLossReport;
@@ -136,6 +139,18 @@ SPRAY_FLATTEN bool Endpoint::run_due_events(Picoseconds now, Stripe& stripe) {
   }
   update_deadline();
   return has_stripe;
+}
+
+// Tells a sender whose data never arrives whether other senders fill this NIC's queues. `header` is
+// an outgoing control packet.
+void Endpoint::report_congestion(PacketHeader& header, Picoseconds now) {
+  if (header.kind == PacketKind::kAck && (header.flags & HeaderFlags::kHasNewBytes) != 0 &&
+      header.ack.marked != 0) {
+    last_congestion_time_ = now;
+  } else if (header.kind == PacketKind::kProbeReply && last_congestion_time_ != kNever) {
+    header.flags |= HeaderFlags::kHasCongestionAge;
+    header.probe.congestion_age_ps = (now - last_congestion_time_).count();
+  }
 }
 
 void Endpoint::report_leaf_demands(Picoseconds now) {

@@ -138,7 +138,8 @@ class Endpoint {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(next_deadline_, receiver_, health_, sender_, nic_, leaf_arbiter_);
+    archive(next_deadline_, receiver_, health_, sender_, nic_, leaf_arbiter_,
+            last_congestion_time_);
   }
 
  private:
@@ -148,6 +149,7 @@ class Endpoint {
                                                Picoseconds now);
   // Returns whether it has filled `stripe`.
   bool run_due_events(Picoseconds now, Stripe& stripe);
+  void report_congestion(PacketHeader& header, Picoseconds now);
   [[gnu::noinline]] void report_leaf_demands(Picoseconds now);
   void update_deadline();
 
@@ -157,6 +159,7 @@ class Endpoint {
   Sender sender_;
   NicContext nic_;
   LeafArbiter leaf_arbiter_;
+  Picoseconds last_congestion_time_ = kNever;  // See ProbeFields::congestion_age_ps.
 };
 
 [[gnu::always_inline]] inline std::optional<Placement> Endpoint::handle_packet(

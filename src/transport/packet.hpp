@@ -46,6 +46,7 @@ struct HeaderFlags {
   static constexpr std::uint8_t kHasCompactOffsets = 0x80;  // ACK: see compact_offsets.hpp.
   // Probe reply: `incarnation` and `sequence` are the receiver's, as in an ACK.
   static constexpr std::uint8_t kHasCumulativeSequence = 0x80;
+  static constexpr std::uint8_t kHasCongestionAge = 0x40;  // Probe reply.
   static constexpr std::uint8_t kIsRouteDown =
       0x80;  // Loss report or notice: no probe is answered.
   static constexpr std::uint8_t kRequestsPause = 0x80;  // Probe of a silent peer: see DataPause.
@@ -125,6 +126,9 @@ struct QueryFields {
 
 struct ProbeFields {
   std::int64_t send_time_ps;  // On the prober's clock; echoed in the reply.
+  // In a reply with kHasCongestionAge: the time since its source last acknowledged new bytes with
+  // an ECN mark, from any sender.
+  std::int64_t congestion_age_ps;
 
   // Of a reply that arrives at `now`.
   [[nodiscard]] Picoseconds compute_rtt(Picoseconds now) const {

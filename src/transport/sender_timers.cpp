@@ -32,6 +32,9 @@ void Sender::handle_probe_reply(NicContext& nic, PathHealth& health, const Packe
     }
   }
   liveness.record_answer(now);
+  if (profile.has_bounded_delay) {
+    prober_.record_reply(profile, header, *index, now);
+  }
   // A link can be up for long enough for data one way, or for a probe both ways, but not for data
   // and its ACK.
   if ((header.flags & HeaderFlags::kHasCumulativeSequence) != 0 &&
@@ -68,6 +71,9 @@ void Sender::handle_stripe_timeout(NicContext& nic, PathHealth& health, std::uin
       .is_receiver_overloaded = congestion_.has_overload_since(index, stripe.send_time),
       .may_overflow = !nic.profile->has_trimming && congestion_.is_congested(),
       .follows_outage = prober_.has_outage_since(stripe.send_time),
+      .has_progress_timeout =
+          prober_.compute_progress_allowance(*nic.profile, connection.liveness, index, now)
+              .count() == 0,
       .min_query_interval = congestion_.get_min_query_interval(index),
       .flight_time =
           congestion_.compute_flight_time(*nic.profile, index, connection.flight.packet_count)};

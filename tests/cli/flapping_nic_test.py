@@ -19,12 +19,25 @@ link_rate = "25Gbps"
 port_buffer = "16KiB"
 """
 
+SHORT_UP_TIME_SCENARIO = """
+fabric = { hosts = 2, nics_per_host = 1, nics_per_leaf = 1 }
+traffic = [{ pattern = "ring", size = 100 }]
+fault = [{ target = "nic", nic = 0, kind = "flap", period = "30us", down_time = "27us", silent = true }]
+"""
 
-class SlowKnownIssueFlappingNicTest(CliTestCase):
-    @unittest.expectedFailure
+
+class SlowFlappingNicTest(CliTestCase):
     def test_outages_far_below_the_timeout_cause_no_error(self) -> None:
         self.write_file("job.toml", SCENARIO)
+        # Seed 196 reached the progress timeout, and seed 207 had no reply to 170 probes.
+        for seed in (196, 207):
+            self.compute_digest("job.toml", f"--seed={seed}")
+
+
+class KnownIssueFlappingNicTest(CliTestCase):
+    @unittest.expectedFailure
+    def test_up_time_below_a_round_trip_causes_no_error(self) -> None:
+        self.write_file("job.toml", SHORT_UP_TIME_SCENARIO)
         # An expected failure would hide a run that does not finish. A cleanup's failure counts.
         self.addCleanup(lambda: self.assertEqual(self.read_summary("last")["status"], "finished"))
-        for seed in range(196, 208):
-            self.compute_digest("job.toml", f"--seed={seed}")
+        self.compute_digest("job.toml")

@@ -383,12 +383,35 @@ TEST(RegressionTest, SlowReceiverKeepsItsGrantUnderAShortTimeout) {
 }
 
 // Other senders lock a connection out of the full queue for longer than its progress timeout.
-TEST(KnownIssueSlowReceiverTest, IncastWithoutTrimmingCausesNoTimeout) {
+TEST(RegressionTest, LockoutAtADegradedReceiverCausesNoTimeout) {
   const RunRecord record = record_run(parse_scenario(R"(
     seed = 27
     fabric = { hosts = 65, nics_per_host = 1, nics_per_leaf = 4, planes = 1, link_rate = "1Gbps", trimming = false }
     transport = { timeout = "5ms" }
     traffic = [{ pattern = "incast", size = 77519, senders = 64 }]
+    fault = [{ target = "nic", nic = 0, kind = "degrade", rate = "100Mbps" }])"));
+  EXPECT_TRUE(std::ranges::all_of(record.writes, &WriteRow::is_ok));
+}
+
+// One probe of each sender takes an eighth of the timeout, and has priority over the data.
+TEST(RegressionTest, ProbesDoNotStarveADegradedReceiver) {
+  const RunRecord record = record_run(parse_scenario(R"(
+    seed = 0
+    fabric = { hosts = 129, nics_per_host = 1, nics_per_leaf = 8, planes = 1, link_rate = "1Gbps" }
+    transport = { timeout = "5ms" }
+    traffic = [{ pattern = "incast", size = 77519, senders = 128 }]
+    fault = [{ target = "nic", nic = 0, kind = "degrade", rate = "100Mbps" }])"));
+  EXPECT_TRUE(std::ranges::all_of(record.writes, &WriteRow::is_ok));
+}
+
+// The link carries six headers of each sender in a timeout. The probes that precede the first reply
+// queue for longer than that.
+TEST(KnownIssueProbeQueueTest, ShortTimeoutAtADegradedReceiverCausesNoError) {
+  const RunRecord record = record_run(parse_scenario(R"(
+    seed = 13
+    fabric = { hosts = 65, nics_per_host = 1, nics_per_leaf = 8, planes = 2, link_rate = "10Gbps", trimming = false, port_buffer = "1MiB" }
+    transport = { timeout = "2ms", path_label = "entropy" }
+    traffic = [{ pattern = "incast", size = 20000, senders = 64 }]
     fault = [{ target = "nic", nic = 0, kind = "degrade", rate = "100Mbps" }])"));
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(std::ranges::all_of(record.writes, &WriteRow::is_ok)),
                           "is_ok");

@@ -57,16 +57,6 @@ struct ConnectionLiveness {
   }
   // The interval of its probes and queries. A long outage costs few, and lasts an eighth longer.
   [[nodiscard]] Picoseconds get_backoff(Picoseconds now) const { return get_stall_time(now) / 8; }
-  // Whether data has made no progress for too long, even if the peer answers. A packet can be
-  // queued for a loss deadline, so the limit allows for an outage and for many attempts of that
-  // length.
-  [[nodiscard]] bool has_progress_timeout(const Profile& profile, Picoseconds now) const {
-    constexpr std::int64_t kMinAttemptCount = 32;
-    const Picoseconds stall_time = get_stall_time(now);
-    return stall_time / profile.stall_timeout_count >= profile.config.timeout &&
-           (!profile.has_bounded_delay ||
-            (stall_time - profile.config.timeout) / kMinAttemptCount >= profile.loss_deadline);
-  }
 };
 
 }  // namespace spray::transport

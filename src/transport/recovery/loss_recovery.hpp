@@ -26,6 +26,7 @@ class LossRecovery {
     bool is_receiver_overloaded = false;  // Since the stripe was sent.
     bool may_overflow = false;    // A full queue may have dropped the packet with no other sign.
     bool follows_outage = false;  // Probes were lost since the stripe was sent.
+    bool has_progress_timeout = false;
     Picoseconds min_query_interval{0};  // Of FlowLimit.
     // In which the granted rate delivers the packets in flight. A deep buffer can hold them all.
     Picoseconds flight_time{0};

@@ -41,7 +41,7 @@ LossRecovery::TimeoutResult LossRecovery::handle_timeout(const Context& context,
   const bool is_past_timeout =
       stripe.due_time != kNever && (stripe.has_sibling || age >= rtt_.get_loss_timeout(profile) ||
                                     is_repeat_due(context, stripe, load));
-  if (stripe.due_time != kNever && connection.liveness.has_progress_timeout(profile, now) &&
+  if (stripe.due_time != kNever && load.has_progress_timeout &&
       (is_past_timeout || stripe.query_count > 1)) {
     return {.has_timed_out = true};
   }

@@ -1,5 +1,7 @@
 #include "transport/recovery/silence_prober.hpp"
 
+#include <utility>
+
 #include "transport/congestion_feedback.hpp"
 
 namespace spray::transport {
@@ -8,6 +10,7 @@ namespace {
 // Probes in one timeout at least, for a path that loses most of them.
 constexpr std::int64_t kMinProbeCount = 128;
 constexpr std::int64_t kMinHostProbeCount = 16;
+constexpr std::int64_t kMinAttemptCount = 32;
 
 // Probes that saturate a link displace their own replies. Those of a NIC's `silent_count`
 // connections therefore take a small part of its share of the uplinks, which may be degraded.
@@ -35,6 +38,19 @@ Picoseconds compute_min_probe_interval(const Profile& profile, std::size_t silen
 // works.
 bool is_near_timeout(const Profile& profile, const ConnectionLiveness& liveness, Picoseconds now) {
   return liveness.get_stall_time(now) > profile.config.timeout * 2 / 3;
+}
+
+// The time without progress that fails a connection, even if the peer answers. A packet can be
+// queued for a loss deadline, so it allows for an outage and for many attempts of that length.
+Picoseconds compute_progress_timeout(const Profile& profile) {
+  const auto multiply = [](Picoseconds duration, std::int64_t count) {
+    return std::min(duration, kNever / 2 / count) * count;
+  };
+  const Picoseconds timeout = profile.config.timeout;
+  return std::max(multiply(timeout, profile.stall_timeout_count),
+                  profile.has_bounded_delay
+                      ? timeout + multiply(profile.loss_deadline, kMinAttemptCount)
+                      : timeout);
 }
 
 // Uniform between a half and one and a half of `mean_interval`.
@@ -66,13 +82,43 @@ Picoseconds include_pause(NicContext& nic, const DataPause& pause, Picoseconds p
 // of the outage closely enough.
 Picoseconds SilenceProber::get_deadline(const Profile& profile, const ConnectionLiveness& liveness,
                                         std::uint32_t connection_index, Picoseconds now) const {
-  const Picoseconds first_probe_time = std::min(first_probe_times_[connection_index], now);
+  const Picoseconds first_probe_time = std::min(silences_[connection_index].first_probe_time, now);
   const bool is_start_uncertain =
       profile.has_bounded_delay &&
       first_probe_time - liveness.last_answer_time >
           std::min(2 * profile.timeout_threshold, profile.config.timeout / 4);
   return profile.config.timeout + (is_start_uncertain ? first_probe_time + profile.probe_interval
                                                       : liveness.last_answer_time);
+}
+
+void SilenceProber::record_reply(const Profile& profile, const PacketHeader& header,
+                                 std::uint32_t connection_index, Picoseconds now) {
+  if (connection_index >= silences_.size()) {
+    return;
+  }
+  Silence& silence = silences_[connection_index];
+  if (std::exchange(silence.unanswered_count, 0) >= kMinProbeCount / 16 &&
+      Picoseconds{header.probe.send_time_ps} - silence.first_probe_time >
+          header.probe.compute_rtt(now)) {
+    probe_loss_end_time_ = now + 2 * profile.config.timeout;
+  }
+  silence.probe_rtt = header.probe.compute_rtt(now);
+  if ((header.flags & HeaderFlags::kHasCongestionAge) != 0) {
+    silence.congestion_time =
+        std::max(silence.congestion_time, now - Picoseconds{header.probe.congestion_age_ps});
+  }
+}
+
+// Other senders can lock a connection out of a full queue until they finish, which is no failure.
+Picoseconds SilenceProber::compute_progress_allowance(const Profile& profile,
+                                                      const ConnectionLiveness& liveness,
+                                                      std::uint32_t connection_index,
+                                                      Picoseconds now) const {
+  Picoseconds stall_time = liveness.get_stall_time(now);
+  if (connection_index < silences_.size()) {
+    stall_time = std::min(stall_time, now - silences_[connection_index].congestion_time);
+  }
+  return std::max(compute_progress_timeout(profile) - stall_time, Picoseconds{0});
 }
 
 // The interval is random, so that it cannot lock on to a flapping link. It shrinks again before the
@@ -84,22 +130,39 @@ Picoseconds SilenceProber::draw_probe_time(NicContext& nic, const ConnectionLive
   const Picoseconds remaining_time =
       std::max(get_deadline(profile, liveness, connection_index, now) - now, Picoseconds{0});
   const Picoseconds backoff = liveness.is_flapping() ? Picoseconds{0} : liveness.get_backoff(now);
+  // A link that is up for little more than a round trip passes one probe in 100. A NIC that has
+  // lately needed many probes for a reply keeps kMinProbeCount of them ahead of either timeout.
+  Picoseconds max_interval = timeout / kMinProbeCount;
+  if (now < probe_loss_end_time_) {
+    constexpr std::int64_t kHeaderSlotsPerExtraProbe = 256;
+    const Picoseconds probing_time = std::min(
+        remaining_time, compute_progress_allowance(profile, liveness, connection_index, now));
+    const auto silent_count = static_cast<std::int64_t>(timers_.get_size() + 1);
+    max_interval = std::min(
+        max_interval, std::max(probing_time / kMinProbeCount,
+                               kHeaderSlotsPerExtraProbe * profile.header_time * silent_count));
+  }
   // A host spends a system call on each probe, and thousands of senders may be waiting for it.
   const Picoseconds bounded_backoff =
       profile.has_control_priority
-          ? std::min(backoff, timeout / kMinProbeCount)
+          ? std::min(backoff, max_interval)
           : std::min((now - liveness.last_answer_time) / 2, timeout / kMinHostProbeCount);
+  // On a degraded link the probes of many senders can be the queue that delays their replies.
+  const Picoseconds queueing_delay = silences_[connection_index].probe_rtt - profile.round_trip;
   const Picoseconds interval =
-      std::max(std::min(bounded_backoff, remaining_time / 2),
-               compute_min_probe_interval(profile, timers_.get_size() + 1, remaining_time));
+      std::max({std::min(bounded_backoff, remaining_time / 2),
+                std::min(2 * queueing_delay, remaining_time / 4),
+                compute_min_probe_interval(profile, timers_.get_size() + 1, remaining_time)});
   const Picoseconds probe_time = now + std::min(draw_interval(nic, interval), remaining_time);
-  if (!profile.has_control_priority || first_probe_times_[connection_index] != kNever ||
+  if (!profile.has_control_priority || silences_[connection_index].first_probe_time != kNever ||
       liveness.get_stall_time(liveness.last_answer_time) <= timeout) {
     return probe_time;
   }
   // The peer answers but receives no data. Probes have priority, and kMinProbeCount from each of
   // many senders can saturate its link, so each answer suspends them.
-  return std::max(probe_time, liveness.last_answer_time + draw_interval(nic, timeout / 8));
+  const Picoseconds suspension = std::max(
+      timeout / 8, std::min(liveness.get_backoff(now), compute_progress_timeout(profile) / 16));
+  return std::max(probe_time, liveness.last_answer_time + draw_interval(nic, suspension));
 }
 
 // If many peers are silent and none has returned lately, they likely share one fault. Their probes
@@ -128,9 +191,9 @@ void SilenceProber::begin_silence(NicContext& nic, ConnectionLiveness& liveness,
                                   std::uint32_t connection_index, Picoseconds now,
                                   const DataPause& pause) {
   if (liveness.state == ConnectionLiveness::State::kActive) {
-    first_probe_times_.resize(
-        std::max<std::size_t>(first_probe_times_.size(), connection_index + 1));
-    first_probe_times_[connection_index] = kNever;
+    silences_.resize(std::max<std::size_t>(silences_.size(), connection_index + 1));
+    silences_[connection_index].first_probe_time = kNever;
+    silences_[connection_index].unanswered_count = 0;
   }
   liveness.state = ConnectionLiveness::State::kSilent;
   if (!liveness.has_probe_timer) {
@@ -160,7 +223,15 @@ SilenceProber::Outcome SilenceProber::handle_timeout(NicContext& nic, SendConnec
   const Picoseconds silent_time = now - liveness.last_answer_time;
   if (!liveness.is_silent() || now >= get_deadline(*nic.profile, liveness, connection_index, now)) {
     liveness.has_probe_timer = false;
-    return liveness.is_silent() ? Outcome::kTimeout : Outcome::kNone;
+    if (liveness.is_silent()) {
+      return Outcome::kTimeout;
+    }
+    // Late ACKs can end each silence before its first probe, and only a reply reports congestion.
+    const bool needs_reply =
+        nic.profile->has_bounded_delay && connection.writes.has_unacknowledged_packets() &&
+        compute_progress_allowance(*nic.profile, liveness, connection_index, now) <
+            compute_progress_timeout(*nic.profile) / 2;
+    return needs_reply ? Outcome::kProbe : Outcome::kNone;
   }
   // Data that always follows a probe's reply can always miss the up time of a flapping link. So if
   // the path flaps, or the peer has answered for most of the stall, the data is sometimes the
@@ -178,8 +249,9 @@ SilenceProber::Outcome SilenceProber::handle_timeout(NicContext& nic, SendConnec
     timers_.push(now + loss_timeout, connection_index);
     return Outcome::kDataProbe;
   }
-  Picoseconds& first_probe_time = first_probe_times_[connection_index];
+  Picoseconds& first_probe_time = silences_[connection_index].first_probe_time;
   first_probe_time = std::min(first_probe_time, now);
+  ++silences_[connection_index].unanswered_count;
   if (now - first_probe_time > nic.profile->probe_interval) {
     last_outage_time_ = now;
   }

@@ -27,6 +27,14 @@ class SilenceProber {
                      Picoseconds now, const DataPause& pause = {});
   // A silent peer has answered.
   void end_silence(Picoseconds now) { silence_end_time_ = now; }
+  // Takes any probe reply of the connection's peer on a fabric.
+  void record_reply(const Profile& profile, const PacketHeader& header,
+                    std::uint32_t connection_index, Picoseconds now);
+  // The time until the connection fails for lack of progress, even if its peer answers. At least 0.
+  [[nodiscard]] Picoseconds compute_progress_allowance(const Profile& profile,
+                                                       const ConnectionLiveness& liveness,
+                                                       std::uint32_t connection_index,
+                                                       Picoseconds now) const;
 
   // Whether some peer has left probes unanswered for several round trips, after `time`.
   [[nodiscard]] bool has_outage_since(Picoseconds time) const { return last_outage_time_ > time; }
@@ -47,25 +55,33 @@ class SilenceProber {
                                                  Picoseconds now) const;
 
   [[nodiscard]] std::size_t get_memory_size() const {
-    return timers_.get_memory_size() + first_probe_times_.get_memory_size();
+    return timers_.get_memory_size() + silences_.get_memory_size();
   }
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(timers_, first_probe_times_, silence_end_time_, last_outage_time_);
+    archive(timers_, silences_, silence_end_time_, last_outage_time_, probe_loss_end_time_);
   }
 
  private:
+  // Of a connection's latest silence.
+  struct Silence {
+    Picoseconds first_probe_time{0};    // kNever until that probe.
+    Picoseconds congestion_time{0};     // See ProbeFields::congestion_age_ps.
+    Picoseconds probe_rtt{0};           // Of the latest reply.
+    std::int64_t unanswered_count = 0;  // Probes since then.
+  };
+
   [[nodiscard]] Picoseconds get_deadline(const Profile& profile, const ConnectionLiveness& liveness,
                                          std::uint32_t connection_index, Picoseconds now) const;
   [[nodiscard]] Picoseconds draw_probe_time(NicContext& nic, const ConnectionLiveness& liveness,
                                             std::uint32_t connection_index, Picoseconds now) const;
 
   IndexHeap<Picoseconds> timers_;
-  // Of each connection's latest silence; kNever until that probe.
-  FlatArray<Picoseconds> first_probe_times_;
+  FlatArray<Silence> silences_;  // By connection.
   Picoseconds silence_end_time_{0};
   Picoseconds last_outage_time_{0};
+  Picoseconds probe_loss_end_time_{0};  // Until then, a path is known to lose most probes.
 };
 
 }  // namespace spray::transport
