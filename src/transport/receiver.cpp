@@ -210,6 +210,13 @@ Receiver::Connection* Receiver::open_connection(NicContext& nic, const PacketHea
   senders_.remove_sender(connection->sender);
   if (connection->has_incomplete_write() && backlog.weight.bits > 1) {
     senders_.add_sender(connection->sender, backlog.weight.decode(), get_priority(header));
+    if (connection->end_sequence == backlog.end_sequence) {
+      // A query does not tell where its write begins.
+      const std::uint32_t earlier_count =
+          header.kind == PacketKind::kData ? header.data.packet_index : unacknowledged_count;
+      senders_.limit_reservation(*nic.profile, connection->sender,
+                                 backlog.end_sequence - header.sequence + earlier_count);
+    }
   }
   return connection;
 }
@@ -246,11 +253,12 @@ SPRAY_FLATTEN PendingAck* Receiver::open_ack(NicContext& nic, const PathHealth& 
   return &ack;
 }
 
-// A sender has released its share, but a packet of the stripe `header` was trimmed. The others must
+// A sender has no reserved share, but a packet of the stripe `header` was trimmed. The others must
 // leave room for its retransmission, unless they are so many that one share changes nothing.
 void Receiver::restore_share(const Profile& profile, Connection& connection,
                              const PacketHeader& header) {
   if (connection.has_incomplete_write() && !senders_.has_many_senders(profile)) {
+    senders_.remove_sender(connection.sender);
     senders_.add_sender(connection.sender,
                         static_cast<float>(count_bits(header.plane_mask) * profile.config.mtu),
                         get_priority(header));

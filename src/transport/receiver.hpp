@@ -250,7 +250,7 @@ class Receiver {
   bool is_new = false;
   if ((member.marks & PacketMarks::kTrimmed) != 0) [[unlikely]] {
     ack->trimmed |= member_bit;
-    if (!connection->sender.share.is_active) {
+    if (!connection->sender.share.is_active || connection->sender.is_finishing) {
       restore_share(*nic.profile, *connection, header);
     }
     if ((member.marks & PacketMarks::kTrimmedAtLastHop) != 0) {

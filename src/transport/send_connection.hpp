@@ -29,8 +29,9 @@ struct alignas(16) SendConnection {
   std::int8_t turn_slot_count = 0;    // Used of the current turn; negative if the last ended early.
   std::uint8_t leaf_plane_count = 0;  // From the latest ACK.
   bool is_in_local_queue : 1 = false;
-  bool is_uplink_paced : 1 = false;  // Behind oversubscribed uplinks. Constant.
-  bool is_starting : 1 = false;      // In the first burst after an idle period, with no ACK yet.
+  bool is_uplink_paced : 1 = false;   // Behind oversubscribed uplinks. Constant.
+  bool is_starting : 1 = false;       // In the first burst after an idle period, with no ACK yet.
+  bool awaits_first_ack : 1 = false;  // Of an untrimmed stripe, since an idle period.
   bool is_in_repair_queue : 1 = false;
   // A write without an all-to-all hint was posted since it last had no unsent packets.
   bool has_unhinted_write : 1 = false;

@@ -35,6 +35,7 @@ std::uint32_t Sender::post_write(NicContext& nic, const WriteRequest& request, P
   SendConnection& connection = connections_[index];
   if (connection.writes.is_empty()) {
     connection.liveness.restart_timeouts(now);
+    connection.awaits_first_ack = true;
   }
   connection.has_unhinted_write =
       request.all_to_all.group_size == 0 ||

@@ -37,6 +37,8 @@ void Sender::handle_ack(NicContext& nic, PathHealth& health, const PacketHeader&
   SendConnection& connection = connections_[index];
   connection.liveness.record_answer(now);
   connection.is_starting = false;
+  connection.awaits_first_ack =
+      connection.awaits_first_ack && (ack.trimmed != 0 || ack.arrived == 0);
   connection.leaf_plane_count = ack.leaf_plane_count;
   const PlaneMask earlier_planes = connection.paths.advertisement.retired_planes;
   connection.paths.advertisement = extract_advertisement(*nic.profile, header);

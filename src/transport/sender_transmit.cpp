@@ -345,19 +345,31 @@ Sender::Turn Sender::skip_slots(const NicContext& nic, SendConnection& connectio
 bool Sender::must_hold_new_data(const Profile& profile, std::uint32_t connection_index) {
   const SendConnection& connection = connections_[connection_index];
   return overlaps_.is_write_blocked(connection_index, connection.writes, writes_) ||
-         (connection.is_starting && awaits_first_grant(profile, connection_index));
+         (connection.awaits_first_ack && awaits_first_grant(profile, connection_index));
 }
 
 // In an incast, most of what is sent before the first grant is trimmed. A later write that began in
 // that burst would then stall until all retransmissions of the earlier ones are done.
 bool Sender::awaits_first_grant(const Profile& profile, std::uint32_t connection_index) const {
   const SendConnection& connection = connections_[connection_index];
-  const auto packet_count = static_cast<float>(connection.flight.packet_count);
-  if (!profile.grants_rates || packet_count < kMaxStripeSize) {
+  if (!profile.grants_rates || !connection.writes.has_unacknowledged_packets()) {
     return false;
   }
-  const bool begins_write = writes_[connection.writes.get_current_index()].first_sequence ==
-                            connection.writes.get_next_sequence();
+  const QueuedWrite& write = writes_[connection.writes.get_current_index()];
+  const bool begins_write = write.first_sequence == connection.writes.get_next_sequence();
+  // The trimmed headers of a much longer burst would keep the earlier writes out of the receiver's
+  // ports for many times their own length.
+  constexpr std::uint32_t kMaxBurstRatio = 16;
+  if (begins_write &&
+      std::min({static_cast<float>(write.packet_count), profile.bandwidth_delay_product,
+                scheduler_.compute_initial_window(profile, connection_index)}) >
+          static_cast<float>(kMaxBurstRatio * connection.writes.count_unacknowledged_packets())) {
+    return true;
+  }
+  const auto packet_count = static_cast<float>(connection.flight.packet_count);
+  if (!connection.is_starting || packet_count < kMaxStripeSize) {
+    return false;
+  }
   return (begins_write && packet_count >= profile.bandwidth_delay_product) ||
          (count_sending_connections() > 1 &&
           packet_count >=

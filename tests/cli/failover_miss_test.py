@@ -135,8 +135,7 @@ class DeferredWriteTest(CliTestCase):
         self.assertLess(self.read_summary("last")["traffic"][0]["slowest_ns"], 700_000)
 
 
-class SlowKnownIssueShortWriteTest(FailoverTestCase):
-    @unittest.expectedFailure
+class SlowShortWriteTest(FailoverTestCase):
     def test_short_writes_long_after_a_plane_has_failed(self) -> None:
         scenario = FAULT.format("plane", "50us") + """
 fabric = { hosts = 16, nics_per_host = 1, nics_per_leaf = 4 }
@@ -145,10 +144,19 @@ traffic = [{ pattern = "permutation", size = "70MB" }, { pattern = "permutation"
 """
         self.assert_promise_holds(scenario, 1, 2, 3)
 
-    @unittest.expectedFailure
     def test_short_writes_during_an_all_to_all_beside_a_dead_link(self) -> None:
         scenario = FAULT.format("nic-link", "50us") + """
 fabric = { hosts = 16, nics_per_host = 1, nics_per_leaf = 4, planes = 2 }
 traffic = [{ pattern = "all-to-all", size = 1166666 }, { pattern = "permutation", size = "4KiB", start = "400us" }]
 """
         self.assert_promise_holds(scenario, 1, 2, 3)
+
+
+class SlowKnownIssueShortWriteTest(FailoverTestCase):
+    @unittest.expectedFailure
+    def test_writes_of_half_a_round_trip_beside_a_dead_plane(self) -> None:
+        scenario = FAULT.format("plane", "50us") + """
+fabric = { hosts = 16, nics_per_host = 1, nics_per_leaf = 4, planes = 4 }
+traffic = [{ pattern = "ring", size = "35MB" }, { pattern = "permutation", size = "256KiB", start = "477us" }]
+"""
+        self.assert_promise_holds(scenario, 1147, 1, 2)

@@ -32,6 +32,21 @@ at = "1us"
         )
 
     @unittest.expectedFailure
+    def test_lone_packets_beside_eight_long_writes(self) -> None:
+        for seed in range(125, 135):
+            self.assert_promise_holds(
+                f"seed = {seed}"
+                + """
+fabric = { hosts = 66 }
+job = { steps = 3 }
+traffic = [
+  { pattern = "incast", size = "4kB", jitter = "100us", hosts = "0-64" },
+  { pattern = "incast", size = "8MB", senders = 8, hosts = "0,65" },
+]
+"""
+            )
+
+    @unittest.expectedFailure
     def test_deep_buffers_on_slow_links_stall_no_connection(self) -> None:
         self.assert_promise_holds(
             """seed = 1564

@@ -214,19 +214,30 @@ TEST(MixedIncastTest, LongWriteLeavesRoomForShortOnes) {
 }
 
 // Lone packets beside eight long writes have a fair-share time of 10 us.
-TEST(KnownIssueIncastTest, ShortWritesBesideALongOneFinishInTime) {
+TEST(MixedIncastTest, ShortWritesBesideALongOneFinishInTime) {
   std::vector<std::string> overrides = kBesideLongWrite;
   overrides.insert(overrides.end(), {"traffic.0.size=4kB", "traffic.0.jitter=100us",
                                      "traffic.1.senders=8", "traffic.1.size=8MB"});
-  EXPECT_NONFATAL_FAILURE(expect_bounded_steps(overrides, 10us), "fair_time");
+  expect_bounded_steps(overrides, 10us);
 }
 
-TEST(KnownIssueIncastTest, TinyFirstWritesFinishInTimeBeforeLargeOnes) {
-  EXPECT_NONFATAL_FAILURE(
-      expect_bounded_steps({"job.steps=1", "traffic.0.size=64",
-                            R"(traffic.1={ pattern = "incast", size = "1MiB" })"},
-                           10us),
-      "fair_time");
+TEST(MixedIncastTest, TinyFirstWritesFinishInTimeBeforeLargeOnes) {
+  expect_bounded_steps(
+      {"job.steps=1", "traffic.0.size=64", R"(traffic.1={ pattern = "incast", size = "1MiB" })"},
+      10us);
+}
+
+const std::vector<std::string> kFullPacketBeforeLargeWrite = {
+    "job.steps=1", "traffic.0.size=4KiB", R"(traffic.1={ pattern = "incast", size = "256KiB" })"};
+
+TEST(MixedIncastTest, TrimmedFirstWritesFinishInTimeBeforeLargeOnes) {
+  expect_bounded_steps(kFullPacketBeforeLargeWrite, 30'700ns);
+}
+
+TEST(KnownIssueIncastTest, SilentlyDroppedFirstWritesFinishInTimeBeforeLargeOnes) {
+  std::vector<std::string> overrides = kFullPacketBeforeLargeWrite;
+  overrides.emplace_back("fabric.trimming=false");
+  EXPECT_NONFATAL_FAILURE(expect_bounded_steps(overrides, 30'700ns), "fair_time");
 }
 
 }  // namespace

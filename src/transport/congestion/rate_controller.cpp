@@ -17,11 +17,19 @@ void RateController::update_multiple(const Profile& profile, const Bottleneck& b
   constexpr float kMaxGrantedLoad = 1.1F;
   constexpr float kMinFreeShare = 0.375F;
   constexpr float kMinMultiple = 0.125F;
+  constexpr float kMaxHeadroom = 0.08F;  // About half of what promise 3 leaves.
 
   const Sample sample = std::exchange(sample_, {.start_time = now});
   const float duration = convert_to_float(now - sample.start_time);
   const float rate = sample.offered_size / duration;
-  const float load = rate / bottleneck.capacity;
+  const float round_trip = convert_to_float(profile.round_trip);
+  // A short write has no share. Such writes arrive at random, and would overflow the queue of a
+  // full link, so half of their mean load stays free as headroom.
+  const float short_write_load = sample.short_write_size / duration / bottleneck.capacity;
+  mean_short_write_load_ += (std::min(short_write_load, 1.0F) - mean_short_write_load_) *
+                            std::min(duration / (4 * round_trip), 0.5F);
+  const float headroom = std::min(mean_short_write_load_ / 2, kMaxHeadroom);
+  const float load = rate / bottleneck.capacity + headroom;
   const float limited_share = sample.limited_size / std::max(sample.offered_size, 1.0F);
   smoothed_rate_ = is_limiting_ ? rate : smoothed_rate_ + (rate - smoothed_rate_) / 4;
   is_limiting_ = 2 * limited_share > 1;
@@ -37,7 +45,6 @@ void RateController::update_multiple(const Profile& profile, const Bottleneck& b
 
   // The mark share measures the queue in drain times. Its target is at most about a round trip. The
   // target rises below an equal share, so that NICs behind one queue converge to equal shares.
-  const float round_trip = convert_to_float(profile.round_trip);
   const float drain_time = convert_to_float(profile.drain_time);
   const float target_share = std::clamp(0.7F * round_trip / drain_time, 0.075F, 0.6F) +
                              2 * std::max(1 - base_multiple_ / bottleneck.equal_multiple, 0.0F);
@@ -64,9 +71,8 @@ void RateController::update_multiple(const Profile& profile, const Bottleneck& b
   const bool is_slack = change <= 0 && mark_share > 0 && base_multiple_ > 1.25F;
   const float responsive_share = std::max(limited_share, is_slack ? 0.125F : 0.5F);
   change /= responsive_share;
-  // A short write releases its share with its first stripe.
   const float free_share =
-      std::max(1 - sample.unshared_size / duration / bottleneck.capacity, kMinFreeShare);
+      std::max(1 - sample.unshared_size / duration / bottleneck.capacity - headroom, kMinFreeShare);
   if (load > 1) {
     // The shares sum to the capacity, so the load alone takes the multiple no lower than the part
     // of it that flows without a share leave.

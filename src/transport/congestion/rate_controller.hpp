@@ -22,6 +22,7 @@ class RateController {
     sample_ = {.start_time = now};
     multiple_ = base_multiple_ = std::min(base_multiple_, 1.0F);
     is_limiting_ = true;
+    mean_short_write_load_ = 0;
   }
 
   // `is_limited`: the stripe's flow would have sent it earlier without the pacing.
@@ -32,6 +33,8 @@ class RateController {
     sample_.limited_size += is_limited ? wire_size : 0;
     ++sample_.stripe_count;
   }
+  // That stripe had no share, and its whole write takes less than a round trip.
+  void record_short_write(float wire_size) { sample_.short_write_size += wire_size; }
   // `marked_count` and `dropped_count` are disjoint parts of `packet_count`.
   void record_outcomes(std::uint32_t packet_count, std::uint32_t marked_count,
                        std::uint32_t dropped_count) {
@@ -61,6 +64,7 @@ class RateController {
     float offered_size = 0;
     float limited_size = 0;
     float unshared_size = 0;
+    float short_write_size = 0;
     std::uint32_t stripe_count = 0;
     std::uint32_t packet_count = 0;
     std::uint32_t marked_count = 0;
@@ -71,6 +75,7 @@ class RateController {
   float multiple_ = 1;
   float base_multiple_ = 1;  // Before the reduction that drains the queue.
   float smoothed_rate_ = 0;
+  float mean_short_write_load_ = 0;
   bool is_limiting_ = true;  // Most of the latest sample was limited.
 };
 

@@ -21,7 +21,17 @@ void RateGranter::add_sender(Entry& entry, float size, Priority priority) {
   }
 }
 
+void RateGranter::limit_reservation(const Profile& profile, Entry& entry,
+                                    std::uint32_t packet_count) {
+  if (entry.share.is_raised && !has_many_senders(profile) &&
+      is_short_write(profile, packet_count)) {
+    shares_.cancel_raise(entry.share);
+    entry.is_finishing = true;
+  }
+}
+
 void RateGranter::remove_sender(Entry& entry) {
+  entry.is_finishing = false;
   if (entry.is_remote && entry.share.is_active) {
     remote_weight_ -= entry.share.size.decode_integer();
   }
@@ -44,8 +54,13 @@ void RateGranter::record_stripe(const NicContext& nic, const Entry& entry,
     size /= get_remote_share();
   }
   // Among many senders, a released share covers the last stripes until the others learn of it.
-  const bool has_share = entry.share.is_active || has_many_senders(*nic.profile);
+  const bool has_share =
+      (entry.share.is_active && !entry.is_finishing) || has_many_senders(*nic.profile);
   controller_.record_stripe(size, (header.flags & HeaderFlags::kIsRateLimited) != 0, has_share);
+  if (!has_share &&
+      is_short_write(*nic.profile, nic.profile->count_packets(header.data.write_size))) {
+    controller_.record_short_write(size);
+  }
 }
 
 void RateGranter::record_outcomes(const NicContext& nic, PlaneMask usable_planes,
@@ -72,7 +87,9 @@ void RateGranter::record_outcomes(const NicContext& nic, PlaneMask usable_planes
 
 CompactNumber RateGranter::get_grant_divisor(const NicContext& nic, const Entry& entry) const {
   const float capacity_share = get_capacity_share(nic);
-  float share = shares_.get_share(entry.share) * controller_.get_multiple() * capacity_share;
+  const float own_share =
+      entry.is_finishing ? shares_.get_min_share(entry.share) : shares_.get_share(entry.share);
+  float share = own_share * controller_.get_multiple() * capacity_share;
   if (!entry.is_remote && capacity_share < port_share_) [[unlikely]] {
     // Senders on the NIC's own leaf divide what the others leave of its ports. That can be nothing
     // if none of them is active.
@@ -80,8 +97,8 @@ CompactNumber RateGranter::get_grant_divisor(const NicContext& nic, const Entry&
     const float local_size =
         std::max({shares_.get_size_sum() - static_cast<float>(remote_weight_), size, 1.0F});
     const float spare_share = port_share_ - capacity_share * get_remote_share();
-    share = std::max(share, std::max(shares_.get_share(entry.share), size / local_size) *
-                                controller_.get_multiple() * spare_share);
+    share = std::max(
+        share, std::max(own_share, size / local_size) * controller_.get_multiple() * spare_share);
   }
   return share >= port_share_ ? CompactNumber{} : CompactNumber::encode(1 / share);
 }

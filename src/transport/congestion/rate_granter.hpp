@@ -17,6 +17,7 @@ class RateGranter {
     bool is_recent : 1 = false;          // Added since the receiver last cleared this flag.
     bool is_remote : 1 = false;          // Behind oversubscribed links. Constant.
     bool has_reduced_grant : 1 = false;  // For a sender of high priority, since it was last raised.
+    bool is_finishing : 1 = false;       // Has the minimum share, which the others do not leave.
   };
 
   struct Outcomes {
@@ -27,6 +28,9 @@ class RateGranter {
 
   // Requires that `entry` is not active.
   void add_sender(Entry& entry, float size, Priority priority);
+  // The last write of the active `entry` has `packet_count` packets. If it is short, the others
+  // would leave the minimum share only after its use, and it has no grant yet to release that.
+  void limit_reservation(const Profile& profile, Entry& entry, std::uint32_t packet_count);
   void remove_sender(Entry& entry);
   [[nodiscard]] std::uint32_t get_sender_count() const { return shares_.get_count(); }
   // Whether a sender's share is less than a stripe in a round trip.
@@ -51,6 +55,12 @@ class RateGranter {
   [[nodiscard]] LeafDemand take_demand(const NicContext& nic);
 
  private:
+  // Whether `packet_count` packets take at most a round trip at the minimum share.
+  [[nodiscard]] bool is_short_write(const Profile& profile, std::uint32_t packet_count) const {
+    return static_cast<float>(packet_count) *
+               static_cast<float>(std::max(get_sender_count(), 1U)) <=
+           ShareTable::kMinEqualShare * profile.bandwidth_delay_product;
+  }
   // Of the line rate.
   [[nodiscard]] float get_capacity_share(const NicContext& nic) const;
 

@@ -48,6 +48,7 @@ void Scheduler::add_write(const Profile& profile, NicId source, std::uint32_t in
   if (entry.backlog == 0) {
     entry.packet_size = CompactNumber::encode(compute_mean_wire_size(request.size, packet_count));
   }
+  const float kept_size = compute_kept_size(entry, wire_size, hint.group_size != 0);
   set_backlog(entry, entry.backlog + wire_size);
   old_backlog_share_ *= std::max(1 - wire_size / static_cast<float>(backlog_sum_), 0.0F);
   // A short write must not take the share of the packets that may need a retransmission. That of an
@@ -55,8 +56,8 @@ void Scheduler::add_write(const Profile& profile, NicId source, std::uint32_t in
   const float min_size = hint.group_size != 0 && entry.share.is_active
                              ? std::min(entry.posted_size.decode() + wire_size, 2 * entry.backlog)
                              : std::min(entry.posted_size.decode(), unacknowledged_size);
-  entry.posted_size =
-      CompactNumber::encode(std::min(std::max(entry.backlog, min_size), profile.max_weight));
+  entry.posted_size = CompactNumber::encode(
+      std::min(std::max({entry.backlog, min_size, kept_size}), profile.max_weight));
   const float earlier_weight =
       entry.state == State::kQueued ? entry.share.size.decode() : shares_.get_size_sum();
   const bool was_high_priority = entry.share.is_high_priority;
@@ -92,6 +93,24 @@ void Scheduler::add_write(const Profile& profile, NicId source, std::uint32_t in
   ++scheduled_count_;
   entry.state = State::kQueued;
   queue_.push(key, index);
+}
+
+// The least posted size of `entry` after a post of `wire_size` bytes. The other connections' sizes
+// include what they have sent, so a post discards that part only by its own share of the backlog.
+float Scheduler::compute_kept_size(const Entry& entry, float wire_size, bool has_hint) const {
+  if (entry.backlog == 0) {
+    return 0;
+  }
+  const float posted_size = entry.posted_size.decode();
+  const float backlog = entry.backlog + wire_size;
+  const float size = std::min(posted_size, (posted_size + wire_size) * entry.backlog / backlog);
+  if (has_hint || collective_.start_time == 0) {
+    return size;
+  }
+  // The connection must still finish with the others of the all-to-all.
+  const float scale = std::min({posted_size / entry.backlog,
+                                shares_.get_size_sum() / static_cast<float>(backlog_sum_), 4.0F});
+  return std::max(size, backlog * scale);
 }
 
 void Scheduler::set_priority(std::uint32_t index, Priority priority) {

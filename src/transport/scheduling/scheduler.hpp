@@ -175,6 +175,7 @@ class Scheduler {
     backlog_sum_ += static_cast<std::int64_t>(backlog) - static_cast<std::int64_t>(entry.backlog);
     entry.backlog = backlog;
   }
+  [[nodiscard]] float compute_kept_size(const Entry& entry, float wire_size, bool has_hint) const;
   void update_share(Entry& entry);
   [[nodiscard]] bool is_deferred(const Entry& entry) const;
   [[gnu::noinline]] void resume_deferred_connections(std::uint32_t peer_count);

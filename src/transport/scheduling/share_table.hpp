@@ -38,6 +38,14 @@ class ShareTable {
     totals.add(entry, 1);
   }
 
+  // The others leave the active `entry` only the share of its size, until its next update.
+  void cancel_raise(Entry& entry) {
+    Totals& totals = totals_[entry.is_high_priority ? 1 : 0];
+    totals.add(entry, -1);
+    entry.is_raised = false;
+    totals.add(entry, 1);
+  }
+
   void remove(Entry& entry) {
     if (entry.is_active) {
       entry.is_active = false;
@@ -59,11 +67,12 @@ class ShareTable {
       return 1 / static_cast<float>(get_count() + 1);
     }
     const Totals& totals = totals_[entry.is_high_priority ? 1 : 0];
-    const float share = totals.get_weight(entry) / totals.get_weight();
-    if (totals_[0].count == 0 || totals_[1].count == 0) {
-      return share;
-    }
-    return share * (entry.is_high_priority ? 1 - kNormalShare : kNormalShare);
+    return totals.get_weight(entry) / totals.get_weight() * get_priority_share(entry);
+  }
+  // The share of the active `entry` if it is raised.
+  [[nodiscard]] float get_min_share(const Entry& entry) const {
+    return kMinEqualShare / static_cast<float>(totals_[entry.is_high_priority ? 1 : 0].count) *
+           get_priority_share(entry);
   }
 
   [[nodiscard]] std::uint32_t get_count() const { return totals_[0].count + totals_[1].count; }
@@ -102,6 +111,14 @@ class ShareTable {
                  : entry.size.decode();
     }
   };
+
+  // Of all entries with the priority of the active `entry`.
+  [[nodiscard]] float get_priority_share(const Entry& entry) const {
+    if (totals_[0].count == 0 || totals_[1].count == 0) {
+      return 1;
+    }
+    return entry.is_high_priority ? 1 - kNormalShare : kNormalShare;
+  }
 
   std::array<Totals, 2> totals_;  // Of normal and of high priority.
 };
