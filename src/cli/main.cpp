@@ -6,6 +6,8 @@
 #include <CLI/Formatter.hpp>
 #include <cerrno>
 #include <cstdio>
+#include <cstdlib>
+#include <exception>
 #include <iostream>
 #include <system_error>
 
@@ -101,6 +103,35 @@ void reserve_standard_descriptors() {
 int report_failure(std::string_view message, ExitStatus status) {
   std::cerr << "spray: " << message << '\n';
   return static_cast<int>(status);
+}
+
+// Whether std::terminate was called because the system has refused memory or a thread.
+bool is_resource_failure() {
+  if (!std::current_exception()) {
+    return errno == ENOMEM;  // The exception itself could not be allocated.
+  }
+  try {
+    throw;
+  } catch (const std::bad_alloc&) {
+    return true;
+  } catch (const std::system_error& error) {
+    return error.code().value() == EAGAIN || error.code().value() == ENOMEM;
+  } catch (...) {
+    return false;
+  }
+}
+
+// An allocation can fail in any thread, destructor or static initializer. The files are then as
+// after a crash.
+[[gnu::constructor(101)]] void install_terminate_handler() {
+  static const std::terminate_handler kDefaultHandler = std::get_terminate();
+  std::set_terminate([] {
+    if (is_resource_failure()) {
+      std::fputs("spray: out of memory or threads\n", stderr);
+      std::_Exit(static_cast<int>(ExitStatus::kRunFailed));
+    }
+    kDefaultHandler();
+  });
 }
 
 }  // namespace

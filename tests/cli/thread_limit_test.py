@@ -1,5 +1,7 @@
 """Commands on a system that refuses a new thread. Sanitizers need more address space than this."""
 
+import socket
+
 from cli_testing import PROGRAM, CliTestCase, run_program
 
 # Each thread's stack takes 1 GiB of the address space.
@@ -14,3 +16,24 @@ class SlowThreadLimitTest(CliTestCase):
 
         self.assertEqual(result.returncode, 3, result.stderr)
         self.assertRegex(result.stderr, r"cannot start thread \d+ of 16.*--threads")
+
+    def test_a_worker_needs_no_thread_to_connect_to_a_numeric_address(self) -> None:
+        launcher = (*LAUNCHER[:-1], f"--as={5 << 29}")  # For its network and disk threads.
+        with socket.socket() as holder:
+            holder.bind(("127.0.0.1", 0))
+            options = (f"--join=127.0.0.1:{holder.getsockname()[1]}", "--join-timeout=1ms")
+
+            result = run_program(
+                [*launcher, PROGRAM, "worker", "--state-dir=state", *options], self.directory
+            )
+
+        self.assertEqual(result.returncode, 3, result.stderr)
+        self.assertIn("refused", result.stderr)
+
+    def test_no_failed_allocation_aborts_the_program(self) -> None:
+        for size in range(512 << 10, 3 << 20, 64 << 10):
+            command = ["prlimit", f"--data={size}", PROGRAM, "check", "job.toml"]
+
+            result = run_program(command, self.directory)
+
+            self.assertNotIn("terminate called", result.stderr, size)

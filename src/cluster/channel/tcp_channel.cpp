@@ -88,6 +88,17 @@ void TcpChannel::start_connecting(const Address& address) {
     asio::async_connect(socket_, endpoints,
                         make_completion_handler([this](const auto&) { exchange_greetings(); }));
   };
+  // An asynchronous lookup starts a thread, which a resource limit can refuse at every attempt.
+  std::error_code error;
+  const auto numeric_results =
+      resolver->resolve(address.host, std::to_string(address.port),
+                        tcp::resolver::numeric_host | tcp::resolver::numeric_service, error);
+  if (!error) {
+    asio::post(context_,
+               [handler = make_completion_handler(connect_to_endpoints),
+                numeric_results]() mutable { handler(std::error_code{}, numeric_results); });
+    return;
+  }
   resolver->async_resolve(address.host, std::to_string(address.port),
                           tcp::resolver::numeric_service,
                           make_completion_handler(connect_to_endpoints));

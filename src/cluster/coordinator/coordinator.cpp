@@ -451,6 +451,8 @@ void start_local_workers(const CoordinatorOptions& options, const AnchoredPath& 
   std::vector<std::string> arguments{"--join",      format_address(get_local_address(address)),
                                      "--threads",   std::to_string(options.local_thread_count),
                                      "--state-dir", get_local_state_directory({}).to_string()};
+  // They end with this process, so they wait for it however long it is suspended.
+  arguments.insert(arguments.end(), {"--join-timeout", "2400h"});
   if (options.listen_address) {  // Workers on other machines may join at any time.
     arguments.insert(arguments.end(), {"--listen", format_address({address.host, 0})});
   }
