@@ -71,6 +71,12 @@ class WorkloadParser {
   [[nodiscard]] std::uint64_t parse_integer(std::size_t index, std::string_view meaning,
                                             std::uint64_t min, std::uint64_t max) const {
     const std::string_view field = index < fields_.size() ? fields_[index] : "";
+    if (is_ambiguous_integer(field)) {
+      throw_error(
+          fmt::format("{} is {}, whose period may be a decimal mark or a thousands separator; "
+                      "write it without one",
+                      meaning, quote_text(field)));
+    }
     const std::optional<std::uint64_t> value = parse_decimal(field);
     if (!value || *value < min || *value > max) {
       throw_error(fmt::format("{} is {}; expected an integer from {} to {}", meaning,

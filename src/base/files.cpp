@@ -355,4 +355,14 @@ fs::path resolve_replaceable_file(const fs::path& path) {
   return target;
 }
 
+void require_write_access(const AnchoredPath& path) {
+  if (faccessat(path.get_anchor_descriptor(), path.get_relative_path(), W_OK, AT_EACCESS) == 0) {
+    return;
+  }
+  // A container's system call filter can answer EPERM for a writable path.
+  if (const int error = errno; error == EACCES || error == EROFS) {
+    throw std::system_error(error, std::generic_category(), "cannot write " + path.to_string());
+  }
+}
+
 }  // namespace spray

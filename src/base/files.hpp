@@ -110,6 +110,9 @@ void replace_file(const AnchoredPath& path, std::string_view contents);
 void replace_private_file(const AnchoredPath& path, std::span<const std::byte> contents);
 void replace_private_file(const AnchoredPath& path, const ContentsWriter& write_contents);
 
+// Throws std::system_error if `path` exists, and this process may not write to it.
+void require_write_access(const AnchoredPath& path);
+
 // Returns the path to which replace_file should write for the user's `path`: its target, if it is a
 // symbolic link. Throws if that exists and is no regular file, or if its directory is not writable.
 std::filesystem::path resolve_replaceable_file(const std::filesystem::path& path);

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/error.hpp"
+#include "base/hash.hpp"
 #include "cli/cluster_options.hpp"
 #include "cli/interrupt.hpp"
 #include "cli/local_run.hpp"
@@ -20,6 +21,19 @@
 
 namespace spray::cli {
 namespace {
+
+std::uint64_t compute_list_checksum(const Scenario& scenario) {
+  std::uint64_t checksum = 0;
+  for (const TrafficBlock& block : scenario.traffic) {
+    checksum = hash_values(checksum, block.listed_writes.size(), block.trigger_count);
+    for (const ListedWrite& write : block.listed_writes) {
+      checksum = hash_values(checksum, write.source, write.destination, write.size,
+                             write.start.count(), write.start_trigger, write.required_activations,
+                             write.send_done_trigger, write.receive_done_trigger);
+    }
+  }
+  return checksum;
+}
 
 class SweepCommand : public Command {
  public:
@@ -43,9 +57,7 @@ class SweepCommand : public Command {
         plan_sweep(scenario_options_.overrides,
                    scenario_options_.seed ? std::to_string(*scenario_options_.seed) : seed_list_);
     scenario_text_ = scenario_options_.read_scenario_text();
-    sweep_.load_scenario = [this](const sweep::SweepRun& run) {
-      return load_point(run.point_index, run.seed);
-    };
+    sweep_.load_scenario = std::bind_front(&SweepCommand::load_run_scenario, this);
     validate_points(options.is_self_contained());
     interrupt_flag_ = &install_interrupt_handler();
     std::optional<std::string> stop_reason;
@@ -93,6 +105,17 @@ class SweepCommand : public Command {
     return options.parse_scenario(scenario_text_);
   }
 
+  // The lists of all points need not fit in memory together, so each run reads its own again.
+  [[nodiscard]] Scenario load_run_scenario(const sweep::SweepRun& run) const {
+    Scenario scenario = load_point(run.point_index, run.seed);
+    if (compute_list_checksum(scenario) != list_checksums_[run.point_index]) {
+      throw InputError(fmt::format(
+          "a list file of {} has changed since the sweep started; restore it, and pass --resume",
+          scenario_options_.path.string()));
+    }
+    return scenario;
+  }
+
   // Lists the runs, and estimates what they need. `is_local`: this machine must hold each of them.
   void validate_points(bool is_local) {
     const sweep::SweepPlan& plan = sweep_.plan;
@@ -103,6 +126,7 @@ class SweepCommand : public Command {
     sweep_.input_paths.insert(path);
     for (std::size_t index = 0; index < plan.points.size(); ++index) {
       const engine::Model model(load_point(index, scenario_options_.seed));
+      list_checksums_.push_back(compute_list_checksum(model.scenario));
       check_swept_values(plan, plan.points[index], document);
       for (const std::filesystem::path& list_path : list_traffic_files(
                parse_scenario_document(scenario_text_, plan.points[index].overrides, path), path)) {
@@ -204,8 +228,9 @@ class SweepCommand : public Command {
   ClusterOptions cluster_options_;
   sweep::SchedulerPolicy policy_;
   sweep::Sweep sweep_;
-  std::vector<sweep::RunShape> shapes_;  // By point, for a sweep on workers.
-  std::uint64_t max_memory_size_ = 0;    // Of one run, for a sweep on this machine.
+  std::vector<std::uint64_t> list_checksums_;  // By point.
+  std::vector<sweep::RunShape> shapes_;        // By point, for a sweep on workers.
+  std::uint64_t max_memory_size_ = 0;          // Of one run, for a sweep on this machine.
 };
 
 const CommandRegistration<SweepCommand> kSweepRegistration{

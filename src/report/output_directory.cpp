@@ -99,6 +99,21 @@ bool OutputDirectory::has_coordinator_files(std::span<const std::string> run_fil
          has_coordinator_directory(path_);
 }
 
+void OutputDirectory::check_write_access() const {
+  require_write_access(path_);
+  if (has_coordinator_directory(path_)) {
+    require_write_access(path_ / kClusterDirectoryName);
+  }
+}
+
+void OutputDirectory::check_row_access(const Scenario& scenario) const {
+  for (const std::string& name : list_output_names(scenario)) {
+    if (is_row_file(path_, name) && has_output_signature(path_, name)) {
+      require_write_access(path_ / name);
+    }
+  }
+}
+
 void OutputDirectory::check_start(std::span<const std::string> output_names,
                                   bool overwrites) const {
   const std::vector<std::string> run_files = find_run_files(path_, is_sweep_run_);
@@ -115,6 +130,7 @@ void OutputDirectory::check_start(std::span<const std::string> output_names,
         "output directory {} holds an earlier run; choose another directory or pass --overwrite",
         path_.to_string()));
   }
+  check_write_access();
 }
 
 void OutputDirectory::start_run(const Scenario& scenario, bool overwrites) const {
@@ -148,6 +164,7 @@ std::vector<AnchoredPath> OutputDirectory::prepare_restart(const Scenario& scena
 }
 
 std::vector<AnchoredPath> OutputDirectory::reopen_run(const Scenario& scenario) const {
+  check_write_access();
   const std::vector<std::string> names = list_output_names(scenario);
   const std::vector<std::string> displaced_names = find_unrecognized_rows(path_, names);
   for (const std::string& name : names) {

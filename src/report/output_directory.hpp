@@ -32,6 +32,10 @@ class OutputDirectory {
   // For every access to the directory: its name may be another run's by now.
   [[nodiscard]] const AnchoredPath& get_path() const { return path_; }
 
+  // Throw std::system_error if the directory, or a CSV file that a resume continues, is read-only.
+  void check_write_access() const;
+  void check_row_access(const Scenario& scenario) const;
+
   // Throws InputError if a run that writes `output_names` would replace a file of the user's, or an
   // earlier run without `overwrites`.
   void check_start(std::span<const std::string> output_names, bool overwrites) const;

@@ -114,6 +114,11 @@ class MatrixParser {
       }
       const ListField field = pop_field(tokens, index);
       if (field.name == "size") {
+        if (is_ambiguous_integer(field.text)) {
+          reader_.throw_error(
+              field,
+              "its period may be a decimal mark or a thousands separator; write it without one");
+        }
         write.size = reader_.read_size(field);
         has_size = true;
       } else if (field.name == "start") {

@@ -192,6 +192,11 @@ Picoseconds parse_duration(std::string_view text) {
   return Picoseconds{static_cast<std::int64_t>(count)};
 }
 
+bool is_ambiguous_integer(std::string_view text) {
+  return text.ends_with(".000") && !text.starts_with('0') &&
+         parse_decimal(text).value_or(1000) < 1000;
+}
+
 bool is_size_unit(std::string_view name) { return contains_unit(kSizeUnits, name); }
 
 bool is_duration_unit(std::string_view name) { return contains_unit(kDurationUnits, name); }

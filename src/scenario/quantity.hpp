@@ -17,6 +17,9 @@ enum class Rounding : std::uint8_t { kExact, kNearest };
 std::optional<std::uint64_t> parse_decimal(std::string_view text, std::uint64_t scale = 1,
                                            Rounding rounding = Rounding::kExact);
 
+// Whether `text` is an integer such as "512.000", whose period may also separate thousands.
+bool is_ambiguous_integer(std::string_view text);
+
 struct IntegerRange {
   std::uint64_t first;
   std::uint64_t last;  // Inclusive, and not below `first`.

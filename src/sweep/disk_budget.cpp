@@ -16,6 +16,9 @@ DiskBudget::DiskBudget(const Sweep& sweep, std::span<const RunShape> shapes) {
   // Runs that finished before a resume are not measured: the user may have removed their rows.
   for (const SweepRun& run : sweep.runs) {
     points_[run.point_index].unfinished_count += run.result ? 0 : 1;
+    if (run.stored_size != 0) {
+      resumed_runs_.push_back(&run);
+    }
   }
 }
 
@@ -25,6 +28,11 @@ void DiskBudget::record_finished_run(std::size_t point_index, std::uint64_t dire
   point.is_measured = true;
   --point.unfinished_count;
   max_run_size_ = std::max(max_run_size_, directory_size);
+}
+
+std::uint64_t DiskBudget::get_remaining_size(const SweepRun& run) const {
+  const std::uint64_t size = get_run_size(run.point_index);
+  return size - std::min(size, run.stored_size);
 }
 
 std::uint64_t DiskBudget::get_margin_size() const {
@@ -37,7 +45,11 @@ std::uint64_t DiskBudget::compute_required_size() const {
   for (const PointBudget& point : points_) {
     size += point.unfinished_count * point.run_size;
   }
-  return size == 0 ? 0 : size + get_margin_size();
+  std::uint64_t stored_size = 0;
+  for (const SweepRun* run : resumed_runs_) {
+    stored_size += run->result ? 0 : get_run_size(run->point_index) - get_remaining_size(*run);
+  }
+  return size == 0 ? 0 : size - std::min(size, stored_size) + get_margin_size();
 }
 
 std::string DiskBudget::describe_shortage(std::uint64_t available_size) const {

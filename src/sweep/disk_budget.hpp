@@ -34,6 +34,9 @@ class DiskBudget {
   // For an error message.
   [[nodiscard]] std::string describe_shortage(std::uint64_t available_size) const;
 
+  // The size of `run` without what it had written before the resume.
+  [[nodiscard]] std::uint64_t get_remaining_size(const SweepRun& run) const;
+
  private:
   struct PointBudget {
     std::uint64_t run_size = 0;
@@ -42,6 +45,7 @@ class DiskBudget {
   };
 
   std::vector<PointBudget> points_;
+  std::vector<const SweepRun*> resumed_runs_;  // In the sweep, which outlives this object.
   std::uint64_t max_run_size_ = 0;
 };
 

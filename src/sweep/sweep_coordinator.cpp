@@ -259,7 +259,9 @@ class SweepCoordinator {
       const std::uint32_t written_count =
           std::min(step_count - 1,
                    static_cast<std::uint32_t>(entry.finished_share.value_or(0.0) * step_count));
-      size += disk_budget_.get_run_size(point_index) / step_count * (step_count - written_count);
+      size += std::min(
+          disk_budget_.get_run_size(point_index) / step_count * (step_count - written_count),
+          disk_budget_.get_remaining_size(sweep_.runs[index]));
     }
     return size;
   }
@@ -271,7 +273,7 @@ class SweepCoordinator {
       return false;
     }
     const SweepRun& run = sweep_.runs[index];
-    lacks_disk_space_ = sum_reserved_sizes() + disk_budget_.get_run_size(run.point_index) +
+    lacks_disk_space_ = sum_reserved_sizes() + disk_budget_.get_remaining_size(run) +
                             disk_budget_.get_margin_size() >
                         directory_.measure_available_size();
     if (lacks_disk_space_) {

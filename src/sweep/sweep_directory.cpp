@@ -73,6 +73,20 @@ std::set<std::string> find_sweep_entries(const AnchoredPath& directory, bool res
   return names;
 }
 
+// The non-empty cells of each row of sweep.csv, by run name. A spreadsheet may have changed
+// the separators, the quotes and the letter case.
+std::map<std::string, std::vector<std::string>> split_run_rows(std::string_view table) {
+  std::map<std::string, std::vector<std::string>> rows;
+  const std::string text = convert_to_lowercase(table);
+  for (const std::string_view line : split_tokens(text, "\r\n")) {
+    const std::vector<std::string_view> cells = split_tokens(line, ",;\t\"");
+    if (!cells.empty() && parse_run_name(cells.front())) {
+      rows[std::string(cells.front())].assign(cells.begin(), cells.end());
+    }
+  }
+  return rows;
+}
+
 AnchoredPath require_sweep(const AnchoredPath& directory) {
   std::string problem = "it holds no sweep";
   try {
@@ -108,6 +122,7 @@ SweepDirectory::SweepDirectory(Sweep& sweep, const AnchoredPath& path, cluster::
     check_tables();
     if (mode == cluster::OpenMode::kResume) {
       read_runs();
+      check_rows_without_runs();
     } else {
       check_replacement(mode == cluster::OpenMode::kOverwrite);
     }
@@ -145,6 +160,7 @@ void SweepDirectory::check_replaced_runs() const {
   }
   for (const std::string& name : replaced_runs_) {
     const report::OutputDirectory run(path_ / name);  // Throws if it is in use.
+    run.check_write_access();
     for (const std::string& file_name :
          report::find_run_files(run.get_path(), /*is_sweep_run=*/true)) {
       for (auto [input, end] = inputs.equal_range(file_name); input != end; ++input) {
@@ -207,6 +223,7 @@ void SweepDirectory::read_runs() {
       }
       run.result = read_run_result(path);
     }
+    run.stored_size = run.result ? 0 : measure_directory_size(path);
   }
   for (const std::string& name : manifest.deferred_names) {
     if (const auto index = parse_run_name(name); index && *index < sweep_.runs.size()) {
@@ -214,6 +231,29 @@ void SweepDirectory::read_runs() {
     }
   }
   sweep_.deferred_points = deferred_points_;
+}
+
+// Once a finished run's directory is removed, its row is its only result. A resume replaces that
+// row only by the same run: one with its values and seed, in a sweep whose other runs show its
+// scenario.
+void SweepDirectory::check_rows_without_runs() const {
+  const bool has_runs = std::ranges::any_of(
+      sweep_.runs, [this](const SweepRun& run) { return cluster::contains_run(path_ / run.name); });
+  auto planned_rows = split_run_rows(format_sweep_csv(sweep_));
+  for (const auto& [name, cells] : split_run_rows(read_regular_file(path_ / kTableName))) {
+    if (report::contains_name(cells, "unfinished") || cluster::contains_run(path_ / name)) {
+      continue;
+    }
+    const std::vector<std::string>& planned_cells = planned_rows[name];
+    const auto differing_cell = std::ranges::mismatch(planned_cells, cells).in1;
+    if (!has_runs || planned_cells.empty() ||
+        (differing_cell != planned_cells.end() && *differing_cell != "unfinished")) {
+      throw InputError(fmt::format(
+          "cannot resume in output directory {}: {} holds the only result of {}, which may be "
+          "another sweep's; move the tables away, or pass --overwrite",
+          path_.to_string(), kTableName, name));
+    }
+  }
 }
 
 void SweepDirectory::check_unfinished_runs() const {

@@ -46,6 +46,7 @@ class SweepDirectory {
   void check_replaced_runs() const;
   [[nodiscard]] bool is_resumable_run(const std::string& name) const;
   void read_runs();
+  void check_rows_without_runs() const;
   void check_unfinished_runs() const;
 
   Sweep& sweep_;

@@ -156,6 +156,9 @@ void RunDirectory::resume_run() {
     start_run(/*overwrites=*/true);
     return;
   }
+  if (stored->progress) {
+    directory_.check_row_access(scenario_);
+  }
   log_displaced_files(directory_.reopen_run(scenario_));
   const bool is_record_stale = stored->inputs.injected_faults != record_.injected_faults;
   if (is_record_stale) {

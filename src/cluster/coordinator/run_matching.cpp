@@ -116,6 +116,28 @@ bool has_record_scenario(const AnchoredPath& output_directory, const RunInputs& 
   }
 }
 
+// A backup of an unfinished run that is restored in place leaves another run's summary.json. The
+// record and scenario.toml then agree with each other, which they do not after an edit.
+bool has_foreign_summary(const AnchoredPath& output_directory, std::uint64_t summary_checksum,
+                         const RunInputs& inputs) {
+  if (inputs.scenario_checksum == summary_checksum ||
+      compute_saved_scenario_checksum(output_directory) == summary_checksum) {
+    return false;
+  }
+  try {
+    std::optional<MatchedRun> run = match_checksum(
+        load_saved_scenario(output_directory), inputs.scenario_checksum, inputs.injected_faults);
+    if (!run) {
+      return false;
+    }
+    Scenario& scenario = run->initial_scenario;
+    std::ranges::copy(inputs.injected_faults, std::back_inserter(scenario.faults));
+    return compute_scenario_checksum(scenario) != summary_checksum;
+  } catch (const InputError&) {
+    return false;
+  }
+}
+
 // A fault is confirmed once scenario.toml lists it. One that only the record has is unconfirmed, or
 // belongs to a later state of the run than the restored files, unless summary.json counts it.
 void remove_unlisted_faults(const AnchoredPath& output_directory, const SummaryIdentity& summary,
@@ -188,6 +210,12 @@ MatchedRun match_run(const Scenario& scenario, const AnchoredPath& output_direct
   std::optional<MatchedRun> run;
   if (summary.is_finished) {
     if (summary.scenario_checksum) {
+      if (record &&
+          has_foreign_summary(output_directory, *summary.scenario_checksum, record->inputs)) {
+        throw RunError(
+            "summary.json belongs to another run than scenario.toml and the checkpoint, as after a "
+            "restore; remove summary.json, and resume the run of that scenario.toml");
+      }
       run = match_checksum(scenario, *summary.scenario_checksum, {});
     }
     if (!run) {

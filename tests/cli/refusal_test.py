@@ -1,0 +1,107 @@
+"""Commands that would mislabel or lose results are refused before they change any."""
+
+import os
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+
+from cli_testing import PROGRAM, run_program, wait_until
+from user_files_test import LIST_SCENARIO, RUN, SWEEP, WRITE_LIST, UserFilesTestCase
+
+
+class WriteProtectionTest(UserFilesTestCase):
+    def check_refusal(self, protected_name: str, *arguments: str) -> None:
+        (self.directory / protected_name).chmod(0o555)
+        expected_files = self.read_output_files()
+        launcher = ["setpriv", "--bounding-set=-dac_override", "--inh-caps=-dac_override"]
+        launcher = launcher if os.geteuid() == 0 else []
+        if run_program([*launcher, "test", "!", "-w", protected_name], self.directory).returncode:
+            self.skipTest("cannot drop CAP_DAC_OVERRIDE")
+
+        result = run_program([*launcher, PROGRAM, *arguments], self.directory)
+
+        self.assertEqual(result.returncode, 2, result.stderr)
+        self.assert_output_files(expected_files)
+
+    def test_a_protected_run_keeps_the_whole_sweep(self) -> None:
+        self.run_spray(*SWEEP)
+        self.check_refusal("out/run-1", *SWEEP, "--overwrite")
+
+    def test_a_protected_directory_keeps_its_record(self) -> None:
+        self.run_spray(*RUN, "--workers=1")
+        self.check_refusal("out", *RUN, "--overwrite")
+
+    def test_protected_rows_keep_the_report(self) -> None:
+        self.run_spray(*RUN, "--workers=1")
+        (self.directory / "out/summary.json").unlink()
+        self.check_refusal("out/writes.csv", *RUN, "--resume")
+
+
+class RemovedRunsTest(UserFilesTestCase):
+    def test_resume_replaces_a_row_only_by_the_same_run(self) -> None:
+        self.run_spray(*SWEEP)
+        shutil.rmtree(self.directory / "out/run-1")
+
+        for seeds in ("1", "1,9"):
+            self.assert_refused("only result of run-1", *SWEEP[:-1], f"--seeds={seeds}", "--resume")
+        self.run_spray(*SWEEP, "--resume")
+
+    def test_resume_keeps_a_table_without_any_run(self) -> None:
+        self.run_spray(*SWEEP)
+        for name in ("run-0", "run-1"):
+            shutil.rmtree(self.directory / "out" / name)
+
+        self.assert_refused("only result of run-0", *SWEEP, "--set=job.steps=2", "--resume")
+
+
+class ForeignSummaryTest(UserFilesTestCase):
+    def test_restored_rows_do_not_pass_for_those_of_the_summary(self) -> None:
+        self.run_spray(*RUN, "--workers=1", "--set=job.steps=2")
+        (self.directory / "out/summary.json").unlink()
+        (self.directory / "out").rename(self.directory / "backup")
+        self.run_spray(*RUN)
+        shutil.copytree(self.directory / "backup", self.directory / "out", dirs_exist_ok=True)
+
+        for options in ((), ("--set=job.steps=2",)):
+            self.assert_refused("remove summary.json", *RUN, "--resume", *options)
+
+
+class ChangedListTest(UserFilesTestCase):
+    def test_no_run_uses_a_list_that_has_changed_since_the_validation(self) -> None:
+        self.write_file("job.toml", LIST_SCENARIO.format("list.csv"))
+        path = self.directory / "list.csv"
+        os.mkfifo(path)
+
+        def replace_open_list() -> bool:
+            try:
+                descriptor = os.open(path, os.O_WRONLY | os.O_NONBLOCK)
+            except OSError:  # The sweep has not opened the FIFO yet.
+                return False
+            path.unlink()
+            path.write_text(WRITE_LIST.replace("4096", "8192"))
+            os.write(descriptor, WRITE_LIST.encode())
+            os.close(descriptor)
+            return True
+
+        with ThreadPoolExecutor() as executor:
+            error = executor.submit(self.run_spray, *SWEEP, expected_status=3)
+            wait_until(replace_open_list, timeout_seconds=60)
+            self.assertIn("a list file of job.toml has changed", error.result())
+
+        path.write_text(WRITE_LIST)
+        self.run_spray(*SWEEP, "--resume")
+
+
+class AmbiguousIntegerTest(UserFilesTestCase):
+    def test_a_workload_file_is_refused(self) -> None:
+        self.write_file(
+            "model.csv",
+            "HYBRID_TRANSFORMER;model_parallel_NPU_group:;8;all_gpus:;16\n1\n"
+            "layer;-1;0;NONE;0;0;NONE;0;0;ALLREDUCE;512.000;100\n",
+        )
+        self.assert_refused("thousands separator", "import", "aicb", "model.csv", "--output=a.toml")
+
+    def test_a_connection_matrix_is_refused(self) -> None:
+        scenario = LIST_SCENARIO.format("list.cm") + 'format = "htsim"\nstart_unit = "us"\n'
+        self.write_file("job.toml", scenario)
+        self.write_file("list.cm", "0->9 start 1.000 size 4096.000\n1->9 start 0 size 512.000\n")
+        self.assert_refused('list.cm:2: size = "512.000"', "check", "job.toml")
