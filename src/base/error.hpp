@@ -16,6 +16,9 @@ class RunError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// Whether the system has refused memory, or a thread, whose stack counts against memory limits.
+bool is_resource_error(const std::exception& error);
+
 [[noreturn]] void throw_invariant_error(const char* condition, const char* file, int line);
 
 }  // namespace spray

@@ -9,7 +9,6 @@
 #include <cstdlib>
 #include <exception>
 #include <iostream>
-#include <system_error>
 
 #include "base/error.hpp"
 #include "base/machine.hpp"
@@ -112,10 +111,8 @@ bool is_resource_failure() {
   }
   try {
     throw;
-  } catch (const std::bad_alloc&) {
-    return true;
-  } catch (const std::system_error& error) {
-    return error.code().value() == EAGAIN || error.code().value() == ENOMEM;
+  } catch (const std::exception& error) {
+    return is_resource_error(error);
   } catch (...) {
     return false;
   }

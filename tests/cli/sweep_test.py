@@ -281,16 +281,24 @@ class SlowSweepFailureTest(SweepTestCase):
             self.assertEqual(coordinator.log.count(f"{name}: epoch 1 starts"), 1)
             wait_until((self.directory / "out" / name / "summary.json").exists)
 
-    def test_workers_that_all_run_out_of_memory_finish_the_other_runs(self) -> None:
+    def check_small_runs_finish(self, *limit_options: str) -> None:
         self.write_file("job.toml", '[fabric]\n[[traffic]]\npattern = "ring"\nsize = "1MiB"\n')
         self.sweep_options = ("--seeds=1-2", "--set=fabric.hosts=1024,2")
         coordinator = self.start_sweep(2)
-        command = ["prlimit", f"--data={150 << 20}", PROGRAM, "worker", f"--join={self.address}"]
+        command = ["prlimit", *limit_options, PROGRAM, "worker", f"--join={self.address}"]
         for index in range(2):
             options = ["--threads=1", f"--state-dir=state{index}"]
             self.addCleanup(SprayProcess(command + options, self.directory, SECRET).kill_process)
 
         coordinator.wait_for_log("(?s)(?=.*queued again)(?=.*run-2: fin)(?=.*run-3: fin)")
+
+    def test_workers_that_all_run_out_of_memory_finish_the_other_runs(self) -> None:
+        self.check_small_runs_finish(f"--data={150 << 20}")
+
+    def test_workers_that_are_all_refused_a_thread_finish_the_other_runs(self) -> None:
+        # The limit holds the stacks of five threads and a small run. A large run's model fits
+        # beside four stacks, so it is the fifth thread that is refused, not an allocation.
+        self.check_small_runs_finish(f"--stack={512 << 20}", f"--data={(5 * 512 + 64) << 20}")
 
     def test_a_sweep_without_workers_stops_with_status_3(self) -> None:
         self.sweep_options = ENDLESS_SWEEP

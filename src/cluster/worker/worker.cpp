@@ -67,12 +67,23 @@ class Worker {
       if (Clock::now() >= timer_deadline_) {
         handle_timer();
       } else if (const auto task = tasks_.wait_for_value({}, timer_deadline_)) {
-        (*task)();
+        run_task(*task);
       }
     }
   }
 
  private:
+  void run_task(const std::function<void()>& task) {
+    try {
+      task();
+    } catch (const std::exception& error) {
+      if (!serves_sweep_ || !coordinator_ || !is_resource_error(error)) {
+        throw;
+      }
+      handle_memory_failure(error.what());
+    }
+  }
+
   void listen_for_peers(const Address& address) {
     description_.address = network_.listen_at(
         address,
@@ -165,6 +176,7 @@ class Worker {
     }
     log_event(fmt::format("{}; leaving this run of the sweep", description));
     handle_order(LeaveRun{});
+    malloc_trim(0);  // The stacks of the next run's threads cannot use the heap's free memory.
   }
 
   void leave_run() {

@@ -91,7 +91,7 @@ void WorkerEpoch::simulate_leaves(const Scenario& scenario, const std::stop_toke
   } catch (const RunError& error) {
     send_report(SimulationFailed{error.what()});
   } catch (const std::exception& error) {  // Out of memory or threads: another worker may not be.
-    services_.abort_worker(error.what(), dynamic_cast<const std::bad_alloc*>(&error) != nullptr);
+    services_.abort_worker(error.what(), is_resource_error(error));
   }
   has_simulation_ended_ = true;
 }
