@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cli/sweep_plan.hpp"
 #include "scenario/limits.hpp"
 #include "scenario/parser.hpp"
 #include "scenario/text.hpp"
@@ -28,8 +29,10 @@ std::vector<Option> ScenarioOptions::declare_options(
   return options;
 }
 
-Scenario ScenarioOptions::load_scenario() const {
-  Scenario scenario = parse_scenario(read_scenario_text());
+Scenario ScenarioOptions::load_scenario() const { return load_scenario(read_scenario_text()); }
+
+Scenario ScenarioOptions::load_scenario(std::string_view text) const {
+  Scenario scenario = parse_scenario(text);
   std::ranges::for_each(find_warnings(scenario), print_warning);
   return scenario;
 }
@@ -44,6 +47,13 @@ Scenario ScenarioOptions::parse_scenario(std::string_view text) const {
     assignments.push_back("seed=" + std::to_string(*seed));
   }
   return spray::parse_scenario(text, assignments, path);
+}
+
+std::set<std::filesystem::path> ScenarioOptions::list_input_paths(std::string_view text) const {
+  const auto list_paths = list_traffic_files(parse_scenario_document(text, overrides, path), path);
+  std::set<std::filesystem::path> paths(list_paths.begin(), list_paths.end());
+  paths.insert(path);
+  return paths;
 }
 
 void print_warning(const std::string& warning) {

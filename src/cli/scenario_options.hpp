@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <initializer_list>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -22,9 +23,12 @@ struct ScenarioOptions {
 
   // Also prints the scenario's warnings.
   [[nodiscard]] Scenario load_scenario() const;
+  [[nodiscard]] Scenario load_scenario(std::string_view text) const;
   // Its two halves, for a command that resolves one file several times.
   [[nodiscard]] std::string read_scenario_text() const;
   [[nodiscard]] Scenario parse_scenario(std::string_view text) const;
+  // The scenario file, whose content is `text`, and its list files.
+  [[nodiscard]] std::set<std::filesystem::path> list_input_paths(std::string_view text) const;
 
   std::filesystem::path path;
   std::vector<std::string> overrides;

@@ -68,6 +68,9 @@ class SweepCommand : public Command {
       directory.start_sweep(/*uses_workers=*/false);
       execute_runs(directory.get_path());
       directory.write_tables();
+      if (*interrupt_flag_) {
+        stop_reason = "interrupted; continue the sweep with --resume";
+      }
     }
     return print_results(stop_reason);
   }
@@ -97,10 +100,15 @@ class SweepCommand : public Command {
     return status;
   }
 
-  [[nodiscard]] Scenario load_point(std::size_t point_index,
-                                    std::optional<std::uint64_t> seed) const {
+  [[nodiscard]] ScenarioOptions get_point_options(std::size_t point_index) const {
     ScenarioOptions options = scenario_options_;
     options.overrides = sweep_.plan.points[point_index].overrides;
+    return options;
+  }
+
+  [[nodiscard]] Scenario load_point(std::size_t point_index,
+                                    std::optional<std::uint64_t> seed) const {
+    ScenarioOptions options = get_point_options(point_index);
     options.seed = seed;
     return options.parse_scenario(scenario_text_);
   }
@@ -123,15 +131,11 @@ class SweepCommand : public Command {
     const std::filesystem::path& path = scenario_options_.path;
     const DocumentNode document = parse_scenario_document(scenario_text_, {}, path);
     std::set<std::string> warnings;
-    sweep_.input_paths.insert(path);
     for (std::size_t index = 0; index < plan.points.size(); ++index) {
       const engine::Model model(load_point(index, scenario_options_.seed));
       list_checksums_.push_back(compute_list_checksum(model.scenario));
       check_swept_values(plan, plan.points[index], document);
-      for (const std::filesystem::path& list_path : list_traffic_files(
-               parse_scenario_document(scenario_text_, plan.points[index].overrides, path), path)) {
-        sweep_.input_paths.insert(list_path);
-      }
+      sweep_.input_paths.merge(get_point_options(index).list_input_paths(scenario_text_));
       for (const std::string& warning : find_warnings(model.scenario)) {
         if (warnings.insert(warning).second) {
           print_warning(warning);

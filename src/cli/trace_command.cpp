@@ -1,5 +1,7 @@
 #include <fmt/core.h>
 
+#include <algorithm>
+
 #include "base/files.hpp"
 #include "cli/local_run.hpp"
 #include "cli/scenario_options.hpp"
@@ -51,13 +53,14 @@ class TraceCommand : public Command {
       throw InputError(fmt::format("--from {} is not before --until {}", start_text_, end_text_));
     }
     report::PacketTrace trace(selection_);
-    const engine::Model model(scenario_options_.load_scenario(),
+    const std::string scenario_text = scenario_options_.read_scenario_text();
+    const engine::Model model(scenario_options_.load_scenario(scenario_text),
                               {selection_.source, selection_.destination,
                                [&](const fabric::HopEvent& event) { trace.add_event(event); }});
     check_connection(model, selection_.source, selection_.destination);
     check_memory_size(scenario_options_.path,
                       engine::estimate_memory_size(model, scenario_options_.get_thread_count()));
-    const std::filesystem::path target_path = resolve_output_path();
+    const std::filesystem::path target_path = resolve_output_path(scenario_text);
 
     record_trace(model, trace);
     replace_file(target_path, trace.format_json());
@@ -67,11 +70,14 @@ class TraceCommand : public Command {
   }
 
  private:
-  [[nodiscard]] std::filesystem::path resolve_output_path() const {
+  [[nodiscard]] std::filesystem::path resolve_output_path(std::string_view scenario_text) const {
     std::error_code error;
+    const auto is_output = [&](const std::filesystem::path& path) {
+      return std::filesystem::equivalent(output_path_, path, error);
+    };
     if (std::filesystem::exists(std::filesystem::symlink_status(output_path_, error)) &&
         (!overwrites_ || !std::filesystem::is_regular_file(output_path_, error) ||
-         std::filesystem::equivalent(output_path_, scenario_options_.path, error))) {
+         std::ranges::any_of(scenario_options_.list_input_paths(scenario_text), is_output))) {
       throw InputError(fmt::format("{} exists; choose another --output{}", output_path_.string(),
                                    overwrites_ ? "" : ", or add --overwrite"));
     }

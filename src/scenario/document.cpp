@@ -104,6 +104,9 @@ std::size_t find_or_append_child(DocumentNode& parent, std::string_view part,
             children.begin();
   } else if (parent.kind == Kind::kArray) {
     index = parse_decimal(part).value_or(SIZE_MAX);
+    if (index == SIZE_MAX && children.empty()) {
+      throw InputError(fmt::format("{}: the scenario has no [[{}]] block", location, parent.key));
+    }
     if (index > children.size()) {
       throw InputError(fmt::format("{}: expected an index from 0 to {} after \"{}.\", not {}",
                                    location, children.size(), parent.key, quote_text(part)));

@@ -71,13 +71,27 @@ struct PartialHeader {
   std::vector<std::size_t> column_indices;
 };
 
+// Returns the first separator outside a quoted name, or a space if there is none.
+char find_separator(std::string_view names) {
+  bool is_quoted = false;
+  char previous_character = ' ';
+  for (const char character : names) {
+    if (character == '"') {
+      is_quoted = !is_quoted && (previous_character == ' ' || previous_character == '"');
+    } else if (!is_quoted && kSeparators.find(character) != std::string_view::npos) {
+      return character;
+    }
+    previous_character = character;
+  }
+  return ' ';
+}
+
 // Returns nothing unless `line` names each column once, and then may set `partial_header`.
 std::optional<ListHeader> parse_header(std::string_view line, PartialHeader& partial_header) {
   ListHeader header{};
   // "start ns" and "Start-NS" name start_ns too, and numpy.savetxt puts "#" before the header.
   std::string names = convert_to_lowercase(line.substr(line.starts_with('#') ? 1 : 0));
-  const std::size_t position = names.find_first_of(kSeparators);
-  header.separator = position == std::string::npos ? ' ' : names[position];
+  header.separator = find_separator(names);
   RecordSplitter splitter(header.separator);
   splitter.add_line(names);
   std::vector<std::string>& fields = splitter.get_fields();

@@ -47,6 +47,17 @@ class LocalWorkerSweepTest(SweepTestCase):
         self.assert_equals_sweep_in_one_process()
         self.assertEqual(list(self.directory.rglob("*.chunk")), [])
 
+    def test_an_interrupted_sweep_without_workers_names_resume(self) -> None:
+        command = [PROGRAM, "sweep", "job.toml", "--output=out", "--threads=1", *ENDLESS_SWEEP]
+        sweep = SprayProcess(command, self.directory, SECRET)
+        self.addCleanup(sweep.kill_process)
+        wait_until((self.directory / "out/run-0").exists)
+
+        sweep.send_signal(signal.SIGTERM)
+
+        self.assertEqual(sweep.wait_for_exit(), 3)
+        self.assertIn("interrupted; continue the sweep with --resume", sweep.log)
+
     def test_resume_computes_only_the_missing_runs(self) -> None:
         self.run_sweep("--workers=2")
         for options in ("--resume --workers=2", "--resume"):

@@ -90,6 +90,7 @@ class TraceTest(CliTestCase):
         for arguments, expected_text in [
             ((*CONNECTION, "--output=kept.json"), "--overwrite"),
             ((*CONNECTION, "--output=lossy.toml", "--overwrite"), "lossy.toml exists"),
+            ((*CONNECTION, "--output=writes.csv", "--overwrite"), "writes.csv exists"),
             ((*CONNECTION, "--output=missing/trace.json"), "missing/trace.json"),
             ((*CONNECTION, "--output=new.json", "--until=5"), '--until "5"'),
             (("trace", "lossy.toml", "--src=0", "--dst=3", "--output=new.json"), "NIC 15"),

@@ -142,6 +142,7 @@ TEST(ParserTest, RefusesInvalidValues) {
       {{"job.steps=1000000", "job.step_period=1min"}, "to 2592ms"},
       {{"transport.path_label=ecmp"}, "expected one of source-route, entropy"},
       {{"traffic.2.size=1"}, "expected an index from 0 to 1"},
+      {{"fault_process.per_hour=1"}, "the scenario has no [[fault_process]] block"},
       {{"traffic.0.size=65GiB"}, "to 64GiB"},
       {{"traffic.0.size=[0,1MB]"}, "1 byte or more"},
       {{"traffic.0.size="}, R"(lacks the required key "size")"},

@@ -32,6 +32,7 @@ TEST(WriteListTest, SavedVariantsEqualTheCleanFile) {
       "src,dst,bytes,start_ns\r0,9,1048576,0\r1200,3,4096,2.5\r",
       "sep=;\nsrc;dst;bytes;start_ns\n0;9;1.048.576;0\n1.200;3;4096,00;2,5\n",
       "src;dst;bytes;start_ns\n0;9;1\u00a0048\u00a0576;0\n1 200;3;4'096;2,5\n",
+      "\"a \"\"b\"\", c\";src;dst;bytes;start_ns\nx;0;9;1048576;0\ny;1200;3;4096;2,5\n",
       "START_NS\tBytes\tDst\tSrc\n2.5\t4096\t3\t1200\n0\t1048576\t9\t0\n",
       " src , dst , bytes , Start ns \n\n 0 , 9 , 1048576 , 0 \n,,,\n  \n1200,3,4096,2.5,\n\n",
       "# src  dst bytes start_ns\n0    9   1.048576e+06  0\n# next\n1200 3   4096.0  2.5\n",
