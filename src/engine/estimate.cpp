@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "metrics/chain_recorder.hpp"
+#include "metrics/evidence_collector.hpp"
 #include "metrics/write_rows.hpp"
 #include "scenario/block_dependencies.hpp"
 
@@ -30,6 +31,10 @@ constexpr double kMaxSplitLossRate = 0.2;
 // The evidence for suspects.csv, whose samples are bounded.
 constexpr double kEvidenceBytesPerLoss = 700.0;
 constexpr double kMaxEvidenceSize = 60 << 20;
+// The delivery log samples retransmissions at the rate of the planned stripes.
+constexpr double kBytesPerLoggedRetransmission = 170.0;
+constexpr double kRetransmissionsPerLoss = 1.5;
+constexpr double kMaxLoggedLossRate = 1.6;
 constexpr double kThreadBytesPerPacket = 60.0;
 constexpr double kBytesPerRow = 200.0;        // Of writes.csv: the record, then its text.
 constexpr double kBytesPerWatchedBin = 60.0;  // Of throughput.csv, held for a step.
@@ -136,6 +141,15 @@ double estimate_critical_path_size(std::span<const TrafficBlock> blocks) {
   return kBytesPerCriticalPath + kBytesPerCriticalBlock * std::ranges::max(chain_lengths);
 }
 
+// Each retransmission of a random loss is a stripe of its own, and may be lost again.
+double estimate_delivery_log_size(const Model& model) {
+  const double sampled_packet_count =
+      std::min(model.environment.plan.get_packet_count() * model.scenario.job.step_count,
+               metrics::kSampledStripeCount * transport::kMaxStripeSize);
+  return kBytesPerLoggedRetransmission * kRetransmissionsPerLoss * sampled_packet_count *
+         std::expm1(std::min(model.loss_rates.unavoidable, kMaxLoggedLossRate));
+}
+
 // Of what the process that writes the output keeps until the run's end.
 double estimate_result_size(const Model& model) {
   const Scenario& scenario = model.scenario;
@@ -149,7 +163,8 @@ double estimate_result_size(const Model& model) {
                                 ? estimate_critical_path_size(scenario.traffic)
                                 : 0.0);
   return step_size * scenario.job.step_count + kBytesPerTotalBin * bin_count +
-         kBytesPerFault * static_cast<double>(scenario.faults.size());
+         kBytesPerFault * static_cast<double>(scenario.faults.size()) +
+         estimate_delivery_log_size(model);
 }
 
 }  // namespace

@@ -13,8 +13,7 @@ namespace {
 constexpr std::uint64_t kMinUnansweredRatio = 6;
 // Of one stripe. More show a silent receiver, a lost ACK or full queues.
 constexpr int kMaxIndependentLossCount = 3;
-// These bound the work of fault localization. The first two are shared by all leaves.
-constexpr double kSampledStripeCount = 1 << 15;  // In the whole run.
+// These bound the work of fault localization. The first is shared by all leaves.
 constexpr std::uint32_t kStratumRouteCount = 1 << 14;
 constexpr std::uint32_t kMinStratumRouteCount = 32;
 constexpr std::uint32_t kMaxStratumRouteCount = 512;

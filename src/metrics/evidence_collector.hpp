@@ -14,6 +14,9 @@
 
 namespace spray::metrics {
 
+// Of a run's planned stripes, in all leaves. This bounds the work of fault localization.
+inline constexpr double kSampledStripeCount = 1 << 15;
+
 // The spines that a path label can tell apart.
 inline std::uint32_t count_named_spines(const Scenario& scenario) {
   return scenario.transport.path_label == transport::PathLabel::kSourceRoute

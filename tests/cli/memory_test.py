@@ -51,6 +51,11 @@ class SlowMemoryEstimateTest(CliTestCase):
     def test_many_faults(self) -> None:
         self.check_estimate("job.steps=120", f"fault_process=[{FAULT_PROCESS}]")
 
+    def test_retransmissions_of_many_steps(self) -> None:
+        fault = 'fault=[{ target="plane", count=8, kind="drop", probability=0.3, silent=true }]'
+        hosts = ("fabric.hosts=2", "fabric.nics_per_host=8")
+        self.check_estimate(*hosts, "traffic.size=64KiB", "job.steps=400", fault)
+
 
 @unittest.skipUnless(can_create_namespaces(), "needs root and namespaces")
 class ControlGroupTest(CliTestCase):
