@@ -3,10 +3,12 @@
 #include <fmt/format.h>
 #include <xxhash.h>
 #include <zstd.h>
+#include <zstd_errors.h>
 
 #include <algorithm>
 #include <memory>
 #include <mutex>
+#include <new>
 
 namespace spray::cluster {
 namespace {
@@ -15,6 +17,13 @@ constexpr int kCompressionLevel = 1;
 
 // A zstd block of 128 KiB takes at least 4 bytes.
 constexpr std::uint64_t kMaxCompressionRatio = 32 * 1024;
+
+// A RunError would end the run, although other workers may have the memory.
+void throw_if_out_of_memory(std::size_t zstd_result) {
+  if (ZSTD_getErrorCode(zstd_result) == ZSTD_error_memory_allocation) {
+    throw std::bad_alloc();
+  }
+}
 
 // A compressor takes 1.3 MB, and a sweep has a thread for each run, so threads share them.
 class CompressorPool {
@@ -43,6 +52,9 @@ class CompressorPool {
 
 StreamCompressor::StreamCompressor()
     : context_(ZSTD_createCCtx(), ZSTD_freeCCtx), block_(ZSTD_CStreamOutSize()) {
+  if (!context_) {
+    throw std::bad_alloc();
+  }
   ZSTD_CCtx_setParameter(context_.get(), ZSTD_c_compressionLevel, kCompressionLevel);
 }
 
@@ -53,6 +65,7 @@ void StreamCompressor::compress_bytes(ByteSpan bytes, bool is_last) {
     ZSTD_outBuffer buffer{block_.data(), block_.size(), 0};
     unflushed_size = ZSTD_compressStream2(context_.get(), &buffer, &input,
                                           is_last ? ZSTD_e_end : ZSTD_e_continue);
+    throw_if_out_of_memory(unflushed_size);
     SPRAY_CHECK(ZSTD_isError(unflushed_size) == 0);
     output_.insert(output_.end(), block_.data(), block_.data() + buffer.pos);
   } while (is_last ? unflushed_size != 0 : input.pos != input.size);
@@ -89,6 +102,7 @@ Bytes decompress_bytes(ByteSpan bytes) {
   }
   Bytes output(size);
   const std::size_t result = ZSTD_decompress(output.data(), size, frame.data(), frame.size());
+  throw_if_out_of_memory(result);
   if (result != size) {
     throw RunError(fmt::format("compressed data is invalid: {}", ZSTD_getErrorName(result)));
   }
