@@ -14,3 +14,12 @@ Of 387 rings with a host that stops near the last packets, 3 named a healthy com
 65 did before and 66 after. Two of them now name the one host that the few lost packets were sent to.
 
 Test: `test_host_that_crashes_during_the_last_packets_names_no_leaves`.
+
+## A dead leaf that read as a host
+
+`list_equivalent_leaves` required lost outbound packets of the host, which excluded the senders' leaf. It now requires them of the leaf, and `share_leaf_candidates` adds those leaves to concurrent suspects on their routes.
+A NIC or a host is also refuted if it lost nothing in half of its planes, and its losses are checked only in the planes of its events.
+
+Of 150 runs with such leaves, used for tuning, those with a wrong suspect fell from 10 to 1, and missed faults from 44 to 4. The cost: 28 of 44 stopped hosts or NICs are named alone, and 32 were before.
+
+Test: `test_leaves_that_fail_during_the_last_packets_are_candidates`.

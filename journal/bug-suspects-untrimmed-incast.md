@@ -24,5 +24,11 @@ The misses are the cost: a queue can outlast a real outage too. In 2,330 runs of
 - **Counting the queued packets without an earlier delivery** missed 19 faults in 120 runs, against 14 with that condition and 10 before.
 - **Limiting the gap to 4 to 32 headers for each sender** left 21 to 7 of 150 healthy runs with a suspect, against none without a limit and 22 before.
 
-Test: `test_incast_without_trimming_on_typical_hardware_names_nothing`. The six remaining runs name senders or links, for a cause that was not examined:
-`test_incast_on_two_planes_without_trimming_names_nothing` is an expected failure.
+Test: `test_incast_without_trimming_on_typical_hardware_names_nothing`.
+
+## Healthy senders and links
+
+The six remaining runs named senders or links. `is_outage` bounded the background loss rate at 60%, while such an incast loses about 80%. It now uses the measured rate of a queue that overflows, and adds the logarithm of the number of components to its threshold.
+Logged losses also name nothing if their receiver lost most other packets meanwhile. Healthy incasts with a suspect fell from 3 to 0 of 150, on the runs used for tuning.
+
+Test: `test_incast_on_two_planes_without_trimming_names_nothing`.

@@ -232,6 +232,31 @@ void add_delayed_leaves(const ComponentIndex& components, const StripeSample& st
   }
 }
 
+void share_leaf_candidates(const ComponentIndex& components, FaultSet& faults) {
+  for (const auto& [outage_number, outage] : faults) {
+    if (!outage.has_multi_plane_outage || !components.spans_planes(outage_number)) {
+      continue;
+    }
+    std::vector<std::uint32_t> leaves = outage.candidates;
+    std::erase_if(leaves, [&](std::uint32_t number) {
+      return components.get_component(number).target != FaultTarget::kLeaf;
+    });
+    const auto has_leaf = [&](const SampledRoute& route) {
+      return std::ranges::any_of(
+          leaves, [&](std::uint32_t leaf) { return components.is_on_route(leaf, route); });
+    };
+    for (auto& [number, fault] : faults) {
+      if (!leaves.empty() && components.spans_planes(number) &&
+          faults.is_active(outage, fault.first_time, /*ignored_number=*/0) &&
+          std::ranges::all_of(fault.routes, has_leaf)) {
+        for (const std::uint32_t leaf : leaves) {
+          fault.add_candidate(leaf);
+        }
+      }
+    }
+  }
+}
+
 bool merge_common_causes(const ComponentIndex& components, const StripeSample& stripes,
                          const DeliveryLog& log, FaultSet& faults) {
   FaultMerger merger(components, stripes, log, faults);

@@ -18,4 +18,8 @@ void add_delayed_leaves(const ComponentIndex& components, const StripeSample& st
 bool merge_common_causes(const ComponentIndex& components, const StripeSample& stripes,
                          const DeliveryLog& log, FaultSet& faults);
 
+// If the leaves of all planes are candidates for the outage of a NIC or a host, adds them to each
+// other NIC or host whose concurrent events are all on routes through them.
+void share_leaf_candidates(const ComponentIndex& components, FaultSet& faults);
+
 }  // namespace spray::report

@@ -22,6 +22,11 @@ constexpr double kMinOneConnectionLossShare = 0.9;
 // Fewer logged stripes with an unexplained loss name nothing.
 constexpr int kMinLossyStripeCount = 6;
 constexpr double kMinConsecutiveLossCount = 3.0;
+// A faulty component has this many times the logged losses, or the unexplained ones, of the worst
+// component of its kind in the median other plane.
+constexpr double kMinWorstLossRatio = 4.0;
+// Of a receiver's ports around a loss, if unequal cables overflow its queues.
+constexpr double kMinMarkedPortShare = 0.45;
 // A component with fewer logged packets has the packet sizes of its plane.
 constexpr double kMinSizedPacketCount = 32.0;
 // A plane whose packets are this much larger than the mean is not avoided for a fault if it has
@@ -42,6 +47,7 @@ DeliveryChecks::DeliveryChecks(const Scenario& scenario, const ComponentIndex& c
       min_unexplained_share_(scenario.fabric.trimming ? kMinUnexplainedShare
                                                       : kMinUntrimmedUnexplainedShare),
       wire_size_(scenario.transport.mtu + kHeaderSize),
+      max_skew_(compute_max_cable_skew(scenario)),
       max_latency_(scenario.fabric.get_unloaded_round_trip() / 2 +
                    scenario.fabric.link_rate.compute_serialization_delay(
                        4 * (scenario.transport.mtu + kHeaderSize)) +
@@ -74,9 +80,14 @@ std::vector<std::uint32_t> DeliveryChecks::list_stripes(
 
 DeliveryCounts DeliveryChecks::count_packets(std::uint32_t number,
                                              std::span<const SampledRoute> routes) const {
+  // The losses of a NIC or a host in its other planes can be those of another fault.
+  PlaneMask planes = 0;
+  for (const SampledRoute& route : routes) {
+    planes |= PlaneMask{1} << route.plane;
+  }
   DeliveryCounts counts;
   for (const std::uint32_t index : list_stripes(number, routes)) {
-    counts.add_stripe(log_->get_stripes()[index], components_->get_planes(number));
+    counts.add_stripe(log_->get_stripes()[index], planes);
   }
   return counts;
 }
@@ -101,6 +112,147 @@ bool DeliveryChecks::has_only_congestion_losses(std::uint32_t number,
                                                                  : 0.0);
 }
 
+bool DeliveryChecks::has_long_outage(std::uint32_t number,
+                                     std::span<const std::uint32_t> indexes) const {
+  const Picoseconds min_duration = get_detection_time(components_->get_topology().get_config());
+  const PlaneMask planes = components_->get_planes(number);
+  Picoseconds start_time{0};
+  int loss_count = 0;
+  for (const std::uint32_t index : indexes) {
+    const StripeDelivery& stripe = log_->get_stripes()[index];
+    const Picoseconds time = log_->get_route(index).first_time;
+    if ((stripe.lost & planes) != 0) {
+      start_time = loss_count++ == 0 ? time : start_time;
+      if (loss_count >= kMinLossyStripeCount && time - start_time > min_duration) {
+        return true;
+      }
+    } else if ((stripe.sent & planes) != 0) {
+      loss_count = 0;
+    }
+  }
+  return false;
+}
+
+bool DeliveryChecks::has_similar_losses_in_other_planes(
+    std::uint32_t number, std::span<const SampledRoute> routes) const {
+  const std::vector<std::uint32_t> indexes = list_stripes(number, routes);
+  if (indexes.empty() || has_long_outage(number, indexes)) {
+    return false;
+  }
+  const TimeSpan span{log_->get_route(indexes.front()).first_time,
+                      log_->get_route(indexes.back()).first_time};
+  std::set<NicId> receivers;
+  for (const SampledRoute& route : routes) {
+    receivers.insert(route.peer);
+  }
+  const Component component = components_->get_component(number);
+  std::map<std::uint32_t, DeliveryCounts> losses;  // By component number.
+  for (const std::uint32_t index : log_->find_stripes(0, span)) {
+    const StripeDelivery& stripe = log_->get_stripes()[index];
+    SampledRoute route = log_->get_route(index);
+    if (stripe.lost == 0 || !receivers.contains(route.peer)) {
+      continue;
+    }
+    visit_planes(stripe.lost, [&](std::uint32_t plane) {
+      route.plane = static_cast<std::uint8_t>(plane);
+      components_->visit_components(route, [&](std::uint32_t other) {
+        if (!components_->spans_planes(other) &&
+            components_->get_component(other).target == component.target) {
+          losses[other].add_stripe(stripe, PlaneMask{1} << plane);
+        }
+      });
+    });
+  }
+  const auto compute_median_maximum = [&](double DeliveryCounts::*field) {
+    std::vector<double> maxima(components_->get_topology().get_config().plane_count);
+    for (const auto& [other, counts] : losses) {
+      double& maximum = maxima[components_->get_component(other).plane];
+      maximum = std::max(maximum, counts.*field);
+    }
+    maxima.erase(maxima.begin() + component.plane);
+    std::ranges::sort(maxima);
+    return maxima.empty() ? 0.0 : maxima[maxima.size() / 2];
+  };
+  const DeliveryCounts counts = losses[number];
+  return counts.lost < kMinWorstLossRatio * compute_median_maximum(&DeliveryCounts::lost) &&
+         counts.unexplained <
+             kMinWorstLossRatio * (compute_median_maximum(&DeliveryCounts::unexplained) + 1);
+}
+
+bool DeliveryChecks::is_cable_skew_overflow(std::uint32_t number,
+                                            std::span<const SampledRoute> routes) const {
+  const FabricConfig& fabric = components_->get_topology().get_config();
+  const Picoseconds drain_time =
+      fabric.link_rate.compute_serialization_delay(fabric.port_buffer_size);
+  const FaultTarget target = components_->get_component(number).target;
+  if (fabric.trimming || drain_time >= max_skew_ || components_->spans_planes(number) ||
+      target == FaultTarget::kPlane || target == FaultTarget::kLeaf) {
+    return false;
+  }
+  const std::vector<std::uint32_t> indexes = list_stripes(number, routes);
+  double port_count = 0.0;
+  double marked_port_count = 0.0;
+  for (const std::uint32_t index : indexes) {
+    if ((log_->get_stripes()[index].lost & components_->get_planes(number)) == 0) {
+      continue;
+    }
+    const SampledRoute& route = log_->get_route(index);
+    PlaneMask sent_planes = 0;
+    PlaneMask marked_planes = 0;
+    for (const std::uint32_t other_index :
+         log_->find_stripes(components_->get_nic_number(route.peer),
+                            {route.first_time - max_skew_, route.first_time + max_skew_})) {
+      if (log_->get_route(other_index).peer == route.peer) {
+        sent_planes |= log_->get_stripes()[other_index].sent;
+        marked_planes |= log_->get_stripes()[other_index].marked;
+      }
+    }
+    port_count += std::popcount(sent_planes);
+    marked_port_count += std::popcount(marked_planes);
+  }
+  return marked_port_count > kMinMarkedPortShare * port_count && !has_long_outage(number, indexes);
+}
+
+bool DeliveryChecks::has_lossless_planes(std::uint32_t number,
+                                         std::span<const SampledRoute> routes) const {
+  PlaneMask sent_planes = 0;
+  PlaneMask lost_planes = 0;
+  int loss_count = 0;
+  for (const std::uint32_t index : list_stripes(number, routes)) {
+    const StripeDelivery& stripe = log_->get_stripes()[index];
+    sent_planes |= stripe.sent;
+    lost_planes |= stripe.lost;
+    loss_count += std::popcount(stripe.lost);
+  }
+  return loss_count > 2 * std::popcount(sent_planes) &&
+         2 * std::popcount(lost_planes) <= std::popcount(sent_planes);
+}
+
+bool DeliveryChecks::has_lossy_receivers(std::uint32_t number,
+                                         std::span<const SampledRoute> routes) const {
+  const FabricConfig& fabric = components_->get_topology().get_config();
+  const Picoseconds margin = fabric.get_unloaded_round_trip() / 2;
+  const auto has_lossy_receiver = [&](const SampledRoute& route) {
+    const Picoseconds send_time = route.first_time - get_detection_time(fabric);
+    DeliveryCounts counts;
+    for (const std::uint32_t index : log_->find_stripes(components_->get_nic_number(route.peer),
+                                                        {send_time - margin, send_time + margin})) {
+      SampledRoute other = log_->get_route(index);
+      other.plane = route.plane;
+      if (other.peer == route.peer && !components_->is_on_route(number, other)) {
+        counts.add_stripe(log_->get_stripes()[index], PlaneMask{1} << route.plane);
+      }
+    }
+    return counts.lost >= kMinExpectedLossCount && counts.lost > counts.get_arrived_count();
+  };
+  constexpr std::size_t kSampleSize = 64;
+  int majority = 0;
+  for (std::size_t index = 0; index < routes.size(); index += routes.size() / kSampleSize + 1) {
+    majority += has_lossy_receiver(routes[index]) ? 1 : -1;
+  }
+  return majority > 0;
+}
+
 bool DeliveryChecks::is_lossy(std::uint32_t number, std::span<const SampledRoute> routes) const {
   PlaneMask planes = 0;
   std::set<Picoseconds> times;
@@ -114,7 +266,8 @@ bool DeliveryChecks::is_lossy(std::uint32_t number, std::span<const SampledRoute
           2 * std::popcount(planes) >
               std::min<int>(components_->get_topology().get_config().plane_count,
                             kMinLossyStripeCount)) &&
-         static_cast<double>(routes.size()) >= min_unexplained_share_ * counts.lost;
+         static_cast<double>(routes.size()) >= min_unexplained_share_ * counts.lost &&
+         !has_lossy_receivers(number, routes) && !is_cable_skew_overflow(number, routes);
 }
 
 bool DeliveryChecks::has_consecutive_losses(std::uint32_t number) const {

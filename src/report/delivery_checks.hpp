@@ -27,6 +27,19 @@ class DeliveryChecks {
   // Whether the packets of the lost `routes` arrived after all, or met a queue that overflowed.
   [[nodiscard]] bool has_only_congestion_losses(std::uint32_t number,
                                                 std::span<const SampledRoute> routes) const;
+  // Whether the receivers of the lost `routes` lost about as many packets on some component of the
+  // same kind in most other planes. A full queue drops the packets of the route with the longest
+  // cables, which has other coordinates in each plane.
+  [[nodiscard]] bool has_similar_losses_in_other_planes(std::uint32_t number,
+                                                        std::span<const SampledRoute> routes) const;
+  // Whether unequal cables explain the lost `routes`: they reorder more packets than a buffer
+  // holds, so those of the longest route find the receiver's queue full.
+  [[nodiscard]] bool is_cable_skew_overflow(std::uint32_t number,
+                                            std::span<const SampledRoute> routes) const;
+  // Whether a NIC or a host lost many logged packets around `routes`, but none in half of its
+  // planes.
+  [[nodiscard]] bool has_lossless_planes(std::uint32_t number,
+                                         std::span<const SampledRoute> routes) const;
   // Whether the unexplained losses `routes` are more than the stray ones of congestion, and for a
   // NIC or a host in most of its planes.
   [[nodiscard]] bool is_lossy(std::uint32_t number, std::span<const SampledRoute> routes) const;
@@ -44,6 +57,14 @@ class DeliveryChecks {
                                           std::span<const SampledRoute> routes) const;
 
  private:
+  // Whether the component lost all its packets of the stripes `indexes` for longer than senders
+  // take to react to a full queue.
+  [[nodiscard]] bool has_long_outage(std::uint32_t number,
+                                     std::span<const std::uint32_t> indexes) const;
+  // Whether the receivers of most unexplained losses `routes` lost most of their concurrent packets
+  // that did not take the component.
+  [[nodiscard]] bool has_lossy_receivers(std::uint32_t number,
+                                         std::span<const SampledRoute> routes) const;
   // The mean wire size of the component's packets, over that in all planes. The short last packet
   // of a write takes the highest plane of its stripe, so the lowest planes carry more bytes.
   [[nodiscard]] double compute_size_ratio(std::uint32_t number) const;
@@ -60,6 +81,7 @@ class DeliveryChecks {
   const DeliveryLog* log_;
   double min_unexplained_share_;
   double wire_size_;         // Of a full packet.
+  Picoseconds max_skew_;     // Between the cable delays of two routes.
   Picoseconds max_latency_;  // One way, without queues.
 };
 

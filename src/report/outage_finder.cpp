@@ -317,6 +317,7 @@ class OutageFinder {
     DeliveryCounts arrival_counts;
     DeliveryCounts earlier_counts;  // Arrived before `arrival_span`.
     DeliveryCounts queued_counts;   // Sent before `loss_time`, and arrived after `arrival_span`.
+    TimeSpan gap;                   // Between the arrivals of those two groups.
     visit_stripes(
         run, {queue_span.start - declaration_delay_, arrival_span.end + round_trip},
         [&](std::uint32_t index) {
@@ -327,16 +328,27 @@ class OutageFinder {
           }
           if (arrival_span.contains(stripe.arrival_time)) {
             arrival_counts.add_stripe(stripe, planes);
+          } else if (route.first_time < loss_time && stripe.arrival_time < arrival_span.start) {
+            earlier_counts.add_stripe(stripe, planes);
+            gap.start = std::max(gap.start, stripe.arrival_time);
           } else if (route.first_time < loss_time) {
-            (stripe.arrival_time < arrival_span.start ? earlier_counts : queued_counts)
-                .add_stripe(stripe, planes);
+            queued_counts.add_stripe(stripe, planes);
+            gap.end = std::min(gap.end, stripe.arrival_time);
           }
         });
     // Unlogged control packets can occupy a working port during `arrival_span`. Its queue then
-    // holds the packets that were sent before `loss_time`, and delivers them later.
+    // holds the packets that were sent before `loss_time`, and delivers them later. With trimming,
+    // the senders get answers and stop their queries, so the gap ends once the control queue
+    // drains.
+    const Picoseconds max_gap =
+        fabric_->trimming
+            ? 2 * get_detection_time(*fabric_) +
+                  fabric_->link_rate.compute_serialization_delay(fabric_->control_buffer_size)
+            : kNever;
+    const bool was_busy =
+        earlier_counts.get_arrived_count() != 0.0 && gap.end - gap.start <= max_gap;
     const double delivered_count =
-        arrival_counts.get_arrived_count() +
-        (earlier_counts.get_arrived_count() == 0.0 ? 0.0 : queued_counts.get_arrived_count());
+        arrival_counts.get_arrived_count() + (was_busy ? queued_counts.get_arrived_count() : 0.0);
     const std::chrono::duration<double> busy_time =
         std::min(std::max(drain_time_, (run.span.end - run.span.start) / 2),
                  arrival_span.end - arrival_span.start);
@@ -370,6 +382,7 @@ class OutageFinder {
     const bool has_many_receivers =
         is_long || (has_many_senders && ends.receivers.size() >= kMinIndependentReceiverCount);
     double loss_share = kMinLossShare;
+    double max_loss_share = kMaxLossShare;
     for (const auto& [nics, target, direction, is_independent] :
          {std::tuple(&ends.receivers, FaultTarget::kNic, Direction::kInbound, has_many_receivers),
           std::tuple(&ends.receivers, FaultTarget::kLeaf, Direction::kInbound, has_many_senders),
@@ -382,6 +395,8 @@ class OutageFinder {
           return false;
         }
         loss_share = std::max(loss_share, fabric_->trimming ? 0.0 : kMaxLossShare);
+        // The measured loss rate of a queue that overflows needs no bound.
+        max_loss_share = std::max(max_loss_share, neighbors.lost / (neighbors.sent + 1));
       }
       loss_share = std::max(loss_share, neighbors.lost / (neighbors.sent + 1));
     }
@@ -390,7 +405,12 @@ class OutageFinder {
         run, {run.span.start - declaration_delay_, run.span.end + declaration_delay_});
     loss_share = std::max(loss_share,
                           (wide_counts.lost - counts.lost) / (wide_counts.sent - counts.sent + 1));
-    return run.stripe_count * -std::log(std::min(loss_share, kMaxLossShare)) >= kMinOutageLogOdds;
+    // In such an overflow, every component of this kind has long runs of losses.
+    const double min_log_odds =
+        kMinOutageLogOdds + (max_loss_share > kMaxLossShare
+                                 ? std::log(components_->count_alternatives(run.number))
+                                 : 0.0);
+    return run.stripe_count * -std::log(std::min(loss_share, max_loss_share)) >= min_log_odds;
   }
 
   // The runs of the components that explain `run` about as well, the narrowest first.
@@ -429,14 +449,11 @@ class OutageFinder {
     return candidates;
   }
 
-  // A leaf that is down in all planes looks like the NIC or host of `run` if it has no other
-  // traffic. It would have lost outbound packets too, unless that one never sends.
+  // A leaf at either end that is down in all planes looks like the NIC or host of `run` if it has
+  // no other traffic. It would have lost outbound packets, unless that NIC or host never sends.
   [[nodiscard]] std::vector<LossRun> list_equivalent_leaves(
       const LossRun& run, const std::map<std::uint32_t, int>& loss_counts) const {
-    const LossRun outbound{run.number, Direction::kOutbound};
-    if (count_packets(outbound, {}).sent != 0.0 && count_packets(outbound, run.span).lost == 0.0) {
-      return {};
-    }
+    const bool is_sender = count_packets({run.number, Direction::kOutbound}, {}).sent != 0.0;
     std::map<std::uint32_t, std::vector<LossRun>> leaves;  // By the number across all planes.
     for (const auto& [number, loss_count] : loss_counts) {
       if (components_->get_component(number).target == FaultTarget::kLeaf) {
@@ -447,6 +464,7 @@ class OutageFinder {
     for (const auto& [number, plane_runs] : leaves) {
       const DeliveryCounts counts = log_->count_packets(number, run.consecutive_span);
       if (counts.get_arrived_count() == 0.0 &&
+          (!is_sender || count_packets({number, Direction::kOutbound}, run.span).lost != 0.0) &&
           counts.lost >= kMinNarrowerScoreShare * count_packets(run, run.consecutive_span).lost) {
         std::ranges::copy(plane_runs, std::back_inserter(candidates));
       }

@@ -76,6 +76,7 @@ class SuspectFinder {
       remove_redundant_faults();
     }
     add_other_ends();
+    share_leaf_candidates(components_, faults_);
     for (const auto& [kind, routes] : routes_) {
       for (const SampledRoute& route : routes) {
         if (FaultHypothesis* const fault = find_fault(route)) {

@@ -15,6 +15,8 @@ using metrics::EvidenceKind;
 constexpr double kMinOverloadedTrafficShare = 1.015;
 constexpr double kMinFailoverTrafficShare = 1.1;
 constexpr double kMaxAvoidedTrafficShare = 0.9;
+// Senders avoid a long route that loses packets at its receivers too, but less than a faulty one.
+constexpr double kMinSkewedTrafficShare = 0.5;
 // A suspect has this many times the events of the same component in the median other plane.
 constexpr double kMinPlaneRatio = 5.0;
 constexpr double kMinAvoidedPlaneRatio = 3.0;
@@ -172,7 +174,8 @@ bool SymptomClassifier::is_faulty(std::uint32_t number, std::span<const SampledR
   if (number == all_planes || fabric.plane_count == 1 || fabric.nic_ports == NicPorts::kOnePlane) {
     // No other plane carries the same traffic.
     return (kind == EvidenceKind::kLost || kind == EvidenceKind::kStripeLost) &&
-           has_losses_without_congestion(number, routes, index);
+           has_losses_without_congestion(number, routes, index) &&
+           (number != all_planes || !checks_->has_lossless_planes(number, routes));
   }
   if (kind == EvidenceKind::kStripeLost ||
       (component.nic == Component::kAny && has_common_receiver(routes, count, index))) {
@@ -199,6 +202,12 @@ bool SymptomClassifier::is_faulty(std::uint32_t number, std::span<const SampledR
   // The queue of a slow link overflows too, but again and again, although senders avoid it.
   if (!fabric.trimming && (traffic_share >= kMaxAvoidedTrafficShare || count < kBurstEventCount) &&
       find_concurrent_mark_share(number, routes) >= kMinOverflowMarkShare) {
+    return false;
+  }
+  if (!fabric.trimming &&
+      ((count < kBurstEventCount && checks_->has_similar_losses_in_other_planes(number, routes)) ||
+       (traffic_share >= kMinSkewedTrafficShare &&
+        checks_->is_cable_skew_overflow(number, routes)))) {
     return false;
   }
   if (traffic_share < kMaxAvoidedTrafficShare) {

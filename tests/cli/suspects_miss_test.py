@@ -205,8 +205,7 @@ class SlowDiagnosisTest(DiagnosisTestCase):
         )
 
 
-class KnownIssueSuspectsTest(DiagnosisTestCase):
-    @unittest.expectedFailure
+class SlowCongestionDiagnosisTest(DiagnosisTestCase):
     def test_bursts_into_small_buffers_without_trimming_name_nothing(self) -> None:
         self.assert_exact_diagnosis(
             "hosts=32, nics_per_host=2, port_buffer='16KiB', trimming=false,"
@@ -216,7 +215,6 @@ class KnownIssueSuspectsTest(DiagnosisTestCase):
             other_tables="transport = {congestion_control='nscc'}\nhardware = {preset='typical'}",
         )
 
-    @unittest.expectedFailure
     def test_ring_on_oversubscribed_leaves_without_trimming_names_nothing(self) -> None:
         self.write_file(
             "job.toml",
@@ -236,7 +234,6 @@ trimming = false
         self.compute_digest("job.toml")
         self.assertEqual(self.read_rows("last/suspects.csv"), [])
 
-    @unittest.expectedFailure
     def test_brief_outage_of_a_trimmed_incasts_receiver_is_named(self) -> None:
         self.assert_exact_diagnosis(
             "hosts=64, nics_per_host=1, planes=2, nics_per_leaf=16",
@@ -245,15 +242,6 @@ trimming = false
             other_tables="hardware = {preset='typical'}",
         )
 
-    @unittest.expectedFailure
-    def test_slow_link_that_carries_its_load_is_named(self) -> None:
-        self.assert_exact_diagnosis(
-            "hosts=16",
-            "pattern='ring', size='1MiB'",
-            ["target='fabric-link', plane=3, leaf=1, spine=5, kind='degrade', rate='90Gbps'"],
-        )
-
-    @unittest.expectedFailure
     def test_incast_on_two_planes_without_trimming_names_nothing(self) -> None:
         self.assert_exact_diagnosis(
             "hosts=32, planes=2, nics_per_leaf=32, spines=16, trimming=false,"
@@ -261,4 +249,23 @@ trimming = false
             "pattern='incast', senders=248, size='256KiB'",
             [],
             other_tables="transport = {congestion_control='nscc'}\nhardware = {preset='typical'}",
+        )
+
+    def test_leaves_that_fail_during_the_last_packets_are_candidates(self) -> None:
+        fault = "target='leaf', leaf=1, kind='down', silent=true, at='22.9us', duration='200us'"
+        self.assert_exact_diagnosis(
+            "hosts=16, nics_per_leaf=8",
+            "pattern='ring', size='1MiB'",
+            [f"{fault}, plane={plane}" for plane in range(8)],
+            other_tables="hardware = {preset='typical'}",
+        )
+
+
+class KnownIssueSuspectsTest(DiagnosisTestCase):
+    @unittest.expectedFailure
+    def test_slow_link_that_carries_its_load_is_named(self) -> None:
+        self.assert_exact_diagnosis(
+            "hosts=16",
+            "pattern='ring', size='1MiB'",
+            ["target='fabric-link', plane=3, leaf=1, spine=5, kind='degrade', rate='90Gbps'"],
         )
