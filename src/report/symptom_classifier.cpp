@@ -191,6 +191,16 @@ bool SymptomClassifier::is_faulty(std::uint32_t number, std::span<const SampledR
     return traffic_share < kMinOverloadedTrafficShare && count >= kMinPlaneRatio * usual_count &&
            is_delaying(component, routes, usual_count, traffic_share < kMaxAvoidedTrafficShare);
   }
+  return has_excess_losses(number, routes, usual_count, traffic_share);
+}
+
+bool SymptomClassifier::has_excess_losses(std::uint32_t number,
+                                          std::span<const SampledRoute> routes, double usual_count,
+                                          double traffic_share) const {
+  const EvidenceKind kind = routes.front().kind;
+  const double count = sum_events(routes);
+  const FabricConfig& fabric = topology_->get_config();
+  const Component component = components_->get_component(number);
   // A few losses on one or two routes are one late ACK or one overflow.
   if (routes.size() < kMinIndependentRouteCount && count < kBurstEventCount) {
     return false;

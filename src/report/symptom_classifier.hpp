@@ -39,6 +39,9 @@ class SymptomClassifier {
                                         const EventTotals& events) const;
 
  private:
+  // As is_faulty, for losses in one plane. The median other plane has `usual_count` of them.
+  [[nodiscard]] bool has_excess_losses(std::uint32_t number, std::span<const SampledRoute> routes,
+                                       double usual_count, double traffic_share) const;
   [[nodiscard]] double compute_mark_share(std::uint32_t number) const;
   // Whether it has far more ECN marks than the same component across all planes.
   [[nodiscard]] bool has_excess_marks(std::uint32_t number) const;
