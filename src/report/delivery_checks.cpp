@@ -192,10 +192,12 @@ bool DeliveryChecks::is_cable_skew_overflow(std::uint32_t number,
   const std::vector<std::uint32_t> indexes = list_stripes(number, routes);
   double port_count = 0.0;
   double marked_port_count = 0.0;
+  double loss_count = 0.0;
   for (const std::uint32_t index : indexes) {
     if ((log_->get_stripes()[index].lost & components_->get_planes(number)) == 0) {
       continue;
     }
+    loss_count += 1;
     const SampledRoute& route = log_->get_route(index);
     PlaneMask sent_planes = 0;
     PlaneMask marked_planes = 0;
@@ -210,7 +212,12 @@ bool DeliveryChecks::is_cable_skew_overflow(std::uint32_t number,
     port_count += std::popcount(sent_planes);
     marked_port_count += std::popcount(marked_planes);
   }
-  return marked_port_count > kMinMarkedPortShare * port_count && !has_long_outage(number, indexes);
+  // Every plane has unequal cables, so the other planes must have lost packets too.
+  const double other_loss_count =
+      log_->count_packets(0).lost -
+      log_->count_packets(number - components_->get_all_planes(number)).lost;
+  return marked_port_count > kMinMarkedPortShare * port_count &&
+         loss_count <= kMinWorstLossRatio * (other_loss_count + kMinExpectedLossCount) && !has_long_outage(number, indexes);
 }
 
 bool DeliveryChecks::has_lossless_planes(std::uint32_t number,
