@@ -8,4 +8,5 @@
 - **Fix.** `is_cable_skew_overflow` refutes losses if the buffer drains faster than the cable skew, the receivers' ports have marks around them, and no outage lasts two round trips. `has_similar_losses_in_other_planes` compares fewer than 16 losses with the worst component of their kind in the other planes, which fixed a ring with 64 KiB buffers.
 - **Failed.** That comparison alone left 51 of 63 wrong suspects on 8 seeds. Without the limit of 16, the survey missed 6 more faults in 1,200 runs, against 1 more with it.
 - **Result**, on the runs used for tuning. Healthy runs with a suspect fell from 12 to 4 of 150. In 150 faulty runs, wrong suspects fell from 52 to 22, and misses rose from 30 to 32. The four remaining runs have no test; two name delays, and one names NICs from a sparse log.
+- **On new seeds**, with buffers of 16 to 64 KiB: 13 of 600 healthy runs name something, against 29. In 600 faulty runs wrong suspects fell from 140 to 43, and misses rose from 158 to 162. The first version also missed a link at 5% of its rate, with 430 losses and next to none elsewhere, so the cables are now blamed only if the other planes lose packets too. Requiring as many losses there as on the component gave 7 more wrong suspects than a quarter of them.
 - **Tests.** `SlowCongestionDiagnosisTest`. `KnownIssueSuspectsTest` keeps a slow link that still carries its load and causes no event; no fix was tried.

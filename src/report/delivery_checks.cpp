@@ -217,7 +217,8 @@ bool DeliveryChecks::is_cable_skew_overflow(std::uint32_t number,
       log_->count_packets(0).lost -
       log_->count_packets(number - components_->get_all_planes(number)).lost;
   return marked_port_count > kMinMarkedPortShare * port_count &&
-         loss_count <= kMinWorstLossRatio * (other_loss_count + kMinExpectedLossCount) && !has_long_outage(number, indexes);
+         loss_count <= kMinWorstLossRatio * (other_loss_count + kMinExpectedLossCount) &&
+         !has_long_outage(number, indexes);
 }
 
 bool DeliveryChecks::has_lossless_planes(std::uint32_t number,
