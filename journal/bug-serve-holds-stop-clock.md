@@ -37,10 +37,28 @@ While it is empty, there is no grace period. A stream has such gaps only when it
 
 The cost: a program that computes for most of its wall time, in spans of 10 to 100 ms, sees that time on the simulated clock after about 5 s.
 
-**Still open.** A client that writes without a gap of 10 ms, or is busy for more than half of the wall time, keeps the idle clock still. Its posts and their times are those of a ping-pong or a stream,
-whose measurement needs exactly that: 1 ms of idle time is 80 times its latency. No rule on what the server sees can serve both.
+**A client that writes without a gap of 10 ms**, or is busy for more than half of the wall time, still kept the idle clock still. Its posts are those of a ping-pong or a stream,
+whose measurement needs exactly that: 1 ms of idle time is 80 times its latency. "No rule on what the server sees can serve both" was a wrong guess: the server also sees who reads the clock.
+
+The pacer now counts its lag behind a clock at wall speed while a time is awaited, and runs idle time up to that time once it is 5 s overdue. A client that only repeats `spray_get_time` awaits the clock.
+The scenario awaits its next traffic or fault, unless a client that has read the clock is active. The first draft lacked that exception. scenarios/serve.toml has a step every 300 ms,
+so every `spray perf` of more than 5 s would have measured idle time. A review found that the second draft could stop the clock: exactly at an overdue time without an event,
+its idle step was 0 until a client's next write (`AdvancesIdleClockThatStopsExactlyAtOverdueTime`).
+
+| scenarios/serve.toml, one run each on a loaded machine | Before | After |
+| --- | --- | --- |
+| Simulated time that a waiting client sees in 15 s, beside a ping-pong | 0.123 s | 4.929 s |
+| Beside a stream of 64 MiB | 0.043 s | 0.553 s |
+| Beside a stream of 1 MiB | 0.033 s | 0.033 s |
+| `spray perf latency` alone for 8 s, average | 12.00 us | 12.00 us |
+| `spray perf` alone for 15 s, 1 MiB, average MiB/s | 64,654 | 68,460 |
+| The same for 13 s, 64 MiB | 92,486 | 92,486 |
+
+Only idle time can be skipped. Beside a stream, packets are in flight or held for an upload nearly always, and the clock has the speed of the simulation.
+The cost: a measurement beside a client that waits for the clock includes idle time after 5 s.
 
 **Tests.** `ClockPacerTest.AdvancesBesideActivityOfAnyPeriod`, `AdvancesBesideUploadsThatOverlapWithoutEnd`, `AdvancesBesideReceiverThatIsAlwaysBehind`,
 `SkipsNoIdleTimeInStreamThatExhaustsHoldBudget`,
 `GrantsNoHoldWhileClientRetriesOnCrashedHost`, `AdvancesIdleClockBesideClientThatWritesPeriodically`, `AdvancesIdleClockInPausesOfAnyLengthAboveTick` and `SkipsNoIdleTimeInPingPongWithDelays`.
-Expected failure: `KnownIssueClockPacerTest.AdvancesIdleClockBesideClientThatWritesWithoutPause`.
+For a client without a pause: `AdvancesIdleClockBesideClientThatWritesWithoutPause`, `SkipsIdleTimeBetweenWritesOnlyUpToOverdueStep`, `SkipsNoIdleTimeInMeasurementForScenario` and `SlowClockTest`.
+The first was the expected failure. It now has steps or a waiting client: without either, it contradicted `SkipsNoIdleTimeInPingPongWithDelays`.

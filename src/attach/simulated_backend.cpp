@@ -208,7 +208,8 @@ class SimulatedBackend final : public backend::Backend {
 
   std::chrono::nanoseconds get_time() override {
     Lock lock(mutex_);
-    if (cluster::Clock::now() >= time_expiry_) {
+    // The first request also tells the gateway that this client reads the clock.
+    if (time_request_count_ == 0 || cluster::Clock::now() >= time_expiry_) {
       const std::uint64_t request_count = ++time_request_count_;
       send_message(TimeRequest{});
       state_change_.wait(lock, [&] { return time_reply_count_ >= request_count || failure_; });

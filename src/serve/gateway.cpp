@@ -13,6 +13,7 @@
 #include "cluster/channel/authentication.hpp"
 #include "cluster/channel/log.hpp"
 #include "cluster/worker/clock_pacer.hpp"
+#include "serve/clock_readers.hpp"
 #include "serve/completion_gate.hpp"
 #include "serve/input_window.hpp"
 #include "serve/nic_allocator.hpp"
@@ -76,6 +77,8 @@ class Gateway final : public cluster::ClientService {
       client.protocol_version = request.version;
       if (request.version > 2) {
         client.input_window->enable_credits(channel);
+      } else {
+        clock_readers_.add_reader(client.nic);  // It can read the clock without a request.
       }
       reply.address = {cluster_id_, client.id, client.nic,
                        topology_.get_location(client.nic).plane_mask};
@@ -106,6 +109,7 @@ class Gateway final : public cluster::ClientService {
       client.forwarded_size = 0;
       client.first_incarnation = nic::ClientOutput::kNoIncarnation;
       client.writes = {};
+      record_activity(client);
       ++client.restart_count;
       if (client.channel || client.has_crashed) {
         send_message(client, attach::NicRestarted{});
@@ -170,6 +174,9 @@ class Gateway final : public cluster::ClientService {
         {[this, &client](const cluster::Bytes& bytes) {
            auto message = cluster::decode_message<attach::ClientMessage>(bytes);
            std::visit([&](auto& body) { handle_message(client, std::move(body)); }, message);
+           if (!std::holds_alternative<attach::TimeRequest>(message)) {
+             record_activity(client);
+           }
          },
          [this, &client](cluster::CloseReason, const std::string& description) {
            cluster::log_event(
@@ -186,6 +193,7 @@ class Gateway final : public cluster::ClientService {
     std::exchange(client.channel, nullptr)->close();
     allocator_.release_nic(client.nic);
     --attached_count_;
+    clock_readers_.remove_client(client.nic);
     upload_holds_.end_hold(client.nic);
     client.has_crashed = kind == CommandKind::kCrash;
     closed_flags_[client.id] = !client.has_crashed;
@@ -269,8 +277,13 @@ class Gateway final : public cluster::ClientService {
     }
   }
 
-  void handle_message(const Client& client, attach::TimeRequest /*message*/) const {
+  void handle_message(const Client& client, attach::TimeRequest /*message*/) {
+    clock_readers_.record_request(client.nic, !client.writes.is_empty(), cluster::Clock::now());
     send_message(client, attach::TimeReply{time_});
+  }
+
+  void record_activity(const Client& client) {
+    clock_readers_.record_activity(client.nic, !client.writes.is_empty(), cluster::Clock::now());
   }
 
   // Placements go first, so that each gate knows what the round's completions depend on.
@@ -384,6 +397,7 @@ class Gateway final : public cluster::ClientService {
       }
     }
     for (auto& [sender, output] : outputs) {
+      record_activity(*sender);
       send_message(*sender, attach::NicEvents{time_, std::move(output)});
     }
   }
@@ -424,10 +438,13 @@ class Gateway final : public cluster::ClientService {
     if (is_active) {
       next_activity_time_ = now + cluster::ClockPacer::kGracePeriod / 10;
     }
-    const cluster::GatewayStatus status{.input_count = input_count_,
-                                        .client_time = time_,
-                                        .is_active = is_active ? 1U : 0U,
-                                        .upload_hold = upload_holds_.get_remaining_duration(now)};
+    const cluster::GatewayStatus status{
+        .input_count = input_count_,
+        .client_time = time_,
+        .is_active = is_active ? 1U : 0U,
+        .upload_hold = upload_holds_.get_remaining_duration(now),
+        .is_measuring = clock_readers_.has_measuring_client(now) ? 1U : 0U,
+        .watch_duration = clock_readers_.get_watch_duration(now)};
     const Client* const client = find_client(input.client, input.nic);
     cluster::Bytes message = cluster::encode_message<cluster::Order>(
         cluster::ClientOrder{epoch_, status, std::move(input), forwarded_size});
@@ -455,6 +472,7 @@ class Gateway final : public cluster::ClientService {
   std::vector<ChannelPointer> owners_;
   std::uint64_t input_count_ = 0;
   UploadHolds upload_holds_;
+  ClockReaders clock_readers_;
   cluster::Clock::time_point next_activity_time_;  // Rank 0 needs no reminder before this.
   std::map<std::uint64_t, std::vector<cluster::ClientReport>> pending_rounds_;
   std::uint64_t next_round_number_ = 0;

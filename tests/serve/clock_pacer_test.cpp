@@ -1,6 +1,5 @@
 #include "cluster/worker/clock_pacer.hpp"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace spray::cluster {
@@ -46,8 +45,15 @@ class ClockPacerTest : public testing::Test {
     return time - kTime;
   }
 
-  // The same, for a write in each `period` that completes in two busy rounds.
-  Picoseconds run_periodic_writes(const GatewayStatus& status, Clock::duration period) {
+  // The same, for a write in each `period` that completes in two busy rounds. The scenario has a
+  // step at each multiple of `step_period`.
+  Picoseconds run_periodic_writes(const GatewayStatus& status, Clock::duration period,
+                                  Picoseconds step_period = kNever) {
+    const auto make_state = [&](Picoseconds time, std::uint64_t open_write_count) {
+      return ClockPacer::RoundState{.time = time,
+                                    .open_write_count = open_write_count,
+                                    .scheduled_time = time - time % step_period + step_period};
+    };
     pacer_ = {};
     start_waiting({}, kNever);
     Picoseconds time = kTime;
@@ -55,14 +61,17 @@ class ClockPacerTest : public testing::Test {
       const Clock::time_point now = kStart + delay;
       if (delay % period == 0ms) {
         pacer_.handle_gateway_status(status, now);
-        pacer_.handle_gateway_status({.is_active = 1}, now);
-        pacer_.handle_round({.time = time, .open_write_count = 1}, false, now);
-        pacer_.handle_round({.time = time}, false, now);
+        pacer_.handle_gateway_status({.is_active = 1,
+                                      .is_measuring = status.is_measuring,
+                                      .watch_duration = status.watch_duration},
+                                     now);
+        pacer_.handle_round(make_state(time, 1), false, now);
+        pacer_.handle_round(make_state(time, 0), false, now);
       }
       const Picoseconds step =
           std::max(pacer_.compute_time_limit(time, true, now) - time, Picoseconds{0});
       time += step;
-      pacer_.handle_round({.time = time}, step == 0ms, now);
+      pacer_.handle_round(make_state(time, 0), step == 0ms, now);
     }
     return time - kTime;
   }
@@ -191,12 +200,35 @@ TEST_F(ClockPacerTest, SkipsNoIdleTimeInPingPongWithDelays) {
   }
 }
 
-using KnownIssueClockPacerTest = ClockPacerTest;
+TEST_F(ClockPacerTest, AdvancesIdleClockBesideClientThatWritesWithoutPause) {
+  for (const Clock::duration period : {1ms, 5ms, 10ms}) {
+    for (const Picoseconds step_period : {10ms, 1000ms, 7000ms}) {
+      EXPECT_GT(run_periodic_writes({.is_active = 1}, period, step_period), kRunDuration / 3);
+    }
+    EXPECT_GT(
+        run_periodic_writes({.is_active = 1, .is_measuring = 1, .watch_duration = 1s}, period),
+        kRunDuration / 3);
+  }
+}
 
-// journal/bug-serve-holds-stop-clock.md has the reason.
-TEST_F(KnownIssueClockPacerTest, AdvancesIdleClockBesideClientThatWritesWithoutPause) {
-  const Picoseconds duration = run_periodic_writes({.is_active = 1}, 5ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(duration, kRunDuration / 3), "duration");
+TEST_F(ClockPacerTest, SkipsNoIdleTimeInMeasurementForScenario) {
+  EXPECT_EQ(run_periodic_writes({.is_active = 1, .is_measuring = 1}, 5ms, 300ms), 0s);
+}
+
+// No window need run at an awaited time: a fault's start or end can have no event.
+TEST_F(ClockPacerTest, AdvancesIdleClockThatStopsExactlyAtOverdueTime) {
+  start_waiting({}, kNever);
+  const Clock::duration lag = 2 * ClockPacer::kMaxLag;
+  pacer_.handle_gateway_status({.is_active = 1}, kStart + lag);
+  pacer_.handle_round({.time = kTime, .scheduled_time = kTime}, true, kStart + lag);
+
+  EXPECT_GT(compute_step(lag + 10s), 0s);
+}
+
+TEST_F(ClockPacerTest, SkipsIdleTimeBetweenWritesOnlyUpToOverdueStep) {
+  EXPECT_EQ(run_periodic_writes({.is_active = 1}, 5ms, kTime + kRunDuration - ClockPacer::kMaxLag),
+            0s);
+  EXPECT_EQ(run_periodic_writes({.is_active = 1}, 5ms, 20s), 20s - kTime);
 }
 
 }  // namespace

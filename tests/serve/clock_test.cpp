@@ -2,10 +2,13 @@
 
 #include <gtest/gtest.h>
 
+#include <thread>
+
 #include "attach/protocol.hpp"
 #include "cluster/channel/network.hpp"
 #include "cluster/worker/clock_pacer.hpp"
 #include "engine/step_controller.hpp"
+#include "serve/clock_readers.hpp"
 #include "serve/processes.hpp"
 #include "serve/upload_holds.hpp"
 
@@ -28,6 +31,53 @@ TEST(ClockTest, RestartsHostOfClientThatRetries) {
            SPRAY_WRITE_OK;
   });
   EXPECT_GE(sender.endpoint.get_time(), 1s);
+}
+
+// Returns the status of an empty write of `host` to itself, after a sleep that is below a tick.
+spray_write_status complete_periodic_write(Host& host) {
+  std::this_thread::sleep_for(2ms);
+  spray_write write = make_write(host.connect_to(host), host.region.get_key(), 0, {});
+  write.flags = 0;
+  return host.complete_write(write);
+}
+
+TEST(SlowClockTest, ReachesFaultBesideClientThatWritesWithoutPause) {
+  const ServeProcess cluster(
+      "[[fault]]\ntarget = 'host'\nhost = 0\nkind = 'crash'\nat = '500ms'\n");
+  Host host(0, cluster.make_options("0"));
+  wait_until([&] { return complete_periodic_write(host) == SPRAY_WRITE_HOST_CRASHED; });
+}
+
+TEST(SlowClockTest, ReachesAwaitedTimeBesideClientThatMeasures) {
+  const ServeProcess cluster;
+  Host host(0, cluster.make_options());
+  const Endpoint watcher(cluster.make_options());
+  const std::chrono::nanoseconds end_time = host.endpoint.get_time() + 500ms;
+  wait_until([&] {
+    EXPECT_EQ(complete_periodic_write(host), SPRAY_WRITE_OK);
+    return watcher.get_time() >= end_time;
+  });
+}
+
+TEST(ClockTest, TellsClientThatWaitsForClockFromOneThatMeasures) {
+  serve::ClockReaders readers;
+  const cluster::Clock::time_point now{1h};
+  readers.record_request(1, false, now - 1s);
+  EXPECT_EQ(readers.get_watch_duration(now), 0s);
+
+  readers.record_request(1, false, now);
+  readers.record_activity(2, true, now);
+  EXPECT_EQ(readers.get_watch_duration(now), cluster::ClockPacer::kMaxLag);
+  EXPECT_FALSE(readers.has_measuring_client(now));
+
+  readers.record_activity(1, true, now);
+  readers.record_request(1, true, now);
+  readers.record_request(1, true, now + 1s);
+  EXPECT_EQ(readers.get_watch_duration(now + 1s), 0s);
+  EXPECT_TRUE(readers.has_measuring_client(now + 1s));
+
+  readers.record_activity(1, false, now + 1s);
+  EXPECT_FALSE(readers.has_measuring_client(now + 1s + cluster::ClockPacer::kTick));
 }
 
 TEST(ClockTest, CompletesWritesBesideClientThatStopsDuringUpload) {

@@ -29,9 +29,14 @@ void ClientSummary::merge(const ClientSummary& other) {
   client_time = std::max(client_time, other.client_time);
 }
 
-AttachedNics::AttachedNics(engine::Partition& partition, const engine::StepController& controller,
-                           Mailbox<ClientOrder>& orders, std::uint64_t epoch, std::uint32_t rank)
-    : partition_(partition), controller_(controller), orders_(orders), epoch_(epoch) {
+AttachedNics::AttachedNics(const Scenario& scenario, engine::Partition& partition,
+                           const engine::StepController& controller, Mailbox<ClientOrder>& orders,
+                           std::uint64_t epoch, std::uint32_t rank)
+    : scenario_(scenario),
+      partition_(partition),
+      controller_(controller),
+      orders_(orders),
+      epoch_(epoch) {
   if (rank == 0) {
     pacer_.emplace();
   }
@@ -133,16 +138,35 @@ ClientSummary AttachedNics::summarize_round() {
   return summary;
 }
 
+Picoseconds AttachedNics::find_scheduled_time() {
+  for (; fault_count_ < scenario_.faults.size(); ++fault_count_) {
+    const Fault& fault = scenario_.faults[fault_count_];
+    fault_times_.insert({fault.start, fault.end});
+  }
+  fault_times_.erase(fault_times_.begin(), fault_times_.lower_bound(controller_.get_time()));
+  const Picoseconds fault_time = *fault_times_.begin();
+  if (controller_.get_step() == scenario_.job.step_count) {
+    return fault_time;
+  }
+  const engine::RoundStatus& status = controller_.get_status();
+  const Picoseconds step_start = controller_.get_step_start();
+  return std::min(fault_time,
+                  status.open_count != 0 || status.blocked_count != 0
+                      ? std::max(step_start, status.next_event_time)
+                      : step_start + std::min(scenario_.job.step_period, kNever - step_start));
+}
+
 std::optional<ClientReport> AttachedNics::finish_round(const ClientSummary& merged) {
   const bool has_slow_receiver = merged.holding_client_count != 0;
   const bool is_held = has_slow_receiver && merged.ignores_holds == 0;
   time_limit_ = is_held ? controller_.get_time() - Picoseconds{1} : merged.time_limit;
   client_time_ = merged.client_time;
   if (pacer_) {
-    pacer_->handle_round({controller_.get_time(), controller_.get_status().next_event_time,
-                          merged.input_count, merged.open_write_count, merged.crashed_write_count,
-                          controller_.get_window_duration(), is_held, has_slow_receiver},
-                         is_waiting_, Clock::now());
+    pacer_->handle_round(
+        {controller_.get_time(), controller_.get_status().next_event_time, merged.input_count,
+         merged.open_write_count, merged.crashed_write_count, controller_.get_window_duration(),
+         is_held, has_slow_receiver, find_scheduled_time()},
+        is_waiting_, Clock::now());
   }
   if (report_) {
     report_->round_number = reported_round_count_;

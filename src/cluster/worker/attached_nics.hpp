@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <stop_token>
 #include <vector>
 
@@ -32,9 +33,10 @@ struct ClientSummary {
 // rounds and reports the NICs' events. On rank 0 it also paces the clock.
 class AttachedNics {
  public:
-  // `partition`, `controller` and `orders` must outlive the object.
-  AttachedNics(engine::Partition& partition, const engine::StepController& controller,
-               Mailbox<ClientOrder>& orders, std::uint64_t epoch, std::uint32_t rank);
+  // `scenario`, `partition`, `controller` and `orders` must outlive the object.
+  AttachedNics(const Scenario& scenario, engine::Partition& partition,
+               const engine::StepController& controller, Mailbox<ClientOrder>& orders,
+               std::uint64_t epoch, std::uint32_t rank);
 
   // For StepController::plan_round.
   [[nodiscard]] Picoseconds get_time_limit() const { return time_limit_; }
@@ -64,12 +66,17 @@ class AttachedNics {
 
   void apply_order(ClientOrder order, Picoseconds time);
   void apply_input(const nic::ClientInput& input, Picoseconds time);
+  // Returns when the scenario's traffic next acts, or a fault starts or ends.
+  [[nodiscard]] Picoseconds find_scheduled_time();
 
+  const Scenario& scenario_;
   engine::Partition& partition_;
   const engine::StepController& controller_;
   Mailbox<ClientOrder>& orders_;
   std::uint64_t epoch_;
   std::optional<ClockPacer> pacer_;
+  std::set<Picoseconds> fault_times_{kNever};  // The future starts and ends.
+  std::size_t fault_count_ = 0;  // The prefix of the scenario's faults that those cover.
   std::map<NicId, Attachment> attachments_;
   // After a rollback, a write would meet the faults of a time that its client has left behind. It
   // waits until `resume_time_`, and the later inputs of its NIC wait behind it.

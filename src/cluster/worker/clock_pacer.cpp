@@ -12,6 +12,7 @@ void ClockPacer::handle_gateway_status(const GatewayStatus& status, Clock::time_
   gateway_ = status;
   has_gateway_status_ = true;
   upload_end_ = now + status.upload_hold;
+  watch_end_ = now + status.watch_duration;
   if (status.is_active != 0) {
     if (now >= activity_end_) {
       // Activity without a write stops the clock for no longer than it has just run.
@@ -55,9 +56,31 @@ void ClockPacer::handle_round(const RoundState& state, bool has_waited, Clock::t
     retry_end_ = now + kGracePeriod;
   }
   is_retrying_ = now < retry_end_;
+  update_lag(state, now);
   round_ = state;
   update_hold_budget(now);
   is_ready_ |= has_gateway_status_ && !has_input_in_transit();
+}
+
+// The lag has no effect until the awaited time is overdue. From then on, the lag and the distance
+// fall together until that time. The scenario yields to a measurement, which then meets each step
+// and fault at the right simulated time. A client that waits for the clock does not yield.
+void ClockPacer::update_lag(const RoundState& state, Clock::time_point now) {
+  // An idle step of 0 runs no window, so the awaited time is always ahead of the clock.
+  awaited_time_ = gateway_.is_measuring != 0
+                      ? kNever
+                      : std::max(state.scheduled_time, state.time + Picoseconds{1});
+  if (now < watch_end_) {
+    awaited_time_ = std::min(awaited_time_, state.time - state.time % kGracePeriod + kGracePeriod);
+  }
+  if (!is_ready_ || awaited_time_ == kNever) {
+    lag_ -= now - round_end_;
+  } else if (!is_overdue_ && now < activity_end_) {
+    lag_ += now - round_end_;
+  }
+  lag_ = std::max(lag_ - std::chrono::floor<Clock::duration>(state.time - round_.time),
+                  Clock::duration{0});
+  is_overdue_ = lag_ - kMaxLag >= std::chrono::floor<Clock::duration>(awaited_time_ - state.time);
 }
 
 // A stream or a ping-pong pauses only when its process is delayed, so it keeps its grace period.
@@ -98,7 +121,9 @@ Picoseconds ClockPacer::get_idle_step() const {
   // After a rollback, the clients' clocks stand still until the simulation is back at their time.
   const Picoseconds max_step =
       round_.time < gateway_.client_time ? gateway_.client_time - round_.time : kTick;
-  return std::clamp(round_.next_event_time - round_.time, Picoseconds{0}, max_step);
+  const Picoseconds end_time =
+      std::min(round_.next_event_time, is_overdue_ ? awaited_time_ : kNever);
+  return std::clamp(end_time - round_.time, Picoseconds{0}, max_step);
 }
 
 Clock::time_point ClockPacer::get_idle_end() const {

@@ -22,6 +22,9 @@ class ClockPacer {
   // By how much the clients' pauses between writes can exceed their other wall time before the
   // grace period ceases. A pause is a gap of more than kTick, and counts up to kGracePeriod.
   static constexpr Milliseconds kMaxPauseBudget{5000};
+  // By how much active clients can delay an awaited time, compared with a clock at wall speed,
+  // before idle time runs up to it whatever they do.
+  static constexpr Milliseconds kMaxLag{5000};
 
   // The state of all owners after a round.
   struct RoundState {
@@ -31,8 +34,9 @@ class ClockPacer {
     std::uint64_t open_write_count = 0;
     std::uint64_t crashed_write_count = 0;  // Ended in the round, because their host is down.
     Picoseconds window_duration{0};
-    bool is_held = false;            // For a receiver, whose progress comes with an order.
-    bool has_slow_receiver = false;  // It asks for that hold, whether or not it gets it.
+    bool is_held = false;                 // For a receiver, whose progress comes with an order.
+    bool has_slow_receiver = false;       // It asks for that hold, whether or not it gets it.
+    Picoseconds scheduled_time = kNever;  // Of the scenario's next traffic or fault.
   };
 
   void handle_gateway_status(const GatewayStatus& status, Clock::time_point now);
@@ -54,10 +58,12 @@ class ClockPacer {
     return round_.input_count < gateway_.input_count;
   }
   // In an idle fabric, an open write waits for a timer, and a client on a crashed host for its
-  // restart. No activity may delay either.
+  // restart. No activity may delay either, or an overdue time.
   [[nodiscard]] bool has_waiting_client() const {
-    return round_.open_write_count != 0 || is_retrying_;
+    return round_.open_write_count != 0 || is_retrying_ || is_overdue_;
   }
+  // Charges the wall time since the previous round, less the simulated time up to `state`.
+  void update_lag(const RoundState& state, Clock::time_point now);
   // Charges the wall time since the previous round.
   void update_hold_budget(Clock::time_point now);
   // Charges the wall time since the previous call. Called for every sign of a client's work.
@@ -91,7 +97,11 @@ class ClockPacer {
   bool is_hold_suspended_ = false;  // From an empty budget until it has kGracePeriod again.
   bool is_holding_ = false;         // Since `round_end_`.
   Clock::duration pause_budget_ = kMaxPauseBudget;
-  bool is_grace_suspended_ = false;  // From an empty budget until it has kGracePeriod again.
+  bool is_grace_suspended_ = false;    // From an empty budget until it has kGracePeriod again.
+  Clock::time_point watch_end_;        // Until then, a client waits for the clock itself.
+  Picoseconds awaited_time_ = kNever;  // By the scenario or by that client.
+  Clock::duration lag_{0};             // Behind a clock at wall speed. Falls while none is awaited.
+  bool is_overdue_ = false;            // That clock has passed `awaited_time_` by kMaxLag.
   Clock::time_point last_work_time_;
   Clock::time_point round_end_;
   Clock::time_point last_hold_time_;
