@@ -50,4 +50,4 @@ than 8 MiB behind, for as long as it makes progress every 100 ms.
 Writes beyond 4 GiB from one client no longer start with the others. A library of an earlier release with more than that outstanding was disconnected,
 until [bug-serve-release-client-disconnected.md](bug-serve-release-client-disconnected.md).
 
-**Tests.** `SlowBackPressureTest`, `BackPressureTest`, `NetworkLimitsTest` and `WriteTrackerTest.GivesPeersTurnsAtFullClientWindow`.
+**Tests.** `SlowBackPressureTest`, `BackPressureTest`, `NetworkLimitsTest` and `WriteTrackerTest.AdmitsReservedSizeOfEachPeerAtFullClientWindow`.

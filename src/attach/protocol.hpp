@@ -14,8 +14,8 @@
 namespace spray::attach {
 
 inline constexpr std::uint32_t kProtocolVersion = 3;
-// Version 2 differs only in that it has no UploadCredit and no kClientWindowSize. Version 1 also
-// has no EvidenceIncrements, and never sets ClientCommand::kHasHighPriority.
+// Version 2 differs only in that it has no UploadCredit, no kClientWindowSize and no split writes.
+// Version 1 also has no EvidenceIncrements, and never sets ClientCommand::kHasHighPriority.
 inline constexpr std::uint32_t kMinProtocolVersion = 1;
 inline constexpr NicId kAnyNic = UINT32_MAX;
 // The NIC answers this request number once it has the client.
@@ -36,7 +36,7 @@ inline constexpr std::uint64_t kPeerWindowSize = std::uint64_t{16} << 20;
 // From version 3 on, it also waits until less than this is outstanding to all peers.
 inline constexpr std::uint64_t kClientWindowSize = std::uint64_t{4} << 30;
 // Each peer may have this much outstanding although kClientWindowSize is full, so that peers that
-// have stopped do not block the small writes to the others.
+// have stopped do not block the others. A larger write is then split.
 inline constexpr std::uint64_t kReservedPeerSize = std::uint64_t{2} << 20;
 
 // A client sends a batch only while less than this lacks an UploadCredit.

@@ -12,6 +12,9 @@ static_assert(nic::kHostCrashedStatus == SPRAY_WRITE_HOST_CRASHED);
 static_assert(nic::ClientCommand::kHasImmediate == SPRAY_WRITE_WITH_IMMEDIATE &&
               nic::ClientCommand::kHasHighPriority == SPRAY_WRITE_HIGH_PRIORITY);
 
+constexpr std::uint64_t kPartSize = nic::ClientCommand::kPartSize;
+static_assert(2 * kPartSize <= kReservedPeerSize);
+
 }  // namespace
 
 void WriteTracker::add_peer(nic::ClientId client, NicId nic) {
@@ -37,9 +40,27 @@ void WriteTracker::post_write(const spray_write& write) {
   admit_writes(peer);
 }
 
+// Parts are taken from the end, so a write that exceeds its region changes no byte.
+spray_write WriteTracker::make_admitted_request(const Peer& peer, std::size_t index) {
+  spray_write request = peer.writes[index].request;
+  if (index != 0) {
+    return request;
+  }
+  request.size -= peer.placed_part_count * kPartSize;
+  if (peer.has_admitted_part) {
+    const std::uint64_t offset = std::exchange(request.size, kPartSize) - kPartSize;
+    request.source = static_cast<const std::byte*>(request.source) + offset;
+    request.remote_offset += offset;
+    request.flags &= ~nic::ClientCommand::kHasImmediate;
+    request.flags |= peer.placed_part_count == 0 ? nic::ClientCommand::kIsFirstPart : 0;
+  }
+  request.flags |= peer.placed_part_count << nic::ClientCommand::kPartCountShift;
+  return request;
+}
+
 void WriteTracker::admit_writes(Peer& peer) {
   PeerNic& nic = peer_nics_.at(peer.nic);
-  while (peer.admitted_count < peer.writes.size()) {
+  while (peer.admitted_count < peer.writes.size() && !peer.has_admitted_part) {
     // The NIC knows a connection's priority only from the writes that it has. So the writes before
     // one with high priority carry its flag, and the first of them passes a full window.
     const std::uint64_t index = peer.completed_count + peer.admitted_count;
@@ -66,15 +87,17 @@ void WriteTracker::admit_writes(Peer& peer) {
         nic.admitted_peer->admitted_count != 0) {
       return;
     }
-    const std::uint64_t charged_size = get_charged_size(write.request.size);
-    if (!fits_client_window(admitted_size_, peer.admitted_size, write.request.size)) {
-      if (!std::exchange(peer.awaits_client_window, true)) {
-        waiting_peers_.push_back(&peer);
+    // At a full window, a large write goes in parts, one at a time, until its rest fits.
+    if (!fits_client_window(admitted_size_, peer.admitted_size,
+                            make_admitted_request(peer, peer.admitted_count).size)) {
+      if (peer.admitted_count != 0) {
+        return;
       }
-      return;
+      peer.has_admitted_part = true;
     }
     nic.admitted_peer = &peer;
-    uploads_.push_back(write);
+    uploads_.push_back({make_admitted_request(peer, peer.admitted_count), write.generation});
+    const std::uint64_t charged_size = get_charged_size(uploads_.back().request.size);
     if (has_high_priority) {
       uploads_.back().request.flags |= SPRAY_WRITE_HIGH_PRIORITY;
       peer.admitted_priority_end = index + 1;
@@ -124,7 +147,7 @@ void WriteTracker::handle_completion(const nic::ClientCompletion& completion) {
   SPRAY_CHECK(entry != peers_.end() && entry->second.admitted_count != 0);
   Peer& peer = entry->second;
   --peer.admitted_count;
-  const std::uint64_t charged_size = get_charged_size(peer.writes.front().request.size);
+  const std::uint64_t charged_size = get_charged_size(make_admitted_request(peer, 0).size);
   peer.admitted_size -= charged_size;
   admitted_size_ -= charged_size;
   // The gateway can turn a success into a timeout, and then the NIC has not flushed the next
@@ -132,13 +155,11 @@ void WriteTracker::handle_completion(const nic::ClientCompletion& completion) {
   const bool is_flushed = peer.writes.front().generation < peer.live_generation &&
                           (completion.status == SPRAY_WRITE_INVALID_KEY ||
                            completion.status == SPRAY_WRITE_OUT_OF_BOUNDS);
-  complete_oldest_write(
-      peer, is_flushed ? SPRAY_WRITE_FLUSHED : static_cast<spray_write_status>(completion.status));
-  while (!waiting_peers_.empty() && admitted_size_ < kClientWindowSize) {
-    Peer& waiting_peer = *waiting_peers_.front();
-    waiting_peers_.pop_front();
-    waiting_peer.awaits_client_window = false;
-    admit_writes(waiting_peer);
+  if (std::exchange(peer.has_admitted_part, false) && completion.status == SPRAY_WRITE_OK) {
+    ++peer.placed_part_count;
+  } else {
+    complete_oldest_write(peer, is_flushed ? SPRAY_WRITE_FLUSHED
+                                           : static_cast<spray_write_status>(completion.status));
   }
   admit_writes(peer);
   admit_writes(peers_.at(peer_nics_.at(peer.nic).latest_client));
@@ -152,6 +173,8 @@ void WriteTracker::complete_oldest_write(Peer& peer, spray_write_status status) 
   }
   peer.writes.pop_front();
   ++peer.completed_count;
+  peer.placed_part_count = 0;
+  peer.has_admitted_part = false;
 }
 
 void WriteTracker::fail_writes() {

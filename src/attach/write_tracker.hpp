@@ -51,7 +51,10 @@ class WriteTracker {
     std::uint64_t completed_count = 0;
     std::uint64_t posted_priority_end = 0;
     std::uint64_t admitted_priority_end = 0;
-    bool awaits_client_window = false;
+    // Of the oldest write, if it is split: the parts that have succeeded, and whether its admitted
+    // piece is a further one.
+    std::uint32_t placed_part_count = 0;
+    bool has_admitted_part = false;
   };
 
   // Successive clients of one NIC share a transport connection, on which a failed write flushes the
@@ -61,6 +64,8 @@ class WriteTracker {
     const Peer* admitted_peer = nullptr;
   };
 
+  // Returns what the NIC gets of `peer.writes[index]`: all of it, a part, or the rest.
+  static spray_write make_admitted_request(const Peer& peer, std::size_t index);
   void admit_writes(Peer& peer);
   void complete_oldest_write(Peer& peer, spray_write_status status);
 
@@ -68,7 +73,6 @@ class WriteTracker {
   std::unordered_map<nic::ClientId, Peer> peers_;
   std::unordered_map<NicId, PeerNic> peer_nics_;
   std::uint64_t admitted_size_ = 0;  // Of all peers.
-  std::deque<Peer*> waiting_peers_;  // For kClientWindowSize, in turn.
   std::deque<Write> uploads_;
   std::uint64_t uploaded_size_ = 0;  // Of the first of `uploads_`.
 };

@@ -8,6 +8,20 @@
 #include "workload/address.hpp"
 
 namespace spray::nic {
+namespace {
+
+// Like kClientPacketBit, for the data of a split write.
+constexpr std::uint32_t kFirstPartBit = kClientPacketBit >> 1;
+constexpr std::uint32_t kLaterPartBit = kClientPacketBit >> 2;
+
+std::uint32_t get_part_bit(const ClientCommand& command) {
+  if ((command.flags & ClientCommand::kIsFirstPart) != 0) {
+    return kFirstPartBit;
+  }
+  return command.flags >> ClientCommand::kPartCountShift != 0 ? kLaterPartBit : 0;
+}
+
+}  // namespace
 
 ClientEndpoint::ClientEndpoint(const Environment& environment, NicId id, PlaneMask down_planes)
     : environment_(&environment), id_(id), endpoint_(environment, id) {
@@ -59,7 +73,8 @@ void ClientEndpoint::start_boot(Picoseconds now) {
 
 void ClientEndpoint::detach_client() {
   endpoint_.reset();
-  region_sizes_.clear();
+  registrations_.clear();
+  placed_registrations_.clear();
   failed_generations_.clear();
   uploaded_source_ = {};
   writes_.clear();
@@ -74,11 +89,11 @@ void ClientEndpoint::apply_command(const ClientCommand& command, bool is_host_cr
                                    Picoseconds now) {
   switch (command.kind) {
     case ClientCommand::Kind::kRegister:
-      region_sizes_[command.key] = command.size;
+      registrations_[command.key] = {command.size, ++registration_count_};
       SPRAY_CHECK(endpoint_.register_region(command.key ^ key_mask_, 0, command.size));
       break;
     case ClientCommand::Kind::kRevoke:
-      region_sizes_.erase(command.key);
+      registrations_.erase(command.key);
       endpoint_.revoke_region(command.key ^ key_mask_);
       break;
     case ClientCommand::Kind::kUpload:
@@ -87,7 +102,7 @@ void ClientEndpoint::apply_command(const ClientCommand& command, bool is_host_cr
       post_write(command, is_host_crashed, now);
       break;
     case ClientCommand::Kind::kClose:
-      for (const auto& [key, size] : std::exchange(region_sizes_, {})) {
+      for (const auto& [key, registration] : std::exchange(registrations_, {})) {
         endpoint_.revoke_region(key ^ key_mask_);
       }
       break;
@@ -108,7 +123,7 @@ void ClientEndpoint::post_write(const ClientCommand& command, bool is_host_crash
   const std::size_t slot = free_slots_.back();
   free_slots_.pop_back();
   writes_[slot] = {std::exchange(uploaded_source_, {}), command.peer, command.peer_nic,
-                   command.generation};
+                   command.generation, get_part_bit(command)};
 
   const auto failure = failed_generations_.find(command.peer);
   if (failure != failed_generations_.end() && command.generation <= failure->second) {
@@ -135,6 +150,11 @@ void ClientEndpoint::post_write(const ClientCommand& command, bool is_host_crash
       now);
   if (!std::exchange(has_posted_, true)) {
     output_.first_incarnation = incarnation;
+  }
+  if (const std::uint64_t part_count = command.flags >> ClientCommand::kPartCountShift;
+      part_count != 0 && (command.flags & ClientCommand::kHasImmediate) != 0) {
+    output_.split_writes.push_back({command.size + part_count * ClientCommand::kPartSize,
+                                    command.peer, command.peer_nic, incarnation});
   }
   drain_completions();
 }
@@ -176,7 +196,7 @@ std::optional<ClientOutput> ClientEndpoint::take_output() {
   // Counts alone wait until the endpoint is idle, which saves a message in each window.
   if (output_.request_number == 0 && output_.first_incarnation == ClientOutput::kNoIncarnation &&
       output_.placements.empty() && output_.deliveries.empty() && output_.completions.empty() &&
-      !(has_new_counts && get_next_deadline() == kNever)) {
+      output_.split_writes.empty() && !(has_new_counts && get_next_deadline() == kNever)) {
     return std::nullopt;
   }
   reported_counters_ = counters;
@@ -186,16 +206,40 @@ std::optional<ClientOutput> ClientEndpoint::take_output() {
   return std::exchange(output_, {});
 }
 
+// A revocation fails only the writes that are in progress in the transport, and between two parts
+// there is none. The source's latest first part is of the same split write, so a part that would
+// reach another registration gets an unregistered key, which the transport rejects.
+transport::MemoryKey ClientEndpoint::resolve_part_key(const transport::PacketHeader& header) const {
+  transport::MemoryKey key = header.data.key ^ key_mask_;
+  const auto current = registrations_.find(key);
+  const auto placed = placed_registrations_.find(header.source);
+  if (current != registrations_.end() && placed != placed_registrations_.end() &&
+      current->second.number == placed->second) {
+    return header.data.key;
+  }
+  for (std::uint64_t attempt = 0; registrations_.contains(key); ++attempt) {
+    key = static_cast<transport::MemoryKey>(hash_values(key, attempt));
+  }
+  return key ^ key_mask_;
+}
+
 void ClientEndpoint::handle_packet(transport::PacketHeader header, transport::Member member,
                                    std::span<const std::byte> payload, Picoseconds now) {
   if (!is_answering_) {
     return;
   }
-  header.incarnation &= ~kClientPacketBit;
+  if ((header.incarnation & kLaterPartBit) != 0) {
+    header.data.key = resolve_part_key(header);
+  }
+  const bool is_first_part = (header.incarnation & kFirstPartBit) != 0;
+  header.incarnation &= ~(kClientPacketBit | kFirstPartBit | kLaterPartBit);
   evidence_.count_arrival(header, member);
   if (const auto placement = endpoint_.handle_packet(header, member, now)) {
     SPRAY_CHECK(placement->size == payload.size());
     const transport::MemoryKey key = header.data.key ^ key_mask_;
+    if (is_first_part) {
+      placed_registrations_[header.source] = registrations_.at(key).number;
+    }
     ClientPlacement* const last = output_.placements.empty() ? nullptr : &output_.placements.back();
     if (last != nullptr && last->key == key && last->source_nic == header.source &&
         last->offset + last->size == placement->address) {
@@ -231,8 +275,8 @@ void ClientEndpoint::handle_host_crash() {
 void ClientEndpoint::handle_host_restart(Picoseconds now) {
   endpoint_.reset();
   start_boot(now);
-  for (const auto& [key, size] : region_sizes_) {
-    SPRAY_CHECK(endpoint_.register_region(key ^ key_mask_, 0, size));
+  for (const auto& [key, registration] : registrations_) {
+    SPRAY_CHECK(endpoint_.register_region(key ^ key_mask_, 0, registration.size));
   }
 }
 
@@ -241,6 +285,9 @@ bool ClientEndpoint::poll_stripe(Picoseconds now, transport::Stripe& stripe) {
   const bool has_stripe = endpoint_.poll_stripe(now, stripe);
   if (has_stripe) {
     stripe.header.incarnation |= kClientPacketBit;
+    if (transport::is_data_class(stripe.header)) {
+      stripe.header.incarnation |= get_write(stripe.source_address).part_bit;
+    }
     evidence_.count_sent_stripe(stripe.header);
   } else {
     drain_completions();
@@ -265,10 +312,16 @@ void ClientEndpoint::occupy_ports(const transport::PacketHeader& header, Picosec
 
 std::span<const std::byte> ClientEndpoint::read_payload(std::uint64_t source_address,
                                                         std::uint32_t size) const {
-  const std::size_t slot = (source_address & ~workload::kRealPayloadBit) >> workload::kOffsetBits;
+  const std::span source(get_write(source_address).source);
   const std::uint64_t offset = source_address & workload::kOffsetMask;
-  SPRAY_CHECK(slot < writes_.size() && offset + size <= writes_[slot].source.size());
-  return std::span(writes_[slot].source).subspan(offset, size);
+  SPRAY_CHECK(offset + size <= source.size());
+  return source.subspan(offset, size);
+}
+
+const ClientEndpoint::Write& ClientEndpoint::get_write(std::uint64_t source_address) const {
+  const std::size_t slot = (source_address & ~workload::kRealPayloadBit) >> workload::kOffsetBits;
+  SPRAY_CHECK(slot < writes_.size());
+  return writes_[slot];
 }
 
 }  // namespace spray::nic

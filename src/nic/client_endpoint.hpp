@@ -90,6 +90,12 @@ class ClientEndpoint {
     ClientId peer = 0;  // 0 if the slot is free.
     NicId peer_nic = 0;
     std::uint32_t generation = 0;
+    std::uint32_t part_bit = 0;  // Marks the packets of a split write.
+  };
+
+  struct Registration {
+    std::uint64_t size = 0;
+    std::uint64_t number = 0;  // Unlike the key, it is never reused.
   };
 
   [[nodiscard]] transport::MemoryKey compute_key_mask(ClientId client, NicId nic,
@@ -100,7 +106,10 @@ class ClientEndpoint {
   void apply_command(const ClientCommand& command, bool is_host_crashed, Picoseconds now);
   void post_write(const ClientCommand& command, bool is_host_crashed, Picoseconds now);
   void complete_write(std::size_t slot, std::uint32_t status);
+  [[nodiscard]] const Write& get_write(std::uint64_t source_address) const;
   void drain_completions();
+  // Returns the key with which the transport handles a packet of a split write's later part.
+  [[nodiscard]] transport::MemoryKey resolve_part_key(const transport::PacketHeader& header) const;
   [[nodiscard]] bool poll_stripe(Picoseconds now, transport::Stripe& stripe);
   void occupy_ports(const transport::PacketHeader& header, Picoseconds now);
 
@@ -115,7 +124,10 @@ class ClientEndpoint {
   ClientId client_ = 0;
   std::uint64_t epoch_ = 0;
   transport::MemoryKey key_mask_ = 0;  // A key on the wire is the client's key XOR this.
-  std::map<transport::MemoryKey, std::uint64_t> region_sizes_;
+  std::map<transport::MemoryKey, Registration> registrations_;
+  std::uint64_t registration_count_ = 0;
+  // By source: the number of the registration that took the first part of its latest split write.
+  std::map<NicId, std::uint64_t> placed_registrations_;
   std::map<ClientId, std::uint32_t> failed_generations_;
   std::vector<std::byte> uploaded_source_;  // Of the next write.
   std::vector<Write> writes_;               // By slot.

@@ -31,6 +31,11 @@ struct ClientCommand {
   // Bits of `flags`.
   static constexpr std::uint32_t kHasImmediate = 1;
   static constexpr std::uint32_t kHasHighPriority = 2;
+  static constexpr std::uint32_t kIsFirstPart = 1 << 15;  // Of a split write.
+  // The bits from this one on count the earlier parts of a split write. No other write to `peer` is
+  // outstanding when a part is posted, but others can follow the last part at once.
+  static constexpr int kPartCountShift = 16;
+  static constexpr std::uint64_t kPartSize = std::uint64_t{1} << 20;
 
   Kind kind = Kind::kUpload;
   std::uint32_t payload_size = 0;  // The command's share of ClientInput::payload.
@@ -87,6 +92,16 @@ struct ClientCompletion {
   std::uint32_t status;
 };
 
+// The next delivery of `incarnation` at `peer` ends a write of `size` bytes. If the write fails
+// instead, that incarnation has no further delivery.
+struct ClientSplitWrite {
+  std::uint64_t size;
+  ClientId peer;
+  NicId peer_nic;
+  std::uint32_t incarnation;
+  std::uint32_t padding = 0;
+};
+
 // The events of one round at one NIC. Placements precede everything else.
 struct ClientOutput {
   static constexpr std::uint32_t kNoIncarnation = UINT32_MAX;
@@ -102,11 +117,12 @@ struct ClientOutput {
   std::vector<ClientCompletion> completions;
   std::vector<std::byte> payload;
   std::vector<transport::PlaneEvidence> evidence_increments;  // By plane.
+  std::vector<ClientSplitWrite> split_writes;                 // For the gateway.
 
   template <typename Archive>
   void visit_state(Archive& archive) {
     visit_events(archive);
-    archive(evidence_increments);
+    archive(evidence_increments, split_writes);
   }
 
   // The part that has the same layout in every version of the attach protocol.

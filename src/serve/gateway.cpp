@@ -50,6 +50,7 @@ struct Client {
   std::uint32_t restart_count = 0;
   std::uint32_t first_incarnation = nic::ClientOutput::kNoIncarnation;
   OutstandingWrites writes;
+  std::map<NicId, nic::ClientSplitWrite> split_writes;  // To this client, by source NIC.
   std::shared_ptr<InputWindow> input_window = std::make_shared<InputWindow>();
   OutputQueue outputs;
   std::uint64_t forwarded_size = 0;  // Of the payloads that still count towards the owner's window.
@@ -110,6 +111,7 @@ class Gateway final : public cluster::ClientService {
       client.first_incarnation = nic::ClientOutput::kNoIncarnation;
       client.writes = {};
       record_activity(client);
+      client.split_writes.clear();
       ++client.restart_count;
       if (client.channel || client.has_crashed) {
         send_message(client, attach::NicRestarted{});
@@ -296,6 +298,11 @@ class Gateway final : public cluster::ClientService {
           client->first_incarnation = std::min(client->first_incarnation, output.first_incarnation);
           outputs.emplace_back(client, &output);
         }
+        for (const nic::ClientSplitWrite& write : output.split_writes) {
+          if (Client* receiver = find_client(write.peer, write.peer_nic)) {
+            receiver->split_writes[output.nic] = write;
+          }
+        }
       }
     }
     for (cluster::ClientReport& report : reports) {
@@ -326,6 +333,10 @@ class Gateway final : public cluster::ClientService {
     });
     for (nic::ClientDelivery& delivery : output.deliveries) {
       delivery.source = clients_.at(delivery.source_nic).id;
+      if (const auto write = client.split_writes.find(delivery.source_nic);
+          write != client.split_writes.end() && write->second.incarnation == delivery.incarnation) {
+        delivery.size = client.split_writes.extract(write).mapped().size;
+      }
     }
     if (attach::needs_confirmation(output)) {
       client.gate.record_output(output);

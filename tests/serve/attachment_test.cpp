@@ -144,12 +144,30 @@ class AttachVersionTest : public testing::TestWithParam<std::uint32_t> {
     return std::move(message).value_or(cluster::Bytes{});
   }
 
-  void post_write(nic::ClientId peer, NicId nic, spray_key key) {
+  static constexpr std::uint32_t make_part_flags(std::uint32_t part_index) {
+    return part_index == 0 ? nic::ClientCommand::kIsFirstPart
+                           : part_index << nic::ClientCommand::kPartCountShift;
+  }
+
+  // Requires a single outstanding write.
+  std::uint32_t wait_for_status() {
+    while (true) {
+      const auto message = cluster::decode_message<attach::GatewayMessage>(wait_for_message());
+      const auto* events = std::get_if<attach::NicEvents>(&message);
+      if (events != nullptr && !events->output.completions.empty()) {
+        return events->output.completions.front().status;
+      }
+    }
+  }
+
+  void post_write(nic::ClientId peer, NicId nic, spray_key key, std::uint32_t flags = 0) {
     const nic::ClientCommand command{.kind = nic::ClientCommand::Kind::kPost,
                                      .payload_size = static_cast<std::uint32_t>(source_.size()),
                                      .key = key,
                                      .peer = peer,
                                      .peer_nic = nic,
+                                     .generation = generation_,
+                                     .flags = flags,
                                      .size = source_.size()};
     channel_->send_message(cluster::encode_message<attach::ClientMessage>(
         attach::WriteBatch{0, false, {command}, source_}));
@@ -159,6 +177,7 @@ class AttachVersionTest : public testing::TestWithParam<std::uint32_t> {
   const ServeProcess cluster_{"", {"--workers=1", "--worker-timeout=3600s"}};
   Host host_{source_.size(), cluster_.make_options("0")};
   attach::ClientAddress address_;
+  std::uint32_t generation_ = 0;
   cluster::Mailbox<cluster::Bytes> messages_;
   cluster::Network network_{cluster::make_library_credentials("")};
   const cluster::ChannelPointer channel_ = network_.connect_to(
@@ -205,6 +224,67 @@ TEST_P(AttachVersionTest, EndsOnlyConnectionThatExceedsPeerWindow) {
   EXPECT_EQ(
       host_.complete_write(make_write(host_.connect_to(host_), host_.region.get_key(), 0, {})),
       SPRAY_WRITE_OK);
+}
+
+TEST_P(AttachVersionTest, DeliversLastPartOfSplitWriteWithTheWholeSize) {
+  constexpr std::uint32_t kWhole = nic::ClientCommand::kHasImmediate;
+  constexpr std::uint32_t kLastPart = kWhole | make_part_flags(3);
+  const spray_key key = host_.region.get_key();
+  post_write(1, 0, key + 1, kLastPart);
+  ASSERT_EQ(wait_for_status(), SPRAY_WRITE_INVALID_KEY);
+  ++generation_;
+  post_write(1, 0, key, kWhole);
+  ASSERT_EQ(wait_for_status(), SPRAY_WRITE_OK);
+  post_write(1, 0, key, make_part_flags(0));
+  ASSERT_EQ(wait_for_status(), SPRAY_WRITE_OK);
+  post_write(1, 0, key, kLastPart);
+  post_write(1, 0, key, kWhole);
+
+  const std::vector completions = host_.wait_for_completions(3);
+  EXPECT_EQ(completions[0].size, source_.size());
+  EXPECT_EQ(completions[1].size, source_.size() + 3 * nic::ClientCommand::kPartSize);
+  EXPECT_EQ(completions[2].size, source_.size());
+}
+
+TEST_P(AttachVersionTest, RejectsLaterPartOfSplitWriteAfterItsKeyIsRegisteredAgain) {
+  const spray_key key = host_.region.get_key();
+  for (const std::uint32_t part_index : {0, 1}) {
+    post_write(1, 0, key, make_part_flags(part_index));
+    ASSERT_EQ(wait_for_status(), SPRAY_WRITE_OK);
+    std::ignore = host_.endpoint.register_memory({});  // Another key does not affect the write.
+  }
+  host_.region = {};
+  std::ranges::fill(host_.memory, std::byte{0});
+  host_.region = host_.endpoint.register_memory(host_.memory, key);
+
+  post_write(1, 0, key, nic::ClientCommand::kHasImmediate | make_part_flags(2));
+  EXPECT_EQ(wait_for_status(), SPRAY_WRITE_INVALID_KEY);
+  EXPECT_TRUE(is_zero(host_.memory));
+  EXPECT_FALSE(host_.has_completion());
+
+  ++generation_;
+  for (const std::uint32_t part_index : {0, 1}) {
+    post_write(1, 0, key, make_part_flags(part_index));
+    EXPECT_EQ(wait_for_status(), SPRAY_WRITE_OK);
+  }
+}
+
+// The packets of a write that is posted behind the last part can overtake it.
+TEST_P(AttachVersionTest, ChecksLaterPartOfSplitWriteAgainstItsFirstPartOnly) {
+  const spray_key key = host_.region.get_key();
+  const Region other_region = host_.endpoint.register_memory(host_.memory);
+  const auto complete_write = [this](spray_key write_key, std::uint32_t flags) {
+    post_write(1, 0, write_key, flags);
+    return wait_for_status();
+  };
+  ASSERT_EQ(complete_write(key, make_part_flags(0)), SPRAY_WRITE_OK);
+  ASSERT_EQ(complete_write(other_region.get_key(), 0), SPRAY_WRITE_OK);
+  ASSERT_EQ(complete_write(key, make_part_flags(1)), SPRAY_WRITE_OK);
+
+  host_.region = {};
+  host_.region = host_.endpoint.register_memory(host_.memory, key);
+  ASSERT_EQ(complete_write(key, 0), SPRAY_WRITE_OK);
+  EXPECT_EQ(complete_write(key, make_part_flags(2)), SPRAY_WRITE_INVALID_KEY);
 }
 
 INSTANTIATE_TEST_SUITE_P(EveryVersion, AttachVersionTest,
