@@ -134,13 +134,15 @@ class Cluster:
         self._has_host_names = has_host_names and bed.has_filter
         (bed.directory / "job.toml").write_text(scenario)
         # The socket keeps the port from other programs; spray binds it too, with SO_REUSEADDR.
+        # Both bind the same address: a worker's port on another one conflicts with 0.0.0.0.
+        listen_host = "0.0.0.0" if bed.has_filter else "127.0.0.1"
         self._port_holder = socket.socket()
         self._port_holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        self._port_holder.bind(("127.0.0.1", 0))
+        self._port_holder.bind((listen_host, 0))
         self.port: int = self._port_holder.getsockname()[1]
         self._arguments = (
             *(*arguments, "job.toml", "--output=results", f"--expect-workers={worker_count}"),
-            f"--listen={'0.0.0.0' if bed.has_filter else '127.0.0.1'}:{self.port}",
+            f"--listen={listen_host}:{self.port}",
         )
         (bed.directory / "spray.log").touch()
         self.workers = [self.start_worker(index) for index in range(worker_count)]

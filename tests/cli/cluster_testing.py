@@ -157,10 +157,13 @@ class ClusterTestCase(CliTestCase):
         self.address = f"127.0.0.1:{self.port}"
 
     def reserve_port(self) -> int:
-        """Keeps the port from other programs; spray binds it too, with SO_REUSEADDR."""
+        """Keeps the port from other programs on every local address, without listening.
+
+        spray and a proxy on another address bind it too, with SO_REUSEADDR.
+        """
         holder = self.enterContext(socket.socket())
         holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        holder.bind(("127.0.0.1", 0))
+        holder.bind(("0.0.0.0", 0))
         return int(holder.getsockname()[1])
 
     def start_spray(
