@@ -18,7 +18,7 @@ A revocation does not fail a write that is wholly placed, and the write's notifi
   Its success shows that the record and all earlier writes were placed before the revocation, so the receiver handles the message before it fails a receive.
 - The probe fails if the receiver takes the message and closes. So the receiver sends a receipt too, and the first of the two confirms the send.
 - The probe is a notification, so that the receiver's `fi_close` does not wait for a receipt to a sender that has probed and closed.
-- A side that has failed its receives drops a late record that needs a receipt, since its send fails.
+- A side that has failed its receives delivers no late record that needs a receipt, since its send fails. [It fails the receive that matches it](bug-writedata-overtakes-lost-message.md).
 - The release of a ring waits for the probes.
 
 ## Options not taken

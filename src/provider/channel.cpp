@@ -155,9 +155,13 @@ void Channel::handle_records(std::size_t offset, std::size_t size) {
   }
 }
 
-void Channel::handle_message(const Record& message) {
+void Channel::handle_message(Record message) {
   if (has_failed_operations_ && (message.header.flags & RecordHeader::kNeedsReceipt) != 0) {
-    return;  // Its send fails, and so may have the receive that was posted for it.
+    // Its send fails, and so may have the receive that was posted for it. As an announcement it
+    // fails the receive that matches it, before the peer's later writes with remote data complete.
+    message.header.kind = RecordKind::kAnnouncement;
+    message.header.flags &= RecordHeader::kIsTagged | RecordHeader::kHasRemoteData;
+    message.payload = {};
   }
   const std::uint64_t sequence = receiver_.accept_message(message.header);
   if (const auto receive = matcher_.take_receive(peer_, message.header)) {

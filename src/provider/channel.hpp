@@ -115,7 +115,7 @@ class Channel {
   void handle_notification(Notification notification, std::uint64_t size);
   void handle_peer_status(PeerStatus status);
   void handle_records(std::size_t offset, std::size_t size);
-  void handle_message(const Record& message);
+  void handle_message(Record message);
   void release_ring_if_due();
   void fail_waiting_operations(spray_write_status status);
 

@@ -80,6 +80,45 @@ TEST_F(ProviderLossTest, SlowSendBehindLostWriteFailsWithItsReceive) {
   receiver.close_regions();
 }
 
+// The message between the two writes is notified after the receiver's side has failed.
+TEST_F(ProviderLossTest, SlowWriteDataDoesNotOvertakeReceiveOfLostMessage) {
+  FabricNode sender(find_info_with_timeout("50000"));
+  setenv("SPRAY_TIMEOUT_MS", "2000", 1);
+  FabricNode receiver;  // Without FI_DIRECTED_RECV, a peer's failure alone ends no receive.
+  const fi_addr_t destination = sender.insert_peer(receiver);
+  const std::vector<std::byte> bytes(1000);
+  std::vector<std::byte> memory(bytes.size());
+  const std::uint64_t key = receiver.register_memory(memory);
+  for (int index = 0; index < 2; ++index) {
+    ASSERT_EQ(fi_recv(receiver.endpoint, nullptr, 0, nullptr, FI_ADDR_UNSPEC, &receiver), 0);
+  }
+  ASSERT_EQ(fi_send(sender.endpoint, nullptr, 0, nullptr, destination, nullptr), 0);
+  ASSERT_EQ(sender.wait_for_entry().err, 0);
+  ASSERT_EQ(receiver.wait_for_entry().err, 0);
+
+  ASSERT_TRUE(run_command("nft add rule ip faults input meta length '>' 200 drop"));
+  const auto post_write = [&](std::size_t size, std::uint64_t data) {
+    return fi_writedata(sender.endpoint, bytes.data(), size, nullptr, data, destination, 0, key,
+                        nullptr);
+  };
+  ASSERT_EQ(post_write(bytes.size(), 1), 0);
+  ASSERT_EQ(fi_send(sender.endpoint, nullptr, 0, nullptr, destination, nullptr), 0);
+  ASSERT_EQ(post_write(0, 2), 0);
+  std::this_thread::sleep_for(1s);
+  ASSERT_TRUE(run_command("nft add rule ip faults input drop"));
+  ASSERT_EQ(fi_send(receiver.endpoint, nullptr, 0, nullptr, receiver.insert_peer(sender), nullptr),
+            0);
+  ASSERT_EQ(receiver.wait_for_entry().err, FI_ETIMEDOUT);
+  ASSERT_TRUE(run_command("nft flush chain ip faults input"));
+
+  EXPECT_EQ(receiver.wait_for_entry().data, 1);
+  const fi_cq_err_entry entry = receiver.wait_for_entry();
+  ASSERT_EQ(entry.op_context, &receiver) << "remote data " << entry.data;
+  EXPECT_EQ(entry.err, FI_ETIMEDOUT);
+  EXPECT_EQ(receiver.wait_for_entry().data, 2);
+  receiver.close_regions();
+}
+
 // Open MPI 4.1 passes a buffer of 64 bytes, which holds two of these addresses.
 TEST_F(ProviderLossTest, ShortNameOfUnrelatedIpv6AddressesReachesEveryPlane) {
   const std::array<std::string, 4> addresses = {
