@@ -1,9 +1,11 @@
 #include "provider/channel.hpp"
 
+#include <algorithm>
 #include <bit>
 #include <utility>
 
 #include "base/error.hpp"
+#include "provider/limits.hpp"
 #include "provider/object.hpp"
 
 namespace spray::provider {
@@ -25,12 +27,22 @@ void Channel::send_greeting(spray_key peer_contact_key, spray_key local_contact_
   }
 }
 
+bool Channel::has_transmit_space() const {
+  const std::size_t reserved_count = std::max<std::size_t>(kQueueSize / context_.peer_count, 1);
+  return context_.transmit_count - context_.announced_count < kQueueSize ||
+         writes_.get_transmit_count() - sender_.get_announced_count() < reserved_count;
+}
+
 bool Channel::post_transmit(const Operation& operation, RmaTarget target) {
   bool is_accepted = true;
   if (has_failed()) {
     writes_.begin_transmit(operation);
     writes_.finish_transmit(operation, get_failure());
     return true;
+  }
+  if (!has_transmit_space()) {
+    has_retried_operation_ = true;
+    return false;
   }
   if ((operation.completion_flags & FI_SEND) != 0) {
     is_accepted = sender_.post_send(operation);

@@ -39,7 +39,8 @@ constexpr std::size_t compute_buffered_size(std::size_t size) { return size + 20
 inline constexpr std::size_t kMaxInjectSize = compute_max_eager_size(kMinRingSize);
 
 // Outstanding transmits of an endpoint. Sends and receives that wait for a match have no limit: a
-// refused operation could be the one on which all the others depend.
+// refused operation could be the one on which all the others depend. Each peer may have an equal
+// share of this count although the queue is full, so that one that does not poll blocks no other.
 inline constexpr std::size_t kQueueSize = 65'536;
 
 }  // namespace spray::provider

@@ -31,6 +31,7 @@ class MessageSender {
   // call after that write.
   void fail_sends(spray_write_status status);
 
+  [[nodiscard]] std::size_t get_announced_count() const { return announced_sends_.size(); }
   [[nodiscard]] bool has_backlog() const { return !backlog_.empty(); }
   [[nodiscard]] bool is_waiting() const {
     return has_backlog() || !announced_sends_.empty() || !unconfirmed_sends_.empty() ||

@@ -157,9 +157,6 @@ bool Messenger::post_transmit(const Name& destination, const Operation& operatio
   if (endpoint_failure_) {
     std::rethrow_exception(endpoint_failure_);
   }
-  if (context_.transmit_count - context_.announced_count >= kQueueSize) {
-    return false;
-  }
   Channel& channel = open_channel(destination);
   const bool is_accepted = channel.post_transmit(operation, target);
   if (!is_accepted) {

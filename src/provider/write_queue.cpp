@@ -71,11 +71,13 @@ WriteQueue::Entry& WriteQueue::append_payload(spray_key key, std::span<const std
 
 void WriteQueue::begin_transmit(const Operation& operation) {
   ++context_.transmit_count;
+  ++transmit_count_;
   unobserved_count_ += operation.is_unobserved() ? 1 : 0;
 }
 
 void WriteQueue::finish_transmit(const Operation& operation, spray_write_status status) {
   --context_.transmit_count;
+  --transmit_count_;
   has_lost_transmit_ |= status != SPRAY_WRITE_OK && status == failure_;
   unobserved_count_ -= operation.is_unobserved() ? 1 : 0;
   if (status != SPRAY_WRITE_OK || operation.reports_success) {

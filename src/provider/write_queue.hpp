@@ -77,6 +77,7 @@ class WriteQueue {
   // Every accepted send, write and read passes through both, also after a failure.
   void begin_transmit(const Operation& operation);
   void finish_transmit(const Operation& operation, spray_write_status status);
+  [[nodiscard]] std::size_t get_transmit_count() const { return transmit_count_; }
 
   // Returns null if every entry has been flushed.
   [[nodiscard]] Entry* find_last_deferred_entry() {
@@ -160,6 +161,7 @@ class WriteQueue {
   // Limits `entries_` from a rejection until no entry is deferred, since the next rejection flushes
   // them all again. It grows with each success.
   std::optional<std::size_t> repost_window_;
+  std::size_t transmit_count_ = 0;
   std::size_t unobserved_count_ = 0;
 };
 

@@ -251,6 +251,19 @@ TEST_F(ProviderProgressTest, UnmatchedOperationsBeyondTheQueueSizeBlockNoOther) 
   EXPECT_EQ(sender_.wait_for_entry().flags, FI_RMA | FI_WRITE);
 }
 
+TEST_F(ProviderProgressTest, PeerThatFillsTheQueueBlocksNoOther) {
+  FabricNode idle_peer;
+  idle_peer.is_polled = false;  // It offers no ring, so the sends to it wait in the provider.
+  const fi_msg message{nullptr, nullptr, 0, sender_.insert_peer(idle_peer), nullptr, 0};
+  for (std::size_t index = 0; index < provider::kQueueSize; ++index) {
+    ASSERT_EQ(fi_sendmsg(sender_.endpoint, &message, FI_MORE), 0);
+  }
+  EXPECT_EQ(fi_sendmsg(sender_.endpoint, &message, 0), -FI_EAGAIN);
+
+  ASSERT_NO_FATAL_FAILURE(post_send(100));
+  expect_message(100);
+}
+
 TEST_F(ProviderProgressTest, SlowSmallMessagesCountWithTheirBookkeeping) {
   constexpr std::size_t kCount = provider::kMaxBufferedSize / 200;
   for (std::size_t index = 0; index < kCount; ++index) {
