@@ -177,7 +177,7 @@ void Channel::handle_message(Record message) {
   }
   const std::uint64_t sequence = receiver_.accept_message(message.header);
   if (const auto receive = matcher_.take_receive(peer_, message.header)) {
-    receiver_.deliver_message(sequence, message, receive);
+    receiver_.deliver_message(sequence, message, *receive);
   } else {
     matcher_.add_message(
         {peer_, sequence, message.header, {message.payload.begin(), message.payload.end()}});

@@ -26,9 +26,12 @@ class Channel {
   // `target` applies to RMA only. Returns false if the application must retry.
   [[nodiscard]] bool post_transmit(const Operation& operation, RmaTarget target);
 
-  // Discards the message if there is no `receive`.
-  void deliver_message(const UnexpectedMessage& message, const std::optional<Operation>& receive) {
+  void deliver_message(const UnexpectedMessage& message, const Operation& receive) {
     receiver_.deliver_message(message.sequence, {message.header, message.payload}, receive);
+  }
+  void discard_message(const UnexpectedMessage& message,
+                       const std::optional<fi_cq_err_entry>& entry) {
+    receiver_.discard_message(message.sequence, {message.header, message.payload}, entry);
   }
 
   // Takes a completion of libspray that concerns the peer. In this function and the next two, an

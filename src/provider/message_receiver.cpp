@@ -33,19 +33,26 @@ void MessageReceiver::handle_probe() {
 }
 
 void MessageReceiver::deliver_message(std::uint64_t sequence, const Record& message,
-                                      const std::optional<Operation>& receive) {
+                                      const Operation& receive) {
+  consume_message(sequence, message, receive, make_receive_entry(receive, message.header));
+}
+
+void MessageReceiver::discard_message(std::uint64_t sequence, const Record& message,
+                                      const std::optional<fi_cq_err_entry>& entry) {
+  consume_message(sequence, message, std::nullopt, entry);
+}
+
+void MessageReceiver::consume_message(std::uint64_t sequence, const Record& message,
+                                      const std::optional<Operation>& receive,
+                                      const std::optional<fi_cq_err_entry>& entry) {
   const RecordHeader& header = message.header;
   std::span<std::byte> destination;
-  std::optional<fi_cq_err_entry> entry;
   if (receive) {
     destination = receive->buffer.first(std::min(header.size, receive->buffer.size()));
-    entry = make_receive_entry(*receive, header);
   }
   if (header.kind == RecordKind::kAnnouncement) {
     matched_receives_.push_back({header.id, sequence, receive, destination, header.tag});
-    if (receive) {
-      pending_completions_[sequence].entry = entry;
-    }
+    pending_completions_[sequence].entry = entry;
     return;
   }
   std::copy_n(message.payload.begin(), destination.size(), destination.begin());
@@ -140,10 +147,11 @@ void MessageReceiver::fail_receives(spray_write_status status) {
   sent_receipts_.clear();
   granted_receives_.splice(granted_receives_.end(), matched_receives_);
   for (const GrantedReceive& receive : std::exchange(granted_receives_, {})) {
+    PendingCompletion& completion = pending_completions_[receive.sequence];
+    completion.is_ready = true;
     if (receive.operation) {
-      fi_cq_err_entry entry = make_status_entry(*receive.operation, status);
-      entry.tag = receive.message_tag;
-      pending_completions_[receive.sequence] = {entry, true};
+      completion.entry.emplace(make_status_entry(*receive.operation, status)).tag =
+          receive.message_tag;
     }
   }
   report_completions();

@@ -21,9 +21,11 @@ class MessageReceiver {
   // message before flush_receipts.
   [[nodiscard]] std::uint64_t accept_message(const RecordHeader& header);
 
-  // Discards the message if there is no `receive`. It makes no call of libspray, which could fail.
-  void deliver_message(std::uint64_t sequence, const Record& message,
-                       const std::optional<Operation>& receive);
+  // These make no call of libspray, which could fail. The `entry` of a discard is reported like
+  // that of a receive, but also succeeds if the channel fails.
+  void deliver_message(std::uint64_t sequence, const Record& message, const Operation& receive);
+  void discard_message(std::uint64_t sequence, const Record& message,
+                       const std::optional<fi_cq_err_entry>& entry);
 
   void handle_payload(std::uint32_t id);
   void handle_remote_write(std::uint64_t size, std::uint32_t remote_data);
@@ -77,6 +79,10 @@ class MessageReceiver {
     std::uint64_t write_number;
   };
 
+  // `receive` is empty for a discard.
+  void consume_message(std::uint64_t sequence, const Record& message,
+                       const std::optional<Operation>& receive,
+                       const std::optional<fi_cq_err_entry>& entry);
   void add_receipt(std::uint64_t sequence, bool is_probed);
   [[nodiscard]] bool awaits_receipt(std::uint64_t sequence) const;
   void add_ready_completion(std::uint64_t sequence, const std::optional<fi_cq_err_entry>& entry);

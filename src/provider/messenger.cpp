@@ -210,14 +210,17 @@ void Messenger::peek_message(const Operation& receive, const Name* source, std::
     stall_detector_.record_retry();
     return;
   }
-  context_.receive_completions.push_back(make_peek_entry(receive, match->header));
-  if (is_claimed) {
-    claimed_messages_.emplace(receive.context, matcher_.take_message(*match));
-  } else if ((flags & FI_DISCARD) != 0) {
+  const fi_cq_err_entry entry = make_peek_entry(receive, match->header);
+  if ((flags & FI_DISCARD) != 0) {
     const UnexpectedMessage message = matcher_.take_message(*match);
-    get_channel(message.source).deliver_message(message, std::nullopt);
+    get_channel(message.source).discard_message(message, entry);
     stall_detector_.reset_stall();
     flush_channels();
+    return;
+  }
+  context_.receive_completions.push_back(entry);
+  if (is_claimed) {
+    claimed_messages_.emplace(receive.context, matcher_.take_message(*match));
   }
 }
 
@@ -227,11 +230,14 @@ void Messenger::receive_claimed_message(const Operation& receive, bool is_discar
     throw InputError("the context of FI_CLAIM has claimed no message with FI_PEEK | FI_CLAIM");
   }
   const UnexpectedMessage& message = claim.mapped();
-  if (is_discarded && receive.reports_success) {
-    context_.receive_completions.push_back(make_peek_entry(receive, message.header));
+  Channel& channel = get_channel(message.source);
+  if (!is_discarded) {
+    channel.deliver_message(message, receive);
+  } else if (receive.reports_success) {
+    channel.discard_message(message, make_peek_entry(receive, message.header));
+  } else {
+    channel.discard_message(message, std::nullopt);
   }
-  get_channel(message.source)
-      .deliver_message(message, is_discarded ? std::nullopt : std::optional{receive});
   stall_detector_.reset_stall();
   flush_channels();
 }

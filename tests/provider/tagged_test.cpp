@@ -164,6 +164,35 @@ TEST_P(ProviderTaggedTest, DiscardCompletesSendAndFillsNoBuffer) {
   EXPECT_TRUE(receiver_.entries.empty());
 }
 
+TEST_P(ProviderTaggedTest, SendSucceedsIfReceiverClosesAfterPeekWithDiscard) {
+  post_send(sender_, 7, 1);
+  wait_for_arrival(sender_);
+  ASSERT_EQ(complete_receive({7}, FI_PEEK | FI_DISCARD).err, 0);
+  receiver_.close_endpoint();
+
+  EXPECT_EQ(sender_.wait_for_entry().err, 0);
+}
+
+TEST_P(ProviderTaggedTest, SendSucceedsIfReceiverClosesAfterClaimWithDiscard) {
+  post_send(sender_, 7, 1);
+  wait_for_arrival(sender_);
+  ASSERT_EQ(complete_receive({7}, FI_PEEK | FI_CLAIM).err, 0);
+  ASSERT_EQ(complete_receive({}, FI_CLAIM | FI_DISCARD).err, 0);
+  receiver_.close_endpoint();
+
+  EXPECT_EQ(sender_.wait_for_entry().err, 0);
+}
+
+TEST_P(ProviderTaggedTest, DiscardSucceedsIfSenderHasClosed) {
+  post_send(sender_, 7, 1);
+  wait_for_arrival(sender_);
+  sender_.close_endpoint();
+
+  const fi_cq_err_entry entry = complete_receive({7}, FI_PEEK | FI_DISCARD);
+  EXPECT_EQ(entry.err, 0);
+  EXPECT_EQ(entry.data, 1);
+}
+
 TEST_P(ProviderTaggedTest, CanceledReceiveTakesNoMessage) {
   ASSERT_EQ(post_receive({7}, 0, 1), 0);
   ASSERT_EQ(fi_cancel(&receiver_.endpoint->fid, &contexts_[1]), 0);
