@@ -124,6 +124,17 @@ class SweepCommand : public Command {
     return scenario;
   }
 
+  void record_input_paths(std::size_t point_index) {
+    for (const auto& path : get_point_options(point_index).list_input_paths(scenario_text_)) {
+      if (path != scenario_options_.path && !std::filesystem::is_regular_file(path)) {
+        throw InputError(fmt::format(
+            "{} is not a regular file, but each run of a sweep reads it; save the list to a file",
+            path.string()));
+      }
+      sweep_.input_paths.insert(path);
+    }
+  }
+
   // Lists the runs, and estimates what they need. `is_local`: this machine must hold each of them.
   void validate_points(bool is_local) {
     const sweep::SweepPlan& plan = sweep_.plan;
@@ -135,7 +146,7 @@ class SweepCommand : public Command {
       const engine::Model model(load_point(index, scenario_options_.seed));
       list_checksums_.push_back(compute_list_checksum(model.scenario));
       check_swept_values(plan, plan.points[index], document);
-      sweep_.input_paths.merge(get_point_options(index).list_input_paths(scenario_text_));
+      record_input_paths(index);
       for (const std::string& warning : find_warnings(model.scenario)) {
         if (warnings.insert(warning).second) {
           print_warning(warning);

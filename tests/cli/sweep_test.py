@@ -10,7 +10,7 @@ import unittest
 from pathlib import Path
 from statistics import mean, median
 
-from cli_testing import PROGRAM, SMALL_FABRIC, SMALL_SCENARIO, CliTestCase, wait_until
+from cli_testing import PROGRAM, SMALL_FABRIC, SMALL_SCENARIO, CliTestCase, run_program, wait_until
 from cluster_testing import RESUMED_EPOCH, SECRET, SprayProcess
 from machine_network import can_create_namespaces
 from report_test import BROWSER, render_page
@@ -57,6 +57,16 @@ class LocalWorkerSweepTest(SweepTestCase):
 
         self.assertEqual(sweep.wait_for_exit(), 3)
         self.assertIn("interrupted; continue the sweep with --resume", sweep.log)
+
+    def test_a_piped_list_is_refused_before_any_run(self) -> None:
+        self.write_file("job.toml", '[fabric]\nhosts = 2\n[[traffic]]\npattern = "list"\n')
+        command = [PROGRAM, "sweep", "job.toml", "--output=out", "--set=traffic.file=/dev/stdin"]
+
+        result = run_program(command, self.directory, input="src,dst,bytes,start_ns\n0,9,1,0\n")
+
+        self.assertEqual(result.returncode, 2)
+        self.assertIn("/dev/stdin is not a regular file", result.stderr)
+        self.assertFalse((self.directory / "out").exists())
 
     def test_resume_computes_only_the_missing_runs(self) -> None:
         self.run_sweep("--workers=2")
