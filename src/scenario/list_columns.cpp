@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <bit>
 #include <tuple>
+#include <utility>
 
 #include "base/error.hpp"
 #include "scenario/quantity.hpp"
@@ -13,6 +15,8 @@ namespace spray {
 namespace {
 
 constexpr std::size_t kGroupDigitCount = 3;
+constexpr std::size_t kMaxGroupCount = 5;  // Of the largest start_ns.
+constexpr std::size_t kSizeColumn = 2;     // The NIC ids precede it.
 
 std::size_t count_leading_digits(std::string_view field) {
   return std::ranges::find_if(field,
@@ -26,21 +30,27 @@ bool may_be_one_number(std::string_view field, std::string_view next_field) {
          !field.starts_with('0') && count_leading_digits(next_field) == kGroupDigitCount;
 }
 
-}  // namespace
-
-bool resembles_quantity(std::string_view field) {
+// The text after the number at the start of `field`. Returns nothing if there is no number.
+std::optional<std::string_view> find_unit(std::string_view field) {
   const auto skip_characters = [&field](std::string_view characters) {
     field.remove_prefix(std::min(field.find_first_not_of(characters), field.size()));
   };
   skip_characters("+.");
   if (count_leading_digits(field) == 0) {
-    return false;
+    return std::nullopt;
   }
   skip_characters("0123456789.,' ");
   if (field.starts_with('e') || field.starts_with('E')) {
     skip_characters("eE+-0123456789");
   }
-  return field.empty() || is_size_unit(field) || is_duration_unit(field);
+  return field;
+}
+
+}  // namespace
+
+bool resembles_quantity(std::string_view field) {
+  const std::optional<std::string_view> unit = find_unit(field);
+  return unit && (unit->empty() || is_size_unit(*unit) || is_duration_unit(*unit));
 }
 
 ShiftDetector::ShiftDetector(const ListHeader& header, const ListRowReader& reader)
@@ -56,12 +66,13 @@ ShiftDetector::ShiftDetector(const ListHeader& header, const ListRowReader& read
     if (can_be_omitted && index < header.field_count) {
       ignored_columns_.push_back(
           {.index = index,
-           .is_omitted = header.has_unnamed_tail && index + 1 == header.field_count});
+           .is_unnamed = header.has_unnamed_tail && index + 1 == header.field_count});
     }
   }
 }
 
-void ShiftDetector::add_row(const std::vector<std::string>& fields) {
+void ShiftDetector::add_row(const std::vector<std::string>& fields, std::string_view record) {
+  has_short_row_ |= fields.size() < header_->field_count;
   if (header_->separator == ' ') {
     check_units(fields);
     for (std::size_t column = 0; column < kColumnNames.size(); ++column) {
@@ -71,45 +82,107 @@ void ShiftDetector::add_row(const std::vector<std::string>& fields) {
     }
   }
   for (IgnoredColumn& ignored_column : ignored_columns_) {
-    add_cell(fields, ignored_column);
+    add_cell({fields, record}, ignored_column);
   }
 }
 
-void ShiftDetector::add_cell(const std::vector<std::string>& fields,
-                             IgnoredColumn& ignored_column) const {
+std::size_t ShiftDetector::find_column(std::size_t index) const {
+  return std::ranges::find(header_->column_indices, index) - header_->column_indices.begin();
+}
+
+bool ShiftDetector::is_column_value(std::string_view cell, std::size_t column) const {
+  if (column < kSizeColumn) {
+    return reader_->is_nic_id(cell);
+  }
+  const std::optional<std::string_view> unit = find_unit(cell);
+  // A date or an address has several periods.
+  return unit && std::ranges::count(cell, '.') <= 1 &&
+         (unit->empty() || (column == kSizeColumn ? is_size_unit(*unit) : is_duration_unit(*unit)));
+}
+
+bool ShiftDetector::has_second_reading(const Row& row, std::size_t column,
+                                       std::size_t end_index) const {
+  const std::vector<std::string>& fields = row.fields;
+  const std::size_t first_index = header_->column_indices[column];
+  // A quote or another space between two fields shows that they are two.
+  const auto has_next_group = [&](std::size_t index) {
+    return index + 1 < fields.size() &&
+           count_leading_digits(fields[index]) == fields[index].size() &&
+           count_leading_digits(fields[index + 1]) == kGroupDigitCount &&
+           row.record.find(fields[index] + header_->separator + fields[index + 1]) !=
+               std::string_view::npos;
+  };
+  // Bit N: the earlier columns can have taken N further fields.
+  std::uint32_t shifts = 1;
+  for (std::size_t index = first_index; index < end_index && shifts != 0; ++index) {
+    const std::size_t current_column = find_column(index);
+    if (current_column == kColumnNames.size()) {
+      continue;
+    }
+    for (std::uint32_t rest = std::exchange(shifts, 0); rest != 0; rest &= rest - 1) {
+      const std::size_t start = index + std::countr_zero(rest);
+      std::string cell;
+      for (std::size_t last = start; last < std::min(fields.size(), start + kMaxGroupCount);
+           ++last) {
+        cell += fields[last];
+        if (last != index && is_column_value(cell, current_column)) {
+          shifts |= 1U << (last - index);
+        }
+        if (!has_next_group(last) || !may_be_one_number(fields[start], fields[start + 1])) {
+          break;
+        }
+      }
+    }
+  }
+  return shifts != 0;
+}
+
+void ShiftDetector::add_cell(const Row& row, IgnoredColumn& ignored_column) const {
+  const std::vector<std::string>& fields = row.fields;
   if (fields.size() <= ignored_column.index) {
     ignored_column.is_omitted = true;
     return;
   }
-  if (const std::string& cell = fields[ignored_column.index]; !resembles_quantity(cell)) {
-    ignored_column.has_text |= !cell.empty();
-    return;
-  }
+  const std::string& cell = fields[ignored_column.index];
   const bool uses_spaces = header_->separator == ' ';
-  const bool is_too_long = fields.size() > header_->field_count;
   bool has_one_reading = true;
   // Two NIC ids such as "1 200" are far more common than one with a space in it.
-  for (std::size_t column = uses_spaces ? 2 : 0; column < kColumnNames.size(); ++column) {
+  for (std::size_t column = uses_spaces ? kSizeColumn : 0; column < kColumnNames.size(); ++column) {
     const std::size_t index = header_->column_indices[column];
-    if (index > ignored_column.index || !may_be_one_number(fields[index], fields[index + 1])) {
+    if (index > ignored_column.index || !may_be_one_number(fields[index], fields[index + 1]) ||
+        !resembles_quantity(cell) || !has_second_reading(row, column, ignored_column.index)) {
       continue;
     }
     has_one_reading = false;
+    // Ids may be padded with zeros, but sizes and times are not.
+    const std::size_t next_column = find_column(index + 1);
+    const bool is_evident = fields.size() > header_->field_count ||
+                            (fields[index + 1].starts_with('0') && next_column >= kSizeColumn &&
+                             next_column < kColumnNames.size());
     std::string& error = ignored_column.errors[column];
-    if (error.empty() || is_too_long) {
+    if (error.empty() || is_evident) {
       error = reader_->format_error(
           {kColumnNames[column], fields[index]},
           fmt::format("it may be one number with the next field, {}; write it without a {}, and "
-                      "give each row the header's {} fields{}",
+                      "give each row the header's {} fields. If they are two, {}",
                       quote_text(fields[index + 1]), uses_spaces ? "space" : "comma",
                       header_->field_count,
-                      uses_spaces ? ". If they are two, separate the fields with commas" : ""));
+                      uses_spaces ? "separate the fields with commas" : "quote one of them"));
     }
-    if (is_too_long) {
+    if (is_evident) {
       throw InputError(error);
     }
   }
-  ignored_column.has_number |= has_one_reading;
+  if (!has_one_reading) {
+    return;
+  }
+  if (cell.empty()) {
+    ignored_column.has_empty_cell = true;
+  } else if (resembles_quantity(cell)) {
+    ignored_column.has_number = true;
+  } else {
+    ignored_column.has_text = true;
+  }
 }
 
 void ShiftDetector::check_units(const std::vector<std::string>& fields) const {
@@ -136,12 +209,15 @@ void ShiftDetector::check_units(const std::vector<std::string>& fields) const {
 void ShiftDetector::check_rows() const {
   for (const IgnoredColumn& ignored_column : ignored_columns_) {
     for (std::size_t column = 0; column < kColumnNames.size(); ++column) {
-      // Between spaces a row with the header's field count may still have an empty cell.
-      const bool is_ambiguous = header_->separator == ' '
-                                    ? !ignored_column.has_number || (ignored_column.is_omitted &&
-                                                                     !has_ungrouped_number_[column])
-                                    : !ignored_column.has_number &&
-                                          (ignored_column.is_omitted || ignored_column.has_text);
+      // Between spaces a row with the header's field count may still have an empty cell. Between
+      // commas a complete row is in doubt only if no row with one reading resembles it.
+      const bool is_ambiguous =
+          header_->separator == ' '
+              ? !ignored_column.has_number ||
+                    (ignored_column.is_omitted && !has_ungrouped_number_[column])
+              : has_short_row_ || (!ignored_column.has_number &&
+                                   (ignored_column.has_text ||
+                                    (ignored_column.is_unnamed && !ignored_column.has_empty_cell)));
       if (is_ambiguous && !ignored_column.errors[column].empty()) {
         throw InputError(ignored_column.errors[column]);
       }

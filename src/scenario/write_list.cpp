@@ -359,7 +359,7 @@ std::vector<ListedWrite> parse_write_list(std::string_view text, const std::stri
     std::vector<std::string>& fields = splitter.get_fields();
     if (is_record_complete &&
         !std::all_of(fields.begin(), fields.end(), [](auto& field) { return field.empty(); })) {
-      shift_detector.add_row(fields);
+      shift_detector.add_row(fields, record);
       reader.append_write(parse_row(fields, header, reader, normalizer), writes);
     }
   }

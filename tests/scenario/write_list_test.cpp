@@ -211,6 +211,40 @@ TEST(WriteListTest, OtherRowsShowThatTwoNumbersAreNotGrouped) {
   }
 }
 
+TEST(WriteListTest, ReadsCompleteRowsAsWritten) {
+  for (const char* rows : {
+           R"(note
+"1","200","64","0","2.5"
+2,9,5,0,warmup)",
+           "label\n1,200,64,0,1MiB\n2,9,5,0,warmup",
+           "label\n1,9,64,100,256 KiB\n2,9,5,0,warmup",
+           "date\n1,9,64,100,08.01.2027\n2,9,5,0,unknown",
+           "note\n3,200,64,0,7\n4,9,5,0,warmup",  // NIC 3,200 does not exist.
+           "note\n1,9,\"64\",100,7\n2,9,5,0,warmup",
+           "note\n1, 9, 64, 100, 7\n2, 9, 5, 0, warmup",
+           "\n1,200,64,100,69\n2,9,5,0,",
+           "note\n1,9,64,100,2.5\n2,9,5,0,1 MiB\n3,9,5,0,warmup",
+           "id\n1,9,64,100,001\n2,9,64,100,002",
+       }) {
+    const Scenario scenario = load_list("src,dst,bytes,start_ns,"s + rows, {});
+    EXPECT_EQ(scenario.traffic.at(0).listed_writes.at(0).size, 64) << rows;
+  }
+}
+
+TEST(WriteListTest, RefusesASecondReadingThatTheFileSupports) {
+  for (const char* rows : {
+           "job\n1,9,131,072,0\n0,9,5,0,7",
+           "job,note\n1,9,65,536,0\n0,9,5,0,7,first",
+           "job\n1,9,65,536,0\n0,9,5,0,7\n0,9,5,0",
+           "note\n1,200,9,4,0\n0,9,5,0",
+           "a,b\n1,9,2,148,576 B,0\n0,9,5,0",
+       }) {
+    EXPECT_THAT(capture_input_error([&] { load_list("src,dst,bytes,start_ns,"s + rows, {}); }),
+                testing::ContainsRegex("list.txt:2: .* it may be one number"))
+        << rows;
+  }
+}
+
 TEST(WriteListTest, TellsLaterTitlesFromRowsOfAPartialHeader) {
   for (const std::string titles :
        {"src dst pairs\n2027-01-08 12:00\n", "Traffic from src to dst\n128 hosts, 8 planes\n"}) {
