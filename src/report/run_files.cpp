@@ -1,9 +1,11 @@
 #include "report/run_files.hpp"
 
+#include <fmt/core.h>
 #include <xxhash.h>
 
 #include <algorithm>
 #include <array>
+#include <nlohmann/json.hpp>
 #include <string_view>
 
 #include "base/files.hpp"
@@ -61,6 +63,27 @@ std::vector<std::string> infer_output_names(const AnchoredPath& directory, bool 
   return names;
 }
 
+// Whether summary.json shows that a run wrote scenario.toml and its list files as they are, or is
+// that of a release that writes no manifest. Either holds whichever run the manifest describes.
+bool has_summary_of_saved_scenario(const AnchoredPath& directory) {
+  const auto summary = nlohmann::json::parse(read_regular_file(directory / kSummaryName), nullptr,
+                                             /*allow_exceptions=*/false);
+  return summary.contains("run") &&
+         (!summary["run"].contains("scenario_checksum") ||
+          summary["run"]["scenario_checksum"] ==
+              fmt::format("{:016x}", compute_saved_scenario_checksum(directory)));
+}
+
+// `rm DIR/*` leaves the manifest, and a restore or an earlier release may then add another run.
+void add_unlisted_names(const AnchoredPath& directory, std::vector<std::string>& names) {
+  std::vector<std::string> unlisted_names = infer_output_names(directory, /*is_sweep_run=*/false);
+  std::erase_if(unlisted_names,
+                [&](const std::string& name) { return contains_name(names, name); });
+  if (!unlisted_names.empty() && has_summary_of_saved_scenario(directory)) {
+    std::ranges::move(unlisted_names, std::back_inserter(names));
+  }
+}
+
 // Also of a temporary file of replace_private_file.
 bool is_coordinator_file_name(std::string_view name) {
   return std::ranges::any_of(
@@ -114,6 +137,9 @@ std::vector<std::string> find_run_files(const AnchoredPath& directory, bool is_s
   }
   std::vector<std::string> names =
       manifest ? manifest->names : infer_output_names(directory, is_sweep_run);
+  if (manifest) {
+    add_unlisted_names(directory, names);
+  }
   std::erase_if(names,
                 [&](const std::string& name) { return !has_output_signature(directory, name); });
   return names;

@@ -7,8 +7,10 @@
 
 #include "base/error.hpp"
 #include "report/manifest.hpp"
+#include "scenario/parser.hpp"
 #include "scenario/quantity.hpp"
 #include "scenario/text.hpp"
+#include "scenario/writer.hpp"
 #include "sweep/page.hpp"
 #include "sweep/table.hpp"
 
@@ -22,6 +24,7 @@ constexpr const char* kPageName = "sweep.html";
 constexpr const char* kPageSignature = "<title>spray sweep</title>";
 constexpr const char* kManifestName = ".spray-sweep";
 constexpr std::string_view kRunPrefix = "run-";
+constexpr const char* kRunColumnName = "run";
 
 std::optional<std::uint64_t> parse_run_name(std::string_view name) {
   return name.starts_with(kRunPrefix) ? parse_decimal(name.substr(kRunPrefix.size()))
@@ -42,6 +45,17 @@ std::vector<std::string> infer_run_names(const AnchoredPath& directory, bool res
   return names;
 }
 
+// Whether `path` is a sweep's run of which only the hidden files are left, with a coordinator's.
+bool is_emptied_sweep_run(const AnchoredPath& path) {
+  if (get_entry_type(path) != EntryType::kDirectory) {
+    return false;
+  }
+  const auto manifest = report::read_manifest(path / report::kRunManifestName);
+  return manifest && manifest->is_sweep_run && report::has_coordinator_directory(path) &&
+         std::ranges::none_of(manifest->names,
+                              [&](const std::string& name) { return has_entry(path / name); });
+}
+
 // The existing tables and run directories in `directory` that a sweep wrote.
 std::set<std::string> find_sweep_entries(const AnchoredPath& directory, bool resumes) {
   std::set<std::string> names;
@@ -55,6 +69,10 @@ std::set<std::string> find_sweep_entries(const AnchoredPath& directory, bool res
   // of tables that were moved away: it checks their scenarios, and removes no finished run.
   const bool has_tables = !names.empty();
   if (!has_tables && !resumes) {
+    std::ranges::copy_if(list_directory(directory), std::inserter(names, names.end()),
+                         [&](const std::string& name) {
+                           return parse_run_name(name) && is_emptied_sweep_run(directory / name);
+                         });
     return names;
   }
   const auto manifest = report::read_manifest(directory / kManifestName);
@@ -73,18 +91,39 @@ std::set<std::string> find_sweep_entries(const AnchoredPath& directory, bool res
   return names;
 }
 
-// The non-empty cells of each row of sweep.csv, by run name. A spreadsheet may have changed
-// the separators, the quotes and the letter case.
+// The non-empty cells of each row of sweep.csv, by run name, and the header under kRunColumnName. A
+// spreadsheet may have changed the separators, the quotes and the letter case.
 std::map<std::string, std::vector<std::string>> split_run_rows(std::string_view table) {
   std::map<std::string, std::vector<std::string>> rows;
-  const std::string text = convert_to_lowercase(table);
+  const std::string text =
+      convert_to_lowercase(table.substr(table.starts_with("\xEF\xBB\xBF") ? 3 : 0));
   for (const std::string_view line : split_tokens(text, "\r\n")) {
     const std::vector<std::string_view> cells = split_tokens(line, ",;\t\"");
-    if (!cells.empty() && parse_run_name(cells.front())) {
+    if (!cells.empty() && (cells.front() == kRunColumnName || parse_run_name(cells.front()))) {
       rows[std::string(cells.front())].assign(cells.begin(), cells.end());
     }
   }
   return rows;
+}
+
+// Whether `cells` starts with those of `planned_cells` that precede `end_cell`.
+bool starts_with_cells(const std::vector<std::string>& cells,
+                       const std::vector<std::string>& planned_cells, std::string_view end_cell) {
+  const auto differing_cell = std::ranges::mismatch(planned_cells, cells).in1;
+  return !planned_cells.empty() && differing_cell >= std::ranges::find(planned_cells, end_cell);
+}
+
+bool has_valid_scenario(const AnchoredPath& run_directory) {
+  try {
+    load_scenario((run_directory / kResolvedScenarioName).get_path());
+    return true;
+  } catch (const InputError&) {
+    return false;
+  }
+}
+
+bool is_disk_full(const std::system_error& error) {
+  return error.code().value() == ENOSPC || error.code().value() == EDQUOT;
 }
 
 AnchoredPath require_sweep(const AnchoredPath& directory) {
@@ -121,8 +160,7 @@ SweepDirectory::SweepDirectory(Sweep& sweep, const AnchoredPath& path, cluster::
     earlier_names_ = find_sweep_entries(path_, mode == cluster::OpenMode::kResume);
     check_tables();
     if (mode == cluster::OpenMode::kResume) {
-      read_runs();
-      check_rows_without_runs();
+      check_rows_without_runs(read_runs());
     } else {
       check_replacement(mode == cluster::OpenMode::kOverwrite);
     }
@@ -178,16 +216,15 @@ bool SweepDirectory::is_resumable_run(const std::string& name) const {
   if (!index || *index >= sweep_.runs.size() || !cluster::contains_run(path_ / name)) {
     return false;
   }
-  const Scenario scenario = sweep_.load_scenario(sweep_.runs[*index]);
-  try {
-    cluster::identify_run(scenario, path_ / name, /*is_sweep_run=*/true);
-    return true;
-  } catch (const InputError&) {
-    return false;
-  }
+  // A removal starts with the record and the summary, so a run that has either is still whole.
+  const AnchoredPath path = path_ / name;
+  const bool has_results = has_entry(path / report::kSummaryName) ||
+                           has_entry(cluster::get_cluster_directory(path) / report::kRecordName);
+  return (has_results || has_valid_scenario(path)) &&
+         !cluster::has_other_scenario(sweep_.load_scenario(sweep_.runs[*index]), path);
 }
 
-void SweepDirectory::read_runs() {
+std::set<std::string> SweepDirectory::read_runs() {
   const auto manifest = report::read_manifest(path_ / kManifestName).value_or(report::Manifest{});
   // Completes an interrupted --overwrite, but keeps what a resume of the earlier sweep can use.
   std::set<std::string> replaced_names;
@@ -206,21 +243,23 @@ void SweepDirectory::read_runs() {
           path_.to_string(), name, sweep_.runs.size()));
     }
   }
+  std::set<std::string> matched_names;
   for (SweepRun& run : sweep_.runs) {
     const AnchoredPath path = path_ / run.name;
     if (replaced_names.contains(run.name) || !cluster::contains_run(path)) {
       continue;
     }
-    // Without either file, only its scenario shows that an unfinished run is this sweep's.
+    // Every run is compared, but for a sweep's that has only rows and a damaged scenario.
     const bool has_known_origin = earlier_names_.contains(kTableName) ||
                                   report::read_manifest(path / report::kRunManifestName);
     if (!has_known_origin || has_entry(path / report::kSummaryName) ||
-        has_entry(cluster::get_cluster_directory(path))) {
+        has_entry(cluster::get_cluster_directory(path)) || has_valid_scenario(path)) {
       if (const auto ids =
               cluster::identify_run(sweep_.load_scenario(run), path, /*is_sweep_run=*/true)) {
         run.run_id = ids->run_id;
         run.checkpoint_run_id = ids->checkpoint_run_id;
       }
+      matched_names.insert(run.name);
       run.result = read_run_result(path);
     }
     run.stored_size = run.result ? 0 : measure_directory_size(path);
@@ -231,27 +270,32 @@ void SweepDirectory::read_runs() {
     }
   }
   sweep_.deferred_points = deferred_points_;
+  return matched_names;
 }
 
 // Once a finished run's directory is removed, its row is its only result. A resume replaces that
-// row only by the same run: one with its values and seed, in a sweep whose other runs show its
-// scenario.
-void SweepDirectory::check_rows_without_runs() const {
-  const bool has_runs = std::ranges::any_of(
-      sweep_.runs, [this](const SweepRun& run) { return cluster::contains_run(path_ / run.name); });
+// row only by the same run: one with its keys, values and seed, in a sweep whose other runs show
+// its scenario.
+void SweepDirectory::check_rows_without_runs(const std::set<std::string>& matched_names) const {
+  const std::set<std::string> replaced_names(replaced_runs_.begin(), replaced_runs_.end());
   auto planned_rows = split_run_rows(format_sweep_csv(sweep_));
-  for (const auto& [name, cells] : split_run_rows(read_regular_file(path_ / kTableName))) {
-    if (report::contains_name(cells, "unfinished") || cluster::contains_run(path_ / name)) {
+  auto rows = split_run_rows(read_regular_file(path_ / kTableName));
+  const bool is_same_sweep =
+      !matched_names.empty() &&
+      starts_with_cells(rows[kRunColumnName], planned_rows[kRunColumnName], "status");
+  rows.erase(kRunColumnName);
+  for (const auto& [name, cells] : rows) {
+    if (report::contains_name(cells, "unfinished") || matched_names.contains(name) ||
+        replaced_names.contains(name)) {
       continue;
     }
-    const std::vector<std::string>& planned_cells = planned_rows[name];
-    const auto differing_cell = std::ranges::mismatch(planned_cells, cells).in1;
-    if (!has_runs || planned_cells.empty() ||
-        (differing_cell != planned_cells.end() && *differing_cell != "unfinished")) {
+    if (!is_same_sweep || !starts_with_cells(cells, planned_rows[name], "unfinished")) {
       throw InputError(fmt::format(
           "cannot resume in output directory {}: {} holds the only result of {}, which may be "
-          "another sweep's; move the tables away, or pass --overwrite",
-          path_.to_string(), kTableName, name));
+          "another sweep's; {}, or pass --overwrite",
+          path_.to_string(), kTableName, name,
+          matched_names.empty() ? "start the sweep with another --output"
+                                : "move the tables away"));
     }
   }
 }
@@ -302,6 +346,8 @@ void SweepDirectory::save_deferred_points(const std::set<std::size_t>& point_ind
 }
 
 void SweepDirectory::start_sweep(bool uses_workers) {
+  const bool replaces_runs = !replaced_runs_.empty();
+  bool has_changed_directory = false;
   try {
     const bool has_run = cluster::contains_run(path_);
     const bool has_attempt = !has_run && report::has_coordinator_directory(path_) &&
@@ -313,28 +359,62 @@ void SweepDirectory::start_sweep(bool uses_workers) {
     if (uses_workers && !has_attempt && has_entry(cluster::get_cluster_directory(path_))) {
       throw_foreign_entry_error(cluster::get_cluster_directory(path_));
     }
-    const report::Manifest manifest = make_manifest();
-    report::Manifest combined_manifest = manifest;
-    std::ranges::copy(replaced_runs_, std::back_inserter(combined_manifest.names));
-    combined_manifest.replaced_names = replaced_runs_;
     if (!earlier_names_.empty() && !has_entry(path_ / kManifestName)) {
       report::remove_released_partial_file(path_ / kTableName, report::kSweepTableSignature);
       report::remove_released_partial_file(path_ / kPageName, kPageSignature);
     }
-    report::write_manifest(path_ / kManifestName, combined_manifest);
-    write_tables();
-    if (has_attempt && (!uses_workers || !replaced_runs_.empty())) {
+    const std::string table = format_sweep_csv(sweep_);
+    const std::string page = format_sweep_page(sweep_);
+    try {
+      prepare_tables(table, page);
+    } catch (const std::system_error& error) {
+      // The manifest is smaller than the table.
+      if (!is_disk_full(error) || replaced_runs_.empty() ||
+          measure_available_size() < 2 * table.size() + page.size()) {
+        throw;
+      }
+      has_changed_directory = true;
+      remove_replaced_runs();
+      prepare_tables(table, page);
+    }
+    has_changed_directory = true;
+    rename_partial_file(path_ / kTableName);
+    rename_partial_file(path_ / kPageName);
+    sync_directory(path_);
+    if (has_attempt && (!uses_workers || replaces_runs)) {
       report::remove_coordinator_files(path_);
     }
-    for (const std::string& name : std::exchange(replaced_runs_, {})) {
-      report::OutputDirectory(path_ / name, /*is_sweep_run=*/true).remove_run();
-      if (get_entry_type(path_ / name) == EntryType::kDirectory) {
-        remove_entry(path_ / name);
-      }
-    }
-    report::write_manifest(path_ / kManifestName, manifest);
+    remove_replaced_runs();
+    report::write_manifest(path_ / kManifestName, make_manifest());
   } catch (const std::runtime_error& error) {
+    if (has_changed_directory) {
+      throw RunError(error.what());
+    }
     throw InputError(error.what());
+  }
+}
+
+void SweepDirectory::prepare_tables(std::string_view table, std::string_view page) const {
+  report::Manifest manifest = make_manifest();
+  std::ranges::copy(replaced_runs_, std::back_inserter(manifest.names));
+  manifest.replaced_names = replaced_runs_;
+  try {
+    write_partial_file(path_ / kTableName, table);
+    write_partial_file(path_ / kPageName, page);
+    report::write_manifest(path_ / kManifestName, manifest);
+  } catch (const std::system_error&) {
+    remove_entry(get_partial_path(path_ / kTableName));
+    remove_entry(get_partial_path(path_ / kPageName));
+    throw;
+  }
+}
+
+void SweepDirectory::remove_replaced_runs() {
+  for (const std::string& name : std::exchange(replaced_runs_, {})) {
+    report::OutputDirectory(path_ / name, /*is_sweep_run=*/true).remove_run();
+    if (get_entry_type(path_ / name) == EntryType::kDirectory) {
+      remove_entry(path_ / name);
+    }
   }
 }
 

@@ -30,7 +30,8 @@ class SweepDirectory {
   [[nodiscard]] std::uint64_t measure_available_size() const;
 
   // Removes what this sweep replaces, and writes its tables. Unless `uses_workers`, that includes
-  // the status and the images of an earlier attempt with workers. Throws InputError.
+  // the status and the images of an earlier attempt with workers. Throws InputError if that fails
+  // before the first change, and RunError after it.
   void start_sweep(bool uses_workers);
 
   // For the Sweep::deferred_points of a resume. Requires start_sweep.
@@ -45,9 +46,13 @@ class SweepDirectory {
   void check_replacement(bool overwrites);
   void check_replaced_runs() const;
   [[nodiscard]] bool is_resumable_run(const std::string& name) const;
-  void read_runs();
-  void check_rows_without_runs() const;
+  // Returns the names of the runs whose stored scenario is the planned one.
+  std::set<std::string> read_runs();
+  void check_rows_without_runs(const std::set<std::string>& matched_names) const;
   void check_unfinished_runs() const;
+  // Writes the partial files of both tables, and then the manifest. Changes nothing if it throws.
+  void prepare_tables(std::string_view table, std::string_view page) const;
+  void remove_replaced_runs();
 
   Sweep& sweep_;
   AnchoredPath path_;

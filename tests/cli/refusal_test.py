@@ -1,5 +1,6 @@
 """Commands that would mislabel or lose results are refused before they change any."""
 
+import json
 import os
 import shutil
 from concurrent.futures import ThreadPoolExecutor
@@ -52,10 +53,45 @@ class RemovedRunsTest(UserFilesTestCase):
 
         self.assert_refused("only result of run-0", *SWEEP, "--set=job.steps=2", "--resume")
 
+    def test_an_unfinished_run_is_compared_with_the_scenario(self) -> None:
+        self.run_spray(*SWEEP)
+        shutil.rmtree(self.directory / "out/run-0")
+        (self.directory / "out/run-1/summary.json").unlink()
+
+        self.assert_refused("another scenario", *SWEEP, "--set=job.steps=2", "--resume")
+        self.run_spray(*SWEEP, "--resume")
+
+    def test_a_damaged_scenario_shows_no_row_to_be_the_sweeps(self) -> None:
+        self.run_spray(*SWEEP)
+        (self.directory / "out/run-1/summary.json").unlink()
+        self.write_file("out/run-1/scenario.toml", "")
+        self.run_spray(*SWEEP, "--resume")
+        for name in ("run-0", "run-1"):
+            (self.directory / "out" / name / "summary.json").unlink()
+            self.write_file(f"out/{name}/scenario.toml", "")
+
+        self.assert_refused("only result of run-0", *SWEEP, "--set=job.steps=2", "--resume")
+
+    def test_another_key_with_the_same_values_is_refused(self) -> None:
+        arguments = (*SWEEP[:-1], "--set=job.steps=1")
+        self.run_spray(*arguments, "--set=traffic.writes=1,2")
+        shutil.rmtree(self.directory / "out/run-1")
+
+        self.assert_refused("only result of run-1", *SWEEP[:-1], "--set=job.steps=1,2", "--resume")
+        table = self.read_file("out/sweep.csv").replace(",", ";").replace("\n", "\r\n")
+        self.write_file("out/sweep.csv", "\ufeff" + table)
+        self.run_spray(*arguments, "--set=traffic.writes=1,2", "--resume")
+
 
 class ForeignSummaryTest(UserFilesTestCase):
     def test_restored_rows_do_not_pass_for_those_of_the_summary(self) -> None:
-        self.run_spray(*RUN, "--workers=1", "--set=job.steps=2")
+        self.check_restore("--workers=1")
+
+    def test_neither_do_those_of_a_run_without_workers(self) -> None:
+        self.check_restore()
+
+    def check_restore(self, *backup_options: str) -> None:
+        self.run_spray(*RUN, *backup_options, "--set=job.steps=2")
         (self.directory / "out/summary.json").unlink()
         (self.directory / "out").rename(self.directory / "backup")
         self.run_spray(*RUN)
@@ -63,6 +99,17 @@ class ForeignSummaryTest(UserFilesTestCase):
 
         for options in ((), ("--set=job.steps=2",)):
             self.assert_refused("remove summary.json", *RUN, "--resume", *options)
+
+    def test_a_summary_of_an_earlier_release_is_compared_without_a_checksum(self) -> None:
+        self.run_spray(*RUN, "--set=job.steps=1")
+        summary = self.read_summary("out")
+        summary["run"] = {"version": "0.2.0"}
+        for option in ("--seed=5", "--set=job.steps=2", "--set=traffic.writes=2"):
+            arguments = (*RUN, "--set=job.steps=1", option)
+            self.run_spray(*arguments, "--overwrite")
+            self.write_file("out/summary.json", json.dumps(summary))
+
+            self.assert_refused("remove summary.json", *arguments, "--resume")
 
 
 class ChangedListTest(UserFilesTestCase):

@@ -315,7 +315,7 @@ class UnsavedFaultTest(ClusterTestCase):
         self.assertEqual(coordinator.wait_for_exit(), 3)
 
 
-class CopiedRunTest(ClusterTestCase):
+class CopiedRunTestCase(ClusterTestCase):
     """The run in "out" lacks only its summary, and worker 0 holds one of its images."""
 
     command = "run"
@@ -330,13 +330,30 @@ class CopiedRunTest(ClusterTestCase):
         shutil.copytree(self.directory / "out", self.directory / "copy")
         self.image_path = create_image(run_directory, self.directory / "state0")
 
-    def resume_in_directory(self, name: str) -> None:
+    def resume_in_directory(self, name: str) -> str:
+        """Returns the coordinator's log."""
         options = (f"--listen={self.address}", "--expect-workers=1", "--worker-timeout=60s")
         coordinator = self.start_spray(
             self.command, "job.toml", f"--output={name}", "--resume", *options
         )
         self.assertEqual(self.start_worker(0).wait_for_exit(), 0)
         self.assertEqual(coordinator.wait_for_exit(), 0, coordinator.log)
+        return coordinator.log
+
+
+class KnownIssueRestoredRunTest(CopiedRunTestCase):
+    @unittest.expectedFailure
+    def test_the_copy_of_a_deleted_run_removes_its_images(self) -> None:
+        shutil.rmtree(self.directory / "out")
+        self.resume_in_directory("copy")
+
+        self.assertFalse(self.image_path.exists())
+
+
+class CopiedRunTest(CopiedRunTestCase):
+    def test_a_copy_names_the_images_that_it_leaves(self) -> None:
+        run_id = self.image_path.name.split("-")[0]
+        self.assertIn(f"remove {run_id}-*.leaf", self.resume_in_directory("copy"))
 
     def test_resuming_a_copy_keeps_the_images_of_the_original(self) -> None:
         for _ in range(2):

@@ -1,5 +1,6 @@
-"""--resume of a sweep that was killed while --overwrite removed the earlier sweep's runs."""
+"""A sweep's --overwrite that is killed while it removes the earlier runs, or cannot write."""
 
+import os
 import shutil
 import unittest
 
@@ -33,3 +34,45 @@ class KilledOverwriteTest(CliTestCase):
         self.run_spray(*SWEEP, "--seeds=1-3", "--resume")
 
         self.assertEqual(self.read_summary("out/run-2"), expected_summary)
+
+    def test_a_run_that_fails_another_check_is_refused_and_not_removed(self) -> None:
+        self.write_file("out/run-2/writes.csv", self.read_file("out/run-2/writes.csv")[:200])
+        expected_files = self.read_output_files()
+
+        self.run_spray(*SWEEP, "--seeds=1-3", "--resume", expected_status=2)
+
+        self.assert_output_files(expected_files)
+
+
+@unittest.skipUnless(shutil.which("strace"), "strace is not installed")
+class FullDiskOverwriteTest(CliTestCase):
+    def setUp(self) -> None:
+        super().setUp()
+        self.run_spray(*SWEEP, "--seeds=1-3")
+
+    def overwrite_with_error(self, name: str, injection: str) -> int:
+        """Returns the exit status of an --overwrite whose writes of the file `name` fail."""
+        path = self.directory.resolve() / "out" / f"{name}.spray-partial"
+        tracer = ["strace", "-o/dev/null", f"-P{path}", f"--inject=write:error={injection}"]
+        environment = {**os.environ, "ASAN_OPTIONS": "detect_leaks=0"}  # It needs ptrace itself.
+        command = [*tracer, PROGRAM, *SWEEP, "--seeds=7-8", "--overwrite"]
+        return run_program(command, self.directory, env=environment).returncode
+
+    def test_a_refusal_changes_no_file(self) -> None:
+        expected_files = self.read_output_files()
+        for name in ("sweep.csv", "sweep.html", ".spray-sweep"):
+            self.assertEqual(self.overwrite_with_error(name, "EIO"), 2)
+            self.assert_output_files(expected_files)
+
+    def test_the_earlier_runs_make_room_for_the_tables(self) -> None:
+        self.assertEqual(self.overwrite_with_error("sweep.html", "ENOSPC:when=1"), 0)
+
+        self.assertEqual([row["seed"] for row in self.read_rows("out/sweep.csv")], ["7", "8"])
+        self.assertFalse((self.directory / "out/run-2").exists())
+
+    def test_a_disk_that_stays_full_keeps_the_table_and_is_no_refusal(self) -> None:
+        expected_table = self.read_file("out/sweep.csv")
+
+        self.assertEqual(self.overwrite_with_error("sweep.html", "ENOSPC"), 3)
+
+        self.assertEqual(self.read_file("out/sweep.csv"), expected_table)

@@ -95,6 +95,17 @@ std::optional<StoredRunIds> identify_run(const Scenario& scenario,
   }
 }
 
+bool has_other_scenario(const Scenario& scenario, const AnchoredPath& output_directory) {
+  try {
+    match_run(scenario, output_directory, read_record(output_directory));
+    return false;
+  } catch (const ScenarioMismatchError&) {
+    return true;
+  } catch (const std::runtime_error&) {
+    return false;
+  }
+}
+
 RunDirectory::RunDirectory(Scenario scenario, const AnchoredPath& output_directory, OpenMode mode,
                            WorkerGroup* worker_group)
     : scenario_(std::move(scenario)),
@@ -184,7 +195,10 @@ void RunDirectory::resume_run() {
   }
   // Workers remove images by the run's id.
   if (origin == RunOrigin::kCopy) {
-    log_event("the directory is a copy, so the run leaves the original's checkpoint images");
+    log_event(fmt::format(
+        "the directory is a copy, so the run leaves the original's checkpoint images; if the "
+        "original is gone, remove {:016x}-*.leaf from each --state-dir after this run",
+        record_.run_id));
     record_.run_id = generate_id();
   }
   save_record();

@@ -36,6 +36,10 @@ std::optional<StoredRunIds> identify_run(const Scenario& scenario,
                                          const AnchoredPath& output_directory,
                                          bool is_sweep_run = false);
 
+// Whether the run's files prove that it has another scenario than `scenario`. A file that cannot be
+// read, or that disagrees with the others, proves nothing.
+bool has_other_scenario(const Scenario& scenario, const AnchoredPath& output_directory);
+
 // A coordinator's output directory: the results, and the record that makes them resumable. Each
 // step reaches the files once, whatever the rollbacks; a resume cuts them back to the last record.
 class RunDirectory {

@@ -26,6 +26,10 @@ struct SummaryIdentity {
   std::size_t injected_fault_count = 0;
   std::size_t fault_count = 0;                          // With the injected faults.
   std::map<std::string, std::uint64_t> row_file_sizes;  // By name.
+  std::uint64_t seed = 0;
+  std::size_t step_count = 0;
+  std::size_t traffic_count = 0;
+  std::uint64_t write_row_count = 0;
 };
 
 SummaryIdentity read_summary_identity(const AnchoredPath& output_directory) {
@@ -34,6 +38,13 @@ SummaryIdentity read_summary_identity(const AnchoredPath& output_directory) {
   SummaryIdentity identity;
   identity.is_finished = summary.contains("status") && summary["status"] == "finished";
   identity.fault_count = summary.contains("faults") ? summary["faults"].size() : 0;
+  if (identity.is_finished) {
+    identity.seed = summary.value("seed", identity.seed);
+    identity.step_count = summary.contains("steps") ? summary["steps"].size() : 0;
+    identity.traffic_count = summary.contains("traffic") ? summary["traffic"].size() : 0;
+    identity.write_row_count =
+        summary.value(nlohmann::json::json_pointer("/writes/csv_rows"), identity.write_row_count);
+  }
   if (summary.contains("run")) {
     const nlohmann::json& run = summary["run"];
     if (run.contains("scenario_checksum")) {
@@ -46,9 +57,42 @@ SummaryIdentity read_summary_identity(const AnchoredPath& output_directory) {
   return identity;
 }
 
+// The non-empty lines, whatever their line endings.
+std::uint64_t count_lines(const File& file) {
+  constexpr std::size_t kChunkSize = std::size_t{1} << 20;
+  std::uint64_t line_count = 0;
+  bool was_line_end = true;
+  for (std::uint64_t offset = 0; offset < file.get_size(); offset += kChunkSize) {
+    for (const char character : file.read_text(offset, kChunkSize)) {
+      const bool is_line_end = character == '\n' || character == '\r';
+      line_count += was_line_end && !is_line_end ? 1 : 0;
+      was_line_end = is_line_end;
+    }
+  }
+  return line_count;
+}
+
+// For a summary.json of 0.1.0 or 0.2.0, which has no file sizes.
+void require_write_row_count(const AnchoredPath& output_directory, std::uint64_t expected_count) {
+  const AnchoredPath path = output_directory / report::kWritesName;
+  if (expected_count == 0 || read_regular_file(path, 1).empty()) {
+    return;
+  }
+  if (const std::uint64_t line_count = count_lines(File(path, O_RDONLY));
+      line_count != expected_count + 1) {
+    throw RunError(fmt::format(
+        "{0} has {1} lines, but the finished run of summary.json wrote {2}; remove summary.json to "
+        "recompute the run, or rename {0} to keep the run as it is",
+        report::kWritesName, line_count, expected_count + 1));
+  }
+}
+
 // A backup that is restored in place leaves a later summary.json beside its rows. A user may remove
 // or empty a CSV file, but a shorter one would pass for the results.
 void require_complete_rows(const AnchoredPath& output_directory, const SummaryIdentity& summary) {
+  if (!summary.scenario_checksum) {
+    require_write_row_count(output_directory, summary.write_row_count);
+  }
   for (const auto& [name, expected_size] : summary.row_file_sizes) {
     const AnchoredPath path = output_directory / name;
     if (read_regular_file(path, 1).empty()) {
@@ -116,26 +160,28 @@ bool has_record_scenario(const AnchoredPath& output_directory, const RunInputs& 
   }
 }
 
-// A backup of an unfinished run that is restored in place leaves another run's summary.json. The
-// record and scenario.toml then agree with each other, which they do not after an edit.
-bool has_foreign_summary(const AnchoredPath& output_directory, std::uint64_t summary_checksum,
-                         const RunInputs& inputs) {
-  if (inputs.scenario_checksum == summary_checksum ||
-      compute_saved_scenario_checksum(output_directory) == summary_checksum) {
-    return false;
-  }
+// An edit of scenario.toml cannot be told from a backup of an unfinished run that was restored in
+// place, which leaves another run's summary.json beside its rows.
+void require_summary_scenario(const AnchoredPath& output_directory,
+                              const SummaryIdentity& summary) {
   try {
-    std::optional<MatchedRun> run = match_checksum(
-        load_saved_scenario(output_directory), inputs.scenario_checksum, inputs.injected_faults);
-    if (!run) {
-      return false;
+    if (summary.scenario_checksum == compute_saved_scenario_checksum(output_directory)) {
+      return;
     }
-    Scenario& scenario = run->initial_scenario;
-    std::ranges::copy(inputs.injected_faults, std::back_inserter(scenario.faults));
-    return compute_scenario_checksum(scenario) != summary_checksum;
+    const Scenario scenario = load_saved_scenario(output_directory);
+    if (summary.scenario_checksum
+            ? summary.scenario_checksum == compute_scenario_checksum(scenario)
+            : summary.seed == scenario.seed && summary.step_count == scenario.job.step_count &&
+                  summary.traffic_count == scenario.traffic.size()) {
+      return;
+    }
   } catch (const InputError&) {
-    return false;
+    return;  // The files are damaged, so they show no other scenario.
   }
+  throw RunError(
+      "summary.json is of another scenario than scenario.toml and its list files. After an edit, "
+      "undo it or pass --overwrite; after a restore, remove summary.json and resume the run of "
+      "that scenario.toml");
 }
 
 // A fault is confirmed once scenario.toml lists it. One that only the record has is unconfirmed, or
@@ -209,13 +255,8 @@ MatchedRun match_run(const Scenario& scenario, const AnchoredPath& output_direct
   const AnchoredPath saved_path = output_directory / kResolvedScenarioName;
   std::optional<MatchedRun> run;
   if (summary.is_finished) {
+    require_summary_scenario(output_directory, summary);
     if (summary.scenario_checksum) {
-      if (record &&
-          has_foreign_summary(output_directory, *summary.scenario_checksum, record->inputs)) {
-        throw RunError(
-            "summary.json belongs to another run than scenario.toml and the checkpoint, as after a "
-            "restore; remove summary.json, and resume the run of that scenario.toml");
-      }
       run = match_checksum(scenario, *summary.scenario_checksum, {});
     }
     if (!run) {
@@ -244,8 +285,9 @@ MatchedRun match_run(const Scenario& scenario, const AnchoredPath& output_direct
     }
   }
   if (!run) {
-    throw RunError(fmt::format("its run has another scenario, seed or --set value, which {} holds",
-                               saved_path.to_string()));
+    throw ScenarioMismatchError(
+        fmt::format("its run has another scenario, seed or --set value, which {} holds",
+                    saved_path.to_string()));
   }
   if (summary.is_finished) {
     require_complete_rows(output_directory, summary);

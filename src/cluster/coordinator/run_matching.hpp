@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/anchored_path.hpp"
+#include "base/error.hpp"
 #include "cluster/coordinator/run_record.hpp"
 
 namespace spray::cluster {
@@ -11,6 +12,12 @@ namespace spray::cluster {
 struct MatchedRun {
   Scenario initial_scenario;
   std::vector<Fault> injected_faults;
+};
+
+// The directory's files agree with each other, and are of another scenario.
+class ScenarioMismatchError : public RunError {
+ public:
+  using RunError::RunError;
 };
 
 // Throws RunError unless `scenario` is the one that the run in `output_directory` started with,

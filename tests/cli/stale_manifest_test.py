@@ -1,0 +1,50 @@
+"""The hidden files that `rm DIR/*` leaves do not make --overwrite refuse a directory."""
+
+import json
+import shutil
+
+from user_files_test import LIST_SCENARIO, RUN, SWEEP, WRITE_LIST, UserFilesTestCase
+
+
+class StaleManifestTest(UserFilesTestCase):
+    def remove_visible_files(self) -> None:
+        for path in list(self.directory.glob("out/**/*.*")):
+            if "/." not in str(path.relative_to(self.directory)):
+                path.unlink()
+
+    def restore_list_run(self) -> None:
+        """Puts the visible files of a run with a list beside the manifest of one without."""
+        self.run_spray(*RUN)
+        self.remove_visible_files()
+        self.write_file("list.toml", LIST_SCENARIO.format("list.csv"))
+        self.write_file("list.csv", WRITE_LIST)
+        self.run_spray("run", "list.toml", "--output=backup", "--threads=1")
+        for path in self.directory.glob("backup/[!.]*"):
+            shutil.copy(path, self.directory / "out")
+
+    def test_an_emptied_sweep_on_workers(self) -> None:
+        self.run_spray(*SWEEP, "--workers=1")
+        self.remove_visible_files()
+
+        self.run_spray(*SWEEP, "--workers=1", "--set=job.steps=2", "--overwrite")
+
+        self.assertEqual(len(self.read_summary("out/run-1")["steps"]), 2)
+
+    def test_a_restored_run(self) -> None:
+        self.restore_list_run()
+
+        self.run_spray("run", "list.toml", *RUN[2:], "--overwrite")
+
+    def test_a_run_of_a_release_without_manifests(self) -> None:
+        self.restore_list_run()
+        summary = self.read_summary("out")
+        del summary["run"]["scenario_checksum"]
+        self.write_file("out/summary.json", json.dumps(summary))
+
+        self.run_spray("run", "list.toml", *RUN[2:], "--overwrite")
+
+    def test_an_unlisted_list_file_that_the_run_did_not_write_is_kept(self) -> None:
+        self.restore_list_run()
+        self.write_file("out/traffic-0.csv", WRITE_LIST + "# The user's own.\n")
+
+        self.assert_refused("traffic-0.csv exists", "run", "list.toml", *RUN[2:], "--overwrite")
