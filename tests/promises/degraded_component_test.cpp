@@ -161,6 +161,19 @@ TEST(LaterStepTest, PlaneIsUsedAgainAfterALongDelay) {
               testing::Each(testing::Le(measure_step_times(kText, "").front() * 1.03)));
 }
 
+TEST(LaterStepTest, RepairedSlowNicDoesNotDelayTheNextRecovery) {
+  constexpr std::string_view kText = R"(
+    fabric = { hosts = 8, nics_per_host = 1, nics_per_leaf = 4 }
+    job = { steps = 2 }
+    traffic = [{ pattern = "all-to-all", size = "1MiB" }])";
+  const std::string failure =
+      R"({ target = "plane", plane = 3, kind = "down", silent = true, at = "300020us" })";
+  const std::string repaired_fault =
+      R"({ target = "nic", nic = 0, kind = "degrade", rate = "100Mbps", at = "10us", duration = "20ms" })";
+  EXPECT_LE(measure_step_times(kText, failure + "," + repaired_fault).back(),
+            measure_step_times(kText, failure).back() * 1.3);
+}
+
 // Without trimming, the short uplink queues drop packets in every step.
 TEST(LaterStepTest, QueueDropsDoNotMakeHealthyLinksLossy) {
   const std::vector<Picoseconds> times = measure_step_times(R"(

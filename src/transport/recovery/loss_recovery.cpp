@@ -211,6 +211,7 @@ MemberMask LossRecovery::record_rtt(const Context& context, const AckFields& ack
   // Short timers risk needless retransmissions. Without trimming, a full queue can look like a
   // fault.
   const bool is_draining = !has_nic_backlog && profile.has_trimming && has_recent_fault(now);
+  rtt_.revalidate_peak(profile, stripe.send_time, now);
   rtt_.record_sample(
       {.first_rtt = stripe.first_rtt,
        .skew = skew,

@@ -1,5 +1,7 @@
 #include "transport/recovery/rtt_estimator.hpp"
 
+#include <utility>
+
 namespace spray::transport {
 namespace {
 
@@ -12,11 +14,15 @@ float compute_initial_queueing_delay(const Profile& profile) {
   return convert_to_float(std::min(profile.drain_time, 4 * profile.round_trip));
 }
 
+float compute_initial_peak_rtt(const Profile& profile) {
+  return convert_to_float(profile.round_trip) + compute_initial_queueing_delay(profile) / 2;
+}
+
 }  // namespace
 
 RttEstimator::RttEstimator(const Profile& profile)
     : ack_margin_(profile.ack_delay + profile.reorder_margin / 2),
-      peak_rtt_(convert_to_float(profile.round_trip) + compute_initial_queueing_delay(profile) / 2),
+      peak_rtt_(compute_initial_peak_rtt(profile)),
       // Only a source route makes the members of a stripe meet the same traffic.
       peak_skew_(profile.config.path_label == PathLabel::kEntropy && profile.has_bounded_delay
                      ? compute_initial_queueing_delay(profile) / 2
@@ -28,6 +34,23 @@ RttEstimator::RttEstimator(const Profile& profile)
   if (is_unmeasured_) {
     peak_rtt_ = convert_to_float(std::min(2 * profile.loss_deadline, profile.config.timeout / 16));
   }
+}
+
+// A peak above the loss deadline came from a fault, which may have ended while the NIC was idle.
+// It is suspended until a round trip shows that fault again.
+void RttEstimator::revalidate_peak(const Profile& profile, Picoseconds send_time, Picoseconds now) {
+  const Picoseconds idle_time = send_time - std::exchange(last_sample_time_, now);
+  if (peak_rtt_ > convert_to_float(profile.loss_deadline) && profile.has_bounded_delay &&
+      idle_time > 2 * get_loss_timeout(profile)) [[unlikely]] {
+    suspended_peak_rtt_ = std::exchange(peak_rtt_, compute_initial_peak_rtt(profile));
+  }
+  if (now - send_time > profile.loss_deadline) [[unlikely]] {
+    restore_peak();
+  }
+}
+
+void RttEstimator::restore_peak() {
+  peak_rtt_ = std::max(peak_rtt_, std::exchange(suspended_peak_rtt_, 0.0F));
 }
 
 void RttEstimator::record_sample(const Sample& sample) {
@@ -47,6 +70,7 @@ void RttEstimator::record_sample(const Sample& sample) {
   update_peak(peak_rtt_, sample.first_rtt + skew, decay);
   // The constants keep the values from decaying into the slow subnormal range.
   update_peak(peak_skew_, std::max(skew, 1.0F), decay);
+  update_peak(suspended_peak_rtt_, 1.0F, decay);
   smoothed_queueing_delay_ +=
       kSmoothingGain * (sample.queueing_delay + 1 - smoothed_queueing_delay_);
 }
@@ -69,6 +93,7 @@ void RttEstimator::back_off(const Profile& profile, Picoseconds now) {
     const Picoseconds timeout = get_loss_timeout(profile);
     next_backoff_time_ = now + timeout;
     record_slow_route(profile, timeout);
+    restore_peak();
   }
 }
 

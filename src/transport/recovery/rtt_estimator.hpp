@@ -23,6 +23,8 @@ class RttEstimator {
 
   explicit RttEstimator(const Profile& profile);
 
+  // Call before each sample, with the time at which its stripe was sent.
+  void revalidate_peak(const Profile& profile, Picoseconds send_time, Picoseconds now);
   void record_sample(const Sample& sample);
   // Raises the loss timeout above `rtt`, which was not measured on a stripe.
   void record_slow_route(const Profile& profile, Picoseconds rtt);
@@ -62,9 +64,13 @@ class RttEstimator {
   }
 
  private:
+  void restore_peak();
+
   Picoseconds ack_margin_;
   Picoseconds next_backoff_time_{0};
+  Picoseconds last_sample_time_{0};
   float peak_rtt_;
+  float suspended_peak_rtt_ = 0;
   float peak_skew_;
   float max_skew_step_;
   float smoothed_queueing_delay_ = 0;
