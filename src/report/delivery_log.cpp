@@ -1,6 +1,8 @@
 #include "report/delivery_log.hpp"
 
 #include <algorithm>
+#include <cmath>
+#include <ranges>
 #include <set>
 #include <unordered_map>
 #include <utility>
@@ -17,6 +19,12 @@ constexpr double kMaxMarkedShare = 0.3;
 constexpr double kFullyMarkedPacketCount = 64.0;
 // A full queue shows in the log if it holds this many logged packets.
 constexpr double kMinQueuedPacketCount = 4.0;
+// The rate of random loss is measured over this many arrivals on each side of a run of losses. Fewer
+// than kMinRandomRunCount other runs among them can be the blurred edges of an outage.
+constexpr int kRateArrivalCount = 64;
+constexpr int kMinRandomRunCount = 16;
+// Against a run of some length anywhere in the log, if it is no random loss.
+constexpr double kMinRunLogOdds = 12.0;
 
 // In time order, and without the stripes to a leaf whose receipts are incomplete.
 std::vector<metrics::StripeDeparture> list_departures(const Topology& topology,
@@ -155,6 +163,33 @@ DeliveryCounts DeliveryLog::count_packets(std::uint32_t number, TimeSpan span) c
     counts.add_stripe(stripes_[index], planes);
   }
   return counts;
+}
+
+// Outages raise the share of lost stripes, but hardly that of the arrivals that a loss follows. For
+// random loss the two are equal.
+bool DeliveryLog::is_random_loss(std::uint32_t number, TimeSpan span, int stripe_count) const {
+  const PlaneMask planes = components_->get_planes(number);
+  const auto is_likely_beside = [&](const auto& indexes) {
+    int arrival_count = 0;
+    int run_count = 0;
+    bool follows_arrival = false;
+    for (const std::uint32_t index : indexes) {
+      const StripeDelivery& stripe = stripes_[index];
+      if ((stripe.sent & ~stripe.lost & planes) != 0) {
+        follows_arrival = true;
+        if (++arrival_count == kRateArrivalCount) {
+          break;
+        }
+      } else if ((stripe.unexplained & planes) != 0 && std::exchange(follows_arrival, false)) {
+        ++run_count;
+      }
+    }
+    return run_count >= kMinRandomRunCount &&
+           stripe_count * -std::log(run_count / (arrival_count + 1.0)) <
+               kMinRunLogOdds + std::log(stripes_.size());
+  };
+  return is_likely_beside(find_stripes(number, {span.end, kNever})) ||
+         is_likely_beside(std::views::reverse(find_stripes(number, {Picoseconds{0}, span.start})));
 }
 
 }  // namespace spray::report

@@ -70,6 +70,9 @@ class DeliveryLog {
   [[nodiscard]] std::vector<SampledRoute> list_unexplained_losses() const;
   // Of the packets through the component that were sent in `span`.
   [[nodiscard]] DeliveryCounts count_packets(std::uint32_t number, TimeSpan span = {}) const;
+  // Whether random loss explains that `stripe_count` consecutive stripes through the component were
+  // lost in `span`, at the rate that its stripes around `span` show.
+  [[nodiscard]] bool is_random_loss(std::uint32_t number, TimeSpan span, int stripe_count) const;
 
  private:
   // Whether the packets that took link `number` around stripe `index`, in its direction, show an

@@ -79,17 +79,18 @@ class OutageFinder {
 
   // A greedy cover of the lost packets, with lazy evaluation. Includes outages of one plane.
   std::vector<Outage> find_outages() {
-    std::priority_queue<std::pair<double, std::uint32_t>> queue;
+    // A bound on the priority, the component, and the span of send times that is left to search.
+    std::priority_queue<std::tuple<double, std::uint32_t, Picoseconds, Picoseconds>> queue;
     for (const auto& [number, loss_count] : count_losses(log_->find_stripes(0), ~PlaneMask{0})) {
       if (loss_count >= kMinOutageStripeCount) {
-        queue.emplace(loss_count * kEndpointScoreFactor, number);
+        queue.emplace(loss_count * kEndpointScoreFactor, number, Picoseconds{0}, kNever);
       }
     }
     std::vector<Outage> outages;
     while (!queue.empty()) {
-      const auto [max_priority, number] = queue.top();
+      const auto [max_priority, number, start_time, end_time] = queue.top();
       queue.pop();
-      const LossRun run = find_best_run(number, {});
+      const LossRun run = find_best_run(number, {start_time, end_time});
       if (run.stripe_count < kMinOutageStripeCount) {
         continue;
       }
@@ -97,8 +98,11 @@ class OutageFinder {
       if (priority == 0.0) {
         continue;
       }
-      if (priority >= max_priority) {
-        if (!is_outage(
+      if (priority < max_priority) {
+        queue.emplace(priority, number, start_time, end_time);
+        continue;
+      }
+        if (log_->is_random_loss(number, run.consecutive_span, run.consecutive_count) || !is_outage(
                 {number, run.direction, run.score, run.consecutive_count, run.consecutive_span})) {
           explain_losses(run, Picoseconds{0});
         } else {
@@ -109,8 +113,10 @@ class OutageFinder {
           std::ranges::transform(candidates, std::back_inserter(outage.candidates),
                                  &LossRun::number);
         }
+      if (start_time < run.span.start) {
+        queue.emplace(priority, number, start_time, run.span.start);
       }
-      queue.emplace(priority, number);
+      queue.emplace(priority, number, run.span.end, end_time);
     }
     return outages;
   }
