@@ -79,11 +79,19 @@ class OutageFinder {
 
   // A greedy cover of the lost packets, with lazy evaluation. Includes outages of one plane.
   std::vector<Outage> find_outages() {
-    // A bound on the priority, the component, and the span of send times that is left to search.
+    // A bound on the priority, the component, and the span of send times to search. An explained
+    // loss raises no score, so no run ever extends past its span.
     std::priority_queue<std::tuple<double, std::uint32_t, Picoseconds, Picoseconds>> queue;
+    const auto enqueue_runs = [&](std::uint32_t number, TimeSpan span) {
+      visit_all_runs(number, span, [&](const LossRun& run, Picoseconds end_time) {
+        if (run.stripe_count >= kMinOutageStripeCount) {
+          queue.emplace(run.score * kEndpointScoreFactor, number, run.span.start, end_time);
+        }
+      });
+    };
     for (const auto& [number, loss_count] : count_losses(log_->find_stripes(0), ~PlaneMask{0})) {
       if (loss_count >= kMinOutageStripeCount) {
-        queue.emplace(loss_count * kEndpointScoreFactor, number, Picoseconds{0}, kNever);
+        enqueue_runs(number, {});
       }
     }
     std::vector<Outage> outages;
@@ -91,10 +99,7 @@ class OutageFinder {
       const auto [max_priority, number, start_time, end_time] = queue.top();
       queue.pop();
       const LossRun run = find_best_run(number, {start_time, end_time});
-      if (run.stripe_count < kMinOutageStripeCount) {
-        continue;
-      }
-      const double priority = compute_priority(run);
+      const double priority = run.stripe_count < kMinOutageStripeCount ? 0.0 : compute_priority(run);
       if (priority == 0.0) {
         continue;
       }
@@ -102,21 +107,15 @@ class OutageFinder {
         queue.emplace(priority, number, start_time, end_time);
         continue;
       }
-        if (log_->is_random_loss(number, run.consecutive_span, run.consecutive_count) || !is_outage(
-                {number, run.direction, run.score, run.consecutive_count, run.consecutive_span})) {
-          explain_losses(run, Picoseconds{0});
-        } else {
-          const std::vector<LossRun> candidates = list_candidates(run);
-          explain_losses(candidates.front(), declaration_delay_);
-          explain_losses(run, Picoseconds{0});
-          Outage& outage = outages.emplace_back(Outage{{}, run.span});
-          std::ranges::transform(candidates, std::back_inserter(outage.candidates),
-                                 &LossRun::number);
-        }
-      if (start_time < run.span.start) {
-        queue.emplace(priority, number, start_time, run.span.start);
+      if (!log_->is_random_loss(number, run.consecutive_span, run.consecutive_count) &&
+          is_outage({number, run.direction, run.score, run.consecutive_count, run.consecutive_span})) {
+        const std::vector<LossRun> candidates = list_candidates(run);
+        explain_losses(candidates.front(), declaration_delay_);
+        Outage& outage = outages.emplace_back(Outage{{}, run.span});
+        std::ranges::transform(candidates, std::back_inserter(outage.candidates), &LossRun::number);
       }
-      queue.emplace(priority, number, run.span.end, end_time);
+      explain_losses(run, Picoseconds{0});
+      enqueue_runs(number, {start_time, end_time});
     }
     return outages;
   }
@@ -160,8 +159,9 @@ class OutageFinder {
     }
   }
 
-  // Kadane's maximum subarray. A NIC or a host must lose packets in most planes.
-  [[nodiscard]] LossRun find_run(std::uint32_t number, Direction direction, TimeSpan span) const {
+  // Kadane's maximum subarray. Calls `visit` for each interval with a positive score, with its best
+  // run and the send time of its last loss. A NIC or a host must lose packets in most planes.
+  void visit_runs(std::uint32_t number, Direction direction, TimeSpan span, auto visit) const {
     const PlaneMask planes = components_->get_planes(number);
     const double plane_count = count_planes(number);
     LossRun best_run{number, direction};
@@ -178,6 +178,7 @@ class OutageFinder {
       } else if (const PlaneMask lost = stripe.lost & planes & ~explained_planes_[index]) {
         const Picoseconds time = log_->get_route(index).first_time;
         if (run.score == 0.0) {
+          visit(std::exchange(best_run, {number, direction}), run.span.end);
           run = {number, direction, 0.0, 0, {time, time}};
           lost_planes = 0;
         }
@@ -195,20 +196,26 @@ class OutageFinder {
         }
       }
     });
-    return best_run;
+    visit(best_run, run.span.end);
   }
 
   // A NIC can be down in one direction. A host's last packets still arrive after it stops.
-  [[nodiscard]] LossRun find_best_run(std::uint32_t number, TimeSpan span) const {
+  void visit_all_runs(std::uint32_t number, TimeSpan span, auto visit) const {
     const FaultTarget target = components_->get_component(number).target;
-    LossRun best_run = find_run(
-        number, target == FaultTarget::kHost ? Direction::kInbound : Direction::kBoth, span);
+    visit_runs(number, target == FaultTarget::kHost ? Direction::kInbound : Direction::kBoth, span, visit);
     if (target == FaultTarget::kNic) {
-      for (const Direction direction : {Direction::kInbound, Direction::kOutbound}) {
-        best_run =
-            std::ranges::max(best_run, find_run(number, direction, span), {}, &LossRun::score);
-      }
+      visit_runs(number, Direction::kInbound, span, visit);
+      visit_runs(number, Direction::kOutbound, span, visit);
     }
+  }
+
+  [[nodiscard]] LossRun find_best_run(std::uint32_t number, TimeSpan span) const {
+    LossRun best_run{number};
+    visit_all_runs(number, span, [&](const LossRun& run, Picoseconds /*end_time*/) {
+      if (run.score > best_run.score) {
+        best_run = run;
+      }
+    });
     return best_run;
   }
 
