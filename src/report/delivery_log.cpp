@@ -26,7 +26,10 @@ constexpr int kMinRandomRunCount = 16;
 // Against a run of some length anywhere in the log, if it is no random loss.
 constexpr double kMinRunLogOdds = 12.0;
 
-// In time order, and without the stripes to a leaf whose receipts are incomplete.
+// Retransmissions can multiply the logged stripes. This bounds the work of their analysis.
+constexpr std::size_t kMaxAnalyzedStripeCount = 1 << 17;
+
+// Without the stripes to a leaf whose receipts are incomplete.
 std::vector<metrics::StripeDeparture> list_departures(const Topology& topology,
                                                       const metrics::PathEvidence& evidence) {
   std::vector<metrics::StripeDeparture> departures;
@@ -38,7 +41,6 @@ std::vector<metrics::StripeDeparture> list_departures(const Topology& topology,
       }
     }
   }
-  std::ranges::stable_sort(departures, {}, &metrics::StripeDeparture::time);
   return departures;
 }
 
@@ -61,9 +63,13 @@ DeliveryLog::DeliveryLog(const Scenario& scenario, const ComponentIndex& compone
       sum.marked |= receipt.marked;
     }
   }
+  std::vector<metrics::StripeDeparture> departures = list_departures(components.get_topology(), evidence);
+  const std::uint64_t stride = departures.size() / kMaxAnalyzedStripeCount + 1;
+  period_ *= static_cast<double>(stride);
+  std::erase_if(departures, [&](const metrics::StripeDeparture& departure) { return departure.key % stride != 0; });
+  std::ranges::stable_sort(departures, {}, &metrics::StripeDeparture::time);
   std::vector<SampledRoute> routes;
-  for (const metrics::StripeDeparture& departure :
-       list_departures(components.get_topology(), evidence)) {
+  for (const metrics::StripeDeparture& departure : departures) {
     const metrics::StripeReceipt& receipt = receipts[departure.key];
     stripes_.push_back({.sent = departure.planes,
                         .lost = departure.planes & ~(receipt.arrived | receipt.marked),
