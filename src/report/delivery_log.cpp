@@ -198,4 +198,25 @@ bool DeliveryLog::is_random_loss(std::uint32_t number, TimeSpan span, int stripe
          is_likely_beside(std::views::reverse(find_stripes(number, {Picoseconds{0}, span.start})));
 }
 
+bool DeliveryLog::has_independent_losses(std::uint32_t number) const {
+  const PlaneMask planes = components_->get_planes(number);
+  DeliveryCounts counts;  // From the first loss on.
+  DeliveryCounts fault_counts;  // Up to the last.
+  double run_count = 0.0;
+  bool follows_loss = false;
+  for (const std::uint32_t index : find_stripes(number)) {
+    const StripeDelivery& stripe = stripes_[index];
+    const bool has_loss = (stripe.lost & planes) != 0;
+    if ((stripe.sent & planes) != 0 && (has_loss || counts.sent != 0.0)) {
+      counts.add_stripe(stripe, planes);
+      fault_counts = has_loss ? counts : fault_counts;
+      run_count += has_loss && !follows_loss ? 1 : 0;
+      follows_loss = has_loss;
+    }
+  }
+  // Independent losses have lost * arrived / sent runs.
+  return run_count >= kMinRandomRunCount &&
+         2 * run_count * fault_counts.sent >= fault_counts.lost * fault_counts.get_arrived_count();
+}
+
 }  // namespace spray::report

@@ -73,6 +73,8 @@ class DeliveryLog {
   // Whether random loss explains that `stripe_count` consecutive stripes through the component were
   // lost in `span`, at the rate that its stripes around `span` show.
   [[nodiscard]] bool is_random_loss(std::uint32_t number, TimeSpan span, int stripe_count) const;
+  // Whether the component lost its packets one by one, and not in outages.
+  [[nodiscard]] bool has_independent_losses(std::uint32_t number) const;
 
  private:
   // Whether the packets that took link `number` around stripe `index`, in its direction, show an

@@ -17,6 +17,7 @@
 #include "report/outage_finder.hpp"
 #include "report/source_parts.hpp"
 #include "report/symptom_classifier.hpp"
+#include "report/uniform_losses.hpp"
 
 namespace spray::report {
 namespace {
@@ -183,31 +184,35 @@ class SuspectFinder {
     for (const auto& [number, fault] : faults_) {
       suspect_numbers.insert(fault.candidates.begin(), fault.candidates.end());
     }
-    std::vector<SampledRoute> routes = log_.list_unexplained_losses();
-    std::erase_if(routes, [&](const SampledRoute& route) {
-      bool has_suspect = false;
+    const auto has_suspect = [&](const SampledRoute& route) {
+      bool is_found = false;
       components_.visit_components(route, [&](std::uint32_t number) {
-        has_suspect = has_suspect || suspect_numbers.contains(number);
+        is_found = is_found || suspect_numbers.contains(number);
       });
-      return has_suspect;
-    });
+      return is_found;
+    };
+    std::vector<SampledRoute> routes = log_.list_unexplained_losses();
+    std::erase_if(routes, has_suspect);
     if (routes.empty()) {
       return;
     }
     const std::uint32_t epoch_shift = find_epoch_shift(EvidenceKind::kLost);
+    const auto add_lossy_fault = [&](const EventSource& source) {
+      faults_
+          .add_fault({source.candidates, source.routes, sum_events(source.routes),
+                      source.routes.front().first_time, Picoseconds{std::int64_t{1} << epoch_shift},
+                      /*has_outage=*/false})
+          .add_event_times(source.routes);
+    };
+    std::ranges::for_each(find_uniform_losses(components_, log_, 0, routes, has_suspect), add_lossy_fault);
     const RouteIndex index(components_, std::move(routes));
     for (EventSource& source : find_sources(index, epoch_shift)) {
       const std::uint32_t number = source.candidates.front();
-      std::erase_if(source.candidates,
-                    [&](std::uint32_t candidate) { return !components_.is_hardware(candidate); });
-      if (components_.is_hardware(number) && !faults_.contains(number) &&
-          checks_.is_lossy(number, source.routes)) {
-        faults_
-            .add_fault({source.candidates, source.routes, sum_events(source.routes),
-                        source.routes.front().first_time,
-                        Picoseconds{std::int64_t{1} << epoch_shift},
-                        /*has_outage=*/false})
-            .add_event_times(source.routes);
+      if (!components_.is_hardware(number)) {
+        std::ranges::for_each(find_uniform_losses(components_, log_, number, source.routes, has_suspect), add_lossy_fault);
+      } else if (!faults_.contains(number) && checks_.is_lossy(number, source.routes)) {
+        std::erase_if(source.candidates, [&](std::uint32_t candidate) { return !components_.is_hardware(candidate); });
+        add_lossy_fault(source);
       }
     }
   }
@@ -397,6 +402,11 @@ class SuspectFinder {
         (symptom == Symptom::kLossy && fault.get_evidence_class() == EvidenceKind::kLost &&
          checks_.has_consecutive_losses(fault.get_number()))) {
       symptom = Symptom::kDown;
+    }
+    // Heavy random loss silences a connection's link for a while too.
+    if (symptom < Symptom::kLossy && events.get_count(EvidenceKind::kPortDown) == 0.0 &&
+        !components_.spans_planes(fault.get_number()) && log_.has_independent_losses(fault.get_number())) {
+      symptom = Symptom::kLossy;
     }
     return {.candidates = candidates,
             .symptom = symptom,
