@@ -201,7 +201,7 @@ class SuspectFinder {
       faults_
           .add_fault({source.candidates, source.routes, sum_events(source.routes),
                       source.routes.front().first_time, Picoseconds{std::int64_t{1} << epoch_shift},
-                      /*has_outage=*/false})
+                      /*has_outage=*/false, /*has_multi_plane_outage=*/false, /*has_logged_losses=*/true})
           .add_event_times(source.routes);
     };
     std::ranges::for_each(find_uniform_losses(components_, log_, 0, routes, has_suspect), add_lossy_fault);
@@ -403,17 +403,19 @@ class SuspectFinder {
          checks_.has_consecutive_losses(fault.get_number()))) {
       symptom = Symptom::kDown;
     }
-    // Heavy random loss silences a connection's link for a while too.
-    if (symptom < Symptom::kLossy && events.get_count(EvidenceKind::kPortDown) == 0.0 &&
-        !components_.spans_planes(fault.get_number()) && log_.has_independent_losses(fault.get_number())) {
+    // Lost ACKs cause duplicates, which make real losses look like a delay. Heavy random loss
+    // silences a link for a while, like an outage.
+    if (fault.has_logged_losses &&
+        (symptom == Symptom::kDelayed || log_.has_independent_losses(fault.get_number()))) {
       symptom = Symptom::kLossy;
     }
+    const double lost_count = std::max(events.get_loss_count(), fault.has_logged_losses ? fault.revealing_count : 0.0);
     return {.candidates = candidates,
             .symptom = symptom,
             .first_time = std::min(fault.first_time,
                                    symptom >= Symptom::kSlow ? events.first_late_time : kNever),
             .data_packets = components_.sum_traffic(candidates.front()).data_packets,
-            .lost_packets = events.get_loss_count(),
+            .lost_packets = lost_count,
             .late_packets = events.get_count(events.get_late_kind()),
             .excess_delay_ns = events.get_mean_excess_delay_ns(),
             .port_events = events.get_count(EvidenceKind::kPortDown) +
