@@ -239,7 +239,7 @@ bool DeliveryChecks::has_lossless_planes(std::uint32_t number,
 bool DeliveryChecks::has_lossy_receivers(std::uint32_t number,
                                          std::span<const SampledRoute> routes) const {
   const FabricConfig& fabric = components_->get_topology().get_config();
-  const Picoseconds margin = fabric.get_unloaded_round_trip() / 2;
+  const Picoseconds margin = log_->get_reaction_time() / 2;
   const auto has_lossy_receiver = [&](const SampledRoute& route) {
     const Picoseconds send_time = route.first_time - get_detection_time(fabric);
     DeliveryCounts counts;

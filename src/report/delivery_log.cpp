@@ -7,6 +7,8 @@
 #include <unordered_map>
 #include <utility>
 
+#include "report/arrival_skew.hpp"
+
 namespace spray::report {
 namespace {
 
@@ -51,6 +53,7 @@ DeliveryLog::DeliveryLog(const Scenario& scenario, const ComponentIndex& compone
     : components_(&components),
       buffer_packet_count_(static_cast<double>(scenario.fabric.port_buffer_size) /
                            (scenario.transport.mtu + kHeaderSize)),
+      reaction_time_(std::max(scenario.fabric.get_unloaded_round_trip(), compute_max_cable_skew(scenario) + 2 * scenario.hardware.nic_latency.max)),
       index_(components, {}) {
   // A stripe that arrives while a step ends has two receipts.
   std::unordered_map<std::uint64_t, metrics::StripeReceipt> receipts;
@@ -102,7 +105,7 @@ DeliveryLog::DeliveryLog(const Scenario& scenario, const ComponentIndex& compone
 bool DeliveryLog::shows_overflow(std::uint32_t index, std::uint32_t number) const {
   const FabricConfig& fabric = components_->get_topology().get_config();
   const SampledRoute& route = get_route(index);
-  const Picoseconds margin = fabric.get_unloaded_round_trip() +
+  const Picoseconds margin = reaction_time_ +
                              fabric.link_rate.compute_serialization_delay(fabric.port_buffer_size);
   const std::span<const std::uint32_t> indexes =
       find_stripes(number, {route.first_time - margin, route.first_time + margin});

@@ -51,6 +51,8 @@ class DeliveryLog {
 
   // The sent stripes for each logged one.
   [[nodiscard]] double get_period() const { return period_; }
+  // The unloaded round trip or, on short links, the longest delay that the hardware adds to it.
+  [[nodiscard]] Picoseconds get_reaction_time() const { return reaction_time_; }
   // In the order of their send times.
   [[nodiscard]] std::span<const StripeDelivery> get_stripes() const { return stripes_; }
   // The route of a stripe in plane 0, with its sender as the observer and with its send time.
@@ -84,6 +86,7 @@ class DeliveryLog {
   const ComponentIndex* components_;
   double period_ = 1.0;
   double buffer_packet_count_;
+  Picoseconds reaction_time_;
   std::vector<StripeDelivery> stripes_;
   RouteIndex index_;
 };

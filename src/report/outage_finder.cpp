@@ -355,7 +355,7 @@ class OutageFinder {
     // drains.
     const Picoseconds max_gap =
         fabric_->trimming
-            ? 2 * get_detection_time(*fabric_) +
+            ? 4 * log_->get_reaction_time() +
                   fabric_->link_rate.compute_serialization_delay(fabric_->control_buffer_size)
             : kNever;
     const bool was_busy =
