@@ -404,7 +404,7 @@ class OutageFinder {
       if (shows_overflow(neighbors)) {
         if (!is_independent &&
             (neighbors.lost >= kMinOverflowLossShare * neighbors.sent ||
-             (!fabric_->trimming && duration < 2 * kMinOutagePacketTimes * packet_time_))) {
+             (!fabric_->trimming && (duration < 2 * kMinOutagePacketTimes * packet_time_ || duration < log_->get_reaction_time())))) {
           return false;
         }
         loss_share = std::max(loss_share, fabric_->trimming ? 0.0 : kMaxLossShare);

@@ -417,8 +417,9 @@ bool SymptomClassifier::is_silent(std::uint32_t number,
     const TimeSpan span{burst[burst.size() / 2].first_time - detection_time,
                         burst[burst.size() * 9 / 10].first_time - detection_time / 2};
     for (const std::uint32_t index : stripes_->find_stripes(number, span)) {
-      arrived_count +=
-          stripes_->get_route(index).scale * std::popcount(stripes_->get_stripes()[index]->arrived);
+      // A trimmed header has crossed the component too.
+      const metrics::SampledStripe& stripe = *stripes_->get_stripes()[index];
+      arrived_count += stripes_->get_route(index).scale * std::popcount<transport::MemberMask>(stripe.arrived | stripe.marked);
     }
   }
   // A few single losses prove nothing if too few stripes were sampled.
