@@ -87,6 +87,8 @@ class ComponentIndex {
   [[nodiscard]] const metrics::LinkOutages& get_outages(metrics::LinkId link) const;
   // The data packets that it did carry.
   [[nodiscard]] metrics::LinkTraffic sum_traffic(const Component& component) const;
+  // The share of a packet that sum_traffic lacks if the packet was lost on `route`.
+  [[nodiscard]] double compute_uncounted_share(const Component& component, const metrics::RouteEvents& route) const;
 
  private:
   // A component across all planes.

@@ -22,6 +22,8 @@ struct FaultHypothesis {
   // On all routes through the first candidate.
   std::array<double, metrics::kEvidenceKindCount> event_counts{};
   EventTotals totals{};  // Of the routes that it explains.
+  // Their declared losses that no endpoint counted as traffic of the first candidate.
+  double uncounted_loss_count = 0.0;
 
   // Does nothing if `number` is a candidate already.
   void add_candidate(std::uint32_t number);

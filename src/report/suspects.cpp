@@ -81,7 +81,7 @@ class SuspectFinder {
     for (const auto& [kind, routes] : routes_) {
       for (const SampledRoute& route : routes) {
         if (FaultHypothesis* const fault = find_fault(route)) {
-          fault->totals.add_route(route);
+          add_to_totals(route, *fault);
         }
       }
     }
@@ -126,6 +126,13 @@ class SuspectFinder {
       }
     });
     return best_fault;
+  }
+
+  void add_to_totals(const SampledRoute& route, FaultHypothesis& fault) const {
+    fault.totals.add_route(route);
+    if (route.kind == EvidenceKind::kLost || route.kind == EvidenceKind::kStripeLost) {
+      fault.uncounted_loss_count += route.estimate_count() * components_.compute_uncounted_share(components_.get_component(fault.get_number()), route);
+    }
   }
 
   [[nodiscard]] std::uint32_t find_epoch_shift(EvidenceKind kind) const {
@@ -204,16 +211,26 @@ class SuspectFinder {
                       /*has_outage=*/false, /*has_multi_plane_outage=*/false, /*has_logged_losses=*/true})
           .add_event_times(source.routes);
     };
-    std::ranges::for_each(find_uniform_losses(components_, log_, 0, routes, has_suspect), add_lossy_fault);
+    std::vector<std::uint32_t> uniform_numbers;
+    const auto add_uniform_faults = [&](std::uint32_t number, std::span<const SampledRoute> losses) {
+      for (const EventSource& source : find_uniform_losses(components_, log_, number, losses, has_suspect)) {
+        add_lossy_fault(source);
+        uniform_numbers.push_back(source.candidates.front());
+      }
+    };
+    add_uniform_faults(0, routes);
     const RouteIndex index(components_, std::move(routes));
     for (EventSource& source : find_sources(index, epoch_shift)) {
       const std::uint32_t number = source.candidates.front();
       if (!components_.is_hardware(number)) {
-        std::ranges::for_each(find_uniform_losses(components_, log_, number, source.routes, has_suspect), add_lossy_fault);
+        add_uniform_faults(number, source.routes);
       } else if (!faults_.contains(number) && checks_.is_lossy(number, source.routes)) {
         std::erase_if(source.candidates, [&](std::uint32_t candidate) { return !components_.is_hardware(candidate); });
         add_lossy_fault(source);
       }
+    }
+    for (const std::uint32_t number : uniform_numbers) {
+      remove_similar_parts(components_, log_, number, faults_);
     }
   }
 
@@ -410,12 +427,15 @@ class SuspectFinder {
       symptom = Symptom::kLossy;
     }
     const double lost_count = std::max(events.get_loss_count(), fault.has_logged_losses ? fault.revealing_count : 0.0);
+    const double declared_count = events.get_count(EvidenceKind::kLost) + events.get_count(EvidenceKind::kStripeLost);
+    const double data_count = std::ceil(static_cast<double>(components_.sum_traffic(candidates.front()).data_packets) +
+        (lost_count - events.get_count(EvidenceKind::kCorrupt)) * fault.uncounted_loss_count / std::max(declared_count, 1.0));
     return {.candidates = candidates,
             .symptom = symptom,
             .first_time = std::min(fault.first_time,
                                    symptom >= Symptom::kSlow ? events.first_late_time : kNever),
-            .data_packets = components_.sum_traffic(candidates.front()).data_packets,
-            .lost_packets = lost_count,
+            .data_packets = static_cast<std::uint64_t>(data_count),
+            .lost_packets = std::min(lost_count, data_count),
             .late_packets = events.get_count(events.get_late_kind()),
             .excess_delay_ns = events.get_mean_excess_delay_ns(),
             .port_events = events.get_count(EvidenceKind::kPortDown) +

@@ -20,7 +20,7 @@ struct Suspect {
   std::vector<Component> candidates;  // Several if the routes cannot tell them apart.
   Symptom symptom = Symptom::kLossy;
   Picoseconds first_time = kNever;
-  std::uint64_t data_packets = 0;  // Through the first candidate.
+  std::uint64_t data_packets = 0;  // Sent on routes through the first candidate.
   // Estimated from the samples.
   double lost_packets = 0.0;
   double late_packets = 0.0;

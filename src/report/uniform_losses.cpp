@@ -1,6 +1,7 @@
 #include "report/uniform_losses.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 #include <unordered_map>
 
@@ -16,6 +17,7 @@ constexpr double kMinUnexplainedLossShare = 0.5;
 // other routes. Uniform loss gives a ratio of 2, between routes of four links and of two.
 constexpr double kMinPartLossCount = 6.0;
 constexpr double kMinPartRateRatio = 4.0;
+constexpr double kMinPartHazardRatio = 2.0;  // The same for a suspect that other evidence revealed.
 // A component on this share of the losses is a candidate too.
 constexpr double kMinCandidateLossShare = 0.95;
 
@@ -46,6 +48,11 @@ bool has_excess_rate(const DeliveryCounts& part, const DeliveryCounts& total) {
   return part.unexplained >= kMinPartLossCount &&
          part.unexplained * (total.sent - part.sent) >
              kMinPartRateRatio * (total.unexplained - part.unexplained + 1) * part.sent;
+}
+
+// Adds up over the links of a route, unlike the share of lost packets.
+double compute_loss_hazard(const DeliveryCounts& counts) {
+  return -std::log(1 - counts.lost / (counts.sent + 1));
 }
 
 }  // namespace
@@ -101,6 +108,31 @@ std::vector<EventSource> find_uniform_losses(const ComponentIndex& components,
     }
   }
   return sources.size() > 1 ? sources : std::vector<EventSource>{};
+}
+
+void remove_similar_parts(const ComponentIndex& components, const DeliveryLog& log,
+                          std::uint32_t number, FaultSet& faults) {
+  if (!faults.contains(number)) {
+    return;
+  }
+  const std::vector<SampledRoute>& routes = faults.get_fault(number).routes;
+  const Picoseconds delay = get_detection_time(components.get_topology().get_config());
+  const TimeSpan span{routes.front().first_time - delay, routes.back().first_time - delay};
+  const double max_hazard = kMinPartHazardRatio * compute_loss_hazard(log.count_packets(number, span));
+  const auto is_inside = [&](const SampledRoute& route) {
+    return components.is_on_route(number, route) && route.first_time >= span.start;
+  };
+  std::vector<std::uint32_t> parts;
+  for (const auto& [part, fault] : faults) {
+    if (part != number && fault.get_evidence_class() == metrics::EvidenceKind::kLost &&
+        std::ranges::all_of(fault.routes, is_inside) &&
+        compute_loss_hazard(log.count_packets(part, span)) < max_hazard) {
+      parts.push_back(part);
+    }
+  }
+  for (const std::uint32_t part : parts) {
+    faults.remove_fault(part);
+  }
 }
 
 }  // namespace spray::report

@@ -7,6 +7,7 @@
 
 #include "report/delivery_log.hpp"
 #include "report/event_attribution.hpp"
+#include "report/fault_set.hpp"
 
 namespace spray::report {
 
@@ -21,5 +22,10 @@ std::vector<EventSource> find_uniform_losses(const ComponentIndex& components,
                                              const DeliveryLog& log, std::uint32_t number,
                                              std::span<const SampledRoute> routes,
                                              const RoutePredicate& has_suspect);
+
+// Removes the faults that losses on routes through the lossy component `number` revealed, unless
+// their logged loss rate is far above its own. Senders avoid some of its links by chance.
+void remove_similar_parts(const ComponentIndex& components, const DeliveryLog& log,
+                          std::uint32_t number, FaultSet& faults);
 
 }  // namespace spray::report
