@@ -112,9 +112,6 @@ std::vector<EventSource> find_uniform_losses(const ComponentIndex& components,
 
 void remove_similar_parts(const ComponentIndex& components, const DeliveryLog& log,
                           std::uint32_t number, FaultSet& faults) {
-  if (!faults.contains(number)) {
-    return;
-  }
   const std::vector<SampledRoute>& routes = faults.get_fault(number).routes;
   const Picoseconds delay = get_detection_time(components.get_topology().get_config());
   const TimeSpan span{routes.front().first_time - delay, routes.back().first_time - delay};

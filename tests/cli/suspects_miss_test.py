@@ -261,6 +261,66 @@ trimming = false
         )
 
 
+class UniformLossTest(DiagnosisTestCase):
+    def test_loss_in_every_plane_names_the_planes(self) -> None:
+        for probability in (0.01, 0.3):
+            fault = f"target='plane', kind='drop', probability={probability}, silent=true"
+            self.assert_exact_diagnosis(
+                "hosts=16, nics_per_host=2, nics_per_leaf=8",
+                "pattern='ring', size='1MiB'",
+                [f"{fault}, plane={plane}" for plane in range(8)],
+            )
+            rows = self.read_rows("last/suspects.csv")
+            self.assertEqual({row["symptom"] for row in rows}, {"lossy"})
+
+    def test_lossy_spines_of_one_index_in_every_plane_are_named(self) -> None:
+        fault = "target='spine', spine=1, kind='drop', probability=0.05, silent=true"
+        self.assert_exact_diagnosis(
+            "hosts=16, nics_per_host=2, nics_per_leaf=8",
+            "pattern='ring', size='2MiB'",
+            [f"{fault}, plane={plane}" for plane in range(8)],
+        )
+
+
+class PacketCountTest(DiagnosisTestCase):
+    def test_data_packets_include_the_lost_inbound_ones(self) -> None:
+        fault = "target='nic-link', nic=1, plane=2, direction='down', silent=true"
+        for kind in ("kind='down'", "kind='drop', probability=0.5"):
+            self.assert_exact_diagnosis(
+                "hosts=8, nics_per_host=1, nics_per_leaf=4, trimming=false, port_buffer='4MiB'",
+                "pattern='incast', receiver=1, senders=7, size='1MiB'",
+                [f"{fault}, {kind}"],
+            )
+            row = self.read_rows("last/suspects.csv")[0]
+            [result] = self.read_summary("last")["faults"]
+            share = int(row["lost_packets"]) / max(int(row["data_packets"]), 1)
+            self.assertAlmostEqual(share, 1.0 if kind == "kind='down'" else 0.5, delta=0.1)
+            self.assertAlmostEqual(int(row["lost_packets"]) / result["lost_packets"], 1, delta=0.2)
+
+
+class SlowIncastDiagnosisTest(DiagnosisTestCase):
+    def test_trimmed_incast_on_short_links_names_nothing(self) -> None:
+        for fabric, traffic in (
+            ("planes=2, nics_per_leaf=32", "senders=300, size='256kB'"),
+            ("nics_per_leaf=16", "senders=200, size='1MB'"),
+        ):
+            self.assert_exact_diagnosis(
+                f"hosts=64, link_rate='400Gbps', link_delay='200ns', {fabric}",
+                f"pattern='incast', {traffic}",
+                [],
+                other_tables="transport = {path_label='entropy'}\nhardware = {preset='typical'}",
+            )
+
+    def test_incast_that_starves_a_leaf_behind_deep_buffers_names_nothing(self) -> None:
+        self.assert_exact_diagnosis(
+            "hosts=32, nics_per_host=1, nics_per_leaf=16, spines=8, port_buffer='4MiB',"
+            " trimming=false",
+            "pattern='incast', senders=31, size='2MiB'",
+            [],
+            other_tables="transport = {congestion_control='nscc'}",
+        )
+
+
 class KnownIssueSuspectsTest(DiagnosisTestCase):
     @unittest.expectedFailure
     def test_slow_link_that_carries_its_load_is_named(self) -> None:
