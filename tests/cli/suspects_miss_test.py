@@ -277,7 +277,7 @@ class UniformLossTest(DiagnosisTestCase):
         fault = "target='spine', spine=1, kind='drop', probability=0.05, silent=true"
         self.assert_exact_diagnosis(
             "hosts=16, nics_per_host=2, nics_per_leaf=8",
-            "pattern='ring', size='2MiB'",
+            "pattern='permutation', size='4MiB'",
             [f"{fault}, plane={plane}" for plane in range(8)],
         )
 
