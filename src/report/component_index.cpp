@@ -210,8 +210,10 @@ metrics::LinkTraffic ComponentIndex::sum_traffic(const Component& component) con
 }
 
 // Each end of a route counts a packet on its own links, and a lost packet has only its sender.
-double ComponentIndex::compute_uncounted_share(const Component& component, const metrics::RouteEvents& route) const {
-  const bool stays_in_leaf = topology_->get_location(route.observer).leaf == topology_->get_location(route.peer).leaf;
+double ComponentIndex::compute_uncounted_share(const Component& component,
+                                               const metrics::RouteEvents& route) const {
+  const bool stays_in_leaf =
+      topology_->get_location(route.observer).leaf == topology_->get_location(route.peer).leaf;
   if (component.target == FaultTarget::kSpine || component.target == FaultTarget::kPlane ||
       (component.target == FaultTarget::kLeaf && stays_in_leaf)) {
     return 0.5;

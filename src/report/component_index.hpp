@@ -88,7 +88,8 @@ class ComponentIndex {
   // The data packets that it did carry.
   [[nodiscard]] metrics::LinkTraffic sum_traffic(const Component& component) const;
   // The share of a packet that sum_traffic lacks if the packet was lost on `route`.
-  [[nodiscard]] double compute_uncounted_share(const Component& component, const metrics::RouteEvents& route) const;
+  [[nodiscard]] double compute_uncounted_share(const Component& component,
+                                               const metrics::RouteEvents& route) const;
 
  private:
   // A component across all planes.

@@ -21,8 +21,8 @@ constexpr double kMaxMarkedShare = 0.3;
 constexpr double kFullyMarkedPacketCount = 64.0;
 // A full queue shows in the log if it holds this many logged packets.
 constexpr double kMinQueuedPacketCount = 4.0;
-// The rate of random loss is measured over this many arrivals on each side of a run of losses. Fewer
-// than kMinRandomRunCount other runs among them can be the blurred edges of an outage.
+// The rate of random loss is measured over this many arrivals on each side of a run of losses.
+// Fewer than kMinRandomRunCount other runs among them can be the blurred edges of an outage.
 constexpr int kRateArrivalCount = 64;
 constexpr int kMinRandomRunCount = 16;
 // Against a run of some length anywhere in the log, if it is no random loss.
@@ -53,7 +53,9 @@ DeliveryLog::DeliveryLog(const Scenario& scenario, const ComponentIndex& compone
     : components_(&components),
       buffer_packet_count_(static_cast<double>(scenario.fabric.port_buffer_size) /
                            (scenario.transport.mtu + kHeaderSize)),
-      reaction_time_(std::max(scenario.fabric.get_unloaded_round_trip(), compute_max_cable_skew(scenario) + 2 * scenario.hardware.nic_latency.max)),
+      reaction_time_(
+          std::max(scenario.fabric.get_unloaded_round_trip(),
+                   compute_max_cable_skew(scenario) + 2 * scenario.hardware.nic_latency.max)),
       index_(components, {}) {
   // A stripe that arrives while a step ends has two receipts.
   std::unordered_map<std::uint64_t, metrics::StripeReceipt> receipts;
@@ -66,10 +68,13 @@ DeliveryLog::DeliveryLog(const Scenario& scenario, const ComponentIndex& compone
       sum.marked |= receipt.marked;
     }
   }
-  std::vector<metrics::StripeDeparture> departures = list_departures(components.get_topology(), evidence);
+  std::vector<metrics::StripeDeparture> departures =
+      list_departures(components.get_topology(), evidence);
   const std::uint64_t stride = departures.size() / kMaxAnalyzedStripeCount + 1;
   period_ *= static_cast<double>(stride);
-  std::erase_if(departures, [&](const metrics::StripeDeparture& departure) { return departure.key % stride != 0; });
+  std::erase_if(departures, [&](const metrics::StripeDeparture& departure) {
+    return departure.key % stride != 0;
+  });
   std::ranges::stable_sort(departures, {}, &metrics::StripeDeparture::time);
   std::vector<SampledRoute> routes;
   for (const metrics::StripeDeparture& departure : departures) {
@@ -105,8 +110,8 @@ DeliveryLog::DeliveryLog(const Scenario& scenario, const ComponentIndex& compone
 bool DeliveryLog::shows_overflow(std::uint32_t index, std::uint32_t number) const {
   const FabricConfig& fabric = components_->get_topology().get_config();
   const SampledRoute& route = get_route(index);
-  const Picoseconds margin = reaction_time_ +
-                             fabric.link_rate.compute_serialization_delay(fabric.port_buffer_size);
+  const Picoseconds margin =
+      reaction_time_ + fabric.link_rate.compute_serialization_delay(fabric.port_buffer_size);
   const std::span<const std::uint32_t> indexes =
       find_stripes(number, {route.first_time - margin, route.first_time + margin});
   const std::ptrdiff_t position = std::ranges::lower_bound(indexes, index) - indexes.begin();
@@ -203,7 +208,7 @@ bool DeliveryLog::is_random_loss(std::uint32_t number, TimeSpan span, int stripe
 
 bool DeliveryLog::has_independent_losses(std::uint32_t number) const {
   const PlaneMask planes = components_->get_planes(number);
-  DeliveryCounts counts;  // From the first loss on.
+  DeliveryCounts counts;        // From the first loss on.
   DeliveryCounts fault_counts;  // Up to the last.
   double run_count = 0.0;
   bool follows_loss = false;

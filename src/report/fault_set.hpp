@@ -17,7 +17,7 @@ struct FaultHypothesis {
   Picoseconds epoch_duration;
   bool has_outage;
   bool has_multi_plane_outage = false;  // Then it explains lost stripes, as a NIC or a host does.
-  bool has_logged_losses = false;  // Then `routes` are packets that certainly never arrived.
+  bool has_logged_losses = false;       // Then `routes` are packets that certainly never arrived.
   std::vector<Picoseconds> event_times{};  // Of its sources of any kind, ascending.
   // On all routes through the first candidate.
   std::array<double, metrics::kEvidenceKindCount> event_counts{};

@@ -99,7 +99,8 @@ class OutageFinder {
       const auto [max_priority, number, start_time, end_time] = queue.top();
       queue.pop();
       const LossRun run = find_best_run(number, {start_time, end_time});
-      const double priority = run.stripe_count < kMinOutageStripeCount ? 0.0 : compute_priority(run);
+      const double priority =
+          run.stripe_count < kMinOutageStripeCount ? 0.0 : compute_priority(run);
       if (priority == 0.0) {
         continue;
       }
@@ -108,7 +109,8 @@ class OutageFinder {
         continue;
       }
       if (!log_->is_random_loss(number, run.consecutive_span, run.consecutive_count) &&
-          is_outage({number, run.direction, run.score, run.consecutive_count, run.consecutive_span})) {
+          is_outage(
+              {number, run.direction, run.score, run.consecutive_count, run.consecutive_span})) {
         const std::vector<LossRun> candidates = list_candidates(run);
         explain_losses(candidates.front(), declaration_delay_);
         Outage& outage = outages.emplace_back(Outage{{}, run.span});
@@ -202,7 +204,8 @@ class OutageFinder {
   // A NIC can be down in one direction. A host's last packets still arrive after it stops.
   void visit_all_runs(std::uint32_t number, TimeSpan span, auto visit) const {
     const FaultTarget target = components_->get_component(number).target;
-    visit_runs(number, target == FaultTarget::kHost ? Direction::kInbound : Direction::kBoth, span, visit);
+    visit_runs(number, target == FaultTarget::kHost ? Direction::kInbound : Direction::kBoth, span,
+               visit);
     if (target == FaultTarget::kNic) {
       visit_runs(number, Direction::kInbound, span, visit);
       visit_runs(number, Direction::kOutbound, span, visit);
@@ -404,7 +407,8 @@ class OutageFinder {
       if (shows_overflow(neighbors)) {
         if (!is_independent &&
             (neighbors.lost >= kMinOverflowLossShare * neighbors.sent ||
-             (!fabric_->trimming && (duration < 2 * kMinOutagePacketTimes * packet_time_ || duration < log_->get_reaction_time())))) {
+             (!fabric_->trimming && (duration < 2 * kMinOutagePacketTimes * packet_time_ ||
+                                     duration < log_->get_reaction_time())))) {
           return false;
         }
         loss_share = std::max(loss_share, fabric_->trimming ? 0.0 : kMaxLossShare);

@@ -132,7 +132,9 @@ class SuspectFinder {
   void add_to_totals(const SampledRoute& route, FaultHypothesis& fault) const {
     fault.totals.add_route(route);
     if (route.kind == EvidenceKind::kLost || route.kind == EvidenceKind::kStripeLost) {
-      fault.uncounted_loss_count += route.estimate_count() * components_.compute_uncounted_share(components_.get_component(fault.get_number()), route);
+      fault.uncounted_loss_count +=
+          route.estimate_count() *
+          components_.compute_uncounted_share(components_.get_component(fault.get_number()), route);
     }
   }
 
@@ -209,17 +211,21 @@ class SuspectFinder {
     const RoutePredicate has_candidate = make_route_predicate(std::move(candidate_numbers));
     std::vector<SampledRoute> routes = log_.list_unexplained_losses();
     std::erase_if(routes, has_fault);
-    std::vector<EventSource> uniform_sources = find_uniform_losses(components_, log_, 0, routes, has_fault);
+    std::vector<EventSource> uniform_sources =
+        find_uniform_losses(components_, log_, 0, routes, has_fault);
     std::erase_if(routes, has_candidate);
     if (!routes.empty()) {
       const RouteIndex index(components_, std::move(routes));
       for (EventSource& source : find_sources(index, find_epoch_shift(EvidenceKind::kLost))) {
         const std::uint32_t number = source.candidates.front();
         if (!components_.is_hardware(number)) {
-          std::ranges::move(find_uniform_losses(components_, log_, number, source.routes, has_candidate),
-                            std::back_inserter(uniform_sources));
+          std::ranges::move(
+              find_uniform_losses(components_, log_, number, source.routes, has_candidate),
+              std::back_inserter(uniform_sources));
         } else if (checks_.is_lossy(number, source.routes)) {
-          std::erase_if(source.candidates, [&](std::uint32_t candidate) { return !components_.is_hardware(candidate); });
+          std::erase_if(source.candidates, [&](std::uint32_t candidate) {
+            return !components_.is_hardware(candidate);
+          });
           add_logged_fault(source);
         }
       }
@@ -236,9 +242,11 @@ class SuspectFinder {
   void add_logged_fault(const EventSource& source) {
     if (!faults_.contains(source.candidates.front())) {
       faults_
-          .add_fault({source.candidates, source.routes, sum_events(source.routes), source.routes.front().first_time,
+          .add_fault({source.candidates, source.routes, sum_events(source.routes),
+                      source.routes.front().first_time,
                       Picoseconds{std::int64_t{1} << find_epoch_shift(EvidenceKind::kLost)},
-                      /*has_outage=*/false, /*has_multi_plane_outage=*/false, /*has_logged_losses=*/true})
+                      /*has_outage=*/false, /*has_multi_plane_outage=*/false,
+                      /*has_logged_losses=*/true})
           .add_event_times(source.routes);
     }
   }
@@ -435,10 +443,14 @@ class SuspectFinder {
         (symptom == Symptom::kDelayed || log_.has_independent_losses(fault.get_number()))) {
       symptom = Symptom::kLossy;
     }
-    const double lost_count = std::max(events.get_loss_count(), fault.has_logged_losses ? fault.revealing_count : 0.0);
-    const double declared_count = events.get_count(EvidenceKind::kLost) + events.get_count(EvidenceKind::kStripeLost);
-    const double data_count = std::ceil(static_cast<double>(components_.sum_traffic(candidates.front()).data_packets) +
-        (lost_count - events.get_count(EvidenceKind::kCorrupt)) * fault.uncounted_loss_count / std::max(declared_count, 1.0));
+    const double lost_count =
+        std::max(events.get_loss_count(), fault.has_logged_losses ? fault.revealing_count : 0.0);
+    const double declared_count =
+        events.get_count(EvidenceKind::kLost) + events.get_count(EvidenceKind::kStripeLost);
+    const double data_count =
+        std::ceil(static_cast<double>(components_.sum_traffic(candidates.front()).data_packets) +
+                  (lost_count - events.get_count(EvidenceKind::kCorrupt)) *
+                      fault.uncounted_loss_count / std::max(declared_count, 1.0));
     return {.candidates = candidates,
             .symptom = symptom,
             .first_time = std::min(fault.first_time,

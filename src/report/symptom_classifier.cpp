@@ -419,7 +419,8 @@ bool SymptomClassifier::is_silent(std::uint32_t number,
     for (const std::uint32_t index : stripes_->find_stripes(number, span)) {
       // A trimmed header has crossed the component too.
       const metrics::SampledStripe& stripe = *stripes_->get_stripes()[index];
-      arrived_count += stripes_->get_route(index).scale * std::popcount<transport::MemberMask>(stripe.arrived | stripe.marked);
+      arrived_count += stripes_->get_route(index).scale *
+                       std::popcount<transport::MemberMask>(stripe.arrived | stripe.marked);
     }
   }
   // A few single losses prove nothing if too few stripes were sampled.

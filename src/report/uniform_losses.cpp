@@ -65,7 +65,8 @@ std::vector<EventSource> find_uniform_losses(const ComponentIndex& components,
     return {};
   }
   std::vector<std::uint32_t> candidates{number};
-  for (const std::uint32_t other : list_common_components(components, routes, kMinCandidateLossShare)) {
+  for (const std::uint32_t other :
+       list_common_components(components, routes, kMinCandidateLossShare)) {
     if (components.spans_planes(other) && components.is_hardware(other)) {
       return {};  // One NIC or host is the simpler cause.
     }
@@ -115,7 +116,8 @@ void remove_similar_parts(const ComponentIndex& components, const DeliveryLog& l
   const std::vector<SampledRoute>& routes = faults.get_fault(number).routes;
   const Picoseconds delay = get_detection_time(components.get_topology().get_config());
   const TimeSpan span{routes.front().first_time - delay, routes.back().first_time - delay};
-  const double max_hazard = kMinPartHazardRatio * compute_loss_hazard(log.count_packets(number, span));
+  const double max_hazard =
+      kMinPartHazardRatio * compute_loss_hazard(log.count_packets(number, span));
   const auto is_inside = [&](const SampledRoute& route) {
     return components.is_on_route(number, route) && route.first_time >= span.start;
   };
