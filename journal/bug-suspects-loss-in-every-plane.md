@@ -4,7 +4,7 @@
 - **Symptom.** A ring of 16 hosts with 7 MiB writes and 30% silent drop in all 8 planes took 211 s, against 7 s in 0.2.0, and named 62 healthy components as `down`. At lower rates it named nothing.
 - **Causes.**
   1. `find_outages` searched a component's whole log again after each run of losses, and random loss has thousands of runs.
-  2. Retransmissions made the log 30 times as long as planned.
+  2. Retransmissions made the log about 30 times as long as planned.
   3. `is_outage` bounds the background loss rate at 60%, and four lossy links lose 76%.
   4. A component was named only if it stood out from the other planes.
 - **Fix.** One pass lists each component's runs, and each is searched again only within its own span. The log is thinned by its keys to about 131,000 stripes. `is_random_loss` measures the rate beside a run.
