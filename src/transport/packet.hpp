@@ -129,6 +129,8 @@ struct ProbeFields {
   // In a reply with kHasCongestionAge: the time since its source last acknowledged new bytes with
   // an ECN mark, from any sender.
   std::int64_t congestion_age_ps;
+  // One more than the NIC whose lossy port the probe tests, or 0; echoed in the reply.
+  std::uint64_t tested_nic_code;
 
   // Of a reply that arrives at `now`.
   [[nodiscard]] Picoseconds compute_rtt(Picoseconds now) const {

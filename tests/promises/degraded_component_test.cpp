@@ -187,7 +187,7 @@ TEST(LaterStepTest, QueueDropsDoNotMakeHealthyLinksLossy) {
   EXPECT_THAT(times, testing::Each(testing::Le(times.front() * 1.2)));
 }
 
-TEST(KnownIssueLaterStepTest, LossyPlaneIsStillAvoidedAfterIdleTime) {
+TEST(LaterStepTest, LossyPlaneIsStillAvoidedAfterIdleTime) {
   constexpr std::string_view kText = R"(
     fabric = { hosts = 16 }
     job = { steps = 20 }
@@ -199,7 +199,29 @@ TEST(KnownIssueLaterStepTest, LossyPlaneIsStillAvoidedAfterIdleTime) {
       measure_step_times(kText,
                          R"({ target = "plane", plane = 1, kind = "drop", probability = 0.05 })")
           .back();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(lossy_time, dead_time * 1.3), "lossy_time");
+  EXPECT_LE(lossy_time, dead_time * 1.3);
+}
+
+TEST(KnownIssueLaterStepTest, LossySpineIsStillAvoidedAfterIdleTime) {
+  constexpr std::string_view kText = R"(
+    fabric = { hosts = 16 }
+    job = { steps = 20 }
+    traffic = [{ pattern = "permutation", size = "1MiB" }])";
+  const Picoseconds lossy_time =
+      measure_step_times(kText, R"({ target = "spine", kind = "drop", probability = 0.3 })").back();
+  const Picoseconds healthy_time = measure_step_times(kText, "").back();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(lossy_time, healthy_time * 1.3), "lossy_time");
+}
+
+TEST(LaterStepTest, RepairedLossyPlaneIsUsedAgain) {
+  constexpr std::string_view kText = R"(
+    fabric = { hosts = 4 }
+    job = { steps = 10 }
+    traffic = [{ pattern = "ring", size = "1MiB" }])";
+  const std::vector<Picoseconds> times = measure_step_times(
+      kText,
+      R"({ target = "plane", plane = 1, kind = "drop", probability = 0.05, duration = "1s" })");
+  EXPECT_LE(times.back(), measure_step_times(kText, "").back() * 1.02);
 }
 
 TEST(DegradedComponentTest, QuicklyFlappingPlaneCostsNoMoreThanADeadOne) {

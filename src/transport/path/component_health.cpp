@@ -39,6 +39,7 @@ void ComponentHealth::resume_use(const Scale& scale, Picoseconds now) {
 void ComponentHealth::hold_down(const Scale& scale, Picoseconds now) {
   failure_count_ = std::max<std::uint8_t>(failure_count_, 2);
   state_ = State::kHeld;
+  is_tested_ = false;
   due_time_ = now + compute_hold_time(scale, failure_count_ - 2U);
 }
 
@@ -47,6 +48,7 @@ void ComponentHealth::record_failure(Evidence evidence, Picoseconds now) {
     count_failure();
     state_ = evidence == Evidence::kDoubtfulLoss ? State::kSuspect : State::kDown;
     evidence_ = evidence;
+    is_tested_ = false;
     probe_count_ = 0;
     due_time_ = now;
   }
@@ -114,7 +116,7 @@ void ComponentHealth::record_sporadic_loss(const Scale& scale, Picoseconds now) 
   if (state_ == State::kInUse) {
     is_lossy_ = is_lossy_ || has_sporadic_loss_;
     has_sporadic_loss_ = true;
-    is_unconfirmed_ = false;
+    is_unconfirmed_ = is_tested_ = false;
     due_time_ = now + compute_hold_time(scale, failure_count_ + (is_lossy_ ? 1U : 2U));
   }
 }
@@ -137,9 +139,30 @@ void ComponentHealth::record_timely_packet() {
   }
 }
 
+void ComponentHealth::record_test_probes(Picoseconds due_time) {
+  if (!is_tested_) {
+    is_tested_ = true;
+    probe_count_ = test_answer_count_ = 0;
+  }
+  ++probe_count_;
+  excess_delay_ = 0;
+  due_time_ = due_time;
+}
+
+void ComponentHealth::record_test_answer() {
+  test_answer_count_ = std::min<std::uint8_t>(test_answer_count_ + 1, 2 * kTestPairCount);
+}
+
 bool ComponentHealth::expire(const Scale& scale, Picoseconds now) {
   if (is_healthy()) {
     return false;
+  }
+  if (is_tested_) {
+    is_tested_ = false;
+    if (test_answer_count_ < 2 * kTestPairCount) {
+      due_time_ = now + compute_hold_time(scale, failure_count_ + 1U);
+      return true;
+    }
   }
   // A penalty that returns is a relapse too.
   if (state_ == State::kInUse) {

@@ -13,6 +13,8 @@ class ComponentHealth {
  public:
   // Probes sent a round trip apart. If none is answered, the component is down rather than lossy.
   static constexpr std::uint8_t kInitialProbeCount = 2;
+  // Pairs of probes in a loss test. A loss of 2% in each direction passes one test in 176.
+  static constexpr std::uint8_t kTestPairCount = 64;
 
   enum class State : std::uint8_t {
     kInUse,
@@ -57,6 +59,10 @@ class ComponentHealth {
   void record_delay(const Scale& scale, Picoseconds excess_delay, Picoseconds now);
   // Retires the component for a time that grows with its relapses.
   void hold_down(const Scale& scale, Picoseconds now);
+  // A pair of probes of a loss test has been sent; the next pair is due at `due_time`.
+  void record_test_probes(Picoseconds due_time);
+  void await_test_answers(Picoseconds due_time) { due_time_ = due_time; }
+  void record_test_answer();
   // Ends a hold-down or a penalty. Returns false if nothing is left to remember.
   [[nodiscard]] bool expire(const Scale& scale, Picoseconds now);
 
@@ -73,6 +79,10 @@ class ComponentHealth {
   [[nodiscard]] bool is_lossy() const { return is_lossy_; }
   [[nodiscard]] bool has_penalty() const { return is_lossy_ || excess_delay_ != 0; }
   [[nodiscard]] bool is_healthy() const { return state_ == State::kInUse && !has_penalty(); }
+  [[nodiscard]] bool needs_test_probes() const {
+    return state_ == State::kInUse && is_lossy_ && (!is_tested_ || probe_count_ < kTestPairCount);
+  }
+  [[nodiscard]] bool is_tested() const { return is_tested_; }
   [[nodiscard]] bool needs_initial_probe() const { return probe_count_ < kInitialProbeCount; }
   [[nodiscard]] Picoseconds get_excess_delay() const {
     return Picoseconds{static_cast<std::int64_t>(excess_delay_)};
@@ -100,8 +110,10 @@ class ComponentHealth {
   bool is_lossy_ : 1 = false;
   bool has_sporadic_loss_ : 1 = false;
   bool is_unconfirmed_ : 1 = false;  // Lossy only until the next answer.
+  bool is_tested_ : 1 = false;       // The penalty ends if all probes of a loss test are answered.
   std::uint8_t failure_count_ = 0;   // Since the component was last healthy for a hold time.
   std::uint8_t probe_count_ = 0;
+  std::uint8_t test_answer_count_ = 0;
 };
 
 }  // namespace spray::transport

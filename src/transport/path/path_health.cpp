@@ -21,6 +21,16 @@ constexpr std::uint32_t kMaxSiblingCount = 256;
 // The probes of retired components take at most one header slot of a port in this many.
 constexpr std::int64_t kHeaderSlotsPerRouteProbe = 128;
 
+// A port's penalty that has expired while the NIC was idle has met no packet that could renew it,
+// so it ends only with a loss test.
+bool is_test_probe_due(const Profile& profile, const ComponentTable::Entry& entry,
+                       Picoseconds now) {
+  const ComponentHealth& health = entry.health;
+  return profile.has_control_priority && entry.component.is_port() && health.needs_test_probes() &&
+         now - health.get_due_time() >=
+             (health.is_tested() ? Picoseconds{0} : profile.hold_down_time);
+}
+
 }  // namespace
 
 template <typename Visitor>
@@ -419,6 +429,13 @@ void PathHealth::handle_probe_reply(NicContext& nic, PeerPaths* paths, const Pac
       update_health(nic, component, header.source, now, &ComponentHealth::hold_down);
     }
   };
+  if (header.probe.tested_nic_code != 0) {
+    const Component port =
+        Component::make_port(static_cast<NicId>(header.probe.tested_nic_code - 1), plane);
+    if (table_.get_health(port).is_tested()) {
+      table_.update_entry(nic, port, now, [](Entry& entry) { entry.health.record_test_answer(); });
+    }
+  }
   record_answer(Component::make_port(nic.id, plane));
   record_answer(Component::make_port(header.source, plane));
   if (profile.retires_links && leaf != nic.location.leaf) {
@@ -458,7 +475,8 @@ void PathHealth::send_probe(NicContext& nic, const Entry& entry, Picoseconds now
   if (target != nic.id && (nic.up_planes & component.get_plane_bit()) != 0) {
     const std::uint32_t label = component.is_port() ? nic.draw_label() : component.get_spine();
     for (int count = component.is_port() ? 2 : 1; count != 0; --count) {
-      nic.queue_probe(target, component.get_plane_bit(), label, now);
+      nic.queue_probe(target, component.get_plane_bit(), label, now).probe.tested_nic_code =
+          entry.health.is_tested() ? component.get_node() + 1 : 0;
     }
   }
 }
@@ -483,6 +501,12 @@ void PathHealth::run_timers(NicContext& nic, NicId sender, Picoseconds now) {
       health.record_probe(now + (health.needs_initial_probe() && !entry.component.is_port()
                                      ? get_min_rtt(profile)
                                      : std::max(interval, min_interval)));
+    } else if (is_test_probe_due(profile, entry, now)) {
+      health.record_test_probes(now + profile.packet_time / 2);
+      if (!health.needs_test_probes()) {
+        health.await_test_answers(now + profile.loss_deadline);
+      }
+      send_probe(nic, entry, now);
     } else if (health.get_due_time() <= now &&
                !health.expire(get_scale(profile, entry.component), now)) {
       return false;
