@@ -168,6 +168,9 @@ class Endpoint {
   bool is_new = false;
   if (header.kind == PacketKind::kData) {
     is_new = receiver_.handle_data(nic_, health_, header, member, now, placement);
+    if (health_.is_port_retired(member.plane)) [[unlikely]] {
+      health_.record_retired_arrival(nic_, member.plane, now);
+    }
     if (health_.has_due_timer(now)) {
       health_.run_timers(nic_, header.source, now);
     }
@@ -184,7 +187,7 @@ class Endpoint {
 [[gnu::always_inline]] inline PlainResult Endpoint::try_place_member(const PacketHeader& header,
                                                                      Member member, Picoseconds now,
                                                                      std::uint64_t& address) {
-  if (health_.has_due_timer(now)) [[unlikely]] {
+  if (health_.has_due_timer(now) || health_.is_port_retired(member.plane)) [[unlikely]] {
     return PlainResult::kRefused;
   }
   const PlainResult result =

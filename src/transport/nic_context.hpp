@@ -38,7 +38,11 @@ struct NicContext {
   PacketHeader& queue_probe(NicId destination, PlaneMask planes, std::uint32_t label,
                             Picoseconds now) {
     PacketHeader& header = queue_control_packet(PacketKind::kProbe, destination, planes, label);
-    header.probe = {.send_time_ps = now.count(), .congestion_age_ps = 0, .tested_nic_code = 0};
+    header.probe = {.send_time_ps = now.count(),
+                    .congestion_age_ps = 0,
+                    .tested_nic_code = 0,
+                    .reply_plane_code = 0,
+                    .request_plane_code = 0};
     return header;
   }
 

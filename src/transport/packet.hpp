@@ -130,7 +130,11 @@ struct ProbeFields {
   // an ECN mark, from any sender.
   std::int64_t congestion_age_ps;
   // One more than the NIC whose lossy port the probe tests, or 0; echoed in the reply.
-  std::uint64_t tested_nic_code;
+  std::uint32_t tested_nic_code;
+  // One more than the plane of a second reply on a fabric, or 0; echoed only in that reply.
+  std::uint16_t reply_plane_code;
+  // In a reply on another plane than its probe's: one more than that plane. Otherwise 0.
+  std::uint16_t request_plane_code;
 
   // Of a reply that arrives at `now`.
   [[nodiscard]] Picoseconds compute_rtt(Picoseconds now) const {

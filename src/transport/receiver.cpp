@@ -131,14 +131,26 @@ void Receiver::handle_query(NicContext& nic, const PathHealth& health, const Pac
   send_ack(nic, health, reply, query.member_count, now);
 }
 
-void Receiver::handle_probe(NicContext& nic, const PacketHeader& header, Member member) const {
-  PacketHeader& reply = nic.queue_control_packet(PacketKind::kProbeReply, header.source,
-                                                 PlaneMask{1} << member.plane, header.label);
-  reply.probe = header.probe;
-  if (const Connection* connection = connections_.find(header.source)) {
-    reply.flags = HeaderFlags::kHasCumulativeSequence;
-    reply.incarnation = connection->incarnation;
-    reply.sequence = connection->placed.cumulative;
+void Receiver::handle_probe(NicContext& nic, const PathHealth& health, const PacketHeader& header,
+                            Member member) const {
+  const PlaneMask arrival_plane = PlaneMask{1} << member.plane;
+  const auto send_reply = [&](PlaneMask plane_bit, std::uint16_t reply_plane_code) {
+    PacketHeader& reply =
+        nic.queue_control_packet(PacketKind::kProbeReply, header.source, plane_bit, header.label);
+    reply.probe = header.probe;
+    reply.probe.reply_plane_code = reply_plane_code;
+    reply.probe.request_plane_code =
+        static_cast<std::uint16_t>(plane_bit == arrival_plane ? 0 : member.plane + 1);
+    if (const Connection* connection = connections_.find(header.source)) {
+      reply.flags = HeaderFlags::kHasCumulativeSequence;
+      reply.incarnation = connection->incarnation;
+      reply.sequence = connection->placed.cumulative;
+    }
+  };
+  send_reply(nic.ports.take_in_rotation(health.get_return_planes(nic, arrival_plane), 1), 0);
+  if (const std::uint32_t plane = header.probe.reply_plane_code - 1U;
+      nic.profile->has_control_priority && plane < nic.profile->plane_count) {
+    send_reply(PlaneMask{1} << plane, header.probe.reply_plane_code);
   }
 }
 
@@ -336,7 +348,7 @@ void Receiver::record_congestion(const NicContext& nic, const PathHealth& health
     update_share(mark_share_, marked_count, packet_count - trimmed_count);
     trim_share_ = std::min(trim_share_, mark_share_);
   }
-  senders_.record_outcomes(nic, health.get_usable_planes(nic),
+  senders_.record_outcomes(nic, health.get_receive_planes(nic),
                            {packet_count, marked_count, trimmed_count}, now);
 }
 
@@ -364,8 +376,7 @@ void Receiver::send_ack(NicContext& nic, const PathHealth& health, const Pending
   }
 
   // The ACK retraces a route that has just delivered a packet.
-  const PlaneMask planes =
-      select_nonempty(ack.return_planes & health.get_usable_planes(nic), ack.return_planes);
+  const PlaneMask planes = health.get_return_planes(nic, ack.return_planes);
   // No ACK of another stripe repeats a rejection, so it takes every such route.
   const bool is_rejection = ack.status != static_cast<std::uint8_t>(WriteStatus::kOk);
   PacketHeader& header = nic.queue_control_packet(
@@ -393,7 +404,7 @@ void Receiver::send_ack(NicContext& nic, const PathHealth& health, const Pending
                 .advertisement = health.get_advertisement(nic)};
   insert_arrival_offsets(*nic.profile, header, std::bit_cast<ArrivalOffsets>(ack.arrival_offsets));
   header.ack.advertisement.retired_planes |=
-      port_weights_.take_skipped_planes(health.get_usable_planes(nic));
+      port_weights_.take_skipped_planes(health.get_receive_planes(nic));
 }
 
 // Each of many senders has its next ACK many round trips later. Until then it would send into a

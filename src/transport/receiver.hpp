@@ -48,7 +48,8 @@ class Receiver {
                                              Picoseconds now, std::uint64_t& address);
   [[gnu::noinline]] void handle_query(NicContext& nic, const PathHealth& health,
                                       const PacketHeader& header, Member member, Picoseconds now);
-  void handle_probe(NicContext& nic, const PacketHeader& header, Member member) const;
+  void handle_probe(NicContext& nic, const PathHealth& health, const PacketHeader& header,
+                    Member member) const;
   void repeat_acknowledgement(NicContext& nic, const PathHealth& health, NicId peer,
                               std::uint32_t plane, Picoseconds now);
 

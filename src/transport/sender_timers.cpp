@@ -6,6 +6,15 @@ void Sender::handle_probe_reply(NicContext& nic, PathHealth& health, const Packe
                                 std::uint32_t plane, Picoseconds now) {
   const Profile& profile = *nic.profile;
   wake_ports();
+  // A reply on another plane shows that the data's direction works on the plane of its probe.
+  if (const std::uint32_t request_plane = header.probe.request_plane_code - 1U;
+      profile.has_control_priority && request_plane < profile.plane_count) {
+    if (header.probe.reply_plane_code != 0) {
+      health.handle_direction_reply(nic, request_plane, plane, now);
+      return;
+    }
+    plane = request_plane;
+  }
   const std::uint32_t* index = connection_indices_.find(connections_, header.source);
   if (index == nullptr) {
     health.handle_probe_reply(nic, nullptr, header, plane, false, now);

@@ -60,7 +60,7 @@ bool Sender::poll_data(NicContext& nic, const PathHealth& health, Picoseconds no
   }
   scheduler_.advance_time(now);
   if (scheduler_.has_queued_connection() || !repair_queue_.is_empty()) {
-    const PlaneMask usable_planes = health.get_usable_planes(nic);
+    const PlaneMask usable_planes = health.get_transmit_planes(nic);
     const auto update_ready_time = [&] {
       port_ready_time_ = nic.ports.find_earliest_idle_time(usable_planes) - profile.send_ahead_time;
       next_send_time_ = port_ready_time_;
@@ -138,7 +138,7 @@ bool Sender::poll_repairs(NicContext& nic, const PathHealth& health, SendOpportu
 bool Sender::poll_detour(NicContext& nic, const PathHealth& health, Picoseconds now,
                          Stripe& stripe) {
   SendOpportunity opportunity = {
-      now, health.get_usable_planes(nic), {std::exchange(detour_planes_, 0), now}, true};
+      now, health.get_transmit_planes(nic), {std::exchange(detour_planes_, 0), now}, true};
   return take_turn(nic, health, detour_connection_index_, opportunity, stripe) == Turn::kSent;
 }
 

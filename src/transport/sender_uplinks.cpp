@@ -48,7 +48,7 @@ Route Sender::select_paced_route(NicContext& nic, const PathHealth& health,
         !connection.paths.has_verified_route) {
       const PlaneMask skipped_planes = uplink_balancer_.take_skipped_planes(
           profile, connection.paths.leaf, route.label, route.planes,
-          PathHealth::get_usable_planes(connection.paths, health.get_usable_planes(nic)));
+          PathHealth::get_usable_planes(connection.paths, health.get_transmit_planes(nic)));
       route.planes ^= skipped_planes;
       route.skipped_planes |= skipped_planes;
     }
@@ -107,7 +107,7 @@ void Sender::balance_uplinks(NicContext& nic, const PathHealth& health, const Se
       {.leaf = paths.leaf,
        .label = stripe.label,
        .peer_count = std::max(count_sending_connections(), 1U),
-       .peer_planes = PathHealth::get_usable_planes(paths, health.get_usable_planes(nic)),
+       .peer_planes = PathHealth::get_usable_planes(paths, health.get_transmit_planes(nic)),
        .stripe_planes = stripe.planes,
        .arrived = outcomes.arrived,
        .trimmed = outcomes.trimmed,

@@ -162,6 +162,38 @@ TEST_P(FailoverTest, RecoversFromFailureOfOneDirection) {
   expect_recovery({fault});
 }
 
+// One direction of one of the two links of NIC 5 fails. The direction that survives keeps its rate.
+void expect_use_of_surviving_direction(FaultDirection direction, bool is_silent,
+                                       const std::string& pattern) {
+  Scenario scenario = parse_scenario(
+      kScenario, {"fabric.planes=2", "traffic.0.size=8MB", "traffic.0.pattern=" + pattern});
+  Fault fault = make_failure(FaultTarget::kNicLink, is_silent);
+  fault.direction = direction;
+  scenario.faults = {fault};
+  const fuzz::RunRecord record = fuzz::record_run(scenario);
+  EXPECT_EQ(fuzz::check_record(scenario, record), std::nullopt);
+  const NicId receiver =
+      direction == FaultDirection::kUp ? fault.nic : fault.nic + scenario.fabric.nics_per_host;
+  double placed_size = 0;
+  for (std::string_view rows = record.throughput_rows; !rows.empty();) {
+    const std::vector<std::string_view> fields = fuzz::pop_csv_row(rows);
+    const std::chrono::nanoseconds time{parse_decimal(fields[0]).value()};
+    if (parse_decimal(fields[1]) == receiver && time == kFaultTime + kRecoveryLimit) {
+      placed_size = static_cast<double>(parse_decimal(fields[2]).value());
+    }
+  }
+  EXPECT_GE(placed_size / compute_window_capacity(scenario, receiver, {}), 0.85);
+}
+
+TEST(OneWayFailureTest, PortThatCannotTransmitStillReceives) {
+  expect_use_of_surviving_direction(FaultDirection::kUp, /*is_silent=*/false, "ring");
+  expect_use_of_surviving_direction(FaultDirection::kUp, /*is_silent=*/true, "all-to-all");
+}
+
+TEST(OneWayFailureTest, PortThatCannotReceiveStillTransmits) {
+  expect_use_of_surviving_direction(FaultDirection::kDown, /*is_silent=*/false, "ring");
+}
+
 TEST_P(FailoverTest, RecoversFromOverlappingFailures) {
   Fault earlier = make_failure(FaultTarget::kSpine);
   earlier.plane = 0;

@@ -145,7 +145,6 @@ void ComponentHealth::record_test_probes(Picoseconds due_time) {
     probe_count_ = test_answer_count_ = 0;
   }
   ++probe_count_;
-  excess_delay_ = 0;
   due_time_ = due_time;
 }
 

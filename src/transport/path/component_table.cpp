@@ -65,6 +65,10 @@ void ComponentTable::update_summary(const NicContext& nic) {
     if (component.is_port()) {
       summary_.advertisement.retired_planes |=
           is_retired && component.is_local(nic) ? component.get_plane_bit() : 0;
+      summary_.transmit_only_planes |=
+          entry.directions.is_transmit_only() ? component.get_plane_bit() : 0;
+      summary_.receive_only_planes |=
+          entry.directions.is_receive_only() ? component.get_plane_bit() : 0;
     } else if (!entry.health.is_healthy()) {
       summary_.spine_filter |= std::uint64_t{1} << (component.get_spine() % 64);
       if (is_retired) {

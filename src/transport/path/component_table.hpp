@@ -4,6 +4,7 @@
 
 #include "transport/nic_context.hpp"
 #include "transport/path/component_health.hpp"
+#include "transport/path/port_directions.hpp"
 
 namespace spray::transport {
 
@@ -40,13 +41,16 @@ class ComponentTable {
   struct Entry {
     Component component;
     ComponentHealth health{};
-    NicId probe_target = 0;  // A NIC behind the component, unless that is local.
+    NicId probe_target = 0;       // A NIC behind the component, unless that is local.
+    PortDirections directions{};  // Of a local port, since it last changed its state.
   };
 
   // What a hot path needs to know without a search.
   struct Summary {
     std::uint64_t spine_filter = 0;  // Bit (spine mod 64) is set for each link that is not healthy.
     PathAdvertisement advertisement = kEmptyAdvertisement;  // The retired local components.
+    PlaneMask transmit_only_planes = 0;  // These two are among the retired local ports.
+    PlaneMask receive_only_planes = 0;
     std::uint16_t retired_link_count = 0;
     std::uint16_t penalty_count = 0;  // Of the components in use.
   };
@@ -97,11 +101,14 @@ class ComponentTable {
   static bool apply_update(NicContext& nic, Entry& entry, Picoseconds now, Update update) {
     const ComponentHealth earlier = entry.health;
     update(entry);
+    const bool has_new_state = entry.health.get_state() != earlier.get_state();
+    if (has_new_state) {
+      entry.directions = {};
+    }
     if (entry.health.is_retired() != earlier.is_retired()) {
       record_event(nic, entry.component, entry.health.is_retired(), now);
     }
-    return entry.health.get_state() != earlier.get_state() ||
-           entry.health.has_penalty() != earlier.has_penalty();
+    return has_new_state || entry.health.has_penalty() != earlier.has_penalty();
   }
   static void record_event(NicContext& nic, Component component, bool is_retired, Picoseconds now);
   Entry& open_entry(NicContext& nic, Component component, Picoseconds now);

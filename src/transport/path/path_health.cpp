@@ -22,13 +22,18 @@ constexpr std::uint32_t kMaxSiblingCount = 256;
 constexpr std::int64_t kHeaderSlotsPerRouteProbe = 128;
 
 // A port's penalty that has expired while the NIC was idle has met no packet that could renew it,
-// so it ends only with a loss test.
-bool is_test_probe_due(const Profile& profile, const ComponentTable::Entry& entry,
-                       Picoseconds now) {
+// so it ends only with a loss test. Its probes would fill a slow link.
+bool is_test_probe_due(const NicContext& nic, const ComponentTable::Entry& entry,
+                       bool tests_peer_ports, Picoseconds now) {
+  const Profile& profile = *nic.profile;
   const ComponentHealth& health = entry.health;
-  return profile.has_control_priority && entry.component.is_port() && health.needs_test_probes() &&
-         now - health.get_due_time() >=
-             (health.is_tested() ? Picoseconds{0} : profile.hold_down_time);
+  if (!profile.has_control_priority || !entry.component.is_port() || !health.needs_test_probes() ||
+      health.get_excess_delay().count() != 0) {
+    return false;
+  }
+  return health.is_tested() ? now >= health.get_due_time()
+                            : now - health.get_due_time() >= profile.hold_down_time &&
+                                  (entry.component.is_local(nic) || tests_peer_ports);
 }
 
 }  // namespace
@@ -73,6 +78,10 @@ void PathHealth::prepare_stripe(const NicContext& nic, PeerPaths& paths, Picosec
   const std::uint32_t plane_count = count_bits(planes);
   const std::uint32_t timely_count = count_bits(planes & ~late_planes);
   paths.avoided_planes = retired_planes;
+  // An ACK that returns to a transmit-only port is lost, so a later one must cover its stripe.
+  if (slack < min_rtt / 2) {
+    paths.avoided_planes |= table_.get_summary().transmit_only_planes;
+  }
   if (nic.profile->planes_per_lossy_plane * count_bits(planes & penalized_planes) <= plane_count) {
     paths.avoided_planes |= penalized_planes;
   } else if (2 * timely_count >= plane_count && max_delay * timely_count > slack * plane_count) {
@@ -213,6 +222,7 @@ void PathHealth::record_loss(NicContext& nic, PeerPaths& paths, const SentRoute&
   if (!profile.retires_planes || (explained_planes & plane_bit) != 0) {
     return;
   }
+  tests_peer_ports_ = !paths.has_many_senders;
   // The peer advertises each outage of its port, but not that the port flaps.
   if ((paths.advertisement.retired_planes & plane_bit) != 0) {
     if (paths.symptom_runs.record_symptom(route.plane) == 1) {
@@ -430,8 +440,7 @@ void PathHealth::handle_probe_reply(NicContext& nic, PeerPaths* paths, const Pac
     }
   };
   if (header.probe.tested_nic_code != 0) {
-    const Component port =
-        Component::make_port(static_cast<NicId>(header.probe.tested_nic_code - 1), plane);
+    const Component port = Component::make_port(header.probe.tested_nic_code - 1, plane);
     if (table_.get_health(port).is_tested()) {
       table_.update_entry(nic, port, now, [](Entry& entry) { entry.health.record_test_answer(); });
     }
@@ -460,7 +469,61 @@ void PathHealth::handle_probe_reply(NicContext& nic, PeerPaths* paths, const Pac
   }
 }
 
-void PathHealth::send_probe(NicContext& nic, const Entry& entry, Picoseconds now) const {
+void PathHealth::handle_direction_reply(NicContext& nic, std::uint32_t request_plane,
+                                        std::uint32_t reply_plane, Picoseconds now) {
+  table_.update_entries(nic, now, [&](Entry& entry) {
+    if (entry.component.key == Component::make_port(nic.id, request_plane).key &&
+        entry.health.is_retired()) {
+      entry.directions.record_transmit_answer();
+    }
+    if (entry.component.key == Component::make_port(nic.id, reply_plane).key &&
+        entry.health.is_retired()) {
+      entry.directions.record_receive_answer();
+    }
+    return true;
+  });
+}
+
+void PathHealth::record_retired_arrival(NicContext& nic, std::uint32_t plane, Picoseconds now) {
+  table_.update_entry(nic, Component::make_port(nic.id, plane), now,
+                      [](Entry& entry) { entry.directions.record_data(); });
+}
+
+// Neither the link signal nor a probe that returns on its own plane shows which direction failed.
+// Requires a local port that is down.
+void PathHealth::probe_directions(NicContext& nic, Entry& entry, Picoseconds now) const {
+  const Profile& profile = *nic.profile;
+  const PlaneMask other_planes = nic.up_planes & ~table_.get_summary().advertisement.retired_planes;
+  const NicId target = remote_peer_ != nic.id ? remote_peer_ : recent_peer_;
+  // Senders use the port until they learn of its retirement, so a port that still receives usually
+  // has had data since. After idle time they may have learnt it from an earlier write.
+  const bool may_receive =
+      entry.directions.has_received() || now - entry.health.get_due_time() > profile.loss_deadline;
+  entry.directions.begin_round();
+  if (other_planes == 0 || target == nic.id) {
+    send_probe(nic, entry, now);
+    return;
+  }
+  const std::uint64_t hash = hash_values(nic.id, static_cast<std::uint64_t>(now.count()));
+  const std::uint32_t other_plane =
+      find_next_plane(other_planes, reduce_to_range(hash, profile.plane_count));
+  const auto queue_probe = [&](std::uint32_t request_plane, std::uint32_t reply_plane) {
+    nic.queue_probe(target, PlaneMask{1} << request_plane,
+                    reduce_to_range(mix_bits(hash), profile.label_count), now)
+        .probe.reply_plane_code = static_cast<std::uint16_t>(reply_plane + 1);
+  };
+  if ((nic.up_planes & entry.component.get_plane_bit()) != 0) {
+    send_probe(nic, entry, now, other_plane);
+  } else {
+    queue_probe(entry.component.get_plane(), other_plane);
+  }
+  if (may_receive) {
+    queue_probe(other_plane, entry.component.get_plane());
+  }
+}
+
+void PathHealth::send_probe(NicContext& nic, const Entry& entry, Picoseconds now,
+                            std::optional<std::uint32_t> reply_plane) const {
   const Component component = entry.component;
   NicId target = entry.probe_target;
   if (component.is_local(nic)) {
@@ -475,8 +538,11 @@ void PathHealth::send_probe(NicContext& nic, const Entry& entry, Picoseconds now
   if (target != nic.id && (nic.up_planes & component.get_plane_bit()) != 0) {
     const std::uint32_t label = component.is_port() ? nic.draw_label() : component.get_spine();
     for (int count = component.is_port() ? 2 : 1; count != 0; --count) {
-      nic.queue_probe(target, component.get_plane_bit(), label, now).probe.tested_nic_code =
-          entry.health.is_tested() ? component.get_node() + 1 : 0;
+      ProbeFields& probe = nic.queue_probe(target, component.get_plane_bit(), label, now).probe;
+      probe.tested_nic_code = entry.health.is_tested() ? component.get_node() + 1 : 0;
+      if (reply_plane && count == 1) {
+        probe.reply_plane_code = static_cast<std::uint16_t>(*reply_plane + 1);
+      }
     }
   }
 }
@@ -494,14 +560,19 @@ void PathHealth::run_timers(NicContext& nic, NicId sender, Picoseconds now) {
   table_.update_entries(nic, now, [&](Entry& entry) {
     ComponentHealth& health = entry.health;
     if (health.get_due_time() <= now && health.is_probed()) {
-      send_probe(nic, entry, now);
+      if (profile.has_control_priority && entry.component.is_port() &&
+          entry.component.is_local(nic) && health.is_retired()) {
+        probe_directions(nic, entry, now);
+      } else {
+        send_probe(nic, entry, now);
+      }
       // A retired port costs more than a retired link.
       const Picoseconds interval =
           entry.component.is_port() ? profile.plane_probe_interval : profile.probe_interval;
       health.record_probe(now + (health.needs_initial_probe() && !entry.component.is_port()
                                      ? get_min_rtt(profile)
                                      : std::max(interval, min_interval)));
-    } else if (is_test_probe_due(profile, entry, now)) {
+    } else if (is_test_probe_due(nic, entry, tests_peer_ports_, now)) {
       health.record_test_probes(now + profile.packet_time / 2);
       if (!health.needs_test_probes()) {
         health.await_test_answers(now + profile.loss_deadline);

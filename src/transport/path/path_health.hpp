@@ -28,10 +28,25 @@ class PathHealth {
     return select_nonempty(nic.up_planes & ~table_.get_summary().advertisement.retired_planes,
                            select_nonempty(nic.up_planes, nic.location.plane_mask));
   }
+  // These two add the retired ports of which that direction works.
+  [[nodiscard]] PlaneMask get_transmit_planes(const NicContext& nic) const {
+    return get_usable_planes(nic) | table_.get_summary().transmit_only_planes;
+  }
+  [[nodiscard]] PlaneMask get_receive_planes(const NicContext& nic) const {
+    return get_usable_planes(nic) | table_.get_summary().receive_only_planes;
+  }
+  // The planes for the answer to packets that arrived on `arrival_planes`.
+  [[nodiscard]] PlaneMask get_return_planes(const NicContext& nic, PlaneMask arrival_planes) const {
+    const PlaneMask usable_planes = get_usable_planes(nic);
+    return select_nonempty(
+        arrival_planes & usable_planes,
+        select_nonempty(arrival_planes & ~table_.get_summary().receive_only_planes, usable_planes));
+  }
 
   // Whether the peer's next stripe needs a call of prepare_stripe.
   [[nodiscard]] bool needs_slack(const PeerPaths& paths) const {
-    return paths.has_port_entries || paths.avoided_planes != 0 || has_penalties();
+    return paths.has_port_entries || paths.avoided_planes != 0 || has_penalties() ||
+           table_.get_summary().transmit_only_planes != 0;
   }
   // Sets the routes that the next two functions allow to a stripe that can be `slack` late.
   [[gnu::noinline]] void prepare_stripe(const NicContext& nic, PeerPaths& paths,
@@ -67,8 +82,9 @@ class PathHealth {
   }
 
   [[nodiscard]] PlaneMask get_advertised_planes(const NicContext& nic) const {
-    return table_.get_summary().advertisement.retired_planes |
-           (nic.profile->retires_planes ? nic.location.plane_mask & ~nic.up_planes : 0);
+    return (table_.get_summary().advertisement.retired_planes |
+            (nic.profile->retires_planes ? nic.location.plane_mask & ~nic.up_planes : 0)) &
+           ~table_.get_summary().receive_only_planes;
   }
   [[nodiscard]] PathAdvertisement get_advertisement(const NicContext& nic) const {
     return {get_advertised_planes(nic), table_.get_summary().advertisement.retired_links};
@@ -121,6 +137,15 @@ class PathHealth {
   // `was_silent`, the route may be the only one, and its hold-downs end.
   void handle_probe_reply(NicContext& nic, PeerPaths* paths, const PacketHeader& header,
                           std::uint32_t plane, bool was_silent, Picoseconds now);
+  [[nodiscard]] bool is_port_retired(std::uint32_t plane) const {
+    return (table_.get_summary().advertisement.retired_planes >> plane & 1) != 0;
+  }
+  // A data packet has arrived on the retired port of `plane`.
+  [[gnu::noinline]] void record_retired_arrival(NicContext& nic, std::uint32_t plane,
+                                                Picoseconds now);
+  // Takes the reply to a probe that left on `request_plane` and asked for `reply_plane`.
+  void handle_direction_reply(NicContext& nic, std::uint32_t request_plane,
+                              std::uint32_t reply_plane, Picoseconds now);
   // Takes a loss report or a link notice.
   [[gnu::noinline]] void handle_link_packet(NicContext& nic, const PacketHeader& header,
                                             Picoseconds now);
@@ -137,7 +162,7 @@ class PathHealth {
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(next_timer_time_, symptom_runs_, recent_peer_, remote_peer_, last_loss_leaf_,
-            last_symptom_link_, table_, min_rtt_, next_report_time_, arbiter_);
+            last_symptom_link_, table_, min_rtt_, next_report_time_, arbiter_, tests_peer_ports_);
   }
 
  private:
@@ -179,7 +204,10 @@ class PathHealth {
   void record_port_loss(NicContext& nic, PeerPaths& paths, std::uint32_t plane, Picoseconds now);
   void forget_links(NicContext& nic, std::uint32_t plane, std::optional<std::uint32_t> dead_leaf,
                     Picoseconds now);
-  void send_probe(NicContext& nic, const Entry& entry, Picoseconds now) const;
+  // The last probe asks for a second reply on `reply_plane`.
+  void send_probe(NicContext& nic, const Entry& entry, Picoseconds now,
+                  std::optional<std::uint32_t> reply_plane = std::nullopt) const;
+  void probe_directions(NicContext& nic, Entry& entry, Picoseconds now) const;
   void send_link_packet(NicContext& nic, PacketKind kind, NicId destination, const LinkFields& link,
                         std::uint8_t flags) const;
 
@@ -193,6 +221,8 @@ class PathHealth {
   Picoseconds next_report_time_{0};
   Component last_symptom_link_ = Component::make_link(kNoIndex, 0);
   LinkArbiter arbiter_;
+  // The latest loss was to a peer with few senders. The loss tests of many would fill its port.
+  bool tests_peer_ports_ = false;
 };
 
 }  // namespace spray::transport

@@ -37,6 +37,8 @@ class SymptomRuns {
 
 // What a sender knows of the paths to one peer.
 struct PeerPaths {
+  static constexpr std::uint16_t kFewSenderCount = 4;
+
   NicId peer = 0;
   std::uint32_t leaf = 0;
   PlaneMask avoided_planes = 0;  // By the next stripe, for the state of either end's ports.
@@ -50,6 +52,7 @@ struct PeerPaths {
   std::uint8_t verified_plane = 0;
   bool has_verified_route : 1 = false;
   bool has_port_entries : 1 = false;  // In the ComponentTable.
+  bool has_many_senders : 1 = false;  // More than kFewSenderCount, by the peer's latest ACK.
 };
 
 }  // namespace spray::transport
