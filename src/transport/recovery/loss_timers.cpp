@@ -281,9 +281,10 @@ std::uint8_t LossRecovery::admit_query(const Context& context, const SentStripe&
                                        const Load& load) {
   const Profile& profile = *context.nic.profile;
   ConnectionLiveness& liveness = context.connection.liveness;
-  // A window of short writes has hundreds of stripes.
+  // A window of short writes has hundreds of stripes, and so has any window of a NIC with one port.
   const bool is_short_stripe =
-      profile.has_control_priority && count_bits(stripe.planes) < profile.stripe_size;
+      profile.has_control_priority &&
+      (count_bits(stripe.planes) < profile.stripe_size || profile.port_count == 1);
   if (liveness.is_silent() || load.is_receiver_overloaded ||
       (is_short_stripe && liveness.unanswered_query_count == kMaxUnansweredQueryCount)) {
     return 0;
