@@ -143,11 +143,15 @@ double estimate_critical_path_size(std::span<const TrafficBlock> blocks) {
 
 // Each retransmission of a random loss is a stripe of its own, and may be lost again.
 double estimate_delivery_log_size(const Model& model) {
+  const LossRates& rates = model.loss_rates;
+  const double peak_step_sum = rates.unavoidable * model.scenario.job.step_count;
+  const double lossy_step_share =
+      rates.unavoidable_step_sum < peak_step_sum ? rates.unavoidable_step_sum / peak_step_sum : 1.0;
   const double sampled_packet_count =
       std::min(model.environment.plan.get_packet_count() * model.scenario.job.step_count,
                metrics::kSampledStripeCount * transport::kMaxStripeSize);
   return kBytesPerLoggedRetransmission * kRetransmissionsPerLoss * sampled_packet_count *
-         std::expm1(std::min(model.loss_rates.unavoidable, kMaxLoggedLossRate));
+         lossy_step_share * std::expm1(std::min(rates.unavoidable, kMaxLoggedLossRate));
 }
 
 // Of what the process that writes the output keeps until the run's end.

@@ -54,20 +54,30 @@ std::vector<RateChange> list_rate_changes(std::span<const Fault> faults, const T
 
 }  // namespace
 
-LossRates estimate_loss_rates(std::span<const Fault> faults, const Topology& topology) {
+LossRates estimate_loss_rates(std::span<const Fault> faults, const Topology& topology,
+                              Picoseconds step_period) {
   const std::uint32_t plane_count = topology.get_config().plane_count;
   LossRates peaks;
   double mean_rate = 0.0;
   std::vector<double> random_rates(plane_count);
+  Picoseconds previous_time{0};
   for (const auto& [time, difference, fault] : list_rate_changes(faults, topology)) {
+    // Steps start at least step_period apart, and one more may straddle each end of the interval.
+    if (const Picoseconds duration = time - std::exchange(previous_time, time);
+        duration > Picoseconds{0}) {
+      const auto period_count =
+          static_cast<double>(duration / std::max(step_period, Picoseconds{1}));
+      peaks.unavoidable_step_sum +=
+          std::max(std::ranges::min(random_rates), 0.0) * (period_count + 2);
+    }
     for (std::uint32_t plane = 0; plane < plane_count; ++plane) {
       if (plane == fault->plane || fault->target == FaultTarget::kNic) {
         mean_rate += difference / plane_count;
         random_rates[plane] += has_random_losses(*fault) ? difference : 0.0;
       }
     }
-    peaks = {.mean = std::max(peaks.mean, mean_rate),
-             .unavoidable = std::max(peaks.unavoidable, std::ranges::min(random_rates))};
+    peaks.mean = std::max(peaks.mean, mean_rate);
+    peaks.unavoidable = std::max(peaks.unavoidable, std::ranges::min(random_rates));
   }
   return peaks;
 }

@@ -57,6 +57,19 @@ class SlowMemoryEstimateTest(CliTestCase):
         self.check_estimate(*hosts, "traffic.size=64KiB", "job.steps=400", fault)
 
 
+class BriefLossEstimateTest(CliTestCase):
+    def estimate_mebibytes(self, *assignments: str) -> float:
+        self.write_file("job.toml", SCENARIO)
+        options = [f"--set={text}" for text in ("fabric.hosts=2", "job.steps=4000", *assignments)]
+        output = self.run_spray("check", "job.toml", "--threads=1", *options)
+        return float(re.findall(r"memory +([\d.]+) MiB", output)[0])
+
+    def test_loss_in_one_step_is_not_counted_for_every_step(self) -> None:
+        size = "traffic.size=256KiB"
+        fault = 'fault=[{ target="plane", count=8, kind="drop", probability=0.5, duration="20us" }]'
+        self.assertLess(self.estimate_mebibytes(size, fault), 1.5 * self.estimate_mebibytes(size))
+
+
 @unittest.skipUnless(can_create_namespaces(), "needs root and namespaces")
 class ControlGroupTest(CliTestCase):
     """A private mount shows the directory "groups" as /sys/fs/cgroup."""
