@@ -30,6 +30,17 @@ bool may_be_one_number(std::string_view field, std::string_view next_field) {
          !field.starts_with('0') && count_leading_digits(next_field) == kGroupDigitCount;
 }
 
+// As a date or an address has, unlike "2.5" or "1.048.576".
+bool has_irregular_periods(std::string_view field) {
+  if (std::ranges::count(field, '.') <= 1) {
+    return false;
+  }
+  const std::vector<std::string_view> parts = split_tokens(field, ".");
+  return std::any_of(parts.begin() + 1, parts.end(), [](std::string_view part) {
+    return count_leading_digits(part) != kGroupDigitCount;
+  });
+}
+
 // The text after the number at the start of `field`. Returns nothing if there is no number.
 std::optional<std::string_view> find_unit(std::string_view field) {
   const auto skip_characters = [&field](std::string_view characters) {
@@ -72,7 +83,6 @@ ShiftDetector::ShiftDetector(const ListHeader& header, const ListRowReader& read
 }
 
 void ShiftDetector::add_row(const std::vector<std::string>& fields, std::string_view record) {
-  has_short_row_ |= fields.size() < header_->field_count;
   if (header_->separator == ' ') {
     check_units(fields);
     for (std::size_t column = 0; column < kColumnNames.size(); ++column) {
@@ -95,8 +105,7 @@ bool ShiftDetector::is_column_value(std::string_view cell, std::size_t column) c
     return reader_->is_nic_id(cell);
   }
   const std::optional<std::string_view> unit = find_unit(cell);
-  // A date or an address has several periods.
-  return unit && std::ranges::count(cell, '.') <= 1 &&
+  return unit && !has_irregular_periods(cell) &&
          (unit->empty() || (column == kSizeColumn ? is_size_unit(*unit) : is_duration_unit(*unit)));
 }
 
@@ -145,6 +154,9 @@ void ShiftDetector::add_cell(const Row& row, IgnoredColumn& ignored_column) cons
   }
   const std::string& cell = fields[ignored_column.index];
   const bool uses_spaces = header_->separator == ' ';
+  const std::size_t named_field_count = header_->field_count - (header_->has_unnamed_tail ? 1 : 0);
+  const bool has_wrong_length =
+      fields.size() > header_->field_count || (!uses_spaces && fields.size() < named_field_count);
   bool has_one_reading = true;
   // Two NIC ids such as "1 200" are far more common than one with a space in it.
   for (std::size_t column = uses_spaces ? kSizeColumn : 0; column < kColumnNames.size(); ++column) {
@@ -156,8 +168,8 @@ void ShiftDetector::add_cell(const Row& row, IgnoredColumn& ignored_column) cons
     has_one_reading = false;
     // Ids may be padded with zeros, but sizes and times are not.
     const std::size_t next_column = find_column(index + 1);
-    const bool is_evident = fields.size() > header_->field_count ||
-                            (fields[index + 1].starts_with('0') && next_column >= kSizeColumn &&
+    const bool is_evident =
+        has_wrong_length || (fields[index + 1].starts_with('0') && next_column >= kSizeColumn &&
                              next_column < kColumnNames.size());
     std::string& error = ignored_column.errors[column];
     if (error.empty() || is_evident) {
@@ -176,12 +188,10 @@ void ShiftDetector::add_cell(const Row& row, IgnoredColumn& ignored_column) cons
   if (!has_one_reading) {
     return;
   }
-  if (cell.empty()) {
-    ignored_column.has_empty_cell = true;
-  } else if (resembles_quantity(cell)) {
+  if (resembles_quantity(cell)) {
     ignored_column.has_number = true;
   } else {
-    ignored_column.has_text = true;
+    ignored_column.has_text |= !cell.empty();
   }
 }
 
@@ -210,14 +220,13 @@ void ShiftDetector::check_rows() const {
   for (const IgnoredColumn& ignored_column : ignored_columns_) {
     for (std::size_t column = 0; column < kColumnNames.size(); ++column) {
       // Between spaces a row with the header's field count may still have an empty cell. Between
-      // commas a complete row is in doubt only if no row with one reading resembles it.
-      const bool is_ambiguous =
-          header_->separator == ' '
-              ? !ignored_column.has_number ||
-                    (ignored_column.is_omitted && !has_ungrouped_number_[column])
-              : has_short_row_ || (!ignored_column.has_number &&
-                                   (ignored_column.has_text ||
-                                    (ignored_column.is_unnamed && !ignored_column.has_empty_cell)));
+      // commas it is in doubt if a row omits that cell, or no row with one reading resembles it.
+      const bool is_ambiguous = header_->separator == ' '
+                                    ? !ignored_column.has_number || (ignored_column.is_omitted &&
+                                                                     !has_ungrouped_number_[column])
+                                    : ignored_column.is_omitted ||
+                                          (!ignored_column.has_number &&
+                                           (ignored_column.has_text || ignored_column.is_unnamed));
       if (is_ambiguous && !ignored_column.errors[column].empty()) {
         throw InputError(ignored_column.errors[column]);
       }

@@ -31,7 +31,7 @@ class ShiftDetector {
   ShiftDetector(const ListHeader& header, const ListRowReader& reader);
 
   // `record` is the text of `fields`. Throws InputError if the row itself supports its second
-  // reading: it has a unit as a field or a group such as "072", or is longer than the header.
+  // reading: it has a unit as a field or a group such as "072", or has not the header's length.
   void add_row(const std::vector<std::string>& fields, std::string_view record);
 
   // Throws InputError for the first row whose second reading the other rows support.
@@ -47,7 +47,6 @@ class ShiftDetector {
   struct IgnoredColumn {
     std::size_t index;
     bool is_unnamed;
-    bool has_empty_cell = false;
     bool has_text = false;
     bool is_omitted = false;  // By a row.
     bool has_number = false;  // In a row with one reading.
@@ -70,7 +69,6 @@ class ShiftDetector {
   std::size_t ignored_index_;  // Of the first column after the required ones.
   std::vector<IgnoredColumn> ignored_columns_;
   std::array<bool, kColumnNames.size()> has_ungrouped_number_{};  // Of four or more digits.
-  bool has_short_row_ = false;                                    // Shorter than the header.
 };
 
 }  // namespace spray

@@ -183,6 +183,7 @@ TEST(WriteListTest, RefusesAGroupedNumberThatCompletesItsRow) {
   for (const char* contents : {
            "src dst start_ns bytes note\n0 9 0 65 536\n1 9 0 131 072",
            "src dst bytes start_ns note\n0 9 65 536 2.5",
+           "src dst bytes start_ns note\n0 9 65 536 1.000.000",
            "src dst bytes start_ns note\n0 9 4096 2 500",
            "src dst bytes start_ns a b\n0 9 1 048 576 0",
            "src dst bytes note start_ns\n0 9 65 536 0\n1 9 5 a 0",
@@ -222,7 +223,9 @@ TEST(WriteListTest, ReadsCompleteRowsAsWritten) {
            "note\n3,200,64,0,7\n4,9,5,0,warmup",  // NIC 3,200 does not exist.
            "note\n1,9,\"64\",100,7\n2,9,5,0,warmup",
            "note\n1, 9, 64, 100, 7\n2, 9, 5, 0, warmup",
-           "\n1,200,64,100,69\n2,9,5,0,",
+           "\n3,200,64,0,69\n4,9,5,0,",
+           "job,note\n1,9,64,100,1,small\n2,9,5,0,2",
+           "job,\n1,9,64,100,1\n2,9,5,0,2",
            "note\n1,9,64,100,2.5\n2,9,5,0,1 MiB\n3,9,5,0,warmup",
            "id\n1,9,64,100,001\n2,9,64,100,002",
        }) {
@@ -233,6 +236,7 @@ TEST(WriteListTest, ReadsCompleteRowsAsWritten) {
 
 TEST(WriteListTest, RefusesASecondReadingThatTheFileSupports) {
   for (const char* rows : {
+           "\n1,9,65,536,0\n0,9,5,0,",
            "job\n1,9,131,072,0\n0,9,5,0,7",
            "job,note\n1,9,65,536,0\n0,9,5,0,7,first",
            "job\n1,9,65,536,0\n0,9,5,0,7\n0,9,5,0",
