@@ -54,6 +54,10 @@ SPRAY_FLATTEN void Endpoint::handle_control_packet(const PacketHeader& header, M
       if ((header.flags & HeaderFlags::kRequestsPause) != 0) {
         sender_.request_data_pause(*nic_.profile, now);
       }
+      // A probe reply would vouch for the route on which it returns, so the second is an ACK.
+      if (const auto plane = Receiver::draw_second_reply_plane(nic_, member.plane)) {
+        receiver_.repeat_acknowledgement(nic_, health_, header.source, *plane, now);
+      }
       break;
     case PacketKind::kProbeReply:
       sender_.handle_probe_reply(nic_, health_, header, member.plane, now);

@@ -105,6 +105,15 @@ bool Receiver::register_region(MemoryKey key, std::uint64_t base_address, std::u
   return true;
 }
 
+std::optional<std::uint32_t> Receiver::draw_second_reply_plane(NicContext& nic,
+                                                               std::uint32_t request_plane) {
+  const PlaneMask planes = nic.location.plane_mask & ~(PlaneMask{1} << request_plane);
+  if (nic.profile->has_control_priority || planes == 0) {
+    return std::nullopt;
+  }
+  return nic.draw_plane(planes);
+}
+
 void Receiver::handle_query(NicContext& nic, const PathHealth& health, const PacketHeader& header,
                             Member member, Picoseconds now) {
   const QueryFields& query = header.query;
@@ -129,6 +138,10 @@ void Receiver::handle_query(NicContext& nic, const PathHealth& health, const Pac
           rejections_.find_refusal(header.source, header.sequence).value_or(WriteStatus::kOk)) &
       0xfU;
   send_ack(nic, health, reply, query.member_count, now);
+  if (const std::optional<std::uint32_t> plane = draw_second_reply_plane(nic, member.plane)) {
+    reply.return_planes = PlaneMask{1} << *plane;
+    send_ack(nic, health, reply, query.member_count, now);
+  }
 }
 
 void Receiver::handle_probe(NicContext& nic, const PathHealth& health, const PacketHeader& header,

@@ -1,6 +1,7 @@
 // Writes through relays that lose, delay, duplicate and damage datagrams in both directions.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <atomic>
 #include <cstring>
@@ -221,6 +222,35 @@ TEST_F(ShortTimeoutTest, FailsWhileEveryPlaneIsCutAndResumesAfterConnect) {
   EXPECT_EQ(complete_empty_write(), SPRAY_WRITE_FLUSHED);
   sender_.endpoint.connect_peer(forward_relay_.get_address());
   transfer_memory();
+}
+
+TEST_F(ImpairmentTest, CompletesIfEachDirectionHasItsOwnPlanes) {
+  transfer_memory();
+  forward_relay_.set_filter(
+      [](Datagram& datagram) { datagram.copy_count = datagram.plane < 4 ? 1 : 0; });
+  backward_relay_.set_filter(
+      [](Datagram& datagram) { datagram.copy_count = datagram.plane < 4 ? 0 : 1; });
+  EXPECT_EQ(complete_empty_write(), SPRAY_WRITE_OK);
+  receiver_.wait_for_completions(1);
+  transfer_memory(2);
+}
+
+using KnownIssueOneWayPlanesTest = ShortTimeoutTest;
+
+// One request in 56 gets an answer.
+TEST_F(KnownIssueOneWayPlanesTest, CompletesOverOnePlaneOfEightInEachDirection) {
+  std::atomic<std::uint32_t> forward_plane = 0;
+  forward_relay_.set_filter(
+      [&](Datagram& datagram) { datagram.copy_count = datagram.plane == forward_plane ? 1 : 0; });
+  backward_relay_.set_filter(
+      [](Datagram& datagram) { datagram.copy_count = datagram.plane == 7 ? 1 : 0; });
+  spray_write_status status = SPRAY_WRITE_OK;
+  for (std::uint32_t index = 0; index < 50 && status == SPRAY_WRITE_OK; ++index) {
+    forward_plane = index % 7;
+    status = complete_empty_write();
+  }
+  set_filters([](Datagram&) {});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, SPRAY_WRITE_OK), "status");
 }
 
 TEST(CloseTest, RepeatsTheAcknowledgementOnEveryPlane) {
