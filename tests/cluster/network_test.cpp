@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <latch>
+
 #include "cluster/channel/mailbox.hpp"
 #include "cluster/channel/request.hpp"
 #include "cluster/cluster_testing.hpp"
@@ -76,6 +78,48 @@ TEST(NetworkTest, ReportsAPeerThatStopsAnswering) {
       address, {Milliseconds{5}, Milliseconds{20}},
       {{}, [&](CloseReason reason, const std::string&) { reasons.push_value(reason); }});
   EXPECT_EQ(reasons.wait_for_value({}), CloseReason::kTimeout);
+}
+
+// The client closes with unread input, which resets the connection.
+TEST(NetworkTest, DeliversLastMessageOfPeerAfterWriteError) {
+  const test::Deadline deadline;
+  const Bytes message = make_bytes(10, 1);
+  Mailbox<ChannelPointer> accepted_channels;
+  Mailbox<Bytes> messages;  // An empty one stands for the close.
+  std::latch is_client_blocked(1);
+  std::latch has_server_written(1);
+  std::latch has_client_closed(1);
+  Network server(make_credentials(""));
+  const Address address =
+      server.listen_at({"127.0.0.1", 0}, [&](const ChannelPointer& channel, const Bytes&) {
+        channel->set_handlers({[&](Bytes bytes) { messages.push_value(std::move(bytes)); },
+                               [&](CloseReason, const std::string&) { messages.push_value({}); }});
+        accepted_channels.push_value(channel);
+      });
+  Network client(make_credentials(""));
+  const ChannelPointer client_channel = client.connect_to(address, {}, {[](const Bytes&) {}, {}});
+  client_channel->send_message(message);
+  const ChannelPointer server_channel = accepted_channels.wait_for_value({}).value_or(nullptr);
+  client.post_task([&] {
+    is_client_blocked.count_down();
+    has_server_written.wait();
+    client_channel->send_message(message);
+    client_channel->close();
+    has_client_closed.count_down();
+  });
+  is_client_blocked.wait();
+
+  server.post_task([&] {
+    server_channel->send_message(message);
+    server.post_task([&] {  // It follows the completion of that write.
+      has_server_written.count_down();
+      has_client_closed.wait();
+      server_channel->send_message(message);
+    });
+  });
+
+  ASSERT_EQ(messages.wait_for_value({}), message);
+  EXPECT_EQ(messages.wait_for_value({}), Bytes{});
 }
 
 TEST(HandshakeTest, AProofIsValidInOneDirectionOfOneConnection) {

@@ -209,7 +209,8 @@ void TcpChannel::finish_handshake() {
 
 void TcpChannel::read_frames() {
   const bool is_congested = handlers_->is_congested && handlers_->is_congested();
-  is_reading_paused_ = is_congested || queued_size_ > handlers_->max_queued_size;
+  is_reading_paused_ =
+      !has_write_error_ && (is_congested || queued_size_ > handlers_->max_queued_size);
   if (is_reading_paused_) {
     if (is_congested) {
       silent_duration_ = {};
@@ -306,8 +307,17 @@ void TcpChannel::write_frames() {
   const auto get_max_write_size = [](std::error_code error, std::size_t) {
     return error ? 0 : std::numeric_limits<std::size_t>::max();
   };
-  asio::async_write(socket_, asio::buffer(write_buffer_), get_max_write_size,
-                    make_completion_handler(write_next_frames));
+  const auto handle_result = [this, continue_writing = make_completion_handler(write_next_frames)](
+                                 std::error_code error, std::size_t size) {
+    if (!error) {
+      continue_writing(error, size);
+      return;
+    }
+    // The peer's last messages may be unread. The read that follows them closes the channel.
+    has_write_error_ = true;
+    socket_.shutdown(tcp::socket::shutdown_both, error);
+  };
+  asio::async_write(socket_, asio::buffer(write_buffer_), get_max_write_size, handle_result);
 }
 
 void TcpChannel::schedule_liveness_check() {

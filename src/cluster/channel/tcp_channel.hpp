@@ -77,6 +77,7 @@ class TcpChannel final : public Channel, public std::enable_shared_from_this<Tcp
   Bytes read_buffer_;
   Milliseconds silent_duration_{0};
   bool is_reading_paused_ = false;
+  bool has_write_error_ = false;
 
   std::optional<FrameEncoder> encoder_;
   std::deque<std::shared_ptr<const Bytes>> queued_messages_;
