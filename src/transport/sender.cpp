@@ -36,6 +36,7 @@ std::uint32_t Sender::post_write(NicContext& nic, const WriteRequest& request, P
   if (connection.writes.is_empty()) {
     connection.liveness.restart_timeouts(now);
     connection.awaits_first_ack = true;
+    congestion_.resume_connection(profile, index, now);
   }
   connection.has_unhinted_write =
       request.all_to_all.group_size == 0 ||

@@ -141,8 +141,12 @@ class Sender {
         (scheduler_.get_advertised_size(profile, connection_index).bits & ~1U) |
         (write.next != kNoIndex ? 1U : 0U))};
   }
-  [[nodiscard]] bool must_hold_new_data(const Profile& profile, std::uint32_t connection_index);
-  [[nodiscard]] bool awaits_first_grant(const Profile& profile,
+  [[nodiscard]] std::uint32_t count_window_load(const NicContext& nic, const PathHealth& health,
+                                                std::uint32_t connection_index,
+                                                const SentStripe* repair) const;
+  [[nodiscard]] bool must_hold_new_data(const Profile& profile, const PathHealth& health,
+                                        std::uint32_t connection_index);
+  [[nodiscard]] bool awaits_first_grant(const Profile& profile, const PathHealth& health,
                                         std::uint32_t connection_index) const;
   [[nodiscard]] bool must_wait_for_grant(const NicContext& nic, const SendConnection& connection,
                                          const SendLimit& limit,
@@ -185,7 +189,8 @@ class Sender {
   [[nodiscard]] std::uint32_t find_stripe(const PacketHeader& header, NicId peer,
                                           std::uint16_t header_id, std::uint32_t sequence) const;
   void handle_stripe_ack(NicContext& nic, PathHealth& health, std::uint32_t stripe_id,
-                         const PacketHeader& header, Picoseconds now);
+                         const PacketHeader& header, Picoseconds earlier_progress_time,
+                         Picoseconds now);
   [[gnu::noinline]] void update_labels(NicContext& nic, std::uint32_t stripe_id,
                                        const PacketHeader& header, MemberOutcomes outcomes,
                                        const CongestionFeedback& feedback);
@@ -193,6 +198,8 @@ class Sender {
                          const CongestionFeedback& feedback, Picoseconds now);
   [[gnu::noinline]] void handle_announcement(NicContext& nic, std::uint32_t connection_index,
                                              const AckFields& ack, Picoseconds now);
+  void apply_late_grant(NicContext& nic, std::uint32_t connection_index, const AckFields& ack,
+                        Picoseconds now);
   void update_send_limit(NicContext& nic, std::uint32_t connection_index,
                          const CongestionFeedback& feedback, Picoseconds now);
 
@@ -222,6 +229,10 @@ class Sender {
   // sender_timers.cpp
   void handle_stripe_timeout(NicContext& nic, PathHealth& health, std::uint32_t stripe_id,
                              Picoseconds now);
+  [[nodiscard]] bool is_reply_overtaken(const Profile& profile, const ConnectionLiveness& liveness,
+                                        const ProbeFields& probe, Picoseconds now) const;
+  bool admit_early_query(const Profile& profile, const SentStripe& stripe,
+                         const LossRecovery::Load& load, Picoseconds now);
   void send_query(NicContext& nic, const PathHealth& health, std::uint32_t stripe_id,
                   const LossRecovery::TimeoutResult& timeout, Picoseconds now);
   void probe_silent_peer(NicContext& nic, std::uint32_t connection_index, Picoseconds now);

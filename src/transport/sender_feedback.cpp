@@ -6,6 +6,12 @@ namespace {
 
 float decode_share(std::uint8_t share) { return static_cast<float>(share) * (1.0F / 255); }
 
+// Path health still needs the arrivals of suspected members.
+AckFields omit_lost_arrivals(AckFields ack, const SentStripe& stripe) {
+  ack.arrived &= static_cast<MemberMask>(~stripe.lost | stripe.suspected);
+  return ack;
+}
+
 }  // namespace
 
 // Returns the id of the stripe to `peer` that `header` names, or kNoIndex if it is resolved.
@@ -63,10 +69,12 @@ void Sender::handle_ack(NicContext& nic, PathHealth& health, const PacketHeader&
     connection.paths.has_verified_route = false;
   }
   if (is_stripe_known) {
-    handle_stripe_ack(nic, health, stripe_id, header, now);
+    handle_stripe_ack(nic, health, stripe_id, header, now - stall_time, now);
   } else {
     if (ack.stripe_sequence == header.sequence - nic.profile->sequence_range) {
       handle_announcement(nic, index, ack, now);
+    } else if (connection.awaits_first_ack && !was_idle) {
+      apply_late_grant(nic, index, ack, now);
     }
     congestion_.record_late_arrivals(index, count_bits(ack.arrived));
     // The packets that a slow link still holds after a step have delayed nothing.
@@ -88,14 +96,21 @@ void Sender::handle_ack(NicContext& nic, PathHealth& health, const PacketHeader&
 }
 
 void Sender::handle_stripe_ack(NicContext& nic, PathHealth& health, std::uint32_t stripe_id,
-                               const PacketHeader& header, Picoseconds now) {
+                               const PacketHeader& header, Picoseconds earlier_progress_time,
+                               Picoseconds now) {
   const Profile& profile = *nic.profile;
   const AckFields& ack = header.ack;
   const SentStripe& stripe = recovery_.get_stripes()[stripe_id];
   SendConnection& connection = connections_[stripe.connection_index];
   const LossRecovery::Context context = {nic, health, connection, now};
-  const LossRecovery::AckResult result =
-      recovery_.measure_ack(context, stripe_id, ack, !is_draining());
+  // A lost member stays recorded while its retransmission waits for the grant. If it arrives far
+  // behind later data, its round trip is that of one slow route, and must not stretch all timers.
+  const bool is_overtaken =
+      stripe.lost != 0 && profile.has_bounded_delay && earlier_progress_time > stripe.send_time &&
+      now - stripe.send_time > ConnectionLiveness::kStallDeadlineCount *
+                                   recovery_.get_rtt_estimator().get_loss_timeout(profile);
+  const LossRecovery::AckResult result = recovery_.measure_ack(
+      context, stripe_id, is_overtaken ? omit_lost_arrivals(ack, stripe) : ack, !is_draining());
   const auto [arrived, trimmed, corrupt] = result.outcomes;
   const CongestionFeedback feedback = {
       .send_time = stripe.send_time,
@@ -138,6 +153,23 @@ void Sender::handle_announcement(NicContext& nic, std::uint32_t connection_index
         nic, connection_index,
         {.send_time = now, .sender_count = ack.sender_count, .grant_divisor = ack.share_divisor},
         now);
+  }
+}
+
+// A burst can be retransmitted faster than a long queue returns its ACKs, which then name no
+// recorded stripe. Their grant must still slow it. A higher one may be stale, and is ignored.
+void Sender::apply_late_grant(NicContext& nic, std::uint32_t connection_index, const AckFields& ack,
+                              Picoseconds now) {
+  const Profile& profile = *nic.profile;
+  if (profile.grants_rates && profile.bandwidth_delay_product / ack.share_divisor.decode() <
+                                  congestion_.get_window_size(profile, connection_index)) {
+    update_send_limit(nic, connection_index,
+                      {.send_time = now,
+                       .in_flight_count = connections_[connection_index].flight.packet_count,
+                       .packet_size = static_cast<float>(profile.config.mtu + kHeaderSize),
+                       .sender_count = ack.sender_count,
+                       .grant_divisor = ack.share_divisor},
+                      now);
   }
 }
 

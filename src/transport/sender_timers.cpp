@@ -22,6 +22,12 @@ void Sender::handle_probe_reply(NicContext& nic, PathHealth& health, const Packe
   }
   SendConnection& connection = connections_[*index];
   ConnectionLiveness& liveness = connection.liveness;
+  if (is_reply_overtaken(profile, liveness, header.probe, now)) [[unlikely]] {
+    health.handle_probe_reply(nic, nullptr, header, plane, false, now);
+    label_balancer_.handle_probe_reply(*index, plane, header.label);
+    schedule_connection(*index);
+    return;
+  }
   // A host's reply this late shows that the peer runs, but a few round trips on its route would
   // time a write out.
   const bool is_route_usable =
@@ -55,6 +61,19 @@ void Sender::handle_probe_reply(NicContext& nic, PathHealth& health, const Packe
     recovery_.track_cumulative_sequence(connection, *index, now);
   }
   schedule_connection(*index);
+}
+
+// Whether the reply to `probe` came on a route that is slower than the loss timeout, while the peer
+// has answered on a faster one. Its round trip then describes only that route. It must not set
+// min_rtt, the loss timers or the probe interval, and the route must not carry all data.
+bool Sender::is_reply_overtaken(const Profile& profile, const ConnectionLiveness& liveness,
+                                const ProbeFields& probe, Picoseconds now) const {
+  const Picoseconds send_time{probe.send_time_ps};
+  // A connection in a long stall needs the congestion age of every reply.
+  return profile.has_bounded_delay &&
+         probe.compute_rtt(now) > recovery_.get_rtt_estimator().get_loss_timeout(profile) &&
+         liveness.last_answer_time > send_time && !prober_.has_outage_since(send_time) &&
+         liveness.get_stall_time(now) < profile.config.timeout / 2;
 }
 
 void Sender::run_timers(NicContext& nic, PathHealth& health, Picoseconds now) {
@@ -104,7 +123,7 @@ void Sender::handle_stripe_timeout(NicContext& nic, PathHealth& health, std::uin
   if (result.is_route_loss) {
     path_selector_.record_loss(*nic.profile, index, now);
   }
-  if (result.query_plane_count != 0) {
+  if (result.query_plane_count != 0 && admit_early_query(*nic.profile, stripe, load, now)) {
     send_query(nic, health, stripe_id, result, now);
   }
   if (result.begins_silence) {
@@ -118,14 +137,45 @@ void Sender::handle_stripe_timeout(NicContext& nic, PathHealth& health, std::uin
   schedule_connection(index);
 }
 
+// A stripe can wait in a deep buffer for many query timeouts. Queries have priority, and those of
+// an incast's first burst would keep that queue from draining.
+bool Sender::admit_early_query(const Profile& profile, const SentStripe& stripe,
+                               const LossRecovery::Load& load, Picoseconds now) {
+  constexpr std::uint8_t kMaxUnansweredCount = 4;
+  const Picoseconds age = now - stripe.send_time;
+  if (!profile.has_control_priority || age >= profile.drain_time || stripe.has_placed_member) {
+    return true;
+  }
+  ConnectionLiveness& liveness = connections_[stripe.connection_index].liveness;
+  // A reply also renews the grant, so only a recent answer replaces it.
+  if (now - liveness.last_answer_time < profile.round_trip &&
+      liveness.last_answer_time > stripe.send_time && age < load.flight_time) {
+    return false;
+  }
+  // LossRecovery has counted the query about a short stripe, and any of a NIC with one port.
+  if (count_bits(stripe.planes) < profile.stripe_size || profile.port_count == 1) {
+    return true;
+  }
+  if (liveness.unanswered_query_count == kMaxUnansweredCount) {
+    return false;
+  }
+  ++liveness.unanswered_query_count;
+  return true;
+}
+
 void Sender::send_query(NicContext& nic, const PathHealth& health, std::uint32_t stripe_id,
                         const LossRecovery::TimeoutResult& timeout, Picoseconds now) {
   const SentStripe& stripe = recovery_.get_stripes()[stripe_id];
   const SendConnection& connection = connections_[stripe.connection_index];
   const PlaneMask peer_planes =
       PathSelector::get_peer_planes(nic, connection.paths, health.get_usable_planes(nic));
-  const PlaneMask planes = select_nonempty(
+  PlaneMask planes = select_nonempty(
       peer_planes & ~connection.paths.symptom_runs.get_suspect_planes(), peer_planes);
+  // If the peer's latest advertisement leaves only a slow plane, no ACK comes to replace it.
+  if (nic.profile->balances_planes && timeout.query_plane_count == kMaxStripeSize &&
+      count_bits(planes) == 1) {
+    planes |= health.get_usable_planes(nic);
+  }
   PacketHeader& header = nic.queue_control_packet(
       PacketKind::kQuery, connection.paths.peer,
       nic.ports.take_in_rotation(planes, timeout.query_plane_count),

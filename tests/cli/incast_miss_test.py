@@ -1,11 +1,23 @@
-"""512-to-1 incasts whose P4 verdict is rightly `broken`."""
+"""Incasts whose P4 verdict was, or still is, rightly `broken`."""
 
 import unittest
 
 from cli_testing import CliTestCase
 
+DEEP_BUFFER_WITHOUT_TRIMMING = """seed = 34
+fabric.hosts = 65
+fabric.trimming = false
+fabric.port_buffer = "8MiB"
+fabric.link_rate = "25Gbps"
+fabric.planes = 4
+fabric.link_delay = "200ns"
+hardware = { preset = "typical" }
+transport = { path_label = "entropy", mtu = 1024 }
+traffic = [{ pattern = "incast", size = 122134 }]
+"""
 
-class SlowKnownIssueIncastTest(CliTestCase):
+
+class IncastTestCase(CliTestCase):
     def assert_promise_holds(self, scenario: str) -> None:
         self.write_file("job.toml", scenario)
         # An expected failure would hide a run that fails. A cleanup's failure counts.
@@ -13,6 +25,162 @@ class SlowKnownIssueIncastTest(CliTestCase):
         self.compute_digest("job.toml")
         self.assertEqual(self.read_summary("last")["promises"][3]["verdict"], "held")
 
+
+class DegradedPlaneIncastTest(IncastTestCase):
+    def test_late_probe_reply_does_not_pin_the_slow_link(self) -> None:
+        self.assert_promise_holds(
+            """seed = 44
+fabric = { hosts = 65, planes = 2 }
+hardware = { preset = "typical" }
+job = { steps = 2 }
+traffic = [{ pattern = "incast", size = 17351 }]
+[[fault]]
+target = "nic-link"
+nic = 0
+plane = 1
+kind = "degrade"
+rate = "100Mbps"
+at = "0us"
+"""
+        )
+
+    def test_late_probe_reply_does_not_set_min_rtt(self) -> None:
+        self.assert_promise_holds(
+            """seed = 180
+fabric = { hosts = 65, planes = 2 }
+hardware = { preset = "typical" }
+job = { steps = 2 }
+traffic = [{ pattern = "incast", size = 4792 }]
+[[fault]]
+target = "plane"
+plane = 1
+kind = "delay"
+extra_delay = "2ms"
+at = "20us"
+"""
+        )
+
+    def test_late_ack_of_lost_packet_does_not_stretch_timers(self) -> None:
+        self.assert_promise_holds(
+            """seed = 97
+fabric = { hosts = 65, trimming = false, planes = 2 }
+transport = { path_label = "entropy" }
+job = { steps = 2 }
+traffic = [{ pattern = "incast", size = 68662 }]
+[[fault]]
+target = "plane"
+plane = 1
+kind = "delay"
+extra_delay = "200us"
+at = "20us"
+"""
+        )
+
+    def test_second_query_ignores_the_advertised_planes(self) -> None:
+        self.assert_promise_holds(
+            """seed = 125
+fabric = { hosts = 65, planes = 2 }
+transport = { path_label = "entropy" }
+job = { steps = 2 }
+traffic = [{ pattern = "incast", size = 4395 }]
+[[fault]]
+target = "plane"
+plane = 1
+kind = "delay"
+extra_delay = "200us"
+at = "20us"
+"""
+        )
+
+    def test_stale_headers_do_not_lower_the_next_grants(self) -> None:
+        self.assert_promise_holds(
+            """seed = 137
+fabric = { hosts = 65, planes = 8 }
+job = { steps = 2 }
+traffic = [{ pattern = "incast", size = 235700 }]
+[[fault]]
+target = "nic-link"
+nic = 0
+plane = 1
+kind = "degrade"
+rate = "100Mbps"
+at = "200us"
+"""
+        )
+
+
+class SlowDeepBufferIncastTest(IncastTestCase):
+    def test_deep_buffers_on_slow_links_stall_no_connection(self) -> None:
+        self.assert_promise_holds(
+            """seed = 1564
+fabric = { hosts = 65, link_rate = "25Gbps", link_delay = "200ns", port_buffer = "8MiB" }
+hardware = { preset = "typical" }
+transport = { path_label = "entropy", mtu = 1024 }
+job = { steps = 2 }
+traffic = [{ pattern = "incast", size = 75192 }]
+"""
+        )
+
+    def test_first_burst_is_bounded(self) -> None:
+        self.assert_promise_holds(
+            """seed = 12
+fabric.hosts = 65
+fabric.port_buffer = "64MiB"
+fabric.link_rate = "100Gbps"
+fabric.planes = 2
+fabric.link_delay = "200ns"
+transport = { path_label = "entropy" }
+traffic = [{ pattern = "incast", size = 222413 }]
+"""
+        )
+
+    def test_kept_grants_send_no_burst(self) -> None:
+        self.assert_promise_holds(
+            """seed = 39
+fabric.hosts = 65
+fabric.trimming = false
+fabric.port_buffer = "64MiB"
+fabric.link_rate = "100Gbps"
+fabric.planes = 4
+fabric.link_delay = "1us"
+hardware = { preset = "typical" }
+transport = { path_label = "entropy" }
+job = { steps = 2 }
+traffic = [{ pattern = "incast", size = 273813 }]
+"""
+        )
+
+    def test_queries_do_not_displace_the_queued_data(self) -> None:
+        self.assert_promise_holds(
+            """seed = 98
+fabric.hosts = 65
+fabric.trimming = false
+fabric.port_buffer = "64MiB"
+fabric.link_rate = "100Gbps"
+fabric.planes = 2
+fabric.link_delay = "200ns"
+hardware = { preset = "typical" }
+traffic = [{ pattern = "incast", size = 168859 }]
+"""
+        )
+
+    def test_late_acks_slow_the_first_burst(self) -> None:
+        self.write_file("job.toml", DEEP_BUFFER_WITHOUT_TRIMMING)
+        self.compute_digest("job.toml")
+        packets = self.read_summary("last")["packets"]
+        self.assertLess(packets["retransmitted"], packets["data"])
+
+
+class TinyWriteIncastTest(IncastTestCase):
+    def test_window_holds_more_short_packets_than_full_ones(self) -> None:
+        self.assert_promise_holds(
+            """fabric = { hosts = 2, nics_per_host = 1, nics_per_leaf = 1 }
+traffic = [{ pattern = "incast", senders = 1, size = 8, writes = 20000 }]
+"""
+        )
+
+
+class SlowKnownIssueIncastTest(IncastTestCase):
     @unittest.expectedFailure
     def test_tiny_writes_beside_a_dead_link_of_the_receiver(self) -> None:
         self.assert_promise_holds(
@@ -47,13 +215,5 @@ traffic = [
             )
 
     @unittest.expectedFailure
-    def test_deep_buffers_on_slow_links_stall_no_connection(self) -> None:
-        self.assert_promise_holds(
-            """seed = 1564
-fabric = { hosts = 65, link_rate = "25Gbps", link_delay = "200ns", port_buffer = "8MiB" }
-hardware = { preset = "typical" }
-transport = { path_label = "entropy", mtu = 1024 }
-job = { steps = 2 }
-traffic = [{ pattern = "incast", size = 75192 }]
-"""
-        )
+    def test_first_burst_into_deep_buffers_stalls_no_connection(self) -> None:
+        self.assert_promise_holds(DEEP_BUFFER_WITHOUT_TRIMMING)

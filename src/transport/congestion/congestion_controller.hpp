@@ -1,5 +1,7 @@
 #pragma once
 
+#include <utility>
+
 #include "transport/congestion/grant_pacer.hpp"
 #include "transport/congestion/nscc_window.hpp"
 #include "transport/host_window.hpp"
@@ -18,6 +20,9 @@ class CongestionController {
   void add_connection(const Profile& profile) {
     if (profile.grants_rates) {
       pacers_.emplace_back();
+      if (has_deep_buffers(profile)) {
+        max_divisors_.emplace_back();
+      }
     } else if (!profile.has_bounded_delay) {
       host_windows_.push_back(HostWindow(profile));
     } else {
@@ -57,7 +62,20 @@ class CongestionController {
         std::min(static_cast<float>(feedback.arrived_count + dropped_count) / profile.max_window,
                  1.0F) *
         (mark_sample - mark_share_);
+    if (!max_divisors_.empty()) [[unlikely]] {
+      max_divisors_[index].bits = std::max(max_divisors_[index].bits, feedback.grant_divisor.bits);
+    }
     return pacers_[index].handle_feedback(nic, feedback, now);
+  }
+
+  // The idle connection has a new write. The last senders of an incast end with high grants. A deep
+  // buffer would hold their whole bursts in the next one, and the others would stall behind those.
+  void resume_connection(const Profile& profile, std::uint32_t index, Picoseconds now) {
+    if (!max_divisors_.empty() && pacers_[index].get_idle_time(now) > profile.drain_time) {
+      const CompactNumber max_divisor = std::exchange(max_divisors_[index], {});
+      pacers_[index].set_grant_divisor(
+          {std::max(max_divisor.bits, pacers_[index].get_grant_divisor().bits)});
+    }
   }
 
   // Packets that had been declared lost arrived after all.
@@ -111,12 +129,12 @@ class CongestionController {
   }
   [[nodiscard]] std::size_t get_memory_size() const {
     return pacers_.get_memory_size() + nscc_windows_.get_memory_size() +
-           host_windows_.get_memory_size();
+           host_windows_.get_memory_size() + max_divisors_.get_memory_size();
   }
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(mark_share_, pacers_, nscc_windows_, host_windows_);
+    archive(mark_share_, pacers_, nscc_windows_, host_windows_, max_divisors_);
   }
 
  private:
@@ -125,6 +143,8 @@ class CongestionController {
   FlatArray<GrantPacer> pacers_;
   FlatArray<NsccWindow> nscc_windows_;
   FlatArray<HostWindow> host_windows_;
+  // Of each pacer's lowest grant since it was idle for a drain time. Empty without deep buffers.
+  FlatArray<CompactNumber> max_divisors_;
 };
 
 }  // namespace spray::transport

@@ -5,6 +5,12 @@
 
 namespace spray::transport {
 
+// Whether a port holds the first bursts of a large incast, so that no trim or drop ends them.
+inline bool has_deep_buffers(const Profile& profile) {
+  constexpr std::int64_t kMinRoundTripCount = 32;
+  return profile.drain_time > kMinRoundTripCount * profile.round_trip;
+}
+
 // Paces one connection at the rate that its receiver grants: a token bucket, kept as the time at
 // which it is no longer in debt. Until the first grant, the rate is the line rate.
 class GrantPacer {
@@ -31,6 +37,12 @@ class GrantPacer {
   // Returns whether the connection may send much earlier than before.
   bool handle_feedback(NicContext& nic, const CongestionFeedback& feedback, Picoseconds now);
 
+  [[nodiscard]] CompactNumber get_grant_divisor() const {
+    return {static_cast<std::uint16_t>(divisor_bits_)};
+  }
+  void set_grant_divisor(CompactNumber divisor) { divisor_bits_ = divisor.bits; }
+  [[nodiscard]] Picoseconds get_idle_time(Picoseconds now) const { return now - next_send_time_; }
+
   // The packets of a round trip.
   [[nodiscard]] float get_size(const Profile& profile) const {
     return divisor_bits_ == 0 ? profile.max_window
@@ -49,9 +61,7 @@ class GrantPacer {
   static std::uint64_t convert_to_tick(Picoseconds time) {
     return static_cast<std::uint64_t>(time.count()) >> 16;
   }
-  [[nodiscard]] float get_divisor() const {
-    return CompactNumber{static_cast<std::uint16_t>(divisor_bits_)}.decode();
-  }
+  [[nodiscard]] float get_divisor() const { return get_grant_divisor().decode(); }
 
   Picoseconds next_send_time_{0};
   std::uint64_t overload_tick_ : 48 = 0;  // Follows the latest report of an overload.

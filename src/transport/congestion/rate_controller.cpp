@@ -20,6 +20,10 @@ void RateController::update_multiple(const Profile& profile, const Bottleneck& b
   constexpr float kMaxHeadroom = 0.08F;  // About half of what promise 3 leaves.
 
   const Sample sample = std::exchange(sample_, {.start_time = now});
+  // A slow link delivers stale copies long after their writes have ended. No grant caused them.
+  if (bottleneck.flow_count == 0 && sample.offered_size == 0) {
+    return;
+  }
   const float duration = convert_to_float(now - sample.start_time);
   const float rate = sample.offered_size / duration;
   const float round_trip = convert_to_float(profile.round_trip);
