@@ -41,7 +41,7 @@ The cost: a program that computes for most of its wall time, in spans of 10 to 1
 whose measurement needs exactly that: 1 ms of idle time is 80 times its latency. "No rule on what the server sees can serve both" was a wrong guess: the server also sees who reads the clock.
 
 The pacer now counts its lag behind a clock at wall speed while a time is awaited, and runs idle time up to that time once it is 5 s overdue. A client that only repeats `spray_get_time` awaits the clock.
-The scenario awaits its next traffic or fault, unless a client that has read the clock is active. The first draft lacked that exception. scenarios/serve.toml has a step every 300 ms,
+The scenario awaits its next traffic or fault, unless a client that has read the clock [is attached](bug-serve-idle-timer-measures-wall-time.md). The first draft lacked that exception. scenarios/serve.toml has a step every 300 ms,
 so every `spray perf` of more than 5 s would have measured idle time. A review found that the second draft could stop the clock: exactly at an overdue time without an event,
 its idle step was 0 until a client's next write (`AdvancesIdleClockThatStopsExactlyAtOverdueTime`).
 

@@ -11,7 +11,6 @@ using cluster::ClockPacer;
 
 void ClockReaders::remove_client(NicId nic) {
   first_request_times_.erase(nic);
-  writing_nics_.erase(nic);
   if (nic == watching_nic_) {
     watch_end_ = {};
   }
@@ -20,8 +19,9 @@ void ClockReaders::remove_client(NicId nic) {
 void ClockReaders::record_request(NicId nic, bool has_outstanding_write, Clock::time_point now) {
   std::optional<Clock::time_point>& first_time = first_request_times_[nic];
   if (has_outstanding_write) {
-    writing_nics_.insert(nic);
-  } else if (!first_time) {
+    return;
+  }
+  if (!first_time) {
     first_time = now;
   } else if (now - *first_time > ClockPacer::kTick) {
     watching_nic_ = nic;
@@ -29,16 +29,12 @@ void ClockReaders::record_request(NicId nic, bool has_outstanding_write, Clock::
   }
 }
 
-void ClockReaders::record_activity(NicId nic, bool has_outstanding_write, Clock::time_point now) {
+void ClockReaders::record_activity(NicId nic) {
   if (!first_request_times_.contains(nic)) {
     return;
   }
   remove_client(nic);
   add_reader(nic);
-  if (has_outstanding_write) {
-    writing_nics_.insert(nic);
-  }
-  activity_end_ = now + ClockPacer::kTick;
 }
 
 Clock::duration ClockReaders::get_watch_duration(Clock::time_point now) const {

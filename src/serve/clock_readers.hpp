@@ -2,15 +2,15 @@
 
 #include <map>
 #include <optional>
-#include <set>
 
 #include "base/topology.hpp"
 #include "cluster/channel/channel.hpp"
 
 namespace spray::serve {
 
-// The clients that have read the simulated clock. One that writes may be measuring with it. One
-// that repeats its request after ClockPacer::kTick, with no other activity, waits for it.
+// The clients that have read the simulated clock. Each may be measuring with it, even while only
+// others write. One that repeats its request after ClockPacer::kTick, with no other activity, waits
+// for it.
 class ClockReaders {
  public:
   void add_reader(NicId nic) { first_request_times_.try_emplace(nic); }
@@ -18,19 +18,15 @@ class ClockReaders {
 
   void record_request(NicId nic, bool has_outstanding_write, cluster::Clock::time_point now);
   // For any other message of a client, and for the end of its writes.
-  void record_activity(NicId nic, bool has_outstanding_write, cluster::Clock::time_point now);
+  void record_activity(NicId nic);
 
-  [[nodiscard]] bool has_measuring_client(cluster::Clock::time_point now) const {
-    return !writing_nics_.empty() || now < activity_end_;
-  }
+  [[nodiscard]] bool has_measuring_client() const { return !first_request_times_.empty(); }
   // How much longer a client is taken to wait for the clock; 0 if none is.
   [[nodiscard]] cluster::Clock::duration get_watch_duration(cluster::Clock::time_point now) const;
 
  private:
   // By reader: its first request since its latest activity.
   std::map<NicId, std::optional<cluster::Clock::time_point>> first_request_times_;
-  std::set<NicId> writing_nics_;
-  cluster::Clock::time_point activity_end_;
   // The latest client that waits. If that one acts, another replaces it with its next request.
   NicId watching_nic_ = 0;
   cluster::Clock::time_point watch_end_;

@@ -284,9 +284,7 @@ class Gateway final : public cluster::ClientService {
     send_message(client, attach::TimeReply{time_});
   }
 
-  void record_activity(const Client& client) {
-    clock_readers_.record_activity(client.nic, !client.writes.is_empty(), cluster::Clock::now());
-  }
+  void record_activity(const Client& client) { clock_readers_.record_activity(client.nic); }
 
   // Placements go first, so that each gate knows what the round's completions depend on.
   void commit_round(std::vector<cluster::ClientReport>& reports) {
@@ -454,7 +452,7 @@ class Gateway final : public cluster::ClientService {
         .client_time = time_,
         .is_active = is_active ? 1U : 0U,
         .upload_hold = upload_holds_.get_remaining_duration(now),
-        .is_measuring = clock_readers_.has_measuring_client(now) ? 1U : 0U,
+        .is_measuring = clock_readers_.has_measuring_client() ? 1U : 0U,
         .watch_duration = clock_readers_.get_watch_duration(now)};
     const Client* const client = find_client(input.client, input.nic);
     cluster::Bytes message = cluster::encode_message<cluster::Order>(

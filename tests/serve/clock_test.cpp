@@ -66,18 +66,27 @@ TEST(ClockTest, TellsClientThatWaitsForClockFromOneThatMeasures) {
   EXPECT_EQ(readers.get_watch_duration(now), 0s);
 
   readers.record_request(1, false, now);
-  readers.record_activity(2, true, now);
+  readers.record_activity(2);
   EXPECT_EQ(readers.get_watch_duration(now), cluster::ClockPacer::kMaxLag);
-  EXPECT_FALSE(readers.has_measuring_client(now));
 
-  readers.record_activity(1, true, now);
+  readers.record_activity(1);
   readers.record_request(1, true, now);
   readers.record_request(1, true, now + 1s);
   EXPECT_EQ(readers.get_watch_duration(now + 1s), 0s);
-  EXPECT_TRUE(readers.has_measuring_client(now + 1s));
+}
 
-  readers.record_activity(1, false, now + 1s);
-  EXPECT_FALSE(readers.has_measuring_client(now + 1s + cluster::ClockPacer::kTick));
+// One rank can time the writes of the others.
+TEST(ClockTest, CountsIdleReaderAsMeasuringUntilItLeaves) {
+  serve::ClockReaders readers;
+  readers.record_activity(2);
+  EXPECT_FALSE(readers.has_measuring_client());
+
+  readers.record_request(1, false, cluster::Clock::time_point{1h});
+  readers.record_activity(2);
+  EXPECT_TRUE(readers.has_measuring_client());
+
+  readers.remove_client(1);
+  EXPECT_FALSE(readers.has_measuring_client());
 }
 
 TEST(ClockTest, CompletesWritesBesideClientThatStopsDuringUpload) {
