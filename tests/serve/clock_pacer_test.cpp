@@ -1,5 +1,6 @@
 #include "cluster/worker/clock_pacer.hpp"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace spray::cluster {
@@ -229,6 +230,15 @@ TEST_F(ClockPacerTest, SkipsIdleTimeBetweenWritesOnlyUpToOverdueStep) {
   EXPECT_EQ(run_periodic_writes({.is_active = 1}, 5ms, kTime + kRunDuration - ClockPacer::kMaxLag),
             0s);
   EXPECT_EQ(run_periodic_writes({.is_active = 1}, 5ms, 20s), 20s - kTime);
+}
+
+using KnownIssueClockPacerTest = ClockPacerTest;
+
+// The gateway sets `is_measuring` for every client that may be measuring, also one that is not.
+// journal/bug-serve-idle-timer-measures-wall-time.md has the reason.
+TEST_F(KnownIssueClockPacerTest, ReachesStepsBesideWriterThatMayHaveReadClock) {
+  const Picoseconds duration = run_periodic_writes({.is_active = 1, .is_measuring = 1}, 5ms, 1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(duration, kRunDuration / 3), "duration");
 }
 
 }  // namespace
