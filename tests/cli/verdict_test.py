@@ -55,7 +55,7 @@ size = "256KiB"
 SINGLE_PATH = ("--set=transport.path_selection=single-path", "--set=transport.timeout=5ms")
 
 
-class VerdictTest(CliTestCase):
+class VerdictTestCase(CliTestCase):
     def judge_promise(
         self, name: str, scenario: str, *options: str, expected_status: int = 0
     ) -> tuple[str, str]:
@@ -66,6 +66,8 @@ class VerdictTest(CliTestCase):
         promises = {promise["name"]: promise for promise in self.read_summary("last")["promises"]}
         return promises[name]["verdict"], promises[name]["evidence"]
 
+
+class VerdictTest(VerdictTestCase):
     def test_timely_retirement_holds_without_a_control(self) -> None:
         self.assertEqual(self.judge_promise("P3", FAILOVER)[0], "held")
         self.assertIsNone(self.read_summary("last")["steps"][0]["control_slowest_ns"])
@@ -243,14 +245,6 @@ class VerdictTest(CliTestCase):
         outage = "--set=fault=[{target='nic', nic=0, kind='down', at='30us', duration='1ns'}]"
         self.assertEqual(self.judge_promise("P4", SLOW_INCAST, outage)[0], "broken")
 
-    def test_many_writes_beside_many_dead_links_are_judged_before_the_timeout(self) -> None:
-        # Work that grows with the writes times the square of the faults exceeds the timeout of run_spray.
-        scenario = """fabric = { hosts = 65 }
-traffic = [{ pattern = "incast", size = 64, writes = 300 }]
-fault = [{ target = "fabric-link", kind = "down", count = 2400 }]
-"""
-        self.assertIn("512-to-1: p99 is", self.judge_promise("P4", scenario)[1])
-
     def test_failed_incast_is_broken_unless_a_fault_explains_it(self) -> None:
         # A single path cannot leave the dead plane.
         failure = "--set=fault=[{target='plane', plane=0, kind='down', silent=true}]"
@@ -313,6 +307,16 @@ fault = [{ target = "plane", kind = "down", at = "50us" }]
         later_writes = "--set=traffic.1={pattern='permutation', size=1, start='500us'}"
         self.compute_digest("overlap.toml", "--control", "--set=fault.0.duration=900us", later_writes)
         self.assertEqual(self.read_summary("last")["promises"][2]["verdict"], "broken")
+
+
+class SlowVerdictTest(VerdictTestCase):
+    def test_many_writes_beside_many_dead_links_are_judged_before_the_timeout(self) -> None:
+        # Work that grows with the writes times the square of the faults exceeds the timeout of run_spray.
+        scenario = """fabric = { hosts = 65 }
+traffic = [{ pattern = "incast", size = 64, writes = 300 }]
+fault = [{ target = "fabric-link", kind = "down", count = 2400 }]
+"""
+        self.assertIn("512-to-1: p99 is", self.judge_promise("P4", scenario)[1])
 
 
 class ControlOnWorkersTest(ClusterTestCase):
