@@ -321,6 +321,18 @@ class SlowSweepFailureTest(SweepTestCase):
         # beside four stacks, so it is the fifth thread that is refused, not an allocation.
         self.check_small_runs_finish(f"--stack={512 << 20}", f"--data={(5 * 512 + 64) << 20}")
 
+    def test_a_scenario_that_a_worker_cannot_hold_counts_for_its_own_run(self) -> None:
+        self.write_file("job.toml", '[fabric]\nhosts = 2\n[[traffic]]\npattern = "list"\n')
+        for name, row_count in (("large.csv", 1_000_000), ("small.csv", 1)):
+            self.write_file(name, "src,dst,bytes,start_ns\n" + "0,9,1,0\n" * row_count)
+        self.sweep_options = ("--set=traffic.file=large.csv,small.csv", "--set=job.steps=1,2,3")
+        coordinator = self.start_sweep(1)
+        command = ["prlimit", f"--stack={8 << 20}", f"--data={64 << 20}", PROGRAM, "worker"]
+        command += [f"--join={self.address}", "--threads=1", "--state-dir=state0"]
+        self.addCleanup(SprayProcess(command, self.directory, SECRET).kill_process)
+
+        coordinator.wait_for_log("run-3: fin")
+
     def test_a_sweep_without_workers_stops_with_status_3(self) -> None:
         self.sweep_options = ENDLESS_SWEEP
         coordinator = self.start_sweep(1, "--worker-timeout=300ms")

@@ -213,10 +213,10 @@ class Worker {
 
   void handle_order(const Welcome& order) {
     is_accepted_ = true;
+    run_id_ = order.run_id;  // First: a memory failure below counts for this run.
     auto scenario = std::make_shared<Scenario>();
     deserialize_values(decompress_bytes(order.compressed_scenario), *scenario);
     scenario_ = std::move(scenario);
-    run_id_ = order.run_id;
     keepalive_interval_ = order.liveness.keepalive_interval;
     coordinator_->set_liveness(order.liveness);
   }
