@@ -190,7 +190,13 @@ class SweepCoordinator {
     needs_assignment_ = true;
   }
 
-  void handle_loss(WorkerId id) {
+  void handle_loss(WorkerId id, cluster::CloseReason reason) {
+    // That failure is this process's, so the worker joins again and repeats the message.
+    constexpr std::uint32_t kMaxMemoryFailureCount = 10;
+    if (reason == cluster::CloseReason::kOutOfMemory &&
+        ++memory_failure_counts_[id] == kMaxMemoryFailureCount) {
+      stop_sweep("the coordinator lacks the memory for its workers' messages");
+    }
     const std::optional<RunIndex> index = pool_.get_run(id);
     pool_.remove_worker(id);
     if (index) {
@@ -364,6 +370,7 @@ class SweepCoordinator {
       record_run_id(index, outcome.run_id);
       run.result = std::move(outcome.result);
       has_unwritten_results_ = true;
+      memory_failure_counts_.clear();
       record_progress(index, entry, 1.0);
       disk_budget_.record_finished_run(run.point_index, outcome.directory_size);
       for (const PoolWorker* worker : pool_.forget_images(index)) {
@@ -477,6 +484,7 @@ class SweepCoordinator {
   cluster::TaskQueue tasks_;
   WorkerGateway gateway_;  // What can refuse the sweep goes before what changes its directory.
   SweepDirectory directory_;
+  std::map<WorkerId, std::uint32_t> memory_failure_counts_;  // Since a run last finished.
   DiskBudget disk_budget_;
   WorkerPool pool_;
   Scheduler scheduler_;

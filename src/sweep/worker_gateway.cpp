@@ -117,7 +117,7 @@ void WorkerGateway::remove_worker(WorkerId id, CloseReason reason, const std::st
                                                             worker.request.worker.address.port}),
                                    worker.request.worker.process_id, description));
   }
-  handlers_.handle_loss(id);
+  handlers_.handle_loss(id, reason);
 }
 
 bool WorkerGateway::lend_worker(WorkerId id, ActiveRun& run) {

@@ -17,7 +17,7 @@ namespace spray::sweep {
 // All run on the thread that serves the gateway's task queue.
 struct GatewayHandlers {
   std::function<void(const cluster::JoinRequest&)> handle_join;
-  std::function<void(WorkerId)> handle_loss;
+  std::function<void(WorkerId, cluster::CloseReason)> handle_loss;
   std::function<std::string()> format_status;
 };
 

@@ -333,6 +333,26 @@ class SlowSweepFailureTest(SweepTestCase):
 
         coordinator.wait_for_log("run-3: fin")
 
+    def test_a_coordinator_that_lacks_memory_stops(self) -> None:
+        # The limit holds four thread stacks, but not the workers' messages as well.
+        self.write_file(
+            "job.toml",
+            "fabric = { hosts = 16, nics_per_host = 2, nics_per_leaf = 8 }\njob = { steps = 3 }\n"
+            'traffic = [{ pattern = "list", file = "list.csv" }]\n',
+        )
+        rows = (f"{i % 32},{(i + 1 + i % 31) % 32},{i % 9000},{4 * i}\n" for i in range(20000))
+        self.write_file("list.csv", "src,dst,bytes,start_ns\n" + "".join(rows))
+        command = ["prlimit", "--core=0", f"--stack={8 << 20}", f"--data={34000 << 10}", PROGRAM]
+        command += ["sweep", "job.toml", "--output=out", "--seeds=1-2", "--group-size=3"]
+        command += [f"--listen={self.address}", "--expect-workers=3", "--worker-timeout=2s"]
+        coordinator = SprayProcess(command, self.directory, SECRET)
+        self.addCleanup(coordinator.kill_process)
+        for index in range(3):
+            self.start_worker(index)
+
+        self.assertEqual(coordinator.wait_for_exit(), 3, coordinator.log)
+        self.assertLess(coordinator.log.count("is lost"), 60)
+
     def test_a_sweep_without_workers_stops_with_status_3(self) -> None:
         self.sweep_options = ENDLESS_SWEEP
         coordinator = self.start_sweep(1, "--worker-timeout=300ms")
