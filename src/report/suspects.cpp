@@ -29,6 +29,8 @@ using metrics::EvidenceKind;
 constexpr double kMinWiderTrafficRatio = 1.25;
 // A wider candidate is ruled out if it lacks nearly all of at least this many late packets.
 constexpr double kMinMissingLateCount = 16.0;
+// The log refutes no suspect of which it should have fewer losses.
+constexpr double kMinRefutableLossCount = 4.0;
 
 // The least ambiguous evidence goes first. Each kind sees only the routes that no suspect explains.
 constexpr std::array kSearchOrder{EvidenceKind::kPortSlow, EvidenceKind::kPortDown,
@@ -380,6 +382,35 @@ class SuspectFinder {
     return 4 * explained_count > 3 * std::ssize(fault.routes);
   }
 
+  // A NIC's link carries less once its peers in that plane are behind an outage, so its overflows
+  // and late declarations pass for a fault that senders avoid. Returns whether the log has too few
+  // losses of such a link that neither a queue nor another suspect's outage explains.
+  [[nodiscard]] bool is_side_effect(const FaultHypothesis& fault) const {
+    const std::uint32_t number = fault.get_number();
+    const double expected_count = fault.revealing_count / log_.get_period();
+    if (components_.get_component(number).target != FaultTarget::kNicLink || fault.get_evidence_class() != EvidenceKind::kLost ||
+        expected_count < kMinRefutableLossCount || 4 * duplicates_.count_events(number) > fault.revealing_count) {
+      return false;
+    }
+    const Picoseconds delay = get_detection_time(components_.get_topology().get_config());
+    double own_count = 0.0;
+    double other_count = 0.0;
+    for (const std::uint32_t index : log_.find_stripes(number)) {
+      if ((log_.get_stripes()[index].unexplained & components_.get_planes(number)) == 0) {
+        continue;
+      }
+      SampledRoute route = log_.get_route(index);
+      route.plane = fault.routes.front().plane;
+      bool has_outage = false;
+      components_.visit_components(route, [&](std::uint32_t other) {
+        has_outage = has_outage || (other != number && faults_.contains(other) && faults_.get_fault(other).has_outage &&
+                                    faults_.is_active(faults_.get_fault(other), route.first_time + delay, number));
+      });
+      (has_outage ? other_count : own_count) += 1;
+    }
+    return other_count > own_count && 4 * own_count < expected_count;
+  }
+
   // Senders avoid a fault at different times, and each kind of evidence sees a part of it.
   void remove_redundant_faults() {
     for (auto& [number, fault] : faults_) {
@@ -402,7 +433,7 @@ class SuspectFinder {
     }
     std::ranges::sort(weakest_first);
     for (const auto& [event_count, candidate_count, number] : weakest_first) {
-      if (is_redundant(faults_.get_fault(number))) {
+      if (is_redundant(faults_.get_fault(number)) || is_side_effect(faults_.get_fault(number))) {
         faults_.remove_fault(number);
       }
     }

@@ -309,8 +309,10 @@ bool SymptomClassifier::is_refuted(std::uint32_t number, std::span<const Sampled
   const bool is_late =
       2 * checks_->estimate_loss_count(number, routes) <= sum_events(routes) &&
       8 * std::max(spurious_count, duplicates_->count_events(number)) >= sum_events(routes);
+  // One overflow can take a whole window from one or two routes, which looks like an outage.
   return !is_avoided || (!is_late && !has_excess_marks(number) &&
-                         classify_losses(components_->get_component(number)) == Symptom::kLossy);
+                         (routes.size() < kMinIndependentRouteCount ||
+                         classify_losses(components_->get_component(number)) == Symptom::kLossy));
 }
 
 bool SymptomClassifier::has_losses_without_congestion(std::uint32_t number,

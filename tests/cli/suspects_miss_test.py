@@ -24,14 +24,15 @@ class DiagnosisTestCase(CliTestCase):
         faults: list[str],
         expected_status: int = 0,
         other_tables: str = "",
+        seeds: tuple[int, ...] = SEEDS,
     ) -> None:
-        """For each of SEEDS, each fault is a candidate, and each group has a fault."""
+        """For each of `seeds`, each fault is a candidate, and each group has a fault."""
         tables = ", ".join(f"{{{fault}}}" for fault in faults)
         self.write_file(
             "job.toml",
             f"fabric = {{{fabric}}}\ntraffic = [{{{traffic}}}]\nfault = [{tables}]\n{other_tables}",
         )
-        for seed in SEEDS:
+        for seed in seeds:
             options = "--output=last", "--overwrite", "--threads=2", f"--seed={seed}"
             self.run_spray("run", "job.toml", *options, expected_status=expected_status)
             scenario = tomllib.loads(self.read_file("last/scenario.toml"))
@@ -251,6 +252,16 @@ trimming = false
             other_tables="transport = {congestion_control='nscc'}\nhardware = {preset='typical'}",
         )
 
+    def test_dead_leaf_names_no_port_of_its_peers(self) -> None:
+        self.assert_exact_diagnosis(
+            "hosts=32, nics_per_host=1, nics_per_leaf=16, spines=8, port_buffer='64KiB',"
+            " trimming=false",
+            "pattern='all-to-all', size='8MB', group_size=8, placement='random', jitter='20us'",
+            ["target='leaf', kind='down', silent=true"],
+            other_tables="hardware = {preset='typical'}",
+            seeds=(7100097,),
+        )
+
     def test_leaves_that_fail_during_the_last_packets_are_candidates(self) -> None:
         fault = "target='leaf', leaf=1, kind='down', silent=true, at='22.9us', duration='200us'"
         self.assert_exact_diagnosis(
@@ -311,6 +322,15 @@ class SlowIncastDiagnosisTest(DiagnosisTestCase):
                 other_tables="transport = {path_label='entropy'}\nhardware = {preset='typical'}",
             )
 
+    def test_overflow_of_one_senders_window_names_nothing(self) -> None:
+        self.assert_exact_diagnosis(
+            "hosts=32, nics_per_leaf=16, link_rate='400Gbps', link_delay='200ns'",
+            "pattern='incast', senders=248, size='1MB'",
+            [],
+            other_tables="transport = {path_label='entropy'}\nhardware = {preset='typical'}",
+            seeds=(8100247,),
+        )
+
     def test_incast_that_starves_a_leaf_behind_deep_buffers_names_nothing(self) -> None:
         self.assert_exact_diagnosis(
             "hosts=32, nics_per_host=1, nics_per_leaf=16, spines=8, port_buffer='4MiB',"
@@ -322,6 +342,26 @@ class SlowIncastDiagnosisTest(DiagnosisTestCase):
 
 
 class KnownIssueSuspectsTest(DiagnosisTestCase):
+    @unittest.expectedFailure
+    def test_standing_queues_of_one_plane_name_nothing(self) -> None:
+        self.assert_exact_diagnosis(
+            "hosts=32, nics_per_host=1, nics_per_leaf=16, spines=8, link_rate='50Gbps',"
+            " port_buffer='256KiB', trimming=false",
+            "pattern='all-to-all', size='8MB', group_size=8, placement='random', jitter='20us'",
+            [],
+            other_tables="hardware = {preset='typical'}",
+            seeds=(8100064,),
+        )
+
+    @unittest.expectedFailure
+    def test_loss_in_every_plane_under_an_incast_names_the_planes(self) -> None:
+        fault = "target='plane', kind='drop', probability=0.1, silent=true"
+        self.assert_exact_diagnosis(
+            "hosts=16, nics_per_host=1, nics_per_leaf=8",
+            "pattern='incast', senders=15, size='1MiB'",
+            [f"{fault}, plane={plane}" for plane in range(8)],
+        )
+
     @unittest.expectedFailure
     def test_slow_link_that_carries_its_load_is_named(self) -> None:
         self.assert_exact_diagnosis(
