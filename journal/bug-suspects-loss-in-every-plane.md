@@ -25,5 +25,5 @@
 
 - **Failed.** Splitting the search at each run stays quadratic, because equal scores make the first run the best. Calling every component with independent losses `lossy` gave 11 more wrong symptoms in 2,600 runs, so that applies only to those that the log revealed.
   Ignoring the routes of all candidates hid seven of eight planes: false suspects had their plane as a candidate.
-- **Open.** Under an incast the receiver is named, since it is on all routes.
+- **Open.** Under an incast the receiver is named, since it is on all routes (`KnownIssueSuspectsTest`). In 3 of 400 new runs the planes or leaves were named before and are now missed.
 - **Tests.** `UniformLossTest`.

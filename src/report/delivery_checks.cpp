@@ -27,6 +27,9 @@ constexpr double kMinConsecutiveLossCount = 3.0;
 constexpr double kMinWorstLossRatio = 4.0;
 // Of a receiver's ports around a loss, if unequal cables overflow its queues.
 constexpr double kMinMarkedPortShare = 0.45;
+// Such overflows leave fewer of a component's losses unexplained than this number or this share.
+constexpr double kMaxSkewUnexplainedCount = 32.0;
+constexpr double kMaxSkewUnexplainedShare = 0.25;
 // A component with fewer logged packets has the packet sizes of its plane.
 constexpr double kMinSizedPacketCount = 32.0;
 // A plane whose packets are this much larger than the mean is not avoided for a fault if it has
@@ -193,11 +196,13 @@ bool DeliveryChecks::is_cable_skew_overflow(std::uint32_t number,
   double port_count = 0.0;
   double marked_port_count = 0.0;
   double loss_count = 0.0;
+  double unexplained_count = 0.0;
   for (const std::uint32_t index : indexes) {
     if ((log_->get_stripes()[index].lost & components_->get_planes(number)) == 0) {
       continue;
     }
     loss_count += 1;
+    unexplained_count += (log_->get_stripes()[index].unexplained & components_->get_planes(number)) != 0 ? 1 : 0;
     const SampledRoute& route = log_->get_route(index);
     PlaneMask sent_planes = 0;
     PlaneMask marked_planes = 0;
@@ -217,6 +222,7 @@ bool DeliveryChecks::is_cable_skew_overflow(std::uint32_t number,
       log_->count_packets(0).lost -
       log_->count_packets(number - components_->get_all_planes(number)).lost;
   return marked_port_count > kMinMarkedPortShare * port_count &&
+ unexplained_count < std::max(kMaxSkewUnexplainedCount, kMaxSkewUnexplainedShare * loss_count) &&
          loss_count <= kMinWorstLossRatio * (other_loss_count + kMinExpectedLossCount) &&
          !has_long_outage(number, indexes);
 }

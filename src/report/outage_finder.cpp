@@ -390,6 +390,11 @@ class OutageFinder {
         has_own_overflow(run, ends, queue_span)) {
       return false;
     }
+    // A burst into one receiver can overflow its queue of headers before any sender reacts.
+    if (fabric_->trimming && ends.receivers.size() == 1 && 4 * duration < log_->get_reaction_time() &&
+        shows_overflow(count_packets(run, queue_span))) {
+      return false;
+    }
     // A full queue can refuse every packet of one of its inputs, until the senders react.
     const bool is_long = duration > kMinLongOutageDelays * declaration_delay_;
     const bool has_many_senders =

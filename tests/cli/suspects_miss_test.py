@@ -262,6 +262,21 @@ trimming = false
             seeds=(7100097,),
         )
 
+    def test_lossy_link_is_named_beside_overflows_from_unequal_cables(self) -> None:
+        self.assert_exact_diagnosis(
+            "hosts=32, nics_per_host=1, nics_per_leaf=8, spines=8, link_rate='200Gbps', "
+            "link_delay='1000ns', port_buffer='64KiB', trimming=false",
+            "pattern='all-to-all', jitter='0us', size='8MB', group_size=8, skew=0, "
+            "placement='random'",
+            [
+                "target='fabric-link', kind='degrade', at='84us', silent=true, rate='25Gbps'",
+                "target='nic-link', kind='delay', at='72us', silent=true, extra_delay='10us'",
+                "target='fabric-link', kind='drop', at='175us', silent=true, probability=0.3",
+            ],
+            other_tables="hardware = {preset='typical'}",
+            seeds=(8600185,),
+        )
+
     def test_leaves_that_fail_during_the_last_packets_are_candidates(self) -> None:
         fault = "target='leaf', leaf=1, kind='down', silent=true, at='22.9us', duration='200us'"
         self.assert_exact_diagnosis(
@@ -331,6 +346,15 @@ class SlowIncastDiagnosisTest(DiagnosisTestCase):
             seeds=(8100247,),
         )
 
+    def test_first_burst_of_an_incast_names_no_dead_links(self) -> None:
+        self.assert_exact_diagnosis(
+            "hosts=16, planes=2, nics_per_leaf=64, link_rate='800Gbps', link_delay='200ns'",
+            "pattern='incast', senders=120, size='512kB'",
+            [],
+            other_tables="transport = {path_label='entropy'}\nhardware = {preset='typical'}",
+            seeds=(8600211,),
+        )
+
     def test_incast_that_starves_a_leaf_behind_deep_buffers_names_nothing(self) -> None:
         self.assert_exact_diagnosis(
             "hosts=32, nics_per_host=1, nics_per_leaf=16, spines=8, port_buffer='4MiB',"
@@ -343,14 +367,12 @@ class SlowIncastDiagnosisTest(DiagnosisTestCase):
 
 class KnownIssueSuspectsTest(DiagnosisTestCase):
     @unittest.expectedFailure
-    def test_standing_queues_of_one_plane_name_nothing(self) -> None:
+    def test_ring_into_buffers_of_four_packets_without_trimming_names_nothing(self) -> None:
         self.assert_exact_diagnosis(
-            "hosts=32, nics_per_host=1, nics_per_leaf=16, spines=8, link_rate='50Gbps',"
-            " port_buffer='256KiB', trimming=false",
-            "pattern='all-to-all', size='8MB', group_size=8, placement='random', jitter='20us'",
+            "hosts=32, nics_per_host=2, nics_per_leaf=16, port_buffer='16KiB', trimming=false",
+            "pattern='ring', size='4MiB'",
             [],
             other_tables="hardware = {preset='typical'}",
-            seeds=(8100064,),
         )
 
     @unittest.expectedFailure
