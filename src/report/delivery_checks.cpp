@@ -202,7 +202,8 @@ bool DeliveryChecks::is_cable_skew_overflow(std::uint32_t number,
       continue;
     }
     loss_count += 1;
-    unexplained_count += (log_->get_stripes()[index].unexplained & components_->get_planes(number)) != 0 ? 1 : 0;
+    unexplained_count +=
+        (log_->get_stripes()[index].unexplained & components_->get_planes(number)) != 0 ? 1 : 0;
     const SampledRoute& route = log_->get_route(index);
     PlaneMask sent_planes = 0;
     PlaneMask marked_planes = 0;
@@ -222,7 +223,8 @@ bool DeliveryChecks::is_cable_skew_overflow(std::uint32_t number,
       log_->count_packets(0).lost -
       log_->count_packets(number - components_->get_all_planes(number)).lost;
   return marked_port_count > kMinMarkedPortShare * port_count &&
- unexplained_count < std::max(kMaxSkewUnexplainedCount, kMaxSkewUnexplainedShare * loss_count) &&
+         unexplained_count <
+             std::max(kMaxSkewUnexplainedCount, kMaxSkewUnexplainedShare * loss_count) &&
          loss_count <= kMinWorstLossRatio * (other_loss_count + kMinExpectedLossCount) &&
          !has_long_outage(number, indexes);
 }

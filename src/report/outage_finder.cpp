@@ -391,7 +391,8 @@ class OutageFinder {
       return false;
     }
     // A burst into one receiver can overflow its queue of headers before any sender reacts.
-    if (fabric_->trimming && ends.receivers.size() == 1 && 4 * duration < log_->get_reaction_time() &&
+    if (fabric_->trimming && ends.receivers.size() == 1 &&
+        4 * duration < log_->get_reaction_time() &&
         shows_overflow(count_packets(run, queue_span))) {
       return false;
     }

@@ -388,8 +388,10 @@ class SuspectFinder {
   [[nodiscard]] bool is_side_effect(const FaultHypothesis& fault) const {
     const std::uint32_t number = fault.get_number();
     const double expected_count = fault.revealing_count / log_.get_period();
-    if (components_.get_component(number).target != FaultTarget::kNicLink || fault.get_evidence_class() != EvidenceKind::kLost ||
-        expected_count < kMinRefutableLossCount || 4 * duplicates_.count_events(number) > fault.revealing_count) {
+    if (components_.get_component(number).target != FaultTarget::kNicLink ||
+        fault.get_evidence_class() != EvidenceKind::kLost ||
+        expected_count < kMinRefutableLossCount ||
+        4 * duplicates_.count_events(number) > fault.revealing_count) {
       return false;
     }
     const Picoseconds delay = get_detection_time(components_.get_topology().get_config());
@@ -403,8 +405,10 @@ class SuspectFinder {
       route.plane = fault.routes.front().plane;
       bool has_outage = false;
       components_.visit_components(route, [&](std::uint32_t other) {
-        has_outage = has_outage || (other != number && faults_.contains(other) && faults_.get_fault(other).has_outage &&
-                                    faults_.is_active(faults_.get_fault(other), route.first_time + delay, number));
+        has_outage =
+            has_outage ||
+            (other != number && faults_.contains(other) && faults_.get_fault(other).has_outage &&
+             faults_.is_active(faults_.get_fault(other), route.first_time + delay, number));
       });
       (has_outage ? other_count : own_count) += 1;
     }

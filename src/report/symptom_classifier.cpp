@@ -312,7 +312,7 @@ bool SymptomClassifier::is_refuted(std::uint32_t number, std::span<const Sampled
   // One overflow can take a whole window from one or two routes, which looks like an outage.
   return !is_avoided || (!is_late && !has_excess_marks(number) &&
                          (routes.size() < kMinIndependentRouteCount ||
-                         classify_losses(components_->get_component(number)) == Symptom::kLossy));
+                          classify_losses(components_->get_component(number)) == Symptom::kLossy));
 }
 
 bool SymptomClassifier::has_losses_without_congestion(std::uint32_t number,
