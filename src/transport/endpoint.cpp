@@ -50,7 +50,7 @@ SPRAY_FLATTEN void Endpoint::handle_control_packet(const PacketHeader& header, M
       receiver_.handle_query(nic_, health_, header, member, now);
       break;
     case PacketKind::kProbe:
-      receiver_.handle_probe(nic_, health_, header, member);
+      receiver_.handle_probe(nic_, health_, header, member, now);
       if ((header.flags & HeaderFlags::kRequestsPause) != 0) {
         sender_.request_data_pause(*nic_.profile, now);
       }

@@ -145,7 +145,7 @@ void Receiver::handle_query(NicContext& nic, const PathHealth& health, const Pac
 }
 
 void Receiver::handle_probe(NicContext& nic, const PathHealth& health, const PacketHeader& header,
-                            Member member) const {
+                            Member member, Picoseconds now) const {
   const PlaneMask arrival_plane = PlaneMask{1} << member.plane;
   const auto send_reply = [&](PlaneMask plane_bit, std::uint16_t reply_plane_code) {
     PacketHeader& reply =
@@ -161,6 +161,16 @@ void Receiver::handle_probe(NicContext& nic, const PathHealth& health, const Pac
     }
   };
   send_reply(nic.ports.take_in_rotation(health.get_return_planes(nic, arrival_plane), 1), 0);
+  if ((header.flags & HeaderFlags::kRequestsCopies) != 0 && nic.profile->has_control_priority) {
+    // On a slow port the copies would delay the replies to other senders.
+    const PlaneMask planes = nic.ports
+                                 .find_ready_ports(health.get_usable_planes(nic) & ~arrival_plane,
+                                                   now, nic.profile->header_time)
+                                 .planes;
+    if (planes != 0) {
+      send_reply(nic.ports.take_in_rotation(planes, kMaxStripeSize - 1), 0);
+    }
+  }
   if (const std::uint32_t plane = header.probe.reply_plane_code - 1U;
       nic.profile->has_control_priority && plane < nic.profile->plane_count) {
     send_reply(PlaneMask{1} << plane, header.probe.reply_plane_code);

@@ -49,7 +49,7 @@ class Receiver {
   [[gnu::noinline]] void handle_query(NicContext& nic, const PathHealth& health,
                                       const PacketHeader& header, Member member, Picoseconds now);
   void handle_probe(NicContext& nic, const PathHealth& health, const PacketHeader& header,
-                    Member member) const;
+                    Member member, Picoseconds now) const;
   void repeat_acknowledgement(NicContext& nic, const PathHealth& health, NicId peer,
                               std::uint32_t plane, Picoseconds now);
   // A host answers a query or a probe on a second plane too, since the request's plane may work in

@@ -48,7 +48,7 @@ void Sender::handle_probe_reply(NicContext& nic, PathHealth& health, const Packe
   }
   liveness.record_answer(now);
   if (profile.has_bounded_delay) {
-    prober_.record_reply(profile, header, *index, now);
+    prober_.record_reply(profile, header, liveness, *index, now);
   }
   // A link can be up for long enough for data one way, or for a probe both ways, but not for data
   // and its ACK.
@@ -219,6 +219,9 @@ void Sender::probe_silent_peer(NicContext& nic, std::uint32_t connection_index, 
         connection.next_plane);
     PacketHeader& probe = nic.queue_probe(connection.paths.peer, route.planes, route.label, now);
     probe.flags = pause_on_lockout(profile, connection, now) ? HeaderFlags::kRequestsPause : 0;
+    if (prober_.needs_reply_copies(profile, connection_index, now)) {
+      probe.flags |= HeaderFlags::kRequestsCopies;
+    }
   }
 }
 

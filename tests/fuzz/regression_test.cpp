@@ -417,6 +417,19 @@ TEST(KnownIssueProbeQueueTest, ShortTimeoutAtADegradedReceiverCausesNoError) {
                           "is_ok");
 }
 
+// One probe in 400 is answered on its own plane, and a timeout has about 1,400.
+TEST(RegressionTest, HeavyLossCausesNoLongSilence) {
+  for (const std::string seed : {"seed=1", "seed=6"}) {
+    const RunRecord record = record_run(parse_scenario(R"(
+      fabric = { hosts = 2, nics_per_host = 1, nics_per_leaf = 1, spines = 4 }
+      traffic = [{ pattern = "incast", senders = 1, size = "8MB" }]
+      fault = [{ target = "nic", nic = 0, kind = "drop", probability = 0.95 }])",
+                                                       {seed}));
+    EXPECT_TRUE(record.writes.at(0).is_ok()) << seed;
+    EXPECT_LE(record.writes.at(0).completion_time, std::chrono::milliseconds{50}) << seed;
+  }
+}
+
 // The packets that survive could carry the write in 1.6 ms.
 TEST(KnownIssueHeavyLossTest, WriteTakesAtMostTenTimesItsIdealTime) {
   const RunRecord record = record_run(parse_scenario(R"(

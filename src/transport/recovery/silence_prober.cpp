@@ -11,6 +11,8 @@ namespace {
 constexpr std::int64_t kMinProbeCount = 128;
 constexpr std::int64_t kMinHostProbeCount = 16;
 constexpr std::int64_t kMinAttemptCount = 32;
+// A NIC with more silent connections spends no extra probes or replies on one of them.
+constexpr std::size_t kFewSilentCount = 16;
 
 // Probes that saturate a link displace their own replies. Those of a NIC's `silent_count`
 // connections therefore take a small part of its share of the uplinks, which may be degraded.
@@ -92,7 +94,8 @@ Picoseconds SilenceProber::get_deadline(const Profile& profile, const Connection
 }
 
 void SilenceProber::record_reply(const Profile& profile, const PacketHeader& header,
-                                 std::uint32_t connection_index, Picoseconds now) {
+                                 ConnectionLiveness& liveness, std::uint32_t connection_index,
+                                 Picoseconds now) {
   if (connection_index >= silences_.size()) {
     return;
   }
@@ -101,12 +104,29 @@ void SilenceProber::record_reply(const Profile& profile, const PacketHeader& hea
       Picoseconds{header.probe.send_time_ps} - silence.first_probe_time >
           header.probe.compute_rtt(now)) {
     probe_loss_end_time_ = now + 2 * profile.config.timeout;
+    // One packet can need many such replies, and a backoff would grow exponentially in their count.
+    if (timers_.get_size() <= kFewSilentCount) {
+      liveness.fast_probe_count = ConnectionLiveness::kFastProbeCount;
+    }
   }
   silence.probe_rtt = header.probe.compute_rtt(now);
   if ((header.flags & HeaderFlags::kHasCongestionAge) != 0) {
     silence.congestion_time =
         std::max(silence.congestion_time, now - Picoseconds{header.probe.congestion_age_ps});
   }
+}
+
+// If a path loses most packets, the few probes that arrive must not lose their replies too. The
+// copies would lengthen a queue, so the latest reply must have met none.
+bool SilenceProber::needs_reply_copies(const Profile& profile, std::uint32_t connection_index,
+                                       Picoseconds now) const {
+  if (!profile.has_control_priority || connection_index >= silences_.size() ||
+      timers_.get_size() > kFewSilentCount) {
+    return false;
+  }
+  const Silence& silence = silences_[connection_index];
+  return silence.unanswered_count > (now < probe_loss_end_time_ ? 0 : kMinProbeCount / 16) &&
+         silence.probe_rtt <= 2 * profile.round_trip;
 }
 
 // Other senders can lock a connection out of a full queue until they finish, which is no failure.

@@ -29,7 +29,10 @@ class SilenceProber {
   void end_silence(Picoseconds now) { silence_end_time_ = now; }
   // Takes any probe reply of the connection's peer on a fabric.
   void record_reply(const Profile& profile, const PacketHeader& header,
-                    std::uint32_t connection_index, Picoseconds now);
+                    ConnectionLiveness& liveness, std::uint32_t connection_index, Picoseconds now);
+  // Whether the connection's next probe asks for its reply on several planes.
+  [[nodiscard]] bool needs_reply_copies(const Profile& profile, std::uint32_t connection_index,
+                                        Picoseconds now) const;
   // The time until the connection fails for lack of progress, even if its peer answers. At least 0.
   [[nodiscard]] Picoseconds compute_progress_allowance(const Profile& profile,
                                                        const ConnectionLiveness& liveness,
