@@ -24,3 +24,15 @@ Of 60 new seeds, 19 failed before and 7 after, with timeouts of 2 and 5 ms. One 
 - **Cost.** A connection whose probes pass and whose data does not fails only after its receiver's congestion ends.
 - **Open.** The rest have a timeout of 2 ms, in which the link carries 3 to 6 headers of each sender. The probes that precede the first reply queue for longer than that. The grants are still too high, so most packets are dropped.
 - **Tests.** `RegressionTest.LockoutAtADegradedReceiverCausesNoTimeout` and `ProbesDoNotStarveADegradedReceiver`. Expected failure: `KnownIssueProbeQueueTest`.
+
+### Longer deadlines, not kept
+
+100 new incasts into a NIC at 100 Mbit/s, of which 17 have timeouts. Each row includes those above it.
+
+| Change | Jobs with timeouts |
+| --- | ---: |
+| The deadline of a silence is later by four times the replies' recent queueing delay, with [the limit on queries](bug-one-port-queries-fill-queue.md) | 16 |
+| So is the progress timeout | 10 |
+| Replies to queries measure that delay too | 9 |
+
+The expected failure's scenario then failed in 2 of 8 seeds instead of 7, but still in its own. A dead peer would be reported up to four timeouts later, and three or four of the jobs ran for over 10 s. A sender whose first probe meets the full queue has no sample.

@@ -48,6 +48,22 @@ fabric = { hosts = 64 }
 traffic = [{ pattern = "all-to-all", size = "1MiB" }]
 fault = [{ target = "fabric-link", kind = "down", count = 410 }]
 """
+TWO_PLANES = """
+fabric = { hosts = 16, nics_per_host = 1, nics_per_leaf = 8, spines = 8, planes = 2 }
+hardware = { preset = "typical" }
+"""
+INCAST_ON_TWO_PLANES = TWO_PLANES + """
+traffic = [{ pattern = "incast", size = 2133333, senders = 15 }]
+fault = [{ target = "fabric-link", plane = 0, leaf = 0, spine = 1, kind = "down", at = "112us", silent = true }]
+"""
+CONSECUTIVE_FAILURES = TWO_PLANES.replace("hosts = 16", "hosts = 32") + """
+transport = { path_label = "entropy" }
+traffic = [{ pattern = "all-to-all", size = 1000000 }]
+fault = [
+  { target = "leaf", plane = 1, leaf = 0, kind = "down", at = "31us", duration = "300us" },
+  { target = "fabric-link", plane = 0, leaf = 0, spine = 1, kind = "down", at = "631us", silent = true },
+]
+"""
 # The others have 64 NICs on 8 leaves.
 SMALL_FABRIC = "[fabric]\nhosts = 8\nnics_per_leaf = 8\nspines = 8\n"
 SHALLOW_QUEUES = FAULT.format("spine", "62us") + """
@@ -121,6 +137,14 @@ class SlowKnownIssueFailoverTest(FailoverTestCase):
     @unittest.expectedFailure
     def test_oversubscribed_small_leaves_beside_a_dead_link(self) -> None:
         self.assert_promise_holds(OVERSUBSCRIBED_SMALL_LEAVES, 960019)
+
+    @unittest.expectedFailure
+    def test_incast_on_two_planes_beside_a_dead_fabric_link(self) -> None:
+        self.assert_promise_holds(INCAST_ON_TWO_PLANES, 260, 1260, 2260)
+
+    @unittest.expectedFailure
+    def test_dead_fabric_link_after_the_outage_of_a_leaf(self) -> None:
+        self.assert_promise_holds(CONSECUTIVE_FAILURES, 337, 1337, 2337, 3337)
 
 
 class DeferredWriteTest(CliTestCase):
