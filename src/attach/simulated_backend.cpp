@@ -30,11 +30,6 @@ constexpr cluster::Milliseconds kMaxTimeAge{1};
 // their windows are full.
 constexpr std::size_t kMaxCompletionCount = std::size_t{2} * SPRAY_MAX_OUTSTANDING_WRITES;
 
-// How long a poll waits for the socket to take a confirmation, if the gateway does not read.
-constexpr cluster::Milliseconds kMaxConfirmationWait{100};
-
-constexpr std::uint64_t kNoIndex = UINT64_MAX;
-
 // The contents of a spray_address, after its first byte.
 struct AddressFields {
   ClientAddress address;
@@ -60,14 +55,17 @@ class SimulatedBackend final : public backend::Backend {
     start_network.get_future().get();
 
     Lock lock(mutex_);
-    channel_ =
-        network_->connect_to(address, {},
-                             {[this](const cluster::Bytes& message) { handle_message(message); },
-                              [this](cluster::CloseReason reason, const std::string& description) {
-                                const Lock close_lock(mutex_);
-                                record_failure(reason, description);
-                              },
-                              [this] { handle_drain(); }});
+    cluster::ChannelHandlers handlers{
+        [this](const cluster::Bytes& message) { handle_message(message); },
+        [this](cluster::CloseReason reason, const std::string& description) {
+          const Lock close_lock(mutex_);
+          record_failure(reason, description);
+        },
+        [this] { handle_drain(); }};
+    // The program may exit as soon as it has polled a receive completion. The confirmation is sent
+    // under `mutex_`, so the socket has it by then unless it is full.
+    handlers.writes_synchronously = true;
+    channel_ = network_->connect_to(address, {}, std::move(handlers));
     try {
       channel_->send_message(
           cluster::serialize_values(AttachRequest{.nic = options.nic.value_or(kAnyNic)}));
@@ -86,7 +84,6 @@ class SimulatedBackend final : public backend::Backend {
     is_closing_ = true;
     try {
       writes_.fail_writes();
-      send_confirmations();
       send_request(lock, {.kind = CommandKind::kClose});
     } catch (const std::bad_alloc&) {  // NOLINT(bugprone-empty-catch): the gateway sees a crash.
     }
@@ -181,13 +178,10 @@ class SimulatedBackend final : public backend::Backend {
   std::size_t poll_completions(std::span<spray_completion> completions,
                                cluster::Clock::time_point deadline) override {
     Lock lock(mutex_);
-    do {
-      if (deadline != cluster::Clock::time_point::min()) {
-        state_change_.wait_until(lock, deadline,
-                                 [this] { return !completions_.empty() || failure_; });
-      }
-      wait_for_confirmation(lock);  // Another thread can take the completions meanwhile.
-    } while (completions_.empty() && !failure_ && cluster::Clock::now() < deadline);
+    if (deadline != cluster::Clock::time_point::min()) {
+      state_change_.wait_until(lock, deadline,
+                               [this] { return !completions_.empty() || failure_; });
+    }
     if (completions_.empty()) {
       check_failure();
       // A caller that polls in a loop would keep the mutex and a processor from the network thread.
@@ -195,12 +189,11 @@ class SimulatedBackend final : public backend::Backend {
       std::this_thread::yield();
       return 0;
     }
-    const std::size_t count = std::min(completions.size(), get_ready_count());
+    const std::size_t count = std::min(completions.size(), completions_.size());
     std::copy_n(completions_.begin(), count, completions.begin());
     completions_.erase(completions_.begin(),
                        completions_.begin() + static_cast<std::ptrdiff_t>(count));
-    polled_count_ += count;
-    schedule_confirmations();
+    send_confirmations();
     return count;
   }
 
@@ -276,37 +269,10 @@ class SimulatedBackend final : public backend::Backend {
     channel_->send_message(cluster::encode_message(message));
   }
 
-  // The program may exit as soon as it has a receive completion, so the socket must have taken the
-  // confirmation by then.
-  [[nodiscard]] std::size_t get_ready_count() const {
-    const std::uint64_t end_index = failure_ ? kNoIndex : std::min(queued_index_, unqueued_index_);
-    return std::min<std::uint64_t>(completions_.size(), end_index - polled_count_);
-  }
-
-  // A poll waits instead of returning nothing: a sender may already have its success, and a caller
-  // that drains the queue after a revocation or a reset relies on finding every completion.
-  void wait_for_confirmation(Lock& lock) {
-    const auto is_ready = [this] { return completions_.empty() || get_ready_count() != 0; };
-    if (!is_ready() && !state_change_.wait_for(lock, kMaxConfirmationWait, is_ready)) {
-      queued_index_ = unqueued_index_ = kNoIndex;
-    }
-  }
-
   void send_confirmations() {
     for (; unconfirmed_count_ != 0 && completions_.size() < kMaxCompletionCount;
          --unconfirmed_count_) {
       send_message(Confirmation{});
-      is_confirmation_queued_ = true;
-    }
-  }
-
-  // One group at a time, so that the channel drains during a stream.
-  void schedule_confirmations() {
-    if (!is_confirmation_queued_) {
-      send_confirmations();
-      // At kMaxCompletionCount none is sent, and the program must be able to poll.
-      const std::uint64_t index = std::exchange(unqueued_index_, kNoIndex);
-      queued_index_ = is_confirmation_queued_ ? index : kNoIndex;
     }
   }
 
@@ -329,17 +295,10 @@ class SimulatedBackend final : public backend::Backend {
   }
 
   void handle_drain() {
-    Lock lock(mutex_);
     if (std::exchange(is_batch_queued_, false)) {
+      const Lock lock(mutex_);
       is_upload_scheduled_ = false;
       schedule_upload();
-    }
-    const bool has_held_completion = std::min(queued_index_, unqueued_index_) != kNoIndex;
-    is_confirmation_queued_ = false;
-    schedule_confirmations();
-    lock.unlock();
-    if (has_held_completion) {
-      state_change_.notify_all();
     }
   }
 
@@ -407,7 +366,6 @@ class SimulatedBackend final : public backend::Backend {
     apply_placements(output);
     for (const nic::ClientDelivery& delivery : output.deliveries) {
       writes_.add_peer(delivery.source, delivery.source_nic);
-      unqueued_index_ = std::min(unqueued_index_, polled_count_ + completions_.size());
       completions_.push_back({.kind = SPRAY_COMPLETION_RECEIVE,
                               .status = SPRAY_WRITE_OK,
                               .peer = delivery.source,
@@ -416,7 +374,7 @@ class SimulatedBackend final : public backend::Backend {
                               .size = delivery.size});
     }
     unconfirmed_count_ += needs_confirmation(output) ? 1 : 0;
-    schedule_confirmations();
+    send_confirmations();
     for (const nic::ClientCompletion& completion : output.completions) {
       writes_.handle_completion(completion);
     }
@@ -466,13 +424,8 @@ class SimulatedBackend final : public backend::Backend {
   std::uint64_t answered_request_number_ = 0;
   std::uint64_t unconfirmed_count_ = 0;  // Of the applied NicEvents.
   std::uint64_t uncredited_size_ = 0;    // Of the sent batches.
-  std::uint64_t polled_count_ = 0;       // The index of the first of `completions_`.
-  // The first receive completion whose confirmation is in `channel_`, or has yet to be sent.
-  std::uint64_t queued_index_ = kNoIndex;
-  std::uint64_t unqueued_index_ = kNoIndex;
   std::uint32_t restart_count_ = 0;
-  bool is_confirmation_queued_ = false;  // Until the socket has taken it.
-  bool is_upload_scheduled_ = false;     // Until the socket has taken the batch.
+  bool is_upload_scheduled_ = false;  // Until the socket has taken the batch.
   bool is_closing_ = false;
 };
 

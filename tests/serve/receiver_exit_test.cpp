@@ -1,14 +1,25 @@
 // A receiver that exits without closing its endpoint, as soon as it has its completions.
 
+#include <fmt/core.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+#include <netinet/in.h>
 #include <sched.h>
+#include <sys/socket.h>
 #include <unistd.h>
 
+#include <atomic>
+
+#include "attach/protocol.hpp"
+#include "cluster/channel/mailbox.hpp"
+#include "cluster/channel/network.hpp"
 #include "serve/processes.hpp"
 #include "socket/tcp_stream.hpp"
 
 namespace spray::test {
 namespace {
+
+using namespace std::chrono_literals;
 
 constexpr std::size_t kReceivedCount = 3;
 
@@ -47,6 +58,188 @@ TEST(ReceiverExitTest, ReceivedWritesSucceed) {
 
     EXPECT_THAT(sender.wait_for_statuses(kReceivedCount), testing::Each(SPRAY_WRITE_OK));
   }
+}
+
+// The two ends of a connection between the test and a process that it forks.
+struct ControlStreams {
+  ControlStreams() { parent.set_receive_timeout(kTestTimeout); }
+
+  TcpListener listener{"127.0.0.1", "0"};
+  TcpStream parent = TcpStream::connect_to("127.0.0.1", std::to_string(listener.get_port()), {});
+  TcpStream child = listener.accept_stream();
+};
+
+// The receiver's uplinks drop every packet from `fault_duration` until twice that time. Returns the
+// status of a write that it polls meanwhile, or nothing if it has left only after the fault.
+std::optional<spray_write_status> try_write_with_lost_ack(std::chrono::milliseconds fault_duration,
+                                                          bool closes_endpoint) {
+  const ServeProcess cluster(
+      fmt::format("[transport]\ntimeout = '{1}ms'\n[[fault]]\ntarget = 'nic'\nnic = 15\n"
+                  "direction = 'up'\nkind = 'down'\nsilent = true\nat = '{0}ms'\n"
+                  "duration = '{0}ms'\n",
+                  fault_duration.count(), 2 * fault_duration.count()),
+      {"--workers=1", "--worker-timeout=60s"});
+  ControlStreams control;
+  const ChildProcess receiver([&] {
+    Host host(0, cluster.make_options("15"));
+    control.child.send_value(host.endpoint.get_address());
+    control.child.send_value(host.region.get_key());
+    host.wait_for_completions(2);
+    if (!closes_endpoint) {
+      _exit(0);
+    }
+  });
+  Host sender(0, cluster.make_options("0"));
+  const spray_peer peer =
+      sender.endpoint.connect_peer(control.parent.receive_value<spray_address>());
+  const spray_write write = make_write(peer, control.parent.receive_value<spray_key>(), 0, {});
+  EXPECT_EQ(sender.complete_write(write), SPRAY_WRITE_OK);  // Establishes the connection.
+  wait_until([&] { return sender.endpoint.get_time() > fault_duration; });
+
+  sender.endpoint.post_write(write);
+  wait_until([&] {
+    return cluster.run_command("status").find("attached clients: 1") != std::string::npos;
+  });
+  // The worker applies this after the receiver's exit, and the reply carries the time.
+  const Region region = sender.endpoint.register_memory(sender.memory);
+  if (sender.endpoint.get_time() >= 2 * fault_duration) {
+    return std::nullopt;
+  }
+  return sender.wait_for_statuses(1).front();
+}
+
+spray_write_status complete_write_with_lost_ack(bool closes_endpoint) {
+  for (auto fault_duration = 200ms; fault_duration < kTestTimeout / 2; fault_duration *= 2) {
+    if (const auto status = try_write_with_lost_ack(fault_duration, closes_endpoint)) {
+      return *status;
+    }
+  }
+  throw std::runtime_error("the receiver left after the fault at every fault_duration");
+}
+
+TEST(ReceiverExitTest, WriteWithLostAckSucceedsIfReceiverCloses) {
+  EXPECT_EQ(complete_write_with_lost_ack(/*closes_endpoint=*/true), SPRAY_WRITE_OK);
+}
+
+// journal/bug-serve-exit-drops-confirmation.md has the reasons for both known issues.
+TEST(KnownIssueReceiverExitTest, WriteWithLostAckSucceeds) {
+  const spray_write_status status = complete_write_with_lost_ack(/*closes_endpoint=*/false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, SPRAY_WRITE_OK), "status");
+}
+
+// The upload advances by a batch in every few deliveries, so most follow a full socket.
+constexpr std::size_t kDeliveryCount = 128;
+
+// On loopback, a send buffer takes all of kUploadWindowSize. On a slow link it is smaller.
+void shrink_send_buffer(std::uint16_t peer_port) {
+  for (int descriptor = 0; descriptor < FD_SETSIZE; ++descriptor) {
+    sockaddr_in peer{};
+    socklen_t peer_size = sizeof(peer);
+    if (getpeername(descriptor, reinterpret_cast<sockaddr*>(&peer), &peer_size) == 0 &&
+        peer.sin_family == AF_INET && ntohs(peer.sin_port) == peer_port) {
+      const int buffer_size = 64 << 10;
+      SPRAY_CHECK(setsockopt(descriptor, SOL_SOCKET, SO_SNDBUF, &buffer_size, sizeof(int)) == 0);
+      return;
+    }
+  }
+  throw std::runtime_error("no socket is connected to peer_port");
+}
+
+// Reports, for each delivery, whether a poll with a timeout of 0 took 50 ms or more.
+void poll_during_upload(TcpStream& control) {
+  const auto port = control.receive_value<std::uint16_t>();
+  const std::string address = fmt::format("127.0.0.1:{}", port);
+  spray_options options{};
+  options.cluster = address.c_str();
+  Endpoint endpoint(options);
+  shrink_send_buffer(port);
+  const std::vector<std::byte> source(2 * attach::kUploadWindowSize);
+  endpoint.post_write(make_write(endpoint.connect_peer(endpoint.get_address()), 0, 0, source));
+  control.send_value(std::uint8_t{0});
+  for (std::size_t index = 0; index < kDeliveryCount; ++index) {
+    bool has_blocked = false;
+    wait_until([&] {
+      spray_completion completion{};
+      const auto start_time = cluster::Clock::now();
+      const bool has_completion = !endpoint.poll_completions({&completion, 1}).empty();
+      has_blocked |= cluster::Clock::now() - start_time >= 50ms;
+      return has_completion;
+    });
+    control.send_value(static_cast<std::uint8_t>(has_blocked));
+  }
+  _exit(0);
+}
+
+struct UploadResult {
+  std::size_t blocked_count = 0;  // Of the deliveries.
+  std::size_t confirmation_count = 0;
+};
+
+// A mock gateway delivers writes to a client, and reads its upload only after it has exited.
+UploadResult deliver_during_upload() {
+  ControlStreams control;
+  ChildProcess receiver([&] { poll_during_upload(control.child); });
+  std::atomic<bool> is_congested = true;
+  std::size_t confirmation_count = 0;  // For the network thread only.
+  cluster::Mailbox<std::size_t> final_counts;
+  cluster::Mailbox<cluster::ChannelPointer> channels;
+  const auto send_events = [](cluster::Channel& channel, nic::ClientOutput output) {
+    output.request_number = attach::kAttachRequestNumber;
+    channel.send_message(
+        cluster::encode_message<attach::GatewayMessage>(attach::NicEvents{0s, std::move(output)}));
+  };
+  const auto accept_client = [&](const cluster::ChannelPointer& channel, const cluster::Bytes&) {
+    cluster::ChannelHandlers handlers{
+        [&](const cluster::Bytes& bytes) {
+          const auto message = cluster::decode_message<attach::ClientMessage>(bytes);
+          confirmation_count += std::holds_alternative<attach::Confirmation>(message) ? 1 : 0;
+        },
+        [&](cluster::CloseReason, const std::string&) {
+          final_counts.push_value(confirmation_count);
+        }};
+    handlers.is_congested = [&] { return is_congested.load(); };
+    channel->set_handlers(std::move(handlers));
+    attach::AttachReply reply;
+    reply.address = {.cluster_id = 1, .client = 1, .nic = 0, .plane_mask = 1};
+    reply.liveness = {1s, kTestTimeout};
+    channel->set_liveness(reply.liveness);
+    channel->send_message(cluster::serialize_values(reply));
+    send_events(*channel, {});
+    channels.push_value(channel);
+  };
+  cluster::Network network(cluster::make_library_credentials(""));
+  control.parent.send_value(network.listen_at({"127.0.0.1", 0}, accept_client).port);
+  control.parent.receive_value<std::uint8_t>();  // The client has posted its write.
+  const cluster::ChannelPointer channel =
+      channels.wait_for_value({}, cluster::Clock::now() + kTestTimeout).value_or(nullptr);
+
+  UploadResult result;
+  for (std::size_t index = 0; index < kDeliveryCount; ++index) {
+    nic::ClientOutput output;
+    output.deliveries.push_back(
+        {.size = 0, .immediate = 0, .source_nic = 0, .incarnation = 0, .source = 1});
+    send_events(*channel, std::move(output));
+    result.blocked_count += control.parent.receive_value<std::uint8_t>();
+  }
+  receiver.kill_process();
+  network.post_task([&] {
+    send_events(*channel, {});  // The client's kernel answers with a reset.
+    is_congested = false;
+  });
+  const auto final_count = final_counts.wait_for_value({}, cluster::Clock::now() + kTestTimeout);
+  EXPECT_TRUE(final_count.has_value());
+  result.confirmation_count = final_count.value_or(0);
+  return result;
+}
+
+// A loaded machine can delay some polls, but not most.
+TEST(ReceiverExitTest, PollReturnsAtOnceWhileConfirmationIsBehindUpload) {
+  EXPECT_LT(deliver_during_upload().blocked_count, kDeliveryCount / 4);
+}
+
+TEST(KnownIssueReceiverExitTest, ConfirmsPolledWritesDuringUpload) {
+  const std::size_t confirmation_count = deliver_during_upload().confirmation_count;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(confirmation_count, kDeliveryCount), "confirmation_count");
 }
 
 }  // namespace

@@ -54,6 +54,9 @@ struct ChannelHandlers {
   std::size_t max_queued_size = SIZE_MAX;
   // The channel reads nothing while this returns true, and that time is not the peer's silence.
   std::function<bool()> is_congested{};
+  // A message that is sent on the network thread is in the socket when send_message returns, unless
+  // the socket is full. It costs a system call for each message.
+  bool writes_synchronously = false;
 };
 
 // For a peer that has nothing more to send: any message closes the channel.

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <netinet/tcp.h>
+#include <sys/socket.h>
 #include <unistd.h>
 
 #include <asio/connect.hpp>
@@ -279,10 +280,7 @@ void TcpChannel::queue_message(std::shared_ptr<const Bytes> message) {
   write_frames();
 }
 
-void TcpChannel::write_frames() {
-  if (!encoder_ || !write_buffer_.empty() || queued_messages_.empty()) {
-    return;
-  }
+void TcpChannel::fill_write_buffer() {
   while (!queued_messages_.empty() && write_buffer_.size() < kMaxFramePayloadSize) {
     const ByteSpan message = *queued_messages_.front();
     framed_size_ += encoder_->append_frame(message.subspan(framed_size_), write_buffer_);
@@ -291,6 +289,46 @@ void TcpChannel::write_frames() {
       queued_messages_.pop_front();
       framed_size_ = 0;
     }
+  }
+}
+
+bool TcpChannel::write_without_blocking() {
+  while (!write_buffer_.empty()) {
+    const ssize_t size = ::send(socket_.native_handle(), write_buffer_.data(), write_buffer_.size(),
+                                MSG_DONTWAIT | MSG_NOSIGNAL);
+    if (size <= 0) {
+      return false;  // The asynchronous write waits for the socket, or handles the error.
+    }
+    write_buffer_.erase(write_buffer_.begin(), write_buffer_.begin() + size);
+    if (write_buffer_.empty()) {
+      fill_write_buffer();
+    }
+  }
+  return true;
+}
+
+// The caller of send_message may hold a lock that handle_drain takes.
+void TcpChannel::schedule_drain() {
+  if (std::exchange(is_drain_scheduled_, true)) {
+    return;
+  }
+  asio::post(context_, [this, self = shared_from_this()] {
+    is_drain_scheduled_ = false;
+    if (const auto handlers = handlers_;
+        handlers && handlers->handle_drain && write_buffer_.empty()) {
+      handlers->handle_drain();
+    }
+  });
+}
+
+void TcpChannel::write_frames() {
+  if (!encoder_ || !write_buffer_.empty() || queued_messages_.empty()) {
+    return;
+  }
+  fill_write_buffer();
+  if (handlers_->writes_synchronously && write_without_blocking()) {
+    schedule_drain();
+    return;
   }
   const auto write_next_frames = [this](std::size_t) {
     write_buffer_.clear();

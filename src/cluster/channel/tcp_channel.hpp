@@ -51,6 +51,10 @@ class TcpChannel final : public Channel, public std::enable_shared_from_this<Tcp
   void read_frames();
   void deliver_messages(ByteSpan input);
   void queue_message(std::shared_ptr<const Bytes> message);
+  void fill_write_buffer();
+  // Returns whether the socket has taken `write_buffer_` and all queued messages.
+  bool write_without_blocking();
+  void schedule_drain();
   void write_frames();
   void schedule_liveness_check();
   void close_socket();
@@ -78,6 +82,7 @@ class TcpChannel final : public Channel, public std::enable_shared_from_this<Tcp
   Milliseconds silent_duration_{0};
   bool is_reading_paused_ = false;
   bool has_write_error_ = false;
+  bool is_drain_scheduled_ = false;
 
   std::optional<FrameEncoder> encoder_;
   std::deque<std::shared_ptr<const Bytes>> queued_messages_;
