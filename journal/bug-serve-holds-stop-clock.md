@@ -40,7 +40,7 @@ The cost: a program that computes for most of its wall time, in spans of 10 to 1
 **A client that writes without a gap of 10 ms**, or is busy for more than half of the wall time, still kept the idle clock still. Its posts are those of a ping-pong or a stream,
 whose measurement needs exactly that: 1 ms of idle time is 80 times its latency. "No rule on what the server sees can serve both" was a wrong guess: the server also sees who reads the clock.
 
-The pacer now counts its lag behind a clock at wall speed while a time is awaited, and runs idle time up to that time once it is 5 s overdue. A client that only repeats `spray_get_time` awaits the clock.
+The pacer now counts its lag behind a clock at wall speed while a time is awaited, and runs idle time up to that time once it is 5 s overdue. A client that only repeated `spray_get_time` awaited the clock too; [that part is undone](bug-serve-timing-rank-counts-as-clock-waiter.md), and with it the gain in the table's first two rows.
 The scenario awaits its next traffic or fault, unless a client that has read the clock [is attached](bug-serve-idle-timer-measures-wall-time.md). The first draft lacked that exception. scenarios/serve.toml has a step every 300 ms,
 so every `spray perf` of more than 5 s would have measured idle time. A review found that the second draft could stop the clock: exactly at an overdue time without an event,
 its idle step was 0 until a client's next write (`AdvancesIdleClockThatStopsExactlyAtOverdueTime`).
@@ -55,10 +55,9 @@ its idle step was 0 until a client's next write (`AdvancesIdleClockThatStopsExac
 | The same for 13 s, 64 MiB | 92,486 | 92,486 |
 
 Only idle time can be skipped. Beside a stream, packets are in flight or held for an upload nearly always, and the clock has the speed of the simulation.
-The cost: a measurement beside a client that waits for the clock includes idle time after 5 s.
 
 **Tests.** `ClockPacerTest.AdvancesBesideActivityOfAnyPeriod`, `AdvancesBesideUploadsThatOverlapWithoutEnd`, `AdvancesBesideReceiverThatIsAlwaysBehind`,
 `SkipsNoIdleTimeInStreamThatExhaustsHoldBudget`,
 `GrantsNoHoldWhileClientRetriesOnCrashedHost`, `AdvancesIdleClockBesideClientThatWritesPeriodically`, `AdvancesIdleClockInPausesOfAnyLengthAboveTick` and `SkipsNoIdleTimeInPingPongWithDelays`.
 For a client without a pause: `AdvancesIdleClockBesideClientThatWritesWithoutPause`, `SkipsIdleTimeBetweenWritesOnlyUpToOverdueStep`, `SkipsNoIdleTimeInMeasurementForScenario` and `SlowClockTest`.
-The first was the expected failure. It now has steps or a waiting client: without either, it contradicted `SkipsNoIdleTimeInPingPongWithDelays`.
+The first was the expected failure. It now has steps: without them, it contradicted `SkipsNoIdleTimeInPingPongWithDelays`.

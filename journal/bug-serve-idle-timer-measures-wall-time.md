@@ -4,6 +4,6 @@
 - **How it showed.** Only rank 0 read the clock, and waited for two ranks that exchanged 200 round trips. With scenarios/serve.toml it measured 4,824 us for 6 s, and then 34,836 to 110,724 us.
 - **Cause.** A reader counted as measuring only while it was active itself. The scenario's next step then became overdue, and idle time ran between the other ranks' writes.
 - **Fix.** A client that has read the clock counts as measuring until it leaves. So does every client of 0.2.0, whose library can read the clock without a request.
-- **Still open.** Beside such a client, writes without a pause again delay steps and faults in wall time, unless a client waits for the clock. Their simulated times are right.
+- **Still open.** Beside such a client, writes without a pause again delay steps and faults in wall time. Their simulated times are right.
   The server cannot tell an idle reader from one that times the others, and a wrong measurement is worse. Expected failure: `KnownIssueClockPacerTest`.
-- **Test.** `ClockTest.CountsIdleReaderAsMeasuringUntilItLeaves`. It replaces two assertions of `TellsClientThatWaitsForClockFromOneThatMeasures` that required the bug.
+- **Test.** `SlowClockTest.SkipsNoIdleTimeWhileClientTimesWritesOfAnother`, and `ReachesFaultBesideClientThatWritesWithoutPause` for a reader that has left.

@@ -13,7 +13,6 @@
 #include "cluster/channel/authentication.hpp"
 #include "cluster/channel/log.hpp"
 #include "cluster/worker/clock_pacer.hpp"
-#include "serve/clock_readers.hpp"
 #include "serve/completion_gate.hpp"
 #include "serve/input_window.hpp"
 #include "serve/nic_allocator.hpp"
@@ -79,7 +78,7 @@ class Gateway final : public cluster::ClientService {
       if (request.version > 2) {
         client.input_window->enable_credits(channel);
       } else {
-        clock_readers_.add_reader(client.nic);  // It can read the clock without a request.
+        clock_readers_.insert(client.nic);  // It can read the clock without a request.
       }
       reply.address = {cluster_id_, client.id, client.nic,
                        topology_.get_location(client.nic).plane_mask};
@@ -110,7 +109,6 @@ class Gateway final : public cluster::ClientService {
       client.forwarded_size = 0;
       client.first_incarnation = nic::ClientOutput::kNoIncarnation;
       client.writes = {};
-      record_activity(client);
       client.split_writes.clear();
       ++client.restart_count;
       if (client.channel || client.has_crashed) {
@@ -176,9 +174,6 @@ class Gateway final : public cluster::ClientService {
         {[this, &client](const cluster::Bytes& bytes) {
            auto message = cluster::decode_message<attach::ClientMessage>(bytes);
            std::visit([&](auto& body) { handle_message(client, std::move(body)); }, message);
-           if (!std::holds_alternative<attach::TimeRequest>(message)) {
-             record_activity(client);
-           }
          },
          [this, &client](cluster::CloseReason, const std::string& description) {
            cluster::log_event(
@@ -195,7 +190,7 @@ class Gateway final : public cluster::ClientService {
     std::exchange(client.channel, nullptr)->close();
     allocator_.release_nic(client.nic);
     --attached_count_;
-    clock_readers_.remove_client(client.nic);
+    clock_readers_.erase(client.nic);
     upload_holds_.end_hold(client.nic);
     client.has_crashed = kind == CommandKind::kCrash;
     closed_flags_[client.id] = !client.has_crashed;
@@ -280,11 +275,11 @@ class Gateway final : public cluster::ClientService {
   }
 
   void handle_message(const Client& client, attach::TimeRequest /*message*/) {
-    clock_readers_.record_request(client.nic, !client.writes.is_empty(), cluster::Clock::now());
+    if (clock_readers_.insert(client.nic).second && !owners_.empty()) {
+      send_order(0, {}, /*is_active=*/false);
+    }
     send_message(client, attach::TimeReply{time_});
   }
-
-  void record_activity(const Client& client) { clock_readers_.record_activity(client.nic); }
 
   // Placements go first, so that each gate knows what the round's completions depend on.
   void commit_round(std::vector<cluster::ClientReport>& reports) {
@@ -406,7 +401,6 @@ class Gateway final : public cluster::ClientService {
       }
     }
     for (auto& [sender, output] : outputs) {
-      record_activity(*sender);
       send_message(*sender, attach::NicEvents{time_, std::move(output)});
     }
   }
@@ -447,13 +441,11 @@ class Gateway final : public cluster::ClientService {
     if (is_active) {
       next_activity_time_ = now + cluster::ClockPacer::kGracePeriod / 10;
     }
-    const cluster::GatewayStatus status{
-        .input_count = input_count_,
-        .client_time = time_,
-        .is_active = is_active ? 1U : 0U,
-        .upload_hold = upload_holds_.get_remaining_duration(now),
-        .is_measuring = clock_readers_.has_measuring_client() ? 1U : 0U,
-        .watch_duration = clock_readers_.get_watch_duration(now)};
+    const cluster::GatewayStatus status{.input_count = input_count_,
+                                        .client_time = time_,
+                                        .is_active = is_active ? 1U : 0U,
+                                        .upload_hold = upload_holds_.get_remaining_duration(now),
+                                        .is_measuring = clock_readers_.empty() ? 0U : 1U};
     const Client* const client = find_client(input.client, input.nic);
     cluster::Bytes message = cluster::encode_message<cluster::Order>(
         cluster::ClientOrder{epoch_, status, std::move(input), forwarded_size});
@@ -481,7 +473,8 @@ class Gateway final : public cluster::ClientService {
   std::vector<ChannelPointer> owners_;
   std::uint64_t input_count_ = 0;
   UploadHolds upload_holds_;
-  ClockReaders clock_readers_;
+  // The clients that have read the simulated clock. Each may be timing the writes of any client.
+  std::set<NicId> clock_readers_;
   cluster::Clock::time_point next_activity_time_;  // Rank 0 needs no reminder before this.
   std::map<std::uint64_t, std::vector<cluster::ClientReport>> pending_rounds_;
   std::uint64_t next_round_number_ = 0;

@@ -18,7 +18,6 @@ class OutstandingWrites {
   // Requires an outstanding write to `peer`, and removes the oldest. Returns whether `peer` had
   // closed before that write arrived.
   [[nodiscard]] bool remove_write(nic::ClientId peer);
-  [[nodiscard]] bool is_empty() const { return writes_.empty() && uploaded_size_ == 0; }
 
  private:
   struct Write {

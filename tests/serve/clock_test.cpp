@@ -1,5 +1,6 @@
 // No client stops the simulated clock or ends the run, and the idle clock keeps to wall speed.
 
+#include <fmt/core.h>
 #include <gtest/gtest.h>
 
 #include <thread>
@@ -8,7 +9,6 @@
 #include "cluster/channel/network.hpp"
 #include "cluster/worker/clock_pacer.hpp"
 #include "engine/step_controller.hpp"
-#include "serve/clock_readers.hpp"
 #include "serve/processes.hpp"
 #include "serve/upload_holds.hpp"
 
@@ -44,49 +44,40 @@ spray_write_status complete_periodic_write(Host& host) {
 TEST(SlowClockTest, ReachesFaultBesideClientThatWritesWithoutPause) {
   const ServeProcess cluster(
       "[[fault]]\ntarget = 'host'\nhost = 0\nkind = 'crash'\nat = '500ms'\n");
+  // A client that has read the clock delays no fault once it has left.
+  static_cast<void>(Endpoint(cluster.make_options("1")).get_time());
   Host host(0, cluster.make_options("0"));
   wait_until([&] { return complete_periodic_write(host) == SPRAY_WRITE_HOST_CRASHED; });
 }
 
-TEST(SlowClockTest, ReachesAwaitedTimeBesideClientThatMeasures) {
-  const ServeProcess cluster;
-  Host host(0, cluster.make_options());
-  const Endpoint watcher(cluster.make_options());
-  const std::chrono::nanoseconds end_time = host.endpoint.get_time() + 500ms;
-  wait_until([&] {
-    EXPECT_EQ(complete_periodic_write(host), SPRAY_WRITE_OK);
-    return watcher.get_time() >= end_time;
-  });
-}
+// The timing client only reads the clock, more than a tick apart. A fault is always ahead.
+TEST(SlowClockTest, SkipsNoIdleTimeWhileClientTimesWritesOfAnother) {
+  std::string scenario_text;
+  for (int time_ms = 50; time_ms <= 10'000; time_ms += 50) {
+    scenario_text += fmt::format(
+        "[[fault]]\ntarget = 'nic'\nnic = 15\nkind = 'down'\nat = '{}ms'\nduration = '1ms'\n",
+        time_ms);
+  }
+  const ServeProcess cluster(scenario_text);
+  const Endpoint timing_endpoint(cluster.make_options("1"));
+  Host host(0, cluster.make_options("0"));
+  const auto record_time = cluster::Clock::now() + cluster::ClockPacer::kMaxLag + 500ms;
 
-TEST(ClockTest, TellsClientThatWaitsForClockFromOneThatMeasures) {
-  serve::ClockReaders readers;
-  const cluster::Clock::time_point now{1h};
-  readers.record_request(1, false, now - 1s);
-  EXPECT_EQ(readers.get_watch_duration(now), 0s);
+  std::vector<std::chrono::nanoseconds> durations;
+  while (durations.size() < 21) {
+    const std::chrono::nanoseconds start_time = timing_endpoint.get_time();
+    for (int index = 0; index < 10; ++index) {
+      ASSERT_EQ(complete_periodic_write(host), SPRAY_WRITE_OK);
+    }
+    const std::chrono::nanoseconds duration = timing_endpoint.get_time() - start_time;
+    if (cluster::Clock::now() >= record_time) {
+      durations.push_back(duration);
+    }
+  }
 
-  readers.record_request(1, false, now);
-  readers.record_activity(2);
-  EXPECT_EQ(readers.get_watch_duration(now), cluster::ClockPacer::kMaxLag);
-
-  readers.record_activity(1);
-  readers.record_request(1, true, now);
-  readers.record_request(1, true, now + 1s);
-  EXPECT_EQ(readers.get_watch_duration(now + 1s), 0s);
-}
-
-// One rank can time the writes of the others.
-TEST(ClockTest, CountsIdleReaderAsMeasuringUntilItLeaves) {
-  serve::ClockReaders readers;
-  readers.record_activity(2);
-  EXPECT_FALSE(readers.has_measuring_client());
-
-  readers.record_request(1, false, cluster::Clock::time_point{1h});
-  readers.record_activity(2);
-  EXPECT_TRUE(readers.has_measuring_client());
-
-  readers.remove_client(1);
-  EXPECT_FALSE(readers.has_measuring_client());
+  // The idle clock also runs in a trial that a loaded machine delays beyond the grace period.
+  std::ranges::sort(durations);
+  EXPECT_LT(durations[durations.size() / 2], 1ms);
 }
 
 TEST(ClockTest, CompletesWritesBesideClientThatStopsDuringUpload) {

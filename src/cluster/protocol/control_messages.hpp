@@ -212,7 +212,6 @@ struct GatewayStatus {
   std::uint64_t is_active = 0;     // A client has just made a request or received a write.
   Clock::duration upload_hold{0};  // How long to wait for the writes that clients have announced.
   std::uint64_t is_measuring = 0;  // A client that has read the clock is attached.
-  Clock::duration watch_duration{0};  // How long a client is taken to wait for the clock.
 };
 
 struct ClientOrder {

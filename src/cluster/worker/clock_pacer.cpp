@@ -12,7 +12,6 @@ void ClockPacer::handle_gateway_status(const GatewayStatus& status, Clock::time_
   gateway_ = status;
   has_gateway_status_ = true;
   upload_end_ = now + status.upload_hold;
-  watch_end_ = now + status.watch_duration;
   if (status.is_active != 0) {
     if (now >= activity_end_) {
       // Activity without a write stops the clock for no longer than it has just run.
@@ -64,15 +63,12 @@ void ClockPacer::handle_round(const RoundState& state, bool has_waited, Clock::t
 
 // The lag has no effect until the awaited time is overdue. From then on, the lag and the distance
 // fall together until that time. The scenario yields to a measurement, which then meets each step
-// and fault at the right simulated time. A client that waits for the clock does not yield.
+// and fault at the right simulated time.
 void ClockPacer::update_lag(const RoundState& state, Clock::time_point now) {
   // An idle step of 0 runs no window, so the awaited time is always ahead of the clock.
   awaited_time_ = gateway_.is_measuring != 0
                       ? kNever
                       : std::max(state.scheduled_time, state.time + Picoseconds{1});
-  if (now < watch_end_) {
-    awaited_time_ = std::min(awaited_time_, state.time - state.time % kGracePeriod + kGracePeriod);
-  }
   if (!is_ready_ || awaited_time_ == kNever) {
     lag_ -= now - round_end_;
   } else if (!is_overdue_ && now < activity_end_) {

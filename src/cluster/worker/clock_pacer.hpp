@@ -98,8 +98,7 @@ class ClockPacer {
   bool is_holding_ = false;         // Since `round_end_`.
   Clock::duration pause_budget_ = kMaxPauseBudget;
   bool is_grace_suspended_ = false;    // From an empty budget until it has kGracePeriod again.
-  Clock::time_point watch_end_;        // Until then, a client waits for the clock itself.
-  Picoseconds awaited_time_ = kNever;  // By the scenario or by that client.
+  Picoseconds awaited_time_ = kNever;  // By the scenario.
   Clock::duration lag_{0};             // Behind a clock at wall speed. Falls while none is awaited.
   bool is_overdue_ = false;            // That clock has passed `awaited_time_` by kMaxLag.
   Clock::time_point last_work_time_;
