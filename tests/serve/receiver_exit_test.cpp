@@ -6,9 +6,11 @@
 #include <netinet/in.h>
 #include <sched.h>
 #include <sys/socket.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <atomic>
+#include <csignal>
 
 #include "attach/protocol.hpp"
 #include "cluster/channel/mailbox.hpp"
@@ -86,7 +88,7 @@ std::optional<spray_write_status> try_write_with_lost_ack(std::chrono::milliseco
     control.child.send_value(host.region.get_key());
     host.wait_for_completions(2);
     if (!closes_endpoint) {
-      _exit(0);
+      kill(getpid(), SIGKILL);  // ThreadSanitizer would delay _exit by a second.
     }
   });
   Host sender(0, cluster.make_options("0"));
@@ -98,10 +100,13 @@ std::optional<spray_write_status> try_write_with_lost_ack(std::chrono::milliseco
 
   sender.endpoint.post_write(write);
   wait_until([&] {
-    return cluster.run_command("status").find("attached clients: 1") != std::string::npos;
+    siginfo_t info{};
+    waitid(P_PID, static_cast<id_t>(receiver.get_id()), &info, WEXITED | WNOHANG | WNOWAIT);
+    return info.si_pid != 0;
   });
-  // The worker applies this after the receiver's exit, and the reply carries the time.
-  const Region region = sender.endpoint.register_memory(sender.memory);
+  // The gateway reads the end of the receiver's connection during the registration, so the worker
+  // applies the revocation after it. The reply carries the time.
+  static_cast<void>(sender.endpoint.register_memory(sender.memory));
   if (sender.endpoint.get_time() >= 2 * fault_duration) {
     return std::nullopt;
   }
