@@ -54,10 +54,6 @@ SPRAY_FLATTEN void Endpoint::handle_control_packet(const PacketHeader& header, M
       if ((header.flags & HeaderFlags::kRequestsPause) != 0) {
         sender_.request_data_pause(*nic_.profile, now);
       }
-      // A probe reply would vouch for the route on which it returns, so the second is an ACK.
-      if (const auto plane = Receiver::draw_second_reply_plane(nic_, member.plane)) {
-        receiver_.repeat_acknowledgement(nic_, health_, header.source, *plane, now);
-      }
       break;
     case PacketKind::kProbeReply:
       sender_.handle_probe_reply(nic_, health_, header, member.plane, now);
@@ -110,6 +106,13 @@ SPRAY_FLATTEN bool Endpoint::run_due_events(Picoseconds now, Stripe& stripe) {
     if (stripe.header.kind == PacketKind::kAck &&
         nic_.ports.find_earliest_idle_time(stripe.header.plane_mask) > now + profile.loss_deadline)
         [[unlikely]] {
+      continue;
+    }
+    // Each silent peer probes many times in a timeout, so an unbounded queue of replies would fill
+    // with repeats while others wait for their first.
+    if (stripe.header.kind == PacketKind::kProbeReply && profile.has_bounded_delay &&
+        nic_.ports.find_earliest_idle_time(stripe.header.plane_mask) >
+            now + profile.loss_deadline + profile.config.timeout / 4) [[unlikely]] {
       continue;
     }
     if (profile.has_bounded_delay) {

@@ -50,7 +50,7 @@ struct HeaderFlags {
   static constexpr std::uint8_t kIsRouteDown =
       0x80;  // Loss report or notice: no probe is answered.
   static constexpr std::uint8_t kRequestsPause = 0x80;  // Probe of a silent peer: see DataPause.
-  // Probe of a silent peer on a fabric: the reply goes on up to kMaxStripeSize planes.
+  // Probe of a silent peer: the reply goes on up to kMaxStripeSize planes, or on two of a host.
   static constexpr std::uint8_t kRequestsCopies = 0x40;
   static constexpr std::uint8_t kHasShares = 0x80;      // Leaf demand: the reply.
   static constexpr std::uint8_t kIsRateLimited = 0x20;  // Data: the sender has used up its grant.

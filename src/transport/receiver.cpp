@@ -105,14 +105,18 @@ bool Receiver::register_region(MemoryKey key, std::uint64_t base_address, std::u
   return true;
 }
 
-std::optional<std::uint32_t> Receiver::draw_second_reply_plane(NicContext& nic,
-                                                               std::uint32_t request_plane) {
+namespace {
+
+// A host answers on a second plane too, since the request's plane may work in only one direction.
+std::optional<std::uint32_t> draw_second_reply_plane(NicContext& nic, std::uint32_t request_plane) {
   const PlaneMask planes = nic.location.plane_mask & ~(PlaneMask{1} << request_plane);
   if (nic.profile->has_control_priority || planes == 0) {
     return std::nullopt;
   }
   return nic.draw_plane(planes);
 }
+
+}  // namespace
 
 void Receiver::handle_query(NicContext& nic, const PathHealth& health, const PacketHeader& header,
                             Member member, Picoseconds now) {
@@ -161,7 +165,12 @@ void Receiver::handle_probe(NicContext& nic, const PathHealth& health, const Pac
     }
   };
   send_reply(nic.ports.take_in_rotation(health.get_return_planes(nic, arrival_plane), 1), 0);
-  if ((header.flags & HeaderFlags::kRequestsCopies) != 0 && nic.profile->has_control_priority) {
+  const bool needs_copies = (header.flags & HeaderFlags::kRequestsCopies) != 0;
+  if (needs_copies && !nic.profile->has_control_priority) {
+    if (const std::optional<std::uint32_t> plane = draw_second_reply_plane(nic, member.plane)) {
+      send_reply(PlaneMask{1} << *plane, 0);
+    }
+  } else if (needs_copies) {
     // On a slow port the copies would delay the replies to other senders.
     const PlaneMask planes = nic.ports
                                  .find_ready_ports(health.get_usable_planes(nic) & ~arrival_plane,

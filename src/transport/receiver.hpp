@@ -52,10 +52,6 @@ class Receiver {
                     Member member, Picoseconds now) const;
   void repeat_acknowledgement(NicContext& nic, const PathHealth& health, NicId peer,
                               std::uint32_t plane, Picoseconds now);
-  // A host answers a query or a probe on a second plane too, since the request's plane may work in
-  // only one direction.
-  static std::optional<std::uint32_t> draw_second_reply_plane(NicContext& nic,
-                                                              std::uint32_t request_plane);
 
   // Acknowledges the stripes whose remaining members have not arrived within the ACK delay.
   void send_expired_acks(NicContext& nic, const PathHealth& health, Picoseconds now);

@@ -8,8 +8,8 @@ void Sender::handle_probe_reply(NicContext& nic, PathHealth& health, const Packe
   wake_ports();
   // A reply on another plane shows that the data's direction works on the plane of its probe.
   if (const std::uint32_t request_plane = header.probe.request_plane_code - 1U;
-      profile.has_control_priority && request_plane < profile.plane_count) {
-    if (header.probe.reply_plane_code != 0) {
+      request_plane < profile.plane_count) {
+    if (header.probe.reply_plane_code != 0 && profile.has_control_priority) {
       health.handle_direction_reply(nic, request_plane, plane, now);
       return;
     }

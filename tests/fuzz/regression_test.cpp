@@ -404,6 +404,43 @@ TEST(RegressionTest, ProbesDoNotStarveADegradedReceiver) {
   EXPECT_TRUE(std::ranges::all_of(record.writes, &WriteRow::is_ok));
 }
 
+// The receiver can send one reply to each sender in a tenth of the timeout.
+TEST(RegressionTest, SlowProbeRepliesDoNotQueueWithoutBound) {
+  const RunRecord record = record_run(parse_scenario(R"(
+    fabric = { hosts = 501, planes = 1 }
+    traffic = [{ pattern = "incast", size = 64, senders = 2000 }]
+    fault = [{ target = "nic", nic = 0, kind = "degrade", rate = "100Mbps", direction = "up" }])"));
+  EXPECT_TRUE(std::ranges::all_of(record.writes, &WriteRow::is_ok));
+}
+
+// The receiver's first ACKs of a step are timely. With short timers its queries would then fill its
+// own slow link with replies.
+TEST(RegressionTest, LastingDegradationKeepsItsTimersInLaterSteps) {
+  for (int seed = 1; seed <= 4; ++seed) {
+    const RunRecord record = record_run(parse_scenario("seed = " + std::to_string(seed) + R"(
+      fabric = { hosts = 8, nics_per_host = 1, nics_per_leaf = 4, planes = 2, trimming = false }
+      transport = { timeout = "20ms" }
+      job = { steps = 6 }
+      traffic = [{ pattern = "ring", size = 600000 }]
+      fault = [{ target = "nic", nic = 0, kind = "degrade", rate = "20Mbps", direction = "down" }])"));
+    EXPECT_TRUE(std::ranges::all_of(record.writes, &WriteRow::is_ok)) << seed;
+  }
+}
+
+TEST(RegressionTest, SlowReplyOfAnEarlierStepDoesNotThinOutProbes) {
+  for (int seed = 1; seed <= 12; ++seed) {
+    const RunRecord record = record_run(parse_scenario("seed = " + std::to_string(seed) + R"(
+      fabric = { hosts = 8, nics_per_host = 1, nics_per_leaf = 4 }
+      job = { steps = 2 }
+      traffic = [{ pattern = "all-to-all", size = "1MiB" }]
+      fault = [
+        { target = "nic", nic = 0, kind = "flap", period = "1ms", down_time = "900us", silent = true, at = "300020us" },
+        { target = "nic", nic = 0, kind = "degrade", rate = "10Mbps", at = "10us", duration = "20ms" },
+      ])"));
+    EXPECT_TRUE(std::ranges::all_of(record.writes, &WriteRow::is_ok)) << seed;
+  }
+}
+
 // The link carries six headers of each sender in a timeout. The probes that precede the first reply
 // queue for longer than that.
 TEST(KnownIssueProbeQueueTest, ShortTimeoutAtADegradedReceiverCausesNoError) {

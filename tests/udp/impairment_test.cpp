@@ -9,6 +9,7 @@
 
 #include "support/api_host.hpp"
 #include "transport/packet.hpp"
+#include "transport/wire_format.hpp"
 #include "udp/relay.hpp"
 
 namespace spray::udp {
@@ -39,6 +40,14 @@ Relay::Filter make_random_filter(std::uint32_t percent,
 }
 
 void drop_datagram(Datagram& datagram) { datagram.copy_count = 0; }
+
+// Of the datagram's first packet.
+std::optional<transport::DecodedPacket> decode_header(const Datagram& datagram) {
+  const auto bytes = std::span(datagram.bytes).subspan(sizeof(Envelope));
+  return bytes.size() < kHeaderSize
+             ? std::nullopt
+             : transport::decode_packet(bytes.first<kHeaderSize>(), {}, 1392);
+}
 
 class ImpairmentTest : public testing::Test {
  protected:
@@ -233,6 +242,21 @@ TEST_F(ImpairmentTest, CompletesIfEachDirectionHasItsOwnPlanes) {
   EXPECT_EQ(complete_empty_write(), SPRAY_WRITE_OK);
   receiver_.wait_for_completions(1);
   transfer_memory(2);
+}
+
+// An answer that names no route would end the silence, and the data would take dead routes again.
+TEST_F(ImpairmentTest, SecondProbeReplyNamesThePlaneOfItsProbe) {
+  transfer_memory();
+  // Nothing returns until a probe of plane 1 is answered on another plane.
+  std::atomic<bool> has_reply = false;
+  backward_relay_.set_filter([&](Datagram& datagram) {
+    const auto packet = decode_header(datagram);
+    has_reply = has_reply || (packet && packet->header.kind == transport::PacketKind::kProbeReply &&
+                              datagram.plane != 1 && packet->header.probe.request_plane_code == 2);
+    datagram.copy_count = has_reply ? 1 : 0;
+  });
+  EXPECT_EQ(complete_empty_write(), SPRAY_WRITE_OK);
+  set_filters([](Datagram&) {});
 }
 
 using KnownIssueOneWayPlanesTest = ShortTimeoutTest;

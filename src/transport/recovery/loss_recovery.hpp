@@ -71,6 +71,9 @@ class LossRecovery {
 
   // Records `stripe`, starts its timer and returns its id.
   std::uint32_t add_stripe(SendConnection& connection, const SentStripe& stripe) {
+    if (unacknowledged_count_ == 0) {
+      rtt_.record_start(stripe.send_time);
+    }
     connection.flight.packet_count =
         static_cast<std::uint16_t>(connection.flight.packet_count + count_bits(stripe.outstanding));
     unacknowledged_count_ += count_bits(stripe.outstanding);

@@ -35,6 +35,9 @@ LossRecovery::TimeoutResult LossRecovery::handle_timeout(const Context& context,
     release_if_resolved(stripe_id);
     return {};
   }
+  if (!stripe.has_sibling && stripe.query_count > 0 && rtt_.restore_peak()) [[unlikely]] {
+    stripes_.set_expiry_age(rtt_.get_query_timeout());
+  }
   // A stripe that was never queried is asked about first, even past the loss timeout: the endpoint
   // itself may have been paused.
   const Picoseconds age = now - stripe.send_time - stripe.timer_jitter * profile.packet_time;

@@ -39,7 +39,7 @@ RttEstimator::RttEstimator(const Profile& profile)
 // A peak above the loss deadline came from a fault, which may have ended while the NIC was idle.
 // It is suspended until a round trip shows that fault again.
 void RttEstimator::revalidate_peak(const Profile& profile, Picoseconds send_time, Picoseconds now) {
-  const Picoseconds idle_time = send_time - std::exchange(last_sample_time_, now);
+  const Picoseconds idle_time = start_time_ - std::exchange(last_sample_time_, now);
   if (peak_rtt_ > convert_to_float(profile.loss_deadline) && profile.has_bounded_delay &&
       idle_time > 2 * get_loss_timeout(profile)) [[unlikely]] {
     suspended_peak_rtt_ = std::exchange(peak_rtt_, compute_initial_peak_rtt(profile));
@@ -49,8 +49,11 @@ void RttEstimator::revalidate_peak(const Profile& profile, Picoseconds send_time
   }
 }
 
-void RttEstimator::restore_peak() {
-  peak_rtt_ = std::max(peak_rtt_, std::exchange(suspended_peak_rtt_, 0.0F));
+bool RttEstimator::restore_peak() {
+  const float peak_rtt = std::exchange(suspended_peak_rtt_, 0.0F);
+  const bool is_higher = peak_rtt > peak_rtt_;
+  peak_rtt_ = std::max(peak_rtt_, peak_rtt);
+  return is_higher;
 }
 
 void RttEstimator::record_sample(const Sample& sample) {

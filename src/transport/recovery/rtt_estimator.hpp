@@ -23,8 +23,12 @@ class RttEstimator {
 
   explicit RttEstimator(const Profile& profile);
 
+  // The NIC has sent a stripe while no other was unacknowledged.
+  void record_start(Picoseconds send_time) { start_time_ = send_time; }
   // Call before each sample, with the time at which its stripe was sent.
   void revalidate_peak(const Profile& profile, Picoseconds send_time, Picoseconds now);
+  // Ends a suspension, since its fault may last. Returns whether the timers have grown.
+  bool restore_peak();
   void record_sample(const Sample& sample);
   // Raises the loss timeout above `rtt`, which was not measured on a stripe.
   void record_slow_route(const Profile& profile, Picoseconds rtt);
@@ -64,11 +68,10 @@ class RttEstimator {
   }
 
  private:
-  void restore_peak();
-
   Picoseconds ack_margin_;
   Picoseconds next_backoff_time_{0};
   Picoseconds last_sample_time_{0};
+  Picoseconds start_time_{0};
   float peak_rtt_;
   float suspended_peak_rtt_ = 0;
   float peak_skew_;

@@ -11,6 +11,7 @@ namespace {
 constexpr std::int64_t kMinProbeCount = 128;
 constexpr std::int64_t kMinHostProbeCount = 16;
 constexpr std::int64_t kMinAttemptCount = 32;
+constexpr std::int64_t kDrainRoundTripCount = 4;
 // A NIC with more silent connections spends no extra probes or replies on one of them.
 constexpr std::size_t kFewSilentCount = 16;
 
@@ -109,6 +110,7 @@ void SilenceProber::record_reply(const Profile& profile, const PacketHeader& hea
       liveness.fast_probe_count = ConnectionLiveness::kFastProbeCount;
     }
   }
+  silence.reply_time = now;
   silence.probe_rtt = header.probe.compute_rtt(now);
   if ((header.flags & HeaderFlags::kHasCongestionAge) != 0) {
     silence.congestion_time =
@@ -120,8 +122,10 @@ void SilenceProber::record_reply(const Profile& profile, const PacketHeader& hea
 // copies would lengthen a queue, so the latest reply must have met none.
 bool SilenceProber::needs_reply_copies(const Profile& profile, std::uint32_t connection_index,
                                        Picoseconds now) const {
-  if (!profile.has_control_priority || connection_index >= silences_.size() ||
-      timers_.get_size() > kFewSilentCount) {
+  if (!profile.has_control_priority) {
+    return true;  // One copy, in case no plane works in both directions.
+  }
+  if (connection_index >= silences_.size() || timers_.get_size() > kFewSilentCount) {
     return false;
   }
   const Silence& silence = silences_[connection_index];
@@ -212,8 +216,14 @@ void SilenceProber::begin_silence(NicContext& nic, ConnectionLiveness& liveness,
                                   const DataPause& pause) {
   if (liveness.state == ConnectionLiveness::State::kActive) {
     silences_.resize(std::max<std::size_t>(silences_.size(), connection_index + 1));
-    silences_[connection_index].first_probe_time = kNever;
-    silences_[connection_index].unanswered_count = 0;
+    Silence& silence = silences_[connection_index];
+    silence.first_probe_time = kNever;
+    silence.unanswered_count = 0;
+    // The queue that delayed the latest reply has had the time to drain.
+    if (liveness.last_progress_time >
+        silence.reply_time + kDrainRoundTripCount * silence.probe_rtt) {
+      silence.probe_rtt = Picoseconds{0};
+    }
   }
   liveness.state = ConnectionLiveness::State::kSilent;
   if (!liveness.has_probe_timer) {
