@@ -35,4 +35,13 @@ a sender whose timers had risen to a delay of 200 us used to get some data throu
   That fixed no further run, and steps beside a delay of 20 us took up to 1.44 times as long. It is not kept.
 - Omitting the sample of every lost packet beyond one loss timeout kept senders from learning a delay on all planes. Three existing tests caught it. The rule now needs four loss timeouts and progress in between.
 
-Tests: `DegradedPlaneIncastTest` in `cli/incast_miss_test.py`.
+## Regressions
+
+An independent test of the change found two.
+
+- If every route has a long queue, trimmed headers pass it and count as progress, so no arrival gave a sample. A stream into links of 1 Gbit/s took 51 instead of 10 ms.
+  The second fix now needs a grant below one stripe in a round trip. Requiring a timely latest arrival instead also fixed it, but needed state and left 1 of 120 delayed-plane incasts `broken`, against none.
+- An overtaken reply did not end its plane's run of symptoms. If the other plane died later, a write took two of the slow round trips instead of one. The reply now counts as a delivery.
+  The first guess, that a slow answer passed for the overtaking one, was wrong: three rules against that changed nothing.
+
+Tests: `DegradedPlaneIncastTest` and `DegradedReceiverTest` in `cli/incast_miss_test.py`.

@@ -9,4 +9,5 @@
 - **What failed.** The first version sent two more probes in every round, one of them on a healthy plane. That changed every run with a dead port, and two marginal seeds of `SlowFailoverTest` missed. The receive direction is now probed only with evidence that it works, and the transmit direction by a probe of the existing pair. That evidence was at first missing from the fast path for data, which `DeterminismTest` showed.
 - **Not chosen.** The verdict could count a signalled link as down in both directions. That would have gained no throughput, and left the silent failure.
 - **Open.** The ACKs that return to a port that cannot receive are lost. With two planes and entropy labels, one of the 600 runs stayed below 85% for 652 us beside such a silent failure. A fabric link is still retired in both directions, which costs over 15% only if a leaf has fewer than seven.
-- **Tests.** Both of `OneWayFailureTest`.
+- **Regression,** found by an independent test of the change. In an all-to-all, even a connection's last stripe has slack, but no later ACK covers it. Steps of 16 KiB beside a transmit-only port took 39 to 48 us instead of 25. The last stripe now avoids that port, and they take 25 or 26.
+- **Tests.** Both of `OneWayFailureTest`, and `LaterStepTest.TransmitOnlyPortCostsShortStepsNoMoreThanADeadOne`. Expected failure: `SlowKnownIssueFailoverTest.test_silent_one_way_failure_with_entropy_labels`.

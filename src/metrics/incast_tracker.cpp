@@ -276,13 +276,20 @@ void measure_tails(const LeafContext& context, const StepFaults& schedule,
   };
   std::map<std::uint32_t, BlockWrites> blocks;
   std::map<NicId, ConnectionBound> connections;
+  std::map<Flow, Picoseconds> end_times;
   std::vector<Picoseconds> min_durations;
   for (std::size_t index = 0; index < writes.size(); ++index) {
     const WriteRecord& write = writes[index];
-    min_durations.push_back(
-        connections.try_emplace(write.source, context, schedule, write)
-            .first->second.add_bytes(write.post_time,
-                                     get_wire_size(write.size, context.scenario->transport.mtu)));
+    // A write to the same buffer as an earlier one starts only when that has completed.
+    Picoseconds& end_time = end_times[{write.source, write.traffic_block}];
+    const bool overlaps =
+        context.scenario->traffic[write.traffic_block].overlaps && write.size != 0;
+    const Picoseconds start_time = overlaps ? std::max(write.post_time, end_time) : write.post_time;
+    end_time = start_time +
+               connections.try_emplace(write.source, context, schedule, write)
+                   .first->second.add_bytes(
+                       start_time, get_wire_size(write.size, context.scenario->transport.mtu));
+    min_durations.push_back(end_time - write.post_time);
     if (judged_flows.contains({write.source, write.traffic_block})) {
       blocks[write.traffic_block].indexes.push_back(index);
       blocks[write.traffic_block].fair_durations.push_back(fair_durations[index]);

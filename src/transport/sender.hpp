@@ -141,12 +141,8 @@ class Sender {
         (scheduler_.get_advertised_size(profile, connection_index).bits & ~1U) |
         (write.next != kNoIndex ? 1U : 0U))};
   }
-  [[nodiscard]] std::uint32_t count_window_load(const NicContext& nic, const PathHealth& health,
-                                                std::uint32_t connection_index,
-                                                const SentStripe* repair) const;
-  [[nodiscard]] bool must_hold_new_data(const Profile& profile, const PathHealth& health,
-                                        std::uint32_t connection_index);
-  [[nodiscard]] bool awaits_first_grant(const Profile& profile, const PathHealth& health,
+  [[nodiscard]] bool must_hold_new_data(const Profile& profile, std::uint32_t connection_index);
+  [[nodiscard]] bool awaits_first_grant(const Profile& profile,
                                         std::uint32_t connection_index) const;
   [[nodiscard]] bool must_wait_for_grant(const NicContext& nic, const SendConnection& connection,
                                          const SendLimit& limit,
@@ -176,6 +172,7 @@ class Sender {
 
   void prepare_routes(const NicContext& nic, const PathHealth& health,
                       std::uint32_t connection_index, const SentStripe* repair);
+  [[nodiscard]] bool is_last_stripe(const Profile& profile, std::uint32_t connection_index) const;
   [[nodiscard]] Picoseconds estimate_slack(const Profile& profile, std::uint32_t connection_index,
                                            const SentStripe* repair) const;
   void take_new_packets(NicContext& nic, SentStripe& sent);

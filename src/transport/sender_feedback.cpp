@@ -105,10 +105,14 @@ void Sender::handle_stripe_ack(NicContext& nic, PathHealth& health, std::uint32_
   const LossRecovery::Context context = {nic, health, connection, now};
   // A lost member stays recorded while its retransmission waits for the grant. If it arrives far
   // behind later data, its round trip is that of one slow route, and must not stretch all timers.
+  // A connection with a stripe or more in a round trip has enough samples to correct them, and
+  // needs this one if all its routes have a long queue.
   const bool is_overtaken =
       stripe.lost != 0 && profile.has_bounded_delay && earlier_progress_time > stripe.send_time &&
       now - stripe.send_time > ConnectionLiveness::kStallDeadlineCount *
-                                   recovery_.get_rtt_estimator().get_loss_timeout(profile);
+                                   recovery_.get_rtt_estimator().get_loss_timeout(profile) &&
+      congestion_.get_window_size(profile, stripe.connection_index) <
+          static_cast<float>(profile.stripe_size);
   const LossRecovery::AckResult result = recovery_.measure_ack(
       context, stripe_id, is_overtaken ? omit_lost_arrivals(ack, stripe) : ack, !is_draining());
   const auto [arrived, trimmed, corrupt] = result.outcomes;

@@ -24,6 +24,8 @@ void Sender::handle_probe_reply(NicContext& nic, PathHealth& health, const Packe
   ConnectionLiveness& liveness = connection.liveness;
   if (is_reply_overtaken(profile, liveness, header.probe, now)) [[unlikely]] {
     health.handle_probe_reply(nic, nullptr, header, plane, false, now);
+    // The plane is slow, not dead: it may be the only one left after a later failure.
+    health.record_deliveries(nic, connection.paths, PlaneMask{1} << plane);
     label_balancer_.handle_probe_reply(*index, plane, header.label);
     schedule_connection(*index);
     return;

@@ -231,13 +231,12 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
       connection.flight.has_lost_packets() ? recovery_.find_lost_stripe(connection) : nullptr;
 
   const SendLimit limit = congestion_.get_limit(
-      profile, connection_index, count_window_load(nic, health, connection_index, repair),
-      opportunity.now);
+      profile, connection_index, count_window_packets(nic, health, connection), opportunity.now);
   const bool is_paced = connection.is_uplink_paced;
   const std::uint32_t max_count =
       std::min(count_next_packets(profile, connection, writes_, repair), limit.packet_count);
   if (max_count == 0 || connection.liveness.is_silent() ||
-      (repair == nullptr && must_hold_new_data(profile, health, connection_index))) {
+      (repair == nullptr && must_hold_new_data(profile, connection_index))) {
     return Turn::kBlocked;
   }
   if (limit.time > opportunity.now && must_wait_for_grant(nic, connection, limit, opportunity)) {
@@ -312,31 +311,6 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
   return is_turn_finished ? Turn::kFinished : Turn::kSent;
 }
 
-// The packets in flight that count against the window of full packets. Writes below one MTU fill it
-// long before they reach their granted rate, so up to that rate they count by their size. `repair`
-// is null for new data.
-std::uint32_t Sender::count_window_load(const NicContext& nic, const PathHealth& health,
-                                        std::uint32_t connection_index,
-                                        const SentStripe* repair) const {
-  const Profile& profile = *nic.profile;
-  const SendConnection& connection = connections_[connection_index];
-  const std::uint32_t count = count_window_packets(nic, health, connection);
-  if (static_cast<float>(count) < profile.max_window || !profile.grants_rates ||
-      connection.awaits_first_ack || (repair == nullptr && !connection.writes.has_unsent_packets()))
-      [[likely]] {
-    return count;
-  }
-  const QueuedWrite& write =
-      writes_[repair == nullptr ? connection.writes.get_current_index() : repair->write_index];
-  const float full_count = static_cast<float>(count) *
-                           compute_mean_wire_size(write.size, write.packet_count) /
-                           static_cast<float>(profile.config.mtu + kHeaderSize);
-  return write.packet_count == 1 &&
-                 full_count < congestion_.get_window_size(profile, connection_index)
-             ? static_cast<std::uint32_t>(full_count)
-             : count;
-}
-
 // Like select_route, for any connection and for a detour.
 Route Sender::select_stripe_route(NicContext& nic, const PathHealth& health,
                                   std::uint32_t connection_index, const SentStripe* repair,
@@ -368,17 +342,15 @@ Sender::Turn Sender::skip_slots(const NicContext& nic, SendConnection& connectio
              : Turn::kNoPort;
 }
 
-bool Sender::must_hold_new_data(const Profile& profile, const PathHealth& health,
-                                std::uint32_t connection_index) {
+bool Sender::must_hold_new_data(const Profile& profile, std::uint32_t connection_index) {
   const SendConnection& connection = connections_[connection_index];
   return overlaps_.is_write_blocked(connection_index, connection.writes, writes_) ||
-         (connection.awaits_first_ack && awaits_first_grant(profile, health, connection_index));
+         (connection.awaits_first_ack && awaits_first_grant(profile, connection_index));
 }
 
 // In an incast, most of what is sent before the first grant is trimmed. A later write that began in
 // that burst would then stall until all retransmissions of the earlier ones are done.
-bool Sender::awaits_first_grant(const Profile& profile, const PathHealth& health,
-                                std::uint32_t connection_index) const {
+bool Sender::awaits_first_grant(const Profile& profile, std::uint32_t connection_index) const {
   const SendConnection& connection = connections_[connection_index];
   if (!profile.grants_rates || !connection.writes.has_unacknowledged_packets()) {
     return false;
@@ -397,13 +369,6 @@ bool Sender::awaits_first_grant(const Profile& profile, const PathHealth& health
   const auto packet_count = static_cast<float>(connection.flight.packet_count);
   if (!connection.is_starting || packet_count < kMaxStripeSize) {
     return false;
-  }
-  // A deep queue delays the first ACK, and would hold all that is sent until then.
-  constexpr float kMaxRoundTripCount = 2;
-  if (has_deep_buffers(profile) &&
-      packet_count >= kMaxRoundTripCount * profile.packet_rate *
-                          convert_to_float(health.get_min_rtt(profile))) {
-    return true;
   }
   return (begins_write && packet_count >= profile.bandwidth_delay_product) ||
          (count_sending_connections() > 1 &&
@@ -563,9 +528,22 @@ void Sender::prepare_routes(const NicContext& nic, const PathHealth& health,
                             std::uint32_t connection_index, const SentStripe* repair) {
   PeerPaths& paths = connections_[connection_index].paths;
   health.prepare_stripe(nic, paths, estimate_slack(*nic.profile, connection_index, repair));
+  if (is_last_stripe(*nic.profile, connection_index)) {
+    health.avoid_transmit_only_ports(paths);
+  }
   if (follows_fault(repair)) {
     health.avoid_lossy_ports(nic, paths);
   }
+}
+
+// Whether the connection may have nothing to send after its next stripe, until that is
+// acknowledged.
+bool Sender::is_last_stripe(const Profile& profile, std::uint32_t connection_index) const {
+  const WriteQueue& writes = connections_[connection_index].writes;
+  return scheduler_.get_backlog(connection_index) <=
+             static_cast<float>(profile.stripe_size * (profile.config.mtu + kHeaderSize)) ||
+         (writes.count_current_packets(writes_) <= profile.stripe_size &&
+          writes.is_next_write_blocked(writes_));
 }
 
 // The time by which the connection's next packets can be late without delaying it. They must arrive

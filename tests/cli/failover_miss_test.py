@@ -64,6 +64,13 @@ fault = [
   { target = "fabric-link", plane = 0, leaf = 0, spine = 1, kind = "down", at = "631us", silent = true },
 ]
 """
+PORT_THAT_CANNOT_RECEIVE = """
+fabric = { hosts = 16, nics_per_host = 1, nics_per_leaf = 4, spines = 4, planes = 2, link_rate = "50Gbps" }
+hardware = { preset = "typical" }
+transport = { path_label = "entropy" }
+traffic = [{ pattern = "permutation", size = 750000, writes = 16 }]
+fault = [{ target = "nic-link", nic = 0, plane = 1, kind = "down", direction = "down", silent = true, at = "75us" }]
+"""
 # The others have 64 NICs on 8 leaves.
 SMALL_FABRIC = "[fabric]\nhosts = 8\nnics_per_leaf = 8\nspines = 8\n"
 SHALLOW_QUEUES = FAULT.format("spine", "62us") + """
@@ -145,6 +152,10 @@ class SlowKnownIssueFailoverTest(FailoverTestCase):
     @unittest.expectedFailure
     def test_dead_fabric_link_after_the_outage_of_a_leaf(self) -> None:
         self.assert_promise_holds(CONSECUTIVE_FAILURES, 337, 1337, 2337, 3337)
+
+    @unittest.expectedFailure
+    def test_silent_one_way_failure_with_entropy_labels(self) -> None:
+        self.assert_promise_holds(PORT_THAT_CANNOT_RECEIVE, 1440)
 
 
 class DeferredWriteTest(CliTestCase):

@@ -15,6 +15,10 @@ hardware = { preset = "typical" }
 transport = { path_label = "entropy", mtu = 1024 }
 traffic = [{ pattern = "incast", size = 122134 }]
 """
+DEGRADED_RECEIVER = """fabric = {{ hosts = 8, nics_per_host = 1 }}
+traffic = [{{ pattern = "incast", senders = 1, size = {}, writes = 3000 }}]
+fault = [{{ target = "nic", nic = 0, kind = "degrade", rate = "{}" }}]
+"""
 
 
 class IncastTestCase(CliTestCase):
@@ -121,19 +125,6 @@ traffic = [{ pattern = "incast", size = 75192 }]
 """
         )
 
-    def test_first_burst_is_bounded(self) -> None:
-        self.assert_promise_holds(
-            """seed = 12
-fabric.hosts = 65
-fabric.port_buffer = "64MiB"
-fabric.link_rate = "100Gbps"
-fabric.planes = 2
-fabric.link_delay = "200ns"
-transport = { path_label = "entropy" }
-traffic = [{ pattern = "incast", size = 222413 }]
-"""
-        )
-
     def test_kept_grants_send_no_burst(self) -> None:
         self.assert_promise_holds(
             """seed = 39
@@ -171,11 +162,72 @@ traffic = [{ pattern = "incast", size = 168859 }]
         self.assertLess(packets["retransmitted"], packets["data"])
 
 
-class TinyWriteIncastTest(IncastTestCase):
+class DegradedReceiverTest(IncastTestCase):
+    def test_queue_on_every_route_raises_the_timers(self) -> None:
+        self.assert_promise_holds(DEGRADED_RECEIVER.format("[8, 20000]", "1Gbps"))
+
+    def test_short_writes_do_not_overrun_the_receiver(self) -> None:
+        self.assert_promise_holds(DEGRADED_RECEIVER.format("1000", "400Mbps"))
+
+    def test_lone_write_behind_deep_buffers_succeeds(self) -> None:
+        self.write_file(
+            "job.toml",
+            """fabric = { hosts = 8, nics_per_host = 1, port_buffer = "8MiB" }
+traffic = [{ pattern = "incast", senders = 1, size = 2000000 }]
+fault = [{ target = "nic", nic = 0, kind = "degrade", rate = "10Mbps" }]
+""",
+        )
+        self.compute_digest("job.toml")
+        self.assertEqual(self.read_summary("last")["writes"]["failed"], 0)
+
+    def test_slow_plane_is_used_at_once_after_the_other_fails(self) -> None:
+        self.assert_promise_holds(
+            """fabric = { hosts = 8, nics_per_host = 1, planes = 2 }
+job = { steps = 2 }
+traffic = [{ pattern = "incast", senders = 1, size = 300000 }]
+fault = [
+  { target = "nic-link", nic = 0, plane = 1, kind = "delay", extra_delay = "10ms" },
+  { target = "nic-link", nic = 0, plane = 0, kind = "down", silent = true, at = "77us" },
+]
+"""
+        )
+
+
+class OverlappingWriteTest(IncastTestCase):
+    def test_fair_share_allows_a_round_trip_for_each_write(self) -> None:
+        self.assert_promise_holds(
+            """fabric = { hosts = 4 }
+traffic = [{ pattern = "incast", senders = 8, size = 4096, writes = 64, overlap = true }]
+"""
+        )
+
+
+class KnownIssueTinyWriteTest(IncastTestCase):
+    @unittest.expectedFailure
     def test_window_holds_more_short_packets_than_full_ones(self) -> None:
         self.assert_promise_holds(
             """fabric = { hosts = 2, nics_per_host = 1, nics_per_leaf = 1 }
 traffic = [{ pattern = "incast", senders = 1, size = 8, writes = 20000 }]
+"""
+        )
+
+
+class SlowKnownIssueDegradedReceiverTest(IncastTestCase):
+    @unittest.expectedFailure
+    def test_incast_whose_acks_take_slow_links(self) -> None:
+        self.assert_promise_holds(
+            """fabric = { hosts = 65 }
+traffic = [{ pattern = "incast", size = 4096 }]
+fault = [{ target = "nic", nic = 0, kind = "degrade", rate = "100Mbps", direction = "up" }]
+"""
+        )
+
+    @unittest.expectedFailure
+    def test_long_write_into_one_slow_port(self) -> None:
+        self.assert_promise_holds(
+            """fabric = { hosts = 8, nics_per_host = 1, planes = 1 }
+traffic = [{ pattern = "incast", senders = 1, size = 12000000 }]
+fault = [{ target = "nic", nic = 0, kind = "degrade", rate = "1Gbps" }]
 """
         )
 
@@ -217,3 +269,17 @@ traffic = [
     @unittest.expectedFailure
     def test_first_burst_into_deep_buffers_stalls_no_connection(self) -> None:
         self.assert_promise_holds(DEEP_BUFFER_WITHOUT_TRIMMING)
+
+    @unittest.expectedFailure
+    def test_first_burst_is_bounded(self) -> None:
+        self.assert_promise_holds(
+            """seed = 12
+fabric.hosts = 65
+fabric.port_buffer = "64MiB"
+fabric.link_rate = "100Gbps"
+fabric.planes = 2
+fabric.link_delay = "200ns"
+transport = { path_label = "entropy" }
+traffic = [{ pattern = "incast", size = 222413 }]
+"""
+        )

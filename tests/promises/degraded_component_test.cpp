@@ -184,6 +184,28 @@ TEST(KnownIssueLaterStepTest, RepairedVerySlowNicDoesNotDelayTheNextRecovery) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(slowdown, 1.3), "slowdown");
 }
 
+TEST(LaterStepTest, LossTestsDoNotFillASlowReturnPath) {
+  constexpr std::string_view kText = R"(
+    seed = 2
+    fabric = { hosts = 16, nics_per_host = 1, nics_per_leaf = 4 }
+    job = { steps = 8 }
+    traffic = [{ pattern = "incast", size = "1MB", senders = 15 }])";
+  const std::vector<Picoseconds> times = measure_step_times(
+      kText,
+      R"({ target = "nic", nic = 0, kind = "degrade", rate = "100Mbps", direction = "up" })");
+  EXPECT_THAT(times, testing::Each(testing::Le(times.front() * 2)));
+}
+
+TEST(LaterStepTest, TransmitOnlyPortCostsShortStepsNoMoreThanADeadOne) {
+  constexpr std::string_view kText = R"(
+    fabric = { hosts = 16, nics_per_host = 1, nics_per_leaf = 8, link_rate = "25Gbps" }
+    job = { steps = 12 }
+    traffic = [{ pattern = "all-to-all", size = "16KiB" }])";
+  const std::string fault = R"({ target = "nic-link", nic = 0, plane = 0, kind = "down")";
+  EXPECT_LE(measure_step_times(kText, fault + R"(, direction = "down" })").back(),
+            measure_step_times(kText, fault + " }").back() * 1.2);
+}
+
 // Without trimming, the short uplink queues drop packets in every step.
 TEST(LaterStepTest, QueueDropsDoNotMakeHealthyLinksLossy) {
   const std::vector<Picoseconds> times = measure_step_times(R"(

@@ -21,6 +21,17 @@ constexpr std::uint32_t kMaxSiblingCount = 256;
 // The probes of retired components take at most one header slot of a port in this many.
 constexpr std::int64_t kHeaderSlotsPerRouteProbe = 128;
 
+// Whether the planes with a lossy port are few enough for new data to avoid them. Otherwise a loss
+// test gains nothing, and the cause may be a slow return path, which its replies would fill.
+bool can_avoid_lossy_planes(const Profile& profile, const ComponentTable& table) {
+  PlaneMask planes = 0;
+  for (const ComponentTable::Entry& entry : table.get_entries()) {
+    planes |=
+        entry.component.is_port() && entry.health.is_lossy() ? entry.component.get_plane_bit() : 0;
+  }
+  return profile.planes_per_lossy_plane * count_bits(planes) <= profile.port_count;
+}
+
 // A port's penalty that has expired while the NIC was idle has met no packet that could renew it,
 // so it ends only with a loss test. Its probes would fill a slow link.
 bool is_test_probe_due(const NicContext& nic, const ComponentTable::Entry& entry,
@@ -78,9 +89,8 @@ void PathHealth::prepare_stripe(const NicContext& nic, PeerPaths& paths, Picosec
   const std::uint32_t plane_count = count_bits(planes);
   const std::uint32_t timely_count = count_bits(planes & ~late_planes);
   paths.avoided_planes = retired_planes;
-  // An ACK that returns to a transmit-only port is lost, so a later one must cover its stripe.
   if (slack < min_rtt / 2) {
-    paths.avoided_planes |= table_.get_summary().transmit_only_planes;
+    avoid_transmit_only_ports(paths);
   }
   if (nic.profile->planes_per_lossy_plane * count_bits(planes & penalized_planes) <= plane_count) {
     paths.avoided_planes |= penalized_planes;
@@ -556,6 +566,7 @@ void PathHealth::run_timers(NicContext& nic, NicId sender, Picoseconds now) {
   const Picoseconds min_interval =
       kHeaderSlotsPerRouteProbe * profile.header_time *
       std::ranges::count_if(table_.get_entries(), &ComponentHealth::is_probed, &Entry::health);
+  const bool may_start_test = can_avoid_lossy_planes(profile, table_);
   Picoseconds next_time = kNever;
   table_.update_entries(nic, now, [&](Entry& entry) {
     ComponentHealth& health = entry.health;
@@ -572,7 +583,8 @@ void PathHealth::run_timers(NicContext& nic, NicId sender, Picoseconds now) {
       health.record_probe(now + (health.needs_initial_probe() && !entry.component.is_port()
                                      ? get_min_rtt(profile)
                                      : std::max(interval, min_interval)));
-    } else if (is_test_probe_due(nic, entry, tests_peer_ports_, now)) {
+    } else if ((may_start_test || health.is_tested()) &&
+               is_test_probe_due(nic, entry, tests_peer_ports_, now)) {
       health.record_test_probes(now + profile.packet_time / 2);
       if (!health.needs_test_probes()) {
         health.await_test_answers(now + profile.loss_deadline);

@@ -53,6 +53,11 @@ class PathHealth {
                                         Picoseconds slack) const;
   // After prepare_stripe: rules out the lossy ports too, unless they are the majority.
   [[gnu::noinline]] void avoid_lossy_ports(const NicContext& nic, PeerPaths& paths) const;
+  // After prepare_stripe: an ACK that returns to a transmit-only port is lost, so only a stripe
+  // that a later ACK covers in time may use it.
+  void avoid_transmit_only_ports(PeerPaths& paths) const {
+    paths.avoided_planes |= table_.get_summary().transmit_only_planes;
+  }
   // The subset of `planes` that reaches the peer. Never empty if `planes` is not.
   [[nodiscard]] static PlaneMask get_usable_planes(const PeerPaths& paths, PlaneMask planes) {
     return select_nonempty(planes & ~(paths.avoided_planes | paths.advertisement.retired_planes),
