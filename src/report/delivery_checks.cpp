@@ -30,6 +30,8 @@ constexpr double kMinMarkedPortShare = 0.45;
 // Such overflows leave fewer of a component's losses unexplained than this number or this share.
 constexpr double kMaxSkewUnexplainedCount = 32.0;
 constexpr double kMaxSkewUnexplainedShare = 0.25;
+// They drop this many times the component's packets in the other planes together.
+constexpr double kMinSkewOtherLossRatio = 2.0;
 // A component with fewer logged packets has the packet sizes of its plane.
 constexpr double kMinSizedPacketCount = 32.0;
 // A plane whose packets are this much larger than the mean is not avoided for a fault if it has
@@ -225,7 +227,7 @@ bool DeliveryChecks::is_cable_skew_overflow(std::uint32_t number,
   return marked_port_count > kMinMarkedPortShare * port_count &&
          unexplained_count <
              std::max(kMaxSkewUnexplainedCount, kMaxSkewUnexplainedShare * loss_count) &&
-         loss_count <= kMinWorstLossRatio * (other_loss_count + kMinExpectedLossCount) &&
+         other_loss_count >= kMinSkewOtherLossRatio * log_->count_packets(number).lost &&
          !has_long_outage(number, indexes);
 }
 

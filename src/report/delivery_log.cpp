@@ -27,6 +27,9 @@ constexpr int kRateArrivalCount = 64;
 constexpr int kMinRandomRunCount = 16;
 // Against a run of some length anywhere in the log, if it is no random loss.
 constexpr double kMinRunLogOdds = 12.0;
+// Heavy background loss: this share of the other routes' packets, in this many logged stripes.
+constexpr double kMinBackgroundLossShare = 1.0 / 3;
+constexpr int kBackgroundStripeCount = 256;
 
 // Retransmissions can multiply the logged stripes. This bounds the work of their analysis.
 constexpr std::size_t kMaxAnalyzedStripeCount = 1 << 17;
@@ -110,8 +113,9 @@ DeliveryLog::DeliveryLog(const Scenario& scenario, const ComponentIndex& compone
 bool DeliveryLog::shows_overflow(std::uint32_t index, std::uint32_t number) const {
   const FabricConfig& fabric = components_->get_topology().get_config();
   const SampledRoute& route = get_route(index);
-  const Picoseconds margin =
-      reaction_time_ + fabric.link_rate.compute_serialization_delay(fabric.port_buffer_size);
+  // Without trimming, the marks of a longer span would explain a faulty link's losses too.
+  const Picoseconds margin = (fabric.trimming ? reaction_time_ : fabric.get_unloaded_round_trip()) +
+                             fabric.link_rate.compute_serialization_delay(fabric.port_buffer_size);
   const std::span<const std::uint32_t> indexes =
       find_stripes(number, {route.first_time - margin, route.first_time + margin});
   const std::ptrdiff_t position = std::ranges::lower_bound(indexes, index) - indexes.begin();
@@ -179,9 +183,28 @@ DeliveryCounts DeliveryLog::count_packets(std::uint32_t number, TimeSpan span) c
   return counts;
 }
 
+bool DeliveryLog::has_background_loss(std::uint32_t number, Picoseconds start_time) const {
+  // Loss on a plane or a leaf is the background of its links, so it must explain their runs.
+  const FaultTarget target = components_->get_component(number).target;
+  if (target == FaultTarget::kPlane || target == FaultTarget::kLeaf) {
+    return false;
+  }
+  DeliveryCounts counts;
+  for (const std::uint32_t index :
+       find_stripes(0, {start_time, kNever}) | std::views::take(kBackgroundStripeCount)) {
+    counts.add_stripe(stripes_[index], std::ranges::binary_search(find_stripes(number), index)
+                                           ? ~components_->get_planes(number)
+                                           : ~PlaneMask{0});
+  }
+  return counts.unexplained > kMinBackgroundLossShare * counts.sent;
+}
+
 // Outages raise the share of lost stripes, but hardly that of the arrivals that a loss follows. For
 // random loss the two are equal.
 bool DeliveryLog::is_random_loss(std::uint32_t number, TimeSpan span, int stripe_count) const {
+  if (!has_background_loss(number, span.start)) {
+    return false;
+  }
   const PlaneMask planes = components_->get_planes(number);
   const auto is_likely_beside = [&](const auto& indexes) {
     int arrival_count = 0;

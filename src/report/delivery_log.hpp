@@ -72,13 +72,16 @@ class DeliveryLog {
   [[nodiscard]] std::vector<SampledRoute> list_unexplained_losses() const;
   // Of the packets through the component that were sent in `span`.
   [[nodiscard]] DeliveryCounts count_packets(std::uint32_t number, TimeSpan span = {}) const;
-  // Whether random loss explains that `stripe_count` consecutive stripes through the component were
-  // lost in `span`, at the rate that its stripes around `span` show.
+  // Whether background loss explains that `stripe_count` consecutive stripes through the component
+  // were lost in `span`, at the rate that its stripes around `span` show.
   [[nodiscard]] bool is_random_loss(std::uint32_t number, TimeSpan span, int stripe_count) const;
   // Whether the component lost its packets one by one, and not in outages.
   [[nodiscard]] bool has_independent_losses(std::uint32_t number) const;
 
  private:
+  // Whether the routes without the component lose many packets from `start_time` on, with no sign
+  // of an overflow. Never for a plane or a leaf.
+  [[nodiscard]] bool has_background_loss(std::uint32_t number, Picoseconds start_time) const;
   // Whether the packets that took link `number` around stripe `index`, in its direction, show an
   // overflow.
   [[nodiscard]] bool shows_overflow(std::uint32_t index, std::uint32_t number) const;

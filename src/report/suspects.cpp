@@ -18,7 +18,6 @@
 #include "report/outage_finder.hpp"
 #include "report/source_parts.hpp"
 #include "report/symptom_classifier.hpp"
-#include "report/uniform_losses.hpp"
 
 namespace spray::report {
 namespace {
@@ -189,67 +188,40 @@ class SuspectFinder {
     fault.add_event_times(source.routes);
   }
 
-  // Whether a route has one of the components `numbers`.
-  [[nodiscard]] RoutePredicate make_route_predicate(std::set<std::uint32_t> numbers) const {
-    return [this, numbers = std::move(numbers)](const SampledRoute& route) {
-      bool is_found = false;
-      components_.visit_components(
-          route, [&](std::uint32_t number) { is_found = is_found || numbers.contains(number); });
-      return is_found;
-    };
-  }
-
   // Congestion hides a fault's losses among those that senders declare, but not among
   // the logged ones.
   void add_logged_losses() {
-    std::set<std::uint32_t> fault_numbers;
-    std::set<std::uint32_t> candidate_numbers;
+    std::set<std::uint32_t> suspect_numbers;
     for (const auto& [number, fault] : faults_) {
-      fault_numbers.insert(number);
-      candidate_numbers.insert(fault.candidates.begin(), fault.candidates.end());
+      suspect_numbers.insert(fault.candidates.begin(), fault.candidates.end());
     }
-    // Uniform loss can have revealed false faults, with their plane as a candidate.
-    const RoutePredicate has_fault = make_route_predicate(std::move(fault_numbers));
-    const RoutePredicate has_candidate = make_route_predicate(std::move(candidate_numbers));
     std::vector<SampledRoute> routes = log_.list_unexplained_losses();
-    std::erase_if(routes, has_fault);
-    std::vector<EventSource> uniform_sources =
-        find_uniform_losses(components_, log_, 0, routes, has_fault);
-    std::erase_if(routes, has_candidate);
-    if (!routes.empty()) {
-      const RouteIndex index(components_, std::move(routes));
-      for (EventSource& source : find_sources(index, find_epoch_shift(EvidenceKind::kLost))) {
-        const std::uint32_t number = source.candidates.front();
-        if (!components_.is_hardware(number)) {
-          std::ranges::move(
-              find_uniform_losses(components_, log_, number, source.routes, has_candidate),
-              std::back_inserter(uniform_sources));
-        } else if (checks_.is_lossy(number, source.routes)) {
-          std::erase_if(source.candidates, [&](std::uint32_t candidate) {
-            return !components_.is_hardware(candidate);
-          });
-          add_logged_fault(source);
-        }
+    std::erase_if(routes, [&](const SampledRoute& route) {
+      bool has_suspect = false;
+      components_.visit_components(route, [&](std::uint32_t number) {
+        has_suspect = has_suspect || suspect_numbers.contains(number);
+      });
+      return has_suspect;
+    });
+    if (routes.empty()) {
+      return;
+    }
+    const std::uint32_t epoch_shift = find_epoch_shift(EvidenceKind::kLost);
+    const RouteIndex index(components_, std::move(routes));
+    for (EventSource& source : find_sources(index, epoch_shift)) {
+      const std::uint32_t number = source.candidates.front();
+      std::erase_if(source.candidates,
+                    [&](std::uint32_t candidate) { return !components_.is_hardware(candidate); });
+      if (components_.is_hardware(number) && !faults_.contains(number) &&
+          checks_.is_lossy(number, source.routes)) {
+        faults_
+            .add_fault({source.candidates, source.routes, sum_events(source.routes),
+                        source.routes.front().first_time,
+                        Picoseconds{std::int64_t{1} << epoch_shift},
+                        /*has_outage=*/false, /*has_multi_plane_outage=*/false,
+                        /*has_logged_losses=*/true})
+            .add_event_times(source.routes);
       }
-    }
-    // The narrowest first, so that a plane can replace a part of itself.
-    for (const EventSource& source : std::views::reverse(uniform_sources)) {
-      faults_.remove_fault(source.candidates.front());
-      add_logged_fault(source);
-      remove_similar_parts(components_, log_, source.candidates.front(), faults_);
-    }
-  }
-
-  // `source` has unexplained losses of the log. Does nothing if its component has a fault.
-  void add_logged_fault(const EventSource& source) {
-    if (!faults_.contains(source.candidates.front())) {
-      faults_
-          .add_fault({source.candidates, source.routes, sum_events(source.routes),
-                      source.routes.front().first_time,
-                      Picoseconds{std::int64_t{1} << find_epoch_shift(EvidenceKind::kLost)},
-                      /*has_outage=*/false, /*has_multi_plane_outage=*/false,
-                      /*has_logged_losses=*/true})
-          .add_event_times(source.routes);
     }
   }
 
