@@ -1,4 +1,4 @@
-# Fixed: loss in every plane took minutes, and named healthy links
+# Partly fixed: loss in every plane took minutes, and named healthy links
 
 - **Found by** an independent test of the results, as a regression from 0.2.0.
 - **Symptom.** A ring of 16 hosts with 7 MiB writes and 30% silent drop in all 8 planes took 211 s, against 7 s in 0.2.0, and named 62 healthy components as `down`. At lower rates it named nothing.
@@ -25,5 +25,5 @@
 
 - **Failed.** Splitting the search at each run stays quadratic, because equal scores make the first run the best. Calling every component with independent losses `lossy` gave 11 more wrong symptoms in 2,600 runs, so that applies only to those that the log revealed.
   Ignoring the routes of all candidates hid seven of eight planes: false suspects had their plane as a candidate.
-- **Open.** Under an incast the receiver is named, since it is on all routes (`KnownIssueSuspectsTest`). In 3 of 400 new runs the planes or leaves were named before and are now missed.
-- **Tests.** `UniformLossTest`.
+- **Undone.** `find_uniform_losses` and `remove_similar_parts` [caused worse errors](bug-suspects-uniform-loss-regressions.md), and the second table includes them. Cause 4 is open again.
+- **Tests.** `KnownIssueSuspectsTest`.

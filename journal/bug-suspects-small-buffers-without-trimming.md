@@ -10,5 +10,6 @@
 - **Result**, on the runs used for tuning. Healthy runs with a suspect fell from 12 to 4 of 150. In 150 faulty runs, wrong suspects fell from 52 to 22, and misses rose from 30 to 32. The four remaining runs have no test; two name delays, and one names NICs from a sparse log.
 - **On new seeds**, with buffers of 16 to 64 KiB: 13 of 600 healthy runs name something, against 29. In 600 faulty runs wrong suspects fell from 140 to 43, and misses rose from 158 to 162. The first version also missed a link at 5% of its rate, with 430 losses and next to none elsewhere, so the cables are now blamed only if the other planes lose packets too. Requiring as many losses there as on the component gave 7 more wrong suspects than a quarter of them.
 - **Lossy links.** The cables also excused links that dropped 30%, in 3 of 1,000 survey runs. They no longer excuse 32 unexplained losses that are over a quarter of all. That found 5 more faults and added one wrong suspect in 3,400 runs. Raising `kMinSkewedTrafficShare` to 0.65 found one and added ten.
+- **Narrowed** later, because it [hid flapping links](bug-suspects-cable-skew-hides-link.md).
 - **Open.** A ring into 16 KiB buffers still names links: `KnownIssueSuspectsTest`.
 - **Tests.** `SlowCongestionDiagnosisTest`. `KnownIssueSuspectsTest` keeps a slow link that still carries its load and causes no event; no fix was tried.
