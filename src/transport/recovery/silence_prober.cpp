@@ -172,7 +172,13 @@ Picoseconds SilenceProber::draw_probe_time(NicContext& nic, const ConnectionLive
           ? std::min(backoff, max_interval)
           : std::min((now - liveness.last_answer_time) / 2, timeout / kMinHostProbeCount);
   // On a degraded link the probes of many senders can be the queue that delays their replies.
-  const Picoseconds queueing_delay = silences_[connection_index].probe_rtt - profile.round_trip;
+  // That queue may be gone if data has passed since, and no longer explains a longer silence.
+  const Silence& silence = silences_[connection_index];
+  const Picoseconds drain_time = kDrainRoundTripCount * silence.probe_rtt;
+  const bool is_rtt_stale = liveness.last_progress_time > silence.reply_time + drain_time &&
+                            now - liveness.last_answer_time > drain_time;
+  const Picoseconds queueing_delay =
+      is_rtt_stale ? Picoseconds{0} : silence.probe_rtt - profile.round_trip;
   const Picoseconds interval =
       std::max({std::min(bounded_backoff, remaining_time / 2),
                 std::min(2 * queueing_delay, remaining_time / 4),
@@ -219,11 +225,6 @@ void SilenceProber::begin_silence(NicContext& nic, ConnectionLiveness& liveness,
     Silence& silence = silences_[connection_index];
     silence.first_probe_time = kNever;
     silence.unanswered_count = 0;
-    // The queue that delayed the latest reply has had the time to drain.
-    if (liveness.last_progress_time >
-        silence.reply_time + kDrainRoundTripCount * silence.probe_rtt) {
-      silence.probe_rtt = Picoseconds{0};
-    }
   }
   liveness.state = ConnectionLiveness::State::kSilent;
   if (!liveness.has_probe_timer) {

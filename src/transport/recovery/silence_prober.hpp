@@ -72,7 +72,7 @@ class SilenceProber {
     Picoseconds first_probe_time{0};    // kNever until that probe.
     Picoseconds congestion_time{0};     // See ProbeFields::congestion_age_ps.
     Picoseconds reply_time{0};          // Of the latest reply.
-    Picoseconds probe_rtt{0};           // Of that reply; 0 once it has expired.
+    Picoseconds probe_rtt{0};           // Of that reply.
     std::int64_t unanswered_count = 0;  // Probes since then.
   };
 
