@@ -1,11 +1,20 @@
 """The memory that a small run needs under a resource limit."""
 
+import os
+import subprocess
+
 from cli_testing import PROGRAM, CliTestCase, run_program
 
 LOSSY_PLANES = """
 fabric = { hosts = 128 }
 traffic = [{ pattern = "ring", size = "1MiB", placement = "random" }]
 fault = [{ target = "plane", count = 8, kind = "drop", probability = 0.026, silent = true }]
+output = { writes = false }
+"""
+
+ALL_TO_ALL = """
+fabric = { hosts = 512 }
+traffic = [{ pattern = "all-to-all", size = "1KiB" }]
 output = { writes = false }
 """
 
@@ -23,3 +32,29 @@ class SlowWorkerMemoryTest(CliTestCase):
 
     def test_heaps_of_eight_threads_fit_in_240_mebibytes(self) -> None:
         self.assert_run_fits(240 << 20, "--threads=8")
+
+
+class SlowAddressSpaceLimitTest(CliTestCase):
+    """The run's estimate is above the limit of one process, and below that of four."""
+
+    def run_with_limit(self, command: str, worker_count: int) -> subprocess.CompletedProcess[str]:
+        self.write_file("job.toml", ALL_TO_ALL)
+        limits = [f"--as={700 << 20}", f"--stack={8 << 20}"]
+        options = ["--output=out", "--threads=1", f"--workers={worker_count}"]
+        environment = {**os.environ, "MALLOC_ARENA_MAX": "1"}  # Each arena reserves 64 MiB.
+        arguments = ["prlimit", *limits, PROGRAM, command, "job.toml", *options]
+        return run_program(arguments, self.directory, env=environment)
+
+    def test_each_worker_of_a_run_has_the_whole_limit(self) -> None:
+        result = self.run_with_limit("run", 4)
+        self.assertEqual(result.returncode, 0, result.stderr)
+
+    def test_each_worker_of_a_sweep_has_the_whole_limit(self) -> None:
+        result = self.run_with_limit("sweep", 4)
+        self.assertEqual(result.returncode, 0, result.stderr)
+
+    def test_one_worker_is_refused(self) -> None:
+        for command in ("run", "sweep"):
+            result = self.run_with_limit(command, 1)
+            self.assertEqual(result.returncode, 2, result.stderr)
+            self.assertIn("700.0 MiB is available", result.stderr)
