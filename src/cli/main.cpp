@@ -5,6 +5,7 @@
 #include <CLI/Config.hpp>
 #include <CLI/Formatter.hpp>
 #include <cerrno>
+#include <csignal>
 #include <cstdio>
 #include <cstdlib>
 #include <exception>
@@ -138,6 +139,7 @@ int main(int argument_count, char** arguments) {
   using spray::cli::ExitStatus;
   using spray::cli::report_failure;
   spray::cli::reserve_standard_descriptors();
+  std::signal(SIGXFSZ, SIG_IGN);  // A write beyond RLIMIT_FSIZE then fails with EFBIG.
   spray::restart_with_huge_pages(arguments);
   try {
     const ExitStatus status = spray::cli::execute_command_line(argument_count, arguments);

@@ -134,12 +134,17 @@ void OutputDirectory::check_start(std::span<const std::string> output_names,
 }
 
 void OutputDirectory::start_run(const Scenario& scenario, bool overwrites) const {
+  bool replaces_run = false;
   try {
     check_start(list_output_names(scenario), overwrites);
     std::vector<std::string> run_files = find_run_files(path_, is_sweep_run_);
+    replaces_run = !run_files.empty();
     remove_results(run_files);
     save_scenario(scenario, std::move(run_files));
   } catch (const std::system_error& error) {
+    if (replaces_run) {
+      throw;  // An InputError would claim that the earlier results are unchanged.
+    }
     throw_directory_error(path_, error.what());
   }
 }

@@ -40,7 +40,8 @@ class OutputDirectory {
   // earlier run without `overwrites`.
   void check_start(std::span<const std::string> output_names, bool overwrites) const;
 
-  // Leaves the files of `scenario` and no results. Throws InputError if that or check_start fails.
+  // Leaves the files of `scenario` and no results. Throws InputError if that or check_start fails,
+  // but std::system_error once the removal of an earlier run has started.
   void start_run(const Scenario& scenario, bool overwrites) const;
 
   // For a resume, which keeps a sweep's run in its sweep.

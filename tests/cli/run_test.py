@@ -187,6 +187,27 @@ class RunTest(CliTestCase):
         self.assertEqual(len(self.read_rows("out/writes.csv")), len(summary["steps"]) * 16 * 7)
         self.assertEqual(summary["writes"]["csv_rows"], len(summary["steps"]) * 16 * 7)
 
+    def test_a_file_size_limit_ends_a_run_with_status_3(self) -> None:
+        for options in ((), ("--workers=1",)):
+            command = ["prlimit", "--fsize=1500000", *ENDLESS_RUN, "--overwrite", *options]
+
+            result = run_program(command, self.directory)
+
+            self.assertEqual(result.returncode, 3, result.stderr)
+            self.assertIn("File too large", result.stderr)
+
+    def test_a_failed_write_after_a_removal_is_no_refusal(self) -> None:
+        arguments = ("run", "job.toml", "--output=out", "--threads=1", "--overwrite")
+        # scenario.toml exceeds the first limit, and a coordinator's record the second.
+        for max_size, options in ((500, ()), (500, ("--workers=1",)), (4000, ("--workers=1",))):
+            self.run_spray(*arguments)
+            command = ["prlimit", f"--fsize={max_size}", PROGRAM, *arguments, *options]
+
+            result = run_program(command, self.directory)
+
+            self.assertEqual(result.returncode, 3, result.stderr)
+            self.assertIn("File too large", result.stderr)
+
     def test_a_run_outlives_the_reader_of_its_output(self) -> None:
         reader, writer = os.pipe()
         os.close(reader)

@@ -121,6 +121,9 @@ RunDirectory::RunDirectory(Scenario scenario, const AnchoredPath& output_directo
   } catch (const InputError&) {
     throw;
   } catch (const std::runtime_error& error) {
+    if (mode == OpenMode::kOverwrite) {
+      throw;  // The earlier results may be removed already, so this is no refusal.
+    }
     throw InputError(fmt::format("cannot {} output directory {}: {}",
                                  mode == OpenMode::kResume ? "resume in" : "use",
                                  output_directory.to_string(), error.what()));
