@@ -64,6 +64,16 @@ void remove_run_files(const AnchoredPath& directory, std::span<const std::string
   remove_entries(directory, names);
 }
 
+// Throws if remove_tree would meet a read-only directory.
+void check_tree_write_access(const AnchoredPath& path) {
+  if (get_entry_type(path) == EntryType::kDirectory) {
+    require_write_access(path);
+    for (const std::string& name : list_directory(path)) {
+      check_tree_write_access(path / name);
+    }
+  }
+}
+
 // Leaves none of them if it throws.
 void write_partial_files(const AnchoredPath& directory, std::span<const ScenarioFile> files) {
   try {
@@ -95,15 +105,15 @@ AnchoredPath lock_output_directory(const AnchoredPath& path) {
 }
 
 bool OutputDirectory::has_coordinator_files(std::span<const std::string> run_files) const {
-  return (!run_files.empty() || has_entry(path_ / kRunManifestName)) &&
+  return (!run_files.empty() || has_entry(path_ / kRunManifestName) ||
+          has_run_record_signature(path_)) &&
          has_coordinator_directory(path_);
 }
 
 void OutputDirectory::check_write_access() const {
   require_write_access(path_);
-  if (has_coordinator_directory(path_)) {
-    require_write_access(path_ / kClusterDirectoryName);
-  }
+  check_coordinator_write_access(path_);
+  check_tree_write_access(path_ / kControlDirectoryName);
 }
 
 void OutputDirectory::check_row_access(const Scenario& scenario) const {

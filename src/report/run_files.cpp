@@ -94,6 +94,12 @@ bool is_coordinator_file_name(std::string_view name) {
       });
 }
 
+// A record and a contact file of 0.1.0 or 0.2.0 start with version 1 as a 32-bit integer.
+bool has_version_prefix(const AnchoredPath& path) {
+  constexpr std::string_view kPrefix{"\1\0\0\0", 4};
+  return read_regular_file(path, kPrefix.size()) == kPrefix;
+}
+
 }  // namespace
 
 std::vector<std::string> list_output_names(const Scenario& scenario) {
@@ -165,6 +171,28 @@ bool has_coordinator_directory(const AnchoredPath& directory) {
           std::ranges::all_of(names, [](const std::string& name) {
             return is_coordinator_file_name(name) || name == kStateDirectoryName;
           }));
+}
+
+bool has_run_record_signature(const AnchoredPath& directory) {
+  const AnchoredPath path = directory / kClusterDirectoryName;
+  return get_entry_type(path) == EntryType::kDirectory && has_version_prefix(path / kRecordName);
+}
+
+bool has_sweep_coordinator_signature(const AnchoredPath& directory) {
+  const AnchoredPath path = directory / kClusterDirectoryName;
+  if (get_entry_type(path) != EntryType::kDirectory || has_entry(path / kRecordName)) {
+    return false;
+  }
+  const std::string status = read_regular_file(path / kStatusName);
+  return has_version_prefix(path / kContactName) ||
+         (status.starts_with("state: ") && status.find(" s\nruns: ") != std::string::npos);
+}
+
+void check_coordinator_write_access(const AnchoredPath& directory) {
+  if (has_coordinator_directory(directory)) {
+    require_write_access(directory / kClusterDirectoryName);
+    require_write_access(directory / kClusterDirectoryName / kStateDirectoryName);
+  }
 }
 
 void remove_local_images(const AnchoredPath& directory) {

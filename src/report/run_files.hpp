@@ -54,6 +54,14 @@ void remove_released_partial_files(const AnchoredPath& directory);
 // Whether .cluster in the output directory of a run or a sweep is its coordinator's.
 bool has_coordinator_directory(const AnchoredPath& directory);
 
+// Whether the contents of .cluster show that a run, or a sweep, of 0.1.0 or 0.2.0 wrote it. Those
+// releases have no manifest, so nothing else does after `rm -r DIR/*`.
+bool has_run_record_signature(const AnchoredPath& directory);
+bool has_sweep_coordinator_signature(const AnchoredPath& directory);
+
+// Throws if a directory in .cluster that remove_coordinator_files changes is read-only.
+void check_coordinator_write_access(const AnchoredPath& directory);
+
 // Removes the checkpoint images and the spooled results in .cluster.
 void remove_local_images(const AnchoredPath& directory);
 // Removes every file of a coordinator's, and .cluster unless the user has put files there.

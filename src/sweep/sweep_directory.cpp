@@ -45,13 +45,25 @@ std::vector<std::string> infer_run_names(const AnchoredPath& directory, bool res
   return names;
 }
 
-// Whether `path` is a sweep's run of which only the hidden files are left, with a coordinator's.
-bool is_emptied_sweep_run(const AnchoredPath& path) {
+// Whether the hidden files of `directory` show that a sweep has used it.
+bool has_hidden_sweep_files(const AnchoredPath& directory) {
+  return has_entry(directory / kManifestName) || report::has_sweep_coordinator_signature(directory);
+}
+
+// Whether `run_name` is a sweep's run of which only the hidden files are left, with a
+// coordinator's.
+bool is_emptied_sweep_run(const AnchoredPath& directory, const std::string& run_name) {
+  const AnchoredPath path = directory / run_name;
   if (get_entry_type(path) != EntryType::kDirectory) {
     return false;
   }
   const auto manifest = report::read_manifest(path / report::kRunManifestName);
-  return manifest && manifest->is_sweep_run && report::has_coordinator_directory(path) &&
+  if (!manifest) {  // A run of 0.1.0 or 0.2.0.
+    return report::has_run_record_signature(path) && has_hidden_sweep_files(directory) &&
+           std::ranges::all_of(list_directory(path),
+                               [](const std::string& name) { return name.starts_with('.'); });
+  }
+  return manifest->is_sweep_run && report::has_coordinator_directory(path) &&
          std::ranges::none_of(manifest->names,
                               [&](const std::string& name) { return has_entry(path / name); });
 }
@@ -71,7 +83,7 @@ std::set<std::string> find_sweep_entries(const AnchoredPath& directory, bool res
   if (!has_tables && !resumes) {
     std::ranges::copy_if(list_directory(directory), std::inserter(names, names.end()),
                          [&](const std::string& name) {
-                           return parse_run_name(name) && is_emptied_sweep_run(directory / name);
+                           return parse_run_name(name) && is_emptied_sweep_run(directory, name);
                          });
     return names;
   }
@@ -351,13 +363,16 @@ void SweepDirectory::start_sweep(bool uses_workers) {
   try {
     const bool has_run = cluster::contains_run(path_);
     const bool has_attempt = !has_run && report::has_coordinator_directory(path_) &&
-                             (!earlier_names_.empty() || has_entry(path_ / kManifestName));
+                             (!earlier_names_.empty() || has_hidden_sweep_files(path_));
     if (uses_workers && has_run) {
       throw InputError(
           fmt::format("{} holds a run's results; choose another --output", path_.to_string()));
     }
     if (uses_workers && !has_attempt && has_entry(cluster::get_cluster_directory(path_))) {
       throw_foreign_entry_error(cluster::get_cluster_directory(path_));
+    }
+    if (has_attempt) {
+      report::check_coordinator_write_access(path_);
     }
     if (!earlier_names_.empty() && !has_entry(path_ / kManifestName)) {
       report::remove_released_partial_file(path_ / kTableName, report::kSweepTableSignature);

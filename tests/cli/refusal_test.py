@@ -27,6 +27,21 @@ class WriteProtectionTest(UserFilesTestCase):
         self.run_spray(*SWEEP)
         self.check_refusal("out/run-1", *SWEEP, "--overwrite")
 
+    def test_a_protected_cluster_directory_keeps_the_sweeps_table(self) -> None:
+        self.run_spray(*SWEEP, "--workers=1")
+        for options in ((), ("--workers=1",)):
+            self.check_refusal("out/.cluster", *SWEEP, "--overwrite", *options)
+
+    def test_protected_images_keep_the_whole_sweep(self) -> None:
+        self.run_spray(*SWEEP, "--workers=1")
+        self.write_output_file("run-1/.cluster/state/0.leaf", "image")
+        self.check_refusal("out/run-1/.cluster/state", *SWEEP, "--overwrite")
+
+    def test_a_protected_control_run_keeps_the_results(self) -> None:
+        self.run_spray(*RUN)
+        self.write_output_file(".spray-control/0/summary.json", "{}")
+        self.check_refusal("out/.spray-control/0", *RUN, "--control", "--overwrite")
+
     def test_a_protected_directory_keeps_its_record(self) -> None:
         self.run_spray(*RUN, "--workers=1")
         self.check_refusal("out", *RUN, "--overwrite")

@@ -30,6 +30,43 @@ class StaleManifestTest(UserFilesTestCase):
 
         self.assertEqual(len(self.read_summary("out/run-1")["steps"]), 2)
 
+    def remove_manifests(self) -> None:
+        """Leaves the files that 0.2.0 writes."""
+        for path in list(self.directory.glob("out/**/.spray-*")):
+            path.unlink()
+
+    def test_an_emptied_sweep_of_an_earlier_release(self) -> None:
+        for removes_run_directories in (False, True):
+            with self.subTest(removes_run_directories=removes_run_directories):
+                shutil.rmtree(self.directory / "out", ignore_errors=True)
+                self.run_spray(*SWEEP, "--workers=1")
+                self.remove_manifests()
+                self.remove_visible_files()
+                if removes_run_directories:
+                    for name in ("run-0", "run-1"):
+                        shutil.rmtree(self.directory / "out" / name)
+
+                self.run_spray(*SWEEP, "--workers=1", "--set=job.steps=2", "--overwrite")
+
+                self.assertEqual(len(self.read_summary("out/run-1")["steps"]), 2)
+
+    def test_an_emptied_run_of_an_earlier_release(self) -> None:
+        self.run_spray(*RUN, "--workers=1")
+        self.remove_manifests()
+        self.remove_visible_files()
+        self.assert_refused("holds an earlier run", *RUN)
+
+        self.run_spray(*RUN, "--overwrite")
+
+        self.assertFalse((self.directory / "out/.cluster").exists())
+
+    def test_the_users_files_with_a_coordinators_names_are_kept(self) -> None:
+        for name in ("status.txt", "contact"):
+            self.write_output_file(f".cluster/{name}", "state: the user's")
+        self.assert_refused(".cluster exists", *SWEEP, "--workers=1", "--overwrite")
+        self.write_output_file(".cluster/record", "the user's")
+        self.assert_refused(".cluster exists", *RUN, "--overwrite")
+
     def test_a_restored_run(self) -> None:
         self.restore_list_run()
 
