@@ -65,6 +65,7 @@ class SimulatedBackend final : public backend::Backend {
     // The program may exit as soon as it has polled a receive completion. The confirmation is sent
     // under `mutex_`, so the socket has it by then unless it is full.
     handlers.writes_synchronously = true;
+    handlers.handle_read_end = [this] { apply_received_messages(); };
     channel_ = network_->connect_to(address, {}, std::move(handlers));
     try {
       channel_->send_message(
@@ -270,9 +271,10 @@ class SimulatedBackend final : public backend::Backend {
   }
 
   void send_confirmations() {
-    for (; unconfirmed_count_ != 0 && completions_.size() < kMaxCompletionCount;
-         --unconfirmed_count_) {
-      send_message(Confirmation{});
+    if (unconfirmed_count_ != 0 && completions_.size() < kMaxCompletionCount) {
+      channel_->send_messages(std::vector<cluster::Bytes>(
+          unconfirmed_count_, cluster::encode_message<ClientMessage>(Confirmation{})));
+      unconfirmed_count_ = 0;
     }
   }
 
@@ -304,8 +306,7 @@ class SimulatedBackend final : public backend::Backend {
 
   void handle_message(const cluster::Bytes& message) {
     if (address_) {
-      std::visit([this](const auto& body) { handle_body(body); },
-                 cluster::decode_message<GatewayMessage>(message));
+      received_messages_.push_back(cluster::decode_message<GatewayMessage>(message));
       return;
     }
     AttachReply reply;
@@ -322,13 +323,31 @@ class SimulatedBackend final : public backend::Backend {
     }
   }
 
+  // The confirmations of one read share a TCP segment. With a segment each, a backlog would fill
+  // the congestion window, and an exit would discard the rest.
+  void apply_received_messages() {
+    const std::vector<GatewayMessage> messages = std::exchange(received_messages_, {});
+    if (messages.empty()) {
+      return;
+    }
+    Lock lock(mutex_);
+    const std::uint64_t earlier_request_number = answered_request_number_;
+    for (const GatewayMessage& message : messages) {
+      std::visit([this](const auto& body) { handle_body(body); }, message);
+    }
+    send_confirmations();
+    if (!completions_.empty() || answered_request_number_ != earlier_request_number) {
+      lock.unlock();
+      state_change_.notify_all();
+    }
+  }
+
   void update_time(Picoseconds time) {
     time_ = time;
     time_expiry_ = cluster::Clock::now() + kMaxTimeAge;
   }
 
   void handle_body(const EvidenceIncrements& increments) {
-    const Lock lock(mutex_);
     plane_evidence_.resize(std::max(plane_evidence_.size(), increments.planes.size()));
     for (std::size_t plane = 0; plane < increments.planes.size(); ++plane) {
       plane_evidence_[plane].merge(increments.planes[plane]);
@@ -336,21 +355,18 @@ class SimulatedBackend final : public backend::Backend {
   }
 
   void handle_body(const UploadCredit& credit) {
-    const Lock lock(mutex_);
     SPRAY_CHECK(credit.size <= uncredited_size_);
     uncredited_size_ -= credit.size;
     schedule_upload();
   }
 
   void handle_body(const TimeReply& reply) {
-    const Lock lock(mutex_);
     update_time(reply.time);
     ++time_reply_count_;
     state_change_.notify_all();
   }
 
   void handle_body(const NicRestarted& /*message*/) {
-    const Lock lock(mutex_);
     ++restart_count_;
     writes_.fail_writes();
     state_change_.notify_all();
@@ -358,7 +374,6 @@ class SimulatedBackend final : public backend::Backend {
 
   void handle_body(const NicEvents& events) {
     const nic::ClientOutput& output = events.output;
-    Lock lock(mutex_);
     if (is_closing_) {
       return;
     }
@@ -374,7 +389,6 @@ class SimulatedBackend final : public backend::Backend {
                               .size = delivery.size});
     }
     unconfirmed_count_ += needs_confirmation(output) ? 1 : 0;
-    send_confirmations();
     for (const nic::ClientCompletion& completion : output.completions) {
       writes_.handle_completion(completion);
     }
@@ -383,10 +397,6 @@ class SimulatedBackend final : public backend::Backend {
     }
     answered_request_number_ = std::max(answered_request_number_, output.request_number);
     schedule_upload();
-    if (!completions_.empty() || output.request_number != 0) {
-      lock.unlock();
-      state_change_.notify_all();
-    }
   }
 
   void apply_placements(const nic::ClientOutput& output) {
@@ -405,8 +415,9 @@ class SimulatedBackend final : public backend::Backend {
   std::string cluster_name_;
   std::optional<cluster::Network> network_;  // Its thread stops before any member is destroyed.
   cluster::ChannelPointer channel_;
-  std::optional<ClientAddress> address_;  // Constant once the constructor has returned.
-  bool is_batch_queued_ = false;          // In `channel_`. For the network thread only.
+  std::optional<ClientAddress> address_;           // Constant once the constructor has returned.
+  bool is_batch_queued_ = false;                   // In `channel_`. For the network thread only.
+  std::vector<GatewayMessage> received_messages_;  // Of the current read. Likewise.
 
   std::mutex mutex_;  // Guards the remaining members.
   std::condition_variable state_change_;

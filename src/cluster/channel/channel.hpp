@@ -6,6 +6,7 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "cluster/channel/serialization.hpp"
 
@@ -57,6 +58,8 @@ struct ChannelHandlers {
   // A message that is sent on the network thread is in the socket when send_message returns, unless
   // the socket is full. It costs a system call for each message.
   bool writes_synchronously = false;
+  // Follows the messages of each read from the socket. A RunError from it closes the channel.
+  std::function<void()> handle_read_end{};
 };
 
 // For a peer that has nothing more to send: any message closes the channel.
@@ -76,6 +79,13 @@ class Channel {
   virtual void send_shared_message(std::shared_ptr<const Bytes> message) = 0;
   void send_message(Bytes message) {
     send_shared_message(std::make_shared<const Bytes>(std::move(message)));
+  }
+
+  // Like send_message for each, but small messages share a system call and a TCP segment.
+  virtual void send_messages(std::vector<Bytes> messages) {
+    for (Bytes& message : messages) {
+      send_message(std::move(message));
+    }
   }
 
   virtual void set_liveness(const Liveness& liveness) = 0;

@@ -258,6 +258,9 @@ void TcpChannel::deliver_messages(ByteSpan input) {
         handlers->handle_message(std::move(message));
       }
     }
+    if (const auto handlers = handlers_; handlers && handlers->handle_read_end) {
+      handlers->handle_read_end();
+    }
     if (handlers_ && decoder_->get_partial_message_size() > handlers_->max_message_size) {
       throw RunError(
           fmt::format("a message exceeds the limit of {} bytes", handlers_->max_message_size));
@@ -277,7 +280,6 @@ void TcpChannel::deliver_messages(ByteSpan input) {
 void TcpChannel::queue_message(std::shared_ptr<const Bytes> message) {
   queued_size_ += message->size() + kQueuedMessageOverhead;
   queued_messages_.push_back(std::move(message));
-  write_frames();
 }
 
 void TcpChannel::fill_write_buffer() {
@@ -372,6 +374,7 @@ void TcpChannel::schedule_liveness_check() {
     silent_duration_ += liveness_.keepalive_interval;
     if (!std::exchange(has_sent_since_check_, false) && queued_messages_.empty()) {
       queue_message(std::make_shared<const Bytes>());  // A keepalive.
+      write_frames();
     }
     schedule_liveness_check();
   });
@@ -381,6 +384,17 @@ void TcpChannel::send_shared_message(std::shared_ptr<const Bytes> message) {
   dispatch_if_open([this, message = std::move(message)]() mutable {
     has_sent_since_check_ = true;
     queue_message(std::move(message));
+    write_frames();
+  });
+}
+
+void TcpChannel::send_messages(std::vector<Bytes> messages) {
+  dispatch_if_open([this, messages = std::move(messages)]() mutable {
+    for (Bytes& message : messages) {
+      has_sent_since_check_ = true;
+      queue_message(std::make_shared<const Bytes>(std::move(message)));
+    }
+    write_frames();
   });
 }
 

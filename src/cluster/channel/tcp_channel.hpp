@@ -30,6 +30,7 @@ class TcpChannel final : public Channel, public std::enable_shared_from_this<Tcp
   void close_with_exception(const std::exception& error);
 
   void send_shared_message(std::shared_ptr<const Bytes> message) override;
+  void send_messages(std::vector<Bytes> messages) override;
   void set_liveness(const Liveness& liveness) override;
   void set_handlers(ChannelHandlers handlers) override;
   void close() override;
