@@ -148,6 +148,7 @@ void ClientEndpoint::post_write(const ClientCommand& command, bool is_host_crash
                        : transport::Priority::kNormal,
        .peer_boot_count = compute_boot_count(command.peer, command.peer_nic, now)},
       now);
+  writes_[slot].identity = {incarnation, command.flags & ClientCommand::kHasImmediate};
   if (!std::exchange(has_posted_, true)) {
     output_.first_incarnation = incarnation;
   }
@@ -163,6 +164,7 @@ void ClientEndpoint::complete_write(std::size_t slot, std::uint32_t status) {
   const Write write = std::exchange(writes_[slot], {});
   free_slots_.push_back(slot);
   output_.completions.push_back({write.peer, write.peer_nic, status});
+  output_.completed_writes.push_back(write.identity);
   if (status != static_cast<std::uint32_t>(transport::WriteStatus::kOk)) {
     failed_generations_[write.peer] = write.generation;
   }

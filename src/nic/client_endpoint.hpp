@@ -91,6 +91,7 @@ class ClientEndpoint {
     NicId peer_nic = 0;
     std::uint32_t generation = 0;
     std::uint32_t part_bit = 0;  // Marks the packets of a split write.
+    ClientCompletedWrite identity{};
   };
 
   struct Registration {

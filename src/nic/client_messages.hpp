@@ -92,6 +92,12 @@ struct ClientCompletion {
   std::uint32_t status;
 };
 
+// Relates a completion to its receiver's deliveries.
+struct ClientCompletedWrite {
+  std::uint32_t incarnation = UINT32_MAX;  // The default if the transport never had the write.
+  std::uint32_t has_immediate = 0;
+};
+
 // The next delivery of `incarnation` at `peer` ends a write of `size` bytes. If the write fails
 // instead, that incarnation has no further delivery.
 struct ClientSplitWrite {
@@ -118,11 +124,12 @@ struct ClientOutput {
   std::vector<std::byte> payload;
   std::vector<transport::PlaneEvidence> evidence_increments;  // By plane.
   std::vector<ClientSplitWrite> split_writes;                 // For the gateway.
+  std::vector<ClientCompletedWrite> completed_writes;  // For the gateway, one for each completion.
 
   template <typename Archive>
   void visit_state(Archive& archive) {
     visit_events(archive);
-    archive(evidence_increments, split_writes);
+    archive(evidence_increments, split_writes, completed_writes);
   }
 
   // The part that has the same layout in every version of the attach protocol.

@@ -25,6 +25,12 @@ void CompletionGate::record_output(const nic::ClientOutput& output) {
   }
   for (const nic::ClientDelivery& delivery : output.deliveries) {
     required_counts_[delivery.source_nic] = output_count_;
+    PendingDeliveries& pending = pending_deliveries_[delivery.source_nic];
+    if (pending.incarnation != delivery.incarnation) {
+      pending.incarnation = delivery.incarnation;
+      pending.required_counts.clear();
+    }
+    pending.required_counts.push_back(output_count_);
   }
 }
 
@@ -33,12 +39,34 @@ void CompletionGate::record_confirmation() {
   ++confirmed_count_;
 }
 
+// The writes of an incarnation are delivered and completed in order, and a delivery follows every
+// byte of the earlier writes. So the oldest pending delivery is of this write or a later one, and
+// a success depends on no output after it.
+std::uint64_t CompletionGate::take_required_count(const Entry& entry) {
+  if (const auto pending = pending_deliveries_.find(entry.sender_nic);
+      pending != pending_deliveries_.end() &&
+      pending->second.incarnation == entry.write.incarnation) {
+    std::deque<std::uint64_t>& counts = pending->second.required_counts;
+    if (entry.completion.status != static_cast<std::uint32_t>(transport::WriteStatus::kOk)) {
+      pending_deliveries_.erase(pending);  // A failure ends the incarnation.
+    } else if (!counts.empty()) {
+      const std::uint64_t required_count = counts.front();
+      if (entry.write.has_immediate != 0) {
+        counts.pop_front();
+      }
+      return required_count;
+    }
+  }
+  return is_recording_ ? required_counts_[entry.sender_nic] : UINT64_MAX;
+}
+
 void CompletionGate::add_completion(const Entry& entry) {
-  held_entries_.push_back({entry, required_counts_[entry.sender_nic]});
+  held_entries_.push_back({entry, take_required_count(entry)});
 }
 
 void CompletionGate::discard_completions(std::uint64_t unsent_output_count) {
   held_entries_.clear();
+  pending_deliveries_.clear();
   output_count_ -= unsent_output_count;
   confirmed_count_ = std::min(confirmed_count_, output_count_);
   for (auto& [nic, required_count] : required_counts_) {

@@ -19,6 +19,7 @@ class CompletionGate {
     NicId sender_nic;
     nic::ClientCompletion completion;
     bool is_flushed = false;  // By the sender's NIC. A conversion of the status leaves this.
+    nic::ClientCompletedWrite write{};
   };
 
   // Takes an output for the receiver that needs confirmation, also after close_gate.
@@ -27,6 +28,8 @@ class CompletionGate {
   void record_confirmation();
   // The receiver confirms nothing more: an unconfirmed completion becomes a timeout.
   void close_gate() { is_closed_ = true; }
+  // After close_gate, if further outputs go unrecorded: only a confirmed delivery proves a success.
+  void end_recording() { is_recording_ = false; }
 
   // Requires that every output of the completion's round and of earlier rounds is recorded.
   void add_completion(const Entry& entry);
@@ -41,11 +44,22 @@ class CompletionGate {
     std::uint64_t required_count;
   };
 
+  // The deliveries of a source's latest incarnation whose writes have no completion yet.
+  struct PendingDeliveries {
+    std::uint32_t incarnation = 0;
+    std::deque<std::uint64_t> required_counts;  // Up to the output of each.
+  };
+
+  // Returns how many outputs the receiver must confirm before `entry` is released.
+  std::uint64_t take_required_count(const Entry& entry);
+
   std::uint64_t output_count_ = 0;
   std::uint64_t confirmed_count_ = 0;
-  std::map<NicId, std::uint64_t> required_counts_;  // By source: up to its latest output.
+  std::map<NicId, std::uint64_t> required_counts_;         // By source: up to its latest output.
+  std::map<NicId, PendingDeliveries> pending_deliveries_;  // By source.
   std::deque<HeldEntry> held_entries_;
   bool is_closed_ = false;
+  bool is_recording_ = true;
 };
 
 }  // namespace spray::serve

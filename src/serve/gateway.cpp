@@ -99,6 +99,7 @@ class Gateway final : public cluster::ClientService {
     pending_rounds_.clear();
     next_round_number_ = 0;
     upload_holds_ = {};
+    replaced_gates_.clear();
     // Rank 0 starts the clock once it knows of no input in transit, so it hears of all at once.
     input_count_ =
         static_cast<std::uint64_t>(std::ranges::count_if(clients_, [](const auto& entry) {
@@ -164,6 +165,9 @@ class Gateway final : public cluster::ClientService {
   Client& add_client(const ChannelPointer& channel, NicId nic) {
     allocator_.acquire_nic(nic);
     ++attached_count_;
+    if (const auto predecessor = clients_.find(nic); predecessor != clients_.end()) {
+      retain_gate(predecessor->second);
+    }
     Client& client = clients_[nic] = Client{};
     closed_flags_.push_back(false);
     client.id = ++last_client_id_;
@@ -184,6 +188,17 @@ class Gateway final : public cluster::ClientService {
          kMaxQueuedOutputSize, [&client] { return client.input_window->is_congested(); }});
     send_input(make_attach_input(client));
     return client;
+  }
+
+  // The acknowledgements of the writes that `predecessor` has confirmed can still be in the fabric.
+  void retain_gate(Client& predecessor) {
+    predecessor.gate.end_recording();
+    replaced_gates_.emplace(predecessor.id, std::move(predecessor.gate));
+    std::erase_if(replaced_gates_, [this](const auto& gate_entry) {
+      return std::ranges::none_of(clients_, [&](const auto& client_entry) {
+        return client_entry.second.writes.has_write_to(gate_entry.first);
+      });
+    });
   }
 
   void remove_client(Client& client, CommandKind kind) {
@@ -309,10 +324,13 @@ class Gateway final : public cluster::ClientService {
     }
     std::vector<CompletionGate::Entry> entries;
     for (const auto& [client, output] : outputs) {
-      for (const nic::ClientCompletion& completion : std::exchange(output->completions, {})) {
+      const std::vector<nic::ClientCompletion> completions = std::exchange(output->completions, {});
+      for (std::size_t index = 0; index < completions.size(); ++index) {
+        const nic::ClientCompletion& completion = completions[index];
         entries.push_back(
             {client->id, client->nic, completion,
-             completion.status == static_cast<std::uint32_t>(transport::WriteStatus::kFlushed)});
+             completion.status == static_cast<std::uint32_t>(transport::WriteStatus::kFlushed),
+             output->completed_writes.at(index)});
       }
       forward_output(*client, std::move(*output));
     }
@@ -360,12 +378,16 @@ class Gateway final : public cluster::ClientService {
   }
 
   void pass_completions(const std::vector<CompletionGate::Entry>& entries) {
-    std::set<Client*> receivers;
+    std::set<CompletionGate*> gates;
     std::vector<CompletionGate::Entry> unconfirmable_entries;
     for (const CompletionGate::Entry& entry : entries) {
       if (Client* receiver = find_client(entry.completion.peer, entry.completion.peer_nic)) {
         receiver->gate.add_completion(entry);
-        receivers.insert(receiver);
+        gates.insert(&receiver->gate);
+      } else if (const auto replaced = replaced_gates_.find(entry.completion.peer);
+                 replaced != replaced_gates_.end()) {
+        replaced->second.add_completion(entry);
+        gates.insert(&replaced->second);
       } else {
         // The NIC's new client also rejects the repeats of what its predecessor had received.
         nic::ClientCompletion& completion = unconfirmable_entries.emplace_back(entry).completion;
@@ -375,8 +397,8 @@ class Gateway final : public cluster::ClientService {
       }
     }
     send_completions(unconfirmable_entries);
-    for (Client* receiver : receivers) {
-      release_completions(*receiver);
+    for (CompletionGate* gate : gates) {
+      send_completions(gate->take_released_entries());
     }
   }
 
@@ -463,6 +485,8 @@ class Gateway final : public cluster::ClientService {
   cluster::Liveness liveness_;
   std::uint64_t cluster_id_ = cluster::generate_id();
   std::map<NicId, Client> clients_;
+  // Of the clients whose NIC has a later one, at least while a write to them is outstanding.
+  std::map<nic::ClientId, CompletionGate> replaced_gates_;
   std::atomic<std::size_t> attached_count_ = 0;
   nic::ClientId last_client_id_ = 0;
   std::vector<bool> closed_flags_{false};  // By client id: whether it has closed its endpoint.

@@ -18,6 +18,7 @@ class OutstandingWrites {
   // Requires an outstanding write to `peer`, and removes the oldest. Returns whether `peer` had
   // closed before that write arrived.
   [[nodiscard]] bool remove_write(nic::ClientId peer);
+  [[nodiscard]] bool has_write_to(nic::ClientId peer) const { return writes_.contains(peer); }
 
  private:
   struct Write {

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
+#include <linux/tcp.h>
 #include <netinet/in.h>
 #include <sched.h>
 #include <sys/socket.h>
@@ -74,7 +75,7 @@ struct ControlStreams {
 // The receiver's uplinks drop every packet from `fault_duration` until twice that time. Returns the
 // status of a write that it polls meanwhile, or nothing if it has left only after the fault.
 std::optional<spray_write_status> try_write_with_lost_ack(std::chrono::milliseconds fault_duration,
-                                                          bool closes_endpoint) {
+                                                          bool closes_endpoint, bool reuses_nic) {
   const ServeProcess cluster(
       fmt::format("[transport]\ntimeout = '{1}ms'\n[[fault]]\ntarget = 'nic'\nnic = 15\n"
                   "direction = 'up'\nkind = 'down'\nsilent = true\nat = '{0}ms'\n"
@@ -104,6 +105,10 @@ std::optional<spray_write_status> try_write_with_lost_ack(std::chrono::milliseco
     waitid(P_PID, static_cast<id_t>(receiver.get_id()), &info, WEXITED | WNOHANG | WNOWAIT);
     return info.si_pid != 0;
   });
+  std::optional<Endpoint> successor;
+  if (reuses_nic) {
+    successor.emplace(cluster.make_options("15"));
+  }
   // The gateway reads the end of the receiver's connection during the registration, so the worker
   // applies the revocation after it. The reply carries the time.
   static_cast<void>(sender.endpoint.register_memory(sender.memory));
@@ -113,9 +118,9 @@ std::optional<spray_write_status> try_write_with_lost_ack(std::chrono::milliseco
   return sender.wait_for_statuses(1).front();
 }
 
-spray_write_status complete_write_with_lost_ack(bool closes_endpoint) {
+spray_write_status complete_write_with_lost_ack(bool closes_endpoint, bool reuses_nic = false) {
   for (auto fault_duration = 200ms; fault_duration < kTestTimeout / 2; fault_duration *= 2) {
-    if (const auto status = try_write_with_lost_ack(fault_duration, closes_endpoint)) {
+    if (const auto status = try_write_with_lost_ack(fault_duration, closes_endpoint, reuses_nic)) {
       return *status;
     }
   }
@@ -132,22 +137,33 @@ TEST(KnownIssueReceiverExitTest, WriteWithLostAckSucceeds) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, SPRAY_WRITE_OK), "status");
 }
 
+// See journal/bug-serve-close-fails-received-write.md.
+TEST(KnownIssueReceiverExitTest, WriteWithLostAckSucceedsAfterNicReuse) {
+  const spray_write_status status =
+      complete_write_with_lost_ack(/*closes_endpoint=*/true, /*reuses_nic=*/true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, SPRAY_WRITE_OK), "status");
+}
+
 // The upload advances by a batch in every few deliveries, so most follow a full socket.
 constexpr std::size_t kDeliveryCount = 128;
 
-// On loopback, a send buffer takes all of kUploadWindowSize. On a slow link it is smaller.
-void shrink_send_buffer(std::uint16_t peer_port) {
+int find_socket(std::uint16_t peer_port) {
   for (int descriptor = 0; descriptor < FD_SETSIZE; ++descriptor) {
     sockaddr_in peer{};
     socklen_t peer_size = sizeof(peer);
     if (getpeername(descriptor, reinterpret_cast<sockaddr*>(&peer), &peer_size) == 0 &&
         peer.sin_family == AF_INET && ntohs(peer.sin_port) == peer_port) {
-      const int buffer_size = 64 << 10;
-      SPRAY_CHECK(setsockopt(descriptor, SOL_SOCKET, SO_SNDBUF, &buffer_size, sizeof(int)) == 0);
-      return;
+      return descriptor;
     }
   }
   throw std::runtime_error("no socket is connected to peer_port");
+}
+
+// On loopback, a send buffer takes all of kUploadWindowSize. On a slow link it is smaller.
+void shrink_send_buffer(std::uint16_t peer_port) {
+  const int buffer_size = 64 << 10;
+  SPRAY_CHECK(
+      setsockopt(find_socket(peer_port), SOL_SOCKET, SO_SNDBUF, &buffer_size, sizeof(int)) == 0);
 }
 
 // Reports, for each delivery, whether a poll with a timeout of 0 took 50 ms or more.
@@ -245,6 +261,61 @@ TEST(ReceiverExitTest, PollReturnsAtOnceWhileConfirmationIsBehindUpload) {
 TEST(KnownIssueReceiverExitTest, ConfirmsPolledWritesDuringUpload) {
   const std::size_t confirmation_count = deliver_during_upload().confirmation_count;
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(confirmation_count, kDeliveryCount), "confirmation_count");
+}
+
+// The segments with data that the socket has sent, and the bytes that it has yet to send.
+std::pair<std::uint32_t, std::uint32_t> read_send_counts(int descriptor) {
+  tcp_info info{};
+  socklen_t info_size = sizeof(info);
+  SPRAY_CHECK(getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &info_size) == 0);
+  return {info.tcpi_data_segs_out - info.tcpi_total_retrans, info.tcpi_notsent_bytes};
+}
+
+// An exit discards the segments beyond TCP's congestion window, which starts at 10.
+TEST(ReceiverExitTest, ConfirmsBacklogWithinInitialCongestionWindow) {
+  constexpr std::size_t kBacklogCount = 64;
+  const auto encode_events = [](nic::ClientOutput output) {
+    output.request_number = attach::kAttachRequestNumber;
+    return cluster::encode_message<attach::GatewayMessage>(
+        attach::NicEvents{0s, std::move(output)});
+  };
+  cluster::Mailbox<cluster::ChannelPointer> channels;
+  const auto accept_client = [&](const cluster::ChannelPointer& channel, const cluster::Bytes&) {
+    channel->set_handlers({[](const cluster::Bytes&) {}, {}});
+    attach::AttachReply reply;
+    reply.address = {.cluster_id = 1, .client = 1, .nic = 0, .plane_mask = 1};
+    reply.liveness = {kTestTimeout, 2 * kTestTimeout};
+    channel->set_liveness(reply.liveness);
+    channel->send_messages({cluster::serialize_values(reply), encode_events({})});
+    channels.push_value(channel);
+  };
+  cluster::Network network(cluster::make_library_credentials(""));
+  const std::uint16_t port = network.listen_at({"127.0.0.1", 0}, accept_client).port;
+  const std::string address = fmt::format("127.0.0.1:{}", port);
+  spray_options options{};
+  options.cluster = address.c_str();
+  Endpoint endpoint(options);
+  const cluster::ChannelPointer channel =
+      channels.wait_for_value({}, cluster::Clock::now() + kTestTimeout).value_or(nullptr);
+  ASSERT_NE(channel, nullptr);
+  const int descriptor = find_socket(port);
+  const std::uint32_t earlier_segment_count = read_send_counts(descriptor).first;
+
+  nic::ClientOutput output;
+  output.deliveries.push_back(
+      {.size = 0, .immediate = 0, .source_nic = 0, .incarnation = 0, .source = 1});
+  channel->send_messages(std::vector(kBacklogCount, encode_events(output)));
+  std::size_t polled_count = 0;
+  wait_until([&] {
+    std::array<spray_completion, kBacklogCount> completions{};
+    polled_count += endpoint.poll_completions(completions).size();
+    return polled_count == kBacklogCount;
+  });
+
+  const auto [segment_count, unsent_size] = read_send_counts(descriptor);
+  EXPECT_LT(segment_count - earlier_segment_count, 10);
+  EXPECT_EQ(unsent_size, 0);
+  channel->close();  // The endpoint's destructor waits for it.
 }
 
 }  // namespace
