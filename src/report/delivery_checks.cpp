@@ -304,28 +304,39 @@ std::optional<std::uint32_t> DeliveryChecks::find_other_end(
     std::uint32_t number, std::span<const SampledRoute> routes) const {
   const Component component = components_->get_component(number);
   const SampledRoute& sample = routes[routes.size() / 2];
-  const auto count = std::ranges::count_if(routes, [&](const SampledRoute& route) {
-    return route.observer == sample.observer && route.peer == sample.peer;
-  });
-  if (static_cast<double>(count) <
+  const auto count_routes = [&](NicId sender, NicId receiver) {
+    return std::ranges::count_if(routes, [&](const SampledRoute& route) {
+      return route.observer == sender && route.peer == receiver;
+    });
+  };
+  // A fault in one direction also drops the ACKs of the reverse connection.
+  if (static_cast<double>(count_routes(sample.observer, sample.peer) +
+                          count_routes(sample.peer, sample.observer)) <
       kMinOneConnectionLossShare * static_cast<double>(routes.size())) {
     return std::nullopt;
   }
-  const bool is_sender = components_->is_outbound(component, sample.observer, sample.peer);
+  const NicId other_nic = components_->is_outbound(component, sample.observer, sample.peer)
+                              ? sample.peer
+                              : sample.observer;
   const std::uint32_t other =
-      components_->get_nic_number(is_sender ? sample.peer : sample.observer);
-  double own_count = 0.0;
-  double other_count = 0.0;
+      components_->get_nic_number(other_nic) + (number - components_->get_all_planes(number));
   const Picoseconds delay = get_detection_time(components_->get_topology().get_config());
-  for (const std::uint32_t index :
-       log_->find_stripes(other, {routes.front().first_time - delay, routes.back().first_time})) {
-    const SampledRoute& route = log_->get_route(index);
-    if (is_sender ? route.peer == sample.peer : route.observer == sample.observer) {
-      (route.peer == sample.peer && route.observer == sample.observer ? own_count : other_count) +=
-          1;
+  const auto can_explain_losses = [&](NicId sender, NicId receiver) {
+    double own_count = 0.0;
+    double other_count = 0.0;
+    for (const std::uint32_t index :
+         log_->find_stripes(other, {routes.front().first_time - delay, routes.back().first_time})) {
+      const SampledRoute& route = log_->get_route(index);
+      if (receiver == other_nic ? route.peer == receiver : route.observer == sender) {
+        (route.peer == receiver && route.observer == sender ? own_count : other_count) += 1;
+      }
     }
-  }
-  return other_count <= own_count ? std::optional(other) : std::nullopt;
+    return count_routes(sender, receiver) != 0 && other_count <= own_count;
+  };
+  return can_explain_losses(sample.observer, sample.peer) ||
+                 can_explain_losses(sample.peer, sample.observer)
+             ? std::optional(other)
+             : std::nullopt;
 }
 
 // Senders balance the planes' bytes, and a slow component would carry fewer.

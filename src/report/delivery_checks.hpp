@@ -45,8 +45,9 @@ class DeliveryChecks {
   [[nodiscard]] bool is_lossy(std::uint32_t number, std::span<const SampledRoute> routes) const;
   // Whether the component lost several logged packets, and delivered none between them.
   [[nodiscard]] bool has_consecutive_losses(std::uint32_t number) const;
-  // If the lost `routes` of a NIC or a host are those of one connection: the NIC at its other end,
-  // unless that mostly had other connections in the same direction.
+  // If the lost `routes` of a NIC, its link or a host are between two NICs: the other NIC, or for
+  // a link that NIC's link in the same plane, unless that NIC mostly had other connections in each
+  // direction of `routes`.
   [[nodiscard]] std::optional<std::uint32_t> find_other_end(
       std::uint32_t number, std::span<const SampledRoute> routes) const;
   // Whether the component has less than its nominal packets, `traffic_share` of them, only because

@@ -228,8 +228,9 @@ class SuspectFinder {
   // Either end of a connection can have dropped its packets.
   void add_other_ends() {
     for (auto& [number, fault] : faults_) {
-      if (components_.spans_planes(number) && !fault.has_multi_plane_outage &&
-          fault.get_evidence_class() == EvidenceKind::kLost) {
+      if ((components_.spans_planes(number) ||
+           components_.get_component(number).target == FaultTarget::kNicLink) &&
+          !fault.has_multi_plane_outage && fault.get_evidence_class() == EvidenceKind::kLost) {
         if (const auto other = checks_.find_other_end(number, fault.routes);
             other && !faults_.contains(*other)) {
           fault.add_candidate(*other);

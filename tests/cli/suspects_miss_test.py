@@ -60,6 +60,15 @@ class DiagnosisTest(DiagnosisTestCase):
             "hosts=16", "pattern='ring', size='4MB'", [f"{fault}, at='20us', duration='100us'"]
         )
 
+    def test_one_way_outage_of_a_nic_link_does_not_name_only_its_peer(self) -> None:
+        # With seed 6, the peer also sends to NIC 0 and loses ACKs.
+        self.assert_exact_diagnosis(
+            "hosts=16, nics_per_host=2, nics_per_leaf=8",
+            "pattern='all-reduce', size='8MB'}, {pattern='incast', senders=8, size='4MB'",
+            ["target='nic-link', nic=0, plane=3, kind='down', direction='up', silent=true"],
+            seeds=(1, 6),
+        )
+
     def test_lossy_nic_is_named_under_congestion(self) -> None:
         self.assert_exact_diagnosis(
             "hosts=16",
