@@ -475,7 +475,10 @@ bool SymptomClassifier::has_delay_step(std::uint32_t number, std::span<const Sam
   const std::chrono::duration<double> unit = skews_->get_min_excess_delay();
   const double level = step.level / unit;
   const double rise = std::min(step.rise / unit, level);
-  const bool is_overloaded = traffic_share >= kMinOverloadedTrafficShare;
+  // At full load any excess traffic builds a queue, whereas a slow component with a queue carries
+  // less than its nominal traffic.
+  const bool is_overloaded =
+      traffic_share >= (has_excess_marks(number) ? 1.0 : kMinOverloadedTrafficShare);
   if (plane_ratio >= kMinSkewPlaneRatio) {
     return is_overloaded ? rise >= kMinLargeStep
                          : level >= kMinLargeStep || (level >= kMinSmallStep && rise >= 1);

@@ -261,6 +261,15 @@ trimming = false
             other_tables="transport = {congestion_control='nscc'}\nhardware = {preset='typical'}",
         )
 
+    def test_dead_link_of_a_ring_on_two_planes_names_no_slow_component(self) -> None:
+        self.assert_exact_diagnosis(
+            "hosts=24, nics_per_host=1, nics_per_leaf=4, planes=2",
+            "pattern='ring', size=16666666",
+            ["target='nic-link', nic=2, plane=0, kind='down'"],
+            other_tables="transport = {mtu=2048}",
+            seeds=(1, 3),
+        )
+
     def test_dead_leaf_names_no_port_of_its_peers(self) -> None:
         self.assert_exact_diagnosis(
             "hosts=32, nics_per_host=1, nics_per_leaf=16, spines=8, port_buffer='64KiB',"
