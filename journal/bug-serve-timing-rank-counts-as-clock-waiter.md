@@ -6,5 +6,5 @@
 - **Fix.** That guess is removed. While any attached client has read the clock, no time is overdue. The pacer hears of a new reader with its first request. The original case reads 4,800 us throughout.
 - **Rejected.** Telling a waiter by the rate of its requests. A program that samples progress sends the same requests, and this was already the [second](bug-serve-idle-timer-measures-wall-time.md) wrong measurement from a guess.
 - **Still open.** A client that waits for the clock beside one that writes without a pause is again delayed without limit, as in 0.2.0. A wrong measurement is worse.
-  Expected failure: `KnownIssueClockPacerTest.AdvancesClockForWaitingClientBesideWriter`, which replaces the tests of the guess.
+  Expected failure: `KnownIssueClockPacerSlowTest.AdvancesClockForWaitingClientBesideWriter`, with real clients. An independent check found that its first version, a unit test of the pacer, also failed as expected with the guess in place. So did a version that took the minimum advance, since the clock advances in bursts.
 - **Test.** `SlowClockTest.SkipsNoIdleTimeWhileClientTimesWritesOfAnother`: its median was 19.6 ms with the guess, against a limit of 1 ms.

@@ -235,11 +235,5 @@ TEST_F(KnownIssueClockPacerTest, ReachesStepsBesideWriterThatMayHaveReadClock) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(duration, kRunDuration / 3), "duration");
 }
 
-// A client that waits for the clock has read it, and awaits no time that the server knows.
-TEST_F(KnownIssueClockPacerTest, AdvancesClockForWaitingClientBesideWriter) {
-  const Picoseconds duration = run_periodic_writes({.is_active = 1, .is_measuring = 1}, 5ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(duration, kRunDuration / 3), "duration");
-}
-
 }  // namespace
 }  // namespace spray::cluster

@@ -1,6 +1,7 @@
 // No client stops the simulated clock or ends the run, and the idle clock keeps to wall speed.
 
 #include <fmt/core.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <thread>
@@ -78,6 +79,34 @@ TEST(SlowClockTest, SkipsNoIdleTimeWhileClientTimesWritesOfAnother) {
   // The idle clock also runs in a trial that a loaded machine delays beyond the grace period.
   std::ranges::sort(durations);
   EXPECT_LT(durations[durations.size() / 2], 1ms);
+}
+
+// The waiting client only reads the clock. The median advance counts, since the idle clock also
+// runs in a trial that a loaded machine delays beyond the grace period.
+TEST(KnownIssueClockPacerSlowTest, AdvancesClockForWaitingClientBesideWriter) {
+  const ServeProcess cluster;
+  Host host(0, cluster.make_options());
+  const Endpoint waiting_endpoint(cluster.make_options());
+  static_cast<void>(host.endpoint.get_time());
+  const auto record_time = cluster::Clock::now() + cluster::ClockPacer::kMaxLag + 2s;
+
+  std::vector<std::chrono::nanoseconds> advances;
+  while (advances.size() < 21) {
+    const bool is_recorded = cluster::Clock::now() >= record_time;
+    const std::chrono::nanoseconds start_time = waiting_endpoint.get_time();
+    std::chrono::nanoseconds end_time = start_time;
+    for (int index = 0; index < 20; ++index) {
+      ASSERT_EQ(complete_periodic_write(host), SPRAY_WRITE_OK);
+      end_time = waiting_endpoint.get_time();
+    }
+    if (is_recorded) {
+      advances.push_back(end_time - start_time);
+    }
+  }
+
+  std::ranges::sort(advances);
+  const std::chrono::nanoseconds median_advance = advances[advances.size() / 2];
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(median_advance, 10ms), "median_advance");
 }
 
 TEST(ClockTest, CompletesWritesBesideClientThatStopsDuringUpload) {
