@@ -76,17 +76,9 @@ std::uint32_t get_usable_core_count() {
 }
 
 std::uint64_t get_available_memory_size(bool counts_swap) {
-  return std::min(get_machine_memory_size(counts_swap), get_address_space_limit());
-}
-
-std::uint64_t get_address_space_limit() {
   rlimit address_space{};
   getrlimit(RLIMIT_AS, &address_space);
-  return address_space.rlim_cur;
-}
-
-std::uint64_t get_machine_memory_size(bool counts_swap) {
-  std::uint64_t size = UINT64_MAX;
+  std::uint64_t size = address_space.rlim_cur;
   if (const auto kibibytes = read_number("/proc/meminfo", "MemAvailable:")) {
     const auto swap_kibibytes = counts_swap ? read_number("/proc/meminfo", "SwapFree:") : 0;
     size = std::min(size, (*kibibytes + swap_kibibytes.value_or(0)) * 1024);

@@ -11,11 +11,6 @@ std::uint32_t get_usable_core_count();
 // Bytes that the process can still allocate and touch without swapping.
 std::uint64_t get_available_memory_size(bool counts_swap = false);
 
-// The two bounds of that size: the first is shared by all processes of the machine or the control
-// group, and the second, RLIMIT_AS, applies to each process separately.
-std::uint64_t get_machine_memory_size(bool counts_swap = false);
-std::uint64_t get_address_space_limit();
-
 std::uint64_t get_peak_rss_size();
 
 // Restarts the program, once, with the C library's heap on transparent huge pages, which only an

@@ -4,15 +4,13 @@
 
 #include "base/error.hpp"
 #include "base/machine.hpp"
-#include "engine/estimate.hpp"
 #include "report/derived_metrics.hpp"
 #include "report/output_directory.hpp"
 
 namespace spray::cli {
-namespace {
 
-void require_memory_size(const std::filesystem::path& scenario_path, std::uint64_t required_size,
-                         std::uint64_t available_size) {
+void check_memory_size(const std::filesystem::path& scenario_path, std::uint64_t required_size) {
+  const std::uint64_t available_size = get_available_memory_size();
   if (required_size > available_size) {
     throw InputError(fmt::format(
         "{}: the run needs about {} of memory, but {} is available; reduce fabric.hosts or the "
@@ -20,30 +18,6 @@ void require_memory_size(const std::filesystem::path& scenario_path, std::uint64
         scenario_path.string(), report::format_byte_count(static_cast<double>(required_size)),
         report::format_byte_count(static_cast<double>(available_size))));
   }
-}
-
-}  // namespace
-
-void check_memory_size(const std::filesystem::path& scenario_path, std::uint64_t required_size) {
-  require_memory_size(scenario_path, required_size, get_available_memory_size());
-}
-
-void check_worker_memory_size(const std::filesystem::path& scenario_path,
-                              const engine::Model& model, std::uint32_t worker_count,
-                              std::uint32_t thread_count) {
-  const std::uint64_t required_size = engine::estimate_memory_size(model, thread_count);
-  require_memory_size(scenario_path, required_size, get_machine_memory_size());
-  // Every worker has a copy of the model and whole leaves. Each leaf counts as the average one.
-  const std::uint32_t leaf_count = model.topology.get_leaf_count();
-  std::uint64_t total_leaf_size = 0;
-  for (std::uint32_t leaf = 0; leaf < leaf_count; ++leaf) {
-    total_leaf_size += engine::estimate_leaf_memory_size(model, leaf);
-  }
-  const std::uint32_t other_leaf_count =
-      leaf_count - ((leaf_count - 1) / std::max(worker_count, 1U) + 1);
-  require_memory_size(scenario_path,
-                      required_size - total_leaf_size / leaf_count * other_leaf_count,
-                      get_address_space_limit());
 }
 
 report::OutputWriter run_locally(const engine::Model& model, const LocalRunOptions& options) {

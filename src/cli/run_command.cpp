@@ -45,12 +45,11 @@ class RunCommand : public Command {
       coordinator_options_ =
           cluster_options_.make_coordinator_options(scenario_options_.thread_count, overwrites_);
     }
-    if (!coordinator_options_) {
-      check_memory_size(scenario_options_.path,
-                        engine::estimate_memory_size(model, scenario_options_.get_thread_count()));
-    } else if (coordinator_options_->is_self_contained()) {
-      check_worker_memory_size(scenario_options_.path, model,
-                               coordinator_options_->local_worker_count);
+    if (!coordinator_options_ || coordinator_options_->is_self_contained()) {
+      check_memory_size(
+          scenario_options_.path,
+          engine::estimate_memory_size(
+              model, coordinator_options_ ? 1 : scenario_options_.get_thread_count()));
     }
     OpenMode mode = coordinator_options_ ? coordinator_options_->open_mode
                     : overwrites_        ? OpenMode::kOverwrite

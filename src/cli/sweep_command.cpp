@@ -58,7 +58,7 @@ class SweepCommand : public Command {
                    scenario_options_.seed ? std::to_string(*scenario_options_.seed) : seed_list_);
     scenario_text_ = scenario_options_.read_scenario_text();
     sweep_.load_scenario = std::bind_front(&SweepCommand::load_run_scenario, this);
-    validate_points(options);
+    validate_points(options.is_self_contained());
     interrupt_flag_ = &install_interrupt_handler();
     std::optional<std::string> stop_reason;
     if (uses_workers()) {
@@ -135,8 +135,8 @@ class SweepCommand : public Command {
     }
   }
 
-  // Lists the runs, and estimates what they need.
-  void validate_points(const cluster::CoordinatorOptions& options) {
+  // Lists the runs, and estimates what they need. `is_local`: this machine must hold each of them.
+  void validate_points(bool is_local) {
     const sweep::SweepPlan& plan = sweep_.plan;
     const std::size_t run_count = plan.points.size() * std::max<std::size_t>(plan.seeds.size(), 1);
     const std::filesystem::path& path = scenario_options_.path;
@@ -152,10 +152,7 @@ class SweepCommand : public Command {
           print_warning(warning);
         }
       }
-      if (options.is_self_contained() && uses_workers()) {
-        check_worker_memory_size(path, model, options.local_worker_count,
-                                 get_share_of_threads(run_count));
-      } else if (options.is_self_contained()) {
+      if (is_local) {
         max_memory_size_ = std::max(
             max_memory_size_, engine::estimate_memory_size(model, get_share_of_threads(run_count)));
         check_memory_size(scenario_options_.path, max_memory_size_);

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 #include <vector>
 
@@ -23,17 +22,11 @@ struct WorkerDescription {
   std::uint64_t memory_size = 0;  // Available on its machine before it owned leaves.
   double thread_speed = 0.0;      // 0, the slowest, on the coordinator's machine.
   double steal_share = 0.0;       // See StealMeter. The coordinator updates it from the reports.
-  std::uint64_t address_space_limit = UINT64_MAX;  // Of this process alone.
-
-  // The memory that this worker may use if its machine has `worker_count` workers.
-  [[nodiscard]] std::uint64_t compute_memory_share(std::uint64_t worker_count) const {
-    return std::min(memory_size / worker_count, address_space_limit);
-  }
 
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(id, machine_id, storage_id, address, process_id, thread_count, memory_size,
-            thread_speed, steal_share, address_space_limit);
+            thread_speed, steal_share);
   }
 };
 

@@ -47,8 +47,7 @@ class Worker {
     description_.storage_id = images_.get_store().get_storage_id();
     description_.process_id = static_cast<std::uint32_t>(getpid());
     description_.thread_count = options.thread_count;
-    description_.memory_size = get_machine_memory_size();
-    description_.address_space_limit = get_address_space_limit();
+    description_.memory_size = get_available_memory_size();
     if (!is_loopback_host(options.coordinator_address.host)) {
       description_.thread_speed = measure_thread_speed(kBenchmarkDuration);
       steal_meter_.add_sample();
