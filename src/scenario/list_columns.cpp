@@ -75,14 +75,13 @@ ShiftDetector::ShiftDetector(const ListHeader& header, const ListRowReader& read
                                     ? std::ranges::count(header.column_indices, index) == 0
                                     : header.separator == ',' && index == ignored_index_;
     if (can_be_omitted && index < header.field_count) {
-      ignored_columns_.push_back(
-          {.index = index,
-           .is_unnamed = header.has_unnamed_tail && index + 1 == header.field_count});
+      ignored_columns_.push_back({.index = index, .is_unnamed = header.is_unnamed[index]});
     }
   }
 }
 
 void ShiftDetector::add_row(const std::vector<std::string>& fields, std::string_view record) {
+  has_full_row_ |= fields.size() >= header_->field_count;
   if (header_->separator == ' ') {
     check_units(fields);
     for (std::size_t column = 0; column < kColumnNames.size(); ++column) {
@@ -154,7 +153,7 @@ void ShiftDetector::add_cell(const Row& row, IgnoredColumn& ignored_column) cons
   }
   const std::string& cell = fields[ignored_column.index];
   const bool uses_spaces = header_->separator == ' ';
-  const std::size_t named_field_count = header_->field_count - (header_->has_unnamed_tail ? 1 : 0);
+  const std::size_t named_field_count = header_->field_count - (header_->is_unnamed.back() ? 1 : 0);
   const bool has_wrong_length =
       fields.size() > header_->field_count || (!uses_spaces && fields.size() < named_field_count);
   bool has_one_reading = true;
@@ -171,18 +170,24 @@ void ShiftDetector::add_cell(const Row& row, IgnoredColumn& ignored_column) cons
     const bool is_evident =
         has_wrong_length || (fields[index + 1].starts_with('0') && next_column >= kSizeColumn &&
                              next_column < kColumnNames.size());
-    std::string& error = ignored_column.errors[column];
-    if (error.empty() || is_evident) {
-      error = reader_->format_error(
+    const auto format_error = [&] {
+      return reader_->format_error(
           {kColumnNames[column], fields[index]},
           fmt::format("it may be one number with the next field, {}; write it without a {}, and "
                       "give each row the header's {} fields. If they are two, {}",
                       quote_text(fields[index + 1]), uses_spaces ? "space" : "comma",
                       header_->field_count,
                       uses_spaces ? "separate the fields with commas" : "quote one of them"));
-    }
+    };
     if (is_evident) {
-      throw InputError(error);
+      throw InputError(format_error());
+    }
+    if (std::string& error = ignored_column.errors[column]; error.empty()) {
+      error = format_error();
+    }
+    if (!uses_spaces && fields.size() < header_->field_count &&
+        ignored_column.short_row_error.empty()) {
+      ignored_column.short_row_error = format_error();
     }
   }
   if (!has_one_reading) {
@@ -230,6 +235,10 @@ void ShiftDetector::check_rows() const {
       if (is_ambiguous && !ignored_column.errors[column].empty()) {
         throw InputError(ignored_column.errors[column]);
       }
+    }
+    // If only the header has a trailing separator, no row is short.
+    if (has_full_row_ && !ignored_column.short_row_error.empty()) {
+      throw InputError(ignored_column.short_row_error);
     }
   }
 }

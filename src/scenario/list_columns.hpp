@@ -15,7 +15,7 @@ inline constexpr auto kColumnNames = make_names("src", "dst", "bytes", "start_ns
 struct ListHeader {
   char separator;
   std::size_t field_count;
-  bool has_unnamed_tail;  // The line ends with a separator.
+  std::vector<bool> is_unnamed;  // By field index.
   std::array<std::size_t, kColumnNames.size()> column_indices;
 };
 
@@ -52,6 +52,8 @@ class ShiftDetector {
     bool has_number = false;  // In a row with one reading.
     // By required column: the error of the first row that may have a grouped number there.
     std::array<std::string, kColumnNames.size()> errors{};
+    // That of the first such row that lacks the header's trailing separator.
+    std::string short_row_error{};
   };
 
   // Returns kColumnNames.size() for an ignored column.
@@ -68,6 +70,7 @@ class ShiftDetector {
   const ListRowReader* reader_;
   std::size_t ignored_index_;  // Of the first column after the required ones.
   std::vector<IgnoredColumn> ignored_columns_;
+  bool has_full_row_ = false;  // With a field for each column, unnamed ones included.
   std::array<bool, kColumnNames.size()> has_ungrouped_number_{};  // Of four or more digits.
 };
 

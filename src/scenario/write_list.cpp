@@ -113,7 +113,9 @@ std::optional<ListHeader> parse_header(std::string_view line, PartialHeader& par
     return std::nullopt;
   }
   header.field_count = fields.size();
-  header.has_unnamed_tail = fields.back().empty();
+  for (const std::string& field : fields) {
+    header.is_unnamed.push_back(field.empty());
+  }
   for (const std::string_view name : kColumnNames) {
     if (count_fields(name) != 1) {
       partial_header = {fmt::format("header {} has {} columns named {}; expected 1",

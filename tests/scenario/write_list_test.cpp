@@ -226,6 +226,9 @@ TEST(WriteListTest, ReadsCompleteRowsAsWritten) {
            "\n3,200,64,0,69\n4,9,5,0,",
            "job,note\n1,9,64,100,1,small\n2,9,5,0,2",
            "job,\n1,9,64,100,1\n2,9,5,0,2",
+           "job,\n1,9,64,100,1,\n2,9,5,0,2",
+           ",\n1,9,64,100,,\n2,9,64,100",
+           ",note\n1,9,64,100,,7\n2,9,64,100,,",
            "note\n1,9,64,100,2.5\n2,9,5,0,1 MiB\n3,9,5,0,warmup",
            "id\n1,9,64,100,001\n2,9,64,100,002",
        }) {
@@ -237,6 +240,9 @@ TEST(WriteListTest, ReadsCompleteRowsAsWritten) {
 TEST(WriteListTest, RefusesASecondReadingThatTheFileSupports) {
   for (const char* rows : {
            "\n1,9,65,536,0\n0,9,5,0,",
+           ",\n1,9,65,536,0\n0,9,5,0,,",
+           ",note\n1,9,65,536,0,\n0,9,5,0,,first",
+           "note,\n1,9,65,536,0\n0,9,5,0,,",
            "job\n1,9,131,072,0\n0,9,5,0,7",
            "job,note\n1,9,65,536,0\n0,9,5,0,7,first",
            "job\n1,9,65,536,0\n0,9,5,0,7\n0,9,5,0",
