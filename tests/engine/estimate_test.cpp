@@ -33,6 +33,20 @@ TEST(EstimateTest, LossesAreUnavoidableOnlyWhileEveryPlaneHasThem) {
   EXPECT_DOUBLE_EQ(estimate_rates("1ms").mean, 0.04);
 }
 
+TEST(EstimateTest, OneHealthyPlaneDoesNotHideTheLossesOfTheOthers) {
+  const auto estimate_size = [](int lossy_plane_count) {
+    const Model model(parse_scenario(R"(
+      fabric = { hosts = 4, nics_per_leaf = 8, planes = 8 }
+      job = { steps = 3 }
+      traffic = [{ pattern = "all-to-all", size = "7MB" }]
+      fault = [{ target = "plane", kind = "drop", probability = 0.3, count = )" +
+                                     std::to_string(lossy_plane_count) + " }]"));
+    return estimate_memory_size(model, /*thread_count=*/1);
+  };
+  EXPECT_GT(estimate_size(7), estimate_size(8) / 2);
+  EXPECT_GT(estimate_size(4), estimate_size(1) * 2);
+}
+
 TEST(EstimateTest, WideLossesRaiseTheMemoryEstimate) {
   const auto estimate_size = [](const std::string& fault) {
     return estimate_memory_size(Model(make_faulty_scenario(fault)), /*thread_count=*/1);
