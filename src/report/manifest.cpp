@@ -28,6 +28,7 @@ std::optional<Manifest> read_manifest(const AnchoredPath& path) {
     const auto document = nlohmann::json::parse(text);
     document.at("files").get_to(manifest.names);
     manifest.is_sweep_run = document.value("is_sweep_run", false);
+    manifest.is_served = document.value("is_served", false);
     manifest.deferred_names = document.value("deferred", manifest.deferred_names);
     manifest.replaced_names = document.value("replaced", manifest.replaced_names);
   } catch (const nlohmann::json::exception&) {
@@ -46,6 +47,9 @@ void write_manifest(const AnchoredPath& path, const Manifest& manifest) {
   nlohmann::json document{{"files", names}};
   if (manifest.is_sweep_run) {
     document["is_sweep_run"] = true;
+  }
+  if (manifest.is_served) {
+    document["is_served"] = true;
   }
   if (!manifest.deferred_names.empty()) {
     document["deferred"] = manifest.deferred_names;

@@ -246,7 +246,8 @@ void OutputDirectory::remove_results(std::span<const std::string> run_files) con
 // scenario.toml never stands beside the list files of another scenario.
 void OutputDirectory::save_scenario(const Scenario& scenario,
                                     std::vector<std::string> run_files) const {
-  const Manifest manifest{list_output_names(scenario), is_sweep_run_};
+  const Manifest manifest{
+      .names = list_output_names(scenario), .is_sweep_run = is_sweep_run_, .is_served = is_served_};
   std::erase_if(run_files, [&](const std::string& name) {
     return contains_name(manifest.names, name) || !has_entry(path_ / name);
   });

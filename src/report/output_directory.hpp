@@ -26,8 +26,9 @@ std::optional<std::uint64_t> read_finished_failure_count(const AnchoredPath& dir
 class OutputDirectory {
  public:
   // As lock_output_directory.
-  explicit OutputDirectory(const AnchoredPath& path, bool is_sweep_run = false)
-      : path_(lock_output_directory(path)), is_sweep_run_(is_sweep_run) {}
+  explicit OutputDirectory(const AnchoredPath& path, bool is_sweep_run = false,
+                           bool is_served = false)
+      : path_(lock_output_directory(path)), is_sweep_run_(is_sweep_run), is_served_(is_served) {}
 
   // For every access to the directory: its name may be another run's by now.
   [[nodiscard]] const AnchoredPath& get_path() const { return path_; }
@@ -74,6 +75,7 @@ class OutputDirectory {
 
   AnchoredPath path_;
   bool is_sweep_run_;
+  bool is_served_;
 };
 
 }  // namespace spray::report

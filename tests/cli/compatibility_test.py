@@ -78,6 +78,28 @@ class StoredResultsTest(FixtureTestCase):
             self.assertEqual(self.read_output_files(), expected_files)
             shutil.rmtree(self.directory / "out/.cluster", ignore_errors=True)
 
+    def test_resume_refuses_a_truncated_throughput_file(self) -> None:
+        rows = self.read_file("out/throughput.csv")
+        arguments = ("run", "out/scenario.toml", "--output=out", "--resume")
+        for end_index in (rows.index("\n") + 1, rows.rindex("all") + 1, len(rows) - 2):
+            self.write_file("out/throughput.csv", rows[:end_index])
+            expected_files = self.read_output_files()
+            self.assertIn("throughput.csv counts", self.run_spray(*arguments, expected_status=2))
+            self.assert_output_files(expected_files)
+
+    def test_resume_accepts_a_complete_throughput_file_in_another_format(self) -> None:
+        rows = self.read_file("out/throughput.csv")
+        arguments = ("run", "out/scenario.toml", "--output=out", "--resume")
+        for text in (
+            rows.rstrip(),
+            rows.replace("\n", "\r\n"),
+            rows.replace(",", ";"),
+            rows.replace("all", '"all"'),
+            rows.rstrip() + ".0",
+        ):
+            self.write_file("out/throughput.csv", text)
+            self.assertIn("finished already", self.run_spray(*arguments))
+
     def test_only_overwrite_replaces_them(self) -> None:
         self.write_file("job.toml", "[fabric]\nhosts = 2\n")
         message = self.run_spray("run", "job.toml", "--output=out", expected_status=2)

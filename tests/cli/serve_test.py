@@ -140,6 +140,22 @@ class ServeTest(CliTestCase):
         for step, next_step in zip(steps, steps[1:]):
             self.assertGreaterEqual(next_step["start_ns"], step["start_ns"] + step["slowest_ns"])
 
+    def test_run_does_not_resume_a_served_directory(self) -> None:
+        arguments = ("run", "job.toml", "--output=out", "--threads=1")
+        scenario = BACKGROUND_SCENARIO.replace("60000", "3")
+        for signal_number in (signal.SIGTERM, signal.SIGKILL):
+            cluster = self.start_cluster("--output=out", "--overwrite", scenario=scenario)
+            os.killpg(cluster.pid, signal_number)
+            cluster.wait()
+            expected_rows = self.read_file("out/writes.csv")
+
+            error = self.run_spray(*arguments, "--resume", expected_status=2)
+
+            self.assertIn("spray serve wrote it", error)
+            self.assertEqual(self.read_file("out/writes.csv"), expected_rows)
+        self.run_spray(*arguments, "--overwrite")
+        self.assertIn("finished already", self.run_spray(*arguments, "--resume"))
+
     def test_perf_measures_simulated_time(self) -> None:
         self.start_cluster()
         output = self.finish_client(

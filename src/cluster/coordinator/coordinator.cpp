@@ -46,7 +46,7 @@ class Coordinator {
       directory_.emplace(
           model.scenario,
           options.prepare_output ? options.prepare_output() : options.output_directory,
-          options.open_mode, options.worker_group);
+          options.open_mode, options.worker_group, /*is_served=*/client_service_ != nullptr);
       driver_.emplace(*directory_, membership_, estimate_run_demand(model), options.plan_policy,
                       options.checkpoint_interval);
       compressed_scenario_ = compress_value(directory_->get_initial_scenario());

@@ -107,10 +107,10 @@ bool has_other_scenario(const Scenario& scenario, const AnchoredPath& output_dir
 }
 
 RunDirectory::RunDirectory(Scenario scenario, const AnchoredPath& output_directory, OpenMode mode,
-                           WorkerGroup* worker_group)
+                           WorkerGroup* worker_group, bool is_served)
     : scenario_(std::move(scenario)),
       directory_(mode == OpenMode::kResume ? require_run(output_directory) : output_directory,
-                 /*is_sweep_run=*/worker_group != nullptr),
+                 /*is_sweep_run=*/worker_group != nullptr, is_served),
       worker_group_(worker_group) {
   try {
     if (mode == OpenMode::kResume) {

@@ -46,9 +46,10 @@ class RunDirectory {
  public:
   // Throws InputError if the directory is unusable, is in use, or with OpenMode::kResume holds
   // another scenario's run. If the recorded progress is missing, damaged or another build's, the
-  // run resumes from its start, with its injected faults and none of its rows.
+  // run resumes from its start, with its injected faults and none of its rows. A run that starts
+  // with `is_served` accepts clients, and cannot be resumed.
   RunDirectory(Scenario scenario, const AnchoredPath& output_directory, OpenMode mode,
-               WorkerGroup* worker_group = nullptr);
+               WorkerGroup* worker_group = nullptr, bool is_served = false);
   RunDirectory(const RunDirectory&) = delete;
   RunDirectory& operator=(const RunDirectory&) = delete;
 

@@ -8,9 +8,11 @@
 #include <nlohmann/json.hpp>
 
 #include "base/files.hpp"
+#include "report/manifest.hpp"
 #include "report/run_files.hpp"
 #include "scenario/parser.hpp"
 #include "scenario/quantity.hpp"
+#include "scenario/text.hpp"
 #include "scenario/writer.hpp"
 
 namespace spray::cluster {
@@ -30,6 +32,7 @@ struct SummaryIdentity {
   std::size_t step_count = 0;
   std::size_t traffic_count = 0;
   std::uint64_t write_row_count = 0;
+  std::uint64_t ok_byte_count = 0;
 };
 
 SummaryIdentity read_summary_identity(const AnchoredPath& output_directory) {
@@ -44,6 +47,8 @@ SummaryIdentity read_summary_identity(const AnchoredPath& output_directory) {
     identity.traffic_count = summary.contains("traffic") ? summary["traffic"].size() : 0;
     identity.write_row_count =
         summary.value(nlohmann::json::json_pointer("/writes/csv_rows"), identity.write_row_count);
+    identity.ok_byte_count =
+        summary.value(nlohmann::json::json_pointer("/writes/ok_bytes"), identity.ok_byte_count);
   }
   if (summary.contains("run")) {
     const nlohmann::json& run = summary["run"];
@@ -87,11 +92,59 @@ void require_write_row_count(const AnchoredPath& output_directory, std::uint64_t
   }
 }
 
+// The sum of the `all` rows of throughput.csv, whose last line may be truncated. Returns nothing if
+// another program has saved the file in another format.
+std::optional<std::uint64_t> sum_placed_bytes(const File& file) {
+  constexpr std::size_t kChunkSize = std::size_t{1} << 20;
+  std::uint64_t byte_count = 0;
+  std::string line;
+  const auto add_line = [&] {
+    const std::vector<std::string_view> fields = split_tokens(line, ",");
+    const std::optional<std::uint64_t> size =
+        fields.size() == 3 ? parse_decimal(fields[2]) : std::nullopt;
+    if (size && fields[1] == "all") {
+      byte_count += *size;
+      return true;
+    }
+    return fields.empty() || (size && parse_decimal(fields[1])) ||
+           line.starts_with("time_ns,nic,bytes");
+  };
+  for (std::uint64_t offset = 0; offset < file.get_size(); offset += kChunkSize) {
+    for (const char character : file.read_text(offset, kChunkSize)) {
+      if (character != '\n' && character != '\r' && line.size() < kChunkSize) {
+        line += character;
+      } else if (add_line()) {
+        line.clear();
+      } else {
+        return std::nullopt;
+      }
+    }
+  }
+  const bool is_row_prefix = line.find_first_not_of("0123456789,al") == std::string::npos;
+  return add_line() || is_row_prefix ? std::optional(byte_count) : std::nullopt;
+}
+
+// For a summary.json of 0.1.0 or 0.2.0. Every byte of a successful write was placed.
+void require_placed_bytes(const AnchoredPath& output_directory, std::uint64_t ok_byte_count) {
+  const AnchoredPath path = output_directory / report::kThroughputName;
+  if (read_regular_file(path, 1).empty()) {
+    return;
+  }
+  if (const std::optional<std::uint64_t> byte_count = sum_placed_bytes(File(path, O_RDONLY));
+      byte_count && *byte_count < ok_byte_count) {
+    throw RunError(fmt::format(
+        "{0} counts {1} placed bytes, but the finished run of summary.json delivered {2}; remove "
+        "summary.json to recompute the run, or rename {0} to keep the run as it is",
+        report::kThroughputName, *byte_count, ok_byte_count));
+  }
+}
+
 // A backup that is restored in place leaves a later summary.json beside its rows. A user may remove
 // or empty a CSV file, but a shorter one would pass for the results.
 void require_complete_rows(const AnchoredPath& output_directory, const SummaryIdentity& summary) {
   if (!summary.scenario_checksum) {
     require_write_row_count(output_directory, summary.write_row_count);
+    require_placed_bytes(output_directory, summary.ok_byte_count);
   }
   for (const auto& [name, expected_size] : summary.row_file_sizes) {
     const AnchoredPath path = output_directory / name;
@@ -244,10 +297,21 @@ std::optional<MatchedRun> match_saved_scenario(const Scenario& scenario,
       injected_faults);
 }
 
+// The rows and the checkpoint of a served run depend on its clients' writes, which no file records.
+void require_unserved_run(const AnchoredPath& output_directory) {
+  if (const auto manifest = report::read_manifest(output_directory / report::kRunManifestName);
+      manifest && manifest->is_served) {
+    throw RunError(
+        "spray serve wrote it, so its results depend on the clients' writes; choose another "
+        "--output, or pass --overwrite instead of --resume to run the scenario without clients");
+  }
+}
+
 }  // namespace
 
 MatchedRun match_run(const Scenario& scenario, const AnchoredPath& output_directory,
                      std::optional<StoredRecord> record) {
+  require_unserved_run(output_directory);
   const SummaryIdentity summary = read_summary_identity(output_directory);
   if (record) {
     remove_unlisted_faults(output_directory, summary, record->inputs);

@@ -1,0 +1,8 @@
+# `--resume` accepted a run of 0.2.0 with a truncated throughput.csv
+
+- **Found by** an independent test of the operator's tools.
+- **How it showed.** With `output.writes = false`, a backup from during the run was restored in place. `--resume` reported a finished run with about 400 of 12,001 lines.
+- **Cause.** Summaries of 0.1.0 and 0.2.0 have no file sizes, and only the row count of writes.csv was checked.
+- **Fix.** The `all` rows must sum to at least `writes.ok_bytes`. The check also applies beside a writes.csv, which stops growing at its row limit. A file in another format, as a spreadsheet saves it, is not judged. The bound held in 150 random runs of 0.2.0 with crashes, pauses, outages and corruption, and holds in the fixtures of both releases. A resume now reads that file once for such a run.
+- **Rejected.** Equality would refuse complete runs, since failed writes place bytes too. So a truncation that removes no more than those bytes, or only the last step's per-NIC rows, cannot be detected from these summaries.
+- **Tests.** `test_resume_refuses_a_truncated_throughput_file` and `test_resume_accepts_a_complete_throughput_file_in_another_format` in `compatibility_test.py`.
