@@ -6,3 +6,13 @@
 - **Fix.** They use the mean over all planes but the worst. That is unchanged for one lossy plane, for equal rates in all planes and for two planes.
 - **Rejected.** The plain mean would raise the estimate for one lossy plane, which senders do avoid, and could refuse jobs that fit.
 - **Tests.** `EstimateTest.OneHealthyPlaneDoesNotHideTheLossesOfTheOthers`.
+
+| All-to-all, 3 steps | Estimate before, MiB | After | Peak |
+| --- | --- | --- | --- |
+| 4 hosts, 7 MB, 30% loss in 2 planes | 18 | 53 | 51 |
+| In 4 planes | 20 | 123 | 70 |
+| In 7 planes | 20 | 198 | 129 |
+| 16 hosts, 1 MB, 30% in 7 planes | 40 | 231 | 203 |
+| 32 hosts, 256 KiB, 3% in 2 planes | 39 | 56 | 65 |
+
+The cost: such a job can be overestimated by three quarters, and refused although it would barely fit.

@@ -106,7 +106,8 @@ AnchoredPath lock_output_directory(const AnchoredPath& path) {
 
 bool OutputDirectory::has_coordinator_files(std::span<const std::string> run_files) const {
   return (!run_files.empty() || has_entry(path_ / kRunManifestName) ||
-          has_run_record_signature(path_)) &&
+          has_run_record_signature(path_) ||
+          has_entry(path_ / kClusterDirectoryName / kOwnerMarkerName)) &&
          has_coordinator_directory(path_);
 }
 
@@ -135,7 +136,12 @@ void OutputDirectory::check_start(std::span<const std::string> output_names,
   if (!has_coordinator_files(run_files)) {
     require_absent(path_ / kClusterDirectoryName);
   }
-  if (!overwrites && (!run_files.empty() || has_entry(path_ / kClusterDirectoryName))) {
+  // A removed run leaves a marked directory without a record if the user has files there.
+  const AnchoredPath cluster_path = path_ / kClusterDirectoryName;
+  const bool has_cluster_state =
+      has_entry(cluster_path) &&
+      (!has_entry(cluster_path / kOwnerMarkerName) || has_entry(cluster_path / kRecordName));
+  if (!overwrites && (!run_files.empty() || has_cluster_state)) {
     throw InputError(fmt::format(
         "output directory {} holds an earlier run; choose another directory or pass --overwrite",
         path_.to_string()));
@@ -178,7 +184,8 @@ std::vector<AnchoredPath> OutputDirectory::prepare_restart(const Scenario& scena
   return displace_files(path_, displaced_names);
 }
 
-std::vector<AnchoredPath> OutputDirectory::reopen_run(const Scenario& scenario) const {
+std::vector<AnchoredPath> OutputDirectory::reopen_run(const Scenario& scenario,
+                                                      bool copies_linked_rows) const {
   check_write_access();
   const std::vector<std::string> names = list_output_names(scenario);
   const std::vector<std::string> displaced_names = find_unrecognized_rows(path_, names);
@@ -188,6 +195,9 @@ std::vector<AnchoredPath> OutputDirectory::reopen_run(const Scenario& scenario) 
     if (!has_rows && !has_output_signature(path_, name)) {
       require_absent(path_ / name);
     }
+  }
+  if (copies_linked_rows) {
+    copy_linked_rows(scenario);  // It can refuse, so it precedes the removal of the summary.
   }
   std::vector<AnchoredPath> displaced_paths = displace_files(path_, displaced_names);
   for (const char* name : {kWritesName, kThroughputName}) {

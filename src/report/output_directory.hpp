@@ -55,11 +55,12 @@ class OutputDirectory {
   // For the run of `scenario` that the directory's record describes: saves `scenario`, and removes
   // the summary, which must not outlive its rows. Throws InputError if the user has put a file in
   // the place of one of the run's. Renames and returns as prepare_restart does.
-  [[nodiscard]] std::vector<AnchoredPath> reopen_run(const Scenario& scenario) const;
-  // Both require reopen_run. The second replaces symbolic links by copies of their targets, which
-  // another directory may link to as well.
+  // `copies_linked_rows` replaces symbolic links by copies of their targets, which another
+  // directory may link to as well.
+  [[nodiscard]] std::vector<AnchoredPath> reopen_run(const Scenario& scenario,
+                                                     bool copies_linked_rows = false) const;
+  // Requires reopen_run.
   void remove_rows(const Scenario& scenario) const;
-  void copy_linked_rows(const Scenario& scenario) const;
 
   void save_injected_faults(const Scenario& scenario) const;
 
@@ -68,6 +69,7 @@ class OutputDirectory {
   void remove_control_run() const;
 
  private:
+  void copy_linked_rows(const Scenario& scenario) const;
   [[nodiscard]] bool has_coordinator_files(std::span<const std::string> run_files) const;
   void remove_results(std::span<const std::string> run_files) const;
   // Also removes those of `run_files` that `scenario` does not have.

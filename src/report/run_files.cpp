@@ -87,8 +87,8 @@ void add_unlisted_names(const AnchoredPath& directory, std::vector<std::string>&
 // Also of a temporary file of replace_private_file.
 bool is_coordinator_file_name(std::string_view name) {
   return std::ranges::any_of(
-      std::array<std::string_view, 5>{kRecordName, kInitialFaultsName, kLocationName, kContactName,
-                                      kStatusName},
+      std::array<std::string_view, 6>{kRecordName, kInitialFaultsName, kLocationName, kContactName,
+                                      kStatusName, kOwnerMarkerName},
       [name](std::string_view file_name) {
         return name == file_name || (name.starts_with(file_name) && name.ends_with(".tmp"));
       });
@@ -167,7 +167,7 @@ bool has_coordinator_directory(const AnchoredPath& directory) {
   const std::vector<std::string> names = list_directory(path);
   return get_entry_type(path) == EntryType::kDirectory &&
          (contains_name(names, kRecordName) || contains_name(names, kContactName) ||
-          contains_name(names, kStatusName) ||
+          contains_name(names, kStatusName) || contains_name(names, kOwnerMarkerName) ||
           std::ranges::all_of(names, [](const std::string& name) {
             return is_coordinator_file_name(name) || name == kStateDirectoryName;
           }));
@@ -214,7 +214,11 @@ void remove_coordinator_files(const AnchoredPath& directory) {
   const AnchoredPath path = directory / kClusterDirectoryName;
   remove_local_images(directory);
   std::vector<std::string> names = list_directory(path);
-  std::erase_if(names, [](const std::string& name) { return !is_coordinator_file_name(name); });
+  const std::size_t user_file_count =
+      std::erase_if(names, [](const std::string& name) { return !is_coordinator_file_name(name); });
+  if (user_file_count != 0 && std::erase(names, kOwnerMarkerName) == 0) {
+    replace_private_file(path / kOwnerMarkerName, std::span<const std::byte>());
+  }
   remove_entries(path, names);
   remove_entries(directory, {{kClusterDirectoryName}});
 }

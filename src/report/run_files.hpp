@@ -30,6 +30,8 @@ inline constexpr const char* kLocationName = "location";
 inline constexpr const char* kContactName = "contact";
 inline constexpr const char* kStatusName = "status.txt";
 inline constexpr const char* kStateDirectoryName = "state";
+// Identifies a coordinator's directory that the user's files have kept from being removed.
+inline constexpr const char* kOwnerMarkerName = ".spray-cluster";
 
 // The files that a run of `scenario` writes, apart from hidden ones.
 std::vector<std::string> list_output_names(const Scenario& scenario);
@@ -65,6 +67,7 @@ void check_coordinator_write_access(const AnchoredPath& directory);
 // Removes the checkpoint images and the spooled results in .cluster.
 void remove_local_images(const AnchoredPath& directory);
 // Removes every file of a coordinator's, and .cluster unless the user has put files there.
+// It then keeps kOwnerMarkerName, so that a later run can use it.
 void remove_coordinator_files(const AnchoredPath& directory);
 
 }  // namespace spray::report

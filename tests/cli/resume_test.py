@@ -502,4 +502,5 @@ class FailedRowCopyTest(ClusterTestCase):
 
         self.assertEqual(result.returncode, 2)
         self.assertIn("needs its own copy", result.stderr)
+        self.assertTrue((self.directory / "copy/report.html").exists())
         self.assertEqual(list(self.directory.glob("copy/*.spray-partial")), [])

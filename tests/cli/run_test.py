@@ -208,6 +208,18 @@ class RunTest(CliTestCase):
             self.assertEqual(result.returncode, 3, result.stderr)
             self.assertIn("File too large", result.stderr)
 
+    def test_a_failed_write_after_a_resumes_removal_is_no_refusal(self) -> None:
+        arguments = ("run", "job.toml", "--output=out", "--threads=1")
+        for options in ((), ("--workers=1",)):  # Without a record, and with one.
+            self.run_spray(*arguments, "--overwrite", *options)
+            (self.directory / "out/summary.json").unlink()
+            command = ["prlimit", "--fsize=300", PROGRAM, *arguments, "--resume"]
+
+            result = run_program(command, self.directory)
+
+            self.assertEqual(result.returncode, 3, result.stderr)
+            self.assertIn("File too large", result.stderr)
+
     def test_a_run_outlives_the_reader_of_its_output(self) -> None:
         reader, writer = os.pipe()
         os.close(reader)

@@ -111,6 +111,18 @@ class RunUserFilesTest(UserFilesTestCase):
         for name in names:
             self.assertEqual(self.read_file(f"out/{name}"), "the user's")
 
+    def test_a_users_file_beside_a_coordinators_does_not_block_later_runs(self) -> None:
+        self.run_spray(*RUN, "--workers=1")
+        self.write_output_file(".cluster/hosts", "node1")
+
+        for options in (("--control",), (), ("--workers=1",)):
+            self.run_spray(*RUN, "--overwrite", *options)
+            self.assertEqual(self.read_file("out/.cluster/hosts"), "node1")
+
+        (self.directory / "out/.cluster/hosts").unlink()
+        self.run_spray(*RUN, "--overwrite")
+        self.assertFalse((self.directory / "out/.cluster").exists())
+
     def test_overwrite_removes_an_interrupted_control_run(self) -> None:
         options = ("--control", "--listen=127.0.0.1:0", "--expect-workers=1", "--join-timeout=1ms")
         self.run_spray(*RUN, *options, expected_status=3)
@@ -205,6 +217,15 @@ class SweepUserFilesTest(UserFilesTestCase):
         self.write_output_file("run-1/writes.csv", WRITE_LIST)
 
         self.assert_refused("run-1/writes.csv exists", *SWEEP, "--overwrite")
+
+    def test_overwrite_keeps_a_users_file_in_a_runs_cluster_directory(self) -> None:
+        self.run_spray(*SWEEP, "--workers=1")
+        self.write_output_file("run-0/.cluster/hosts", "node1")
+
+        for options in ((), (), ("--workers=1",)):
+            self.run_spray(*SWEEP, "--overwrite", *options)
+            self.assertEqual(self.read_summary("out/run-0")["status"], "finished")
+            self.assertEqual(self.read_file("out/run-0/.cluster/hosts"), "node1")
 
     def test_the_users_cluster_directory_is_kept(self) -> None:
         self.write_output_file(".cluster/hosts", "node1")

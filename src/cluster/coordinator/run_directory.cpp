@@ -121,7 +121,7 @@ RunDirectory::RunDirectory(Scenario scenario, const AnchoredPath& output_directo
   } catch (const InputError&) {
     throw;
   } catch (const std::runtime_error& error) {
-    if (mode == OpenMode::kOverwrite) {
+    if (mode == OpenMode::kOverwrite || may_have_removed_results_) {
       throw;  // The earlier results may be removed already, so this is no refusal.
     }
     throw InputError(fmt::format("cannot {} output directory {}: {}",
@@ -167,14 +167,20 @@ void RunDirectory::resume_run() {
         "the run has no checkpoint; recomputing it from time 0, with its {} injected faults",
         record_.injected_faults.size()));
     log_displaced_files(directory_.prepare_restart(scenario_));
+    may_have_removed_results_ = true;
     start_run(/*overwrites=*/true);
     return;
   }
   if (stored->progress) {
     directory_.check_row_access(scenario_);
   }
-  log_displaced_files(directory_.reopen_run(scenario_));
+  directory_.check_write_access();
   const bool is_record_stale = stored->inputs.injected_faults != record_.injected_faults;
+  const RunOrigin origin = find_run_origin(get_path(), record_.run_id);
+  const bool has_progress = !is_record_stale && stored->progress;
+  may_have_removed_results_ = true;
+  log_displaced_files(directory_.reopen_run(
+      scenario_, /*copies_linked_rows=*/has_progress && origin != RunOrigin::kSameDirectory));
   if (is_record_stale) {
     log_event(fmt::format(
         "the checkpoint has {} injected faults, but scenario.toml lists {}; recomputing every step "
@@ -185,11 +191,6 @@ void RunDirectory::resume_run() {
         "another build of spray started the run, and its checkpoint is of no use to this one; "
         "recomputing every step from time 0, with the scenario and its {} injected faults",
         record_.injected_faults.size()));
-  }
-  const RunOrigin origin = find_run_origin(get_path(), record_.run_id);
-  const bool has_progress = !is_record_stale && stored->progress;
-  if (has_progress && origin != RunOrigin::kSameDirectory) {
-    directory_.copy_linked_rows(scenario_);
   }
   if (!has_progress || !restore_progress(*stored->progress)) {
     directory_.remove_rows(scenario_);

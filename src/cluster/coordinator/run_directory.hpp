@@ -97,6 +97,7 @@ class RunDirectory {
   Scenario scenario_;
   report::OutputDirectory directory_;
   WorkerGroup* worker_group_;
+  bool may_have_removed_results_ = false;  // An error is then no refusal.
   std::optional<std::uint64_t> earlier_failure_count_;
   RunRecord record_;
   std::optional<report::OutputWriter> writer_;
