@@ -1,0 +1,54 @@
+"""Silent failures of a whole plane or leaf, which a NIC must attribute to a port."""
+
+import unittest
+
+from cli_testing import CliTestCase
+
+PAIRWISE_ALL_TO_ALL = """
+fabric = { hosts = 64, nics_per_host = 1 }
+job = { steps = 3 }
+traffic = [{ pattern = "all-to-all", size = "1MiB", window = 1 }]
+fault = [{ target = "plane", plane = 0, kind = "down", silent = true }]
+"""
+FLAPPING_LEAF = """
+seed = 674
+fabric = { hosts = 16, nics_per_host = 1, planes = 4, nics_per_leaf = 2 }
+hardware = { preset = "typical" }
+transport = { path_label = "entropy" }
+traffic = [{ pattern = "permutation", size = 32000000 }]
+fault = [{ target = "leaf", kind = "flap", silent = true, period = "50594ns", down_time = "25015ns" }]
+"""
+FLAPPING_PLANE = """
+seed = 386
+fabric = { hosts = 32, nics_per_host = 1, planes = 4, nics_per_leaf = 8, trimming = false }
+transport = { path_label = "entropy" }
+traffic = [{ pattern = "permutation", size = 64000000 }]
+fault = [{ target = "plane", kind = "flap", silent = true, period = "13us", down_time = "3us" }]
+"""
+
+
+class PlaneFailureTestCase(CliTestCase):
+    def assert_failover_holds(self, scenario: str) -> None:
+        self.write_file("job.toml", scenario)
+        verdicts: list[str] = []
+        # An expected failure would hide a run that fails. A cleanup's failure counts.
+        self.addCleanup(lambda: self.assertIn(verdicts, (["held"], ["broken"]), "no P3 verdict"))
+        self.compute_digest("job.toml", "--control")
+        verdicts.append(self.read_summary("last")["promises"][2]["verdict"])
+        self.assertEqual(verdicts, ["held"])
+
+
+class SlowKnownIssuePairwiseTest(PlaneFailureTestCase):
+    @unittest.expectedFailure
+    def test_pairwise_all_to_all_beside_a_dead_plane(self) -> None:
+        self.assert_failover_holds(PAIRWISE_ALL_TO_ALL)
+
+
+class SlowKnownIssueFlappingSwitchTest(PlaneFailureTestCase):
+    @unittest.expectedFailure
+    def test_permutation_beside_a_flapping_leaf(self) -> None:
+        self.assert_failover_holds(FLAPPING_LEAF)
+
+    @unittest.expectedFailure
+    def test_permutation_beside_a_flapping_plane(self) -> None:
+        self.assert_failover_holds(FLAPPING_PLANE)
