@@ -54,7 +54,7 @@ class SlowMemoryEstimateTest(CliTestCase):
     def test_retransmissions_of_many_steps(self) -> None:
         fault = 'fault=[{ target="plane", count=8, kind="drop", probability=0.3, silent=true }]'
         hosts = ("fabric.hosts=2", "fabric.nics_per_host=8")
-        self.check_estimate(*hosts, "traffic.size=64KiB", "job.steps=400", fault)
+        self.check_estimate(*hosts, "traffic.size=64KiB", "job.steps=500", fault)
 
 
 class BriefLossEstimateTest(CliTestCase):
