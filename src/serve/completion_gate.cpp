@@ -49,10 +49,13 @@ std::uint64_t CompletionGate::take_required_count(const Entry& entry) {
     std::deque<std::uint64_t>& counts = pending->second.required_counts;
     if (entry.completion.status != static_cast<std::uint32_t>(transport::WriteStatus::kOk)) {
       pending_deliveries_.erase(pending);  // A failure ends the incarnation.
-    } else if (!counts.empty()) {
+    } else {
       const std::uint64_t required_count = counts.front();
       if (entry.write.has_immediate != 0) {
         counts.pop_front();
+      }
+      if (counts.empty()) {
+        pending_deliveries_.erase(pending);
       }
       return required_count;
     }

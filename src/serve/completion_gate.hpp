@@ -38,6 +38,8 @@ class CompletionGate {
   // At a rollback. The receiver will never get the last `unsent_output_count` recorded outputs.
   void discard_completions(std::uint64_t unsent_output_count);
 
+  [[nodiscard]] std::size_t count_pending_sources() const { return pending_deliveries_.size(); }
+
  private:
   struct HeldEntry {
     Entry entry;
@@ -47,7 +49,7 @@ class CompletionGate {
   // The deliveries of a source's latest incarnation whose writes have no completion yet.
   struct PendingDeliveries {
     std::uint32_t incarnation = 0;
-    std::deque<std::uint64_t> required_counts;  // Up to the output of each.
+    std::deque<std::uint64_t> required_counts;  // Up to the output of each. Never empty.
   };
 
   // Returns how many outputs the receiver must confirm before `entry` is released.

@@ -28,5 +28,23 @@ TEST(CompletionGateTest, UnconfirmedPlacementsMakeARejectionAndAFlushTimeouts) {
                                              WriteStatus::kTimeout, WriteStatus::kHostCrashed));
 }
 
+TEST(CompletionGateTest, ReleasesSourceAfterCompletionOfItsLastDelivery) {
+  constexpr NicId kSenderNic = 3;
+  CompletionGate gate;
+  nic::ClientOutput output;
+  output.deliveries.resize(2);
+  for (nic::ClientDelivery& delivery : output.deliveries) {
+    delivery.source_nic = kSenderNic;
+  }
+  gate.record_output(output);
+  CompletionGate::Entry entry{1, kSenderNic, {2, 0, static_cast<std::uint32_t>(WriteStatus::kOk)}};
+  entry.write = {.incarnation = 0, .has_immediate = 1};
+
+  gate.add_completion(entry);
+  EXPECT_EQ(gate.count_pending_sources(), 1);
+  gate.add_completion(entry);
+  EXPECT_EQ(gate.count_pending_sources(), 0);
+}
+
 }  // namespace
 }  // namespace spray::serve
