@@ -49,6 +49,8 @@ class FaultSet {
   [[nodiscard]] std::size_t size() const { return faults_.size(); }
   [[nodiscard]] auto begin() { return faults_.begin(); }
   [[nodiscard]] auto end() { return faults_.end(); }
+  [[nodiscard]] auto begin() const { return faults_.begin(); }
+  [[nodiscard]] auto end() const { return faults_.end(); }
   [[nodiscard]] bool contains(std::uint32_t number) const { return is_suspect_[number]; }
   [[nodiscard]] FaultHypothesis& get_fault(std::uint32_t number) { return faults_.at(number); }
   [[nodiscard]] const FaultHypothesis& get_fault(std::uint32_t number) const {

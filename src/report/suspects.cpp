@@ -225,14 +225,25 @@ class SuspectFinder {
     }
   }
 
-  // Either end of a connection can have dropped its packets.
+  // Either end of a connection can have dropped or corrupted its packets.
   void add_other_ends() {
     for (auto& [number, fault] : faults_) {
       if ((components_.spans_planes(number) ||
            components_.get_component(number).target == FaultTarget::kNicLink) &&
-          !fault.has_multi_plane_outage && fault.get_evidence_class() == EvidenceKind::kLost) {
-        if (const auto other = checks_.find_other_end(number, fault.routes);
-            other && !faults_.contains(*other)) {
+          !fault.has_multi_plane_outage &&
+          (fault.get_evidence_class() == EvidenceKind::kLost ||
+           fault.get_kind() == EvidenceKind::kCorrupt)) {
+        std::vector<SampledRoute> routes = fault.routes;
+        const bool is_corrupt = fault.get_kind() == EvidenceKind::kCorrupt;
+        if (is_corrupt) {
+          // The receiver observes corruption, and find_other_end takes `observer` as the sender.
+          for (SampledRoute& route : routes) {
+            std::swap(route.observer, route.peer);
+          }
+        }
+        // One connection's corrupt packets can be attributed to each end in different epochs.
+        if (const auto other = checks_.find_other_end(number, routes);
+            other && (is_corrupt || !faults_.contains(*other))) {
           fault.add_candidate(*other);
         }
       }
@@ -388,6 +399,35 @@ class SuspectFinder {
     return other_count > own_count && 4 * own_count < expected_count;
   }
 
+  // Whether `fault` is a delay of a plane, a leaf or a NIC link with more traffic than its routes'
+  // remaining spines would nominally carry, given the outages of other suspects.
+  [[nodiscard]] bool is_failover_queue(const FaultHypothesis& fault) const {
+    const Component component = components_.get_component(fault.get_number());
+    if (!fault.is_delay() || component.spine != Component::kAny) {
+      return false;
+    }
+    double dead_path_count = 0.0;
+    for (const auto& [number, other] : faults_) {
+      const Component dead = components_.get_component(number);
+      if (!other.has_outage || dead.plane != component.plane || dead.spine == Component::kAny) {
+        continue;
+      }
+      for (SampledRoute route : fault.routes) {
+        route.spine = static_cast<decltype(route.spine)>(dead.spine);
+        if (components_.is_on_route(number, route) &&
+            faults_.is_active(other, route.first_time, /*ignored_number=*/0)) {
+          dead_path_count += 1;
+        }
+      }
+    }
+    const double path_count = static_cast<double>(fault.routes.size()) *
+                              components_.get_topology().get_config().spine_count;
+    return dead_path_count > 0.0 &&
+           static_cast<double>(components_.sum_traffic(component).data_packets) >
+               kMinFailoverTrafficShare * (1 - dead_path_count / path_count) *
+                   components_.get_nominal_traffic(fault.get_number());
+  }
+
   // Senders avoid a fault at different times, and each kind of evidence sees a part of it.
   void remove_redundant_faults() {
     for (auto& [number, fault] : faults_) {
@@ -410,7 +450,8 @@ class SuspectFinder {
     }
     std::ranges::sort(weakest_first);
     for (const auto& [event_count, candidate_count, number] : weakest_first) {
-      if (is_redundant(faults_.get_fault(number)) || is_side_effect(faults_.get_fault(number))) {
+      const FaultHypothesis& fault = faults_.get_fault(number);
+      if (is_redundant(fault) || is_side_effect(fault) || is_failover_queue(fault)) {
         faults_.remove_fault(number);
       }
     }

@@ -13,7 +13,6 @@ using metrics::EvidenceKind;
 
 // Shares of a component's nominal traffic. Senders avoid a faulty one, which overloads others.
 constexpr double kMinOverloadedTrafficShare = 1.015;
-constexpr double kMinFailoverTrafficShare = 1.1;
 constexpr double kMaxAvoidedTrafficShare = 0.9;
 // Senders avoid a long route that loses packets at its receivers too, but less than a faulty one.
 constexpr double kMinSkewedTrafficShare = 0.5;

@@ -12,6 +12,9 @@
 
 namespace spray::report {
 
+// Above this share of its nominal traffic, a component has taken over the load of dead ones.
+inline constexpr double kMinFailoverTrafficShare = 1.1;
+
 // Tells a faulty component from a congested one, and names its symptom. A `number` is that of the
 // ComponentIndex. `routes` are those of one source, in time order, and `index` has all of their
 // kind.

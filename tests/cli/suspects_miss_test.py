@@ -202,6 +202,21 @@ class DiagnosisTest(DiagnosisTestCase):
             other_tables="transport = {mtu=1024}\nhardware = {preset='typical'}",
         )
 
+    def test_nic_that_corrupts_in_one_direction_does_not_name_only_its_peer(self) -> None:
+        self.assert_exact_diagnosis(
+            "hosts=16, nics_per_host=1, nics_per_leaf=4",
+            "pattern='all-reduce', size='8MB'",
+            ["target='nic', nic=0, kind='corrupt', direction='up', probability=0.3"],
+            seeds=tuple(range(1, 11)),
+        )
+
+    def test_dead_spine_of_four_does_not_name_its_plane(self) -> None:
+        self.assert_exact_diagnosis(
+            "hosts=24, nics_per_host=1, nics_per_leaf=4",
+            "pattern='all-to-all', size='2MB'",
+            ["target='spine', plane=7, spine=3, kind='down'"],
+        )
+
 
 class SlowDiagnosisTest(DiagnosisTestCase):
     def test_run_of_many_steps_names_dead_spines_of_all_planes(self) -> None:
@@ -437,6 +452,24 @@ class SlowIncastDiagnosisTest(DiagnosisTestCase):
 
 
 class KnownIssueSuspectsTest(DiagnosisTestCase):
+    @unittest.expectedFailure
+    def test_brief_delay_of_a_fully_loaded_leaf_is_named(self) -> None:
+        fault = "target='leaf', plane=1, leaf=1, kind='delay', extra_delay='3us'"
+        self.assert_exact_diagnosis(
+            "hosts=24, nics_per_host=1, nics_per_leaf=8, planes=2",
+            "pattern='ring', size='16MB'",
+            [f"{fault}, at='100us', duration='30us'"],
+            other_tables="hardware = {preset='typical'}",
+        )
+
+    @unittest.expectedFailure
+    def test_corrupting_receiver_of_an_incast_is_named(self) -> None:
+        self.assert_exact_diagnosis(
+            "hosts=16, nics_per_host=1, nics_per_leaf=4",
+            "pattern='incast', senders=8, size='4MB'",
+            ["target='nic', nic=0, kind='corrupt', probability=0.1"],
+        )
+
     @unittest.expectedFailure
     def test_lossy_link_is_named_beside_overflows_of_four_packet_buffers(self) -> None:
         self.assert_exact_diagnosis(
