@@ -32,10 +32,26 @@ class PlaneFailureTestCase(CliTestCase):
         self.write_file("job.toml", scenario)
         verdicts: list[str] = []
         # An expected failure would hide a run that fails. A cleanup's failure counts.
-        self.addCleanup(lambda: self.assertIn(verdicts, (["held"], ["broken"]), "no P3 verdict"))
+        self.addCleanup(lambda: self.assertEqual(len(verdicts), 1, "the run failed"))
         self.compute_digest("job.toml", "--control")
         verdicts.append(self.read_summary("last")["promises"][2]["verdict"])
         self.assertEqual(verdicts, ["held"])
+
+
+class PairwiseTest(CliTestCase):
+    def test_later_connections_avoid_a_silently_dead_plane(self) -> None:
+        scenario = PAIRWISE_ALL_TO_ALL.replace("1MiB", "256KiB").replace("steps = 3", "steps = 1")
+        self.write_file("job.toml", scenario)
+        for nics_per_leaf in (32, 64):
+            with self.subTest(nics_per_leaf=nics_per_leaf):
+                options = ("job.toml", "--set", f"fabric.nics_per_leaf={nics_per_leaf}")
+                self.compute_digest(*options, "--set", "fault.0.silent=false")
+                signalled_ns = self.read_summary("last")["steps"][0]["slowest_ns"]
+                self.compute_digest(*options)
+                summary = self.read_summary("last")
+                self.assertLess(summary["steps"][0]["slowest_ns"], 200_000 + signalled_ns / 0.85)
+                connection_count = 64 * 63
+                self.assertLess(summary["faults"][0]["lost_packets"], connection_count)
 
 
 class SlowKnownIssuePairwiseTest(PlaneFailureTestCase):

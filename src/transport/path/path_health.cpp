@@ -47,6 +47,27 @@ bool is_test_probe_due(const NicContext& nic, const ComponentTable::Entry& entry
                                   (entry.component.is_local(nic) || tests_peer_ports);
 }
 
+std::ptrdiff_t count_down_ports(const ComponentTable& table, std::uint32_t plane) {
+  return std::ranges::count_if(table.get_entries(), [&](const ComponentTable::Entry& entry) {
+    return entry.component.is_port() && entry.component.get_plane() == plane &&
+           entry.health.get_state() == ComponentHealth::State::kDown;
+  });
+}
+
+// Probes two other NICs of the leaf on `plane`, since one may have failed itself.
+void probe_neighbors(NicContext& nic, std::uint32_t plane, Picoseconds now) {
+  const auto neighbors = nic.profile->topology->get_leaf_nics(nic.location.leaf);
+  const std::size_t first_index = nic.draw_below(static_cast<std::uint32_t>(neighbors.size()));
+  int probe_count = 0;
+  for (std::size_t offset = 0; offset < neighbors.size() && probe_count < 2; ++offset) {
+    const NicId neighbor = neighbors[(first_index + offset) % neighbors.size()];
+    if (neighbor != nic.id && (nic.profile->get_location(neighbor).plane_mask >> plane & 1) != 0) {
+      nic.queue_probe(neighbor, PlaneMask{1} << plane, nic.draw_label(), now);
+      ++probe_count;
+    }
+  }
+}
+
 }  // namespace
 
 template <typename Visitor>
@@ -247,6 +268,13 @@ void PathHealth::record_loss(NicContext& nic, PeerPaths& paths, const SentRoute&
     record_failure(nic, *port, paths.peer, Evidence::kLoss, now);
     forget_links(nic, route.plane, port->is_local(nic) ? nic.location.leaf : paths.leaf, now);
     paths.avoided_planes |= plane_bit;
+    // The NIC's own port explains the failed ports of two peers too, but so does their leaf. It
+    // stays in use unless it loses probes within its own leaf.
+    if (profile.has_control_priority && count_down_ports(table_, route.plane) > 1 &&
+        profile.topology->get_leaf_nics(nic.location.leaf).size() > 1) {
+      record_failure(nic, Component::make_port(nic.id, route.plane), paths.peer,
+                     Evidence::kDoubtfulLoss, now);
+    }
     return;
   }
   const bool has_link = profile.retires_links && paths.leaf != nic.location.leaf;
@@ -554,6 +582,10 @@ void PathHealth::send_probe(NicContext& nic, const Entry& entry, Picoseconds now
         probe.reply_plane_code = static_cast<std::uint16_t>(*reply_plane + 1);
       }
     }
+  }
+  if (component.is_port() && entry.health.get_state() == ComponentHealth::State::kSuspect &&
+      (nic.up_planes & component.get_plane_bit()) != 0) {
+    probe_neighbors(nic, component.get_plane(), now);
   }
 }
 
