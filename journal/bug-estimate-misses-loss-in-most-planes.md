@@ -16,3 +16,9 @@
 | 32 hosts, 256 KiB, 3% in 2 planes | 39 | 56 | 65 |
 
 The cost: such a job can be overestimated by three quarters, and refused although it would barely fit.
+
+## Reverted: the bug is open
+
+An independent test of the operator's tools showed that this cost was a wrong guess. With 4 of 8 planes dropping every packet the estimate was 336 MiB for a peak of 29, and a job was refused although it fitted 8 times. Senders retire a plane that loses most packets, so the peak falls as the probability rises, while the mean grows. A loss of 5 us was overestimated too (240 MiB for 66).
+
+Leaving out planes above a retirement threshold was suggested and not tried: it would not help the brief loss, and there was no time to calibrate it. The estimate uses the minimum over the planes again. `KnownIssueEstimateTest` shows the underestimate, and `EstimateTest.RetiredPlanesDoNotMultiplyTheMemoryEstimate` fails with the reverted change.

@@ -1,7 +1,6 @@
 #include "engine/loss_rates.hpp"
 
 #include <algorithm>
-#include <numeric>
 #include <utility>
 #include <vector>
 
@@ -53,17 +52,6 @@ std::vector<RateChange> list_rate_changes(std::span<const Fault> faults, const T
   return changes;
 }
 
-// Senders avoid one lossy plane, but keep using the others even beside a healthy one.
-double compute_unavoidable_rate(std::span<const double> plane_rates) {
-  if (plane_rates.size() == 1) {
-    return plane_rates.front();
-  }
-  const auto worst_rate = std::ranges::max_element(plane_rates);
-  return (std::accumulate(plane_rates.begin(), worst_rate, 0.0) +
-          std::accumulate(worst_rate + 1, plane_rates.end(), 0.0)) /
-         static_cast<double>(plane_rates.size() - 1);
-}
-
 }  // namespace
 
 LossRates estimate_loss_rates(std::span<const Fault> faults, const Topology& topology,
@@ -80,7 +68,7 @@ LossRates estimate_loss_rates(std::span<const Fault> faults, const Topology& top
       const auto period_count =
           static_cast<double>(duration / std::max(step_period, Picoseconds{1}));
       peaks.unavoidable_step_sum +=
-          std::max(compute_unavoidable_rate(random_rates), 0.0) * (period_count + 2);
+          std::max(std::ranges::min(random_rates), 0.0) * (period_count + 2);
     }
     for (std::uint32_t plane = 0; plane < plane_count; ++plane) {
       if (plane == fault->plane || fault->target == FaultTarget::kNic) {
@@ -89,7 +77,7 @@ LossRates estimate_loss_rates(std::span<const Fault> faults, const Topology& top
       }
     }
     peaks.mean = std::max(peaks.mean, mean_rate);
-    peaks.unavoidable = std::max(peaks.unavoidable, compute_unavoidable_rate(random_rates));
+    peaks.unavoidable = std::max(peaks.unavoidable, std::ranges::min(random_rates));
   }
   return peaks;
 }

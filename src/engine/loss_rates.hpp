@@ -10,7 +10,7 @@ namespace spray::engine {
 // The expected losses for each packet of uniform traffic that avoids no fault, at their peaks.
 struct LossRates {
   double mean = 0.0;         // Over the planes, outages included.
-  double unavoidable = 0.0;  // Of the random losses, over all planes but the worst.
+  double unavoidable = 0.0;  // Of the random losses in the best plane.
   // No peak: the sum of that rate over the steps that it can reach, however long the job is.
   double unavoidable_step_sum = 0.0;
 };
