@@ -91,9 +91,11 @@ class RunCommand : public Command {
       }
     }
     const bool resumes = mode == OpenMode::kResume && cluster::contains_run(get_control_path());
+    bool has_overwritten_run = false;
     const auto prepare_output = [&] {
       if (mode != OpenMode::kResume) {
         lock_directory().start_run(scenario, mode == OpenMode::kOverwrite);
+        has_overwritten_run = mode == OpenMode::kOverwrite;
         lock_directory().remove_control_run();
       }
       return get_control_path();
@@ -103,6 +105,12 @@ class RunCommand : public Command {
                 resumes ? OpenMode::kResume : OpenMode::kOverwrite, /*is_control=*/true,
                 prepare_output);
     } catch (const RunError& error) {
+      throw RunError(fmt::format("the control run, which comes first: {}", error.what()));
+    } catch (const InputError& error) {
+      if (!has_overwritten_run) {
+        throw;
+      }
+      // An InputError would claim that the earlier results are unchanged.
       throw RunError(fmt::format("the control run, which comes first: {}", error.what()));
     }
     return report::read_control_results(get_control_path());

@@ -136,11 +136,8 @@ void OutputDirectory::check_start(std::span<const std::string> output_names,
   if (!has_coordinator_files(run_files)) {
     require_absent(path_ / kClusterDirectoryName);
   }
-  // A removed run leaves a marked directory without a record if the user has files there.
-  const AnchoredPath cluster_path = path_ / kClusterDirectoryName;
   const bool has_cluster_state =
-      has_entry(cluster_path) &&
-      (!has_entry(cluster_path / kOwnerMarkerName) || has_entry(cluster_path / kRecordName));
+      has_entry(path_ / kClusterDirectoryName) && !has_unused_coordinator_directory(path_);
   if (!overwrites && (!run_files.empty() || has_cluster_state)) {
     throw InputError(fmt::format(
         "output directory {} holds an earlier run; choose another directory or pass --overwrite",

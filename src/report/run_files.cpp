@@ -94,6 +94,17 @@ bool is_coordinator_file_name(std::string_view name) {
       });
 }
 
+// A checkpoint image, its temporary file or a spooled result: hexadecimal ids and an extension.
+bool is_state_file_name(std::string_view name) {
+  const std::size_t stem_size = name.find_first_not_of("0123456789abcdef-");
+  if (stem_size == 0 || stem_size == std::string_view::npos) {
+    return false;
+  }
+  const std::string_view extension = name.substr(stem_size);
+  return extension == ".leaf" || extension == ".chunk" ||
+         (extension.starts_with(".leaf.") && extension.ends_with(".tmp"));
+}
+
 // A record and a contact file of 0.1.0 or 0.2.0 start with version 1 as a 32-bit integer.
 bool has_version_prefix(const AnchoredPath& path) {
   constexpr std::string_view kPrefix{"\1\0\0\0", 4};
@@ -173,6 +184,14 @@ bool has_coordinator_directory(const AnchoredPath& directory) {
           }));
 }
 
+bool has_unused_coordinator_directory(const AnchoredPath& directory) {
+  std::vector<std::string> names = list_directory(directory / kClusterDirectoryName);
+  return std::erase(names, kOwnerMarkerName) != 0 &&
+         std::ranges::none_of(names, [](const std::string& name) {
+           return is_coordinator_file_name(name) || name == kStateDirectoryName;
+         });
+}
+
 bool has_run_record_signature(const AnchoredPath& directory) {
   const AnchoredPath path = directory / kClusterDirectoryName;
   return get_entry_type(path) == EntryType::kDirectory && has_version_prefix(path / kRecordName);
@@ -198,7 +217,7 @@ void check_coordinator_write_access(const AnchoredPath& directory) {
 void remove_local_images(const AnchoredPath& directory) {
   const AnchoredPath path = directory / kClusterDirectoryName / kStateDirectoryName;
   for (const std::string& name : list_directory(path)) {
-    if (name.find(".leaf") != std::string::npos || name.ends_with(".chunk")) {
+    if (is_state_file_name(name)) {
       remove_entry(path / name);
     }
   }

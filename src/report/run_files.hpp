@@ -55,6 +55,8 @@ void remove_released_partial_files(const AnchoredPath& directory);
 
 // Whether .cluster in the output directory of a run or a sweep is its coordinator's.
 bool has_coordinator_directory(const AnchoredPath& directory);
+// Whether .cluster has kOwnerMarkerName and no other entry that remove_coordinator_files changes.
+bool has_unused_coordinator_directory(const AnchoredPath& directory);
 
 // Whether the contents of .cluster show that a run, or a sweep, of 0.1.0 or 0.2.0 wrote it. Those
 // releases have no manifest, so nothing else does after `rm -r DIR/*`.

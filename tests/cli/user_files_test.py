@@ -3,8 +3,10 @@
 import os
 import shutil
 import socket
+import subprocess
+import unittest
 
-from cli_testing import PROGRAM, SMALL_FABRIC, CliTestCase, run_program
+from cli_testing import PROGRAM, SMALL_FABRIC, CliTestCase, run_program, wait_until
 
 WRITE_LIST = "src,dst,bytes,start_ns\n0,9,4096,0\n"
 LIST_SCENARIO = SMALL_FABRIC + '[[traffic]]\npattern = "list"\nfile = "{}"\n'
@@ -122,6 +124,36 @@ class RunUserFilesTest(UserFilesTestCase):
         (self.directory / "out/.cluster/hosts").unlink()
         self.run_spray(*RUN, "--overwrite")
         self.assertFalse((self.directory / "out/.cluster").exists())
+
+    def test_a_marked_cluster_directory_needs_overwrite_for_any_removal(self) -> None:
+        for name in ("status.txt", "contact", "state/0.leaf"):
+            self.write_output_file(".cluster/.spray-cluster", "")
+            self.write_output_file(f".cluster/{name}", "the user's")
+            self.assert_refused("pass --overwrite", *RUN)
+            shutil.rmtree(self.directory / "out")
+
+    def test_overwrite_keeps_state_files_whose_names_resemble_images(self) -> None:
+        self.run_spray(*RUN, "--workers=1")
+        names = ("topology.leaf-map.txt", "topology.leaf", "0.leaf.txt", "notes.chunk")
+        for name in names:
+            self.write_output_file(f".cluster/state/{name}", "the user's")
+
+        self.run_spray(*RUN, "--overwrite")
+
+        for name in names:
+            self.assertEqual(self.read_file(f"out/.cluster/state/{name}"), "the user's")
+
+    @unittest.skipUnless(shutil.which("strace"), "strace is not installed")
+    def test_a_control_runs_disk_error_after_the_removal_is_no_refusal(self) -> None:
+        self.run_spray(*RUN)
+        tracer = ["strace", "-o/dev/null", "--inject=mkdirat:error=ENOSPC"]
+        # LeakSanitizer does not work under ptrace.
+        command = [*tracer, "-EASAN_OPTIONS=detect_leaks=0", PROGRAM, *RUN]
+
+        result = run_program([*command, "--overwrite", "--control"], self.directory)
+
+        self.assertEqual(result.returncode, 3, result.stderr)
+        self.assertIn("No space left on device", result.stderr)
 
     def test_overwrite_removes_an_interrupted_control_run(self) -> None:
         options = ("--control", "--listen=127.0.0.1:0", "--expect-workers=1", "--join-timeout=1ms")
@@ -264,3 +296,29 @@ class SpecialFileTest(CliTestCase):
                 self.assertTrue((self.directory / "link").is_symlink())
                 self.assertNotEqual(self.read_file("target"), "old")
                 self.assertTrue((self.directory / "fifo").is_fifo())
+
+
+class KnownIssueResumeRefusalTest(UserFilesTestCase):
+    @unittest.expectedFailure
+    def test_a_run_restored_into_a_served_directory_resumes(self) -> None:
+        self.run_spray("run", "job.toml", "--output=backup", "--threads=1")
+        serve = [PROGRAM, "serve", *RUN[1:], "--listen=127.0.0.1:0"]
+        with subprocess.Popen(serve, cwd=self.directory, stdout=subprocess.DEVNULL) as server:
+            try:
+                wait_until((self.directory / "out/scenario.toml").exists)
+            finally:
+                server.kill()
+        for path in self.directory.glob("out/[!.]*"):
+            path.unlink()
+        for path in self.directory.glob("backup/[!.]*"):
+            shutil.copy(path, self.directory / "out")
+
+        self.run_spray(*RUN, "--resume")
+
+    @unittest.expectedFailure
+    def test_a_sweep_killed_before_its_contact_file_resumes_beside_a_users_file(self) -> None:
+        self.run_spray(*SWEEP, "--workers=1")
+        self.write_output_file(".cluster/hosts", "node1")
+        (self.directory / "out/.cluster/status.txt").unlink()  # As write_contact_file does first.
+
+        self.run_spray(*SWEEP, "--workers=1", "--resume")
