@@ -51,6 +51,9 @@ SPRAY_FLATTEN void Endpoint::handle_control_packet(const PacketHeader& header, M
       break;
     case PacketKind::kProbe:
       receiver_.handle_probe(nic_, health_, header, member, now);
+      if (nic_.profile->has_control_priority) {
+        sender_.handle_peer_probe(nic_, header, member.plane, now);
+      }
       if ((header.flags & HeaderFlags::kRequestsPause) != 0) {
         sender_.request_data_pause(*nic_.profile, now);
       }

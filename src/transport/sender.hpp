@@ -52,6 +52,9 @@ class Sender {
   [[nodiscard]] Picoseconds get_next_send_time() const { return next_send_time_; }
 
   void handle_ack(NicContext& nic, PathHealth& health, const PacketHeader& header, Picoseconds now);
+  // Takes a probe from a peer on a fabric, which arrived on `plane`.
+  [[gnu::noinline]] void handle_peer_probe(NicContext& nic, const PacketHeader& header,
+                                           std::uint32_t plane, Picoseconds now);
   [[gnu::noinline]] void handle_probe_reply(NicContext& nic, PathHealth& health,
                                             const PacketHeader& header, std::uint32_t plane,
                                             Picoseconds now);

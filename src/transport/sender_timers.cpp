@@ -1,6 +1,27 @@
 #include "transport/sender.hpp"
 
 namespace spray::transport {
+namespace {
+
+// Whether a control packet would wait for over a round trip at each of the NIC's ports in `planes`.
+// Earlier probes may then be queued rather than lost, and more packets would delay their replies.
+bool has_port_backlog(const NicContext& nic, PlaneMask planes, Picoseconds now) {
+  return nic.profile->has_control_priority &&
+         nic.ports.find_earliest_idle_time(planes) > now + nic.profile->round_trip;
+}
+
+}  // namespace
+
+// The probe shows that its route is up now. The timer's probes can miss every short up interval.
+void Sender::handle_peer_probe(NicContext& nic, const PacketHeader& header, std::uint32_t plane,
+                               Picoseconds now) {
+  const std::uint32_t* index = connection_indices_.find(connections_, header.source);
+  const PlaneMask plane_bit = PlaneMask{1} << plane;
+  if (index != nullptr && connections_[*index].liveness.is_silent() &&
+      !has_port_backlog(nic, plane_bit, now) && prober_.admit_triggered_probe(*index)) {
+    nic.queue_probe(header.source, plane_bit, header.label, now);
+  }
+}
 
 void Sender::handle_probe_reply(NicContext& nic, PathHealth& health, const PacketHeader& header,
                                 std::uint32_t plane, Picoseconds now) {
@@ -221,7 +242,8 @@ void Sender::probe_silent_peer(NicContext& nic, std::uint32_t connection_index, 
         connection.next_plane);
     PacketHeader& probe = nic.queue_probe(connection.paths.peer, route.planes, route.label, now);
     probe.flags = pause_on_lockout(profile, connection, now) ? HeaderFlags::kRequestsPause : 0;
-    if (prober_.needs_reply_copies(profile, connection_index, now)) {
+    if (prober_.needs_reply_copies(profile, connection_index, now) &&
+        !has_port_backlog(nic, route.planes, now)) {
       probe.flags |= HeaderFlags::kRequestsCopies;
     }
   }

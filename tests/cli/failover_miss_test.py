@@ -100,6 +100,20 @@ class FailoverTestCase(CliTestCase):
         self.assertEqual(set(verdicts), {"held"})
 
 
+class JitteredIncastTest(FailoverTestCase):
+    def test_ends_of_long_writes_do_not_lower_the_grants(self) -> None:
+        scenario = """
+fabric = { hosts = 12, nics_per_host = 1, nics_per_leaf = 8, spines = 4, link_rate = "200Gbps", link_delay = "2us" }
+job = { steps = 3 }
+traffic = [
+  { pattern = "ring", size = [250000, 4000000], jitter = "50us" },
+  { pattern = "incast", senders = 10, size = 4000000, jitter = "50us" },
+]
+fault = [{ target = "nic-link", nic = 6, plane = 3, kind = "down", at = "9us" }]
+"""
+        self.assert_promise_holds(scenario, 2, 4, 5)
+
+
 class SlowFailoverTest(FailoverTestCase):
     def test_all_to_all_beside_a_dead_leaf(self) -> None:
         self.assert_promise_holds(DEAD_LEAF, 11, 12)

@@ -180,6 +180,19 @@ fault = [{ target = "nic", nic = 0, kind = "degrade", rate = "10Mbps" }]
         self.compute_digest("job.toml")
         self.assertEqual(self.read_summary("last")["writes"]["failed"], 0)
 
+    def test_reply_copies_do_not_fill_the_slow_links(self) -> None:
+        self.write_file(
+            "job.toml",
+            """fabric = { hosts = 8, nics_per_host = 1, nics_per_leaf = 2 }
+transport = { timeout = "3ms" }
+job = { steps = 2 }
+traffic = [{ pattern = "all-to-all", size = "16KiB" }]
+fault = [{ target = "nic", nic = 0, kind = "degrade", rate = "100Mbps", at = "103us" }]
+""",
+        )
+        self.compute_digest("job.toml")
+        self.assertEqual(self.read_summary("last")["writes"]["failed"], 0)
+
     def test_slow_plane_is_used_at_once_after_the_other_fails(self) -> None:
         self.assert_promise_holds(
             """fabric = { hosts = 8, nics_per_host = 1, planes = 2 }
@@ -233,6 +246,24 @@ fault = [{ target = "nic", nic = 0, kind = "degrade", rate = "1Gbps" }]
 
 
 class SlowKnownIssueIncastTest(IncastTestCase):
+    @unittest.expectedFailure
+    def test_uneven_writes_beside_a_slow_plane_with_deep_buffers(self) -> None:
+        self.assert_promise_holds(
+            """job = { steps = 2 }
+traffic = [{ pattern = "incast", senders = 21, size = [62500, 1000000], jitter = "5us" }]
+fault = [{ target = "plane", kind = "degrade", rate = "5Gbps", at = "1us" }]
+[fabric]
+hosts = 24
+nics_per_host = 1
+nics_per_leaf = 4
+spines = 2
+planes = 4
+link_rate = "50Gbps"
+link_delay = "2us"
+port_buffer = "4MiB"
+"""
+        )
+
     @unittest.expectedFailure
     def test_tiny_writes_beside_a_dead_link_of_the_receiver(self) -> None:
         self.assert_promise_holds(

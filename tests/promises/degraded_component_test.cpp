@@ -162,8 +162,8 @@ TEST(LaterStepTest, PlaneIsUsedAgainAfterALongDelay) {
 }
 
 // The time of a step in which a plane dies, relative to that without an earlier fault at `rate`.
-double measure_slowdown_after_repair(std::string_view rate) {
-  constexpr std::string_view kText = R"(
+double measure_slowdown_after_repair(std::string_view rate, int seed = 1) {
+  const std::string text = fmt::format("seed = {}", seed) + R"(
     fabric = { hosts = 8, nics_per_host = 1, nics_per_leaf = 4 }
     job = { steps = 2 }
     traffic = [{ pattern = "all-to-all", size = "1MiB" }])";
@@ -172,15 +172,22 @@ double measure_slowdown_after_repair(std::string_view rate) {
   const std::string faults = fmt::format(
       R"({}, {{ target = "nic", nic = 0, kind = "degrade", rate = "{}", at = "10us", duration = "20ms" }})",
       failure, rate);
-  return 1.0 * measure_step_times(kText, faults).back() / measure_step_times(kText, failure).back();
+  return 1.0 * measure_step_times(text, faults).back() / measure_step_times(text, failure).back();
 }
 
 TEST(LaterStepTest, RepairedSlowNicDoesNotDelayTheNextRecovery) {
   EXPECT_LE(measure_slowdown_after_repair("1Gbps"), 1.3);
 }
 
-TEST(KnownIssueLaterStepTest, RepairedVerySlowNicDoesNotDelayTheNextRecovery) {
-  const double slowdown = measure_slowdown_after_repair("100Mbps");
+TEST(LaterStepTest, RepairedVerySlowNicDoesNotDelayTheNextRecovery) {
+  EXPECT_LE(measure_slowdown_after_repair("100Mbps"), 1.3);
+}
+
+TEST(KnownIssueLaterStepTest, RepairedVerySlowNicDelaysNoRecoveryInEightSeeds) {
+  double slowdown = 0;
+  for (int seed = 1; seed <= 8; ++seed) {
+    slowdown = std::max(slowdown, measure_slowdown_after_repair("100Mbps", seed));
+  }
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(slowdown, 1.3), "slowdown");
 }
 

@@ -75,11 +75,11 @@ void RateController::update_multiple(const Profile& profile, const Bottleneck& b
   const bool is_slack = change <= 0 && mark_share > 0 && base_multiple_ > 1.25F;
   const float responsive_share = std::max(limited_share, is_slack ? 0.125F : 0.5F);
   change /= responsive_share;
-  const float free_share =
-      std::max(1 - sample.unshared_size / duration / bottleneck.capacity - headroom, kMinFreeShare);
+  // The last stripes of a long write have no share either, but that load ends in a round trip.
+  const float free_share = std::max(1 - short_write_load - headroom, kMinFreeShare);
   if (load > 1) {
     // The shares sum to the capacity, so the load alone takes the multiple no lower than the part
-    // of it that flows without a share leave.
+    // of it that short writes leave.
     change = std::min(
         {change, 0.0F,
          std::max(kLoadGain * load_error / responsive_share, free_share / base_multiple_ - 1)});

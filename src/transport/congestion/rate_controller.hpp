@@ -26,9 +26,7 @@ class RateController {
   }
 
   // `is_limited`: the stripe's flow would have sent it earlier without the pacing.
-  // `has_share`: the shares that sum to the capacity include its flow's.
-  void record_stripe(float wire_size, bool is_limited, bool has_share = true) {
-    sample_.unshared_size += has_share ? 0 : wire_size;
+  void record_stripe(float wire_size, bool is_limited) {
     sample_.offered_size += wire_size;
     sample_.limited_size += is_limited ? wire_size : 0;
     ++sample_.stripe_count;
@@ -63,7 +61,6 @@ class RateController {
     Picoseconds start_time{0};
     float offered_size = 0;
     float limited_size = 0;
-    float unshared_size = 0;
     float short_write_size = 0;
     std::uint32_t stripe_count = 0;
     std::uint32_t packet_count = 0;

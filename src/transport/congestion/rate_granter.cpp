@@ -56,7 +56,7 @@ void RateGranter::record_stripe(const NicContext& nic, const Entry& entry,
   // Among many senders, a released share covers the last stripes until the others learn of it.
   const bool has_share =
       (entry.share.is_active && !entry.is_finishing) || has_many_senders(*nic.profile);
-  controller_.record_stripe(size, (header.flags & HeaderFlags::kIsRateLimited) != 0, has_share);
+  controller_.record_stripe(size, (header.flags & HeaderFlags::kIsRateLimited) != 0);
   if (!has_share &&
       is_short_write(*nic.profile, nic.profile->count_packets(header.data.write_size))) {
     controller_.record_short_write(size);

@@ -112,6 +112,7 @@ void SilenceProber::record_reply(const Profile& profile, const PacketHeader& hea
   }
   silence.reply_time = now;
   silence.probe_rtt = header.probe.compute_rtt(now);
+  silence.min_probe_rtt = std::min(silence.min_probe_rtt, silence.probe_rtt);
   if ((header.flags & HeaderFlags::kHasCongestionAge) != 0) {
     silence.congestion_time =
         std::max(silence.congestion_time, now - Picoseconds{header.probe.congestion_age_ps});
@@ -131,6 +132,14 @@ bool SilenceProber::needs_reply_copies(const Profile& profile, std::uint32_t con
   const Silence& silence = silences_[connection_index];
   return silence.unanswered_count > (now < probe_loss_end_time_ ? 0 : kMinProbeCount / 16) &&
          silence.probe_rtt <= 2 * profile.round_trip;
+}
+
+// At most one for each probe of the timer, so that two silent NICs cannot trigger each other
+// forever.
+bool SilenceProber::admit_triggered_probe(std::uint32_t connection_index) {
+  Silence& silence = silences_[connection_index];
+  return timers_.get_size() <= kFewSilentCount && silence.unanswered_count > kMinProbeCount / 16 &&
+         silence.triggered_count++ == 0;
 }
 
 // Other senders can lock a connection out of a full queue until they finish, which is no failure.
@@ -177,8 +186,10 @@ Picoseconds SilenceProber::draw_probe_time(NicContext& nic, const ConnectionLive
   const Picoseconds drain_time = kDrainRoundTripCount * silence.probe_rtt;
   const bool is_rtt_stale = liveness.last_progress_time > silence.reply_time + drain_time &&
                             now - liveness.last_answer_time > drain_time;
+  // A delay that every reply has had is the route's own, and fewer probes would not shorten it.
+  const Picoseconds base_rtt = std::max(silence.min_probe_rtt, profile.round_trip);
   const Picoseconds queueing_delay =
-      is_rtt_stale ? Picoseconds{0} : silence.probe_rtt - profile.round_trip;
+      is_rtt_stale ? Picoseconds{0} : silence.probe_rtt - std::min(base_rtt, silence.probe_rtt);
   const Picoseconds interval =
       std::max({std::min(bounded_backoff, remaining_time / 2),
                 std::min(2 * queueing_delay, remaining_time / 4),
@@ -283,6 +294,7 @@ SilenceProber::Outcome SilenceProber::handle_timeout(NicContext& nic, SendConnec
   Picoseconds& first_probe_time = silences_[connection_index].first_probe_time;
   first_probe_time = std::min(first_probe_time, now);
   ++silences_[connection_index].unanswered_count;
+  silences_[connection_index].triggered_count = 0;
   if (now - first_probe_time > nic.profile->probe_interval) {
     last_outage_time_ = now;
   }

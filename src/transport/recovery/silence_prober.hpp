@@ -52,6 +52,8 @@ class SilenceProber {
   [[nodiscard]] Outcome handle_timeout(NicContext& nic, SendConnection& connection,
                                        std::uint32_t connection_index, Picoseconds loss_timeout,
                                        Picoseconds now, const DataPause& pause = {});
+  // The peer of a silent connection has sent a probe. Returns whether to probe it at once.
+  [[nodiscard]] bool admit_triggered_probe(std::uint32_t connection_index);
   // The planes on which the next probe goes out.
   [[nodiscard]] std::uint32_t count_probe_planes(const Profile& profile,
                                                  const ConnectionLiveness& liveness,
@@ -74,6 +76,8 @@ class SilenceProber {
     Picoseconds reply_time{0};          // Of the latest reply.
     Picoseconds probe_rtt{0};           // Of that reply.
     std::int64_t unanswered_count = 0;  // Probes since then.
+    Picoseconds min_probe_rtt{kNever};  // Of all replies, also those of earlier silences.
+    std::int64_t triggered_count = 0;   // Triggered probes since the latest one of the timer.
   };
 
   [[nodiscard]] Picoseconds get_deadline(const Profile& profile, const ConnectionLiveness& liveness,

@@ -1,0 +1,32 @@
+# Open: two slow recoveries behind deep buffers
+
+An independent test of the transport found both. 0.2.0 has neither, and no write fails.
+
+## A flapping NIC
+
+With 8 MiB buffers, a NIC that is down for 240 us of each 300 delays its step to 1.6 ms, against 0.28 in 0.2.0. [Early retransmissions double their interval](bug-early-retransmission-flood.md), and miss the up intervals.
+
+| Attempt | The step | Why it was not kept |
+| --- | --- | --- |
+| Begin a silence when the backoff withholds a retransmission and the queries are unanswered | 0.29 ms | Of 1,060 random jobs 30 were over 10% faster, but 9 slower, up to 8.5 times under faster flaps, and two had a new `broken` verdict |
+| Also retransmit at once after the probe's reply | 0.29 ms | The same slow jobs |
+| An interval of a quarter of the stall time, instead of half | 0.57 to 1.3 ms | Too little gain |
+| An eighth | 0.28 ms | Up to 2.7 times the retransmissions in ten jobs, of which nine were faster. It is the flood that the backoff removed, and the best lead |
+
+Expected failure: `KnownIssueFlappingNicTest.test_deep_buffers_do_not_delay_the_recovery`.
+
+## An uneven incast beside a slow plane
+
+With 4 MiB buffers and one plane of four at a tenth of its rate, p99 is 4.8 to 5.5 times the fair share. The slow plane's queue raises `estimate_queue_time`, so its packets are not repeated on a healthy plane.
+
+| The estimate ignores the measured round trip | `broken` seeds of 6 |
+| --- | ---: |
+| Never | 6 |
+| If a member is placed | 6 |
+| Always; after progress since the stripe was sent; or with a known fault | 1 |
+| While any route has a penalty | 0 |
+
+The last rule made 12 of 1,060 random jobs over 10% faster and 9 slower, up to 1.9 times, with one new `broken` verdict. Together with [the fix of the grants](bug-finishing-writes-lower-grants.md) it failed
+`LaterStepTest.LossTestsDoNotFillASlowReturnPath`, so it was not kept. Without the resumption at the lowest grant, 4 seeds are `broken`.
+
+Expected failure: `test_uneven_writes_beside_a_slow_plane_with_deep_buffers` in `cli/incast_miss_test.py`.
