@@ -54,10 +54,15 @@ class PairwiseTest(CliTestCase):
                 self.assertLess(summary["faults"][0]["lost_packets"], connection_count)
 
 
+class SlowPairwiseTest(PlaneFailureTestCase):
+    def test_pairwise_all_to_all_beside_a_dead_plane(self) -> None:
+        self.assert_failover_holds(PAIRWISE_ALL_TO_ALL)
+
+
 class SlowKnownIssuePairwiseTest(PlaneFailureTestCase):
     @unittest.expectedFailure
     def test_pairwise_all_to_all_beside_a_dead_plane(self) -> None:
-        self.assert_failover_holds(PAIRWISE_ALL_TO_ALL)
+        self.assert_failover_holds("seed = 8" + PAIRWISE_ALL_TO_ALL)
 
 
 class SlowKnownIssueFlappingSwitchTest(PlaneFailureTestCase):
