@@ -32,7 +32,7 @@ class PlaneFailureTestCase(CliTestCase):
         self.write_file("job.toml", scenario)
         verdicts: list[str] = []
         # An expected failure would hide a run that fails. A cleanup's failure counts.
-        self.addCleanup(lambda: self.assertEqual(len(verdicts), 1, "the run failed"))
+        self.addCleanup(lambda: self.assertIn(verdicts, (["held"], ["broken"]), "no P3 verdict"))
         self.compute_digest("job.toml", "--control")
         verdicts.append(self.read_summary("last")["promises"][2]["verdict"])
         self.assertEqual(verdicts, ["held"])

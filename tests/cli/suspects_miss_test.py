@@ -453,6 +453,25 @@ class SlowIncastDiagnosisTest(DiagnosisTestCase):
 
 class KnownIssueSuspectsTest(DiagnosisTestCase):
     @unittest.expectedFailure
+    def test_dead_links_of_both_neighbors_do_not_name_the_leaf(self) -> None:
+        fault = "target='nic-link', plane=0, kind='down', silent=true"
+        self.assert_exact_diagnosis(
+            "hosts=9, nics_per_host=1, nics_per_leaf=3",
+            "pattern='all-to-all', size='2MiB', window=1",
+            [f"{fault}, nic={nic}" for nic in (1, 2, 3)],
+        )
+
+    @unittest.expectedFailure
+    def test_degraded_nic_with_a_short_timeout_is_the_only_suspect(self) -> None:
+        self.assert_exact_diagnosis(
+            "hosts=24, nics_per_host=1, nics_per_leaf=4, planes=4, spines=2,"
+            " link_rate='200Gbps', trimming=false",
+            "pattern='all-to-all', size=16384",
+            ["target='nic', nic=0, kind='degrade', rate='400Mbps'"],
+            other_tables="transport = {timeout='2ms'}",
+        )
+
+    @unittest.expectedFailure
     def test_brief_delay_of_a_fully_loaded_leaf_is_named(self) -> None:
         fault = "target='leaf', plane=1, leaf=1, kind='delay', extra_delay='3us'"
         self.assert_exact_diagnosis(
