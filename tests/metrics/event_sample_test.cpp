@@ -21,8 +21,12 @@ TEST(EventSampleTest, IsBoundedAndIndependentOfHowEventsAreDivided) {
   EventSample whole(kEpochShift, kRouteCount, 16 * kRouteCount);
   std::array parts{whole, whole, whole};
   for (std::uint32_t index = 0; index < 1000; ++index) {
-    whole.add_events(make_loss(index % 100, 0));
-    parts.at(index % parts.size()).add_events(make_loss(index % 100, 0));
+    RouteEvents events = make_loss(index % 100, 0);
+    events.observer = index % 10;
+    events.first_time = Picoseconds{index};  // All in epoch 0.
+    events.excess_delay_ns = 5;
+    whole.add_events(events);
+    parts.at(index % parts.size()).add_events(events);
   }
   parts[2].merge(parts[0]);
   parts[1].merge(parts[2]);
@@ -33,6 +37,9 @@ TEST(EventSampleTest, IsBoundedAndIndependentOfHowEventsAreDivided) {
   ASSERT_EQ(stratum.routes.size(), kRouteCount);
   for (const RouteEvents& route : stratum.routes) {
     EXPECT_EQ(route.count, 10);
+    EXPECT_EQ(route.observer, route.peer % 10);
+    EXPECT_EQ(route.first_time, Picoseconds{route.peer});
+    EXPECT_EQ(route.excess_delay_ns, 50);
   }
 }
 
