@@ -67,6 +67,10 @@ class Endpoint {
     sender_.record_keepalive(peer, now);
     update_deadline();
   }
+  // How long the packets to `peer` have made no progress. 0 if none is unacknowledged.
+  [[nodiscard]] Picoseconds get_stall_time(NicId peer, Picoseconds now) const {
+    return sender_.get_stall_time(peer, now);
+  }
   // For a driver that is about to close: queues an ACK with the cumulative sequence of the
   // connection from `peer`, if there is one.
   void repeat_acknowledgement(NicId peer, std::uint32_t plane, Picoseconds now) {

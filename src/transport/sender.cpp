@@ -151,6 +151,13 @@ void Sender::record_keepalive(NicId peer, Picoseconds now) {
   }
 }
 
+Picoseconds Sender::get_stall_time(NicId peer, Picoseconds now) const {
+  const std::uint32_t* index = connection_indices_.find(connections_, peer);
+  return index != nullptr && connections_[*index].writes.has_unacknowledged_packets()
+             ? connections_[*index].liveness.get_stall_time(now)
+             : Picoseconds{0};
+}
+
 double Sender::get_window(const Profile& profile, NicId peer) const {
   const std::uint32_t* index = connection_indices_.find(connections_, peer);
   return index == nullptr ? 0 : congestion_.get_window_size(profile, *index);

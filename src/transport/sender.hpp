@@ -31,6 +31,7 @@ class Sender {
     return congestion_.get_host_window(*connection_indices_.find(connections_, peer));
   }
   void record_keepalive(NicId peer, Picoseconds now);
+  [[nodiscard]] Picoseconds get_stall_time(NicId peer, Picoseconds now) const;
   void set_shared_plane(const PacketHeader& header, std::uint32_t plane) {
     const std::uint32_t stripe_id =
         find_stripe(header, header.destination, header.data.stripe_id, header.sequence);
