@@ -7,10 +7,11 @@
 #include <tuple>
 #include <utility>
 
-#include "metrics/inbound_ports.hpp"
+#include "metrics/degraded_ports.hpp"
 #include "metrics/path_latency.hpp"
 #include "metrics/path_outage.hpp"
 #include "metrics/resource_bound.hpp"
+#include "metrics/surviving_ports.hpp"
 
 namespace spray::metrics {
 namespace {
@@ -156,7 +157,7 @@ bool has_excused_failure(const LeafContext& context, const FaultList& faults,
 
 // Returns the flows that are judged: those that had no failed write.
 std::set<Flow> measure_stalls(const LeafContext& context, const StepFaults& schedule,
-                              const InboundPorts& ports, const IncastTracker::Receiver& receiver,
+                              const SurvivingPorts& ports, const IncastTracker::Receiver& receiver,
                               const OutageTable& outages, Totals& totals) {
   ActiveConnections active_connections;
   for (const auto& [source, connection] : receiver.connections) {
@@ -219,7 +220,7 @@ Value select_tail(std::vector<Value> values, Projection projection = {}) {
 }
 
 // How long the ports need for the writes that overlap those of `block` and have a higher priority.
-Picoseconds compute_priority_delay(const LeafContext& context, const InboundPorts& ports,
+Picoseconds compute_priority_delay(const LeafContext& context, const SurvivingPorts& ports,
                                    std::span<const WriteRecord> writes, std::uint32_t block) {
   const auto is_high = [&](std::uint32_t index) {
     return context.scenario->traffic[index].priority == transport::Priority::kHigh;
@@ -243,7 +244,7 @@ Picoseconds compute_priority_delay(const LeafContext& context, const InboundPort
 }
 
 void measure_tails(const LeafContext& context, const StepFaults& schedule,
-                   const InboundPorts& ports, const IncastTracker::Receiver& receiver,
+                   const SurvivingPorts& ports, const IncastTracker::Receiver& receiver,
                    const OutageTable& outages, const std::set<Flow>& judged_flows, Totals& totals) {
   std::vector<WriteRecord> writes;
   for (const auto& [source, connection] : receiver.connections) {
@@ -252,7 +253,7 @@ void measure_tails(const LeafContext& context, const StepFaults& schedule,
         [](const WriteRecord& write) { return write.first_placement_time != kNever; });
   }
   sort_by_post(writes);
-  const auto compute_fair_durations = [&](const InboundPorts& shared_ports) {
+  const auto compute_fair_durations = [&](const SurvivingPorts& shared_ports) {
     // A connection keeps its share in an outage until the receiver notices it, and competes again
     // afterwards. Each of the two bounds some writes.
     std::vector<Picoseconds> durations = shared_ports.compute_fair_durations(writes, {});
@@ -269,10 +270,15 @@ void measure_tails(const LeafContext& context, const StepFaults& schedule,
   const std::vector<Picoseconds> fault_free_durations =
       schedule.faults.empty() || writes.empty()
           ? fair_durations
-          : compute_fair_durations({context, {}, writes.front().destination, schedule.horizon});
+          : compute_fair_durations(
+                {context, {}, writes.front().destination, FaultDirection::kDown, schedule.horizon});
+  const std::vector<Picoseconds> ack_durations =
+      compute_ack_durations(context, schedule, writes, outages);
+  const std::vector<Picoseconds> round_trips = compute_min_round_trips(context, schedule, writes);
   struct BlockWrites {
     std::vector<std::size_t> indexes;  // In `writes`.
     std::vector<Picoseconds> fair_durations;
+    std::vector<Picoseconds> ack_durations;
   };
   std::map<std::uint32_t, BlockWrites> blocks;
   std::map<NicId, ConnectionBound> connections;
@@ -293,11 +299,13 @@ void measure_tails(const LeafContext& context, const StepFaults& schedule,
     if (judged_flows.contains({write.source, write.traffic_block})) {
       blocks[write.traffic_block].indexes.push_back(index);
       blocks[write.traffic_block].fair_durations.push_back(fair_durations[index]);
+      blocks[write.traffic_block].ack_durations.push_back(ack_durations[index]);
     }
   }
   for (const auto& [block, block_writes] : blocks) {
     const Picoseconds fair_tail = select_tail(block_writes.fair_durations) +
                                   compute_priority_delay(context, ports, writes, block);
+    const Picoseconds ack_tail = select_tail(block_writes.ack_durations);
     // Each write has its own allowance, so that one sender's faults excuse no other sender.
     std::vector<DurationRatio> ratios;
     for (const std::size_t index : block_writes.indexes) {
@@ -308,8 +316,9 @@ void measure_tails(const LeafContext& context, const StepFaults& schedule,
       const Picoseconds duration_with_faults =
           std::max({fair_durations[index], min_durations[index],
                     fault_free_durations[index] + outage_delay});
-      ratios.push_back({write.completion_time - write.post_time,
-                        fair_tail + duration_with_faults - fair_durations[index], write.step});
+      const Picoseconds reference = std::max(
+          {fair_tail + duration_with_faults - fair_durations[index], ack_tail, round_trips[index]});
+      ratios.push_back({write.completion_time - write.post_time, reference, write.step});
     }
     totals.incasts[block].worst_tail.merge(select_tail(
         std::move(ratios),
@@ -373,7 +382,8 @@ void IncastTracker::end_step(Picoseconds start_time, Picoseconds next_start_time
   const StepFaults schedule{select_faults(context_.scenario->faults, start_time, next_start_time),
                             start_time, next_start_time};
   for (auto& [nic, receiver] : receivers_) {
-    const InboundPorts ports(context_, schedule.faults, nic, next_start_time);
+    const SurvivingPorts ports(context_, schedule.faults, nic, FaultDirection::kDown,
+                               next_start_time);
     OutageTable outages;
     for (auto& [source, connection] : receiver.connections) {
       std::erase_if(connection.writes,

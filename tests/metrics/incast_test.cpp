@@ -21,7 +21,9 @@ class IncastTrackerTest : public testing::Test {
         LeafContext{&model_->scenario, &model_->topology, &model_->plan, 0});
   }
 
-  // The write takes 416 us alone. Writes of one source must be added in time order.
+  void set_write_size(std::uint64_t size) { write_size_ = size; }
+
+  // Writes of one source must be added in time order.
   void add_write(NicId source, Picoseconds post_time, const std::vector<Picoseconds>& placements,
                  std::uint32_t traffic_block = 0, WriteOutcome outcome = WriteOutcome::kOk) {
     transport::PacketHeader header{};
@@ -37,7 +39,7 @@ class IncastTrackerTest : public testing::Test {
     record.source = source;
     record.connection = source;
     record.message = write_count_++;
-    record.size = 40'960'000;
+    record.size = write_size_;
     tracker_->record_write(record);
   }
 
@@ -51,6 +53,7 @@ class IncastTrackerTest : public testing::Test {
   std::unique_ptr<test::MeasuredScenario> model_;
   std::unique_ptr<IncastTracker> tracker_;
   std::uint32_t write_count_ = 0;
+  std::uint64_t write_size_ = 40'960'000;  // Such a write takes 416 us alone.
 };
 
 TEST_F(IncastTrackerTest, FairShareTimeCountsOtherTrafficOnlyWhileItCompetes) {
@@ -212,6 +215,48 @@ TEST_F(IncastTrackerTest, AllowsForFaultsThatNoPathAvoids) {
   totals = end_step();
   EXPECT_LT(totals.worst_tail.reference, 426us);
   EXPECT_EQ(totals.worst_stall.reference, 1ms);
+}
+
+TEST_F(IncastTrackerTest, FairShareTimeHasOneSlowAckForEachConnection) {
+  create_tracker({"fabric.hosts=16",
+                  "fault.0={target='nic', nic=0, kind='degrade', rate='10Mbps', direction='up'}"});
+  set_write_size(4096);
+  for (const int write_count : {1, 5}) {
+    for (int index = 0; index < 15 * write_count; ++index) {
+      add_write(1 + index % 15, 0us, {500us});
+    }
+    EXPECT_NEAR(test::to_microseconds(end_step().worst_tail.reference),
+                15 * 51.2 / 8 + 8 + kForwardingTime, 0.01);
+  }
+}
+
+TEST_F(IncastTrackerTest, SlowAcksAddNothingToALongerTransfer) {
+  create_tracker({"fault.0={target='nic', nic=0, kind='degrade', rate='10Mbps', direction='up'}"});
+  add_write(1, 0us, {2ms});
+  EXPECT_NEAR(test::to_microseconds(end_step().worst_tail.reference), 424 + kForwardingTime, 0.01);
+}
+
+TEST_F(IncastTrackerTest, APacketAndItsAckEachCrossOneDegradedPort) {
+  set_write_size(4096);
+  for (const auto& [fault, expected_us] :
+       {std::pair("target='nic', nic=0, direction='up'", 51.2 + 8.7),
+        std::pair("target='nic', nic=2, direction='down'", 51.2 + 8.7),
+        std::pair("target='nic', nic=0, direction='down'", 3328 + 8.3),
+        std::pair("target='nic', nic=2", 3328 + 51.2 + 8.3),
+        std::pair("target='nic-link', nic=0, plane=0", 8 + kForwardingTime)}) {
+    create_tracker({std::string("fault.0={kind='degrade', rate='10Mbps', ") + fault + "}"});
+    add_write(2, 0us, {4ms});
+    EXPECT_NEAR(test::to_microseconds(end_step().worst_tail.reference), expected_us, 0.1) << fault;
+  }
+}
+
+TEST_F(IncastTrackerTest, SlowAcksOfOneSenderExcuseNoOtherSender) {
+  create_tracker(
+      {"fault.0={target='nic', nic=2, kind='degrade', rate='10Mbps', direction='down'}"});
+  set_write_size(4096);
+  add_write(2, 0us, {56us});
+  add_write(3, 0us, {46us});
+  EXPECT_GT(end_step().worst_tail.get_ratio(), 5.0);
 }
 
 TEST_F(IncastTrackerTest, OnlyFaultsOnAllItsPathsExcuseAFailedWrite) {

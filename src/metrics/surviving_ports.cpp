@@ -1,4 +1,4 @@
-#include "metrics/inbound_ports.hpp"
+#include "metrics/surviving_ports.hpp"
 
 #include <algorithm>
 #include <set>
@@ -42,22 +42,28 @@ std::vector<Event> list_events(std::span<const WriteRecord> writes, const Outage
 
 }  // namespace
 
-InboundPorts::InboundPorts(const LeafContext& context, const FaultList& faults, NicId nic,
-                           Picoseconds end_time)
-    : context_(context), nic_(nic), end_time_(end_time) {
+SurvivingPorts::SurvivingPorts(const LeafContext& context, const FaultList& faults, NicId nic,
+                               FaultDirection direction, Picoseconds end_time)
+    : context_(context), nic_(nic), direction_(direction), end_time_(end_time) {
   std::ranges::copy_if(faults, std::back_inserter(faults_), [&](const Fault* fault) {
     return get_covered_ports(*fault, *context.topology, nic) != 0;
   });
 }
 
-double InboundPorts::carry_bytes(Picoseconds& time, Picoseconds deadline, double size) const {
+bool SurvivingPorts::has_degraded_port() const {
+  return std::ranges::count(faults_, FaultKind::kDegrade, &Fault::kind) != 0;
+}
+
+double SurvivingPorts::carry_bytes(Picoseconds& time, Picoseconds deadline, double size,
+                                   bool is_one_packet) const {
   const FaultList no_faults;
   while (size > 0.0 && time < deadline) {
     const FaultList& faults = time < end_time_ ? faults_ : no_faults;
     const CapacityInterval interval = find_capacity_interval(
         faults, time, get_packet_duration(*context_.scenario), [&](const FaultList& subset) {
-          return sum_capacities(compute_port_capacities(*context_.topology, subset, nic_,
-                                                        FaultDirection::kDown, time));
+          const PlaneCapacities capacities =
+              compute_port_capacities(*context_.topology, subset, nic_, direction_, time);
+          return is_one_packet ? std::ranges::max(capacities) : sum_capacities(capacities);
         });
     const double rate =
         context_.scenario->fabric.link_rate.get_bytes_per_picosecond() * interval.capacity;
@@ -74,14 +80,34 @@ double InboundPorts::carry_bytes(Picoseconds& time, Picoseconds deadline, double
   return std::max(size, 0.0);
 }
 
-Picoseconds InboundPorts::compute_finish_time(Picoseconds time, double size) const {
+Picoseconds SurvivingPorts::compute_finish_time(Picoseconds time, double size) const {
   carry_bytes(time, kNever, size);
   return time;
 }
 
+Picoseconds SurvivingPorts::compute_packet_finish_time(Picoseconds time, double size) const {
+  carry_bytes(time, kNever, size, /*is_one_packet=*/true);
+  return time;
+}
+
+std::vector<Picoseconds> SurvivingPorts::compute_fair_durations(std::span<const WriteRecord> writes,
+                                                                const OutageTable& outages) const {
+  return share_ports(writes, outages, [&](const WriteRecord& write, bool /*is_queued*/) {
+    return get_wire_size(write.size, context_.scenario->transport.mtu);
+  });
+}
+
+std::vector<Picoseconds> SurvivingPorts::compute_ack_durations(std::span<const WriteRecord> writes,
+                                                               const OutageTable& outages) const {
+  return share_ports(writes, outages, [](const WriteRecord& /*write*/, bool is_queued) {
+    return is_queued ? 0 : kHeaderSize;
+  });
+}
+
 // Processor sharing in virtual time: the bytes that a connection that is always active has got.
-std::vector<Picoseconds> InboundPorts::compute_fair_durations(std::span<const WriteRecord> writes,
-                                                              const OutageTable& outages) const {
+std::vector<Picoseconds> SurvivingPorts::share_ports(std::span<const WriteRecord> writes,
+                                                     const OutageTable& outages,
+                                                     const SizeFunction& compute_size) const {
   struct Connection {
     RingQueue<std::size_t> open_writes;  // Indexes in `writes`.
     // When its first open write ends, in virtual time. During an outage, the bytes left of it.
@@ -95,8 +121,8 @@ std::vector<Picoseconds> InboundPorts::compute_fair_durations(std::span<const Wr
   std::vector<Picoseconds> durations(writes.size());
   Picoseconds time{0};
   double virtual_time = 0.0;
-  const auto get_size = [&](std::size_t index) {
-    return static_cast<double>(get_wire_size(writes[index].size, context_.scenario->transport.mtu));
+  const auto get_size = [&](std::size_t index, bool is_queued) {
+    return static_cast<double>(compute_size(writes[index], is_queued));
   };
   const auto activate_connection = [&](NicId source, Connection& connection) {
     if (connection.is_active()) {
@@ -123,7 +149,7 @@ std::vector<Picoseconds> InboundPorts::compute_fair_durations(std::span<const Wr
       }
       connection.open_writes.pop_front();
       if (connection.is_active()) {
-        connection.tag = get_size(connection.open_writes[0]);
+        connection.tag = get_size(connection.open_writes[0], /*is_queued=*/true);
         activate_connection(source, connection);
       }
     }
@@ -138,7 +164,7 @@ std::vector<Picoseconds> InboundPorts::compute_fair_durations(std::span<const Wr
     }
     if (event.kind == Event::Kind::kPost) {
       if (connection.open_writes.is_empty()) {
-        connection.tag = get_size(event.write_index);
+        connection.tag = get_size(event.write_index, /*is_queued=*/false);
       }
       connection.open_writes.append() = event.write_index;
     } else {
