@@ -17,6 +17,6 @@
   `ReceiverWithoutQueuesDoesNotThrottleShortBacklogs` and `test_dead_leaf_names_no_port_of_its_peers`, presumably by retiring healthy own ports.
 - **Wrong guess.** That the losses explain the later steps too. Nothing keeps the ranks of a pairwise exchange in step, so after any disturbance two send to one receiver. Before the fix, a signalled failure was `broken` on seeds 2 and 3 as well
   (up to 1,740 us), and a healthy fabric took up to 1,557 us, or 1,889 with 20 us of jitter, against 1,115. With the fix, seeds 1 to 3 are `inconclusive`, `broken` and `broken`. No fix of that was tried.
-- **Later figures.** With [the grants kept at the ends of long writes](bug-finishing-writes-lower-grants.md), seeds 8, 16 and 24 of 1 to 24 are `broken` and the others `held`. In 21 of the 24 a later step still takes 1,776 to 2,231 us, against 1,214 in the other three; why P3 holds in most of those was not examined.
+- **Later figures.** With [the grants kept at the ends of long writes](bug-finishing-writes-lower-grants.md), seeds 8, 16 and 24 of 1 to 24 are `broken` and the others `held`. In 21 of the 24 a later step still takes 1,776 to 2,231 us, against 1,214 in the other three; [P3 rightly holds in most of those](pairwise-drift-verdict.md).
   Seed 1 is therefore a plain test, and the expected failure has seed 8.
 - **Tests.** `PairwiseTest` in `cli/plane_failure_test.py`. Expected failure, for the drift: `SlowKnownIssuePairwiseTest`.
