@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 #include <nlohmann/json.hpp>
+#include <set>
 #include <string_view>
 
 #include "base/files.hpp"
@@ -214,14 +215,22 @@ void check_coordinator_write_access(const AnchoredPath& directory) {
   }
 }
 
-void remove_local_images(const AnchoredPath& directory) {
+void remove_local_images(const AnchoredPath& directory, std::span<const std::uint64_t> run_ids) {
   const AnchoredPath path = directory / kClusterDirectoryName / kStateDirectoryName;
+  const bool is_private =
+      get_entry_type(directory / kClusterDirectoryName) == EntryType::kDirectory &&
+      get_entry_type(path) == EntryType::kDirectory;
+  std::set<std::string> id_prefixes;
+  for (const std::uint64_t run_id : run_ids) {
+    id_prefixes.insert(fmt::format("{:016x}", run_id));
+  }
   for (const std::string& name : list_directory(path)) {
-    if (is_state_file_name(name)) {
+    if (is_state_file_name(name) &&
+        (is_private || id_prefixes.contains(name.substr(0, name.find('-'))))) {
       remove_entry(path / name);
     }
   }
-  if (get_entry_type(path) == EntryType::kDirectory) {
+  if (is_private) {
     remove_entry(path);
   }
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -66,8 +67,10 @@ bool has_sweep_coordinator_signature(const AnchoredPath& directory);
 // Throws if a directory in .cluster that remove_coordinator_files changes is read-only.
 void check_coordinator_write_access(const AnchoredPath& directory);
 
-// Removes the checkpoint images and the spooled results in .cluster.
-void remove_local_images(const AnchoredPath& directory);
+// Removes the checkpoint images and the spooled results in .cluster. Other runs may share a state
+// directory behind a symbolic link, so there it removes only the images of `run_ids`.
+void remove_local_images(const AnchoredPath& directory,
+                         std::span<const std::uint64_t> run_ids = {});
 // Removes every file of a coordinator's, and .cluster unless the user has put files there.
 // It then keeps kOwnerMarkerName, so that a later run can use it.
 void remove_coordinator_files(const AnchoredPath& directory);

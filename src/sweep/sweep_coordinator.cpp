@@ -429,7 +429,12 @@ class SweepCoordinator {
         std::ranges::all_of(sweep_.runs, [](const auto& run) { return run.result.has_value(); });
     local_workers_.stop_workers();
     if (is_complete) {
-      report::remove_local_images(directory_.get_path());
+      std::vector<std::uint64_t> run_ids;
+      run_ids.reserve(started_runs_.size());
+      for (const RunIndex index : started_runs_) {
+        run_ids.push_back(sweep_.runs[index].run_id.value_or(0));
+      }
+      report::remove_local_images(directory_.get_path(), run_ids);
     }
     gateway_.dismiss_workers(is_complete ? "" : stop_reason_.value_or("a run of the sweep failed"));
     // If a resumed sweep has no run left, its workers still wait for the coordinator that died.

@@ -276,6 +276,49 @@ class SweepUserFilesTest(UserFilesTestCase):
             self.assert_refused(f"would remove {path}", *SWEEP, option, "--overwrite")
 
 
+class LinkedStateDirectoryTest(CliTestCase):
+    """A link in "out" leads to a state directory that holds another run's files."""
+
+    FILE_NAMES = frozenset({f"{1:016x}-{2:016x}-{3:016x}.leaf", f"{4:016x}.chunk"})
+
+    def create_link(self, name: str, target: str) -> None:
+        (self.directory / "shared/state").mkdir(parents=True)
+        for file_name in self.FILE_NAMES:
+            self.write_file(f"shared/state/{file_name}", "another run's")
+        (self.directory / "out" / name).symlink_to(self.directory / target)
+
+    def assert_state_unchanged(self) -> None:
+        self.assertEqual(set(os.listdir(self.directory / "shared/state")), self.FILE_NAMES)
+
+    def check_command(self, arguments: tuple[str, ...], run_name: str) -> None:
+        arguments += ("--workers=1", "--checkpoint-interval=1ms", "--set=job.steps=20")
+        self.run_spray(*arguments)
+        self.create_link(".cluster/state", "shared/state")
+
+        for option in ("--overwrite", "--resume"):
+            self.run_spray(*arguments, option)
+            self.assert_state_unchanged()
+
+        for name in ("summary.json", "writes.csv"):
+            (self.directory / run_name / name).unlink()
+        self.run_spray(*arguments, "--resume")
+        self.assert_state_unchanged()
+
+    def test_a_run_removes_only_its_own_images(self) -> None:
+        self.check_command(RUN, "out")
+
+    def test_a_sweep_removes_only_its_own_images(self) -> None:
+        self.check_command(SWEEP, "out/run-0")
+
+    def test_resume_keeps_the_images_behind_a_linked_cluster_directory(self) -> None:
+        self.run_spray(*RUN)
+        self.create_link(".cluster", "shared")
+
+        self.run_spray(*RUN, "--resume")
+
+        self.assert_state_unchanged()
+
+
 class SpecialFileTest(CliTestCase):
     def test_overwrite_writes_through_a_link_and_refuses_a_fifo(self) -> None:
         self.write_file(

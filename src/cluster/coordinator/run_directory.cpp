@@ -159,7 +159,7 @@ void RunDirectory::resume_run() {
   record_.run_id = stored ? stored->inputs.run_id : 0;
   earlier_failure_count_ = report::read_finished_failure_count(get_path());
   if (earlier_failure_count_) {
-    remove_local_images();
+    report::remove_local_images(get_path());  // The record's id may be another directory's.
     return;
   }
   if (!stored) {
@@ -194,7 +194,7 @@ void RunDirectory::resume_run() {
   }
   if (!has_progress || !restore_progress(*stored->progress)) {
     directory_.remove_rows(scenario_);
-    remove_local_images();
+    report::remove_local_images(get_path());
     writer_.emplace(scenario_, directory_.get_path());
   }
   // Workers remove images by the run's id.
@@ -226,7 +226,9 @@ AnchoredPath RunDirectory::get_local_state_directory() const {
   return cluster::get_local_state_directory(directory_.get_path());
 }
 
-void RunDirectory::remove_local_images() const { report::remove_local_images(get_path()); }
+void RunDirectory::remove_local_images() const {
+  report::remove_local_images(get_path(), {&record_.run_id, 1});
+}
 
 void RunDirectory::save_record() {
   record_.wall_seconds = get_wall_seconds();
