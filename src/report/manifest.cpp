@@ -48,9 +48,6 @@ void write_manifest(const AnchoredPath& path, const Manifest& manifest) {
   if (manifest.is_sweep_run) {
     document["is_sweep_run"] = true;
   }
-  if (manifest.is_served) {
-    document["is_served"] = true;
-  }
   if (!manifest.deferred_names.empty()) {
     document["deferred"] = manifest.deferred_names;
   }

@@ -20,7 +20,8 @@ struct Manifest {
   std::vector<std::string> deferred_names{};
   // Of a sweep's: the runs of an earlier sweep, until --overwrite has removed all of them.
   std::vector<std::string> replaced_names{};
-  bool is_served = false;  // Of a run's: `spray serve` wrote it, so clients may have affected it.
+  // Of a run's, and only read: early builds of 0.3.0 marked a run of `spray serve` nowhere else.
+  bool is_served = false;
 };
 
 // Returns nothing if the file is missing, as in a directory of 0.1.0 or 0.2.0, or is damaged.

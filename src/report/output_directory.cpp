@@ -106,8 +106,9 @@ AnchoredPath lock_output_directory(const AnchoredPath& path) {
 
 bool OutputDirectory::has_coordinator_files(std::span<const std::string> run_files) const {
   return (!run_files.empty() || has_entry(path_ / kRunManifestName) ||
-          has_run_record_signature(path_) ||
-          has_entry(path_ / kClusterDirectoryName / kOwnerMarkerName)) &&
+          has_run_record_signature(path_) || has_unused_coordinator_directory(path_) ||
+          (has_entry(path_ / kClusterDirectoryName / kOwnerMarkerName) &&
+           !has_sweep_table(path_))) &&
          has_coordinator_directory(path_);
 }
 
@@ -229,7 +230,11 @@ void OutputDirectory::copy_linked_rows(const Scenario& scenario) const {
 }
 
 void OutputDirectory::save_injected_faults(const Scenario& scenario) const {
-  replace_file(path_ / kResolvedScenarioName, format_scenario(scenario));
+  std::string text = format_scenario(scenario);
+  if (is_served_) {
+    insert_served_comment(text);
+  }
+  replace_file(path_ / kResolvedScenarioName, text);
 }
 
 void OutputDirectory::remove_results(std::span<const std::string> run_files) const {
@@ -253,8 +258,7 @@ void OutputDirectory::remove_results(std::span<const std::string> run_files) con
 // scenario.toml never stands beside the list files of another scenario.
 void OutputDirectory::save_scenario(const Scenario& scenario,
                                     std::vector<std::string> run_files) const {
-  const Manifest manifest{
-      .names = list_output_names(scenario), .is_sweep_run = is_sweep_run_, .is_served = is_served_};
+  const Manifest manifest{.names = list_output_names(scenario), .is_sweep_run = is_sweep_run_};
   std::erase_if(run_files, [&](const std::string& name) {
     return contains_name(manifest.names, name) || !has_entry(path_ / name);
   });
@@ -263,6 +267,9 @@ void OutputDirectory::save_scenario(const Scenario& scenario,
   write_manifest(path_ / kRunManifestName, combined_manifest);
 
   std::vector<ScenarioFile> files = format_scenario_files(scenario);
+  if (is_served_) {
+    insert_served_comment(files.front().contents);
+  }
   files.erase(std::remove_if(files.begin() + 1, files.end(),
                              [&](const ScenarioFile& file) {
                                return read_regular_file(path_ / file.name) == file.contents;

@@ -23,6 +23,7 @@ struct RunCost {
   std::uint32_t restart_count = 0;
   std::uint64_t peak_rss_size = 0;  // The largest of the other processes; this one's is measured.
   std::uint64_t injected_fault_count = 0;  // The scenario's last faults.
+  bool is_served = false;
 };
 
 // Turns result chunks into the files that docs/outputs.md describes, apart from scenario.toml. A

@@ -30,6 +30,9 @@ constexpr std::array kSignatures{
     FileSignature{kThroughputName, "time_ns,nic,bytes"},
     FileSignature{kResolvedScenarioName, kResolvedScenarioHeading}};
 
+constexpr std::string_view kServedComment =
+    "# Run by spray serve: the results also depend on the clients' writes.\n";
+
 std::vector<std::string> list_result_names(bool has_write_rows) {
   std::vector<std::string> names{kSummaryName, kReportName, kSuspectsName, kThroughputName};
   if (has_write_rows) {
@@ -121,6 +124,18 @@ std::vector<std::string> list_output_names(const Scenario& scenario) {
   return names;
 }
 
+void insert_served_comment(std::string& text) {
+  text.insert(kResolvedScenarioHeading.size(), kServedComment);
+}
+
+std::optional<bool> has_served_comment(const AnchoredPath& directory) {
+  const std::string text = read_saved_scenario(directory);
+  if (text.find(kResolvedScenarioHeading) == std::string::npos) {
+    return std::nullopt;
+  }
+  return text.find(kServedComment) != std::string::npos;
+}
+
 std::uint64_t compute_scenario_checksum(const Scenario& scenario) {
   std::string text;
   for (const ScenarioFile& file : format_scenario_files(scenario)) {
@@ -133,6 +148,9 @@ std::uint64_t compute_saved_scenario_checksum(const AnchoredPath& directory) {
   std::string text;
   for (const std::string& name : list_saved_scenario_files(read_saved_scenario(directory))) {
     text += read_regular_file(directory / name);
+  }
+  if (const std::size_t index = text.find(kServedComment); index != std::string::npos) {
+    text.erase(index, kServedComment.size());
   }
   return XXH3_64bits(text.data(), text.size());
 }
@@ -193,6 +211,13 @@ bool has_unused_coordinator_directory(const AnchoredPath& directory) {
          });
 }
 
+void mark_coordinator_directory(const AnchoredPath& directory) {
+  if (const AnchoredPath path = directory / kClusterDirectoryName / kOwnerMarkerName;
+      !has_entry(path)) {
+    replace_private_file(path, std::span<const std::byte>());
+  }
+}
+
 bool has_run_record_signature(const AnchoredPath& directory) {
   const AnchoredPath path = directory / kClusterDirectoryName;
   return get_entry_type(path) == EntryType::kDirectory && has_version_prefix(path / kRecordName);
@@ -244,8 +269,9 @@ void remove_coordinator_files(const AnchoredPath& directory) {
   std::vector<std::string> names = list_directory(path);
   const std::size_t user_file_count =
       std::erase_if(names, [](const std::string& name) { return !is_coordinator_file_name(name); });
-  if (user_file_count != 0 && std::erase(names, kOwnerMarkerName) == 0) {
-    replace_private_file(path / kOwnerMarkerName, std::span<const std::byte>());
+  if (user_file_count != 0) {
+    std::erase(names, kOwnerMarkerName);
+    mark_coordinator_directory(directory);
   }
   remove_entries(path, names);
   remove_entries(directory, {{kClusterDirectoryName}});

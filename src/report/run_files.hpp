@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -31,11 +32,17 @@ inline constexpr const char* kLocationName = "location";
 inline constexpr const char* kContactName = "contact";
 inline constexpr const char* kStatusName = "status.txt";
 inline constexpr const char* kStateDirectoryName = "state";
-// Identifies a coordinator's directory that the user's files have kept from being removed.
+// Identifies a coordinator's directory while it has only the user's files.
 inline constexpr const char* kOwnerMarkerName = ".spray-cluster";
 
 // The files that a run of `scenario` writes, apart from hidden ones.
 std::vector<std::string> list_output_names(const Scenario& scenario);
+
+// Adds a comment to the `text` of scenario.toml, which marks the run as one of `spray serve`.
+// Unlike a hidden file, it is copied, removed and replaced with the rows. No checksum covers it.
+void insert_served_comment(std::string& text);
+// Whether a run's scenario.toml in `directory` has that comment. Nothing if there is no such file.
+std::optional<bool> has_served_comment(const AnchoredPath& directory);
 
 // Of the files that save `scenario`.
 std::uint64_t compute_scenario_checksum(const Scenario& scenario);
@@ -58,6 +65,9 @@ void remove_released_partial_files(const AnchoredPath& directory);
 bool has_coordinator_directory(const AnchoredPath& directory);
 // Whether .cluster has kOwnerMarkerName and no other entry that remove_coordinator_files changes.
 bool has_unused_coordinator_directory(const AnchoredPath& directory);
+
+// Creates kOwnerMarkerName in the existing .cluster, unless it is there.
+void mark_coordinator_directory(const AnchoredPath& directory);
 
 // Whether the contents of .cluster show that a run, or a sweep, of 0.1.0 or 0.2.0 wrote it. Those
 // releases have no manifest, so nothing else does after `rm -r DIR/*`.

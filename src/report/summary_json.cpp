@@ -225,15 +225,18 @@ std::string format_summary_json(const RunSummary& summary) {
 void append_run_json(std::string& summary_text, const RunCost& cost,
                      std::uint64_t scenario_checksum,
                      const std::map<std::string, std::uint64_t>& row_file_sizes) {
-  const Json document = {{"run",
-                          {{"version", SPRAY_VERSION},
-                           {"scenario_checksum", fmt::format("{:016x}", scenario_checksum)},
-                           {"injected_faults", cost.injected_fault_count},
-                           {"csv_bytes", row_file_sizes},
-                           {"wall_seconds", cost.wall_seconds},
-                           {"workers", cost.worker_count},
-                           {"restarts", cost.restart_count},
-                           {"peak_rss_bytes", cost.peak_rss_size}}}};
+  Json document = {{"run",
+                    {{"version", SPRAY_VERSION},
+                     {"scenario_checksum", fmt::format("{:016x}", scenario_checksum)},
+                     {"injected_faults", cost.injected_fault_count},
+                     {"csv_bytes", row_file_sizes},
+                     {"wall_seconds", cost.wall_seconds},
+                     {"workers", cost.worker_count},
+                     {"restarts", cost.restart_count},
+                     {"peak_rss_bytes", cost.peak_rss_size}}}};
+  if (cost.is_served) {
+    document["run"]["served"] = true;
+  }
   summary_text.resize(summary_text.rfind('\n'));
   summary_text += ',' + document.dump(2).substr(1) + '\n';
 }

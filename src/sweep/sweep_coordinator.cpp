@@ -83,6 +83,8 @@ class SweepCoordinator {
   std::optional<std::string> run_to_end() {
     try {
       create_private_directory(cluster::get_cluster_directory(directory_.get_path()));
+      // publish_contact removes the last other file that identifies the directory.
+      report::mark_coordinator_directory(directory_.get_path());
       publish_contact(options_.cluster, directory_.get_path(), gateway_.get_address(), secret_);
       if (count_remaining_runs() != 0) {
         start_local_workers(options_.cluster, directory_.get_path(), gateway_.get_address(),

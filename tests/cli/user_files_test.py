@@ -341,8 +341,7 @@ class SpecialFileTest(CliTestCase):
                 self.assertTrue((self.directory / "fifo").is_fifo())
 
 
-class KnownIssueResumeRefusalTest(UserFilesTestCase):
-    @unittest.expectedFailure
+class ResumeRefusalTest(UserFilesTestCase):
     def test_a_run_restored_into_a_served_directory_resumes(self) -> None:
         self.run_spray("run", "job.toml", "--output=backup", "--threads=1")
         serve = [PROGRAM, "serve", *RUN[1:], "--listen=127.0.0.1:0"]
@@ -358,10 +357,14 @@ class KnownIssueResumeRefusalTest(UserFilesTestCase):
 
         self.run_spray(*RUN, "--resume")
 
-    @unittest.expectedFailure
     def test_a_sweep_killed_before_its_contact_file_resumes_beside_a_users_file(self) -> None:
         self.run_spray(*SWEEP, "--workers=1")
         self.write_output_file(".cluster/hosts", "node1")
         (self.directory / "out/.cluster/status.txt").unlink()  # As write_contact_file does first.
 
         self.run_spray(*SWEEP, "--workers=1", "--resume")
+
+    def test_a_run_does_not_take_the_marked_cluster_directory_of_a_sweep(self) -> None:
+        self.run_spray(*SWEEP, "--workers=1")
+
+        self.assert_refused(".cluster exists", *RUN, "--overwrite")

@@ -112,6 +112,7 @@ RunDirectory::RunDirectory(Scenario scenario, const AnchoredPath& output_directo
       directory_(mode == OpenMode::kResume ? require_run(output_directory) : output_directory,
                  /*is_sweep_run=*/worker_group != nullptr, is_served),
       worker_group_(worker_group) {
+  record_.is_served = is_served ? 1 : 0;
   try {
     if (mode == OpenMode::kResume) {
       resume_run();
@@ -138,6 +139,10 @@ void RunDirectory::start_run(bool overwrites) {
   record_.run_id = generate_id();
   record_.scenario_checksum = compute_scenario_checksum(get_initial_scenario());
   save_record();
+  save_initial_fault_count();
+}
+
+void RunDirectory::save_initial_fault_count() const {
   const std::string fault_count =
       std::to_string(scenario_.faults.size() - record_.injected_faults.size());
   replace_private_file(get_cluster_directory(get_path()) / report::kInitialFaultsName,
@@ -171,13 +176,13 @@ void RunDirectory::resume_run() {
     start_run(/*overwrites=*/true);
     return;
   }
-  if (stored->progress) {
+  if (stored->has_usable_progress()) {
     directory_.check_row_access(scenario_);
   }
   directory_.check_write_access();
   const bool is_record_stale = stored->inputs.injected_faults != record_.injected_faults;
   const RunOrigin origin = find_run_origin(get_path(), record_.run_id);
-  const bool has_progress = !is_record_stale && stored->progress;
+  const bool has_progress = !is_record_stale && stored->has_usable_progress();
   may_have_removed_results_ = true;
   log_displaced_files(directory_.reopen_run(
       scenario_, /*copies_linked_rows=*/has_progress && origin != RunOrigin::kSameDirectory));
@@ -186,6 +191,9 @@ void RunDirectory::resume_run() {
         "the checkpoint has {} injected faults, but scenario.toml lists {}; recomputing every step "
         "from time 0, with the listed ones",
         stored->inputs.injected_faults.size(), record_.injected_faults.size()));
+  } else if (stored->is_served()) {
+    log_event(
+        "the checkpoint is that of an earlier spray serve; recomputing every step from time 0");
   } else if (!stored->progress) {
     log_event(fmt::format(
         "another build of spray started the run, and its checkpoint is of no use to this one; "
@@ -206,6 +214,9 @@ void RunDirectory::resume_run() {
     record_.run_id = generate_id();
   }
   save_record();
+  if (!has_progress) {
+    save_initial_fault_count();  // The replaced record may have been another run's.
+  }
   save_run_location(get_path());  // Last: it would hide a copy that still had the original's id.
 }
 
@@ -301,10 +312,11 @@ void RunDirectory::write_summary(report::RunStatus status, std::uint32_t worker_
   if (status == report::RunStatus::kInterrupted) {
     save_record();
   }
-  writer_->write_summary(status,
-                         {get_wall_seconds(), worker_count, record_.restart_count,
-                          record_.peak_rss_size, record_.injected_faults.size()},
-                         control);
+  writer_->write_summary(
+      status,
+      {get_wall_seconds(), worker_count, record_.restart_count, record_.peak_rss_size,
+       record_.injected_faults.size(), record_.is_served != 0},
+      control);
   if (status == report::RunStatus::kFinished) {
     commit_checkpoint({});
   }

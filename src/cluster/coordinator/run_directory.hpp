@@ -91,6 +91,7 @@ class RunDirectory {
   // Returns whether the CSV files hold the rows that `progress` counts.
   bool restore_progress(const RunProgress& progress);
   void save_record();
+  void save_initial_fault_count() const;
 
   Clock::time_point start_time_ = Clock::now();
   double earlier_wall_seconds_ = 0.0;

@@ -24,6 +24,7 @@ using report::compute_scenario_checksum;
 // What summary.json says of its run. That of 0.1.0 or 0.2.0 has no checksum.
 struct SummaryIdentity {
   bool is_finished = false;
+  bool is_served = false;
   std::optional<std::uint64_t> scenario_checksum;  // With the injected faults.
   std::size_t injected_fault_count = 0;
   std::size_t fault_count = 0;                          // With the injected faults.
@@ -56,6 +57,7 @@ SummaryIdentity read_summary_identity(const AnchoredPath& output_directory) {
       identity.scenario_checksum =
           std::strtoull(run["scenario_checksum"].get<std::string>().c_str(), nullptr, 16);
       identity.injected_fault_count = run.value("injected_faults", std::size_t{0});
+      identity.is_served = run.value("served", false);
       identity.row_file_sizes = run.value("csv_bytes", identity.row_file_sizes);
     }
   }
@@ -298,9 +300,12 @@ std::optional<MatchedRun> match_saved_scenario(const Scenario& scenario,
 }
 
 // The rows and the checkpoint of a served run depend on its clients' writes, which no file records.
-void require_unserved_run(const AnchoredPath& output_directory) {
-  if (const auto manifest = report::read_manifest(output_directory / report::kRunManifestName);
-      manifest && manifest->is_served) {
+// The record decides only without scenario.toml: it outlasts `rm DIR/*` and a restore.
+void require_unserved_run(const AnchoredPath& output_directory, const SummaryIdentity& summary,
+                          const std::optional<StoredRecord>& record) {
+  const auto manifest = report::read_manifest(output_directory / report::kRunManifestName);
+  if (summary.is_served || (manifest && manifest->is_served) ||
+      report::has_served_comment(output_directory).value_or(record && record->is_served())) {
     throw RunError(
         "spray serve wrote it, so its results depend on the clients' writes; choose another "
         "--output, or pass --overwrite instead of --resume to run the scenario without clients");
@@ -311,8 +316,8 @@ void require_unserved_run(const AnchoredPath& output_directory) {
 
 MatchedRun match_run(const Scenario& scenario, const AnchoredPath& output_directory,
                      std::optional<StoredRecord> record) {
-  require_unserved_run(output_directory);
   const SummaryIdentity summary = read_summary_identity(output_directory);
+  require_unserved_run(output_directory, summary, record);
   if (record) {
     remove_unlisted_faults(output_directory, summary, record->inputs);
   }
@@ -329,7 +334,7 @@ MatchedRun match_run(const Scenario& scenario, const AnchoredPath& output_direct
       run = match_saved_scenario(scenario, output_directory, is_stale ? std::nullopt : record,
                                  summary);
     }
-  } else if (record && record->progress) {
+  } else if (record && record->has_usable_progress()) {
     if (!has_record_scenario(output_directory, record->inputs)) {
       throw RunError(
           fmt::format("{} is not the scenario of its checkpoint; undo the edit, or remove {} there "

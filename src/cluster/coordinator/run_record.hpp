@@ -35,12 +35,13 @@ struct RunProgress {
   std::uint32_t restart_count = 0;
   double wall_seconds = 0.0;
   std::uint64_t peak_rss_size = 0;
+  std::uint32_t is_served = 0;  // 1: the progress depends on the writes of clients.
   Bytes writer_state;
 
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(min_fault_start, checkpoint, fallback_checkpoint, restart_count, wall_seconds,
-            peak_rss_size, writer_state);
+            peak_rss_size, is_served, writer_state);
   }
 };
 
@@ -49,6 +50,9 @@ struct RunRecord : RunInputs, RunProgress {};
 struct StoredRecord {
   RunInputs inputs;
   std::optional<RunProgress> progress;  // Unset if another build wrote the record.
+
+  [[nodiscard]] bool is_served() const { return progress && progress->is_served != 0; }
+  [[nodiscard]] bool has_usable_progress() const { return progress && !is_served(); }
 };
 
 Bytes encode_run_record(const RunRecord& record);
