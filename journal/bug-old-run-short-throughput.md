@@ -6,3 +6,12 @@
 - **Fix.** The `all` rows must sum to at least `writes.ok_bytes`. The check also applies beside a writes.csv, which stops growing at its row limit. A file in another format, as a spreadsheet saves it, is not judged. The bound held in 150 random runs of 0.2.0 with crashes, pauses, outages and corruption, and holds in the fixtures of both releases. A resume now reads that file once for such a run.
 - **Rejected.** Equality would refuse complete runs, since failed writes place bytes too. So a truncation that removes no more than those bytes, or only the last step's per-NIC rows, cannot be detected from these summaries.
 - **Tests.** `test_resume_refuses_a_truncated_throughput_file` and `test_resume_accepts_a_complete_throughput_file_in_another_format` in `compatibility_test.py`.
+
+## The last rows
+
+- **Found by** an independent test of that fix: the two truncations that it could not detect were accepted as whole.
+- **Fix.** The run's other files give further lower bounds (`released_rows.cpp`). With all NICs watched, their rows sum to the `all` rows. A step without a failed write has placed the scenario's writes to each watched NIC, after its start. writes.csv gives the bytes and times of placements, also of failed writes.
+- **Measured** on random finished runs of the real releases, 669 of 0.1.0 and 650 of 0.2.0, 296 of them with failed writes. None is refused. Of the 1,253 that have rows, 843 were accepted without their last row; now 47 are, all with failed writes.
+- **Limit.** No file of those releases has the bytes or the last time of a partial placement, nor, without writes.csv, which writes failed. The bounds from the scenario need this release to draw the same writes as those, which the `watched-list` fixtures check.
+- **Cost.** A resume of such a run reads writes.csv twice if writes failed, and enumerates the writes to the listed NICs.
+- **Test.** `ReleasedThroughputTest`, for both releases.

@@ -195,6 +195,37 @@ class ReleasedResultsTest(StoredResultsTest):
     fixture_directory = RELEASE_DIRECTORY
 
 
+class ReleasedThroughputTest(FixtureTestCase):
+    """The `all` rows of the truncated file still sum to `ok_bytes`."""
+
+    fixture_directory = RELEASE_DIRECTORY
+
+    def check_truncations(self, name: str) -> None:
+        self.copy_fixture(name)
+        arguments = ("run", "out/scenario.toml", "--output=out", "--resume")
+        status = min(1, self.read_summary("out")["writes"]["failed"])
+        self.assertIn("finished already", self.run_spray(*arguments, expected_status=status))
+        lines = self.read_file("out/throughput.csv").splitlines(keepends=True)
+        for removed_count in (1, 2):
+            self.write_file("out/throughput.csv", "".join(lines[:-removed_count]))
+            expected_files = self.read_output_files()
+            self.assertIn("throughput.csv counts", self.run_spray(*arguments, expected_status=2))
+            self.assert_output_files(expected_files)
+
+    def test_a_list_of_watched_nics(self) -> None:
+        self.check_truncations("watched-list")
+
+    def test_all_nics_watched(self) -> None:
+        self.check_truncations("watched-all")
+
+    def test_failed_writes(self) -> None:
+        self.check_truncations("failed-writes")
+
+
+class SecondReleaseThroughputTest(ReleasedThroughputTest):
+    fixture_directory = SECOND_RELEASE_DIRECTORY
+
+
 class ReleasedInterruptedRunTest(StoredInterruptedRunTest):
     fixture_directory = RELEASE_DIRECTORY
 

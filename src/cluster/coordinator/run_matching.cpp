@@ -8,6 +8,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/files.hpp"
+#include "cluster/coordinator/released_rows.hpp"
 #include "report/manifest.hpp"
 #include "report/run_files.hpp"
 #include "scenario/parser.hpp"
@@ -32,8 +33,6 @@ struct SummaryIdentity {
   std::uint64_t seed = 0;
   std::size_t step_count = 0;
   std::size_t traffic_count = 0;
-  std::uint64_t write_row_count = 0;
-  std::uint64_t ok_byte_count = 0;
 };
 
 SummaryIdentity read_summary_identity(const AnchoredPath& output_directory) {
@@ -46,10 +45,6 @@ SummaryIdentity read_summary_identity(const AnchoredPath& output_directory) {
     identity.seed = summary.value("seed", identity.seed);
     identity.step_count = summary.contains("steps") ? summary["steps"].size() : 0;
     identity.traffic_count = summary.contains("traffic") ? summary["traffic"].size() : 0;
-    identity.write_row_count =
-        summary.value(nlohmann::json::json_pointer("/writes/csv_rows"), identity.write_row_count);
-    identity.ok_byte_count =
-        summary.value(nlohmann::json::json_pointer("/writes/ok_bytes"), identity.ok_byte_count);
   }
   if (summary.contains("run")) {
     const nlohmann::json& run = summary["run"];
@@ -64,89 +59,11 @@ SummaryIdentity read_summary_identity(const AnchoredPath& output_directory) {
   return identity;
 }
 
-// The non-empty lines, whatever their line endings.
-std::uint64_t count_lines(const File& file) {
-  constexpr std::size_t kChunkSize = std::size_t{1} << 20;
-  std::uint64_t line_count = 0;
-  bool was_line_end = true;
-  for (std::uint64_t offset = 0; offset < file.get_size(); offset += kChunkSize) {
-    for (const char character : file.read_text(offset, kChunkSize)) {
-      const bool is_line_end = character == '\n' || character == '\r';
-      line_count += was_line_end && !is_line_end ? 1 : 0;
-      was_line_end = is_line_end;
-    }
-  }
-  return line_count;
-}
-
-// For a summary.json of 0.1.0 or 0.2.0, which has no file sizes.
-void require_write_row_count(const AnchoredPath& output_directory, std::uint64_t expected_count) {
-  const AnchoredPath path = output_directory / report::kWritesName;
-  if (expected_count == 0 || read_regular_file(path, 1).empty()) {
-    return;
-  }
-  if (const std::uint64_t line_count = count_lines(File(path, O_RDONLY));
-      line_count != expected_count + 1) {
-    throw RunError(fmt::format(
-        "{0} has {1} lines, but the finished run of summary.json wrote {2}; remove summary.json to "
-        "recompute the run, or rename {0} to keep the run as it is",
-        report::kWritesName, line_count, expected_count + 1));
-  }
-}
-
-// The sum of the `all` rows of throughput.csv, whose last line may be truncated. Returns nothing if
-// another program has saved the file in another format.
-std::optional<std::uint64_t> sum_placed_bytes(const File& file) {
-  constexpr std::size_t kChunkSize = std::size_t{1} << 20;
-  std::uint64_t byte_count = 0;
-  std::string line;
-  const auto add_line = [&] {
-    const std::vector<std::string_view> fields = split_tokens(line, ",");
-    const std::optional<std::uint64_t> size =
-        fields.size() == 3 ? parse_decimal(fields[2]) : std::nullopt;
-    if (size && fields[1] == "all") {
-      byte_count += *size;
-      return true;
-    }
-    return fields.empty() || (size && parse_decimal(fields[1])) ||
-           line.starts_with("time_ns,nic,bytes");
-  };
-  for (std::uint64_t offset = 0; offset < file.get_size(); offset += kChunkSize) {
-    for (const char character : file.read_text(offset, kChunkSize)) {
-      if (character != '\n' && character != '\r' && line.size() < kChunkSize) {
-        line += character;
-      } else if (add_line()) {
-        line.clear();
-      } else {
-        return std::nullopt;
-      }
-    }
-  }
-  const bool is_row_prefix = line.find_first_not_of("0123456789,al") == std::string::npos;
-  return add_line() || is_row_prefix ? std::optional(byte_count) : std::nullopt;
-}
-
-// For a summary.json of 0.1.0 or 0.2.0. Every byte of a successful write was placed.
-void require_placed_bytes(const AnchoredPath& output_directory, std::uint64_t ok_byte_count) {
-  const AnchoredPath path = output_directory / report::kThroughputName;
-  if (read_regular_file(path, 1).empty()) {
-    return;
-  }
-  if (const std::optional<std::uint64_t> byte_count = sum_placed_bytes(File(path, O_RDONLY));
-      byte_count && *byte_count < ok_byte_count) {
-    throw RunError(fmt::format(
-        "{0} counts {1} placed bytes, but the finished run of summary.json delivered {2}; remove "
-        "summary.json to recompute the run, or rename {0} to keep the run as it is",
-        report::kThroughputName, *byte_count, ok_byte_count));
-  }
-}
-
 // A backup that is restored in place leaves a later summary.json beside its rows. A user may remove
 // or empty a CSV file, but a shorter one would pass for the results.
 void require_complete_rows(const AnchoredPath& output_directory, const SummaryIdentity& summary) {
   if (!summary.scenario_checksum) {
-    require_write_row_count(output_directory, summary.write_row_count);
-    require_placed_bytes(output_directory, summary.ok_byte_count);
+    require_released_rows(output_directory);
   }
   for (const auto& [name, expected_size] : summary.row_file_sizes) {
     const AnchoredPath path = output_directory / name;
