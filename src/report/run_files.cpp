@@ -144,7 +144,8 @@ std::uint64_t compute_scenario_checksum(const Scenario& scenario) {
   return XXH3_64bits(text.data(), text.size());
 }
 
-std::uint64_t compute_saved_scenario_checksum(const AnchoredPath& directory) {
+std::uint64_t compute_saved_scenario_checksum(const AnchoredPath& directory,
+                                              std::size_t omitted_fault_count) {
   std::string text;
   for (const std::string& name : list_saved_scenario_files(read_saved_scenario(directory))) {
     text += read_regular_file(directory / name);
@@ -152,6 +153,12 @@ std::uint64_t compute_saved_scenario_checksum(const AnchoredPath& directory) {
   if (const std::size_t index = text.find(kServedComment); index != std::string::npos) {
     text.erase(index, kServedComment.size());
   }
+  const std::size_t end_index = text.find("\n[output]\n");
+  std::string_view tables = std::string_view(text).substr(0, end_index);
+  for (std::size_t count = 0; count < omitted_fault_count; ++count) {
+    tables = tables.substr(0, tables.rfind("\n[[fault]]\n"));
+  }
+  text.erase(tables.size(), end_index - tables.size());
   return XXH3_64bits(text.data(), text.size());
 }
 

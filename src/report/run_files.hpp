@@ -46,8 +46,10 @@ std::optional<bool> has_served_comment(const AnchoredPath& directory);
 
 // Of the files that save `scenario`.
 std::uint64_t compute_scenario_checksum(const Scenario& scenario);
-// The same, of those files as they are in `directory`.
-std::uint64_t compute_saved_scenario_checksum(const AnchoredPath& directory);
+// The same, of those files as they are in `directory`, but for the last `omitted_fault_count`
+// faults.
+std::uint64_t compute_saved_scenario_checksum(const AnchoredPath& directory,
+                                              std::size_t omitted_fault_count = 0);
 
 // Whether `directory` has a regular file `name` that starts as a run's file of that name does.
 bool has_output_signature(const AnchoredPath& directory, const std::string& name);

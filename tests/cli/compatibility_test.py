@@ -1,5 +1,6 @@
 """What an earlier release stored opens in this one. To this build, the fixtures are another's."""
 
+import json
 import shutil
 import struct
 import tomllib
@@ -180,6 +181,28 @@ class StoredInterruptedRunTest(FixtureTestCase):
         self.assert_refused("another scenario", "--seed=8")
         self.write_file("traffic-1.csv", self.read_file("traffic-1.csv").replace("4096", "4097"))
         self.assert_refused("another scenario")
+
+    def test_a_record_of_another_scenario_than_the_saved_one_is_refused(self) -> None:
+        text = self.read_file("out/scenario.toml")
+        self.write_file("out/scenario.toml", text.replace("steps = 40", "steps = 41"))
+
+        self.assert_refused("is not the scenario of its checkpoint")
+        shutil.copy(self.directory / "out/scenario.toml", self.directory / "job.toml")
+        self.assert_refused("is not the scenario of its checkpoint")
+
+    def test_an_edit_is_refused_after_a_run_with_injected_faults_has_finished(self) -> None:
+        self.resume_run("job.toml")
+        summary = self.read_summary("out")
+        del summary["run"]["scenario_checksum"]
+        self.write_file("out/summary.json", json.dumps(summary))
+        shutil.copy(self.fixture_directory / "interrupted/.cluster/record", self.record_path)
+        arguments = ("run", "out/scenario.toml", "--output=out", "--resume")
+        self.assertIn("finished already", self.run_spray(*arguments))
+
+        rows = self.read_file("out/traffic-1.csv")
+        self.write_file("out/traffic-1.csv", rows.replace("4096", "4097"))
+
+        self.assertIn("has changed since", self.run_spray(*arguments, expected_status=2))
 
     def test_a_later_format_version_is_refused(self) -> None:
         self.record_path.write_bytes(struct.pack("<I", 1000) + self.record_path.read_bytes()[4:])

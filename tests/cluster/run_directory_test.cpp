@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "scenario/parser.hpp"
+#include "scenario/writer.hpp"
 #include "support/temporary_directory.hpp"
 
 namespace spray::cluster {
@@ -20,7 +21,14 @@ class RunDirectoryTest : public ::testing::Test {
       record = directory.get_record();
       expected_scenario = directory.get_scenario();
     }
-    ++record.scenario_checksum;
+    const auto format_other_text = [](const Scenario& value) {
+      std::string text = format_scenario(value);
+      const std::string_view key = "hosts = 4";
+      return text.replace(text.find(key), key.size(), "hosts = 0x4");
+    };
+    replace_file(output.get_path() / kResolvedScenarioName, format_other_text(expected_scenario));
+    const std::string initial_text = format_other_text(scenario);
+    record.scenario_checksum = compute_checksum(std::as_bytes(std::span(initial_text)));
     Bytes bytes = encode_run_record(record);
     bytes[sizeof(kRunRecordVersion)] ^= std::byte{1};  // The build id.
     replace_private_file(get_cluster_directory(output.get_path()) / "record", bytes);

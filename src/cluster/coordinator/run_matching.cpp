@@ -124,9 +124,14 @@ bool has_record_scenario(const AnchoredPath& output_directory, const RunInputs& 
     return true;
   }
   try {
-    return match_checksum(load_saved_scenario(output_directory), inputs.scenario_checksum,
-                          inputs.injected_faults)
-        .has_value();
+    const Scenario scenario = load_saved_scenario(output_directory);
+    const std::size_t injected_count =
+        scenario.faults.size() -
+        remove_injected_faults(scenario, inputs.injected_faults).faults.size();
+    // Another build may write the same scenario differently.
+    return match_checksum(scenario, inputs.scenario_checksum, inputs.injected_faults) ||
+           compute_saved_scenario_checksum(output_directory, injected_count) ==
+               inputs.scenario_checksum;
   } catch (const InputError&) {
     return true;
   }
@@ -188,15 +193,14 @@ std::optional<MatchedRun> match_saved_scenario(const Scenario& scenario,
     return checksum == compute_saved_scenario_checksum(output_directory) ||
            checksum == compute_scenario_checksum(saved_scenario);
   };
-  std::optional<std::uint64_t> result_checksum = summary.scenario_checksum;
-  if (!result_checksum && record && record->inputs.injected_faults.empty()) {
-    result_checksum = record->inputs.scenario_checksum;
-  }
-  const bool is_unchanged = !result_checksum || has_checksum(*result_checksum);
+  const bool is_unchanged = summary.scenario_checksum
+                                ? has_checksum(*summary.scenario_checksum)
+                                : !record || has_record_scenario(output_directory, record->inputs);
   if (summary.is_finished && !is_unchanged) {
     throw RunError(
         "its run has finished with another scenario: scenario.toml or a list file there has "
-        "changed since; pass --overwrite to run the new one");
+        "changed since; pass --overwrite to run the new one, or remove .cluster there if you "
+        "have restored another run's files");
   }
   std::vector<Fault> injected_faults;
   if (record && !(summary.is_finished && summary.scenario_checksum)) {
@@ -251,24 +255,23 @@ MatchedRun match_run(const Scenario& scenario, const AnchoredPath& output_direct
       run = match_saved_scenario(scenario, output_directory, is_stale ? std::nullopt : record,
                                  summary);
     }
-  } else if (record && record->has_usable_progress()) {
-    if (!has_record_scenario(output_directory, record->inputs)) {
-      throw RunError(
-          fmt::format("{} is not the scenario of its checkpoint; undo the edit, or remove {} there "
-                      "to recompute "
-                      "the run",
-                      saved_path.to_string(), report::kClusterDirectoryName));
-    }
+  } else if (!record) {
+    run = match_saved_scenario(scenario, output_directory, record, summary);
+  } else if (has_record_scenario(output_directory, record->inputs)) {
     run =
         match_checksum(scenario, record->inputs.scenario_checksum, record->inputs.injected_faults);
-  } else {
-    if (record) {
-      run = match_checksum(scenario, record->inputs.scenario_checksum,
-                           record->inputs.injected_faults);
-    }
-    if (!run) {
+    if (!run && !record->has_usable_progress()) {
       run = match_saved_scenario(scenario, output_directory, record, summary);
     }
+  } else if (record->is_served()) {  // It is stale, since scenario.toml is an ordinary run's.
+    record->inputs.injected_faults.clear();
+    run = match_saved_scenario(scenario, output_directory,
+                               summary.scenario_checksum ? std::nullopt : record, summary);
+  } else {
+    throw RunError(
+        fmt::format("{} is not the scenario of its checkpoint; undo the edit, or remove {} there "
+                    "to recompute the run",
+                    saved_path.to_string(), report::kClusterDirectoryName));
   }
   if (!run) {
     throw ScenarioMismatchError(
