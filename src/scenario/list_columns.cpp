@@ -82,6 +82,9 @@ ShiftDetector::ShiftDetector(const ListHeader& header, const ListRowReader& read
 
 void ShiftDetector::add_row(const std::vector<std::string>& fields, std::string_view record) {
   has_full_row_ |= fields.size() >= header_->field_count;
+  if (header_->separator == '\t') {
+    check_repeated_tabs({fields, record});
+  }
   if (header_->separator == ' ') {
     check_units(fields);
     for (std::size_t column = 0; column < kColumnNames.size(); ++column) {
@@ -200,6 +203,49 @@ void ShiftDetector::add_cell(const Row& row, IgnoredColumn& ignored_column) cons
   }
 }
 
+void ShiftDetector::check_repeated_tabs(const Row& row) {
+  const std::vector<std::string>& fields = row.fields;
+  const std::vector<bool>& is_unnamed = header_->is_unnamed;
+  has_tab_alignment_ |= fields.size() != header_->field_count &&
+                        !(is_unnamed.back() && fields.size() + 1 == header_->field_count);
+  bool is_shifted = false;
+  bool is_valid_as_written = true;
+  bool has_unnamed_cell = false;
+  // Tabs before the first name belong to an index column or an indentation.
+  std::size_t index = std::ranges::find(is_unnamed, false) - is_unnamed.begin();
+  std::size_t aligned_index = index;  // Of the field that belongs to the name at `index`.
+  for (; index < header_->field_count; ++index) {
+    const bool has_cell = index < fields.size() && !fields[index].empty();
+    if (is_unnamed[index]) {
+      has_unnamed_cell |= has_cell;
+      continue;
+    }
+    if (const std::size_t column = find_column(index); column < kColumnNames.size()) {
+      if (aligned_index >= fields.size() || !is_column_value(fields[aligned_index], column)) {
+        return;
+      }
+      is_shifted |= !has_cell || fields[aligned_index] != fields[index];
+      is_valid_as_written &= has_cell;
+    }
+    do {
+      ++aligned_index;
+    } while (aligned_index < fields.size() && fields[aligned_index].empty());
+  }
+  if (!is_shifted || aligned_index < fields.size()) {
+    return;
+  }
+  has_tab_alignment_ |= has_unnamed_cell;
+  if (tab_error_.empty() || !is_valid_as_written) {
+    tab_error_ = reader_->format_error(
+        {"row", row.record},
+        "repeated tabs here or in the header may be empty cells or an alignment; put one "
+        "tab between fields and give each row as many fields as the header, or align with spaces");
+  }
+  if (!is_valid_as_written) {
+    throw InputError(tab_error_);
+  }
+}
+
 void ShiftDetector::check_units(const std::vector<std::string>& fields) const {
   // The columns bytes and start_ns, with the units that they have by default.
   for (const auto& [column, is_unit, default_unit] :
@@ -222,6 +268,9 @@ void ShiftDetector::check_units(const std::vector<std::string>& fields) const {
 }
 
 void ShiftDetector::check_rows() const {
+  if (has_tab_alignment_ && !tab_error_.empty()) {
+    throw InputError(tab_error_);
+  }
   for (const IgnoredColumn& ignored_column : ignored_columns_) {
     for (std::size_t column = 0; column < kColumnNames.size(); ++column) {
       // Between spaces a row with the header's field count may still have an empty cell. Between

@@ -25,7 +25,7 @@ bool resembles_quantity(std::string_view field);
 // Finds an unquoted "65,536", or between spaces "65 536" or "64 MiB", that has moved a part of a
 // row into an ignored column. A row has a second reading if such fields, joined, still give a value
 // of the right kind in each required column. It is read as written unless the file supports that
-// reading.
+// reading. Between tabs, the second reading takes repeated tabs for alignment, not for empty cells.
 class ShiftDetector {
  public:
   ShiftDetector(const ListHeader& header, const ListRowReader& reader);
@@ -63,6 +63,7 @@ class ShiftDetector {
   // `end_index` then has a value.
   [[nodiscard]] bool has_second_reading(const Row& row, std::size_t column,
                                         std::size_t end_index) const;
+  void check_repeated_tabs(const Row& row);
   void check_units(const std::vector<std::string>& fields) const;
   void add_cell(const Row& row, IgnoredColumn& ignored_column) const;
 
@@ -72,6 +73,9 @@ class ShiftDetector {
   std::vector<IgnoredColumn> ignored_columns_;
   bool has_full_row_ = false;  // With a field for each column, unnamed ones included.
   std::array<bool, kColumnNames.size()> has_ungrouped_number_{};  // Of four or more digits.
+  std::string tab_error_;  // Of the first row with two readings of repeated tabs.
+  // A row has another length than the header, or one with two readings has an unnamed cell.
+  bool has_tab_alignment_ = false;
 };
 
 }  // namespace spray

@@ -72,6 +72,30 @@ TEST(WriteListTest, RefusesBadRowsWithLineAndValue) {
   }
 }
 
+TEST(WriteListTest, RefusesRepeatedTabsThatMayAlignColumns) {
+  for (const std::string_view contents :
+       {"src\tdst\tbytes\t\tstart_ns\tid\n0\t9\t4096\t\t0\t1\n0\t9\t10485760\t0\t2\n",
+        "src\tdst\tbytes\t\tstart_ns\tidentifier\tnote\n0\t9\t10485760\t0\t2\t\tx\n",
+        "operation\tid\tsrc\tdst\tbytes\tstart_ns\tnote\nsend\t\t7\t0\t9\t4096\t0\n"
+        "all-reduce\t8\t0\t9\t4096\t0\n",
+        "src\tdst\tbytes\tstart_ns\n0\t9\t4096\t\t0\n"}) {
+    EXPECT_THAT(capture_input_error([&] { load_list(contents, {}); }), HasSubstr("repeated tabs"))
+        << contents;
+  }
+}
+
+TEST(WriteListTest, ReadsEmptyCellsBetweenTabs) {
+  const Scenario expected = load_list(kCleanList, {});
+  for (const std::string_view contents :
+       {"src\tdst\tclass\tbytes\tstart_ns\tid\n0\t9\t\t1048576\t0\t1\n1200\t3\t2\t4096\t2.5\t\n",
+        "src\tdst\tclass\tbytes\tstart_ns\tnote\n0\t9\t\t1048576\t0\tx\n1200\t3\t\t4096\t2.5\n",
+        "src\t\tdst\t\tbytes\t\tstart_ns\n0\t\t9\t\t1048576\t\t0\n1200\t\t3\t\t4096\t\t2.5\t\n",
+        "\tsrc\tdst\tbytes\tstart_ns\tid\n0\t0\t9\t1048576\t0\n1\t1200\t3\t4096\t2.5\t7\n",
+        "src\tdst\tbytes\t\tstart_ns\n0\t9\t1048576\t7\t0\n1200\t3\t4096\t8\t2.5\n"}) {
+    EXPECT_EQ(load_list(contents, {}), expected) << contents;
+  }
+}
+
 TEST(WriteListTest, ReadsMarksInSizesAsTheFileUsesThem) {
   const std::vector<std::pair<std::string, std::uint64_t>> cases{
       {"src,dst,bytes,start_ns\n0,1,1.500 kB,0", 1500},
