@@ -50,6 +50,8 @@ RunOutcome ActiveRun::coordinate_run() {
     outcome.directory_size = measure_directory_size(options_.output_directory);
   } catch (const RunError& error) {
     outcome.error = error.what();
+  } catch (const std::bad_alloc&) {  // A smaller run may fit.
+    outcome.error = "the coordinator lacks the memory for this run";
   } catch (const std::exception& error) {
     outcome.error = error.what();
     outcome.is_fatal = model.has_value();  // Otherwise this seed's scenario is invalid.

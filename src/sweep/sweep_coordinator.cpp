@@ -193,23 +193,24 @@ class SweepCoordinator {
   }
 
   void handle_loss(WorkerId id, cluster::CloseReason reason) {
-    // That failure is this process's, so the worker joins again and repeats the message.
-    constexpr std::uint32_t kMaxMemoryFailureCount = 10;
-    if (reason == cluster::CloseReason::kOutOfMemory &&
-        ++memory_failure_counts_[id] == kMaxMemoryFailureCount) {
-      stop_sweep("the coordinator lacks the memory for its workers' messages");
-    }
     const std::optional<RunIndex> index = pool_.get_run(id);
     pool_.remove_worker(id);
+    needs_assignment_ = true;
     if (index) {
       RunEntry& entry = runs_.at(*index);
       entry.awaited_workers.erase(id);
       if (scheduler_.record_worker_loss(*index)) {
         entry.is_deferred = true;
         entry.run->interrupt_run();
+        return;  // The messages of the other combinations may fit.
       }
     }
-    needs_assignment_ = true;
+    // That failure is this process's, so the worker joins again and repeats the message.
+    constexpr std::uint32_t kMaxMemoryFailureCount = 10;
+    if (reason == cluster::CloseReason::kOutOfMemory &&
+        ++memory_failure_counts_[id] == kMaxMemoryFailureCount) {
+      stop_sweep("the coordinator lacks the memory for its workers' messages");
+    }
   }
 
   // While no run is in progress, the sweep waits for workers as a run does between two epochs.

@@ -353,6 +353,30 @@ class SlowSweepFailureTest(SweepTestCase):
         self.assertEqual(coordinator.wait_for_exit(), 3, coordinator.log)
         self.assertLess(coordinator.log.count("is lost"), 60)
 
+    def check_small_run_follows(self, oversized_count: int, data_size: int) -> None:
+        self.write_file(
+            "job.toml",
+            "fabric = { hosts = 2, nics_per_host = 1 }\n"
+            'traffic = [{ pattern = "ring", size = ["1B", "4000B"] }]\n',
+        )
+        counts = ",".join(str(500_000 + index) for index in range(oversized_count))
+        # Freed messages are then unmapped, so that they leave room for the next run's threads.
+        command = ["env", f"MALLOC_MMAP_THRESHOLD_={64 << 10}"]
+        command += ["prlimit", "--core=0", f"--stack={1 << 20}", f"--data={data_size}", PROGRAM]
+        command += ["sweep", "job.toml", "--output=out", f"--set=traffic.writes=1,{counts}"]
+        command += [f"--listen={self.address}", "--expect-workers=1"]
+        coordinator = SprayProcess(command, self.directory, SECRET)
+        self.addCleanup(coordinator.kill_process)
+        self.start_worker(0)
+
+        coordinator.wait_for_log("(?s)(queued again|failed).*run-0: finished")
+
+    def test_messages_of_ten_combinations_that_exceed_the_coordinators_memory(self) -> None:
+        self.check_small_run_follows(10, 24 << 20)
+
+    def test_results_that_exceed_the_coordinators_memory(self) -> None:
+        self.check_small_run_follows(1, 64 << 20)
+
     def test_a_sweep_without_workers_stops_with_status_3(self) -> None:
         self.sweep_options = ENDLESS_SWEEP
         coordinator = self.start_sweep(1, "--worker-timeout=300ms")
