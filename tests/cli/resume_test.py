@@ -350,7 +350,30 @@ class KnownIssueRestoredRunTest(CopiedRunTestCase):
         self.assertFalse(self.image_path.exists())
 
 
+class KnownIssueRestoredRunTestInSweep(KnownIssueRestoredRunTest):
+    command = "sweep"
+    run_name = "run-0"
+
+
 class CopiedRunTest(CopiedRunTestCase):
+    def test_the_copy_of_a_deleted_run_leaves_only_the_images_that_it_names(self) -> None:
+        """As after a move to another file system."""
+        expected_rows = self.read_file(f"out/{self.run_name}/writes.csv")
+        shutil.rmtree(self.directory / "out")
+
+        log = self.resume_in_directory("copy")
+
+        self.assertEqual(self.read_file(f"copy/{self.run_name}/writes.csv"), expected_rows)
+        digest = self.read_summary(f"copy/{self.run_name}")["digest"]
+        self.assertEqual(digest, self.compute_digest("job.toml"))
+        self.assertIn(f"remove {self.image_path.name.split('-')[0]}-*.leaf", log)
+        (self.directory / "copy" / self.run_name / "summary.json").unlink()
+        image_path = create_image(self.directory / "copy" / self.run_name, self.image_path.parent)
+
+        self.resume_in_directory("copy")
+
+        self.assertFalse(image_path.exists())
+
     def test_a_copy_names_the_images_that_it_leaves(self) -> None:
         run_id = self.image_path.name.split("-")[0]
         self.assertIn(f"remove {run_id}-*.leaf", self.resume_in_directory("copy"))
