@@ -31,7 +31,7 @@ std::optional<std::uint64_t> parse_run_name(std::string_view name) {
                                       : std::nullopt;
 }
 
-// For a directory without a manifest: the first column of sweep.csv. Without that table every entry
+// The first column of sweep.csv. Without that table every entry
 // is a candidate for a resume, which checks each run's scenario.
 std::vector<std::string> infer_run_names(const AnchoredPath& directory, bool resumes) {
   if (resumes && !has_entry(directory / kTableName)) {
@@ -88,7 +88,16 @@ std::set<std::string> find_sweep_entries(const AnchoredPath& directory, bool res
     return names;
   }
   const auto manifest = report::read_manifest(directory / kManifestName);
-  for (const std::string& name : manifest ? manifest->names : infer_run_names(directory, resumes)) {
+  std::set<std::string> listed_names;
+  if (manifest) {
+    listed_names.insert(manifest->names.begin(), manifest->names.end());
+  }
+  // A restore can put another sweep's table and runs beside the manifest.
+  if (!manifest || names.contains(kTableName)) {
+    std::ranges::move(infer_run_names(directory, resumes),
+                      std::inserter(listed_names, listed_names.end()));
+  }
+  for (const std::string& name : listed_names) {
     const AnchoredPath path = directory / name;
     if (!parse_run_name(name) || get_entry_type(path) != EntryType::kDirectory ||
         list_directory(path).empty()) {

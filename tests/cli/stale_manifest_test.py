@@ -72,6 +72,18 @@ class StaleManifestTest(UserFilesTestCase):
 
         self.run_spray("run", "list.toml", *RUN[2:], "--overwrite")
 
+    def test_a_restored_sweep_with_more_runs(self) -> None:
+        self.run_spray("sweep", "job.toml", "--output=backup", "--threads=1", "--seeds=1-3")
+        for run_count in (2, 3):
+            self.run_spray(*SWEEP, "--overwrite")
+            ignore_manifest = shutil.ignore_patterns(".spray-sweep")
+            paths = (self.directory / "backup", self.directory / "out")
+            shutil.copytree(*paths, ignore=ignore_manifest, dirs_exist_ok=True)
+
+            self.run_spray(*SWEEP[:-1], f"--seeds=1-{run_count}", "--overwrite")
+
+            self.assertEqual(len(list(self.directory.glob("out/run-*"))), run_count)
+
     def test_a_run_of_a_release_without_manifests(self) -> None:
         self.restore_list_run()
         summary = self.read_summary("out")
