@@ -62,8 +62,16 @@ class RunCommand : public Command {
       mode = mode == OpenMode::kResume ? mode : OpenMode::kOverwrite;
       start_time_ = std::chrono::steady_clock::now();
     }
-    const cluster::CoordinatorResult result = run_model(
-        model, mode, /*is_control=*/false, [this] { return lock_directory().get_path(); });
+    cluster::CoordinatorResult result;
+    try {
+      result = run_model(model, mode, /*is_control=*/false,
+                         [this] { return lock_directory().get_path(); });
+    } catch (const InputError& error) {
+      if (!runs_control_ || mode == OpenMode::kResume) {
+        throw;
+      }
+      throw RunError(error.what());  // The control run has changed the directory already.
+    }
     lock_directory().remove_control_run();
     fmt::print("{}", result.result_table);
     return result.failed_write_count == 0 ? ExitStatus::kSuccess : ExitStatus::kWriteFailed;

@@ -7,6 +7,7 @@ import subprocess
 import unittest
 
 from cli_testing import PROGRAM, SMALL_FABRIC, CliTestCase, run_program, wait_until
+from cluster_testing import SECRET, SprayProcess
 
 WRITE_LIST = "src,dst,bytes,start_ns\n0,9,4096,0\n"
 LIST_SCENARIO = SMALL_FABRIC + '[[traffic]]\npattern = "list"\nfile = "{}"\n'
@@ -154,6 +155,21 @@ class RunUserFilesTest(UserFilesTestCase):
 
         self.assertEqual(result.returncode, 3, result.stderr)
         self.assertIn("No space left on device", result.stderr)
+
+    def test_an_error_after_the_control_run_is_no_refusal(self) -> None:
+        self.run_spray(*RUN)
+        command = [PROGRAM, *RUN, "--overwrite", "--control"]
+        command += ["--listen=127.0.0.1:0", "--expect-workers=1"]
+        coordinator = SprayProcess(command, self.directory, SECRET)
+        self.addCleanup(coordinator.kill_process)
+        address = coordinator.wait_for_log(r"listening at (\S+)")[1]
+
+        self.write_output_file("report.html", "<p>Notes</p>")
+        command = [PROGRAM, "worker", f"--join={address}", "--threads=1", "--state-dir=state"]
+        self.addCleanup(SprayProcess(command, self.directory, SECRET).kill_process)
+
+        self.assertEqual(coordinator.wait_for_exit(), 3, coordinator.log)
+        self.assertIn("report.html exists", coordinator.log)
 
     def test_overwrite_removes_an_interrupted_control_run(self) -> None:
         options = ("--control", "--listen=127.0.0.1:0", "--expect-workers=1", "--join-timeout=1ms")
