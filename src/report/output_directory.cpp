@@ -182,6 +182,12 @@ std::vector<AnchoredPath> OutputDirectory::prepare_restart(const Scenario& scena
   return displace_files(path_, displaced_names);
 }
 
+void OutputDirectory::restart_run(const Scenario& scenario) const {
+  std::vector<std::string> run_files = find_run_files(path_, is_sweep_run_);
+  remove_results(run_files, /*keeps_coordinator_files=*/true);
+  save_scenario(scenario, std::move(run_files));
+}
+
 std::vector<AnchoredPath> OutputDirectory::reopen_run(const Scenario& scenario,
                                                       bool copies_linked_rows) const {
   check_write_access();
@@ -237,11 +243,12 @@ void OutputDirectory::save_injected_faults(const Scenario& scenario) const {
   replace_file(path_ / kResolvedScenarioName, text);
 }
 
-void OutputDirectory::remove_results(std::span<const std::string> run_files) const {
+void OutputDirectory::remove_results(std::span<const std::string> run_files,
+                                     bool keeps_coordinator_files) const {
   if (!run_files.empty()) {
     remove_released_partial_files(path_);
   }
-  if (has_coordinator_files(run_files)) {
+  if (!keeps_coordinator_files && has_coordinator_files(run_files)) {
     remove_coordinator_files(path_);
   }
   remove_run_files(path_, run_files, {kSummaryName, kReportName, kSuspectsName});

@@ -48,9 +48,12 @@ class OutputDirectory {
   // For a resume, which keeps a sweep's run in its sweep.
   void inherit_sweep_membership();
 
-  // Precedes start_run in a resume without a record. Renames the CSV files that lack their header,
-  // and returns their new paths. Throws InputError if check_start fails for another file.
+  // Precedes restart_run in a resume without a record. Renames the CSV files that lack their
+  // header, and returns their new paths. Throws InputError if check_start fails for another file.
   [[nodiscard]] std::vector<AnchoredPath> prepare_restart(const Scenario& scenario) const;
+
+  // As start_run with `overwrites`, but keeps the coordinator's files. Requires prepare_restart.
+  void restart_run(const Scenario& scenario) const;
 
   // For the run of `scenario` that the directory's record describes: saves `scenario`, and removes
   // the summary, which must not outlive its rows. Throws InputError if the user has put a file in
@@ -71,7 +74,8 @@ class OutputDirectory {
  private:
   void copy_linked_rows(const Scenario& scenario) const;
   [[nodiscard]] bool has_coordinator_files(std::span<const std::string> run_files) const;
-  void remove_results(std::span<const std::string> run_files) const;
+  void remove_results(std::span<const std::string> run_files,
+                      bool keeps_coordinator_files = false) const;
   // Also removes those of `run_files` that `scenario` does not have.
   void save_scenario(const Scenario& scenario, std::vector<std::string> run_files) const;
 

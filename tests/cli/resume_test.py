@@ -183,6 +183,22 @@ class SlowDamagedRecordTest(ClusterTestCase):
             self.assert_undisturbed_results(self.start_spray(*RUN, "--resume"), 0, "expected.toml")
             self.assertEqual(self.read_file("out/.spray-run"), self.read_file("last/.spray-run"))
 
+    def test_a_failed_resume_keeps_the_number_of_injected_faults(self) -> None:
+        coordinator = self.start_coordinator(1, "--set=job.steps=1000000")
+        self.start_worker(0)
+        injection = self.start_spray("inject", "out", "target=plane", "kind=down", "duration=20us")
+        self.assertEqual(injection.wait_for_exit(), 0, injection.log)
+        coordinator.send_signal(signal.SIGINT)
+        coordinator.wait_for_exit()
+        shutil.rmtree(self.directory / "out/.cluster")
+        arguments = (*RUN, "--resume", "--set=job.steps=1000000")
+        for _ in ("with summary.json", "without it"):
+            process = self.start_spray(*arguments, max_file_blocks=1)
+            self.assertEqual(process.wait_for_exit(), 3, process.log)
+            self.assertFalse((self.directory / "out/.cluster/record").exists())
+
+        self.start_spray(*arguments).wait_for_log("(?s)its 1 injected faults.*epoch 1 starts")
+
     def test_a_fault_of_the_scenario_does_not_pass_for_an_injected_one(self) -> None:
         self.write_file("job.toml", SMALL_SCENARIO)
         self.run_spray(*RUN, "--workers=1")

@@ -134,12 +134,16 @@ RunDirectory::RunDirectory(Scenario scenario, const AnchoredPath& output_directo
 void RunDirectory::start_run(bool overwrites) {
   directory_.start_run(scenario_, overwrites);
   create_private_directory(get_cluster_directory(directory_.get_path()));
+  create_record();
+  save_initial_fault_count();
+}
+
+void RunDirectory::create_record() {
   writer_.emplace(scenario_, directory_.get_path());
   save_run_location(get_path());
   record_.run_id = generate_id();
   record_.scenario_checksum = compute_scenario_checksum(get_initial_scenario());
   save_record();
-  save_initial_fault_count();
 }
 
 void RunDirectory::save_initial_fault_count() const {
@@ -173,7 +177,11 @@ void RunDirectory::resume_run() {
         record_.injected_faults.size()));
     log_displaced_files(directory_.prepare_restart(scenario_));
     may_have_removed_results_ = true;
-    start_run(/*overwrites=*/true);
+    create_private_directory(get_cluster_directory(get_path()));
+    save_initial_fault_count();  // Before the removal of summary.json, which also counts them.
+    report::remove_local_images(get_path());
+    directory_.restart_run(scenario_);
+    create_record();
     return;
   }
   if (stored->has_usable_progress()) {

@@ -87,6 +87,8 @@ class RunDirectory {
 
  private:
   void start_run(bool overwrites);
+  // Starts the writer and the record at time 0, with a new run id.
+  void create_record();
   void resume_run();
   // Returns whether the CSV files hold the rows that `progress` counts.
   bool restore_progress(const RunProgress& progress);
