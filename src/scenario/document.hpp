@@ -20,6 +20,8 @@ struct DocumentNode {
   std::vector<DocumentNode> children;
   // Keys that an assignment removed although the table lacked them; they must be known keys too.
   std::vector<DocumentNode> absent_children;
+
+  [[nodiscard]] bool is_override() const { return location.starts_with("--set "); }
 };
 
 // Throws InputError on a syntax error. Each table at the top level whose key is in `block_keys`

@@ -1,18 +1,22 @@
 #include "scenario/hardware_parser.hpp"
 
+#include <algorithm>
+
 #include "scenario/limits.hpp"
 
 namespace spray {
 
 HardwareConfig parse_hardware(const ValueReader& value) {
-  const TableReader table(value,
-                          make_names("preset", "nic_link_delay_spread", "fabric_link_delay_spread",
-                                     "clock_offset", "nic_latency", "post_interval"));
+  constexpr auto kKeys = make_names("preset", "nic_link_delay_spread", "fabric_link_delay_spread",
+                                    "clock_offset", "nic_latency", "post_interval");
+  const TableReader table(value, kKeys);
   constexpr std::array kPresets{HardwareConfig{}, kTypicalHardware};
   HardwareConfig config;
-  if (const auto preset = table.find_value("preset")) {
+  const auto preset = table.find_value("preset");
+  if (preset) {
     config = kPresets.at(preset->read_choice(make_names("ideal", "typical")));
   }
+  const HardwareConfig preset_config = config;
   constexpr Picoseconds kZero{0};
   table.read_duration("nic_link_delay_spread", config.nic_link_delay_spread, kZero,
                       kMaxHardwareDelay);
@@ -21,6 +25,17 @@ HardwareConfig parse_hardware(const ValueReader& value) {
   table.read_duration("clock_offset", config.clock_offset, kZero, kMaxDelay);
   table.read_duration_range("nic_latency", config.nic_latency, kMaxHardwareDelay);
   table.read_duration_range("post_interval", config.post_interval, kMaxHardwareDelay);
+  // A resolved scenario has every key.
+  const auto is_in_file = [&table](std::string_view key) {
+    const auto key_value = table.find_value(key);
+    return key_value && !key_value->get_node().is_override();
+  };
+  if (preset && preset->get_node().is_override() && config != preset_config &&
+      std::ranges::all_of(std::span(kKeys).subspan(1), is_in_file)) {
+    preset->throw_error(
+        "it has no effect, since the file sets every key of [hardware]; put --set hardware= before "
+        "it");
+  }
   return config;
 }
 

@@ -27,6 +27,18 @@ TEST(HardwareParserTest, KeysOverrideThePreset) {
   EXPECT_EQ(write_and_reload(scenario), scenario);
 }
 
+TEST(HardwareParserTest, RefusesAnOverriddenPresetWithoutEffect) {
+  const Scenario typical = parse_with_overrides({"hardware.preset=typical"});
+  const auto parse_resolved = [&](const std::vector<std::string>& overrides) {
+    return parse_scenario(format_scenario(typical), overrides);
+  };
+
+  EXPECT_THAT(capture_input_error([&] { parse_resolved({"hardware.preset=ideal"}); }),
+              HasSubstr("no effect"));
+  EXPECT_EQ(parse_resolved({"hardware.preset=typical"}), typical);
+  EXPECT_EQ(parse_resolved({"hardware=", "hardware.preset=ideal"}).hardware, HardwareConfig{});
+}
+
 TEST(HardwareParserTest, RejectsInvalidValues) {
   const auto capture_error = [](const std::string& assignment) {
     return capture_input_error([&] { parse_with_overrides({assignment}); });
