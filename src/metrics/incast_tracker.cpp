@@ -100,6 +100,11 @@ class ActiveConnections {
 // One connection's writes in one block: the source and the block.
 using Flow = std::pair<NicId, std::uint32_t>;
 
+struct LeafShareVariants {
+  LeafShares with_faults;
+  LeafShares fault_free;
+};
+
 // The least times of one connection under the faults of its own ports and paths.
 class ConnectionBound {
  public:
@@ -157,8 +162,9 @@ bool has_excused_failure(const LeafContext& context, const FaultList& faults,
 
 // Returns the flows that are judged: those that had no failed write.
 std::set<Flow> measure_stalls(const LeafContext& context, const StepFaults& schedule,
-                              const SurvivingPorts& ports, const IncastTracker::Receiver& receiver,
-                              const OutageTable& outages, Totals& totals) {
+                              const SurvivingPorts& ports, const LeafShareVariants& leaf_shares,
+                              const IncastTracker::Receiver& receiver, const OutageTable& outages,
+                              Totals& totals) {
   ActiveConnections active_connections;
   for (const auto& [source, connection] : receiver.connections) {
     active_connections.add_connection(connection.writes);
@@ -200,10 +206,12 @@ std::set<Flow> measure_stalls(const LeafContext& context, const StepFaults& sche
       const Picoseconds share_end = ports.compute_finish_time(
           gap.start,
           share_size * static_cast<double>(active_connections.count_connections(gap.start)));
+      const Picoseconds leaf_duration =
+          leaf_shares.with_faults.compute_share_duration(writes.front(), gap.start, share_size);
       const Picoseconds fault_delay = compute_fault_delay(
           context, schedule, writes.front(), gap.start, static_cast<std::uint64_t>(share_size));
       incast.worst_stall.merge({gap.get_duration(),
-                                std::max(share_end - gap.start, kMinStallLimit) +
+                                std::max({share_end - gap.start, leaf_duration, kMinStallLimit}) +
                                     std::max(fault_delay, outage_allowance),
                                 source});
     }
@@ -244,8 +252,9 @@ Picoseconds compute_priority_delay(const LeafContext& context, const SurvivingPo
 }
 
 void measure_tails(const LeafContext& context, const StepFaults& schedule,
-                   const SurvivingPorts& ports, const IncastTracker::Receiver& receiver,
-                   const OutageTable& outages, const std::set<Flow>& judged_flows, Totals& totals) {
+                   const SurvivingPorts& ports, const LeafShareVariants& leaf_shares,
+                   const IncastTracker::Receiver& receiver, const OutageTable& outages,
+                   const std::set<Flow>& judged_flows, Totals& totals) {
   std::vector<WriteRecord> writes;
   for (const auto& [source, connection] : receiver.connections) {
     std::ranges::copy_if(
@@ -253,25 +262,29 @@ void measure_tails(const LeafContext& context, const StepFaults& schedule,
         [](const WriteRecord& write) { return write.first_placement_time != kNever; });
   }
   sort_by_post(writes);
-  const auto compute_fair_durations = [&](const SurvivingPorts& shared_ports) {
+  const auto compute_fair_durations = [&](const SurvivingPorts& shared_ports,
+                                          const LeafShares& shares) {
     // A connection keeps its share in an outage until the receiver notices it, and competes again
     // afterwards. Each of the two bounds some writes.
     std::vector<Picoseconds> durations = shared_ports.compute_fair_durations(writes, {});
     const std::vector<Picoseconds> deferred_durations =
         schedule.faults.empty() ? durations : shared_ports.compute_fair_durations(writes, outages);
     for (std::size_t index = 0; index < writes.size(); ++index) {
-      durations[index] = std::max(durations[index], deferred_durations[index]) +
+      durations[index] = std::max({durations[index], deferred_durations[index],
+                                   shares.get_duration(writes[index])}) +
                          compute_mean_round_trip(*context.scenario, writes[index].size);
     }
     return durations;
   };
-  const std::vector<Picoseconds> fair_durations = compute_fair_durations(ports);
+  const std::vector<Picoseconds> fair_durations =
+      compute_fair_durations(ports, leaf_shares.with_faults);
   // An outage of the receiver's ports must not count twice.
   const std::vector<Picoseconds> fault_free_durations =
       schedule.faults.empty() || writes.empty()
           ? fair_durations
           : compute_fair_durations(
-                {context, {}, writes.front().destination, FaultDirection::kDown, schedule.horizon});
+                {context, {}, writes.front().destination, FaultDirection::kDown, schedule.horizon},
+                leaf_shares.fault_free);
   const std::vector<Picoseconds> ack_durations =
       compute_ack_durations(context, schedule, writes, outages);
   const std::vector<Picoseconds> round_trips = compute_min_round_trips(context, schedule, writes);
@@ -355,6 +368,19 @@ void IncastTracker::record_placement(const transport::PacketHeader& header, Pico
   }
 }
 
+void IncastTracker::record_write(const WriteRecord& record) {
+  if (receivers_.empty()) {
+    return;
+  }
+  if (is_receiver(record.destination)) {
+    receivers_[record.destination].connections[record.source].writes.push_back(record);
+  }
+  if (record.first_placement_time != kNever && record.post_time != kNever) {
+    leaf_writes_.push_back({record.post_time, record.destination, record.source, record.message,
+                            get_wire_size(record.size, context_.scenario->transport.mtu)});
+  }
+}
+
 void IncastTracker::add_transfer_times(KeyedTable<std::uint32_t, TransferTime>& times) const {
   std::map<std::uint32_t, std::vector<Gap>> open_intervals;
   for (const auto& [nic, receiver] : receivers_) {
@@ -381,6 +407,9 @@ void IncastTracker::end_step(Picoseconds start_time, Picoseconds next_start_time
   }
   const StepFaults schedule{select_faults(context_.scenario->faults, start_time, next_start_time),
                             start_time, next_start_time};
+  const std::vector<InboundWrite> leaf_writes = std::exchange(leaf_writes_, {});
+  const LeafShareVariants leaf_shares{{context_, schedule.faults, leaf_writes},
+                                      {context_, {}, leaf_writes}};
   for (auto& [nic, receiver] : receivers_) {
     const SurvivingPorts ports(context_, schedule.faults, nic, FaultDirection::kDown,
                                next_start_time);
@@ -394,8 +423,8 @@ void IncastTracker::end_step(Picoseconds start_time, Picoseconds next_start_time
       }
     }
     const std::set<Flow> judged_flows =
-        measure_stalls(context_, schedule, ports, receiver, outages, totals);
-    measure_tails(context_, schedule, ports, receiver, outages, judged_flows, totals);
+        measure_stalls(context_, schedule, ports, leaf_shares, receiver, outages, totals);
+    measure_tails(context_, schedule, ports, leaf_shares, receiver, outages, judged_flows, totals);
     receiver = {};
   }
 }

@@ -43,6 +43,22 @@ class IncastTrackerTest : public testing::Test {
     tracker_->record_write(record);
   }
 
+  // To another NIC of the leaf.
+  void add_neighbor_write(NicId source, NicId destination, Picoseconds post_time = 0us) {
+    WriteRecord record = test::make_ring_write(0, destination, post_time, 10ms);
+    record.traffic_block = 1;
+    record.source = source;
+    record.size = write_size_;
+    tracker_->record_write(record);
+  }
+
+  // Leaves of four NICs.
+  void create_tracker_with_spines(int spine_count, std::vector<std::string> overrides = {}) {
+    overrides.insert(overrides.end(), {"fabric.hosts=64", "fabric.nics_per_leaf=4",
+                                       "fabric.spines=" + std::to_string(spine_count)});
+    create_tracker(std::move(overrides));
+  }
+
   IncastTotals end_step() {
     Totals totals;
     tracker_->end_step(0ms, 300ms, totals);
@@ -257,6 +273,44 @@ TEST_F(IncastTrackerTest, SlowAcksOfOneSenderExcuseNoOtherSender) {
   add_write(2, 0us, {56us});
   add_write(3, 0us, {46us});
   EXPECT_GT(end_step().worst_tail.get_ratio(), 5.0);
+}
+
+TEST_F(IncastTrackerTest, RemoteConnectionsShareTheLinksOfTheLeaf) {
+  create_tracker_with_spines(1);
+  for (const auto& [source, post_time, expected_us] :
+       {std::tuple(5, 0us, 840), std::tuple(5, 208us, 632), std::tuple(5, 416us, 424),
+        std::tuple(2, 0us, 424)}) {
+    add_write(4, 0us, {2ms});
+    add_neighbor_write(source, 1, post_time);
+    EXPECT_NEAR(test::to_microseconds(end_step().worst_tail.reference),
+                expected_us + kForwardingTime, 0.01);
+  }
+}
+
+TEST_F(IncastTrackerTest, ANeighborTakesNoMoreOfTheLeafThanItsPortsCarry) {
+  create_tracker_with_spines(2);
+  add_write(4, 0us, {2ms});
+  for (NicId source = 5; source < 64; ++source) {
+    add_neighbor_write(source, 1);
+  }
+  EXPECT_NEAR(test::to_microseconds(end_step().worst_tail.reference), 424 + kForwardingTime, 0.01);
+}
+
+TEST_F(IncastTrackerTest, LeafSharesFollowTheSurvivingCapacity) {
+  create_tracker_with_spines(1, {"fault.0={target='spine', kind='down', duration='80us'}"});
+  add_write(4, 0us, {2ms});
+  add_neighbor_write(5, 1);
+  EXPECT_NEAR(test::to_microseconds(end_step().worst_tail.reference), 850 + kForwardingTime, 0.01);
+}
+
+TEST_F(IncastTrackerTest, StallLimitOfARemoteSenderFollowsItsShareOfTheLeaf) {
+  create_tracker_with_spines(1, {"fabric.link_rate=100Mbps"});
+  for (const auto& [source, sharing_count] : {std::pair(4, 2), std::pair(2, 1)}) {
+    add_write(source, 0ms, {1ms, 4ms});
+    add_neighbor_write(5, 1);
+    EXPECT_NEAR(test::to_microseconds(end_step().worst_stall.reference), sharing_count * 40 * 41.6,
+                0.01);
+  }
 }
 
 TEST_F(IncastTrackerTest, OnlyFaultsOnAllItsPathsExcuseAFailedWrite) {
