@@ -7,6 +7,7 @@
 #include "metrics/evidence_collector.hpp"
 #include "metrics/write_rows.hpp"
 #include "scenario/block_dependencies.hpp"
+#include "scenario/limits.hpp"
 
 namespace spray::engine {
 namespace {
@@ -25,14 +26,18 @@ constexpr double kHardwareBytesPerPacket = 65.0;
 // The burst of losses, queries and short stripes until routes are retired, for a loss rate of 1.
 constexpr double kLossBurstBytesPerPacket = 1200.0;
 constexpr double kMaxBurstLossRate = 0.5;
+constexpr int kBurstRoundTripCount = 10;
 // Unavoidable losses split stripes for good. This grows with the square root of their rate.
 constexpr double kSplitBytesPerPacket = 1500.0;
 constexpr double kMaxSplitLossRate = 0.2;
 // The evidence for suspects.csv, whose samples are bounded.
-constexpr double kEvidenceBytesPerLoss = 700.0;
+constexpr double kEvidenceBytesPerLoss = 200.0;
+constexpr double kMaxLeafEvidenceSize = 15 << 20;
 constexpr double kMaxEvidenceSize = 60 << 20;
 // The delivery log samples retransmissions at the rate of the planned stripes.
-constexpr double kBytesPerLoggedRetransmission = 170.0;
+constexpr double kBytesPerLoggedRetransmission =
+    sizeof(metrics::StripeDeparture) + sizeof(metrics::StripeReceipt);
+constexpr double kBytesPerAnalyzedRetransmission = 160.0;
 constexpr double kRetransmissionsPerLoss = 1.5;
 constexpr double kMaxLoggedLossRate = 1.6;
 constexpr double kThreadBytesPerPacket = 60.0;
@@ -81,6 +86,26 @@ double estimate_hardware_memory_size(const Model& model, std::uint32_t leaf) {
              : kHardwareBytesPerPacket * estimate_packet_count(model, leaf, delay);
 }
 
+// The time in which `peak_rate` gives `integral`.
+Picoseconds compute_loss_duration(double peak_rate, double integral) {
+  return integral < peak_rate * static_cast<double>(kMaxRunTime.count())
+             ? Picoseconds{static_cast<std::int64_t>(integral / peak_rate)}
+             : kMaxRunTime;
+}
+
+// The share of a lasting loss's effects that one of `duration` has.
+double compute_lasting_share(const Model& model, std::chrono::duration<double> duration) {
+  return std::min(
+      1.0, duration / (kBurstRoundTripCount * model.scenario.fabric.get_unloaded_round_trip()));
+}
+
+double estimate_split_bytes_per_packet(const Model& model) {
+  const LossRates& rates = model.loss_rates;
+  const Picoseconds duration = compute_loss_duration(rates.unavoidable, rates.unavoidable_integral);
+  return kSplitBytesPerPacket * std::sqrt(std::min(rates.unavoidable, kMaxSplitLossRate)) *
+         compute_lasting_share(model, duration);
+}
+
 double estimate_bytes_per_packet(const Model& model, std::uint32_t leaf) {
   const std::span<const NicId> nics = model.topology.get_leaf_nics(leaf);
   const bool has_faults = !model.scenario.faults.empty();
@@ -91,14 +116,28 @@ double estimate_bytes_per_packet(const Model& model, std::uint32_t leaf) {
             (model.network.has_entropy_labels ? kEntropyQueueFactor : 1.0);
   }
   return size + kLossBurstBytesPerPacket * std::min(model.loss_rates.mean, kMaxBurstLossRate) +
-         kSplitBytesPerPacket *
-             std::sqrt(std::min(model.loss_rates.unavoidable, kMaxSplitLossRate));
+         estimate_split_bytes_per_packet(model);
+}
+
+// The planned packets of all steps that the NICs of `leaf` receive during lasting random losses.
+double estimate_exposed_packet_count(const Model& model, std::uint32_t leaf) {
+  const LossRates& rates = model.loss_rates;
+  if (rates.weighted == 0.0) {
+    return 0.0;
+  }
+  const double step_count =
+      std::min<double>(rates.weighted_step_sum / rates.weighted, model.scenario.job.step_count);
+  const Picoseconds duration = compute_loss_duration(rates.weighted, rates.weighted_integral);
+  const auto step_duration = std::chrono::duration_cast<Picoseconds>(duration / step_count);
+  // Each packet counts at its sender and at its receiver.
+  return compute_lasting_share(model, duration) * step_count *
+         estimate_packet_count(model, leaf, step_duration) / 2;
 }
 
 double estimate_evidence_size(const Model& model, std::uint32_t leaf) {
-  const double loss_count = model.loss_rates.unavoidable * estimate_leaf_load(model, leaf) / 2;
-  return std::min(kEvidenceBytesPerLoss * loss_count,
-                  kMaxEvidenceSize / model.topology.get_leaf_count());
+  const double loss_count = model.loss_rates.weighted * estimate_exposed_packet_count(model, leaf);
+  return std::min({kEvidenceBytesPerLoss * loss_count, kMaxLeafEvidenceSize,
+                   kMaxEvidenceSize / model.topology.get_leaf_count()});
 }
 
 // The output bins of one step in which `nic` places a packet.
@@ -143,15 +182,19 @@ double estimate_critical_path_size(std::span<const TrafficBlock> blocks) {
 
 // Each retransmission of a random loss is a stripe of its own, and may be lost again.
 double estimate_delivery_log_size(const Model& model) {
-  const LossRates& rates = model.loss_rates;
-  const double peak_step_sum = rates.unavoidable * model.scenario.job.step_count;
-  const double lossy_step_share =
-      rates.unavoidable_step_sum < peak_step_sum ? rates.unavoidable_step_sum / peak_step_sum : 1.0;
-  const double sampled_packet_count =
-      std::min(model.environment.plan.get_packet_count() * model.scenario.job.step_count,
-               metrics::kSampledStripeCount * transport::kMaxStripeSize);
-  return kBytesPerLoggedRetransmission * kRetransmissionsPerLoss * sampled_packet_count *
-         lossy_step_share * std::expm1(std::min(rates.unavoidable, kMaxLoggedLossRate));
+  const std::uint32_t leaf_count = model.topology.get_leaf_count();
+  double packet_count = 0.0;
+  for (std::uint32_t leaf = 0; leaf < leaf_count; ++leaf) {
+    packet_count += estimate_exposed_packet_count(model, leaf);
+  }
+  const double logged_count =
+      kRetransmissionsPerLoss * packet_count *
+      std::expm1(std::min(model.loss_rates.weighted, kMaxLoggedLossRate)) /
+      static_cast<double>(metrics::compute_logging_period(model.scenario, model.environment.plan));
+  return kBytesPerLoggedRetransmission *
+             std::min(logged_count, 1.0 * leaf_count * metrics::kMaxLoggedStripeCount) +
+         kBytesPerAnalyzedRetransmission *
+             std::min<double>(logged_count, metrics::kMaxAnalyzedStripeCount);
 }
 
 // Of what the process that writes the output keeps until the run's end.

@@ -7,14 +7,16 @@
 namespace spray::engine {
 namespace {
 
+constexpr double kRouteLinkCount = 4.0;
+
 // The expected number of the links of `target` on a route through its plane.
 double estimate_crossing_count(FaultTarget target, const Topology& topology) {
   const FabricConfig& config = topology.get_config();
   switch (target) {
     case FaultTarget::kPlane:
-      return 4.0;
+      return kRouteLinkCount;
     case FaultTarget::kLeaf:
-      return 4.0 / topology.get_leaf_count();
+      return kRouteLinkCount / topology.get_leaf_count();
     case FaultTarget::kSpine:
       return 2.0 / config.spine_count;
     case FaultTarget::kFabricLink:
@@ -26,6 +28,21 @@ double estimate_crossing_count(FaultTarget target, const Topology& topology) {
 
 bool has_random_losses(const Fault& fault) {
   return fault.kind == FaultKind::kDrop || fault.kind == FaultKind::kCorrupt;
+}
+
+// Senders keep a lossy plane in use while it answers their probes. Its weight is the cube of a
+// link's delivery probability: journal/bug-estimate-misses-loss-in-most-planes.md.
+double compute_weighted_rate(std::span<const double> plane_rates) {
+  constexpr double kMinDeliveryProbability = 0.01;  // If all planes fail, all are used.
+  double weight_sum = 0.0;
+  double rate_sum = 0.0;
+  for (const double rate : plane_rates) {
+    const double probability = std::max(1.0 - rate / kRouteLinkCount, kMinDeliveryProbability);
+    const double weight = probability * probability * probability;
+    weight_sum += weight;
+    rate_sum += weight * std::max(rate, 0.0);
+  }
+  return rate_sum / weight_sum;
 }
 
 struct RateChange {
@@ -67,8 +84,12 @@ LossRates estimate_loss_rates(std::span<const Fault> faults, const Topology& top
         duration > Picoseconds{0}) {
       const auto period_count =
           static_cast<double>(duration / std::max(step_period, Picoseconds{1}));
-      peaks.unavoidable_step_sum +=
-          std::max(std::ranges::min(random_rates), 0.0) * (period_count + 2);
+      const double weighted_rate = compute_weighted_rate(random_rates);
+      peaks.weighted = std::max(peaks.weighted, weighted_rate);
+      peaks.weighted_step_sum += weighted_rate * (period_count + 2);
+      peaks.weighted_integral += weighted_rate * static_cast<double>(duration.count());
+      peaks.unavoidable_integral +=
+          std::max(std::ranges::min(random_rates), 0.0) * static_cast<double>(duration.count());
     }
     for (std::uint32_t plane = 0; plane < plane_count; ++plane) {
       if (plane == fault->plane || fault->target == FaultTarget::kNic) {

@@ -11,8 +11,12 @@ namespace spray::engine {
 struct LossRates {
   double mean = 0.0;         // Over the planes, outages included.
   double unavoidable = 0.0;  // Of the random losses in the best plane.
-  // No peak: the sum of that rate over the steps that it can reach, however long the job is.
-  double unavoidable_step_sum = 0.0;
+  double weighted = 0.0;     // Of the random losses, by the traffic that each plane keeps.
+  // No peaks: the sum of `weighted` over the steps that it can reach, however long the job is, and
+  // the integrals of two rates over picoseconds.
+  double weighted_step_sum = 0.0;
+  double weighted_integral = 0.0;
+  double unavoidable_integral = 0.0;
 };
 
 LossRates estimate_loss_rates(std::span<const Fault> faults, const Topology& topology,

@@ -35,15 +35,6 @@ std::uint64_t compute_sampling_period(const LeafContext& context) {
                  kMinSamplingPeriod, 0x1p32));
 }
 
-// All leaves have the same, so that both ends of a connection log the same stripes.
-std::uint64_t compute_logging_period(const LeafContext& context) {
-  const double stripe_count =
-      std::max(context.plan->get_packet_count() / get_stripe_size(context.scenario->fabric),
-               static_cast<double>(context.plan->get_write_count())) *
-      context.scenario->job.step_count;
-  return static_cast<std::uint64_t>(std::min(1 + stripe_count / kSampledStripeCount, 0x1p32));
-}
-
 std::uint64_t hash_header(const transport::PacketHeader& header) {
   return hash_values(
       std::uint64_t{header.destination} << 32 | header.source, header.data.stripe_id,
@@ -57,13 +48,20 @@ std::uint32_t get_last_payload_size(const transport::PacketHeader& header, std::
 
 }  // namespace
 
+std::uint64_t compute_logging_period(const Scenario& scenario, const workload::TrafficPlan& plan) {
+  const double stripe_count = std::max(plan.get_packet_count() / get_stripe_size(scenario.fabric),
+                                       static_cast<double>(plan.get_write_count())) *
+                              scenario.job.step_count;
+  return static_cast<std::uint64_t>(std::min(1 + stripe_count / kSampledStripeCount, 0x1p32));
+}
+
 EvidenceCollector::EvidenceCollector(const LeafContext& context)
     : members_(context),
       plane_count_(context.scenario->fabric.plane_count),
       nic_count_(static_cast<std::uint32_t>(context.get_nics().size())),
       last_spine_(std::max(count_named_spines(*context.scenario), 1U) - 1),
       sampling_threshold_(UINT64_MAX / compute_sampling_period(context)),
-      logging_threshold_(UINT64_MAX / compute_logging_period(context)),
+      logging_threshold_(UINT64_MAX / compute_logging_period(*context.scenario, *context.plan)),
       max_threshold_(std::max(sampling_threshold_, logging_threshold_)),
       context_(context),
       evidence_(make_empty_evidence()) {

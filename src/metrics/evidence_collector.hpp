@@ -17,6 +17,10 @@ namespace spray::metrics {
 // Of a run's planned stripes, in all leaves. This bounds the work of fault localization.
 inline constexpr double kSampledStripeCount = 1 << 15;
 
+// Sent stripes for each logged one.
+// All leaves have the same, so that both ends of a connection log the same stripes.
+std::uint64_t compute_logging_period(const Scenario& scenario, const workload::TrafficPlan& plan);
+
 // The spines that a path label can tell apart.
 inline std::uint32_t count_named_spines(const Scenario& scenario) {
   return scenario.transport.path_label == transport::PathLabel::kSourceRoute

@@ -55,6 +55,8 @@ struct StripeReceipt {
 };
 // Of each of a leaf's logs. Only retransmissions far beyond the planned traffic reach it.
 inline constexpr std::size_t kMaxLoggedStripeCount = 1 << 18;
+// Retransmissions can multiply the logged stripes. This bounds the work of their analysis.
+inline constexpr std::size_t kMaxAnalyzedStripeCount = 1 << 17;
 
 struct LinkTraffic {
   std::uint64_t data_packets = 0;    // Sent and received.

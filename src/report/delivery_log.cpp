@@ -31,9 +31,6 @@ constexpr double kMinRunLogOdds = 12.0;
 constexpr double kMinBackgroundLossShare = 1.0 / 3;
 constexpr int kBackgroundStripeCount = 256;
 
-// Retransmissions can multiply the logged stripes. This bounds the work of their analysis.
-constexpr std::size_t kMaxAnalyzedStripeCount = 1 << 17;
-
 // Without the stripes to a leaf whose receipts are incomplete.
 std::vector<metrics::StripeDeparture> list_departures(const Topology& topology,
                                                       const metrics::PathEvidence& evidence) {
@@ -73,7 +70,7 @@ DeliveryLog::DeliveryLog(const Scenario& scenario, const ComponentIndex& compone
   }
   std::vector<metrics::StripeDeparture> departures =
       list_departures(components.get_topology(), evidence);
-  const std::uint64_t stride = departures.size() / kMaxAnalyzedStripeCount + 1;
+  const std::uint64_t stride = departures.size() / metrics::kMaxAnalyzedStripeCount + 1;
   period_ *= static_cast<double>(stride);
   std::erase_if(departures, [&](const metrics::StripeDeparture& departure) {
     return departure.key % stride != 0;

@@ -1,6 +1,5 @@
 #include "engine/estimate.hpp"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <string>
@@ -34,20 +33,38 @@ TEST(EstimateTest, LossesAreUnavoidableOnlyWhileEveryPlaneHasThem) {
   EXPECT_DOUBLE_EQ(estimate_rates("1ms").mean, 0.04);
 }
 
-std::uint64_t estimate_size_with_lossy_planes(int plane_count, double probability) {
+std::uint64_t estimate_size_with_lossy_planes(int plane_count, double probability,
+                                              const std::string& duration = "1h") {
   const Model model(parse_scenario(R"(
     fabric = { hosts = 4, nics_per_leaf = 8, planes = 8 }
     job = { steps = 3 }
     traffic = [{ pattern = "all-to-all", size = "7MB" }]
     fault = [{ target = "plane", kind = "drop", probability = )" +
                                    std::to_string(probability) +
-                                   ", count = " + std::to_string(plane_count) + " }]"));
+                                   ", count = " + std::to_string(plane_count) + ", duration = '" +
+                                   duration + "' }]"));
   return estimate_memory_size(model, /*thread_count=*/1);
 }
 
-TEST(KnownIssueEstimateTest, OneHealthyPlaneDoesNotHideTheLossesOfTheOthers) {
+TEST(EstimateTest, OneHealthyPlaneDoesNotHideTheLossesOfTheOthers) {
   const std::uint64_t size = estimate_size_with_lossy_planes(7, 0.3);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(size, estimate_size_with_lossy_planes(8, 0.3) / 2), "size");
+  EXPECT_GT(size, estimate_size_with_lossy_planes(8, 0.3) / 2);
+}
+
+TEST(EstimateTest, BriefLossIsNotCountedForAWholeStep) {
+  for (const int plane_count : {7, 8}) {
+    EXPECT_LT(estimate_size_with_lossy_planes(plane_count, 0.3, "5us"),
+              estimate_size_with_lossy_planes(1, 1.0) * 2);
+  }
+}
+
+TEST(EstimateTest, DeliveryLogOfOneLeafIsBounded) {
+  const Model model(parse_scenario(R"(
+    fabric = { hosts = 2 }
+    job = { steps = 2000 }
+    traffic = [{ pattern = "ring", size = "64KiB" }]
+    fault = [{ target = "plane", count = 8, kind = "drop", probability = 0.3 }])"));
+  EXPECT_LT(estimate_memory_size(model, /*thread_count=*/1), 90 << 20);  // The peak is 68 MiB.
 }
 
 TEST(EstimateTest, RetiredPlanesDoNotMultiplyTheMemoryEstimate) {
