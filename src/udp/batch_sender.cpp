@@ -55,7 +55,12 @@ std::uint32_t BatchSender::add_data_stripe(const transport::Stripe& stripe, Peer
   const transport::PacketHeader header = clear_nic_ids(stripe.header);
   Burst* burst = find_open_burst(peer, std::mem_fn(&Burst::has_data));
   if (burst == nullptr || burst->datagrams.size() >= burst_packet_count) {
-    burst = &open_burst(peer, peer.plane_rotation.select_plane(header.plane_mask), header);
+    const PlaneMask working_planes = peer.working_routes.get_planes();
+    const std::uint32_t plane = peer.plane_rotation.select_plane(
+        transport::select_nonempty(header.plane_mask & working_planes,
+                                   transport::select_nonempty(working_planes, header.plane_mask)));
+    burst = &open_burst(peer, peer.working_routes.select_port({plane, select_port_index(header)}),
+                        header);
   }
   const std::size_t earlier_size = burst->size;
   for (std::uint32_t index = 0; index < transport::count_bits(header.plane_mask); ++index) {
@@ -73,30 +78,48 @@ std::uint32_t BatchSender::add_data_stripe(const transport::Stripe& stripe, Peer
 
 void BatchSender::add_control_stripe(const transport::PacketHeader& header, Peer& peer) {
   SPRAY_CHECK(!is_full_);
+  const std::uint32_t port_index = select_port_index(header);
+  bool needs_copy = peer.working_routes.get_planes() != 0;
   std::uint32_t member_index = 0;
+  // The transport's own routes are still tried, since the result of a search can be out of date.
   visit_planes(header.plane_mask, [&](std::uint32_t plane) {
-    Burst* burst = find_open_burst(peer, [&](const Burst& candidate) {
-      return !candidate.has_data && candidate.plane == plane &&
-             candidate.port_index == select_port_index(header);
-    });
-    if (burst == nullptr) {
-      burst = &open_burst(peer, plane, header);
-    }
-    burst->has_only_acks &= header.kind == transport::PacketKind::kAck && header.ack.arrived != 0;
-    HeaderBytes* bytes = nullptr;
-    if (burst->datagrams.empty() ||
-        burst->datagrams.back().payload.size() + kHeaderSize > std::min(mtu_, kMaxAppendedSize)) {
-      bytes = &add_datagram(*burst, {}).header;
-    } else {
-      std::span<const std::byte>& payload = burst->datagrams.back().payload;
-      auto& headers =
-          payload.empty() ? burst->appended_headers.emplace_back() : burst->appended_headers.back();
-      bytes = &headers[payload.size() / kHeaderSize];
-      payload = std::as_bytes(std::span(headers)).first(payload.size() + kHeaderSize);
-    }
-    transport::encode_header(clear_nic_ids(header), member_index++, {}, *bytes);
-    record_packet(*burst, kHeaderSize);
+    add_control_packet(header, member_index++, peer, {plane, port_index});
+    needs_copy = needs_copy && !peer.working_routes.contains_route({plane, port_index});
   });
+  if (needs_copy) {
+    const std::uint32_t plane = transport::find_lowest_bit(header.plane_mask);
+    const Route route = peer.working_routes.select_route({plane, port_index});
+    transport::PacketHeader copy = header;
+    copy.plane_mask = PlaneMask{1} << route.plane;
+    if (copy.kind == transport::PacketKind::kProbeReply && copy.probe.request_plane_code == 0) {
+      copy.probe.request_plane_code = static_cast<std::uint16_t>(plane + 1);
+    }
+    add_control_packet(copy, 0, peer, route);
+  }
+}
+
+void BatchSender::add_control_packet(const transport::PacketHeader& header,
+                                     std::uint32_t member_index, Peer& peer, Route route) {
+  Burst* burst = find_open_burst(peer, [&](const Burst& candidate) {
+    return !candidate.has_data && Route{candidate.plane, candidate.port_index} == route;
+  });
+  if (burst == nullptr) {
+    burst = &open_burst(peer, route, header);
+  }
+  burst->has_only_acks &= header.kind == transport::PacketKind::kAck && header.ack.arrived != 0;
+  HeaderBytes* bytes = nullptr;
+  if (burst->datagrams.empty() ||
+      burst->datagrams.back().payload.size() + kHeaderSize > std::min(mtu_, kMaxAppendedSize)) {
+    bytes = &add_datagram(*burst, {}).header;
+  } else {
+    std::span<const std::byte>& payload = burst->datagrams.back().payload;
+    auto& headers =
+        payload.empty() ? burst->appended_headers.emplace_back() : burst->appended_headers.back();
+    bytes = &headers[payload.size() / kHeaderSize];
+    payload = std::as_bytes(std::span(headers)).first(payload.size() + kHeaderSize);
+  }
+  transport::encode_header(clear_nic_ids(header), member_index, {}, *bytes);
+  record_packet(*burst, kHeaderSize);
 }
 
 // A reply has its request's label, but switches hash the two directions independently. The replies
@@ -109,16 +132,16 @@ std::uint32_t BatchSender::select_port_index(const transport::PacketHeader& head
   return is_reply ? reduce_to_range(mix_bits(batch_count_), port_count) : header.label % port_count;
 }
 
-BatchSender::Burst& BatchSender::open_burst(Peer& peer, std::uint32_t plane,
+BatchSender::Burst& BatchSender::open_burst(Peer& peer, Route route,
                                             const transport::PacketHeader& header) {
-  SPRAY_CHECK(plane < sockets_.get_address().plane_count);
+  SPRAY_CHECK(route.plane < sockets_.get_address().plane_count);
   if (bursts_.size() == burst_pool_.size()) {
     burst_pool_.emplace_back();
   }
   Burst& burst = bursts_.emplace_back(burst_pool_[bursts_.size()]);
   burst.peer = &peer;
-  burst.plane = plane;
-  burst.port_index = select_port_index(header);
+  burst.plane = route.plane;
+  burst.port_index = route.port_index;
   burst.has_data = transport::is_data_class(header);
   burst.has_only_acks = !burst.has_data;
   burst.needs_introduction = peer.needs_introduction;

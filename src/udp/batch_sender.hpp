@@ -29,7 +29,8 @@ class BatchSender {
   // planes. `peer` and the payload must stay valid until send_batch.
   std::uint32_t add_data_stripe(const transport::Stripe& stripe, Peer& peer,
                                 std::uint32_t burst_packet_count);
-  // Adds a packet on each plane of `header`.
+  // Adds a packet on each plane of `header`, and one on a route of Peer::working_routes if none of
+  // them takes such a route.
   void add_control_stripe(const transport::PacketHeader& header, Peer& peer);
 
   [[nodiscard]] bool is_full() const { return is_full_; }
@@ -113,7 +114,9 @@ class BatchSender {
   // The latest burst to `peer` that satisfies `is_match`; null if there is none or it is complete.
   Burst* find_open_burst(const Peer& peer, auto is_match);
   [[nodiscard]] std::uint32_t select_port_index(const transport::PacketHeader& header) const;
-  Burst& open_burst(Peer& peer, std::uint32_t plane, const transport::PacketHeader& header);
+  void add_control_packet(const transport::PacketHeader& header, std::uint32_t member_index,
+                          Peer& peer, Route route);
+  Burst& open_burst(Peer& peer, Route route, const transport::PacketHeader& header);
   Datagram& add_datagram(Burst& burst, std::span<const std::byte> payload) const;
   void record_packet(Burst& burst, std::size_t size);
 

@@ -32,6 +32,10 @@ std::uint32_t Notice::compute_checksum() const {
   return transport::compute_checksum(this, offsetof(Notice, checksum));
 }
 
+std::uint64_t RouteProbe::compute_checksum() const {
+  return transport::compute_checksum(this, offsetof(RouteProbe, checksum));
+}
+
 std::uint32_t get_packet_overhead(const IpAddress& address) {
   return static_cast<std::uint32_t>((is_ipv4(address) ? sizeof(iphdr) : sizeof(ip6_hdr)) +
                                     sizeof(udphdr) + kDatagramHeaderSize);

@@ -12,6 +12,7 @@
 
 #include "backend/options.hpp"
 #include "base/units.hpp"
+#include "udp/route_set.hpp"
 #include "udp/socket_address.hpp"
 
 // The formats that UDP adds to the transport's wire format. docs/udp.md specifies them.
@@ -46,12 +47,13 @@ struct AddressRequest {
 enum class DatagramKind : std::uint8_t {
   kPackets,
   kFragment,
-  // The remaining kinds are notices.
+  // The kinds from here to kKeepalive are notices.
   kPause,  // For `value` milliseconds; see FlowCommand.
   kAdmission,
   kMtuProbe,       // Padded to the size of a datagram with `value` bytes of payload.
   kMtuProbeReply,  // Repeats `number` and `value`.
   kKeepalive,      // Answers the queries and probes that an overloaded receiver drops.
+  kRouteProbe,
 };
 
 // A message between two drivers, which the transport does not see.
@@ -68,6 +70,22 @@ struct Notice {
     return kind == DatagramKind::kMtuProbe ? sizeof(Envelope) + kHeaderSize + value
                                            : sizeof(Notice);
   }
+};
+
+// See RouteSearch.
+struct RouteProbe {
+  static constexpr std::uint8_t kStageCount = 3;
+
+  Envelope envelope;
+  DatagramKind kind = DatagramKind::kRouteProbe;
+  std::uint8_t stage = 0;
+  std::uint8_t plane = 0;  // With `port_index`, the route of this datagram.
+  std::uint8_t port_index = 0;
+  std::uint32_t search_number = 0;  // Counts the searches of the end that sent stage 0.
+  RouteSet arrived_routes;          // Of the previous stage.
+  std::uint64_t checksum = 0;       // Of the preceding bytes.
+
+  [[nodiscard]] std::uint64_t compute_checksum() const;
 };
 
 inline constexpr std::uint32_t kDatagramHeaderSize = sizeof(Envelope) + kHeaderSize;

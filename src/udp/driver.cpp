@@ -65,6 +65,7 @@ Driver::Driver(const backend::Options& options)
       endpoint_(profile_, kLocalNicId),
       evidence_(options.plane_count),
       flow_control_(sockets_, peers_, endpoint_, profile_.config),
+      route_search_(sockets_, peers_, endpoint_, profile_.config.timeout),
       wall_time_(std::chrono::steady_clock::now()),
       clock_(wall_time_, kDefaultNetwork.max_scheduling_delay) {}
 
@@ -165,6 +166,7 @@ bool Driver::receive_round() {
   }
   handle_deferred_queries(query_count);
   flow_control_.finish_round(clock_.get_time());
+  route_search_.send_due_stage(clock_.get_time());
   return readable_planes != 0;
 }
 
@@ -215,6 +217,13 @@ void Driver::handle_datagram(const ReceivedDatagram& datagram) {
     handle_introduction(datagram);
   } else if (!is_for_endpoint || !source) {
     ++stray_count_;
+  } else if (kind == DatagramKind::kRouteProbe) {
+    if (flow_control_.is_stale_datagram(datagram.arrival_time)) {
+      flow_control_.send_keepalive(*source, datagram.plane, wall_time_);
+    } else if (!route_search_.handle_probe(*source, datagram.bytes, clock_.get_time(),
+                                           wall_time_)) {
+      ++malformed_count_;
+    }
   } else if (kind > DatagramKind::kFragment) {
     handle_notice(*source, datagram);
   } else if (datagram.bytes.size() < kDatagramHeaderSize) {
@@ -269,12 +278,16 @@ void Driver::handle_introduction(const ReceivedDatagram& datagram) {
     Peer& peer = peers_.get_peer(peers_.add_peer(*address));
     peer.needs_introduction = false;
     if (is_request) {
-      sockets_.send_introduction(peer, datagram.plane, backend::draw_secret<std::uint32_t>(),
+      sockets_.send_introduction(peer, peer.working_routes.select_route(draw_route(datagram.plane)),
                                  /*is_request=*/false);
     }
   } catch (const InputError&) {
     ++stray_count_;
   }
+}
+
+Route Driver::draw_route(std::uint32_t plane) const {
+  return {plane, backend::draw_secret<std::uint32_t>() % sockets_.get_ports_per_plane()};
 }
 
 // The transport's own packets and their repetitions pace the requests.
@@ -284,7 +297,7 @@ void Driver::request_address(Peer& peer) {
   }
   peer.next_address_request_time = wall_time_ + std::chrono::milliseconds{1};
   for (std::uint32_t plane = 0; plane < peer.known_plane_count; ++plane) {
-    sockets_.send_introduction(peer, plane, backend::draw_secret<std::uint32_t>(),
+    sockets_.send_introduction(peer, peer.working_routes.select_port(draw_route(plane)),
                                /*is_request=*/true);
   }
 }
@@ -391,6 +404,10 @@ void Driver::add_stripe(transport::Stripe& stripe) {
   const Picoseconds now = clock_.get_time();
   transport::PacketHeader& header = stripe.header;
   Peer& peer = peers_.get_peer(header.destination);
+  if (wall_time_ >= peer.route_expiry_time) {
+    peer.working_routes = {};
+    peer.route_expiry_time = WallTime::max();
+  }
   if (peer.known_plane_count != sockets_.get_address().plane_count) {
     request_address(peer);
   }
@@ -404,6 +421,10 @@ void Driver::add_stripe(transport::Stripe& stripe) {
     endpoint_.set_shared_plane(header, plane);
     evidence_.count_sent_packets(plane, transport::count_bits(header.plane_mask));
     return;
+  }
+  if (header.kind == transport::PacketKind::kQuery ||
+      header.kind == transport::PacketKind::kProbe) {
+    route_search_.check_connection(header.destination, now);
   }
   if (header.kind == transport::PacketKind::kQuery && !std::has_single_bit(header.plane_mask)) {
     share_route(peer.query_route, header, now);

@@ -15,6 +15,7 @@
 #include "udp/peer_table.hpp"
 #include "udp/plane_sockets.hpp"
 #include "udp/protocol_clock.hpp"
+#include "udp/route_search.hpp"
 
 namespace spray::udp {
 
@@ -76,7 +77,8 @@ class Driver {
     if (!deferred_queries_.empty() || visible_completion_count_ != completions_.size()) {
       return Picoseconds{0};
     }
-    return std::min(endpoint_.get_next_deadline(), flow_control_.get_next_deadline());
+    return std::min({endpoint_.get_next_deadline(), flow_control_.get_next_deadline(),
+                     route_search_.get_next_deadline()});
   }
   void advance_clock();
   // Returns whether a socket was readable.
@@ -85,6 +87,7 @@ class Driver {
   void handle_deferred_queries(std::size_t count);
   void handle_datagram(const ReceivedDatagram& datagram);
   void handle_introduction(const ReceivedDatagram& datagram);
+  [[nodiscard]] Route draw_route(std::uint32_t plane) const;
   void request_address(Peer& peer);
   void handle_notice(NicId source, const ReceivedDatagram& datagram);
   void handle_fragment(NicId source, ReceivedDatagram datagram);
@@ -104,6 +107,7 @@ class Driver {
   transport::Endpoint endpoint_;
   transport::PlaneEvidenceCounter evidence_;
   FlowControl flow_control_;
+  RouteSearch route_search_;
   WallTime wall_time_;
   ProtocolClock clock_;
   std::deque<spray_completion> completions_;

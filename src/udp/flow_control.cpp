@@ -52,7 +52,11 @@ bool FlowControl::is_stale_request(const transport::PacketHeader& header,
                                    std::chrono::nanoseconds arrival_time) const {
   return (header.kind == transport::PacketKind::kQuery ||
           header.kind == transport::PacketKind::kProbe) &&
-         admission_queue_.count_waiting_peers() != 0 && arrival_time.count() != 0 &&
+         is_stale_datagram(arrival_time);
+}
+
+bool FlowControl::is_stale_datagram(std::chrono::nanoseconds arrival_time) const {
+  return admission_queue_.count_waiting_peers() != 0 && arrival_time.count() != 0 &&
          std::chrono::system_clock::now().time_since_epoch() - arrival_time > kMaxRequestAge;
 }
 

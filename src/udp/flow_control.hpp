@@ -21,6 +21,8 @@ class FlowControl {
   // read, so thousands of senders' queries and probes could sustain the queue that causes them.
   [[nodiscard]] bool is_stale_request(const transport::PacketHeader& header,
                                       std::chrono::nanoseconds arrival_time) const;
+  // The same, for a RouteProbe.
+  [[nodiscard]] bool is_stale_datagram(std::chrono::nanoseconds arrival_time) const;
   // Follows each such drop. A few times in a timeout, it tells `source` that this end is running.
   void send_keepalive(NicId source, std::uint32_t plane, WallTime now);
 

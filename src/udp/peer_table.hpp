@@ -54,6 +54,8 @@ struct Peer {
   transport::Priority data_priority = transport::Priority::kNormal;
   std::uint64_t data_size = 0;  // 0 once flow control has counted it.
   PlaneRotation plane_rotation;
+  RouteSet working_routes;  // To the peer, from a RouteSearch. If it is empty, all routes are used.
+  WallTime route_expiry_time = WallTime::max();  // Of `working_routes`.
   ControlRoute ack_route;
   ControlRoute query_route;
   std::array<PathMtu, backend::kMaxUdpPlaneCount> path_mtus;

@@ -154,18 +154,26 @@ void PlaneSockets::send_notice(const Peer& peer, std::uint32_t plane, DatagramKi
   notice.checksum = notice.compute_checksum();
   std::vector<std::byte> bytes(notice.get_datagram_size());
   std::memcpy(bytes.data(), &notice, sizeof(notice));
-  const SocketAddress& destination = peer.plane_addresses[plane];
-  sendto(get_socket(plane, number % ports_per_plane_), bytes.data(), bytes.size(), 0,
-         destination.get_data(), destination.get_size());
+  const Route route{plane, number % ports_per_plane_};
+  const bool tests_plane = kind == DatagramKind::kMtuProbe || kind == DatagramKind::kMtuProbeReply;
+  send_datagram(peer,
+                tests_plane ? peer.working_routes.select_port(route)
+                            : peer.working_routes.select_route(route),
+                bytes);
 }
 
-void PlaneSockets::send_introduction(const Peer& peer, std::uint32_t plane, std::uint32_t number,
-                                     bool is_request) const {
+void PlaneSockets::send_introduction(const Peer& peer, Route route, bool is_request) const {
   const AddressRequest request{{{peer.identity, 0}, encode_address(address_)}};
-  const SocketAddress& destination = peer.plane_addresses[plane];
-  sendto(get_socket(plane, number % ports_per_plane_), &request,
-         is_request ? sizeof(AddressRequest) : sizeof(Introduction), 0, destination.get_data(),
-         destination.get_size());
+  send_datagram(peer, route,
+                std::as_bytes(std::span(&request, 1))
+                    .first(is_request ? sizeof(AddressRequest) : sizeof(Introduction)));
+}
+
+void PlaneSockets::send_datagram(const Peer& peer, Route route,
+                                 std::span<const std::byte> bytes) const {
+  const SocketAddress& destination = peer.plane_addresses[route.plane];
+  sendto(get_socket(route.plane, route.port_index), bytes.data(), bytes.size(), 0,
+         destination.get_data(), destination.get_size());
 }
 
 }  // namespace spray::udp

@@ -29,12 +29,13 @@ class PlaneSockets {
   [[nodiscard]] std::optional<std::uint32_t> find_route_mtu(std::uint32_t plane,
                                                             const SocketAddress& destination) const;
 
-  // Sends a Notice at once. One that the kernel refuses is lost like any other.
+  // Sends `bytes` at once. A datagram that the kernel refuses is lost like any other.
+  void send_datagram(const Peer& peer, Route route, std::span<const std::byte> bytes) const;
+  // The same, for a Notice. It takes one of Peer::working_routes, unless it tests `plane`.
   void send_notice(const Peer& peer, std::uint32_t plane, DatagramKind kind, std::uint32_t number,
                    std::uint32_t value) const;
-  // The same, for an Introduction or an AddressRequest. `number` selects the source port.
-  void send_introduction(const Peer& peer, std::uint32_t plane, std::uint32_t number,
-                         bool is_request) const;
+  // The same, for an Introduction or an AddressRequest.
+  void send_introduction(const Peer& peer, Route route, bool is_request) const;
 
  private:
   std::uint32_t ports_per_plane_;

@@ -1,7 +1,6 @@
 // Writes through relays that lose, delay, duplicate and damage datagrams in both directions.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <atomic>
 #include <cstring>
@@ -259,10 +258,10 @@ TEST_F(ImpairmentTest, SecondProbeReplyNamesThePlaneOfItsProbe) {
   set_filters([](Datagram&) {});
 }
 
-using KnownIssueOneWayPlanesTest = ShortTimeoutTest;
+using OneWayPlanesTest = ShortTimeoutTest;
 
-// One request in 56 gets an answer.
-TEST_F(KnownIssueOneWayPlanesTest, CompletesOverOnePlaneOfEightInEachDirection) {
+// Without a route search, one request in 56 gets an answer.
+TEST_F(OneWayPlanesTest, CompletesOverOnePlaneOfEightInEachDirection) {
   std::atomic<std::uint32_t> forward_plane = 0;
   forward_relay_.set_filter(
       [&](Datagram& datagram) { datagram.copy_count = datagram.plane == forward_plane ? 1 : 0; });
@@ -274,7 +273,47 @@ TEST_F(KnownIssueOneWayPlanesTest, CompletesOverOnePlaneOfEightInEachDirection) 
     status = complete_empty_write();
   }
   set_filters([](Datagram&) {});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, SPRAY_WRITE_OK), "status");
+  EXPECT_EQ(status, SPRAY_WRITE_OK);
+}
+
+// Returns a filter that passes only the first source port that it sees on `plane`.
+Relay::Filter make_single_route_filter(std::uint32_t plane) {
+  return [plane, port = std::uint16_t{0}](Datagram& datagram) mutable {
+    if (datagram.plane == plane && port == 0) {
+      port = datagram.source_port;
+    }
+    datagram.copy_count = datagram.plane == plane && datagram.source_port == port ? 1 : 0;
+  };
+}
+
+// The second transfer starts while both ends know routes that have died.
+TEST_F(OneWayPlanesTest, TransfersOverOneRouteOf32InEachDirection) {
+  for (const std::uint32_t plane : {1, 4}) {
+    forward_relay_.set_filter(make_single_route_filter(plane));
+    backward_relay_.set_filter(make_single_route_filter(plane + 2));
+    transfer_memory(plane);
+  }
+}
+
+TEST_F(OneWayPlanesTest, UsesEveryPlaneAgainAfterRepair) {
+  forward_relay_.set_filter(make_single_route_filter(1));
+  backward_relay_.set_filter(make_single_route_filter(3));
+  transfer_memory();
+
+  std::atomic<PlaneMask> data_planes = 0;
+  backward_relay_.set_filter([](Datagram&) {});
+  forward_relay_.set_filter([&](const Datagram& datagram) {
+    if (datagram.bytes.size() > 1300 &&
+        static_cast<DatagramKind>(datagram.bytes[sizeof(Envelope)]) == DatagramKind::kPackets) {
+      data_planes |= 1U << datagram.plane;
+    }
+  });
+  const auto deadline = std::chrono::steady_clock::now() + test::kTestTimeout;
+  while (data_planes != 0xff && !HasFailure() && std::chrono::steady_clock::now() < deadline) {
+    transfer_memory();
+  }
+  set_filters([](Datagram&) {});
+  EXPECT_EQ(data_planes, 0xff);
 }
 
 TEST(CloseTest, RepeatsTheAcknowledgementOnEveryPlane) {
