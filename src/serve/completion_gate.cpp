@@ -1,11 +1,14 @@
 #include "serve/completion_gate.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/error.hpp"
 
 namespace spray::serve {
 namespace {
+
+constexpr auto kOkStatus = static_cast<std::uint32_t>(transport::WriteStatus::kOk);
 
 // The receiver may still apply the placements that it has not confirmed. That rules out a rejection
 // or a flush as well as a success.
@@ -42,12 +45,17 @@ void CompletionGate::record_confirmation() {
 // The writes of an incarnation are delivered and completed in order, and a delivery follows every
 // byte of the earlier writes. So the oldest pending delivery is of this write or a later one, and
 // a success depends on no output after it.
-std::uint64_t CompletionGate::take_required_count(const Entry& entry) {
+std::uint64_t CompletionGate::resolve_entry(Entry& entry) {
   if (const auto pending = pending_deliveries_.find(entry.sender_nic);
       pending != pending_deliveries_.end() &&
       pending->second.incarnation == entry.write.incarnation) {
     std::deque<std::uint64_t>& counts = pending->second.required_counts;
-    if (entry.completion.status != static_cast<std::uint32_t>(transport::WriteStatus::kOk)) {
+    // A crash of the sender's host completes its writes in any order.
+    if (std::uint32_t& status = entry.completion.status;
+        is_closed_ && status != nic::kHostCrashedStatus && counts.front() <= confirmed_count_) {
+      entry.hides_failure = std::exchange(status, kOkStatus) != kOkStatus;
+    }
+    if (entry.completion.status != kOkStatus) {
       pending_deliveries_.erase(pending);  // A failure ends the incarnation.
     } else {
       const std::uint64_t required_count = counts.front();
@@ -63,8 +71,9 @@ std::uint64_t CompletionGate::take_required_count(const Entry& entry) {
   return is_recording_ ? required_counts_[entry.sender_nic] : UINT64_MAX;
 }
 
-void CompletionGate::add_completion(const Entry& entry) {
-  held_entries_.push_back({entry, take_required_count(entry)});
+void CompletionGate::add_completion(Entry entry) {
+  const std::uint64_t required_count = resolve_entry(entry);
+  held_entries_.push_back({entry, required_count});
 }
 
 void CompletionGate::discard_completions(std::uint64_t unsent_output_count) {

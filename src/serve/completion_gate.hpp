@@ -20,19 +20,21 @@ class CompletionGate {
     nic::ClientCompletion completion;
     bool is_flushed = false;  // By the sender's NIC. A conversion of the status leaves this.
     nic::ClientCompletedWrite write{};
+    bool hides_failure = false;  // The gate has turned the NIC's failure into a success.
   };
 
   // Takes an output for the receiver that needs confirmation, also after close_gate.
   void record_output(const nic::ClientOutput& output);
   // Throws RunError if no output is unconfirmed.
   void record_confirmation();
-  // The receiver confirms nothing more: an unconfirmed completion becomes a timeout.
+  // The receiver confirms nothing more: an unconfirmed completion becomes a timeout. Its NIC may
+  // also repeat no lost acknowledgement, so a later failure of a confirmed write becomes a success.
   void close_gate() { is_closed_ = true; }
   // After close_gate, if further outputs go unrecorded: only a confirmed delivery proves a success.
   void end_recording() { is_recording_ = false; }
 
   // Requires that every output of the completion's round and of earlier rounds is recorded.
-  void add_completion(const Entry& entry);
+  void add_completion(Entry entry);
   // In the order in which they were added.
   [[nodiscard]] std::vector<Entry> take_released_entries();
   // At a rollback. The receiver will never get the last `unsent_output_count` recorded outputs.
@@ -52,8 +54,9 @@ class CompletionGate {
     std::deque<std::uint64_t> required_counts;  // Up to the output of each. Never empty.
   };
 
-  // Returns how many outputs the receiver must confirm before `entry` is released.
-  std::uint64_t take_required_count(const Entry& entry);
+  // Returns how many outputs the receiver must confirm before `entry` is released, and turns its
+  // failure into a success if a closed gate has a confirmed delivery for it.
+  std::uint64_t resolve_entry(Entry& entry);
 
   std::uint64_t output_count_ = 0;
   std::uint64_t confirmed_count_ = 0;

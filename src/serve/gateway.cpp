@@ -49,6 +49,7 @@ struct Client {
   std::uint32_t restart_count = 0;
   std::uint32_t first_incarnation = nic::ClientOutput::kNoIncarnation;
   OutstandingWrites writes;
+  std::set<nic::ClientId> hidden_failure_peers;  // The latest completion had Entry::hides_failure.
   std::map<NicId, nic::ClientSplitWrite> split_writes;  // To this client, by source NIC.
   std::shared_ptr<InputWindow> input_window = std::make_shared<InputWindow>();
   OutputQueue outputs;
@@ -413,12 +414,20 @@ class Gateway final : public cluster::ClientService {
           sender != nullptr && sender->channel) {
         nic::ClientCompletion& completion =
             outputs[sender].completions.emplace_back(entry.completion);
+        // A flush needs an earlier error, so the first write after a hidden failure reports that.
+        bool is_flushed = entry.is_flushed;
+        const bool follows_hidden_failure =
+            sender->hidden_failure_peers.erase(completion.peer) != 0;
+        if (entry.hides_failure) {
+          sender->hidden_failure_peers.insert(completion.peer);
+        } else if (follows_hidden_failure && std::exchange(is_flushed, false)) {
+          completion.status = static_cast<std::uint32_t>(transport::WriteStatus::kTimeout);
+        }
         // No process has the bytes of a write that follows the close, whatever the NIC reports.
         if (sender->writes.remove_write(completion.peer) &&
             completion.status != nic::kHostCrashedStatus) {
-          completion.status =
-              static_cast<std::uint32_t>(entry.is_flushed ? transport::WriteStatus::kFlushed
-                                                          : transport::WriteStatus::kInvalidKey);
+          completion.status = static_cast<std::uint32_t>(
+              is_flushed ? transport::WriteStatus::kFlushed : transport::WriteStatus::kInvalidKey);
         }
       }
     }

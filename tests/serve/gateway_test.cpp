@@ -100,9 +100,13 @@ class GatewayTest : public testing::Test {
   }
 
   void report_success(bool has_immediate = true, std::uint32_t incarnation = 0) {
+    report_completion(WriteStatus::kOk, has_immediate, incarnation);
+  }
+
+  void report_completion(WriteStatus status, bool has_immediate = true,
+                         std::uint32_t incarnation = 0) {
     nic::ClientOutput output;
-    output.completions.push_back(
-        {kReceiverId, kReceiverNic, static_cast<std::uint32_t>(WriteStatus::kOk)});
+    output.completions.push_back({kReceiverId, kReceiverNic, static_cast<std::uint32_t>(status)});
     output.completed_writes.push_back({incarnation, has_immediate ? 1U : 0U});
     report_output(kSenderId, kSenderNic, std::move(output));
   }
@@ -159,6 +163,41 @@ TEST_F(GatewayTest, ConfirmedDeliverySucceedsAfterNicReuse) {
   report_success();
   report_success(/*has_immediate=*/false);
   EXPECT_THAT(get_statuses(), ElementsAre(WriteStatus::kOk, WriteStatus::kTimeout));
+}
+
+TEST_F(GatewayTest, OnlyConfirmedDeliveriesSucceedAfterTimeoutOfClosedReceiver) {
+  post_writes(4);
+  report_delivery();
+  report_delivery();
+  confirm_output();
+  close_receiver();
+  for (const bool has_immediate : {false, true, false, true}) {
+    report_completion(WriteStatus::kTimeout, has_immediate);
+  }
+  EXPECT_THAT(get_statuses(), ElementsAre(WriteStatus::kOk, WriteStatus::kOk, WriteStatus::kTimeout,
+                                          WriteStatus::kTimeout));
+}
+
+TEST_F(GatewayTest, FirstFlushAfterHiddenFailureBecomesError) {
+  post_writes(1);
+  report_delivery();
+  confirm_output();
+  close_receiver();
+  report_completion(WriteStatus::kTimeout);
+  post_writes(2);
+  report_completion(WriteStatus::kFlushed, /*has_immediate=*/false, UINT32_MAX);
+  report_completion(WriteStatus::kFlushed, /*has_immediate=*/false, UINT32_MAX);
+  EXPECT_THAT(get_statuses(),
+              ElementsAre(WriteStatus::kOk, WriteStatus::kInvalidKey, WriteStatus::kFlushed));
+}
+
+TEST_F(GatewayTest, CrashOfSenderFailsConfirmedDelivery) {
+  post_writes(1);
+  report_delivery();
+  confirm_output();
+  close_receiver();
+  report_completion(WriteStatus::kHostCrashed);
+  EXPECT_THAT(get_statuses(), ElementsAre(WriteStatus::kHostCrashed));
 }
 
 TEST_F(GatewayTest, DeliveryOfEarlierIncarnationProvesNoSuccess) {

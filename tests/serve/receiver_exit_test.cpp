@@ -131,17 +131,13 @@ TEST(ReceiverExitTest, WriteWithLostAckSucceedsIfReceiverCloses) {
   EXPECT_EQ(complete_write_with_lost_ack(/*closes_endpoint=*/true), SPRAY_WRITE_OK);
 }
 
-// journal/bug-serve-exit-drops-confirmation.md has the reasons for both known issues.
-TEST(KnownIssueReceiverExitTest, WriteWithLostAckSucceeds) {
-  const spray_write_status status = complete_write_with_lost_ack(/*closes_endpoint=*/false);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, SPRAY_WRITE_OK), "status");
+TEST(ReceiverExitTest, WriteWithLostAckSucceeds) {
+  EXPECT_EQ(complete_write_with_lost_ack(/*closes_endpoint=*/false), SPRAY_WRITE_OK);
 }
 
-// See journal/bug-serve-close-fails-received-write.md.
-TEST(KnownIssueReceiverExitTest, WriteWithLostAckSucceedsAfterNicReuse) {
-  const spray_write_status status =
-      complete_write_with_lost_ack(/*closes_endpoint=*/true, /*reuses_nic=*/true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, SPRAY_WRITE_OK), "status");
+TEST(ReceiverExitTest, WriteWithLostAckSucceedsAfterNicReuse) {
+  EXPECT_EQ(complete_write_with_lost_ack(/*closes_endpoint=*/true, /*reuses_nic=*/true),
+            SPRAY_WRITE_OK);
 }
 
 // The upload advances by a batch in every few deliveries, so most follow a full socket.
