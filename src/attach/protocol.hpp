@@ -14,7 +14,7 @@
 namespace spray::attach {
 
 inline constexpr std::uint32_t kProtocolVersion = 3;
-// Version 2 differs only in that it has no UploadCredit, no kClientWindowSize and no split writes.
+// Version 2 lacks only UploadCredit, kClientWindowSize, split writes and the confirmation channel.
 // Version 1 also has no EvidenceIncrements, and never sets ClientCommand::kHasHighPriority.
 inline constexpr std::uint32_t kMinProtocolVersion = 1;
 inline constexpr NicId kAnyNic = UINT32_MAX;
@@ -122,6 +122,26 @@ struct TimeRequest {
 };
 
 using ClientMessage = std::variant<RegionRequest, WriteBatch, Confirmation, TimeRequest>;
+
+// ---- On the confirmation channel, a client's optional second connection.
+//
+// An exit resets a connection that has input, which discards its unsent confirmations. Here the
+// gateway sends only an echo of the first message, so the kernel delivers everything after an exit.
+
+struct ConfirmationChannelRequest {
+  static constexpr std::array<char, 8> kMagic{'c', 'o', 'n', 'f', 'i', 'r', 'm', 's'};
+
+  std::array<char, 8> magic = kMagic;
+  ClientAddress address;
+};
+
+// The number of Confirmation messages so far. It precedes each poll of a new receive completion.
+struct ConfirmationCount {
+  std::uint64_t count = 0;
+};
+
+// Disables the keepalives or the timeout of a cluster::Liveness.
+inline constexpr cluster::Milliseconds kInfiniteInterval = std::chrono::years{100};
 
 // ---- From the gateway.
 

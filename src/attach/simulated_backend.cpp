@@ -62,15 +62,15 @@ class SimulatedBackend final : public backend::Backend {
           record_failure(reason, description);
         },
         [this] { handle_drain(); }};
-    // The program may exit as soon as it has polled a receive completion. The confirmation is sent
-    // under `mutex_`, so the socket has it by then unless it is full.
-    handlers.writes_synchronously = true;
+    handlers.writes_synchronously = true;  // As for `confirmation_channel_`, which can fail.
     handlers.handle_read_end = [this] { apply_received_messages(); };
     channel_ = network_->connect_to(address, {}, std::move(handlers));
     try {
       channel_->send_message(
           cluster::serialize_values(AttachRequest{.nic = options.nic.value_or(kAnyNic)}));
       wait_for_request(lock, kAttachRequestNumber);
+      check_failure();
+      open_confirmation_channel(lock, address);
       check_failure();
     } catch (...) {
       lock.unlock();
@@ -228,6 +228,24 @@ class SimulatedBackend final : public backend::Backend {
     bool is_revoking;
   };
 
+  // Returns when the gateway has the channel or it has failed. The endpoint works without it.
+  void open_confirmation_channel(Lock& lock, const cluster::Address& address) {
+    const auto end_wait = [this](const auto&... /*arguments*/) {
+      const Lock reply_lock(mutex_);
+      has_confirmation_channel_result_ = true;
+      state_change_.notify_all();
+    };
+    // The program may exit as soon as it has polled a receive completion. The count is sent under
+    // `mutex_`, so the socket has it by then.
+    confirmation_channel_ = network_->connect_to(
+        address, liveness_,
+        {.handle_message = end_wait, .handle_close = end_wait, .writes_synchronously = true});
+    confirmation_channel_->send_message(
+        cluster::serialize_values(ConfirmationChannelRequest{.address = *address_}));
+    state_change_.wait(lock, [this] { return has_confirmation_channel_result_ || failure_; });
+    confirmation_channel_->set_liveness({liveness_.keepalive_interval, kInfiniteInterval});
+  }
+
   void check_peer(spray_peer peer) const {
     if (!writes_.contains_peer(peer)) {
       throw InputError(fmt::format("peer {} is not a peer of this endpoint", peer));
@@ -244,6 +262,9 @@ class SimulatedBackend final : public backend::Backend {
   void record_failure(cluster::CloseReason reason, const std::string& description) {
     failure_ = std::make_exception_ptr(std::bad_alloc());
     state_change_.notify_all();
+    if (confirmation_channel_) {
+      confirmation_channel_->close();  // The gateway frees the NIC after both channels' ends.
+    }
     writes_.fail_writes();
     if (reason != cluster::CloseReason::kOutOfMemory) {
       const std::string message =
@@ -274,7 +295,11 @@ class SimulatedBackend final : public backend::Backend {
     if (unconfirmed_count_ != 0 && completions_.size() < kMaxCompletionCount) {
       channel_->send_messages(std::vector<cluster::Bytes>(
           unconfirmed_count_, cluster::encode_message<ClientMessage>(Confirmation{})));
-      unconfirmed_count_ = 0;
+      confirmed_count_ += std::exchange(unconfirmed_count_, 0);
+      if (std::exchange(has_unconfirmed_delivery_, false) && confirmation_channel_) {
+        confirmation_channel_->send_message(
+            cluster::serialize_values(ConfirmationCount{confirmed_count_}));
+      }
     }
   }
 
@@ -314,7 +339,8 @@ class SimulatedBackend final : public backend::Backend {
     const Lock lock(mutex_);
     if (reply.error.empty()) {
       address_ = reply.address;
-      channel_->set_liveness(reply.liveness);
+      liveness_ = reply.liveness;
+      channel_->set_liveness(liveness_);
     } else {
       channel_->close();
       record_failure(reply.is_input_error ? cluster::CloseReason::kRefused
@@ -389,6 +415,7 @@ class SimulatedBackend final : public backend::Backend {
                               .size = delivery.size});
     }
     unconfirmed_count_ += needs_confirmation(output) ? 1 : 0;
+    has_unconfirmed_delivery_ |= !output.deliveries.empty();
     for (const nic::ClientCompletion& completion : output.completions) {
       writes_.handle_completion(completion);
     }
@@ -422,6 +449,8 @@ class SimulatedBackend final : public backend::Backend {
   std::mutex mutex_;  // Guards the remaining members.
   std::condition_variable state_change_;
   std::exception_ptr failure_;
+  cluster::Liveness liveness_;
+  cluster::ChannelPointer confirmation_channel_;
   std::unordered_map<spray_key, Region> regions_;
   std::deque<spray_completion> completions_;
   WriteTracker writes_{completions_};
@@ -434,10 +463,13 @@ class SimulatedBackend final : public backend::Backend {
   std::uint64_t last_request_number_ = kAttachRequestNumber;
   std::uint64_t answered_request_number_ = 0;
   std::uint64_t unconfirmed_count_ = 0;  // Of the applied NicEvents.
+  std::uint64_t confirmed_count_ = 0;    // Likewise.
   std::uint64_t uncredited_size_ = 0;    // Of the sent batches.
   std::uint32_t restart_count_ = 0;
   bool is_upload_scheduled_ = false;  // Until the socket has taken the batch.
   bool is_closing_ = false;
+  bool has_unconfirmed_delivery_ = false;
+  bool has_confirmation_channel_result_ = false;
 };
 
 }  // namespace

@@ -37,9 +37,9 @@ void CompletionGate::record_output(const nic::ClientOutput& output) {
   }
 }
 
-void CompletionGate::record_confirmation() {
-  SPRAY_CHECK(confirmed_count_ < output_count_);
-  ++confirmed_count_;
+void CompletionGate::record_confirmation_count(std::uint64_t count) {
+  SPRAY_CHECK(count <= output_count_);
+  confirmed_count_ = std::max(confirmed_count_, count);
 }
 
 // The writes of an incarnation are delivered and completed in order, and a delivery follows every

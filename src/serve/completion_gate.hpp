@@ -25,8 +25,10 @@ class CompletionGate {
 
   // Takes an output for the receiver that needs confirmation, also after close_gate.
   void record_output(const nic::ClientOutput& output);
-  // Throws RunError if no output is unconfirmed.
-  void record_confirmation();
+  // These throw RunError if the confirmations would exceed the outputs. A count can overtake the
+  // single confirmations that it includes, or follow them.
+  void record_confirmation() { record_confirmation_count(++single_confirmation_count_); }
+  void record_confirmation_count(std::uint64_t count);
   // The receiver confirms nothing more: an unconfirmed completion becomes a timeout. Its NIC may
   // also repeat no lost acknowledgement, so a later failure of a confirmed write becomes a success.
   void close_gate() { is_closed_ = true; }
@@ -60,6 +62,7 @@ class CompletionGate {
 
   std::uint64_t output_count_ = 0;
   std::uint64_t confirmed_count_ = 0;
+  std::uint64_t single_confirmation_count_ = 0;
   std::map<NicId, std::uint64_t> required_counts_;         // By source: up to its latest output.
   std::map<NicId, PendingDeliveries> pending_deliveries_;  // By source.
   std::deque<HeldEntry> held_entries_;

@@ -41,7 +41,9 @@ cluster::Liveness compute_liveness(cluster::Milliseconds client_timeout) {
 struct Client {
   nic::ClientId id = 0;
   NicId nic = 0;
-  ChannelPointer channel;  // Null once the client has left.
+  ChannelPointer channel;               // Null once the client has left.
+  ChannelPointer confirmation_channel;  // Null unless it is open.
+  bool is_disconnected = false;         // It leaves at the end of `confirmation_channel`.
   bool has_crashed = false;
   std::map<transport::MemoryKey, std::uint64_t> region_sizes;
   std::uint64_t request_number = attach::kAttachRequestNumber;
@@ -66,7 +68,7 @@ class Gateway final : public cluster::ClientService {
   bool accept_client(const ChannelPointer& channel, cluster::ByteSpan first_message) override {
     attach::AttachRequest request;
     if (first_message.size() != sizeof(request)) {
-      return false;
+      return accept_confirmation_channel(channel, first_message);
     }
     cluster::deserialize_values(first_message, request);
     if (request.magic != attach::AttachRequest::kMagic) {
@@ -180,15 +182,61 @@ class Gateway final : public cluster::ClientService {
            auto message = cluster::decode_message<attach::ClientMessage>(bytes);
            std::visit([&](auto& body) { handle_message(client, std::move(body)); }, message);
          },
-         [this, &client](cluster::CloseReason, const std::string& description) {
+         [this, &client](cluster::CloseReason reason, const std::string& description) {
            cluster::log_event(
                fmt::format("the client on NIC {} has crashed: {}", client.nic, description));
-           remove_client(client, CommandKind::kCrash);
+           handle_disconnection(client, reason);
          },
          [this, &client] { return_payload_window(client); }, 2 * attach::kMaxBatchSize,
          kMaxQueuedOutputSize, [&client] { return client.input_window->is_congested(); }});
     send_input(make_attach_input(client));
     return client;
+  }
+
+  bool accept_confirmation_channel(const ChannelPointer& channel, cluster::ByteSpan first_message) {
+    attach::ConfirmationChannelRequest request;
+    if (first_message.size() != sizeof(request)) {
+      return false;
+    }
+    cluster::deserialize_values(first_message, request);
+    if (request.magic != attach::ConfirmationChannelRequest::kMagic) {
+      return false;
+    }
+    Client* const client = find_client(request.address.client, request.address.nic);
+    if (request.address.cluster_id != cluster_id_ || client == nullptr || !client->channel ||
+        client->confirmation_channel) {
+      channel->close();
+      return true;
+    }
+    client->confirmation_channel = channel;
+    const auto handle_count = [this, client](const cluster::Bytes& bytes) {
+      attach::ConfirmationCount message;
+      cluster::deserialize_values(bytes, message);
+      client->gate.record_confirmation_count(message.count);
+      release_completions(*client);
+    };
+    const auto handle_close = [this, client](cluster::CloseReason, const std::string&) {
+      client->confirmation_channel = nullptr;
+      if (client->is_disconnected) {
+        remove_client(*client, CommandKind::kCrash);
+      }
+    };
+    channel->set_liveness({attach::kInfiniteInterval, attach::kInfiniteInterval});
+    channel->set_handlers({.handle_message = handle_count,
+                           .handle_close = handle_close,
+                           .max_message_size = sizeof(attach::ConfirmationCount)});
+    channel->send_message(cluster::serialize_values(request));
+    return true;
+  }
+
+  void handle_disconnection(Client& client, cluster::CloseReason reason) {
+    if (!client.confirmation_channel || reason == cluster::CloseReason::kTimeout) {
+      remove_client(client, CommandKind::kCrash);
+      return;
+    }
+    // With a timeout of 0 the channel ends after one interval, and sends no keepalive.
+    client.is_disconnected = true;
+    client.confirmation_channel->set_liveness({liveness_.timeout, cluster::Milliseconds{0}});
   }
 
   // The acknowledgements of the writes that `predecessor` has confirmed can still be in the fabric.
@@ -204,6 +252,9 @@ class Gateway final : public cluster::ClientService {
 
   void remove_client(Client& client, CommandKind kind) {
     std::exchange(client.channel, nullptr)->close();
+    if (client.confirmation_channel) {
+      std::exchange(client.confirmation_channel, nullptr)->close();
+    }
     allocator_.release_nic(client.nic);
     --attached_count_;
     clock_readers_.erase(client.nic);

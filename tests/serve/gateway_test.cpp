@@ -23,8 +23,15 @@ class ClientChannel final : public cluster::NullChannel {
   void deliver_message(const attach::ClientMessage& message) const {
     handlers_.handle_message(cluster::encode_message(message));
   }
+  void deliver_count(std::uint64_t count) const {
+    handlers_.handle_message(cluster::serialize_values(attach::ConfirmationCount{count}));
+  }
+  void report_close(cluster::CloseReason reason = cluster::CloseReason::kDisconnected) const {
+    handlers_.handle_close(reason, "closed by the test");
+  }
 
   std::vector<cluster::Bytes> sent_messages;
+  attach::ClientAddress address;
 
  private:
   cluster::ChannelHandlers handlers_;
@@ -62,7 +69,18 @@ class GatewayTest : public testing::Test {
     auto channel = std::make_shared<ClientChannel>();
     EXPECT_TRUE(gateway_->accept_client(
         channel, cluster::serialize_values(attach::AttachRequest{.nic = nic})));
+    attach::AttachReply reply;
+    cluster::deserialize_values(channel->sent_messages.at(0), reply);
+    channel->address = reply.address;
     channel->sent_messages.clear();
+    return channel;
+  }
+
+  std::shared_ptr<ClientChannel> open_confirmation_channel(const attach::ClientAddress& address) {
+    auto channel = std::make_shared<ClientChannel>();
+    EXPECT_TRUE(gateway_->accept_client(
+        channel,
+        cluster::serialize_values(attach::ConfirmationChannelRequest{.address = address})));
     return channel;
   }
 
@@ -189,6 +207,45 @@ TEST_F(GatewayTest, FirstFlushAfterHiddenFailureBecomesError) {
   report_completion(WriteStatus::kFlushed, /*has_immediate=*/false, UINT32_MAX);
   EXPECT_THAT(get_statuses(),
               ElementsAre(WriteStatus::kOk, WriteStatus::kInvalidKey, WriteStatus::kFlushed));
+}
+
+TEST_F(GatewayTest, TakesConfirmationCountAfterDisconnection) {
+  const auto channel = open_confirmation_channel(receiver_->address);
+  post_writes(4);
+  for (int index = 0; index < 4; ++index) {
+    report_delivery();
+    report_success();
+  }
+  channel->deliver_count(2);
+  confirm_output();  // The count includes it.
+  receiver_->report_close();
+  EXPECT_THAT(get_statuses(), ElementsAre(WriteStatus::kOk, WriteStatus::kOk));
+
+  channel->deliver_count(3);
+  EXPECT_THROW(channel->deliver_count(5), RunError);
+  channel->report_close();
+  EXPECT_THAT(get_statuses(), ElementsAre(WriteStatus::kOk, WriteStatus::kOk, WriteStatus::kOk,
+                                          WriteStatus::kTimeout));
+}
+
+TEST_F(GatewayTest, RemovesSilentClientWithOpenConfirmationChannel) {
+  open_confirmation_channel(sender_->address)->report_close();  // The sender stays.
+  open_confirmation_channel(receiver_->address);
+  receiver_->report_close(cluster::CloseReason::kTimeout);
+  EXPECT_EQ(gateway_->format_status(), "attached clients: 1\n");
+}
+
+TEST_F(GatewayTest, AcceptsOneConfirmationChannelOfEachAttachedClient) {
+  const auto is_accepted = [this](const attach::ClientAddress& address) {
+    return !open_confirmation_channel(address)->sent_messages.empty();
+  };
+  const std::uint64_t cluster_id = sender_->address.cluster_id;
+  close_receiver();
+  EXPECT_FALSE(is_accepted(receiver_->address));
+  EXPECT_FALSE(is_accepted({cluster_id + 1, kSenderId, kSenderNic}));
+  EXPECT_FALSE(is_accepted({cluster_id, kReceiverId, kSenderNic}));
+  EXPECT_TRUE(is_accepted(sender_->address));
+  EXPECT_FALSE(is_accepted(sender_->address));
 }
 
 TEST_F(GatewayTest, CrashOfSenderFailsConfirmedDelivery) {

@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <linux/tcp.h>
 #include <netinet/in.h>
 #include <sched.h>
@@ -192,7 +191,7 @@ struct UploadResult {
   std::size_t confirmation_count = 0;
 };
 
-// A mock gateway delivers writes to a client, and reads its upload only after it has exited.
+// A mock gateway delivers writes to a client, and reads its connections only after it has exited.
 UploadResult deliver_during_upload() {
   ControlStreams control;
   ChildProcess receiver([&] { poll_during_upload(control.child); });
@@ -205,16 +204,24 @@ UploadResult deliver_during_upload() {
     channel.send_message(
         cluster::encode_message<attach::GatewayMessage>(attach::NicEvents{0s, std::move(output)}));
   };
-  const auto accept_client = [&](const cluster::ChannelPointer& channel, const cluster::Bytes&) {
-    cluster::ChannelHandlers handlers{
-        [&](const cluster::Bytes& bytes) {
-          const auto message = cluster::decode_message<attach::ClientMessage>(bytes);
-          confirmation_count += std::holds_alternative<attach::Confirmation>(message) ? 1 : 0;
-        },
-        [&](cluster::CloseReason, const std::string&) {
-          final_counts.push_value(confirmation_count);
-        }};
+  const auto accept_client = [&](const cluster::ChannelPointer& channel,
+                                 const cluster::Bytes& request) {
+    cluster::ChannelHandlers handlers{[](const cluster::Bytes&) {}, {}};
     handlers.is_congested = [&] { return is_congested.load(); };
+    if (request.size() == sizeof(attach::ConfirmationChannelRequest)) {
+      handlers.handle_message = [&](const cluster::Bytes& bytes) {
+        attach::ConfirmationCount message;
+        cluster::deserialize_values(bytes, message);
+        confirmation_count = message.count;
+      };
+      handlers.handle_close = [&](cluster::CloseReason, const std::string&) {
+        final_counts.push_value(confirmation_count);
+      };
+      channel->set_handlers(std::move(handlers));
+      channel->set_liveness({attach::kInfiniteInterval, attach::kInfiniteInterval});
+      channel->send_message(request);
+      return;
+    }
     channel->set_handlers(std::move(handlers));
     attach::AttachReply reply;
     reply.address = {.cluster_id = 1, .client = 1, .nic = 0, .plane_mask = 1};
@@ -254,9 +261,8 @@ TEST(ReceiverExitTest, PollReturnsAtOnceWhileConfirmationIsBehindUpload) {
   EXPECT_LT(deliver_during_upload().blocked_count, kDeliveryCount / 4);
 }
 
-TEST(KnownIssueReceiverExitTest, ConfirmsPolledWritesDuringUpload) {
-  const std::size_t confirmation_count = deliver_during_upload().confirmation_count;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(confirmation_count, kDeliveryCount), "confirmation_count");
+TEST(ReceiverExitTest, ConfirmsPolledWritesDuringUpload) {
+  EXPECT_EQ(deliver_during_upload().confirmation_count, kDeliveryCount);
 }
 
 // The segments with data that the socket has sent, and the bytes that it has yet to send.
