@@ -17,6 +17,9 @@ constexpr std::chrono::milliseconds kWaitPeriod{10};
 // A short timeout of libspray says nothing of how long a live peer computes between two polls.
 constexpr std::chrono::milliseconds kMinLingerTimeout{5000};
 
+// For the rest of a longer poll this process was suspended, and its peers may have been too.
+constexpr std::chrono::milliseconds kMaxCountedPollTime = 2 * kWaitPeriod;
+
 // No more completions than this can precede a given one in libspray's queue: docs/api.md#limits.
 constexpr std::size_t kMaxDrainCount = std::size_t{4} * SPRAY_MAX_OUTSTANDING_WRITES;
 
@@ -105,7 +108,7 @@ void Messenger::linger_before_close(const std::function<void()>& poll_other_endp
       return;
     }
     poll_endpoint(kWaitPeriod);
-    poll_time = Clock::now() - start_time;
+    poll_time = std::min<Clock::duration>(Clock::now() - start_time, kMaxCountedPollTime);
   }
 }
 

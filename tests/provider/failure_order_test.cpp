@@ -152,6 +152,32 @@ TEST_F(ProviderFailureOrderTest, SlowCloseWaitsForTheTimeoutOfTheEndpoint) {
   EXPECT_EQ(receiver.wait_for_entry().err, 0);
 }
 
+// Two of three suspensions end before a liveness check is due, so no write is outstanding.
+TEST_F(ProviderFailureOrderTest, SlowCloseDoesNotCountItsOwnSuspension) {
+  setenv("SPRAY_TIMEOUT_MS", "5000", 1);
+  PeerProcess process([](PeerSide& side) {
+    FabricNode sender(find_info(*make_hints()), FI_SELECTIVE_COMPLETION);
+    std::array<std::byte, 256> name{};
+    std::size_t name_size = name.size();
+    fi_av_lookup(side.node.address_vector, side.peer, name.data(), &name_size);
+    fi_send(sender.endpoint, "", 0, nullptr, sender.insert_name(name.data()), nullptr);
+    side.control.send_value(0);
+    side.control.send_value(fi_close(&std::exchange(sender.endpoint, nullptr)->fid));
+  });
+  PeerSide& side = *process.side;
+  side.control.receive_value<int>();
+  for (int index = 0; index < 45; ++index) {
+    std::this_thread::sleep_for(5ms);
+    process.child->pause_process();
+    std::this_thread::sleep_for(220ms);
+    process.child->resume_process();
+  }
+
+  side.post_receive({});
+  ASSERT_EQ(side.poll_for_value(), 0);
+  EXPECT_EQ(side.node.wait_for_entry().err, 0);
+}
+
 TEST_F(ProviderFailureOrderTest, UnnamedPeerFailsReceivesFromAnySourceOnce) {
   PeerProcess process([](PeerSide& side) {
     side.wait_for_other_side();
