@@ -61,6 +61,20 @@ TEST_F(ProviderBufferWindowTest, SmallInjectsDoNotStarveRefusedInject) {
   }
 }
 
+TEST_F(ProviderBufferWindowTest, InjectFailsAtTheLimitOfAllExtensionsUntilCredit) {
+  for (std::size_t index = 0; index < kMaxExtendedSize / compute_buffered_size(kSize); ++index) {
+    if (!window_.admit_inject()) {
+      window_.handle_extension();
+      ASSERT_TRUE(window_.admit_inject());
+    }
+    window_.add_message(kSize);
+  }
+  EXPECT_THROW(static_cast<void>(window_.admit_inject()), std::system_error);
+
+  window_.handle_credit(kMaxExtendedSize - kMaxBufferedSize / 2);
+  EXPECT_TRUE(window_.admit_inject());
+}
+
 class ProviderStallDetectorTest : public testing::Test {
  protected:
   int count_stalls(bool has_operation, StallDetector::Clock::duration interval, int poll_count) {
