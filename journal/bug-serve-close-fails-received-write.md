@@ -12,8 +12,7 @@
 - **Not taken.** Counting confirmed bytes: later writes' packets overtake, so it could report a false success. Matching without the incarnation: the delivery of a write that timed out would vouch for the next write.
   A close that confirms until the NIC has applied it: `spray_close_endpoint` waits for no worker, and the library of 0.2.0 would keep the bug.
 - **Cost.** 8 bytes for each completion from worker to gateway, and for each pending delivery. The reuse of a NIC scans the clients for each retained gate. Not timed. The clients' protocol is unchanged.
-- **Still open.** If the acknowledgement is lost or unsent when the NIC gets a new client, that client rejects the retransmission and the write ends with `TIMEOUT`.
+- **Left open, and [fixed later](bug-serve-lost-ack-of-departed-receiver.md).** If the acknowledgement is lost or unsent when the NIC gets a new client, that client rejects the retransmission and the write ends with `TIMEOUT`.
   The gateway could turn that into a success from the confirmed delivery, but the sender's NIC has then failed the connection and flushes later writes behind a success. That was not tried,
   nor was an allocator that avoids the NIC just freed, which would only make it rarer.
 - **Tests.** `GatewayTest.ConfirmedDeliverySucceedsDespiteLaterUnconfirmedWrite` and `ConfirmedDeliverySucceedsAfterNicReuse`; against a false success, `DeliveryOfEarlierIncarnationProvesNoSuccess` and `DeliveryBeforeRollbackProvesNoSuccess`.
-  Expected failure: `KnownIssueReceiverExitTest.WriteWithLostAckSucceedsAfterNicReuse`.
