@@ -40,3 +40,9 @@ Open MPI 4.1.4 on loopback, one run each on a heavily loaded machine. The time a
 
 `ProviderProgressTest.InjectsWaitForReceiverAtTheBufferLimit` and `SlowWaitingReceiveGetsMessageBehindInjectsBeyondTheBufferLimit`, `ProviderBufferWindowTest` and `ProviderStallDetectorTest`.
 `KnownIssueProviderMemoryTest.SlowBuffersInjectedMessagesOnlyUpToTheLimit`, whose receiver takes no message, is still an expected failure.
+
+## A limit with an error
+
+Bounded memory, no hang and no error exclude each other for the program above. Beyond 1 GiB from one peer, an inject now fails with `-FI_ENOBUFS`, where the receiver grew until the kernel killed it.
+0.2.0 refused every transmit after 65,536 unmatched injects, at most 512 MiB, so no program that worked there fails. The limit of 4 MiB is still not held.
+Test: `ProviderBufferWindowTest.InjectFailsAtTheLimitOfAllExtensionsUntilCredit`.

@@ -8,3 +8,5 @@
 - **Still open.** A client that waits for the clock beside one that writes without a pause is again delayed without limit, as in 0.2.0. A wrong measurement is worse.
   Expected failure: `KnownIssueClockPacerSlowTest.AdvancesClockForWaitingClientBesideWriter`, with real clients. An independent check found that its first version, a unit test of the pacer, also failed as expected with the guess in place. So did a version that took the minimum advance, since the clock advances in bursts.
 - **Test.** `SlowClockTest.SkipsNoIdleTimeWhileClientTimesWritesOfAnother`: its median was 19.6 ms with the guess, against a limit of 1 ms.
+- **Why the server cannot fix it.** Both tests send only periodic writes and requests for the time. One needs an advance below 1 ms in 10 writes, and the other above 10 ms in 20.
+  Only the client knows whether it measures or waits, so a fix needs a new call in libspray that waits for a simulated time.
