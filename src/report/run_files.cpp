@@ -9,8 +9,10 @@
 #include <set>
 #include <string_view>
 
+#include "base/error.hpp"
 #include "base/files.hpp"
 #include "report/manifest.hpp"
+#include "scenario/parser.hpp"
 #include "scenario/writer.hpp"
 
 namespace spray::report {
@@ -134,6 +136,26 @@ std::optional<bool> has_served_comment(const AnchoredPath& directory) {
     return std::nullopt;
   }
   return text.find(kServedComment) != std::string::npos;
+}
+
+Scenario load_saved_scenario(const AnchoredPath& directory) {
+  const std::filesystem::path anchor_path =
+      fmt::format("/proc/self/fd/{}", directory.get_anchor_descriptor());
+  if (!has_entry(anchor_path)) {  // `directory` has no anchor.
+    return load_scenario((directory / kResolvedScenarioName).get_path());
+  }
+  const std::string prefix = anchor_path / directory.get_relative_path() / "";
+  try {
+    return load_scenario(prefix + kResolvedScenarioName);
+  } catch (const InputError& error) {
+    const std::string name = directory.get_path() / "";
+    std::string message = error.what();
+    for (std::size_t index = message.find(prefix); index != std::string::npos;
+         index = message.find(prefix, index + name.size())) {
+      message.replace(index, prefix.size(), name);
+    }
+    throw InputError(message);
+  }
 }
 
 std::uint64_t compute_scenario_checksum(const Scenario& scenario) {

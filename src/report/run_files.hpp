@@ -44,6 +44,10 @@ void insert_served_comment(std::string& text);
 // Whether a run's scenario.toml in `directory` has that comment. Nothing if there is no such file.
 std::optional<bool> has_served_comment(const AnchoredPath& directory);
 
+// Reads scenario.toml and its list files through the anchor of `directory`, whose name may be
+// another run's by now. Throws InputError.
+Scenario load_saved_scenario(const AnchoredPath& directory);
+
 // Of the files that save `scenario`.
 std::uint64_t compute_scenario_checksum(const Scenario& scenario);
 // The same, of those files as they are in `directory`, but for the last `omitted_fault_count`

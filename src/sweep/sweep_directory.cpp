@@ -7,10 +7,8 @@
 
 #include "base/error.hpp"
 #include "report/manifest.hpp"
-#include "scenario/parser.hpp"
 #include "scenario/quantity.hpp"
 #include "scenario/text.hpp"
-#include "scenario/writer.hpp"
 #include "sweep/page.hpp"
 #include "sweep/table.hpp"
 
@@ -136,7 +134,7 @@ bool starts_with_cells(const std::vector<std::string>& cells,
 
 bool has_valid_scenario(const AnchoredPath& run_directory) {
   try {
-    load_scenario((run_directory / kResolvedScenarioName).get_path());
+    report::load_saved_scenario(run_directory);
     return true;
   } catch (const InputError&) {
     return false;

@@ -152,6 +152,18 @@ class SlowInjectedFaultTest(ClusterTestCase):
     def test_a_restored_interrupted_run_gets_no_later_fault(self) -> None:
         self.check_restore(signal.SIGINT)
 
+    def test_a_renamed_run_keeps_its_fault_beside_a_successor(self) -> None:
+        self.run_with_fault("out")
+        expected_text = self.read_file("out/scenario.toml")
+        coordinator = self.start_coordinator(1, "--resume", "--control")
+        (self.directory / "out").rename(self.directory / "renamed")
+        self.run_spray(*RUN)
+
+        self.start_worker(0)
+
+        self.assertEqual(coordinator.wait_for_exit(), 0, coordinator.log)
+        self.assertEqual(self.read_file("renamed/scenario.toml"), expected_text)
+
     def test_a_restored_killed_run_gets_no_later_fault(self) -> None:
         self.check_restore(signal.SIGKILL)
 

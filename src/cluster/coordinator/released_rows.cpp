@@ -12,10 +12,8 @@
 #include "base/error.hpp"
 #include "base/files.hpp"
 #include "report/run_files.hpp"
-#include "scenario/parser.hpp"
 #include "scenario/quantity.hpp"
 #include "scenario/text.hpp"
-#include "scenario/writer.hpp"
 #include "workload/traffic_plan.hpp"
 
 namespace spray::cluster {
@@ -220,7 +218,7 @@ void require_released_rows(const AnchoredPath& output_directory) {
   require_bounds(*totals, {{kAllNicsKey, {.byte_count = get_count("/writes/ok_bytes")}}},
                  std::chrono::nanoseconds{1});
   try {
-    const Scenario scenario = load_scenario((output_directory / kResolvedScenarioName).get_path());
+    const Scenario scenario = report::load_saved_scenario(output_directory);
     const OutputConfig& output = scenario.output;
     if (output.watches_all_nics) {
       require_rows_of_all_nics(*totals);

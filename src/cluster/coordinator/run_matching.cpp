@@ -11,9 +11,7 @@
 #include "cluster/coordinator/released_rows.hpp"
 #include "report/manifest.hpp"
 #include "report/run_files.hpp"
-#include "scenario/parser.hpp"
 #include "scenario/quantity.hpp"
-#include "scenario/text.hpp"
 #include "scenario/writer.hpp"
 
 namespace spray::cluster {
@@ -21,6 +19,7 @@ namespace {
 
 using report::compute_saved_scenario_checksum;
 using report::compute_scenario_checksum;
+using report::load_saved_scenario;
 
 // What summary.json says of its run. That of 0.1.0 or 0.2.0 has no checksum.
 struct SummaryIdentity {
@@ -112,10 +111,6 @@ std::optional<MatchedRun> match_checksum(const Scenario& scenario, std::uint64_t
     return run;
   }
   return std::nullopt;
-}
-
-Scenario load_saved_scenario(const AnchoredPath& output_directory) {
-  return load_scenario((output_directory / kResolvedScenarioName).get_path());
 }
 
 // Whether scenario.toml and the list files are those of the record's run, or are damaged.
