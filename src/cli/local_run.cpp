@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <system_error>
+
 #include "base/error.hpp"
 #include "base/machine.hpp"
 #include "report/derived_metrics.hpp"
@@ -17,6 +19,14 @@ void check_memory_size(const std::filesystem::path& scenario_path, std::uint64_t
         "traffic, or use several machines (spray run --listen)",
         scenario_path.string(), report::format_byte_count(static_cast<double>(required_size)),
         report::format_byte_count(static_cast<double>(available_size))));
+  }
+}
+
+bool has_finished_run(const std::filesystem::path& output_directory) {
+  try {
+    return report::read_finished_failure_count(output_directory).has_value();
+  } catch (const std::system_error&) {
+    return false;  // The resume reports it.
   }
 }
 

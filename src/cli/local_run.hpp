@@ -16,6 +16,9 @@ namespace spray::cli {
 // Throws InputError if `required_size` bytes are more than this machine has available.
 void check_memory_size(const std::filesystem::path& scenario_path, std::uint64_t required_size);
 
+// Whether a resume of `output_directory` has nothing to simulate, and needs no memory for that.
+bool has_finished_run(const std::filesystem::path& output_directory);
+
 struct LocalRunOptions {
   AnchoredPath output_directory;
   bool overwrites;

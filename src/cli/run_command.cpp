@@ -45,7 +45,8 @@ class RunCommand : public Command {
       coordinator_options_ =
           cluster_options_.make_coordinator_options(scenario_options_.thread_count, overwrites_);
     }
-    if (!coordinator_options_ || coordinator_options_->is_self_contained()) {
+    const bool is_finished = cluster_options_.resumes && has_finished_run(output_directory_);
+    if (!is_finished && (!coordinator_options_ || coordinator_options_->is_self_contained())) {
       check_memory_size(
           scenario_options_.path,
           engine::estimate_memory_size(

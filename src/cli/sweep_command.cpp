@@ -135,7 +135,8 @@ class SweepCommand : public Command {
     }
   }
 
-  // Lists the runs, and estimates what they need. `is_local`: this machine must hold each of them.
+  // Lists the runs, and estimates what they need. `is_local`: this machine must hold each
+  // unfinished one.
   void validate_points(bool is_local) {
     const sweep::SweepPlan& plan = sweep_.plan;
     const std::size_t run_count = plan.points.size() * std::max<std::size_t>(plan.seeds.size(), 1);
@@ -152,17 +153,19 @@ class SweepCommand : public Command {
           print_warning(warning);
         }
       }
-      if (is_local) {
-        max_memory_size_ = std::max(
-            max_memory_size_, engine::estimate_memory_size(model, get_share_of_threads(run_count)));
-        check_memory_size(scenario_options_.path, max_memory_size_);
-      }
       if (uses_workers()) {
         shapes_.push_back(sweep::estimate_run_shape(model));
       }
+      bool is_finished = is_local && cluster_options_.resumes;
       for (const std::uint64_t seed :
            plan.seeds.empty() ? std::vector{model.scenario.seed} : plan.seeds) {
         sweep_.runs.push_back({sweep::format_run_name(sweep_.runs.size()), index, seed});
+        is_finished = is_finished && has_finished_run(output_directory_ / sweep_.runs.back().name);
+      }
+      if (is_local && !is_finished) {
+        max_memory_size_ = std::max(
+            max_memory_size_, engine::estimate_memory_size(model, get_share_of_threads(run_count)));
+        check_memory_size(scenario_options_.path, max_memory_size_);
       }
     }
   }
@@ -245,7 +248,7 @@ class SweepCommand : public Command {
   sweep::Sweep sweep_;
   std::vector<std::uint64_t> list_checksums_;  // By point.
   std::vector<sweep::RunShape> shapes_;        // By point, for a sweep on workers.
-  std::uint64_t max_memory_size_ = 0;          // Of one run, for a sweep on this machine.
+  std::uint64_t max_memory_size_ = 1;          // Of one unfinished run on this machine. A divisor.
 };
 
 const CommandRegistration<SweepCommand> kSweepRegistration{

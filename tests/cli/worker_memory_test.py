@@ -54,6 +54,20 @@ class SlowAddressSpaceLimitTest(AddressSpaceTestCase):
             self.assertEqual(result.returncode, 2, result.stderr)
             self.assertIn("700.0 MiB is available", result.stderr)
 
+    def test_a_resume_needs_no_memory_for_finished_runs(self) -> None:
+        self.write_file("job.toml", ALL_TO_ALL)
+        sweep = ("sweep", "job.toml", "--output=out", "--set=fabric.hosts=512,2")
+        self.run_spray(*sweep, "--threads=2")
+        command = ["env", "MALLOC_ARENA_MAX=1", "prlimit", f"--as={400 << 20}", PROGRAM]
+        for arguments, unfinished_name, expected_status in (
+            (sweep, "run-1", 0),
+            (("run", "job.toml", "--output=out/run-0"), "run-1", 0),
+            (sweep, "run-0", 2),
+        ):
+            (self.directory / "out" / unfinished_name / "summary.json").unlink()
+            result = run_program([*command, *arguments, "--threads=1", "--resume"], self.directory)
+            self.assertEqual(result.returncode, expected_status, result.stderr)
+
 
 class KnownIssueAddressSpaceLimitSlowTest(AddressSpaceTestCase):
     @unittest.expectedFailure
