@@ -197,7 +197,7 @@ class SweepCommand : public Command {
     try {
       const engine::Model model(sweep_.load_scenario(run));
       run_locally(model, {.output_directory = directory,
-                          .overwrites = cluster_options_.resumes,
+                          .overwrites = run.has_earlier_files,
                           .thread_count = thread_count,
                           .start_time = start_time,
                           .interrupt_flag = interrupt_flag_,

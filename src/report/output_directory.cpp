@@ -129,6 +129,13 @@ void OutputDirectory::check_row_access(const Scenario& scenario) const {
 void OutputDirectory::check_start(std::span<const std::string> output_names,
                                   bool overwrites) const {
   const std::vector<std::string> run_files = find_run_files(path_, is_sweep_run_);
+  if (is_sweep_run_ && !run_files.empty()) {
+    if (const auto manifest = read_manifest(path_ / kRunManifestName);
+        manifest && !manifest->is_sweep_run) {
+      throw InputError(
+          fmt::format("{} holds a run that is not the sweep's; move it", path_.to_string()));
+    }
+  }
   for (const std::string& name : output_names) {
     if (!contains_name(run_files, name)) {
       require_absent(path_ / name);

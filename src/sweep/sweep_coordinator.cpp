@@ -295,9 +295,9 @@ class SweepCoordinator {
     options.output_directory = directory_.get_path() / run.name;
     // A run that was interrupted during its setup has a directory, but has reported no id.
     const bool is_repeated = !started_runs_.insert(index).second;
-    if (options.open_mode == cluster::OpenMode::kResume || run.run_id || is_repeated) {
-      options.open_mode = run.run_id ? cluster::OpenMode::kResume : cluster::OpenMode::kOverwrite;
-    }
+    options.open_mode = run.run_id                             ? cluster::OpenMode::kResume
+                        : run.has_earlier_files || is_repeated ? cluster::OpenMode::kOverwrite
+                                                               : cluster::OpenMode::kCreate;
     options.listen_address.reset();
     options.expected_worker_count = options.local_worker_count = 0;
     RunServices services{

@@ -177,6 +177,9 @@ SweepDirectory::SweepDirectory(Sweep& sweep, const AnchoredPath& path, cluster::
                                                                              : path)) {
   try {
     earlier_names_ = find_sweep_entries(path_, mode == cluster::OpenMode::kResume);
+    for (SweepRun& run : sweep_.runs) {
+      run.has_earlier_files = earlier_names_.contains(run.name);
+    }
     check_tables();
     if (mode == cluster::OpenMode::kResume) {
       check_rows_without_runs(read_runs());

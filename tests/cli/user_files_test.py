@@ -8,6 +8,7 @@ import unittest
 
 from cli_testing import PROGRAM, SMALL_FABRIC, CliTestCase, run_program, wait_until
 from cluster_testing import SECRET, SprayProcess
+from sweep_testing import SweepTestCase
 
 WRITE_LIST = "src,dst,bytes,start_ns\n0,9,4096,0\n"
 LIST_SCENARIO = SMALL_FABRIC + '[[traffic]]\npattern = "list"\nfile = "{}"\n'
@@ -290,6 +291,32 @@ class SweepUserFilesTest(UserFilesTestCase):
         for path in ("out/run-0/traffic-0.csv", "link.csv"):
             option = f"--set=traffic.file=list.csv,{path}"
             self.assert_refused(f"would remove {path}", *SWEEP, option, "--overwrite")
+
+
+class ConcurrentRunTest(SweepTestCase):
+    """A separate run takes a name of the sweep after the sweep has checked its directory."""
+
+    sweep_options = ("--seeds=1", "--set=job.steps=1")
+
+    def check_run_is_kept(self, coordinator: SprayProcess, name: str, has_manifest: bool) -> None:
+        self.run_spray("run", "job.toml", f"--output={name}", "--set=job.steps=2", "--overwrite")
+        if not has_manifest:
+            (self.directory / name / ".spray-run").unlink()
+        expected_summary = self.read_summary(name)
+
+        self.start_worker(0)
+
+        self.assertEqual(coordinator.wait_for_exit(), 3, coordinator.log)
+        self.assertEqual(self.read_summary(name), expected_summary)
+
+    def test_a_copy_under_a_new_name_of_a_resumed_sweep_is_kept(self) -> None:
+        self.run_spray(*SWEEP[:-1], *self.sweep_options)
+        self.sweep_options = ("--seeds=1-2", "--set=job.steps=1")
+        self.check_run_is_kept(self.start_sweep(1, "--resume"), "out/run-1", has_manifest=False)
+
+    def test_a_run_under_the_name_of_an_overwritten_one_is_kept(self) -> None:
+        self.run_spray(*SWEEP[:-1], *self.sweep_options)
+        self.check_run_is_kept(self.start_sweep(1, "--overwrite"), "out/run-0", has_manifest=True)
 
 
 class LinkedStateDirectoryTest(CliTestCase):
