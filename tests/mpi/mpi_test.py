@@ -139,13 +139,18 @@ class SlowCollectiveTest(MpiTestCase):
 class SlowLostSendTest(MpiTestCase):
     """A rollback fails every rank's send, and no rank is waiting for that send's request."""
 
-    def check_job_ends_with_error(self, operation: str, expected_error: str) -> None:
+    def connect_ranks(self, operation: str) -> tuple[Program, Program, Path]:
+        """Returns the cluster, the job and its START_FILE."""
         cluster = self.start_cluster("--workers=2")
         start_file = Path(self.enterContext(tempfile.TemporaryDirectory())) / "start"
         program = str(BUILD_DIRECTORY / "bin/mpi_lost_send")
         job = self.start_ranks("spray", program, operation, str(start_file))
         for _ in self.hosts:
             job.wait_for_line("connected")
+        return cluster, job, start_file
+
+    def check_job_ends_with_error(self, operation: str) -> None:
+        cluster, job, start_file = self.connect_ranks(operation)
         command = ["pgrep", "--newest", f"--parent={cluster.process.pid}"]
         worker_id = int(subprocess.check_output(command, timeout=TIMEOUT))
         os.kill(worker_id, signal.SIGSTOP)
@@ -156,19 +161,30 @@ class SlowLostSendTest(MpiTestCase):
         finally:
             os.kill(worker_id, signal.SIGKILL)
 
+        self.check_fatal_error(job)
+
+    def check_fatal_error(self, job: Program) -> None:
+        """No request may end with the error, since some collectives would ignore it."""
         output = job.wait_for_exit()
-        self.assertIn(expected_error, output)
+        self.assertIn("fi_cq_read: Input/output error", output)
+        self.assertNotIn("MPI_Recv has failed", output)
         self.assertNotIn("Segmentation fault", output)
         self.assertNotEqual(job.process.returncode, 0)
 
     def test_probe_from_any_source(self) -> None:
-        self.check_job_ends_with_error("probe", "Error returned by request error callback")
+        self.check_job_ends_with_error("probe")
 
     def test_receive_from_any_source(self) -> None:
-        self.check_job_ends_with_error("receive", "MPI_Recv has failed")
+        self.check_job_ends_with_error("receive")
 
     def test_injected_send(self) -> None:
-        self.check_job_ends_with_error("inject", "fi_cq_read: Input/output error")
+        self.check_job_ends_with_error("inject")
+
+    def test_send_after_the_end_of_the_cluster(self) -> None:
+        cluster, job, start_file = self.connect_ranks("repeat")
+        cluster.stop_process()
+        start_file.touch()
+        self.check_fatal_error(job)
 
 
 @unittest.skipUnless(TORCH_PYTHON, "needs SPRAY_TORCH_PYTHON, an interpreter with torch and mpi4py")
