@@ -187,7 +187,7 @@ class SweepCoordinator {
     const std::size_t known_count = pool_.get_worker_count();
     pool_.add_worker(request.worker, std::move(image_runs));
     if (pool_.get_worker_count() != known_count) {
-      start_policy_.handle_join();
+      start_policy_.handle_join(pool_.get_worker_count());
     }
     needs_assignment_ = true;
   }

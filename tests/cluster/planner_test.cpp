@@ -290,10 +290,23 @@ TEST(CheckpointScheduleTest, ALongPredictedPauseDelaysTheFirstCheckpointUntilWor
 TEST(StartPolicyTest, StartsWithoutAMissingWorkerOnceJoinsHaveStopped) {
   StartPolicy policy(1s, 100s);
   EXPECT_EQ(policy.advance_time(50s, false), StartDecision::kWait);
-  policy.handle_join();
+  policy.handle_join(1);
   EXPECT_EQ(policy.advance_time(4s, false), StartDecision::kWait);
   EXPECT_EQ(policy.advance_time(1s, false), StartDecision::kStartIfPossible);
   EXPECT_EQ(policy.advance_time(45s, false), StartDecision::kStartOrFail);
+}
+
+TEST(StartPolicyTest, OnlyARestartOfMostWorkersPostponesTheStart) {
+  StartPolicy policy(1s, 100s);
+  for (int round = 0; round < 2; ++round) {
+    for (const std::size_t connected_count : {1, 2, 3}) {
+      policy.handle_join(connected_count);
+      EXPECT_EQ(policy.advance_time(3s, false), StartDecision::kWait);
+    }
+  }
+  policy.handle_loss();
+  policy.handle_join(3);
+  EXPECT_EQ(policy.advance_time(2s, false), StartDecision::kStartIfPossible);
 }
 
 TEST(StartPolicyTest, RecoversAtOnceButLetsReturningWorkersGather) {
@@ -301,7 +314,7 @@ TEST(StartPolicyTest, RecoversAtOnceButLetsReturningWorkersGather) {
   policy.handle_start();
   policy.handle_loss();
   EXPECT_EQ(policy.advance_time(200ms, false), StartDecision::kStartIfPossible);
-  policy.handle_join();
+  policy.handle_join(1);
   EXPECT_EQ(policy.advance_time(200ms, false), StartDecision::kWait);
   EXPECT_EQ(policy.advance_time(400ms, false), StartDecision::kStartIfPossible);
   EXPECT_EQ(policy.advance_time(5s, false), StartDecision::kStartOrFail);

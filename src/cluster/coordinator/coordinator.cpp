@@ -213,7 +213,7 @@ class Coordinator {
         encode_message<Order>(Welcome{directory_->get_record().run_id,
                                       {liveness.keepalive_interval, 2 * liveness.timeout},
                                       compressed_scenario_}));
-    start_policy_.handle_join();
+    start_policy_.handle_join(membership_.get_connected_count());
     max_worker_count_ = std::max(max_worker_count_, membership_.get_connected_count());
     if (has_started()) {
       log_event(fmt::format("{} has joined", worker.format_name()));

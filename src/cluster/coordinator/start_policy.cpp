@@ -12,6 +12,15 @@ constexpr int kAbsenceLimitInTimeouts = 5;
 
 }  // namespace
 
+// A worker that keeps restarting must not postpone the start, but a restart of most workers does.
+void StartPolicy::handle_join(std::size_t connected_count) {
+  if (has_started_ || connected_count > last_join_count_ ||
+      2 * (connected_count - 1) < last_join_count_) {
+    last_join_time_ = time_;
+    last_join_count_ = connected_count;
+  }
+}
+
 void StartPolicy::handle_start() {
   has_started_ = true;
   time_ = {};

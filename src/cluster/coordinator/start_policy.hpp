@@ -20,7 +20,8 @@ class StartPolicy {
   StartPolicy(Milliseconds worker_timeout, Milliseconds join_timeout)
       : worker_timeout_(worker_timeout), join_timeout_(join_timeout) {}
 
-  void handle_join() { last_join_time_ = time_; }
+  // `connected_count` includes the new worker.
+  void handle_join(std::size_t connected_count);
   void handle_loss() { last_loss_time_ = time_; }
   void handle_start();
 
@@ -31,7 +32,8 @@ class StartPolicy {
   Milliseconds worker_timeout_;
   Milliseconds join_timeout_;
   bool has_started_ = false;
-  Milliseconds time_{0};  // Since an epoch last ran.
+  std::size_t last_join_count_ = 0;  // The connected workers at `last_join_time_`.
+  Milliseconds time_{0};             // Since an epoch last ran.
   std::optional<Milliseconds> last_join_time_;
   std::optional<Milliseconds> last_loss_time_;
 };
