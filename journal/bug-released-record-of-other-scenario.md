@@ -1,6 +1,6 @@
 # `--resume` did not compare an earlier release's record with scenario.toml
 
-- **Found by** an independent test of the operator's tools, as a lead.
+- **Found by** an independent test of the operator's tools: `operator-old-record-replaces-restored-run`. In `operator-upgrade-drops-listed-injections`, the same cause removed every injected fault of a backup whose record was older than its scenario.toml. That backup is now refused unchanged; without `.cluster`, its scenario.toml resumes it.
 - **How it showed.** If an unfinished run's files stood beside another run's record of 0.1.0 or 0.2.0, a resume with the record's scenario replaced their scenario.toml and rows. After a run of those releases with an injected fault had finished, an edited list file counted as "finished already".
 - **Cause.** Only this build's record was compared with the saved files. Another build's was compared with them only if the run had finished without injected faults, since its checksum omits those.
 - **Fix.** Every record is compared. If this build's text of the scenario has another checksum, the comparison uses the saved text without the injected faults, so it does not depend on how a release formats a value.
