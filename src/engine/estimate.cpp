@@ -5,6 +5,7 @@
 
 #include "metrics/chain_recorder.hpp"
 #include "metrics/evidence_collector.hpp"
+#include "metrics/leaf_shares.hpp"
 #include "metrics/write_rows.hpp"
 #include "scenario/block_dependencies.hpp"
 #include "scenario/limits.hpp"
@@ -21,6 +22,8 @@ constexpr double kQueueBytesPerPacket = 50.0;
 constexpr double kFaultQueueBytesPerPacket = 150.0;
 constexpr double kEntropyQueueFactor = 3.5;       // A stripe's members take unrelated paths.
 constexpr double kPayloadBytesPerPacket = 400.0;  // An attachment for each packet.
+// For each further stripe that short writes add in a round trip, at both ends.
+constexpr double kBytesPerShortStripe = 460.0;
 // For each packet that a leaf sends and receives in HardwareConfig::get_max_round_trip_delay.
 constexpr double kHardwareBytesPerPacket = 65.0;
 // The burst of losses, queries and short stripes until routes are retired, for a loss rate of 1.
@@ -41,8 +44,9 @@ constexpr double kBytesPerAnalyzedRetransmission = 160.0;
 constexpr double kRetransmissionsPerLoss = 1.5;
 constexpr double kMaxLoggedLossRate = 1.6;
 constexpr double kThreadBytesPerPacket = 60.0;
-constexpr double kBytesPerRow = 200.0;        // Of writes.csv: the record, then its text.
-constexpr double kBytesPerWatchedBin = 60.0;  // Of throughput.csv, held for a step.
+constexpr double kBytesPerRow = 200.0;          // Of writes.csv: the record, then its text.
+constexpr double kBytesPerWatchedBin = 60.0;    // Of throughput.csv, held for a step.
+constexpr double kBytesPerIncastWrite = 450.0;  // Its record, and the copies that judge it.
 constexpr double kBytesPerLeafBin = 32.0;
 constexpr double kBytesPerTotalBin = 200.0;  // The report keeps those of five steps.
 // The results, and then their tree and text for summary.json.
@@ -84,6 +88,48 @@ double estimate_hardware_memory_size(const Model& model, std::uint32_t leaf) {
   return delay == Picoseconds{0}
              ? 0.0
              : kHardwareBytesPerPacket * estimate_packet_count(model, leaf, delay);
+}
+
+// The most writes of one block that `nic` posts together.
+double count_simultaneous_posts(const Model& model, NicId nic) {
+  const Scenario& scenario = model.scenario;
+  const std::chrono::duration<double> round_trip = scenario.fabric.get_unloaded_round_trip();
+  double max_count = 0.0;
+  for (const workload::TrafficPlan::Segment& segment : model.environment.plan.get_segments(nic)) {
+    const TrafficBlock& block = scenario.traffic[segment.traffic_block];
+    // Each row of a list has its own start.
+    if (!block.has_internal_dependencies() && !block.overlaps &&
+        block.pattern != TrafficPattern::kList) {
+      const double count = segment.outgoing_end - segment.outgoing_begin;
+      const auto duration = block.jitter + count * scenario.hardware.post_interval.max;
+      max_count = std::max(max_count, count / std::max(duration / round_trip, 1.0));
+    }
+  }
+  return max_count;
+}
+
+// Each write has a stripe of its own, however short it is. The other terms assume full stripes.
+double estimate_short_stripe_size(const Model& model, std::uint32_t leaf) {
+  const FabricConfig& config = model.scenario.fabric;
+  const double port_count = config.nic_ports == NicPorts::kAllPlanes ? config.plane_count : 1;
+  const double flight_size = port_count * config.link_rate.get_bytes_per_picosecond() *
+                             static_cast<double>(config.get_unloaded_round_trip().count());
+  const double full_packet_count = flight_size / (model.scenario.transport.mtu + kHeaderSize);
+  const double full_stripe_count =
+      full_packet_count / std::min<double>(port_count, transport::kMaxStripeSize);
+  double stripe_count = 0.0;
+  for (const NicId& nic : model.topology.get_leaf_nics(leaf)) {
+    const workload::TrafficLoad load = model.environment.plan.compute_outgoing_load({&nic, 1});
+    const double wire_size = load.payload_bytes + kHeaderSize * load.packet_count;
+    const double line_rate_count =
+        static_cast<double>(load.write_count) * flight_size / std::max(wire_size, flight_size);
+    // A connection's window counts packets, whatever their size.
+    const double window_count = static_cast<double>(load.connection_count) * 2 * full_packet_count;
+    const double count =
+        std::min({line_rate_count, window_count, count_simultaneous_posts(model, nic)});
+    stripe_count += std::max(count - full_stripe_count, 0.0);
+  }
+  return kBytesPerShortStripe * stripe_count;
 }
 
 // The time in which `peak_rate` gives `integral`.
@@ -138,6 +184,24 @@ double estimate_evidence_size(const Model& model, std::uint32_t leaf) {
   const double loss_count = model.loss_rates.weighted * estimate_exposed_packet_count(model, leaf);
   return std::min({kEvidenceBytesPerLoss * loss_count, kMaxLeafEvidenceSize,
                    kMaxEvidenceSize / model.topology.get_leaf_count()});
+}
+
+// Of the writes that IncastTracker keeps for a step.
+double estimate_incast_size(const Model& model, std::uint32_t leaf) {
+  const workload::TrafficPlan& plan = model.environment.plan;
+  double receiver_write_count = 0.0;
+  double leaf_write_count = 0.0;
+  for (const NicId nic : model.topology.get_leaf_nics(leaf)) {
+    const bool is_receiver = std::ranges::any_of(plan.get_segments(nic), [&](const auto& segment) {
+      const TrafficBlock& block = plan.get_config(segment.traffic_block);
+      return block.pattern == TrafficPattern::kIncast && block.receiver == nic;
+    });
+    receiver_write_count += is_receiver ? plan.get_incoming_count(nic) : 0;
+    leaf_write_count += plan.get_incoming_count(nic);
+  }
+  return receiver_write_count == 0.0 ? 0.0
+                                     : kBytesPerIncastWrite * receiver_write_count +
+                                           sizeof(metrics::InboundWrite) * leaf_write_count;
 }
 
 // The output bins of one step in which `nic` places a packet.
@@ -240,7 +304,8 @@ std::uint64_t estimate_leaf_memory_size(const Model& model, std::uint32_t leaf) 
   return kLeafBaseSize + chain_size + static_cast<std::uint64_t>(kBytesPerRow * row_count) +
          nic::estimate_memory_size(model.environment, model.topology.get_leaf_nics(leaf)) +
          static_cast<std::uint64_t>(
-             kBytesPerPort * port_count + estimate_evidence_size(model, leaf) +
+             kBytesPerPort * port_count + estimate_incast_size(model, leaf) +
+             estimate_short_stripe_size(model, leaf) + estimate_evidence_size(model, leaf) +
              estimate_hardware_memory_size(model, leaf) + estimate_throughput_size(model, leaf) +
              estimate_bytes_per_packet(model, leaf) * estimate_window_packet_count(model, leaf));
 }
@@ -258,6 +323,16 @@ std::uint64_t estimate_model_memory_size(const Model& model) {
 std::uint64_t estimate_thread_memory_size(const Model& model) {
   return kThreadBaseSize +
          static_cast<std::uint64_t>(kThreadBytesPerPacket * estimate_window_packet_count(model, 0));
+}
+
+std::uint64_t estimate_coordinator_memory_size(const Model& model) {
+  constexpr double kResultShare = 0.2;  // Of a leaf's memory: its results of a step.
+  double size = estimate_result_size(model);
+  for (std::uint32_t leaf = 0; leaf < model.topology.get_leaf_count(); ++leaf) {
+    size += kResultShare * static_cast<double>(estimate_leaf_memory_size(model, leaf)) +
+            estimate_evidence_size(model, leaf);
+  }
+  return estimate_model_memory_size(model) + static_cast<std::uint64_t>(size);
 }
 
 std::uint64_t estimate_memory_size(const Model& model, std::uint32_t thread_count) {

@@ -48,6 +48,9 @@ class SlowMemoryEstimateTest(CliTestCase):
         bins = ("output.bin=100ns", "output.watch_nics=all")
         self.check_estimate("traffic.size=512MiB", "hardware.preset=typical", *bins)
 
+    def test_incast_of_many_writes(self) -> None:
+        self.check_estimate("traffic.pattern=incast", "traffic.senders=30", "traffic.writes=6000")
+
     def test_many_faults(self) -> None:
         self.check_estimate("job.steps=120", f"fault_process=[{FAULT_PROCESS}]")
 

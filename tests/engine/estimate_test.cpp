@@ -81,6 +81,18 @@ TEST(EstimateTest, WideLossesRaiseTheMemoryEstimate) {
             link_size * 3);
 }
 
+TEST(EstimateTest, ShortWritesCountAsStripes) {
+  for (const auto& [size, peak_mebibytes] :
+       {std::pair(8, 464), std::pair(4096, 406), std::pair(16384, 289), std::pair(65536, 240)}) {
+    const Model model(
+        parse_scenario("fabric = { hosts = 256 }\noutput = { writes = false }\n"
+                       "traffic = [{ pattern = 'all-to-all', size = " +
+                       std::to_string(size) + " }]"));
+    EXPECT_NEAR(static_cast<double>(estimate_memory_size(model, /*thread_count=*/1) >> 20),
+                peak_mebibytes, 0.2 * peak_mebibytes);
+  }
+}
+
 TEST(MemoryGuardTest, EndsARunOnlyAtTheReserveAndChecksMoreOftenNearIt) {
   EXPECT_LT(check_memory_reserve(20 << 20), check_memory_reserve(200 << 20));
   EXPECT_LE(check_memory_reserve(std::uint64_t{1} << 40), std::chrono::seconds{1});
