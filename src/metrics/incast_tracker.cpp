@@ -84,6 +84,13 @@ class ActiveConnections {
   void sort_times() {
     std::ranges::sort(start_times_);
     std::ranges::sort(end_times_);
+    std::ranges::merge(start_times_, end_times_, std::back_inserter(change_times_));
+    Picoseconds previous_time{0};
+    double share_time = 0.0;
+    for (const Picoseconds time : change_times_) {
+      share_time += compute_share_time(std::exchange(previous_time, time), time);
+      share_times_.push_back(share_time);
+    }
   }
 
   // Requires sort_times.
@@ -92,9 +99,29 @@ class ActiveConnections {
            (std::ranges::upper_bound(end_times_, time) - end_times_.begin());
   }
 
+  // The constant count that gives a connection the same share of `gap`. Requires sort_times.
+  [[nodiscard]] double compute_harmonic_mean(const IncastTracker::Gap& gap) const {
+    const double share_time = sum_share_times(gap.end) - sum_share_times(gap.start);
+    return share_time > 0.0 ? static_cast<double>(gap.get_duration().count()) / share_time : 0.0;
+  }
+
  private:
+  // One connection's picoseconds of an interval in which the count is constant.
+  [[nodiscard]] double compute_share_time(Picoseconds start, Picoseconds end) const {
+    return static_cast<double>((end - start).count()) /
+           std::max(static_cast<double>(count_connections(start)), 1.0);
+  }
+
+  // The same from time 0 until `time`.
+  [[nodiscard]] double sum_share_times(Picoseconds time) const {
+    const auto index = std::ranges::upper_bound(change_times_, time) - change_times_.begin() - 1;
+    return share_times_[index] + compute_share_time(change_times_[index], time);
+  }
+
   std::vector<Picoseconds> start_times_;
   std::vector<Picoseconds> end_times_;
+  std::vector<Picoseconds> change_times_{Picoseconds{0}};
+  std::vector<double> share_times_;  // Until each of `change_times_`.
 };
 
 // One connection's writes in one block: the source and the block.
@@ -203,15 +230,20 @@ std::set<Flow> measure_stalls(const LeafContext& context, const StepFaults& sche
           outage_allowance = kStallOutageFactor * outage_duration;
         }
       }
-      const Picoseconds share_end = ports.compute_finish_time(
-          gap.start,
-          share_size * static_cast<double>(active_connections.count_connections(gap.start)));
-      const Picoseconds leaf_duration =
-          leaf_shares.with_faults.compute_share_duration(writes.front(), gap.start, share_size);
+      // Other connections can post during the stall.
+      const double connection_count =
+          std::max(static_cast<double>(active_connections.count_connections(gap.start)),
+                   active_connections.compute_harmonic_mean(gap));
+      const Picoseconds port_duration =
+          ports.compute_finish_time(gap.start, share_size * connection_count) - gap.start;
+      // A stall within kMinStallLimit passes anyway, so only its first instant is visited.
+      const Picoseconds leaf_duration = leaf_shares.with_faults.compute_share_duration(
+          writes.front(), gap.start, gap.get_duration() > kMinStallLimit ? gap.end : gap.start,
+          share_size, port_duration);
       const Picoseconds fault_delay = compute_fault_delay(
           context, schedule, writes.front(), gap.start, static_cast<std::uint64_t>(share_size));
       incast.worst_stall.merge({gap.get_duration(),
-                                std::max({share_end - gap.start, leaf_duration, kMinStallLimit}) +
+                                std::max({port_duration, leaf_duration, kMinStallLimit}) +
                                     std::max(fault_delay, outage_allowance),
                                 source});
     }

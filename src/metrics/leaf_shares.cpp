@@ -223,16 +223,29 @@ Picoseconds LeafShares::get_duration(const WriteRecord& write) const {
   return entry == durations_.end() ? Picoseconds{0} : entry->second;
 }
 
-Picoseconds LeafShares::compute_share_duration(const WriteRecord& write, Picoseconds time,
-                                               double wire_size) const {
+Picoseconds LeafShares::compute_share_duration(const WriteRecord& write, Picoseconds start,
+                                               Picoseconds end, double wire_size,
+                                               Picoseconds port_duration) const {
   const auto entry =
       rate_limits_.find(context_.topology->get_location(write.destination).plane_mask);
-  if (entry == rate_limits_.end() || time < entry->second.front().start ||
+  if (entry == rate_limits_.end() || start < entry->second.front().start ||
       is_local_connection(*context_.topology, write.source, write.destination)) {
     return Picoseconds{0};
   }
-  const auto limit = std::ranges::upper_bound(entry->second, time, {}, &RateLimit::start) - 1;
-  return std::min<Picoseconds>(compute_fluid_duration(wire_size, limit->rate), kMaxRunTime);
+  const std::vector<RateLimit>& limits = entry->second;
+  auto limit = std::ranges::upper_bound(limits, start, {}, &RateLimit::start) - 1;
+  const double first_rate = limit->rate;
+  const double port_rate = wire_size / std::max(static_cast<double>(port_duration.count()), 1.0);
+  double size = 0.0;
+  for (; limit != limits.end() && limit->start < end; ++limit) {
+    const Picoseconds limit_end = limit + 1 == limits.end() ? end : std::min(limit[1].start, end);
+    size += std::min(limit->rate, port_rate) *
+            static_cast<double>((limit_end - std::max(limit->start, start)).count());
+  }
+  const double mean_rate =
+      end > start ? size / static_cast<double>((end - start).count()) : first_rate;
+  return std::min<Picoseconds>(compute_fluid_duration(wire_size, std::min(first_rate, mean_rate)),
+                               kMaxRunTime);
 }
 
 }  // namespace spray::metrics

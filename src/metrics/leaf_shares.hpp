@@ -33,9 +33,11 @@ class LeafShares {
   // From the post of `write` to its last byte.
   [[nodiscard]] Picoseconds get_duration(const WriteRecord& write) const;
 
-  // Of `wire_size` bytes at the share that the connection of `write` has at `time`.
-  [[nodiscard]] Picoseconds compute_share_duration(const WriteRecord& write, Picoseconds time,
-                                                   double wire_size) const;
+  // Of `wire_size` bytes at the share that the connection of `write` has at `start`, or at its mean
+  // until `end` if that is lower. They take at least `port_duration`, at the share of the ports.
+  [[nodiscard]] Picoseconds compute_share_duration(const WriteRecord& write, Picoseconds start,
+                                                   Picoseconds end, double wire_size,
+                                                   Picoseconds port_duration) const;
 
  private:
   // The highest rate of a connection from another leaf, in bytes per picosecond.

@@ -129,6 +129,18 @@ TEST_F(IncastTrackerTest, StallLimitIsFortyPacketsAtTheEqualShareOnSlowLinks) {
   EXPECT_NEAR(test::to_microseconds(end_step().worst_stall.reference), 2 * 40 * 41.6, 0.01);
 }
 
+TEST_F(IncastTrackerTest, StallLimitCountsConnectionsThatPostDuringTheStall) {
+  const double expected_us = 4 / (1 + 3.0 / 2) * 40 * 41.6;
+  create_tracker_with_spines(1, {"fabric.link_rate=100Mbps"});
+  add_write(1, 0ms, {4ms});
+  add_write(2, 1ms, {2ms, 3ms, 4ms, 5ms});
+  EXPECT_NEAR(test::to_microseconds(end_step().worst_stall.reference), expected_us, 0.01);
+
+  add_write(4, 0ms, {4ms});
+  add_neighbor_write(5, 1, 1ms);
+  EXPECT_NEAR(test::to_microseconds(end_step().worst_stall.reference), expected_us, 0.01);
+}
+
 TEST_F(IncastTrackerTest, StallExcludesTheTimeWithoutAPath) {
   create_tracker({"fault.0={target='host', host=1, kind='pause', at='100us', duration='5ms'}"});
   add_write(1, 0ms, {50us, 5250us});
