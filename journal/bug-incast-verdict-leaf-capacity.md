@@ -8,5 +8,5 @@
 - **Check.** 150 random jobs with 1 to 16 incasts into one leaf, old against new. The 32 at 1:1 have the same evidence. All 49 that were `broken` with a planted defect, a single path through a dead plane, still are.
   Of 39 others, 19 now hold and 2 with a crash are `not_tested`. The other 18 were not traced.
 - **Cost.** A leaf with an incast's receiver keeps 32 bytes for each write of the step to any of its NICs.
-- **Not covered.** The receiver's leaf does not know what else its senders and their leaves carry.
+- **Not covered.** The receiver's leaf does not know what else its senders and their leaves carry: `KnownIssueIncastVerdictTest`.
 - **Tests.** Four in `metrics/incast_test.cpp`, from `RemoteConnectionsShareTheLinksOfTheLeaf` on.

@@ -206,6 +206,19 @@ fault = [
         )
 
 
+class KnownIssueIncastVerdictTest(IncastTestCase):
+    @unittest.expectedFailure
+    def test_fair_share_counts_the_links_of_the_senders_leaf(self) -> None:
+        blocks = (
+            f'{{ pattern="incast", senders=8, size=1000000, receiver={nic}, hosts="0-7,{nic}" }}'
+            for nic in range(8, 56, 8)
+        )
+        self.assert_promise_holds(
+            "fabric = { hosts = 56, nics_per_host = 1, nics_per_leaf = 8, spines = 1 }\n"
+            f"traffic = [{', '.join(blocks)}]"
+        )
+
+
 class OverlappingWriteTest(IncastTestCase):
     def test_fair_share_allows_a_round_trip_for_each_write(self) -> None:
         self.assert_promise_holds(
