@@ -3,9 +3,12 @@
 #include <rdma/fi_domain.h>
 #include <strings.h>
 
+#include <algorithm>
+#include <array>
 #include <cstdlib>
 #include <cstring>
 #include <memory>
+#include <string>
 
 #include "provider/name.hpp"
 #include "provider/object.hpp"
@@ -211,6 +214,26 @@ bool apply_hints(const fi_info& hints, fi_info& info) {
   return is_subset(hints.caps, info.caps);
 }
 
+std::string get_variable(const char* name) {
+  const char* const value = std::getenv(name);
+  return value == nullptr ? "" : value;
+}
+
+// An endpoint binds only loopback by default. A program that takes any provider with FI_REMOTE_COMM
+// must not get such an endpoint. Open MPI applies its list of providers after fi_getinfo.
+bool offers_remote_communication(const char* node, const fi_info& hints) {
+  constexpr std::array kSelectionVariables = {"FI_PROVIDER", "OMPI_MCA_mtl_ofi_provider_include",
+                                              "OMPI_MCA_opal_common_ofi_provider_include"};
+  const auto selects_provider = [](const char* name) {
+    return strcasestr(get_variable(name).c_str(), kProviderName) != nullptr;
+  };
+  return node != nullptr || hints.src_addr != nullptr || !get_variable("SPRAY_ADDRESSES").empty() ||
+         !get_variable("SPRAY_CLUSTER").empty() ||
+         (hints.fabric_attr != nullptr && (is_provider_name(hints.fabric_attr->prov_name) ||
+                                           is_provider_name(hints.fabric_attr->name))) ||
+         std::ranges::any_of(kSelectionVariables, selects_provider);
+}
+
 void set_address(const void* address, std::size_t size, void*& output, std::size_t& output_size) {
   if (address != nullptr && output == nullptr) {
     output = duplicate_bytes(address, size);
@@ -260,6 +283,7 @@ int get_info(std::uint32_t version, const char* node, const char* service, std::
     InfoPointer result = make_default_info();
     // Version 1.5 introduced the memory registration mode bits.
     if (FI_VERSION_LT(version, FI_VERSION(1, 5)) || !satisfies_hints(*result, request) ||
+        ((request.caps & FI_REMOTE_COMM) != 0 && !offers_remote_communication(node, request)) ||
         !apply_hints(request, *result) ||
         !resolve_addresses(node, service, flags, request, *result)) {
       return -FI_ENODATA;

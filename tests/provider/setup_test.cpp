@@ -244,5 +244,32 @@ TEST(ProviderSetupTest, OneSignalEndsSeveralBlockingReads) {
   EXPECT_LT(signal_count, kReaderCount);
 }
 
+TEST(ProviderSelectionTest, OffersRemoteCommunicationOnlyIfSelectedOrConfigured) {
+  const InfoPointer hints = make_hints(FI_TAGGED | FI_REMOTE_COMM);
+  const auto is_offered = [&] {
+    const InfoPointer first_info = find_info(*hints);
+    const fi_info* info = first_info.get();
+    while (info != nullptr && std::string_view(info->fabric_attr->prov_name) != "spray") {
+      info = info->next;
+    }
+    return info != nullptr;
+  };
+  unsetenv("SPRAY_ADDRESSES");
+  unsetenv("SPRAY_CLUSTER");
+  EXPECT_TRUE(is_offered());
+
+  unsetenv("FI_PROVIDER");
+  std::free(std::exchange(hints->fabric_attr->prov_name, nullptr));
+  EXPECT_FALSE(is_offered());
+  for (const auto& [name, value] : {std::pair{"SPRAY_ADDRESSES", "127.0.0.1"},
+                                    {"OMPI_MCA_mtl_ofi_provider_include", "spray"}}) {
+    setenv(name, value, 1);
+    EXPECT_TRUE(is_offered()) << name;
+    unsetenv(name);
+  }
+  hints->caps = FI_TAGGED;
+  EXPECT_TRUE(is_offered());
+}
+
 }  // namespace
 }  // namespace spray::test
