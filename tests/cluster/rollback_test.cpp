@@ -71,8 +71,8 @@ class RollbackTest : public ::testing::Test {
 
   void start_epoch() { ASSERT_TRUE(driver.start_epoch(Clock::now())); }
 
-  void lose_worker(std::uint64_t id) {
-    membership.remove_worker(id, CloseReason::kDisconnected);
+  void lose_worker(std::uint64_t id, CloseReason reason = CloseReason::kDisconnected) {
+    membership.remove_worker(id, reason);
     driver.handle_worker_loss(id);
   }
 
@@ -219,6 +219,27 @@ TEST_F(RollbackTest, LossesBetweenDifferentCheckpointsQuarantineNoWorker) {
     reconnect_worker(3);
   }
   EXPECT_EQ(membership.get_worker(3).quarantine_count, 0);
+}
+
+TEST_F(RollbackTest, AWorkerThatTimesOutThreeTimesWithoutAResultIsLeftOut) {
+  start_workers({1, 2, 3});
+  for (int index = 1; index <= 3; ++index) {
+    EXPECT_THAT(list_member_ids(), UnorderedElementsAre(1, 2, 3));
+    take_checkpoint(index * 10us, {1, 2});
+    lose_worker(3, CloseReason::kTimeout);
+    start_workers({3});
+  }
+  EXPECT_THAT(list_member_ids(), UnorderedElementsAre(1, 2));
+}
+
+TEST_F(RollbackTest, TimeoutsOfAllWorkersAtOnceQuarantineNone) {
+  start_workers({1, 2});
+  for (int index = 0; index < 4; ++index) {
+    lose_worker(1, CloseReason::kTimeout);
+    lose_worker(2, CloseReason::kTimeout);
+    start_workers({1, 2});
+  }
+  EXPECT_EQ(membership.get_worker(1).quarantine_count, 0);
 }
 
 TEST_F(RollbackTest, LossesOfAllWorkersAtOnceQuarantineNone) {

@@ -58,6 +58,9 @@ void EpochDriver::judge_losses(Clock::time_point now) {
         return lost_worker_ids_.contains(member.id);
       })) {
     membership_.reset_loss_counts();
+    for (const PlanMember& member : plan_.members) {
+      membership_.get_worker(member.id).consecutive_timeout_count = 0;
+    }
   }
   for (const std::uint64_t id : membership_.quarantine_flapping_workers(now)) {
     const WorkerRecord& worker = membership_.get_worker(id);
@@ -200,7 +203,15 @@ void EpochDriver::handle_worker_loss(std::uint64_t worker_id) {
   if (is_running_ && std::ranges::any_of(plan_.replicas, [&](const Replica& replica) {
         return plan_.members[replica.member].id == worker_id;
       })) {
-    ++membership_.get_worker(worker_id).loss_count;
+    WorkerRecord& worker = membership_.get_worker(worker_id);
+    const bool was_quarantined = worker.quarantine_count != 0;
+    if (membership_.record_replica_loss(worker, Clock::now())) {
+      log_event(fmt::format("{} is quarantined: it timed out repeatedly without delivering a step",
+                            worker.format_name()));
+      if (!was_quarantined) {  // No earlier attempt has lacked it.
+        fruitless_epoch_count_ = 0;
+      }
+    }
   }
   if (is_running_ && !replicas_.remove_worker(worker_id)) {
     end_epoch();
@@ -291,6 +302,7 @@ void EpochDriver::handle_body(const Replica& replica, const WorkerProgress& prog
 
 void EpochDriver::handle_body(const Replica& replica, StepFinished report) {
   handle_body(replica, report.progress);
+  replicas_.get_worker(replica.member).consecutive_timeout_count = 0;
   const std::uint32_t step = report.step;
   if (step < plan_.committed_step_count) {
     return;

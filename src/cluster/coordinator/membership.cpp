@@ -106,7 +106,8 @@ void Membership::remove_worker(std::uint64_t id, CloseReason reason) {
   WorkerRecord& worker = get_worker(id);
   SPRAY_CHECK(worker.channel);
   worker.channel.reset();
-  worker.timeout_count += reason == CloseReason::kTimeout ? 1 : 0;
+  worker.has_timed_out = reason == CloseReason::kTimeout;
+  worker.timeout_count += worker.has_timed_out ? 1 : 0;
   --connected_count_;
 }
 
@@ -196,6 +197,17 @@ std::vector<std::uint64_t> Membership::quarantine_flapping_workers(Clock::time_p
     }
   }
   return quarantined_ids;
+}
+
+bool Membership::record_replica_loss(WorkerRecord& worker, Clock::time_point now) {
+  ++worker.loss_count;
+  if (!worker.has_timed_out || ++worker.consecutive_timeout_count < kFlappingLossCount) {
+    return false;
+  }
+  worker.loss_count = 0;
+  worker.quarantine_count = std::max(worker.quarantine_count, worker.consecutive_timeout_count);
+  quarantine_worker(worker, /*is_flapping=*/true, now);
+  return true;
 }
 
 void Membership::reset_loss_counts() {

@@ -18,6 +18,9 @@ struct WorkerRecord {
   std::uint32_t number = 0;  // In the order of first joins.
   ChannelPointer channel;    // Null while the worker is lost.
   std::uint32_t timeout_count = 0;
+  bool has_timed_out = false;  // At its last loss.
+  // While it ran a replica, since it last delivered a step's results.
+  std::uint32_t consecutive_timeout_count = 0;
   std::uint32_t quarantine_count = 0;
   Clock::time_point quarantine_end;
   bool is_flapping = false;      // The last quarantine was for its losses, not for a link.
@@ -78,6 +81,9 @@ class Membership {
 
   // Quarantines the workers with a high `loss_count`, and returns their ids.
   std::vector<std::uint64_t> quarantine_flapping_workers(Clock::time_point now);
+  // For a lost worker that ran a replica. Each timeout stalls the run for twice as long, so several
+  // consecutive ones quarantine it for a multiple of the next stall. Returns whether they do.
+  bool record_replica_loss(WorkerRecord& worker, Clock::time_point now);
   void reset_loss_counts();
   void reset_failed_transfer_counts();
 
