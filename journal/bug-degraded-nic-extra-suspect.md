@@ -1,7 +1,9 @@
-# A degraded NIC gets a second group of suspects
+# Fixed: a degraded or flapping NIC gets a second group of suspects
 
 - **Found by** an independent test of the fixes to [reply copies](bug-reply-copies-fill-slow-nic.md) and [probe intervals](bug-delay-thins-out-probes.md), which made it more frequent.
-- **How it shows.** A NIC at 400 Mbit/s is named first, and a second group lists one of its links, that link's leaf and the plane. With a timeout of 2 ms: 19 of 20 seeds, 5 before those fixes, and none in 0.2.0. With the default timeout it is 18 of 20 before and after.
-- **Cause.** Not traced. One plane's losses are attributed apart from the NIC's.
-- **Why it is open.** No fix was tried. Those fixes stay, since their bugs failed writes.
-- **Test.** Expected failure: `KnownIssueSuspectsTest.test_degraded_nic_with_a_short_timeout_is_the_only_suspect`.
+- **How it showed.** A NIC at 400 Mbit/s was named first, and a second group listed one of its links, that link's leaf and the plane: 19 of 20 seeds with a timeout of 2 ms. A NIC that flaps and delays got up to four of its links as well.
+- **Causes.** `is_cause` compared one kind of loss, although a logged outage has both single losses and lost stripes. Where the NIC's evidence was incomplete for a while, its ports became faults that were not concurrent with it.
+- **Fix.** Both kinds count. `merge_nic_ports` gives a faulty NIC those of its ports that are like its others. A NIC whose port reports a low rate stays `slow`.
+- **Result.** 200 new runs with one faulty NIC: wrong suspects 4 to 0, right symptoms 137 to 151, 20 misses as before. One-way loss of 10% and outages of 100 us named nothing wrong in the 1,000 runs used for tuning.
+- **Failed.** Removing every spurious loss under a wider delay removed one wrong suspect and one real fault in 1,200 survey runs.
+- **Tests.** `FaultScopeTest`.

@@ -25,5 +25,5 @@
 
 - **Failed.** Splitting the search at each run stays quadratic, because equal scores make the first run the best. Calling every component with independent losses `lossy` gave 11 more wrong symptoms in 2,600 runs, so that applies only to those that the log revealed.
   Ignoring the routes of all candidates hid seven of eight planes: false suspects had their plane as a candidate.
-- **Undone.** `find_uniform_losses` and `remove_similar_parts` [caused worse errors](bug-suspects-uniform-loss-regressions.md), and the second table includes them. Cause 4 is open again.
-- **Tests.** `KnownIssueSuspectsTest`.
+- **Undone.** `find_uniform_losses` and `remove_similar_parts` [caused worse errors](bug-suspects-uniform-loss-regressions.md), and the second table includes them. Cause 4 has [a later fix](bug-suspects-uniform-loss.md).
+- **Tests.** `BackgroundLossTest`.

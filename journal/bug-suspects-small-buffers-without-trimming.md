@@ -11,5 +11,5 @@
 - **On new seeds**, with buffers of 16 to 64 KiB: 13 of 600 healthy runs name something, against 29. In 600 faulty runs wrong suspects fell from 140 to 43, and misses rose from 158 to 162. The first version also missed a link at 5% of its rate, with 430 losses and next to none elsewhere, so the cables are now blamed only if the other planes lose packets too. Requiring as many losses there as on the component gave 7 more wrong suspects than a quarter of them.
 - **Lossy links.** The cables also excused links that dropped 30%, in 3 of 1,000 survey runs. They no longer excuse 32 unexplained losses that are over a quarter of all. That found 5 more faults and added one wrong suspect in 3,400 runs. Raising `kMinSkewedTrafficShare` to 0.65 found one and added ten.
 - **Narrowed** later, because it [hid flapping links](bug-suspects-cable-skew-hides-link.md).
-- **Open.** A ring into 16 KiB buffers still names links: `KnownIssueSuspectsTest`.
+- **Continued** in [overflows without marks](bug-suspects-unmarked-overflows.md).
 - **Tests.** `SlowCongestionDiagnosisTest`. `KnownIssueSuspectsTest` keeps a slow link that still carries its load and causes no event; no fix was tried.

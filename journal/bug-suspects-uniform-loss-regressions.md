@@ -30,4 +30,4 @@
 | Healthy, small buffers | 44 | 6 | 7 |
 
 - **Cost.** Random loss in most planes is missed again. The reported ring with 30% loss names nothing, and the whole run takes 6 s.
-- **Tests.** `BackgroundLossTest`. The two tests of the undone rule are expected failures in `KnownIssueSuspectsTest`.
+- **Tests.** `BackgroundLossTest`. The undone rule has [a replacement](bug-suspects-uniform-loss.md).

@@ -14,6 +14,10 @@ constexpr std::size_t kCalibrationCount = 5;
 constexpr int kMinSkewedOdds = 3;
 // On each side of a step, in one direction.
 constexpr std::ptrdiff_t kStepPacketCount = 5;
+// Fewer sampled packets refute no delay.
+constexpr int kMinUndelayedPacketCount = 16;
+// A constant delay starts with this share of its level, whereas a queue grows.
+constexpr double kMinConstantDelayShare = 0.8;
 
 using MemberSkews = std::array<Picoseconds, transport::kMaxStripeSize>;
 
@@ -125,6 +129,22 @@ std::vector<SampledRoute> ArrivalSkews::list_skewed_routes() const {
   return routes;
 }
 
+bool ArrivalSkews::is_undelayed(std::uint32_t number, TimeSpan span) const {
+  int packet_count = 0;
+  for (const std::uint32_t index : stripes_->find_stripes(number, span)) {
+    const auto delay = find_excess_delay(index, components_->get_component(number).plane);
+    if (delay > min_excess_delay_) {
+      return false;
+    }
+    packet_count += delay ? 1 : 0;
+  }
+  return packet_count >= kMinUndelayedPacketCount;
+}
+
+bool ArrivalSkews::DelayStep::is_constant() const {
+  return score > 0 && std::min(rise, level) >= kMinConstantDelayShare * max_level;
+}
+
 ArrivalSkews::DelayStep ArrivalSkews::find_delay_step(std::uint32_t number) const {
   struct Packet {
     Picoseconds time;
@@ -167,7 +187,9 @@ ArrivalSkews::DelayStep ArrivalSkews::find_delay_step(std::uint32_t number) cons
     const Picoseconds rise = compute_median({delays.begin(), delays.begin() + kStepPacketCount}) -
                              std::max(earlier_delay, {});
     step.rise = std::min(step.rise, rise);
-    step.level = std::min(step.level, compute_median(delays));
+    const Picoseconds level = compute_median(delays);
+    step.level = std::min(step.level, level);
+    step.max_level = std::max(step.max_level, level);
   }
   return step;
 }

@@ -33,8 +33,14 @@ class ArrivalSkews {
     TimeSpan span{kNever, kNever};  // Of the run.
     int score = 0;                  // Its skewed packets, less a penalty for each other one.
     Picoseconds rise{0};
-    Picoseconds level{0};  // The median excess delay.
+    Picoseconds level{0};      // The median excess delay.
+    Picoseconds max_level{0};  // The greater of the two directions' levels.
+
+    // Whether both directions rose at once to one level, as if the link had become longer.
+    [[nodiscard]] bool is_constant() const;
   };
+  // Whether the component has many sampled packets in `span`, and none of them is skewed.
+  [[nodiscard]] bool is_undelayed(std::uint32_t number, TimeSpan span) const;
   // The rise at the start of the longest run of skewed packets through a component, in the
   // direction that has the lesser. A longer link delays both at once, and a queue grows in one.
   [[nodiscard]] DelayStep find_delay_step(std::uint32_t number) const;

@@ -18,6 +18,10 @@ namespace {
 constexpr std::size_t kMinDelayedPortCount = 3;
 // Fewer sampled packets of a leaf's other ports do not refute its delay.
 constexpr std::size_t kMinOtherPacketCount = 8;
+// Up to this many faulty NIC links are an alternative to their leaf or plane.
+constexpr int kMaxAlternativePortCount = 3;
+// A port reports only the packets that wait, so the other ports can lack this many reports.
+constexpr double kMaxUnmatchedSlowPacketCount = 4.0;
 // The cause of a fault is on this share of its routes. Congestion can add the others.
 constexpr double kMinCauseRouteShare = 0.75;
 
@@ -69,6 +73,16 @@ class FaultMerger {
   };
   enum class Verdict : std::uint8_t { kRefuted, kUndecided, kSupported };
 
+  // Whether `fault` is the logged outage of a NIC, and `number` another NIC or host that the log
+  // has ruled out.
+  [[nodiscard]] bool is_peer_of_outage(const FaultHypothesis& fault, std::uint32_t number) const {
+    const Component component = components_->get_component(fault.get_number());
+    return fault.has_multi_plane_outage && component.target == FaultTarget::kNic &&
+           components_->spans_planes(number) && std::ranges::count(fault.candidates, number) == 0 &&
+           components_->get_component(number).host !=
+               component.nic / components_->get_topology().get_config().nics_per_host;
+  }
+
   // Those with the most parts first, and among them the narrowest.
   [[nodiscard]] std::vector<Cause> list_causes() const {
     std::map<std::pair<std::uint32_t, metrics::EvidenceKind>, std::set<std::uint32_t>> parts;
@@ -83,7 +97,7 @@ class FaultMerger {
       for (const std::uint32_t number :
            list_common_components(*components_, fault.routes, kMinCauseRouteShare)) {
         if (number != part && !(is_switch_outage && components_->spans_planes(number)) &&
-            components_->is_hardware(number) &&
+            !is_peer_of_outage(fault, number) && components_->is_hardware(number) &&
             components_->get_exposure(number, kind) >= components_->get_exposure(part, kind)) {
           parts[{number, kind}].insert(part);
         }
@@ -140,6 +154,18 @@ class FaultMerger {
                                                                    : Verdict::kRefuted;
   }
 
+  // The narrower faults in the plane of `cause`, which are not among its parts.
+  [[nodiscard]] std::vector<std::uint32_t> list_other_faults(const Cause& cause) const {
+    std::vector<std::uint32_t> numbers;
+    for (const auto& [number, fault] : *faults_) {
+      if (!cause.parts.contains(number) &&
+          (components_->get_planes(number) & components_->get_planes(cause.number)) != 0) {
+        numbers.push_back(number);
+      }
+    }
+    return numbers;
+  }
+
   bool try_merge_parts(const Cause& cause) {
     const bool is_known =
         faults_->contains(cause.number) &&
@@ -155,7 +181,7 @@ class FaultMerger {
     if (fault_count > 1) {
       if (!is_known && cause.evidence_class == metrics::EvidenceKind::kLost &&
           !components_->spans_planes(cause.number) &&
-          delivers_past_parts(*components_, *log_, cause.number, parts)) {
+          delivers_past_parts(*components_, *log_, cause.number, parts, list_other_faults(cause))) {
         return false;
       }
       add_wider_fault(*faults_, cause.number, parts);
@@ -178,19 +204,24 @@ class FaultMerger {
   FaultSet* faults_;
 };
 
-// Whether leaf `number` delivered its other packets without delay at the onsets of its `ports`.
-bool has_undelayed_ports(const ComponentIndex& components, const StripeSample& stripes,
-                         const ArrivalSkews& skews, const FaultSet& faults, std::uint32_t number,
-                         std::span<const std::uint32_t> ports) {
-  const auto [first_time, last_time] =
-      std::ranges::minmax(ports | std::views::transform([&](std::uint32_t port) {
-                            return faults.get_fault(port).first_time;
-                          }));
-  const TimeSpan span{first_time,
-                      last_time + get_detection_time(components.get_topology().get_config())};
-  const std::uint32_t plane = components.get_component(number).plane;
+struct SkewCounts {
   std::size_t packet_count = 0;
   std::size_t skewed_count = 0;
+
+  [[nodiscard]] bool is_delayed() const {
+    return packet_count >= kMinOtherPacketCount && 4 * skewed_count > 3 * packet_count;
+  }
+  [[nodiscard]] bool is_undelayed() const {
+    return packet_count >= kMinOtherPacketCount && 4 * skewed_count < packet_count;
+  }
+};
+
+// Of the sampled packets of `span` that passed leaf `number` but none of its `ports`.
+SkewCounts count_other_packets(const ComponentIndex& components, const StripeSample& stripes,
+                               const ArrivalSkews& skews, std::uint32_t number,
+                               std::span<const std::uint32_t> ports, TimeSpan span) {
+  const std::uint32_t plane = components.get_component(number).plane;
+  SkewCounts counts;
   for (const std::uint32_t index : stripes.find_stripes(number, span)) {
     SampledRoute route = stripes.get_route(index);
     route.plane = static_cast<std::uint8_t>(plane);
@@ -198,11 +229,32 @@ bool has_undelayed_ports(const ComponentIndex& components, const StripeSample& s
     if (delay && std::ranges::none_of(ports, [&](std::uint32_t port) {
           return components.is_on_route(port, route);
         })) {
-      ++packet_count;
-      skewed_count += *delay > skews.get_min_excess_delay() ? 1 : 0;
+      ++counts.packet_count;
+      counts.skewed_count += *delay > skews.get_min_excess_delay() ? 1 : 0;
     }
   }
-  return packet_count >= kMinOtherPacketCount && 4 * skewed_count < packet_count;
+  return counts;
+}
+
+using Connections = std::set<std::pair<NicId, NicId>>;
+
+// Returns whether `connections` have a vertex cover of at most `max_size` NICs, and adds the NICs
+// of each such cover that it finds to `nics`.
+bool find_vertex_covers(const Connections& connections, int max_size, std::set<NicId>& nics) {
+  if (connections.empty() || max_size == 0) {
+    return connections.empty();
+  }
+  bool has_cover = false;
+  for (const NicId nic : {connections.begin()->first, connections.begin()->second}) {
+    Connections uncovered = connections;
+    std::erase_if(uncovered,
+                  [&](const auto& ends) { return ends.first == nic || ends.second == nic; });
+    if (find_vertex_covers(uncovered, max_size - 1, nics)) {
+      nics.insert(nic);
+      has_cover = true;
+    }
+  }
+  return has_cover;
 }
 
 }  // namespace
@@ -217,17 +269,92 @@ void add_delayed_leaves(const ComponentIndex& components, const StripeSample& st
       ports[components.get_leaf_number(leaf) + 1 + port.plane].push_back(number);
     }
   }
+  const Picoseconds detection_time = get_detection_time(components.get_topology().get_config());
   for (const auto& [number, leaf_ports] : ports) {
-    if (leaf_ports.size() < 2 || faults.contains(number) ||
-        has_undelayed_ports(components, stripes, skews, faults, number, leaf_ports)) {
+    const auto [first_time, last_time] =
+        std::ranges::minmax(leaf_ports | std::views::transform([&](std::uint32_t port) {
+                              return faults.get_fault(port).first_time;
+                            }));
+    const SkewCounts counts = count_other_packets(components, stripes, skews, number, leaf_ports,
+                                                  {first_time, last_time + detection_time});
+    if (faults.contains(number) || counts.is_undelayed()) {
       continue;
     }
-    if (leaf_ports.size() >= kMinDelayedPortCount) {
+    const SkewCounts earlier_counts =
+        count_other_packets(components, stripes, skews, number, leaf_ports,
+                            {first_time - 2 * detection_time, first_time - detection_time});
+    if (leaf_ports.size() >= kMinDelayedPortCount ||
+        (counts.is_delayed() && earlier_counts.is_undelayed())) {
       add_wider_fault(faults, number, leaf_ports);
+    } else if (leaf_ports.size() > 1) {
+      for (const std::uint32_t port : leaf_ports) {
+        faults.get_fault(port).add_candidate(number);
+      }
+    }
+  }
+}
+
+void merge_nic_ports(const ComponentIndex& components, const DeliveryLog& log, FaultSet& faults) {
+  const auto compute_loss_share = [&](std::uint32_t number) {
+    const DeliveryCounts counts = log.count_packets(number);
+    return counts.lost / std::max(counts.sent, 1.0);
+  };
+  const auto is_like_other_ports = [&](const FaultHypothesis& fault, std::uint32_t port) {
+    if (fault.get_kind() == metrics::EvidenceKind::kPortSlow) {
+      return fault.revealing_count <= kMaxUnmatchedSlowPacketCount;
+    }
+    return fault.has_multi_plane_outage &&
+           std::ranges::all_of(
+               std::views::iota(0U, components.get_topology().get_config().plane_count),
+               [&](std::uint32_t plane) {
+                 return kMinNestedRateRatio *
+                            compute_loss_share(components.get_all_planes(port) + 1 + plane) >=
+                        compute_loss_share(port);
+               });
+  };
+  std::map<std::uint32_t, std::vector<std::uint32_t>> parts;  // By their NIC's number.
+  for (const auto& [number, fault] : faults) {
+    for (const std::uint32_t port : fault.candidates) {
+      if (const std::uint32_t nic = components.get_all_planes(port);
+          !components.spans_planes(number) &&
+          components.get_component(port).target == FaultTarget::kNicLink && faults.contains(nic) &&
+          faults.get_fault(nic).get_evidence_class() == fault.get_evidence_class() &&
+          is_like_other_ports(fault, port)) {
+        parts[nic].push_back(number);
+        break;
+      }
+    }
+  }
+  for (const auto& [nic, numbers] : parts) {
+    add_wider_fault(faults, nic, numbers);
+    for (const std::uint32_t number : numbers) {
+      faults.remove_fault(number);
+    }
+  }
+}
+
+void add_port_candidates(const ComponentIndex& components, FaultSet& faults) {
+  for (auto& [number, fault] : faults) {
+    const Component component = components.get_component(number);
+    if ((component.target != FaultTarget::kLeaf && component.target != FaultTarget::kPlane) ||
+        fault.get_evidence_class() != metrics::EvidenceKind::kLost) {
       continue;
     }
-    for (const std::uint32_t port : leaf_ports) {
-      faults.get_fault(port).add_candidate(number);
+    const auto get_port = [&](NicId nic) {
+      return components.get_nic_number(nic) + 1 + component.plane;
+    };
+    Connections connections;
+    for (const SampledRoute& route : fault.routes) {
+      if (!faults.contains(get_port(route.observer)) && !faults.contains(get_port(route.peer))) {
+        connections.emplace(route.observer, route.peer);
+      }
+    }
+    std::set<NicId> nics;
+    for (int size = 1; size <= kMaxAlternativePortCount && nics.empty(); ++size) {
+      find_vertex_covers(connections, size, nics);
+    }
+    for (const NicId nic : nics) {
+      fault.add_candidate(get_port(nic));
     }
   }
 }

@@ -18,6 +18,13 @@ void add_delayed_leaves(const ComponentIndex& components, const StripeSample& st
 bool merge_common_causes(const ComponentIndex& components, const StripeSample& stripes,
                          const DeliveryLog& log, FaultSet& faults);
 
+// The evidence of a faulty NIC can be incomplete at some times, and then names some of its ports.
+// Merges those into the NIC's fault, unless they differ from its other ports.
+void merge_nic_ports(const ComponentIndex& components, const DeliveryLog& log, FaultSet& faults);
+
+// Adds NIC links to the candidates of a leaf or a plane whose losses are all on a few of them.
+void add_port_candidates(const ComponentIndex& components, FaultSet& faults);
+
 // If the leaves of all planes are candidates for the outage of a NIC or a host, adds them to each
 // other NIC or host whose concurrent events are all on routes through them.
 void share_leaf_candidates(const ComponentIndex& components, FaultSet& faults);

@@ -53,6 +53,9 @@ class ComponentIndex {
   [[nodiscard]] std::uint32_t get_leaf_number(std::uint32_t leaf) const {
     return (first_leaf_ + leaf) * stride_;
   }
+  [[nodiscard]] std::uint32_t get_spine_number(std::uint32_t spine) const {
+    return (first_spine_ + spine) * stride_;
+  }
   // The same component across all planes.
   [[nodiscard]] std::uint32_t get_all_planes(std::uint32_t number) const {
     return number - number % stride_;

@@ -18,6 +18,8 @@ struct FaultHypothesis {
   bool has_outage;
   bool has_multi_plane_outage = false;  // Then it explains lost stripes, as a NIC or a host does.
   bool has_logged_losses = false;       // Then `routes` are packets that certainly never arrived.
+  bool has_spurious_losses = false;     // Then the packets of `routes` arrived or met a full queue.
+  bool has_uniform_losses = false;      // Then they are spread evenly over its traffic.
   std::vector<Picoseconds> event_times{};  // Of its sources of any kind, ascending.
   // On all routes through the first candidate.
   std::array<double, metrics::kEvidenceKindCount> event_counts{};

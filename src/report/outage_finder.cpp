@@ -4,6 +4,7 @@
 #include <cmath>
 #include <map>
 #include <queue>
+#include <ranges>
 #include <set>
 #include <tuple>
 #include <utility>
@@ -29,6 +30,11 @@ constexpr std::size_t kMinIndependentReceiverCount = 8;
 // Once the other writes are done, a switch may have no traffic but that to a few stopped hosts.
 constexpr std::size_t kMaxStoppedHostCount = 3;
 constexpr double kMaxOutboundLossShare = 0.25;  // Of a stopped host's inbound losses.
+// The losses of NICs that failed earlier go to those NICs first.
+constexpr double kDeferredScoreFactor = 1e-6;
+// Of a sender's consecutive losses, if a trimming queue does not explain them.
+constexpr int kMinSilentStripeCount = 16;
+constexpr int kMinSilentReactionTimes = 3;
 // A full queue passes a packet in each serialization time. An outage lasts this many for each
 // logged stripe.
 constexpr double kMinOutagePacketTimes = 4.0;
@@ -253,8 +259,48 @@ class OutageFinder {
     return count_packets({number, Direction::kInbound}, span).get_arrived_count() != 0.0;
   }
 
-  // A host that has stopped sends nothing, so it loses only inbound packets.
+  // Whether `nic` has lost every logged packet from a round trip before `span` until its end.
+  [[nodiscard]] bool has_earlier_outage(NicId nic, TimeSpan span) const {
+    const std::uint32_t number = components_->get_nic_number(nic);
+    const std::span<const std::uint32_t> indexes = log_->find_stripes(number, {.end = span.end});
+    for (const std::uint32_t index : std::views::reverse(indexes)) {
+      if (log_->get_stripes()[index].lost != log_->get_stripes()[index].sent) {
+        return false;
+      }
+      if (log_->get_route(index).first_time < span.start - fabric_->get_unloaded_round_trip()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  // Once the other writes are done, a component carries only the retransmissions of NICs that are
+  // down.
+  [[nodiscard]] bool has_only_failed_ends(const LossRun& run, const RunEnds& ends) const {
+    const Component component = components_->get_component(run.number);
+    const auto is_own_nic = [&](NicId nic) {
+      return components_->spans_planes(run.number) && components_->is_outbound(component, nic, nic);
+    };
+    std::set<NicId> failed_nics;
+    for (const std::set<NicId>* nics : {&ends.senders, &ends.receivers}) {
+      std::ranges::copy_if(*nics, std::inserter(failed_nics, failed_nics.end()), [&](NicId nic) {
+        return !is_own_nic(nic) && has_earlier_outage(nic, run.span);
+      });
+    }
+    return std::ranges::all_of(ends.indexes, [&](std::uint32_t index) {
+      const SampledRoute& route = log_->get_route(index);
+      return failed_nics.contains(route.observer) || failed_nics.contains(route.peer);
+    });
+  }
+
   [[nodiscard]] double compute_priority(const LossRun& run) const {
+    const RunEnds ends = list_ends(run);
+    return compute_weighted_score(run, ends) *
+           (has_only_failed_ends(run, ends) ? kDeferredScoreFactor : 1.0);
+  }
+
+  // A host that has stopped sends nothing, so it loses only inbound packets.
+  [[nodiscard]] double compute_weighted_score(const LossRun& run, const RunEnds& ends) const {
     const Component component = components_->get_component(run.number);
     if (component.target == FaultTarget::kHost) {
       const double outbound_count =
@@ -266,7 +312,6 @@ class OutageFinder {
     if (component.target == FaultTarget::kNic) {
       return kEndpointScoreFactor * run.score;
     }
-    const RunEnds ends = list_ends(run);
     std::set<std::uint32_t> hosts;
     for (const NicId receiver : ends.receivers) {
       hosts.insert(receiver / fabric_->nics_per_host);
@@ -279,6 +324,11 @@ class OutageFinder {
     }
     const DeliveryCounts counts =
         log_->count_packets(components_->get_all_planes(run.number), run.span);
+    // Small writes use some planes more than others, so a port can have a higher score than its
+    // NIC.
+    if (component.target == FaultTarget::kNicLink && counts.get_arrived_count() == 0.0) {
+      return std::min(run.score, counts.lost / fabric_->plane_count);
+    }
     const bool may_be_stopped_hosts =
         hosts.size() <= kMaxStoppedHostCount &&
         counts.lost > kArrivalPenalty * counts.get_arrived_count() &&
@@ -355,10 +405,16 @@ class OutageFinder {
     // Unlogged control packets can occupy a working port during `arrival_span`. Its queue then
     // holds the packets that were sent before `loss_time`, and delivers them later. With trimming,
     // the senders get answers and stop their queries, so the gap ends once the control queue
-    // drains.
+    // drains. Each stripe that loses its headers too causes another query, which can prolong a gap
+    // that began after the first such loss.
+    const Picoseconds query_time =
+        run.span.start <= gap.start
+            ? static_cast<std::int64_t>(run.stripe_count * log_->get_period()) *
+                  fabric_->link_rate.compute_serialization_delay(kHeaderSize)
+            : Picoseconds{0};
     const Picoseconds max_gap =
         fabric_->trimming
-            ? 4 * log_->get_reaction_time() +
+            ? 4 * log_->get_reaction_time() + query_time +
                   fabric_->link_rate.compute_serialization_delay(fabric_->control_buffer_size)
             : kNever;
     const bool was_busy =
@@ -403,6 +459,11 @@ class OutageFinder {
                     components_->get_component(run.number).target != FaultTarget::kNicLink);
     const bool has_many_receivers =
         is_long || (has_many_senders && ends.receivers.size() >= kMinIndependentReceiverCount);
+    // With trimming, a queue that passes most headers does not drop all those of one NIC for long.
+    const bool is_silent_sender =
+        fabric_->trimming && ends.senders == std::set{components_->get_component(run.number).nic} &&
+        components_->spans_planes(run.number) && run.stripe_count >= kMinSilentStripeCount &&
+        duration > kMinSilentReactionTimes * log_->get_reaction_time();
     double loss_share = kMinLossShare;
     double max_loss_share = kMaxLossShare;
     for (const auto& [nics, target, direction, is_independent] :
@@ -411,7 +472,7 @@ class OutageFinder {
           std::tuple(&ends.senders, FaultTarget::kLeaf, Direction::kOutbound, has_many_senders)}) {
       const DeliveryCounts neighbors = count_neighbors(run, queue_span, *nics, target, direction);
       if (shows_overflow(neighbors)) {
-        if (!is_independent &&
+        if (!is_independent && !(is_silent_sender && 2 * neighbors.lost < neighbors.sent) &&
             (neighbors.lost >= kMinOverflowLossShare * neighbors.sent ||
              (!fabric_->trimming && (duration < 2 * kMinOutagePacketTimes * packet_time_ ||
                                      duration < log_->get_reaction_time())))) {

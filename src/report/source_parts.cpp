@@ -19,7 +19,8 @@ constexpr double kMaxOtherRouteShare = 0.05;
 
 // A greedy set cover of `routes` with components narrower than `source`. Empty if it fails.
 std::vector<std::uint32_t> select_parts(const ComponentIndex& components, std::uint32_t source,
-                                        std::vector<SampledRoute> routes, double max_other_share) {
+                                        std::vector<SampledRoute> routes, double max_other_share,
+                                        bool selects_ports = false) {
   const double max_other_count = max_other_share * static_cast<double>(routes.size());
   // Only a NIC or a host loses whole stripes.
   const bool has_lost_stripes = routes.front().kind == metrics::EvidenceKind::kStripeLost;
@@ -29,7 +30,9 @@ std::vector<std::uint32_t> select_parts(const ComponentIndex& components, std::u
     for (const SampledRoute& route : routes) {
       components.visit_components(route, [&](std::uint32_t number) {
         if (components.is_hardware(number) && components.spans_planes(number) == has_lost_stripes &&
-            2 * components.get_nominal_traffic(number) <= components.get_nominal_traffic(source)) {
+            (selects_ports ? components.get_component(number).target == FaultTarget::kNicLink
+                           : 2 * components.get_nominal_traffic(number) <=
+                                 components.get_nominal_traffic(source))) {
           ++counts[number];
         }
       });
@@ -80,7 +83,8 @@ std::vector<EventSource> divide_source(const ComponentIndex& components, const E
 // The log-likelihood ratio of the logged packets that passed `source` but none of `parts`, during
 // its losses: of their arrival, against a loss at the parts' rate. 0 if any of them was lost.
 double compute_bypass_gain(const ComponentIndex& components, const DeliveryLog& log,
-                           std::uint32_t source, std::span<const std::uint32_t> parts) {
+                           std::uint32_t source, std::span<const std::uint32_t> parts,
+                           std::span<const std::uint32_t> other_faults) {
   const PlaneMask plane = components.get_planes(source);
   std::vector<Picoseconds> loss_times;
   for (const std::uint32_t index : log.find_stripes(source)) {
@@ -97,6 +101,7 @@ double compute_bypass_gain(const ComponentIndex& components, const DeliveryLog& 
     return 0.0;
   }
   DeliveryCounts part_counts;
+  double other_count = 0.0;
   std::set<std::pair<NicId, NicId>> other_connections;
   for (const std::uint32_t index : log.find_stripes(source, span)) {
     const StripeDelivery& stripe = log.get_stripes()[index];
@@ -105,10 +110,15 @@ double compute_bypass_gain(const ComponentIndex& components, const DeliveryLog& 
     if (std::ranges::any_of(
             parts, [&](std::uint32_t part) { return components.is_on_route(part, route); })) {
       part_counts.add_stripe(stripe, plane);
+    } else if (std::ranges::any_of(other_faults, [&](std::uint32_t number) {
+                 return components.is_on_route(number, route);
+               })) {
+      continue;
     } else if ((stripe.unexplained & plane) != 0) {
       return 0.0;
     } else if ((stripe.sent & ~stripe.lost & plane) != 0) {
       other_connections.emplace(route.observer, route.peer);
+      other_count += 1;
     }
   }
   return -static_cast<double>(other_connections.size()) *
@@ -141,8 +151,9 @@ std::vector<EventSource> split_port_events(const ComponentIndex& components, Eve
 }  // namespace
 
 bool delivers_past_parts(const ComponentIndex& components, const DeliveryLog& log,
-                         std::uint32_t number, std::span<const std::uint32_t> parts) {
-  return compute_bypass_gain(components, log, number, parts) >
+                         std::uint32_t number, std::span<const std::uint32_t> parts,
+                         std::span<const std::uint32_t> other_faults) {
+  return compute_bypass_gain(components, log, number, parts, other_faults) >
          compute_cost(components, number, parts);
 }
 
@@ -167,9 +178,16 @@ std::vector<EventSource> split_into_parts(const ComponentIndex& components,
     }
   }
   if (!components.spans_planes(number)) {
-    const std::vector<std::uint32_t> parts = select_parts(components, number, routes, 0.0);
-    if (parts.size() > 1 && delivers_past_parts(components, log, number, parts)) {
-      return divide_source(components, source, parts);
+    // The widest parts cover the most routes, but may deliver on others too.
+    for (const bool selects_ports : {false, true}) {
+      if (selects_ports && components.get_component(number).spine != Component::kAny) {
+        break;
+      }
+      const std::vector<std::uint32_t> parts =
+          select_parts(components, number, routes, 0.0, selects_ports);
+      if (parts.size() > 1 && delivers_past_parts(components, log, number, parts, {})) {
+        return divide_source(components, source, parts);
+      }
     }
   }
   const std::vector<std::uint32_t> parts =

@@ -18,6 +18,8 @@
 #include "report/outage_finder.hpp"
 #include "report/source_parts.hpp"
 #include "report/symptom_classifier.hpp"
+#include "report/uniform_loss.hpp"
+#include "report/unmarked_overflows.hpp"
 
 namespace spray::report {
 namespace {
@@ -30,6 +32,10 @@ constexpr double kMinWiderTrafficRatio = 1.25;
 constexpr double kMinMissingLateCount = 16.0;
 // The log refutes no suspect of which it should have fewer losses.
 constexpr double kMinRefutableLossCount = 4.0;
+// Of its nominal traffic, on a component that senders do not avoid.
+constexpr double kMinUnavoidedTrafficShare = 0.95;
+// In units of the least excess delay.
+constexpr int kMaxResidualQueueStep = 3;
 
 // The least ambiguous evidence goes first. Each kind sees only the routes that no suspect explains.
 constexpr std::array kSearchOrder{EvidenceKind::kPortSlow, EvidenceKind::kPortDown,
@@ -41,8 +47,8 @@ class SuspectFinder {
  public:
   SuspectFinder(const Scenario& scenario, const Topology& topology,
                 const metrics::PathEvidence& evidence)
-      : evidence_(&evidence),
-        mtu_(scenario.transport.mtu),
+      : scenario_(&scenario),
+        evidence_(&evidence),
         components_(scenario, topology, evidence),
         stripes_(components_, evidence),
         log_(scenario, components_, evidence),
@@ -68,17 +74,23 @@ class SuspectFinder {
       add_faults(kind);
       if (kind == EvidenceKind::kOutage) {
         add_logged_losses();
+        remove_unmarked_overflows(*scenario_, components_, log_, faults_);
       }
-    }
-    if (faults_.empty()) {
-      return {};
     }
     add_delayed_leaves(components_, stripes_, skews_, faults_);
     remove_redundant_faults();
     if (merge_common_causes(components_, stripes_, log_, faults_)) {
       remove_redundant_faults();
     }
+    merge_nic_ports(components_, log_, faults_);
+    add_background_losses();
+    if (faults_.empty()) {
+      return {};
+    }
+    remove_similar_parts(components_, log_, faults_);
     add_other_ends();
+    add_parallel_candidates(components_, log_, faults_);
+    add_port_candidates(components_, faults_);
     share_leaf_candidates(components_, faults_);
     for (const auto& [kind, routes] : routes_) {
       for (const SampledRoute& route : routes) {
@@ -156,7 +168,8 @@ class SuspectFinder {
     const Picoseconds delay =
         compute_loss_declaration_delay(components_.get_topology().get_config());
     const Picoseconds epoch_duration{std::int64_t{1} << find_epoch_shift(EvidenceKind::kLost)};
-    for (const Outage& outage : find_multi_plane_outages(components_, log_, losses, mtu_)) {
+    for (const Outage& outage :
+         find_multi_plane_outages(components_, log_, losses, scenario_->transport.mtu)) {
       EventSource source{outage.candidates, {}};
       for (const std::uint32_t index : losses.find_routes(
                select_candidate(source), {outage.span.start, outage.span.end + delay})) {
@@ -222,6 +235,18 @@ class SuspectFinder {
                         /*has_logged_losses=*/true})
             .add_event_times(source.routes);
       }
+    }
+  }
+
+  // These go last, since a lossy plane is on the routes of every other fault.
+  void add_background_losses() {
+    const auto add_losses = [&](std::vector<SampledRoute> routes, EvidenceKind kind) {
+      add_uniform_losses(components_, log_, std::move(routes),
+                         Picoseconds{std::int64_t{1} << find_epoch_shift(kind)}, faults_);
+    };
+    add_losses(routes_[EvidenceKind::kCorrupt], EvidenceKind::kCorrupt);
+    if (!allows_unmarked_overflows(*scenario_)) {
+      add_losses(log_.list_unexplained_losses(), EvidenceKind::kLost);
     }
   }
 
@@ -325,6 +350,9 @@ class SuspectFinder {
       faults_.add_fault(FaultHypothesis{source.candidates, source.routes, sum_events(source.routes),
                                         classifier_.find_onset_time(*number, source.routes, index),
                                         epoch_duration, has_outage});
+      FaultHypothesis& fault = faults_.get_fault(*number);
+      fault.has_spurious_losses = fault.get_evidence_class() == EvidenceKind::kLost &&
+                                  checks_.has_only_congestion_losses(*number, source.routes);
     }
     faults_.get_fault(*number).add_event_times(source.routes);
   }
@@ -333,8 +361,17 @@ class SuspectFinder {
   [[nodiscard]] bool is_cause(const FaultHypothesis& other, const FaultHypothesis& fault,
                               const SampledRoute& route) const {
     const EvidenceKind kind = fault.get_kind();
-    const double count = fault.event_counts.at(static_cast<std::size_t>(kind));
-    const double other_count = other.event_counts.at(static_cast<std::size_t>(kind));
+    const auto count_events = [&](const FaultHypothesis& hypothesis) {
+      const auto get_count = [&](EvidenceKind counted_kind) {
+        return hypothesis.event_counts.at(static_cast<std::size_t>(counted_kind));
+      };
+      // The routes of a logged outage have both kinds of loss.
+      return fault.has_multi_plane_outage && fault.get_evidence_class() == EvidenceKind::kLost
+                 ? get_count(EvidenceKind::kLost) + get_count(EvidenceKind::kStripeLost)
+                 : get_count(kind);
+    };
+    const double count = count_events(fault);
+    const double other_count = count_events(other);
     const bool is_alike = count / components_.get_nominal_traffic(fault.get_number()) <
                               kMinNestedRateRatio * (other_count - fault.revealing_count) /
                                   components_.get_nominal_traffic(other.get_number()) ||
@@ -428,8 +465,30 @@ class SuspectFinder {
                    components_.get_nominal_traffic(fault.get_number());
   }
 
+  // A fault displaces traffic within its plane, and at full load the resulting queues never drain.
+  // Returns whether `fault` is a later delay in such a plane, which senders do not avoid and which
+  // rose gradually.
+  [[nodiscard]] bool is_residual_queue(const FaultHypothesis& fault) const {
+    const std::uint32_t number = fault.get_number();
+    const auto is_earlier_in_plane = [&](const auto& entry) {
+      return entry.second.first_time + entry.second.epoch_duration < fault.first_time &&
+             (components_.get_planes(entry.first) & components_.get_planes(number)) != 0;
+    };
+    if (!fault.is_delay() || components_.get_component(number).target == FaultTarget::kPlane ||
+        classifier_.compute_traffic_share(number) < kMinUnavoidedTrafficShare ||
+        std::ranges::none_of(faults_, is_earlier_in_plane)) {
+      return false;
+    }
+    const ArrivalSkews::DelayStep step = skews_.find_delay_step(number);
+    return !step.is_constant() &&
+           std::min(step.rise, step.level) < kMaxResidualQueueStep * skews_.get_min_excess_delay();
+  }
+
   // Senders avoid a fault at different times, and each kind of evidence sees a part of it.
   void remove_redundant_faults() {
+    if (faults_.empty()) {
+      return;
+    }
     for (auto& [number, fault] : faults_) {
       fault.event_counts = {};
     }
@@ -451,7 +510,8 @@ class SuspectFinder {
     std::ranges::sort(weakest_first);
     for (const auto& [event_count, candidate_count, number] : weakest_first) {
       const FaultHypothesis& fault = faults_.get_fault(number);
-      if (is_redundant(fault) || is_side_effect(fault) || is_failover_queue(fault)) {
+      if (is_redundant(fault) || is_side_effect(fault) || is_failover_queue(fault) ||
+          is_residual_queue(fault)) {
         faults_.remove_fault(number);
       }
     }
@@ -481,15 +541,17 @@ class SuspectFinder {
     }
     const EventTotals& events = fault.totals;
     Symptom symptom = classifier_.classify_events(fault.get_number(), fault.routes, events);
-    if ((fault.has_multi_plane_outage && symptom >= Symptom::kLossy) ||
+    if ((fault.has_multi_plane_outage && symptom >= Symptom::kLossy &&
+         fault.get_kind() != EvidenceKind::kPortSlow) ||
         (symptom == Symptom::kLossy && fault.get_evidence_class() == EvidenceKind::kLost &&
          checks_.has_consecutive_losses(fault.get_number()))) {
       symptom = Symptom::kDown;
     }
     // Lost ACKs cause duplicates, which make real losses look like a delay. Heavy random loss
     // silences a link for a while, like an outage.
-    if (fault.has_logged_losses &&
-        (symptom == Symptom::kDelayed || log_.has_independent_losses(fault.get_number()))) {
+    if (fault.has_uniform_losses ||
+        (fault.has_logged_losses &&
+         (symptom == Symptom::kDelayed || log_.has_independent_losses(fault.get_number())))) {
       symptom = Symptom::kLossy;
     }
     const double lost_count =
@@ -513,8 +575,8 @@ class SuspectFinder {
             .observer_count = events.observers.size()};
   }
 
+  const Scenario* scenario_;
   const metrics::PathEvidence* evidence_;
-  std::uint32_t mtu_;
   ComponentIndex components_;
   StripeSample stripes_;
   DeliveryLog log_;

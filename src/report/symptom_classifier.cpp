@@ -48,6 +48,7 @@ constexpr double kMinOverflowMarkShare = 0.35;
 // In units of the least excess delay. A queue can rise by a small step too, but then the other
 // planes have queues as well.
 constexpr double kMinSmallStep = 1.25;
+constexpr double kMinConstantStep = 2.0;
 constexpr double kMinLargeStep = 3.0;
 constexpr double kMinSkewPlaneRatio = 15.0;
 constexpr double kSkewSamplingError = 6.0;  // In sampled packets of another plane.
@@ -92,6 +93,12 @@ SymptomClassifier::SymptomClassifier(const Scenario& scenario, const ComponentIn
                 scenario.hardware.nic_latency.min),
       full_queue_delay_(scenario.fabric.link_rate.compute_serialization_delay(
           scenario.fabric.port_buffer_size + 2 * (scenario.transport.mtu + kHeaderSize))) {}
+
+double SymptomClassifier::compute_traffic_share(std::uint32_t number) const {
+  return static_cast<double>(
+             components_->sum_traffic(components_->get_component(number)).data_packets) /
+         components_->get_nominal_traffic(number);
+}
 
 double SymptomClassifier::compute_mark_share(std::uint32_t number) const {
   const metrics::LinkTraffic traffic = components_->sum_traffic(components_->get_component(number));
@@ -164,9 +171,7 @@ bool SymptomClassifier::is_faulty(std::uint32_t number, std::span<const SampledR
   const FabricConfig& fabric = topology_->get_config();
   const std::uint32_t all_planes = components_->get_all_planes(number);
   const Component component = components_->get_component(number);
-  const double traffic_share =
-      static_cast<double>(components_->sum_traffic(component).data_packets) /
-      components_->get_nominal_traffic(number);
+  const double traffic_share = compute_traffic_share(number);
   if (is_refuted(number, routes, traffic_share)) {
     return false;
   }
@@ -187,7 +192,10 @@ bool SymptomClassifier::is_faulty(std::uint32_t number, std::span<const SampledR
     return has_delay_step(number, routes, plane_ratio, traffic_share);
   }
   if (kind == EvidenceKind::kLate) {
+    // Senders also find the packets of long cables late, which the sampled arrivals allow for.
+    const TimeSpan span{routes.front().first_time - compute_loss_declaration_delay(fabric), kNever};
     return traffic_share < kMinOverloadedTrafficShare && count >= kMinPlaneRatio * usual_count &&
+           !skews_->is_undelayed(number, span) &&
            is_delaying(component, routes, usual_count, traffic_share < kMaxAvoidedTrafficShare);
   }
   return has_excess_losses(number, routes, usual_count, traffic_share);
@@ -302,6 +310,11 @@ bool SymptomClassifier::is_refuted(std::uint32_t number, std::span<const Sampled
     // A component that takes over the load of dead ones queues it.
     return traffic_share > kMinFailoverTrafficShare ||
            (!is_avoided && checks_->is_within_queue_skew(number, routes));
+  }
+  // An incast's control packets can hold back the data of some of its routes for a moment.
+  if (kind == EvidenceKind::kOutage && topology_->get_config().trimming && is_fan_in(routes) &&
+      sum_events(routes) < kBurstEventCount) {
+    return true;
   }
   // Senders avoid a delayed link and declare its packets lost. A slow one has a standing queue.
   const double spurious_count = balance_->sum_connections(routes).spurious;
@@ -479,6 +492,11 @@ bool SymptomClassifier::has_delay_step(std::uint32_t number, std::span<const Sam
   const bool is_overloaded =
       traffic_share >= (has_excess_marks(number) ? 1.0 : kMinOverloadedTrafficShare);
   if (plane_ratio >= kMinSkewPlaneRatio) {
+    // The queues that a brief delay leaves behind have marks too.
+    if (step.is_constant() && traffic_share < kMinOverloadedTrafficShare &&
+        level >= kMinConstantStep) {
+      return true;
+    }
     return is_overloaded ? rise >= kMinLargeStep
                          : level >= kMinLargeStep || (level >= kMinSmallStep && rise >= 1);
   }

@@ -36,6 +36,8 @@ class SymptomClassifier {
   // lost `routes`. None unless there are several.
   [[nodiscard]] PlaneMask find_dead_planes(std::uint32_t number,
                                            std::span<const SampledRoute> routes) const;
+  // The component's data packets, over its nominal traffic.
+  [[nodiscard]] double compute_traffic_share(std::uint32_t number) const;
   // kDown, kFlapping or kLossy.
   [[nodiscard]] Symptom classify_losses(const Component& component) const;
   [[nodiscard]] Symptom classify_events(std::uint32_t number, std::span<const SampledRoute> routes,

@@ -369,6 +369,40 @@ class BackgroundLossTest(DiagnosisTestCase):
             [f"{fault}, at='20us', duration='30us', plane={plane}" for plane in (3, 6, 4, 1)],
         )
 
+    def test_corrupting_receiver_of_an_incast_is_named(self) -> None:
+        self.assert_exact_diagnosis(
+            "hosts=16, nics_per_host=1, nics_per_leaf=4",
+            "pattern='incast', senders=8, size='4MB'",
+            ["target='nic', nic=0, kind='corrupt', probability=0.1"],
+        )
+
+    def test_loss_in_every_plane_names_the_planes(self) -> None:
+        for probability in (0.01, 0.3):
+            fault = f"target='plane', kind='drop', probability={probability}, silent=true"
+            self.assert_exact_diagnosis(
+                "hosts=16, nics_per_host=2, nics_per_leaf=8",
+                "pattern='ring', size='1MiB'",
+                [f"{fault}, plane={plane}" for plane in range(8)],
+            )
+            rows = self.read_rows("last/suspects.csv")
+            self.assertEqual({row["symptom"] for row in rows}, {"lossy"})
+
+    def test_lossy_spines_of_one_index_in_every_plane_are_named(self) -> None:
+        fault = "target='spine', spine=1, kind='drop', probability=0.05, silent=true"
+        self.assert_exact_diagnosis(
+            "hosts=16, nics_per_host=2, nics_per_leaf=8",
+            "pattern='permutation', size='4MiB'",
+            [f"{fault}, plane={plane}" for plane in range(8)],
+        )
+
+    def test_loss_in_every_plane_under_an_incast_names_the_planes(self) -> None:
+        fault = "target='plane', kind='drop', probability=0.1, silent=true"
+        self.assert_exact_diagnosis(
+            "hosts=16, nics_per_host=1, nics_per_leaf=8",
+            "pattern='incast', senders=15, size='1MiB'",
+            [f"{fault}, plane={plane}" for plane in range(8)],
+        )
+
 
 class SmallBufferFaultTest(DiagnosisTestCase):
     def test_flapping_link_is_not_attributed_to_cable_skew(self) -> None:
@@ -432,6 +466,20 @@ class SlowIncastDiagnosisTest(DiagnosisTestCase):
             seeds=(8100247,),
         )
 
+    def test_queries_of_a_staggered_incast_do_not_name_its_receiver(self) -> None:
+        self.assert_exact_diagnosis(
+            "hosts=66, planes=2", "pattern='incast', size='512KiB', jitter='30us'", []
+        )
+
+    def test_briefly_silent_routes_of_an_incast_name_no_spine(self) -> None:
+        self.assert_exact_diagnosis(
+            "hosts=66",
+            "pattern='incast', size='512KiB'",
+            [],
+            other_tables="hardware = {preset='typical'}",
+            seeds=(30, 41, 64),
+        )
+
     def test_first_burst_of_an_incast_names_no_dead_links(self) -> None:
         self.assert_exact_diagnosis(
             "hosts=16, planes=2, nics_per_leaf=64, link_rate='800Gbps', link_delay='200ns'",
@@ -451,8 +499,9 @@ class SlowIncastDiagnosisTest(DiagnosisTestCase):
         )
 
 
-class KnownIssueSuspectsTest(DiagnosisTestCase):
-    @unittest.expectedFailure
+class FaultScopeTest(DiagnosisTestCase):
+    """The suspects were wider or narrower than the faults, or their healthy peers."""
+
     def test_dead_links_of_both_neighbors_do_not_name_the_leaf(self) -> None:
         fault = "target='nic-link', plane=0, kind='down', silent=true"
         self.assert_exact_diagnosis(
@@ -461,7 +510,6 @@ class KnownIssueSuspectsTest(DiagnosisTestCase):
             [f"{fault}, nic={nic}" for nic in (1, 2, 3)],
         )
 
-    @unittest.expectedFailure
     def test_degraded_nic_with_a_short_timeout_is_the_only_suspect(self) -> None:
         self.assert_exact_diagnosis(
             "hosts=24, nics_per_host=1, nics_per_leaf=4, planes=4, spines=2,"
@@ -471,7 +519,6 @@ class KnownIssueSuspectsTest(DiagnosisTestCase):
             other_tables="transport = {timeout='2ms'}",
         )
 
-    @unittest.expectedFailure
     def test_brief_delay_of_a_fully_loaded_leaf_is_named(self) -> None:
         fault = "target='leaf', plane=1, leaf=1, kind='delay', extra_delay='3us'"
         self.assert_exact_diagnosis(
@@ -481,14 +528,95 @@ class KnownIssueSuspectsTest(DiagnosisTestCase):
             other_tables="hardware = {preset='typical'}",
         )
 
-    @unittest.expectedFailure
-    def test_corrupting_receiver_of_an_incast_is_named(self) -> None:
+    def test_first_slow_packet_of_a_degraded_nic_names_no_port(self) -> None:
         self.assert_exact_diagnosis(
-            "hosts=16, nics_per_host=1, nics_per_leaf=4",
-            "pattern='incast', senders=8, size='4MB'",
-            ["target='nic', nic=0, kind='corrupt', probability=0.1"],
+            "hosts=16, nics_per_host=4, nics_per_leaf=4, planes=4, spines=2, link_rate='400Gbps',"
+            " link_delay='200ns'",
+            "pattern='all-to-all', size='16KiB'",
+            ["target='nic', nic=1, kind='degrade', rate='400Mbps'"],
+            other_tables="transport = {timeout='2ms'}",
+            seeds=(331,),
         )
 
+    def test_flapping_and_delayed_nic_is_one_suspect(self) -> None:
+        self.assert_exact_diagnosis(
+            "hosts=32, nics_per_host=2, nics_per_leaf=4, spines=2, link_delay='500ns'",
+            "pattern='permutation', size='4MiB'",
+            [
+                "target='nic', nic=1, kind='flap', period='40us', down_time='15us', silent=true",
+                "target='nic', nic=1, kind='delay', extra_delay='10us'",
+            ],
+            other_tables="transport = {timeout='2ms'}\nhardware = {preset='typical'}",
+            seeds=(224,),
+        )
+
+    def test_retransmissions_of_three_dead_nics_name_no_plane(self) -> None:
+        self.assert_exact_diagnosis(
+            "hosts=16, nics_per_host=2, nics_per_leaf=8, link_rate='25Gbps', link_delay='500ns'",
+            "pattern='all-to-all', size='16KiB'",
+            ["target='nic', kind='down', silent=true, count=3, duration='1ms'"],
+            seeds=(34,),
+        )
+
+    def test_dead_senders_of_an_incast_do_not_name_its_receiver(self) -> None:
+        self.assert_exact_diagnosis(
+            "hosts=24, nics_per_host=1, nics_per_leaf=8, planes=4, spines=4, link_rate='25Gbps',"
+            " link_delay='500ns'",
+            "pattern='incast', senders=23, size='256KiB'",
+            ["target='nic', kind='down', silent=true, count=3, duration='100us'"],
+            seeds=(52,),
+        )
+
+    def test_queues_after_a_slow_fabric_link_name_no_nic_link(self) -> None:
+        fault = "target='fabric-link', kind='degrade', rate='25Gbps'"
+        self.assert_exact_diagnosis(
+            "hosts=24, nics_per_host=1, nics_per_leaf=8, link_delay='500ns'",
+            "pattern='permutation', jitter='20us', size='64MB'",
+            [f"{fault}, at='33us', duration='30us'"],
+            seeds=(9300548,),
+        )
+
+
+class UntrimmedCongestionTest(DiagnosisTestCase):
+    def test_ring_into_buffers_of_four_packets_without_trimming_names_nothing(self) -> None:
+        self.assert_exact_diagnosis(
+            "hosts=32, nics_per_host=2, nics_per_leaf=16, port_buffer='16KiB', trimming=false",
+            "pattern='ring', size='4MiB'",
+            [],
+            other_tables="hardware = {preset='typical'}",
+        )
+
+    def test_incast_into_buffers_of_two_packets_names_nothing(self) -> None:
+        self.assert_exact_diagnosis(
+            "hosts=24, nics_per_host=1, nics_per_leaf=16, planes=4, link_rate='200Gbps',"
+            " port_buffer='8KiB', trimming=false",
+            "pattern='incast', senders=23, size='2MiB'",
+            [],
+            other_tables="transport = {congestion_control='nscc'}\nhardware = {preset='typical'}",
+            seeds=(50,),
+        )
+
+    def test_oversubscribed_leaves_with_late_marks_name_nothing(self) -> None:
+        self.assert_exact_diagnosis(
+            "hosts=32, nics_per_host=1, nics_per_leaf=8, spines=2, link_rate='200Gbps',"
+            " link_delay='200ns', port_buffer='32KiB', trimming=false, ecn=[0.8, 1.0]",
+            "pattern='permutation', size='4MiB'",
+            [],
+            other_tables="transport = {congestion_control='nscc'}\nhardware = {preset='typical'}",
+        )
+
+    def test_late_packets_of_long_cables_name_nothing(self) -> None:
+        self.assert_exact_diagnosis(
+            "hosts=16, nics_per_host=4, nics_per_leaf=4, planes=2, link_rate='400Gbps',"
+            " link_delay='200ns', port_buffer='32KiB', trimming=false",
+            "pattern='all-reduce', size='4MB'",
+            [],
+            other_tables="hardware = {preset='typical'}",
+            seeds=(327,),
+        )
+
+
+class KnownIssueSuspectsTest(DiagnosisTestCase):
     @unittest.expectedFailure
     def test_lossy_link_is_named_beside_overflows_of_four_packet_buffers(self) -> None:
         self.assert_exact_diagnosis(
@@ -501,48 +629,30 @@ class KnownIssueSuspectsTest(DiagnosisTestCase):
         )
 
     @unittest.expectedFailure
-    def test_loss_in_every_plane_names_the_planes(self) -> None:
-        for probability in (0.01, 0.3):
-            fault = f"target='plane', kind='drop', probability={probability}, silent=true"
-            self.assert_exact_diagnosis(
-                "hosts=16, nics_per_host=2, nics_per_leaf=8",
-                "pattern='ring', size='1MiB'",
-                [f"{fault}, plane={plane}" for plane in range(8)],
-            )
-            rows = self.read_rows("last/suspects.csv")
-            self.assertEqual({row["symptom"] for row in rows}, {"lossy"})
-
-    @unittest.expectedFailure
-    def test_lossy_spines_of_one_index_in_every_plane_are_named(self) -> None:
-        fault = "target='spine', spine=1, kind='drop', probability=0.05, silent=true"
-        self.assert_exact_diagnosis(
-            "hosts=16, nics_per_host=2, nics_per_leaf=8",
-            "pattern='permutation', size='4MiB'",
-            [f"{fault}, plane={plane}" for plane in range(8)],
-        )
-
-    @unittest.expectedFailure
-    def test_ring_into_buffers_of_four_packets_without_trimming_names_nothing(self) -> None:
-        self.assert_exact_diagnosis(
-            "hosts=32, nics_per_host=2, nics_per_leaf=16, port_buffer='16KiB', trimming=false",
-            "pattern='ring', size='4MiB'",
-            [],
-            other_tables="hardware = {preset='typical'}",
-        )
-
-    @unittest.expectedFailure
-    def test_loss_in_every_plane_under_an_incast_names_the_planes(self) -> None:
-        fault = "target='plane', kind='drop', probability=0.1, silent=true"
-        self.assert_exact_diagnosis(
-            "hosts=16, nics_per_host=1, nics_per_leaf=8",
-            "pattern='incast', senders=15, size='1MiB'",
-            [f"{fault}, plane={plane}" for plane in range(8)],
-        )
-
-    @unittest.expectedFailure
     def test_slow_link_that_carries_its_load_is_named(self) -> None:
         self.assert_exact_diagnosis(
             "hosts=16",
             "pattern='ring', size='1MiB'",
             ["target='fabric-link', plane=3, leaf=1, spine=5, kind='degrade', rate='90Gbps'"],
+        )
+
+    @unittest.expectedFailure
+    def test_four_dead_nics_under_small_writes_name_no_plane(self) -> None:
+        self.assert_exact_diagnosis(
+            "hosts=32, nics_per_host=1, nics_per_leaf=4, link_rate='200Gbps'",
+            "pattern='all-to-all', size='16KiB'",
+            ["target='nic', kind='down', silent=true, count=4, duration='1ms'"],
+            seeds=(71,),
+        )
+
+    @unittest.expectedFailure
+    def test_incast_on_single_paths_into_buffers_of_two_packets_names_nothing(self) -> None:
+        self.assert_exact_diagnosis(
+            "hosts=32, nics_per_host=1, nics_per_leaf=16, spines=8, link_rate='25Gbps',"
+            " port_buffer='8KiB', trimming=false",
+            "pattern='incast', senders=31, size='1MiB'",
+            [],
+            other_tables="transport = {congestion_control='nscc', path_selection='single-path'}\n"
+            "hardware = {preset='typical'}",
+            seeds=(140,),
         )
