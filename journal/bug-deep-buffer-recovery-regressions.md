@@ -1,4 +1,4 @@
-# Open: two slow recoveries behind deep buffers
+# Two slow recoveries behind deep buffers (one open)
 
 An independent test of the transport found both. 0.2.0 has neither, and no write fails.
 
@@ -13,7 +13,9 @@ With 8 MiB buffers, a NIC that is down for 240 us of each 300 delays its step to
 | An interval of a quarter of the stall time, instead of half | 0.57 to 1.3 ms | Too little gain |
 | An eighth | 0.28 ms | Up to 2.7 times the retransmissions in ten jobs, of which nine were faster. It is the flood that the backoff removed, and the best lead |
 
-Expected failure: `KnownIssueFlappingNicTest.test_deep_buffers_do_not_delay_the_recovery`.
+The fix: while the backoff withholds a retransmission, the oldest stripe is queried instead, and a reply releases it. The step takes 0.28 ms, with 685 retransmissions instead of 1,058.
+Of 400 new random jobs with 1 to 3 ms of flapping, 57 are over 1.3 times faster and 14 that much slower; P4 is `broken` in 59 instead of 65. The worst takes 12 times as long: its up time is one round trip, so the data that follows a reply always misses it.
+An eighth, tried again, made 19 of 600 jobs slower, against 5. Test: `FlappingNicTest.test_deep_buffers_do_not_delay_the_recovery`.
 
 ## An uneven incast beside a slow plane
 
@@ -28,5 +30,8 @@ With 4 MiB buffers and one plane of four at a tenth of its rate, p99 is 4.8 to 5
 
 The last rule made 12 of 1,060 random jobs over 10% faster and 9 slower, up to 1.9 times, with one new `broken` verdict. Together with [the fix of the grants](bug-finishing-writes-lower-grants.md) it failed
 `LaterStepTest.LossTestsDoNotFillASlowReturnPath`, so it was not kept. Without the resumption at the lowest grant, 4 seeds are `broken`.
+
+A second attempt found that this rule also makes one flapping NIC 2.9 times slower over 16 seeds. Only penalties for a delay change nothing, since the slow plane counts as lossy. With a query timeout above 6 `min_rtt` and later progress as further conditions,
+4 of 12 seeds stay `broken`; of 300 random jobs 13 are over 1.3 times faster, 3 slower and 4 newly `broken`. Neither is kept.
 
 Expected failure: `test_uneven_writes_beside_a_slow_plane_with_deep_buffers` in `cli/incast_miss_test.py`.

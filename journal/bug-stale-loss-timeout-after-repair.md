@@ -8,4 +8,5 @@
 - **A regression.** Without the rule for queries all those steps took 94 to 96 us. But an independent test of the fix found timeouts in 8 of 8 seeds under a lasting 20 Mbit/s with a timeout of 10 ms. With the rule 3 of 8 had one, as without any suspension; those came from [another change](bug-stale-probe-round-trip.md). Requiring a real idle time, which is kept, changed nothing; nor did waiting for a second query.
 - **Cost.** Before that rule, of 600 new random jobs with a lasting or repaired delay or degradation, 67 changed: 13 are over 10% faster, up to 200 times, and 5 over 10% slower, up to 1.4 times.
 - **Limit.** The old timers apply until the step's first ACK, so an outage of every path at its very start is still noticed late.
-- **Tests.** `LaterStepTest.RepairedSlowNicDoesNotDelayTheNextRecovery`, `RegressionTest.LastingDegradationKeepsItsTimersInLaterSteps`. The first test's original rate of 100 Mbit/s is an expected failure in `KnownIssueLaterStepTest`.
+- **Tests.** `LaterStepTest.RepairedSlowNicDoesNotDelayTheNextRecovery`, `RegressionTest.LastingDegradationKeepsItsTimersInLaterSteps`.
+- **The rest.** An unanswered query restored the peak, and a dead plane causes those too. [Queries of low priority](bug-requests-starve-slow-link.md) no longer need that rule. After 100 Mbit/s the step takes 93 to 104 us in 24 seeds, against up to 3.1 ms in 16. Test: `LaterStepTest.RepairedVerySlowNicDelaysNoRecoveryInEightSeeds`.

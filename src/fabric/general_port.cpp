@@ -95,7 +95,7 @@ void GeneralPort::merge_packets(std::span<const Packet> left, std::span<const Pa
 inline void GeneralPort::enqueue_packet(Packet packet) {
   PortCounters& counters = *context_.counters;
   if ((packet.flags & PacketFlags::kControl) != 0) {
-    enqueue_header(packet, control_, counters.dropped_control_packets);
+    enqueue_header(packet, control_);
     return;
   }
   if ((packet.flags & PacketFlags::kTrimmed) == 0) {
@@ -111,13 +111,15 @@ inline void GeneralPort::enqueue_packet(Packet packet) {
     ++counters.trimmed_packets;
     context_.links->trim_packet(packet, context_.link, get_time(packet));
   }
-  enqueue_header(packet, trimmed_, counters.dropped_headers);
+  enqueue_header(packet, trimmed_);
 }
 
-inline void GeneralPort::enqueue_header(const Packet& packet, PacketQueue& queue,
-                                        std::uint64_t& drop_count) {
+inline void GeneralPort::enqueue_header(const Packet& packet, PacketQueue& queue) {
   if (!queue.try_push(packet, kHeaderSize, config_->control_buffer_size)) {
-    ++drop_count;
+    PortCounters& counters = *context_.counters;
+    ++(transport::is_data_class(context_.links->get_header(packet))
+           ? counters.dropped_headers
+           : counters.dropped_control_packets);
     context_.links->drop_packet(packet, context_.link, get_time(packet));
   }
 }

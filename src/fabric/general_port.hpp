@@ -83,7 +83,7 @@ class GeneralPort {
 
   void hold_remaining_packets(HeldLanes& held);
   void enqueue_packet(Packet packet);
-  void enqueue_header(const Packet& packet, PacketQueue& queue, std::uint64_t& drop_count);
+  void enqueue_header(const Packet& packet, PacketQueue& queue);
   Packet dequeue_packet();
   void send_packet(const Packet& packet);
   void route_packet(LeafLinks::Arrival arrival);

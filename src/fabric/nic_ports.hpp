@@ -161,7 +161,9 @@ inline Picoseconds NicPortGroup::fetch_stripe(const SendRequest& request,
     full_size_planes =
         header.plane_mask ^ (has_short_member ? std::bit_floor(header.plane_mask) : 0);
   }
-  const unsigned flags = (transport::is_data_class(header) ? 0 : PacketFlags::kControl) |
+  const unsigned control_class =
+      transport::is_low_priority(header) ? PacketFlags::kTrimmed : PacketFlags::kControl;
+  const unsigned flags = (transport::is_data_class(header) ? 0 : control_class) |
                          (is_traced ? PacketFlags::kTraced : 0);
   return {
       .prototype = {.key = network.draw_salt(header.source, request.now),

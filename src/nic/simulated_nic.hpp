@@ -358,7 +358,7 @@ class BasicSimulatedNic {
     }
     const bool is_data = transport::is_data_class(header);
     recorder_->get_evidence_collector().record_arrival(index_, header, member, is_data, now);
-    if ((member.marks & transport::PacketMarks::kTrimmed) != 0) [[unlikely]] {
+    if ((member.marks & transport::PacketMarks::kTrimmed) != 0 && is_data) [[unlikely]] {
       recorder_->record_trimmed_header(index_);
     }
     const std::uint64_t duplicate_count = endpoint_.get_counters().spurious_packets;

@@ -53,6 +53,7 @@ SPRAY_FLATTEN void Endpoint::handle_control_packet(const PacketHeader& header, M
       receiver_.handle_probe(nic_, health_, header, member, now);
       if (nic_.profile->has_control_priority) {
         sender_.handle_peer_probe(nic_, header, member.plane, now);
+        held_probes_.handle_probe(nic_, {header, member.plane}, now);
       }
       if ((header.flags & HeaderFlags::kRequestsPause) != 0) {
         sender_.request_data_pause(*nic_.profile, now);
@@ -100,22 +101,17 @@ SPRAY_FLATTEN bool Endpoint::run_due_events(Picoseconds now, Stripe& stripe) {
     leaf_arbiter_.send_replies(nic_, now);
   }
 
+  while (const std::optional<HeldProbes::Probe> probe = held_probes_.poll_due_probe(now)) {
+    receiver_.answer_held_probe(nic_, health_, probe->header,
+                                static_cast<std::uint32_t>(probe->plane), now);
+  }
+
   bool has_stripe = false;
   while (!has_stripe && !nic_.control_packets.is_empty()) {
     stripe = {nic_.control_packets[0], 0};
     nic_.control_packets.pop_front();
-    // A degraded port can fall behind the ACKs. One that would come after the loss deadline only
-    // delays the later ones, which repeat its cumulative sequence.
-    if (stripe.header.kind == PacketKind::kAck &&
-        nic_.ports.find_earliest_idle_time(stripe.header.plane_mask) > now + profile.loss_deadline)
-        [[unlikely]] {
-      continue;
-    }
-    // Each silent peer probes many times in a timeout, so an unbounded queue of replies would fill
-    // with repeats while others wait for their first.
-    if (stripe.header.kind == PacketKind::kProbeReply && profile.has_bounded_delay &&
-        nic_.ports.find_earliest_idle_time(stripe.header.plane_mask) >
-            now + profile.loss_deadline + profile.config.timeout / 4) [[unlikely]] {
+    stripe.header.plane_mask = control_limiter_.admit_packet(nic_, stripe.header, now);
+    if (stripe.header.plane_mask == 0) [[unlikely]] {
       continue;
     }
     if (profile.has_bounded_delay) {

@@ -5,9 +5,11 @@
 
 #include "base/archive.hpp"
 #include "transport/congestion/leaf_arbiter.hpp"
+#include "transport/control_limiter.hpp"
 #include "transport/packet.hpp"
 #include "transport/profile.hpp"
 #include "transport/receiver.hpp"
+#include "transport/recovery/held_probes.hpp"
 #include "transport/sender.hpp"
 #include "transport/work.hpp"
 
@@ -142,8 +144,8 @@ class Endpoint {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(next_deadline_, receiver_, health_, sender_, nic_, leaf_arbiter_,
-            last_congestion_time_);
+    archive(next_deadline_, receiver_, health_, sender_, nic_, leaf_arbiter_, last_congestion_time_,
+            control_limiter_, held_probes_);
   }
 
  private:
@@ -164,6 +166,8 @@ class Endpoint {
   NicContext nic_;
   LeafArbiter leaf_arbiter_;
   Picoseconds last_congestion_time_ = kNever;  // See ProbeFields::congestion_age_ps.
+  ControlLimiter control_limiter_;
+  HeldProbes held_probes_;
 };
 
 [[gnu::always_inline]] inline std::optional<Placement> Endpoint::handle_packet(
@@ -217,7 +221,8 @@ inline bool Endpoint::poll_stripe(Picoseconds now, Stripe& stripe) {
       !nic_.control_packets.is_empty()
           ? Picoseconds{0}
           : std::min({receiver_.get_next_deadline(*nic_.profile), sender_.get_next_timer_time(),
-                      sender_.get_next_send_time(), leaf_arbiter_.get_reply_time()});
+                      sender_.get_next_send_time(), leaf_arbiter_.get_reply_time(),
+                      held_probes_.get_next_deadline()});
 }
 
 }  // namespace spray::transport

@@ -52,7 +52,9 @@ struct HeaderFlags {
   static constexpr std::uint8_t kRequestsPause = 0x80;  // Probe of a silent peer: see DataPause.
   // Probe of a silent peer: the reply goes on up to kMaxStripeSize planes, or on two of a host.
   static constexpr std::uint8_t kRequestsCopies = 0x40;
-  static constexpr std::uint8_t kHasShares = 0x80;      // Leaf demand: the reply.
+  static constexpr std::uint8_t kRequestsHeldReply = 0x20;  // Probe: see HeldProbes.
+  static constexpr std::uint8_t kHasLowPriority = 0x10;     // Query, probe, and their replies.
+  static constexpr std::uint8_t kHasShares = 0x80;          // Leaf demand: the reply.
   static constexpr std::uint8_t kIsRateLimited = 0x20;  // Data: the sender has used up its grant.
   static constexpr std::uint8_t kHasIdleSlot =
       0x80;  // Data: retired routes took part of the grant.
@@ -216,6 +218,12 @@ struct alignas(4) Member {
 
 // Data queues in a port's data class; everything else, in its control class.
 inline bool is_data_class(const PacketHeader& header) { return header.kind == PacketKind::kData; }
+
+// Whether the control packet `header` queues with the trimmed headers, where it displaces no other
+// control packet and takes at most half of a link from the data.
+inline bool is_low_priority(const PacketHeader& header) {
+  return !is_data_class(header) && (header.flags & HeaderFlags::kHasLowPriority) != 0;
+}
 
 // Offset of the payload of member `member_index` in its write. Requires a data packet.
 inline std::uint64_t get_write_offset(const PacketHeader& header, std::uint32_t member_index,

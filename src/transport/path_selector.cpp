@@ -49,13 +49,15 @@ Route PathSelector::select_route(NicContext& nic, const PathHealth& health, cons
 }
 
 Route PathSelector::select_probe_route(NicContext& nic, const PeerPaths& paths,
-                                       std::uint32_t plane_count, std::uint8_t& next_plane) {
+                                       std::uint32_t plane_count, std::uint8_t& next_plane,
+                                       bool uses_down_planes) {
   const Profile& profile = *nic.profile;
   const PlaneMask planes = select_nonempty(nic.up_planes, nic.location.plane_mask);
   if (profile.config.path_selection == PathSelection::kSinglePath) {
     return get_single_route(nic, paths, planes);
   }
-  return {PortPacer::take_in_rotation(planes, plane_count, next_plane),
+  return {PortPacer::take_in_rotation(uses_down_planes ? nic.location.plane_mask : planes,
+                                      plane_count, next_plane),
           nic.draw_below(profile.label_count)};
 }
 

@@ -60,8 +60,8 @@ class PathSelector {
   // The route of the next probe to a silent peer: up to `plane_count` planes from `next_plane` on,
   // whatever their verdicts.
   [[nodiscard]] static Route select_probe_route(NicContext& nic, const PeerPaths& paths,
-                                                std::uint32_t plane_count,
-                                                std::uint8_t& next_plane);
+                                                std::uint32_t plane_count, std::uint8_t& next_plane,
+                                                bool uses_down_planes);
 
   DetourLimiter& get_detour_limiter() { return detour_limiter_; }
 

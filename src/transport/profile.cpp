@@ -55,7 +55,7 @@ Profile::Profile(const TransportConfig& transport_config, const Topology& fabric
   // Unless trimmed headers arrive, other senders can lock a connection out of a full queue until
   // they finish.
   if (!has_trimming || has_scarce_control_buffer) {
-    stall_timeout_count = 16;
+    stall_timeout_count = kMaxStallTimeoutCount;
   }
   timeout_threshold = 6 * fabric.get_unloaded_round_trip();
 

@@ -21,6 +21,8 @@ struct HostNetwork {
 // The protocol's constants, derived from the network's rate, delay and buffer. Immutable, and
 // shared by all endpoints on that network. Windows count packets.
 struct Profile {
+  static constexpr std::int64_t kMaxStallTimeoutCount = 16;
+
   // `fabric_topology` must outlive the profile.
   Profile(const TransportConfig& transport_config, const Topology& fabric_topology,
           std::uint64_t random_seed);

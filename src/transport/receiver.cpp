@@ -135,6 +135,7 @@ void Receiver::handle_query(NicContext& nic, const PathHealth& health, const Pac
   }
   PendingAck reply;
   initialize_ack(reply, header, query.stripe_id, now);
+  reply.flags |= header.flags & HeaderFlags::kHasLowPriority;
   reply.return_planes = PlaneMask{1} << member.plane;
   // The routes that carry the data may return nothing.
   reply.status =
@@ -148,21 +149,39 @@ void Receiver::handle_query(NicContext& nic, const PathHealth& health, const Pac
   }
 }
 
+PacketHeader& Receiver::queue_probe_reply(NicContext& nic, const PacketHeader& probe,
+                                          std::uint32_t arrival_plane, PlaneMask planes) const {
+  PacketHeader& reply =
+      nic.queue_control_packet(PacketKind::kProbeReply, probe.source, planes, probe.label);
+  reply.flags = probe.flags & HeaderFlags::kHasLowPriority;
+  reply.probe = probe.probe;
+  reply.probe.reply_plane_code = 0;
+  reply.probe.request_plane_code =
+      static_cast<std::uint16_t>(planes == PlaneMask{1} << arrival_plane ? 0 : arrival_plane + 1);
+  if (const Connection* connection = connections_.find(probe.source)) {
+    reply.flags |= HeaderFlags::kHasCumulativeSequence;
+    reply.incarnation = connection->incarnation;
+    reply.sequence = connection->placed.cumulative;
+  }
+  return reply;
+}
+
+void Receiver::answer_held_probe(NicContext& nic, const PathHealth& health,
+                                 const PacketHeader& probe, std::uint32_t arrival_plane,
+                                 Picoseconds now) const {
+  const PlaneMask return_planes = health.get_return_planes(nic, PlaneMask{1} << arrival_plane);
+  const PlaneMask planes =
+      nic.ports.find_ready_ports(return_planes, now, nic.profile->round_trip).planes;
+  if (planes != 0) {
+    queue_probe_reply(nic, probe, arrival_plane, nic.ports.take_in_rotation(planes, 1));
+  }
+}
+
 void Receiver::handle_probe(NicContext& nic, const PathHealth& health, const PacketHeader& header,
                             Member member, Picoseconds now) const {
   const PlaneMask arrival_plane = PlaneMask{1} << member.plane;
-  const auto send_reply = [&](PlaneMask plane_bit, std::uint16_t reply_plane_code) {
-    PacketHeader& reply =
-        nic.queue_control_packet(PacketKind::kProbeReply, header.source, plane_bit, header.label);
-    reply.probe = header.probe;
-    reply.probe.reply_plane_code = reply_plane_code;
-    reply.probe.request_plane_code =
-        static_cast<std::uint16_t>(plane_bit == arrival_plane ? 0 : member.plane + 1);
-    if (const Connection* connection = connections_.find(header.source)) {
-      reply.flags = HeaderFlags::kHasCumulativeSequence;
-      reply.incarnation = connection->incarnation;
-      reply.sequence = connection->placed.cumulative;
-    }
+  const auto send_reply = [&](PlaneMask planes, std::uint16_t reply_plane_code) {
+    queue_probe_reply(nic, header, member.plane, planes).probe.reply_plane_code = reply_plane_code;
   };
   send_reply(nic.ports.take_in_rotation(health.get_return_planes(nic, arrival_plane), 1), 0);
   const bool needs_copies = (header.flags & HeaderFlags::kRequestsCopies) != 0;
@@ -171,10 +190,11 @@ void Receiver::handle_probe(NicContext& nic, const PathHealth& health, const Pac
       send_reply(PlaneMask{1} << *plane, 0);
     }
   } else if (needs_copies) {
-    // On a slow port the copies would delay the replies to other senders.
+    // On a slow port the copies would delay the replies to other senders. A retired port may be the
+    // only one that transmits.
     const PlaneMask planes = nic.ports
-                                 .find_ready_ports(health.get_usable_planes(nic) & ~arrival_plane,
-                                                   now, nic.profile->header_time)
+                                 .find_ready_ports(nic.location.plane_mask & ~arrival_plane, now,
+                                                   nic.profile->header_time)
                                  .planes;
     if (planes != 0) {
       send_reply(nic.ports.take_in_rotation(planes, kMaxStripeSize - 1), 0);

@@ -50,6 +50,10 @@ class Receiver {
                                       const PacketHeader& header, Member member, Picoseconds now);
   void handle_probe(NicContext& nic, const PathHealth& health, const PacketHeader& header,
                     Member member, Picoseconds now) const;
+  // Replies again to `probe`, unless the port has a backlog. See HeldProbes.
+  [[gnu::noinline]] void answer_held_probe(NicContext& nic, const PathHealth& health,
+                                           const PacketHeader& probe, std::uint32_t arrival_plane,
+                                           Picoseconds now) const;
   void repeat_acknowledgement(NicContext& nic, const PathHealth& health, NicId peer,
                               std::uint32_t plane, Picoseconds now);
 
@@ -163,6 +167,8 @@ class Receiver {
   [[gnu::noinline]] void expire_senders(const Profile& profile, Picoseconds now);
   [[gnu::noinline]] void restore_share(const Profile& profile, Connection& connection,
                                        const PacketHeader& header);
+  PacketHeader& queue_probe_reply(NicContext& nic, const PacketHeader& probe,
+                                  std::uint32_t arrival_plane, PlaneMask planes) const;
   void adapt_ack_delay(const Profile& profile, bool is_split);
   void record_congestion(const NicContext& nic, const PathHealth& health,
                          std::uint32_t packet_count, std::uint32_t trimmed_count,

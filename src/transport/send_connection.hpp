@@ -61,6 +61,19 @@ struct alignas(16) SendConnection {
         static_cast<std::int8_t>(is_finished ? std::min(used_count - size, size / 2) : used_count);
     return is_finished;
   }
+
+  // Returns whether the next query or probe is sent in the control class. That has strict priority,
+  // so the requests of many senders without progress could keep all data out of a slow link.
+  [[nodiscard]] bool admit_priority_request(const Profile& profile, Picoseconds now) {
+    if (!profile.has_control_priority || liveness.has_recent_progress(profile, now)) {
+      return true;
+    }
+    if (liveness.priority_request_count == ConnectionLiveness::kMaxPriorityRequestCount) {
+      return false;
+    }
+    ++liveness.priority_request_count;
+    return true;
+  }
 };
 static_assert(sizeof(SendConnection) == 112);
 

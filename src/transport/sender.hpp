@@ -230,12 +230,14 @@ class Sender {
   // sender_timers.cpp
   void handle_stripe_timeout(NicContext& nic, PathHealth& health, std::uint32_t stripe_id,
                              Picoseconds now);
-  [[nodiscard]] bool is_reply_overtaken(const Profile& profile, const ConnectionLiveness& liveness,
+  [[nodiscard]] bool is_reply_overtaken(const Profile& profile, const SendConnection& connection,
                                         const ProbeFields& probe, Picoseconds now) const;
   bool admit_early_query(const Profile& profile, const SentStripe& stripe,
                          const LossRecovery::Load& load, Picoseconds now);
   void send_query(NicContext& nic, const PathHealth& health, std::uint32_t stripe_id,
                   const LossRecovery::TimeoutResult& timeout, Picoseconds now);
+  void send_probe(NicContext& nic, std::uint32_t connection_index, bool is_staggered,
+                  Picoseconds now);
   void probe_silent_peer(NicContext& nic, std::uint32_t connection_index, Picoseconds now);
   bool pause_on_lockout(const Profile& profile, const SendConnection& connection, Picoseconds now);
 

@@ -19,7 +19,8 @@ void Sender::handle_peer_probe(NicContext& nic, const PacketHeader& header, std:
   const PlaneMask plane_bit = PlaneMask{1} << plane;
   if (index != nullptr && connections_[*index].liveness.is_silent() &&
       !has_port_backlog(nic, plane_bit, now) && prober_.admit_triggered_probe(*index)) {
-    nic.queue_probe(header.source, plane_bit, header.label, now);
+    nic.queue_probe(header.source, plane_bit, header.label, now).flags =
+        HeaderFlags::kHasLowPriority;
   }
 }
 
@@ -43,7 +44,7 @@ void Sender::handle_probe_reply(NicContext& nic, PathHealth& health, const Packe
   }
   SendConnection& connection = connections_[*index];
   ConnectionLiveness& liveness = connection.liveness;
-  if (is_reply_overtaken(profile, liveness, header.probe, now)) [[unlikely]] {
+  if (is_reply_overtaken(profile, connection, header.probe, now)) [[unlikely]] {
     health.handle_probe_reply(nic, nullptr, header, plane, false, now);
     // The plane is slow, not dead: it may be the only one left after a later failure.
     health.record_deliveries(nic, connection.paths, PlaneMask{1} << plane);
@@ -89,14 +90,16 @@ void Sender::handle_probe_reply(NicContext& nic, PathHealth& health, const Packe
 // Whether the reply to `probe` came on a route that is slower than the loss timeout, while the peer
 // has answered on a faster one. Its round trip then describes only that route. It must not set
 // min_rtt, the loss timers or the probe interval, and the route must not carry all data.
-bool Sender::is_reply_overtaken(const Profile& profile, const ConnectionLiveness& liveness,
+bool Sender::is_reply_overtaken(const Profile& profile, const SendConnection& connection,
                                 const ProbeFields& probe, Picoseconds now) const {
   const Picoseconds send_time{probe.send_time_ps};
-  // A connection in a long stall needs the congestion age of every reply.
+  const ConnectionLiveness& liveness = connection.liveness;
+  // A connection in a long stall needs the congestion age of every reply. An idle one has no stall.
   return profile.has_bounded_delay &&
          probe.compute_rtt(now) > recovery_.get_rtt_estimator().get_loss_timeout(profile) &&
          liveness.last_answer_time > send_time && !prober_.has_outage_since(send_time) &&
-         liveness.get_stall_time(now) < profile.config.timeout / 2;
+         (liveness.get_stall_time(now) < profile.config.timeout / 2 ||
+          !connection.writes.has_unacknowledged_packets());
 }
 
 void Sender::run_timers(NicContext& nic, PathHealth& health, Picoseconds now) {
@@ -122,9 +125,9 @@ void Sender::handle_stripe_timeout(NicContext& nic, PathHealth& health, std::uin
       .is_receiver_overloaded = congestion_.has_overload_since(index, stripe.send_time),
       .may_overflow = !nic.profile->has_trimming && congestion_.is_congested(),
       .follows_outage = prober_.has_outage_since(stripe.send_time),
-      .has_progress_timeout =
-          prober_.compute_progress_allowance(*nic.profile, connection.liveness, index, now)
-              .count() == 0,
+      .has_progress_timeout = prober_.has_progress_timeout(
+          *nic.profile, connection.liveness, index,
+          recovery_.get_rtt_estimator().get_loss_timeout(*nic.profile), now),
       .min_query_interval = congestion_.get_min_query_interval(index),
       .flight_time =
           congestion_.compute_flight_time(*nic.profile, index, connection.flight.packet_count)};
@@ -146,7 +149,8 @@ void Sender::handle_stripe_timeout(NicContext& nic, PathHealth& health, std::uin
   if (result.is_route_loss) {
     path_selector_.record_loss(*nic.profile, index, now);
   }
-  if (result.query_plane_count != 0 && admit_early_query(*nic.profile, stripe, load, now)) {
+  if (result.query_plane_count != 0 &&
+      (result.replaces_repeat || admit_early_query(*nic.profile, stripe, load, now))) {
     send_query(nic, health, stripe_id, result, now);
   }
   if (result.begins_silence) {
@@ -189,7 +193,7 @@ bool Sender::admit_early_query(const Profile& profile, const SentStripe& stripe,
 void Sender::send_query(NicContext& nic, const PathHealth& health, std::uint32_t stripe_id,
                         const LossRecovery::TimeoutResult& timeout, Picoseconds now) {
   const SentStripe& stripe = recovery_.get_stripes()[stripe_id];
-  const SendConnection& connection = connections_[stripe.connection_index];
+  SendConnection& connection = connections_[stripe.connection_index];
   const PlaneMask peer_planes =
       PathSelector::get_peer_planes(nic, connection.paths, health.get_usable_planes(nic));
   PlaneMask planes = select_nonempty(
@@ -216,6 +220,9 @@ void Sender::send_query(NicContext& nic, const PathHealth& health, std::uint32_t
       compute_distance(connection.writes.get_acknowledged_sequence(), stripe.sequence);
   header.flags =
       (stripe.generation & HeaderFlags::kGenerationMask) | connection.get_priority_flag();
+  if (!connection.admit_priority_request(*nic.profile, now)) {
+    header.flags |= HeaderFlags::kHasLowPriority;
+  }
   header.incarnation = connection.incarnation;
   header.sequence = stripe.sequence;
   header.query = {
@@ -236,16 +243,40 @@ void Sender::probe_silent_peer(NicContext& nic, std::uint32_t connection_index, 
     fail_connection(nic, connection_index, WriteStatus::kTimeout);
   } else if (outcome == SilenceProber::Outcome::kDataProbe) {
     schedule_connection(connection_index);
-  } else if (outcome == SilenceProber::Outcome::kProbe) {
-    const Route route = PathSelector::select_probe_route(
-        nic, connection.paths, prober_.count_probe_planes(profile, connection.liveness, now),
-        connection.next_plane);
-    PacketHeader& probe = nic.queue_probe(connection.paths.peer, route.planes, route.label, now);
-    probe.flags = pause_on_lockout(profile, connection, now) ? HeaderFlags::kRequestsPause : 0;
-    if (prober_.needs_reply_copies(profile, connection_index, now) &&
-        !has_port_backlog(nic, route.planes, now)) {
-      probe.flags |= HeaderFlags::kRequestsCopies;
-    }
+  } else if (outcome != SilenceProber::Outcome::kNone) {
+    send_probe(nic, connection_index,
+               outcome == SilenceProber::Outcome::kStaggeredProbe ||
+                   prober_.is_staggered(connection_index),
+               now);
+  }
+}
+
+void Sender::send_probe(NicContext& nic, std::uint32_t connection_index, bool is_staggered,
+                        Picoseconds now) {
+  const Profile& profile = *nic.profile;
+  SendConnection& connection = connections_[connection_index];
+  ConnectionLiveness& liveness = connection.liveness;
+  const bool has_priority = connection.admit_priority_request(profile, now);
+  const bool is_urgent =
+      !has_priority && prober_.admit_urgent_probe(profile, liveness, connection_index, now);
+  std::uint8_t reply_flags = prober_.draw_reply_flags(nic, liveness, connection_index, now);
+  if (is_urgent) {
+    reply_flags &= HeaderFlags::kRequestsHeldReply;  // Copies would have its priority.
+  }
+  // A link that is signalled down may still transmit, and a copy of the reply returns on another.
+  const bool uses_down_planes =
+      profile.has_control_priority && (reply_flags & HeaderFlags::kRequestsCopies) != 0;
+  const Route route = PathSelector::select_probe_route(
+      nic, connection.paths,
+      is_staggered || is_urgent ? 1 : prober_.count_probe_planes(profile, liveness, now),
+      connection.next_plane, uses_down_planes);
+  PacketHeader& probe = nic.queue_probe(connection.paths.peer, route.planes, route.label, now);
+  probe.flags = pause_on_lockout(profile, connection, now) ? HeaderFlags::kRequestsPause : 0;
+  if (!has_priority && !is_urgent) {
+    probe.flags |= HeaderFlags::kHasLowPriority;
+  }
+  if (!has_port_backlog(nic, route.planes, now)) {
+    probe.flags |= reply_flags;
   }
 }
 

@@ -47,6 +47,25 @@ PlaneMask take_planes(SendConnection& connection, PlaneMask planes, std::uint32_
              : PortPacer::take_in_rotation(planes, max_count, connection.next_plane);
 }
 
+// No ready port reaches the peer of `connection`. Returns the time until its next attempt.
+Picoseconds begin_port_wait(const NicContext& nic, SendConnection& connection,
+                            PlaneMask usable_planes, Picoseconds now) {
+  const Profile& profile = *nic.profile;
+  const PlaneMask planes = PathSelector::get_peer_planes(nic, connection.paths, usable_planes);
+  const Picoseconds wait =
+      nic.ports.find_earliest_idle_time(planes) - profile.send_ahead_time - now;
+  if (!profile.balances_planes || wait <= profile.probe_interval) [[likely]] {
+    return std::max(wait, Picoseconds{1});
+  }
+  // The backlog of a degraded port can outlast the reason to avoid the other planes. Without
+  // packets in flight, no ACK would replace an advertisement that only throttled them.
+  if (connection.flight.packet_count == 0) {
+    connection.paths.advertisement.retired_planes = 0;
+  }
+  return std::min(wait, std::clamp(connection.liveness.get_backoff(now), profile.round_trip,
+                                   profile.hold_down_time));
+}
+
 }  // namespace
 
 bool Sender::poll_data(NicContext& nic, const PathHealth& health, Picoseconds now, Stripe& stripe) {
@@ -175,11 +194,9 @@ bool Sender::poll_scheduler(NicContext& nic, const PathHealth& health, SendOppor
     } else if (turn == Turn::kPaced) {
       scheduler_.delay_first(congestion_.get_limit(profile, index, 0, opportunity.now).time);
     } else {
-      const PlaneMask planes =
-          PathSelector::get_peer_planes(nic, connection.paths, opportunity.usable_planes);
-      const Picoseconds ready_time =
-          nic.ports.find_earliest_idle_time(planes) - profile.send_ahead_time;
-      scheduler_.delay_first(std::max(ready_time, opportunity.now + Picoseconds{1}));
+      scheduler_.delay_first(opportunity.now + begin_port_wait(nic, connection,
+                                                               opportunity.usable_planes,
+                                                               opportunity.now));
     }
   }
   return false;
@@ -578,7 +595,9 @@ void Sender::emit_stripe(NicContext& nic, const SentStripe& sent, Stripe& stripe
     if (connection.paths.has_verified_route || connection.paths.leaf == nic.location.leaf) {
       label_balancer_.assign_stripe_label(stripe_id, sent);
     } else {
-      label_balancer_.assign_labels(nic, connection.paths.peer, stripe_id, sent);
+      label_balancer_.assign_labels(
+          nic, connection.paths.peer, stripe_id, sent,
+          connection.liveness.has_recent_progress(*nic.profile, sent.send_time));
     }
   }
   const std::uint32_t packet_index = sent.sequence - write.first_sequence;

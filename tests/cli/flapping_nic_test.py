@@ -50,6 +50,22 @@ class FlappingNicTest(CliTestCase):
         self.compute_digest("job.toml")
         self.assertEqual(self.read_summary("last")["writes"]["failed"], 0)
 
+    def test_up_time_below_a_round_trip_causes_no_error(self) -> None:
+        self.write_file("job.toml", SHORT_UP_TIME_SCENARIO)
+        self.compute_digest("job.toml")
+
+    def test_up_time_below_the_probe_interval_causes_no_error(self) -> None:
+        self.write_file(
+            "job.toml", LONG_PERIOD_SCENARIO.format('pattern = "incast", senders = 31')
+        )
+        self.compute_digest("job.toml")
+        self.assertEqual(self.read_summary("last")["writes"]["failed"], 0)
+
+    def test_deep_buffers_do_not_delay_the_recovery(self) -> None:
+        self.write_file("job.toml", DEEP_BUFFER_SCENARIO)
+        self.compute_digest("job.toml")
+        self.assertLess(self.read_summary("last")["steps"][0]["slowdown"], 3)
+
     def test_constant_delay_does_not_lengthen_the_probe_interval(self) -> None:
         self.write_file(
             "job.toml",
@@ -84,24 +100,27 @@ class SlowFlappingNicTest(CliTestCase):
 
 class KnownIssueFlappingNicTest(CliTestCase):
     @unittest.expectedFailure
-    def test_up_time_below_a_round_trip_causes_no_error(self) -> None:
-        self.write_file("job.toml", SHORT_UP_TIME_SCENARIO)
+    def test_up_time_of_one_percent_and_below_a_round_trip_causes_no_error(self) -> None:
+        self.write_file("job.toml", SHORT_UP_TIME_SCENARIO.replace("27us", "29700ns"))
         # An expected failure would hide a run that does not finish. A cleanup's failure counts.
         self.addCleanup(lambda: self.assertEqual(self.read_summary("last")["status"], "finished"))
-        self.compute_digest("job.toml")
+        self.compute_digest("job.toml", "--set=job.steps=4")
 
     @unittest.expectedFailure
-    def test_up_time_below_the_probe_interval_causes_no_error(self) -> None:
+    def test_up_time_of_one_round_trip_behind_deep_buffers_delays_no_recovery(self) -> None:
         self.write_file(
-            "job.toml", LONG_PERIOD_SCENARIO.format('pattern = "incast", senders = 31')
+            "job.toml",
+            """traffic = [{ pattern = "ring", size = 4853 }]
+fault = [{ target = "nic", nic = 0, kind = "flap", period = "30us", down_time = "27us", silent = true }]
+[fabric]
+hosts = 16
+nics_per_host = 1
+nics_per_leaf = 4
+link_rate = "400Gbps"
+link_delay = "300ns"
+port_buffer = "8MiB"
+""",
         )
-        self.addCleanup(lambda: self.assertEqual(self.read_summary("last")["status"], "finished"))
-        self.compute_digest("job.toml")
-        self.assertEqual(self.read_summary("last")["writes"]["failed"], 0)
-
-    @unittest.expectedFailure
-    def test_deep_buffers_do_not_delay_the_recovery(self) -> None:
-        self.write_file("job.toml", DEEP_BUFFER_SCENARIO)
         self.addCleanup(lambda: self.assertEqual(self.read_summary("last")["writes"]["failed"], 0))
         self.compute_digest("job.toml")
-        self.assertLess(self.read_summary("last")["steps"][0]["slowdown"], 3)
+        self.assertLess(self.read_summary("last")["steps"][0]["slowest_ns"], 500_000)

@@ -238,8 +238,7 @@ traffic = [{ pattern = "incast", senders = 1, size = 8, writes = 20000 }]
         )
 
 
-class SlowKnownIssueDegradedReceiverTest(IncastTestCase):
-    @unittest.expectedFailure
+class SlowDegradedReceiverTest(IncastTestCase):
     def test_incast_whose_acks_take_slow_links(self) -> None:
         self.assert_promise_holds(
             """fabric = { hosts = 65 }
@@ -248,7 +247,6 @@ fault = [{ target = "nic", nic = 0, kind = "degrade", rate = "100Mbps", directio
 """
         )
 
-    @unittest.expectedFailure
     def test_long_write_into_one_slow_port(self) -> None:
         self.assert_promise_holds(
             """fabric = { hosts = 8, nics_per_host = 1, planes = 1 }

@@ -94,7 +94,8 @@ void OracleFabric::enqueue_packet(const Link& link, WholePacket packet) {
   metrics::PortTotals& totals = update.ports;
   packet.enqueue_time = events_->get_time();
   std::uint64_t* drop_count = nullptr;
-  if (!transport::is_data_class(packet.stripe.header)) {
+  const bool is_data = transport::is_data_class(packet.stripe.header);
+  if (!is_data && !packet.is_trimmed()) {
     drop_count = port.control.try_push(packet, config_->control_buffer_size)
                      ? nullptr
                      : &totals.dropped_control_packets;
@@ -107,7 +108,7 @@ void OracleFabric::enqueue_packet(const Link& link, WholePacket packet) {
     }
   }
   if (packet.is_trimmed() && !port.trimmed.try_push(packet, config_->control_buffer_size)) {
-    drop_count = &totals.dropped_headers;
+    drop_count = is_data ? &totals.dropped_headers : &totals.dropped_control_packets;
   }
   if (drop_count != nullptr) {
     ++*drop_count;

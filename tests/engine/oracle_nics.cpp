@@ -123,11 +123,13 @@ void OracleNics::send_stripe(nic::SimulatedNic& nic, const transport::Stripe& st
                                                     stripe.header, events_->get_time()));
     nic_states_[source].fetch_end_time = ready_time;
   }
+  const std::uint8_t marks =
+      transport::is_low_priority(stripe.header) ? transport::PacketMarks::kTrimmed : 0;
   std::uint8_t index = 0;
   for (const std::uint32_t plane : list_planes(stripe.header.plane_mask)) {
     WholePacket packet{
         .stripe = stripe,
-        .member = {.index = index, .plane = static_cast<std::uint8_t>(plane), .marks = 0},
+        .member = {.index = index, .plane = static_cast<std::uint8_t>(plane), .marks = marks},
         .label = labels != nullptr ? (*labels)[index] : stripe.header.label,
         .wire_size =
             kHeaderSize + transport::get_payload_size(stripe.header, index, model_->network.mtu),

@@ -441,17 +441,79 @@ TEST(RegressionTest, SlowReplyOfAnEarlierStepDoesNotThinOutProbes) {
   }
 }
 
-// The link carries six headers of each sender in a timeout. The probes that precede the first reply
-// queue for longer than that.
-TEST(KnownIssueProbeQueueTest, ShortTimeoutAtADegradedReceiverCausesNoError) {
+// The link carries six headers of each sender in a timeout.
+TEST(RegressionTest, ShortTimeoutAtADegradedReceiverCausesNoError) {
   const RunRecord record = record_run(parse_scenario(R"(
     seed = 13
     fabric = { hosts = 65, nics_per_host = 1, nics_per_leaf = 8, planes = 2, link_rate = "10Gbps", trimming = false, port_buffer = "1MiB" }
     transport = { timeout = "2ms", path_label = "entropy" }
     traffic = [{ pattern = "incast", size = 20000, senders = 64 }]
     fault = [{ target = "nic", nic = 0, kind = "degrade", rate = "100Mbps" }])"));
+  EXPECT_TRUE(std::ranges::all_of(record.writes, &WriteRow::is_ok));
+}
+
+// The link carries fewer than two headers of each sender in a timeout.
+TEST(KnownIssueProbeQueueTest, FirstQueriesOfAnIncastCauseNoError) {
+  const RunRecord record = record_run(parse_scenario(R"(
+    fabric = { hosts = 257, nics_per_host = 1, nics_per_leaf = 8, planes = 1 }
+    transport = { timeout = "2ms" }
+    traffic = [{ pattern = "incast", size = 64, senders = 256 }]
+    fault = [{ target = "nic", nic = 0, kind = "degrade", rate = "100Mbps" }])"));
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(std::ranges::all_of(record.writes, &WriteRow::is_ok)),
                           "is_ok");
+}
+
+// A full queue takes over four timeouts to drain.
+TEST(RegressionTest, QueueLongerThanTheProgressTimeoutCausesNoError) {
+  const RunRecord record = record_run(parse_scenario(R"(
+    fabric = { hosts = 4, nics_per_host = 1, nics_per_leaf = 2, planes = 1 }
+    transport = { timeout = "10ms" }
+    traffic = [{ pattern = "ring", size = 300000 }]
+    fault = [{ target = "nic", nic = 0, kind = "degrade", rate = "20Mbps" }])"));
+  EXPECT_TRUE(std::ranges::all_of(record.writes, &WriteRow::is_ok));
+}
+
+// The probes of NIC 7's retired labels must not fill the control class of the link into NIC 0.
+TEST(RegressionTest, LabelProbesDoNotStarveADegradedNic) {
+  const RunRecord record = record_run(parse_scenario(R"(
+    fabric = { hosts = 8, nics_per_host = 1, nics_per_leaf = 2, link_rate = "400Gbps", port_buffer = "1MiB" }
+    transport = { timeout = "10ms", path_label = "entropy" }
+    traffic = [{ pattern = "ring", size = 1828672 }]
+    fault = [{ target = "nic", nic = 0, kind = "degrade", rate = "20Mbps" }])"));
+  EXPECT_TRUE(std::ranges::all_of(record.writes, &WriteRow::is_ok));
+}
+
+TEST(RegressionTest, HeavyLossOnOnePlaneCausesNoError) {
+  const RunRecord record = record_run(parse_scenario(R"(
+    fabric = { hosts = 16, nics_per_host = 1, nics_per_leaf = 4, planes = 1 }
+    traffic = [{ pattern = "incast", senders = 15, size = 20000 }]
+    fault = [{ target = "nic", nic = 0, kind = "drop", probability = 0.9 }])"));
+  EXPECT_TRUE(std::ranges::all_of(record.writes, &WriteRow::is_ok));
+}
+
+// NIC 0 reaches NIC 9 only through a link that is signalled down, and NIC 9 likewise.
+TEST(RegressionTest, OppositeTransmitOnlyPortsCauseNoError) {
+  const RunRecord record = record_run(parse_scenario(R"(
+    fabric = { hosts = 12, nics_per_host = 1, nics_per_leaf = 4, planes = 2 }
+    job = { steps = 2 }
+    traffic = [{ pattern = "all-to-all", size = "128KiB" }]
+    fault = [
+      { target = "nic-link", nic = 0, plane = 0, kind = "down", direction = "down" },
+      { target = "nic-link", nic = 9, plane = 1, kind = "down", direction = "down" },
+    ])"));
+  EXPECT_TRUE(std::ranges::all_of(record.writes, &WriteRow::is_ok));
+}
+
+// No plane of NIC 0 works in both directions.
+TEST(RegressionTest, OneWayPortsWithManyPeersCauseNoError) {
+  const RunRecord record = record_run(parse_scenario(R"(
+    fabric = { hosts = 40, nics_per_host = 1, nics_per_leaf = 8, planes = 2 }
+    traffic = [{ pattern = "all-to-all", size = "16KiB" }]
+    fault = [
+      { target = "nic-link", nic = 0, plane = 0, kind = "down", direction = "up" },
+      { target = "nic-link", nic = 0, plane = 1, kind = "down", direction = "down" },
+    ])"));
+  EXPECT_TRUE(std::ranges::all_of(record.writes, &WriteRow::is_ok));
 }
 
 // One probe in 400 is answered on its own plane, and a timeout has about 1,400.

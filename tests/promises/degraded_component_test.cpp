@@ -140,6 +140,49 @@ TEST(LaterStepTest, LateAcknowledgementsOfASlowLinkDoNotLengthenTheTimers) {
   }
 }
 
+// Receivers throttle the healthy plane, which must not leave a sender waiting for its slow port.
+TEST(LaterStepTest, SlowLeafOnTwoPlanesCostsLittleMoreThanADeadOne) {
+  expect_steps_near_dead(R"(
+    fabric = { hosts = 16, nics_per_host = 1, planes = 2, nics_per_leaf = 8, spines = 4 }
+    job = { steps = 5 }
+    traffic = [{ pattern = "all-to-all", size = "256KiB" }])",
+                         R"(target = "leaf", at = "18us")", R"(kind = "degrade", rate = "1Mbps")",
+                         2);
+}
+
+// Replies return on the delayed spine over half a timeout after their step.
+TEST(LaterStepTest, LateReplyToAnIdleConnectionDoesNotDelayTheNextStep) {
+  const std::vector<Picoseconds> times = measure_step_times(
+      R"(
+    fabric = { hosts = 12, nics_per_host = 1, planes = 2, nics_per_leaf = 4, spines = 2 }
+    job = { steps = 4 }
+    traffic = [{ pattern = "incast", senders = 11, size = "1MiB" }])",
+      R"({ target = "spine", plane = 1, spine = 1, kind = "delay", extra_delay = "20ms" },
+         { target = "spine", plane = 1, spine = 0, kind = "down", silent = true })");
+  EXPECT_THAT(times, testing::Each(testing::Le(2ms)));
+}
+
+TEST(LaterStepTest, SpineThatIsDownInEveryPlaneIsRetired) {
+  constexpr std::string_view kText = R"(
+    fabric = { hosts = 8, planes = 2 }
+    traffic = [{ pattern = "permutation", size = "4MiB" }]
+    fault = [{ target = "spine", plane = 0, spine = 3, kind = "down", at = "20us" },
+             { target = "spine", plane = 1, spine = 3, kind = "down", at = "20us" }])";
+  EXPECT_LT(measure_outcome(kText, {"job.steps=3"}).lost_count,
+            measure_outcome(kText).lost_count * 5 / 4);
+}
+
+// The cables and the NIC latency make a round trip longer than the loss deadline.
+TEST(LaterStepTest, HealthyFastLinksKeepTheirMeasuredTimers) {
+  EXPECT_LT(measure_outcome(R"(
+    fabric = { hosts = 16, link_rate = "400Gbps" }
+    hardware = { preset = "typical" }
+    job = { steps = 30 }
+    traffic = [{ pattern = "all-to-all", size = "4KiB" }])")
+                .spurious_share,
+            0.01);
+}
+
 TEST(LaterStepTest, DelayedLinkDoesNotExhaustTheSequenceRange) {
   expect_steps_near_dead(R"(
     fabric = { hosts = 5, nics_per_host = 1 }
@@ -183,12 +226,12 @@ TEST(LaterStepTest, RepairedVerySlowNicDoesNotDelayTheNextRecovery) {
   EXPECT_LE(measure_slowdown_after_repair("100Mbps"), 1.3);
 }
 
-TEST(KnownIssueLaterStepTest, RepairedVerySlowNicDelaysNoRecoveryInEightSeeds) {
+TEST(LaterStepTest, RepairedVerySlowNicDelaysNoRecoveryInEightSeeds) {
   double slowdown = 0;
   for (int seed = 1; seed <= 8; ++seed) {
     slowdown = std::max(slowdown, measure_slowdown_after_repair("100Mbps", seed));
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(slowdown, 1.3), "slowdown");
+  EXPECT_LE(slowdown, 1.3);
 }
 
 TEST(LaterStepTest, LossTestsDoNotFillASlowReturnPath) {

@@ -176,9 +176,7 @@ TEST(LossRecoveryTest, ProbeBackoffIsSuspendedForALimitedTimeAfterAStall) {
   bool is_up = false;
   std::uint32_t probe_count = 0;
   network.set_filter([&](TestPacket& packet) {
-    if (packet.stripe.header.kind == PacketKind::kProbe && packet.member.index == 0) {
-      ++probe_count;
-    }
+    probe_count += packet.stripe.header.kind == PacketKind::kProbe ? 1 : 0;
     return is_up;
   });
   const auto count_probes = [&](Picoseconds outage_duration) {
@@ -187,7 +185,7 @@ TEST(LossRecoveryTest, ProbeBackoffIsSuspendedForALimitedTimeAfterAStall) {
     network.run_for(outage_duration);
     is_up = true;
     EXPECT_TRUE(network.run_until_idle(10ms));
-    return std::exchange(probe_count, 0);
+    return std::exchange(probe_count, 0) / network.get_profile().plane_count;
   };
   const std::uint32_t first_outage_count = count_probes(50ms);
   const std::uint32_t second_outage_count = count_probes(50ms);
@@ -227,16 +225,24 @@ TEST(LossRecoveryTest, ProbesResumeWhileADataProbeWaitsForItsPort) {
   is_up = false;
   network.post_write(kSender, TestNetwork::make_request(kReceiver, 0, 1));
   network.run_for(2 * network.get_profile().loss_deadline);  // The connection is now silent.
-  for (std::uint32_t plane = 0; plane < network.get_profile().plane_count; ++plane) {
-    network.get_endpoint(kSender).handle_port_backlog(plane, network.get_time() + 20ms);
-  }
-  network.run_for(5ms);
+  // Data waits for the backlog, which stays too short for ControlLimiter to drop a probe.
+  const auto run_with_backlog = [&](Picoseconds duration) {
+    const Picoseconds round_trip = network.get_profile().round_trip;
+    for (Picoseconds elapsed_time{0}; elapsed_time < duration; elapsed_time += round_trip) {
+      for (std::uint32_t plane = 0; plane < network.get_profile().plane_count; ++plane) {
+        network.get_endpoint(kSender).handle_port_backlog(plane,
+                                                          network.get_time() + 2 * round_trip);
+      }
+      network.run_for(round_trip);
+    }
+  };
+  run_with_backlog(5ms);
   std::uint32_t probe_count = 0;
   network.set_filter([&](TestPacket& packet) {
     probe_count += packet.stripe.header.kind == PacketKind::kProbe ? 1 : 0;
     return false;
   });
-  network.run_for(1ms);
+  run_with_backlog(1ms);
 
   EXPECT_GT(probe_count, 0);
 }

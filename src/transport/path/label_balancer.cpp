@@ -53,7 +53,7 @@ std::uint32_t LabelBalancer::get_ack_label(std::uint32_t connection_index,
 }
 
 void LabelBalancer::assign_labels(NicContext& nic, NicId peer, std::uint32_t stripe_id,
-                                  const SentStripe& stripe) {
+                                  const SentStripe& stripe, bool has_progress) {
   // Stripe intervals, in units of Profile::single_label_interval, below which a connection gets a
   // table and continues to use it.
   constexpr float kMaxAllocationInterval = 0.9F;
@@ -94,7 +94,8 @@ void LabelBalancer::assign_labels(NicContext& nic, NicId peer, std::uint32_t str
   if (now >= table.next_probe_time) {
     table.next_probe_time = now + profile.probe_interval;
     for (std::uint32_t plane = 0; plane < profile.plane_count; ++plane) {
-      table.queues[plane].probe_retired_labels(nic, peer, plane, now);
+      table.queues[plane].probe_retired_labels(
+          nic, peer, plane, has_progress ? 0 : HeaderFlags::kHasLowPriority, now);
     }
   }
   visit_members(stripe.planes, stripe.outstanding, [&](std::uint32_t index, std::uint32_t plane) {

@@ -28,9 +28,10 @@ class LabelBalancer {
   // The label of the connection's next stripe, which routes only its ACK.
   [[nodiscard]] std::uint32_t get_ack_label(std::uint32_t connection_index,
                                             std::uint32_t random_label) const;
-  // Sets the member labels of `stripe`, which is about to be sent to `peer`.
+  // Sets the member labels of `stripe`, which is about to be sent to `peer`. Without
+  // `has_progress`, the probes of retired labels have low priority.
   [[gnu::noinline]] void assign_labels(NicContext& nic, NicId peer, std::uint32_t stripe_id,
-                                       const SentStripe& stripe);
+                                       const SentStripe& stripe, bool has_progress);
   // The same, with `stripe.label` for every member.
   void assign_stripe_label(std::uint32_t stripe_id, const SentStripe& stripe) {
     open_member_labels(stripe_id).fill(stripe.label);

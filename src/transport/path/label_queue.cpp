@@ -98,12 +98,12 @@ void LabelQueue::retire_label(const Profile& profile, std::uint16_t label) {
 }
 
 void LabelQueue::probe_retired_labels(NicContext& nic, NicId peer, std::uint32_t plane,
-                                      Picoseconds now) {
+                                      std::uint8_t flags, Picoseconds now) {
   retired_labels_.resize(std::min(retired_labels_.size(), compute_max_retired_count(*nic.profile)));
   for (RetiredLabel& retired : retired_labels_) {
     retired.probe_count = retired.probe_count == 0 ? 1 : 2;
     if ((nic.up_planes >> plane & 1) != 0) {
-      nic.queue_probe(peer, PlaneMask{1} << plane, retired.label, now);
+      nic.queue_probe(peer, PlaneMask{1} << plane, retired.label, now).flags = flags;
     }
   }
 }

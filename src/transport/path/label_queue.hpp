@@ -33,7 +33,8 @@ class LabelQueue {
   // is repaired.
   void retire_label(const Profile& profile, std::uint16_t label);
   // Call at most once in Profile::probe_interval.
-  void probe_retired_labels(NicContext& nic, NicId peer, std::uint32_t plane, Picoseconds now);
+  void probe_retired_labels(NicContext& nic, NicId peer, std::uint32_t plane, std::uint8_t flags,
+                            Picoseconds now);
   void handle_probe_reply(std::uint16_t label);
 
   [[nodiscard]] float get_mean_delay() const { return mean_delay_; }

@@ -291,6 +291,16 @@ void PathHealth::record_loss(NicContext& nic, PeerPaths& paths, const SentRoute&
   }
 }
 
+void PathHealth::record_link_outage(NicContext& nic, const PeerPaths& paths, const SentRoute& route,
+                                    Picoseconds now) {
+  const Component link = Component::make_link(paths.leaf, route.label, route.plane);
+  if (nic.profile->retires_links && nic.profile->label_count > 1 && !link.is_local(nic) &&
+      (nic.up_planes & link.get_plane_bit()) != 0 &&
+      route.send_time >= table_.get_health(link).get_change_time()) {
+    record_failure(nic, link, paths.peer, Evidence::kOutage, now);
+  }
+}
+
 void PathHealth::record_failure(NicContext& nic, Component component, NicId probe_target,
                                 Evidence evidence, Picoseconds now) {
   update_health(nic, component, probe_target, now,
@@ -483,7 +493,12 @@ void PathHealth::handle_probe_reply(NicContext& nic, PeerPaths* paths, const Pac
       table_.update_entry(nic, port, now, [](Entry& entry) { entry.health.record_test_answer(); });
     }
   }
-  record_answer(Component::make_port(nic.id, plane));
+  // A port that is signalled down stays retired, so that probe_directions finds that it transmits.
+  if (header.probe.request_plane_code == 0 || (nic.up_planes >> plane & 1) != 0) {
+    record_answer(Component::make_port(nic.id, plane));
+  } else {
+    handle_link_signal(nic, plane, false, now);
+  }
   record_answer(Component::make_port(header.source, plane));
   if (profile.retires_links && leaf != nic.location.leaf) {
     record_answer(Component::make_link(nic.location.leaf, header.label, plane));
@@ -496,7 +511,13 @@ void PathHealth::handle_probe_reply(NicContext& nic, PeerPaths* paths, const Pac
     min_rtt_.handle_probe_reply(nic, paths->rtt, header, now);
     record_deliveries(nic, *paths, PlaneMask{1} << plane);
   }
-  // Probes have priority, and on a degraded link they can be the queue that makes them slow.
+  postpone_probes(nic, plane, rtt, now);
+}
+
+// Probes have priority, and on a degraded link they can be the queue that causes their `rtt`.
+void PathHealth::postpone_probes(NicContext& nic, std::uint32_t plane, Picoseconds rtt,
+                                 Picoseconds now) {
+  const Profile& profile = *nic.profile;
   if (rtt > profile.loss_deadline && profile.has_control_priority) {
     table_.update_entries(nic, now, [&](Entry& entry) {
       if (entry.component.get_plane() == plane) {

@@ -130,6 +130,9 @@ class PathHealth {
   // The packet of an earlier record_loss was delivered.
   void cancel_loss(NicContext& nic, const PeerPaths& paths, const SentRoute& route,
                    Picoseconds now);
+  // Retires the links of `route`. An answer to their initial probes undoes that.
+  void record_link_outage(NicContext& nic, const PeerPaths& paths, const SentRoute& route,
+                          Picoseconds now);
   // It was not: tells the arbiters of the route that it retired.
   void report_loss(NicContext& nic, const PeerPaths& paths, const SentRoute& route,
                    Picoseconds now);
@@ -212,6 +215,7 @@ class PathHealth {
   // The last probe asks for a second reply on `reply_plane`.
   void send_probe(NicContext& nic, const Entry& entry, Picoseconds now,
                   std::optional<std::uint32_t> reply_plane = std::nullopt) const;
+  void postpone_probes(NicContext& nic, std::uint32_t plane, Picoseconds rtt, Picoseconds now);
   void probe_directions(NicContext& nic, Entry& entry, Picoseconds now) const;
   void send_link_packet(NicContext& nic, PacketKind kind, NicId destination, const LinkFields& link,
                         std::uint8_t flags) const;

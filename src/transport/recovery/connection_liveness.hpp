@@ -18,6 +18,8 @@ struct ConnectionLiveness {
   static constexpr std::int64_t kStallDeadlineCount = 4;
   // Probes without backoff that the end of a stall grants.
   static constexpr std::uint8_t kFastProbeCount = 255;
+  // Queries and probes in the control class that progress has not offset, at most.
+  static constexpr std::uint8_t kMaxPriorityRequestCount = 2;
 
   Picoseconds last_answer_time{0};
   Picoseconds last_progress_time{0};
@@ -25,6 +27,7 @@ struct ConnectionLiveness {
   bool has_probe_timer : 1 = false;
   std::uint8_t unanswered_query_count = 0;  // Of those that are limited, since the last answer.
   std::uint8_t fast_probe_count = 0;        // Probes that may still be sent without backoff.
+  std::uint8_t priority_request_count = 0;  // See kMaxPriorityRequestCount.
 
   // The peer had nothing to answer until `now`.
   void restart_timeouts(Picoseconds now) { last_answer_time = last_progress_time = now; }
@@ -45,12 +48,18 @@ struct ConnectionLiveness {
       --fast_probe_count;
     }
     last_progress_time = now;
+    if (priority_request_count != 0) {
+      --priority_request_count;
+    }
   }
 
   [[nodiscard]] bool is_silent() const { return state == State::kSilent; }
   [[nodiscard]] bool is_flapping() const { return fast_probe_count != 0; }
   [[nodiscard]] Picoseconds get_stall_time(Picoseconds now) const {
     return now - last_progress_time;
+  }
+  [[nodiscard]] bool has_recent_progress(const Profile& profile, Picoseconds now) const {
+    return get_stall_time(now) <= 2 * profile.probe_interval;
   }
   [[nodiscard]] bool is_stalled(const Profile& profile, Picoseconds now) const {
     return get_stall_time(now) > kStallDeadlineCount * profile.loss_deadline;

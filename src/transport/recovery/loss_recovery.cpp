@@ -131,10 +131,14 @@ void LossRecovery::record_late_ack(const Profile& profile, const PacketHeader& h
     if (ack.arrived != 0 && (header.flags & HeaderFlags::kHasNewBytes) == 0) {
       rtt_.record_duplicate(profile, now);
     }
-  } else if (ack.trimmed != 0 || (was_stalled && (header.flags & HeaderFlags::kHasNewBytes) != 0)) {
+    return;
+  }
+  const bool is_every_ack_late = ack.arrived != 0 && rtt_.lacks_samples(profile, now);
+  if (is_every_ack_late || ack.trimmed != 0 ||
+      (was_stalled && (header.flags & HeaderFlags::kHasNewBytes) != 0)) {
     // A deadline that expires before the ACKs come leaves the sender without round-trip samples
     // and congestion reports, and its repeats then keep the queues full.
-    rtt_.back_off(profile, now);
+    rtt_.back_off(profile, now, is_every_ack_late);
     stripes_.set_expiry_age(rtt_.get_query_timeout());
   }
 }
@@ -238,6 +242,7 @@ MemberMask LossRecovery::apply_ack(const Context& context, const AckFields& ack,
   resolve_members(connection, stripe,
                   ack.placed | connection.writes.find_acknowledged_members(stripe.sequence));
   stripe.has_placed_member = stripe.has_placed_member || ack.placed != 0;
+  stripe.has_query_reply = (ack.arrived | ack.trimmed | ack.corrupt) == 0;
   const MemberMask unplaced = stripe.outstanding | stripe.lost;
   if (ack.status != static_cast<std::uint8_t>(WriteStatus::kOk)) {
     resolve_members(connection, stripe, unplaced);

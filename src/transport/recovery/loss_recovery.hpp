@@ -48,6 +48,7 @@ class LossRecovery {
     bool is_route_loss = false;
     std::uint8_t query_plane_count = 0;  // 0 if no query is due.
     bool follows_stripe = false;         // The query takes the stripe's shared plane and label.
+    bool replaces_repeat = false;        // The query is sent instead of an early retransmission.
     bool begins_silence = false;
     bool has_timed_out = false;
   };
@@ -150,6 +151,8 @@ class LossRecovery {
   [[nodiscard]] std::uint8_t admit_query(const Context& context, const SentStripe& stripe,
                                          const Load& load);
   void suspect_members(const Context& context, std::uint32_t stripe_id);
+  MemberMask repeat_early(const Context& context, std::uint32_t stripe_id, bool has_overflow);
+  static void attribute_stripe_loss(const Context& context, const SentStripe& stripe);
   MemberMask declare_lost(const Context& context, std::uint32_t stripe_id);
 
   // host_timers.cpp

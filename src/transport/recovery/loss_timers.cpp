@@ -17,6 +17,18 @@ bool has_overflow_evidence(const SentStripe& stripe, const LossRecovery::Load& l
   return stripe.has_congestion || load.is_receiver_overloaded;
 }
 
+// While early retransmissions back off, queries about the connection's oldest stripe find the end
+// of an outage. Returns the number of planes on which to query the peer about `stripe`.
+std::uint8_t admit_backoff_query(const SendConnection& connection, SentStripe& stripe) {
+  if (connection.liveness.is_silent() ||
+      compute_distance(connection.writes.get_acknowledged_sequence(), stripe.sequence) > 0) {
+    return 0;
+  }
+  stripe.query_count = kMaxQueryCount + 1;
+  stripe.has_query_reply = false;
+  return 2;
+}
+
 }  // namespace
 
 LossRecovery::TimeoutResult LossRecovery::handle_timeout(const Context& context,
@@ -34,9 +46,6 @@ LossRecovery::TimeoutResult LossRecovery::handle_timeout(const Context& context,
   if (stripe.outstanding == 0) {
     release_if_resolved(stripe_id);
     return {};
-  }
-  if (!stripe.has_sibling && stripe.query_count > 0 && rtt_.restore_peak()) [[unlikely]] {
-    stripes_.set_expiry_age(rtt_.get_query_timeout());
   }
   // A stripe that was never queried is asked about first, even past the loss timeout: the endpoint
   // itself may have been paused.
@@ -71,7 +80,10 @@ Picoseconds LossRecovery::get_max_age(const Context& context, const SentStripe& 
                                       bool is_nic_idle) const {
   const Profile& profile = *context.nic.profile;
   const Picoseconds loss_timeout = rtt_.get_loss_timeout(profile);
-  if (!is_nic_idle) {
+  // Unequal cables can delay a stripe for longer than a shallow queue.
+  const bool may_be_late = profile.drain_time < profile.round_trip && !stripe.has_placed_member &&
+                           !has_known_fault(context);
+  if (!is_nic_idle || may_be_late) {
     return loss_timeout;
   }
   // The receiver acknowledges a lone packet at once, and a short one saves time on each of 4 hops.
@@ -192,6 +204,7 @@ LossRecovery::TimeoutResult LossRecovery::handle_overdue_stripe(const Context& c
   const bool is_query_due = stripe.query_count < kMaxQueryCount;
   if (is_query_due) {
     ++stripe.query_count;
+    stripe.has_query_reply = false;  // The first query may have overtaken the stripe.
   }
   const bool is_reported_missing =
       stripe.query_count > 1 && liveness.last_answer_time > stripe.send_time;
@@ -224,17 +237,44 @@ LossRecovery::TimeoutResult LossRecovery::handle_overdue_stripe(const Context& c
   result.query_plane_count = is_query_due ? admit_query(context, stripe, load) : 0;
   // An early retransmission costs an idle NIC nothing, and each delay is its slowest write's.
   // Its interval doubles while nothing arrives, since the loss deadline can be thousands of them.
-  if (may_repeat_early && !may_be_queued &&
-      liveness.get_stall_time(now) <= 2 * age + reply_timeout &&
-      (has_known_fault(context) || (stripe.query_count > 1 && !has_overflow))) {
-    // Under light load every loss ends here. A single packet's ACK takes the same route, so the
-    // loss of either counts against it.
-    if (count_bits(stripe.planes) == 1) {
-      suspect_members(context, stripe_id);
-    }
-    result.lost = declare_lost(context, stripe_id);
+  const bool is_repeat_useful = may_repeat_early && !may_be_queued;
+  const bool is_backing_off = liveness.get_stall_time(now) > 2 * age + reply_timeout;
+  const bool is_path_restored = stripe.query_count > kMaxQueryCount && stripe.has_query_reply;
+  if ((is_repeat_useful && !is_backing_off) || is_path_restored) {
+    result.lost = repeat_early(context, stripe_id, has_overflow);
+  } else if (is_repeat_useful && !is_query_due && !has_overflow) {
+    result.query_plane_count = admit_backoff_query(connection, stripe);
+    result.replaces_repeat = true;
   }
   return result;
+}
+
+// Returns the members that are declared lost.
+MemberMask LossRecovery::repeat_early(const Context& context, std::uint32_t stripe_id,
+                                      bool has_overflow) {
+  const SentStripe& stripe = stripes_[stripe_id];
+  if (!has_known_fault(context) && (stripe.query_count <= 1 || has_overflow)) {
+    return 0;
+  }
+  // Under light load every loss ends here. A single packet's ACK takes the same route, so the loss
+  // of either counts against it.
+  if (count_bits(stripe.planes) == 1) {
+    suspect_members(context, stripe_id);
+  }
+  return declare_lost(context, stripe_id);
+}
+
+// The members of a stripe share their spine index, which can be down in every plane. That is likely
+// if a query has shown that none arrived, while other data of the connection did.
+void LossRecovery::attribute_stripe_loss(const Context& context, const SentStripe& stripe) {
+  if (stripe.has_query_reply && !stripe.has_placed_member && count_bits(stripe.outstanding) > 1 &&
+      context.connection.liveness.last_progress_time > stripe.send_time) {
+    visit_planes(stripe.get_planes(stripe.outstanding), [&](std::uint32_t plane) {
+      context.health.record_link_outage(context.nic, context.connection.paths,
+                                        {plane, stripe.label, stripe.send_time}, context.now);
+    });
+    report_losses(context, stripe, stripe.outstanding);
+  }
 }
 
 LossRecovery::TimeoutResult LossRecovery::handle_lost_stripe(const Context& context,
@@ -246,6 +286,9 @@ LossRecovery::TimeoutResult LossRecovery::handle_lost_stripe(const Context& cont
   const bool is_stalled = liveness.is_stalled(profile, context.now);
   const bool is_whole_stripe = count_bits(stripe.outstanding) > 1 &&
                                stripe.outstanding == make_member_mask(count_bits(stripe.planes));
+  if (!is_stalled && !load.may_overflow && !has_overflow_evidence(stripe, load)) {
+    attribute_stripe_loss(context, stripe);
+  }
   TimeoutResult result;
   if (liveness.last_answer_time <= stripe.send_time) {
     result.begins_silence = true;

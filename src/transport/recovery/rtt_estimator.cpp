@@ -40,7 +40,9 @@ RttEstimator::RttEstimator(const Profile& profile)
 // It is suspended until a round trip shows that fault again.
 void RttEstimator::revalidate_peak(const Profile& profile, Picoseconds send_time, Picoseconds now) {
   const Picoseconds idle_time = start_time_ - std::exchange(last_sample_time_, now);
-  if (peak_rtt_ > convert_to_float(profile.loss_deadline) && profile.has_bounded_delay &&
+  // On fast links the loss deadline can be below what cables and NIC latency add.
+  const Picoseconds max_healthy_rtt = std::max(profile.loss_deadline, 8 * profile.round_trip);
+  if (peak_rtt_ > convert_to_float(max_healthy_rtt) && profile.has_bounded_delay &&
       idle_time > 2 * get_loss_timeout(profile)) [[unlikely]] {
     suspended_peak_rtt_ = std::exchange(peak_rtt_, compute_initial_peak_rtt(profile));
   }
@@ -49,11 +51,8 @@ void RttEstimator::revalidate_peak(const Profile& profile, Picoseconds send_time
   }
 }
 
-bool RttEstimator::restore_peak() {
-  const float peak_rtt = std::exchange(suspended_peak_rtt_, 0.0F);
-  const bool is_higher = peak_rtt > peak_rtt_;
-  peak_rtt_ = std::max(peak_rtt_, peak_rtt);
-  return is_higher;
+void RttEstimator::restore_peak() {
+  peak_rtt_ = std::max(peak_rtt_, std::exchange(suspended_peak_rtt_, 0.0F));
 }
 
 void RttEstimator::record_sample(const Sample& sample) {
@@ -91,11 +90,15 @@ void RttEstimator::record_duplicate(const Profile& profile, Picoseconds now) {
   peak_skew_ = std::min(1.125F * peak_skew_ + convert_to_float(profile.ack_delay) / 4, max_delay);
 }
 
-void RttEstimator::back_off(const Profile& profile, Picoseconds now) {
+void RttEstimator::back_off(const Profile& profile, Picoseconds now, bool is_every_ack_late) {
   if (now >= next_backoff_time_) {
     const Picoseconds timeout = get_loss_timeout(profile);
     next_backoff_time_ = now + timeout;
-    record_slow_route(profile, timeout);
+    if (is_every_ack_late) {
+      peak_rtt_ = convert_to_float(timeout);
+    } else {
+      record_slow_route(profile, timeout);
+    }
     restore_peak();
   }
 }

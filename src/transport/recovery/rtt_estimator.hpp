@@ -27,13 +27,16 @@ class RttEstimator {
   void record_start(Picoseconds send_time) { start_time_ = send_time; }
   // Call before each sample, with the time at which its stripe was sent.
   void revalidate_peak(const Profile& profile, Picoseconds send_time, Picoseconds now);
-  // Ends a suspension, since its fault may last. Returns whether the timers have grown.
-  bool restore_peak();
   void record_sample(const Sample& sample);
   // Raises the loss timeout above `rtt`, which was not measured on a stripe.
   void record_slow_route(const Profile& profile, Picoseconds rtt);
-  // An ACK came after its stripe was declared lost. Acts once in a loss timeout.
-  void back_off(const Profile& profile, Picoseconds now);
+  // An ACK came after its stripe was declared lost. Acts once in a loss timeout. The peak stays
+  // within an eighth of the timeout, unless `is_every_ack_late`.
+  void back_off(const Profile& profile, Picoseconds now, bool is_every_ack_late = false);
+  // Whether stripes have been unacknowledged for a loss timeout without any sample.
+  [[nodiscard]] bool lacks_samples(const Profile& profile, Picoseconds now) const {
+    return now - std::max(last_sample_time_, start_time_) > get_loss_timeout(profile);
+  }
   // A packet has arrived twice, so it was late when it was declared lost.
   void record_duplicate(const Profile& profile, Picoseconds now);
   [[nodiscard]] bool is_backing_off(Picoseconds now) const { return now < next_backoff_time_; }
@@ -68,6 +71,9 @@ class RttEstimator {
   }
 
  private:
+  // Ends a suspension, since its fault lasts.
+  void restore_peak();
+
   Picoseconds ack_margin_;
   Picoseconds next_backoff_time_{0};
   Picoseconds last_sample_time_{0};

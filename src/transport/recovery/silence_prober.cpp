@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "transport/congestion_feedback.hpp"
+#include "transport/recovery/held_probes.hpp"
 
 namespace spray::transport {
 namespace {
@@ -11,6 +12,7 @@ namespace {
 constexpr std::int64_t kMinProbeCount = 128;
 constexpr std::int64_t kMinHostProbeCount = 16;
 constexpr std::int64_t kMinAttemptCount = 32;
+constexpr std::int64_t kHeaderSlotsPerProbe = 32;
 constexpr std::int64_t kDrainRoundTripCount = 4;
 // A NIC with more silent connections spends no extra probes or replies on one of them.
 constexpr std::size_t kFewSilentCount = 16;
@@ -20,7 +22,6 @@ constexpr std::size_t kFewSilentCount = 16;
 // The few with little `remaining_time` until their timeout exceed that part.
 Picoseconds compute_min_probe_interval(const Profile& profile, std::size_t silent_count,
                                        Picoseconds remaining_time) {
-  constexpr std::int64_t kHeaderSlotsPerProbe = 32;
   constexpr std::int64_t kMinRemainingProbeCount = 14;
   const Picoseconds header_slot_time =
       profile.slot_time / (profile.packet_time / profile.header_time);
@@ -45,15 +46,16 @@ bool is_near_timeout(const Profile& profile, const ConnectionLiveness& liveness,
 
 // The time without progress that fails a connection, even if the peer answers. A packet can be
 // queued for a loss deadline, so it allows for an outage and for many attempts of that length.
-Picoseconds compute_progress_timeout(const Profile& profile) {
+// `is_impaired`: the path is slow or lossy enough that working data can take much longer.
+Picoseconds compute_progress_timeout(const Profile& profile, bool is_impaired = false) {
   const auto multiply = [](Picoseconds duration, std::int64_t count) {
     return std::min(duration, kNever / 2 / count) * count;
   };
   const Picoseconds timeout = profile.config.timeout;
-  return std::max(multiply(timeout, profile.stall_timeout_count),
-                  profile.has_bounded_delay
-                      ? timeout + multiply(profile.loss_deadline, kMinAttemptCount)
-                      : timeout);
+  return std::max(
+      multiply(timeout, is_impaired ? Profile::kMaxStallTimeoutCount : profile.stall_timeout_count),
+      profile.has_bounded_delay ? timeout + multiply(profile.loss_deadline, kMinAttemptCount)
+                                : timeout);
 }
 
 // Uniform between a half and one and a half of `mean_interval`.
@@ -79,6 +81,28 @@ Picoseconds include_pause(NicContext& nic, const DataPause& pause, Picoseconds p
 
 }  // namespace
 
+// Of the latest reply. Its queue may be gone if data has passed since, and no longer explains a
+// longer silence.
+Picoseconds SilenceProber::Silence::estimate_queueing_delay(const Profile& profile,
+                                                            const ConnectionLiveness& liveness,
+                                                            Picoseconds now) const {
+  const Picoseconds drain_time = kDrainRoundTripCount * probe_rtt;
+  if (liveness.last_progress_time > reply_time + drain_time &&
+      now - liveness.last_answer_time > drain_time) {
+    return Picoseconds{0};
+  }
+  // A delay that every reply has had is the route's own, and fewer probes would not shorten it.
+  return probe_rtt - std::min(std::max(min_probe_rtt, profile.round_trip), probe_rtt);
+}
+
+// Whether the latest reply met a queue that could have grown into the present silence.
+bool SilenceProber::Silence::has_queue(const Profile& profile, const ConnectionLiveness& liveness,
+                                       Picoseconds now) const {
+  constexpr std::int64_t kMaxGrowthFactor = 32;
+  return estimate_queueing_delay(profile, liveness, now) >
+         std::max(profile.round_trip, (now - liveness.last_answer_time) / kMaxGrowthFactor);
+}
+
 // A peer has nothing to answer while the data is queued, so an outage may have begun only with the
 // first probe, and the probes after its end need a few round trips. If that probe follows the last
 // answer within a few propagation delays and a quarter of the timeout, the answer marks the start
@@ -101,37 +125,68 @@ void SilenceProber::record_reply(const Profile& profile, const PacketHeader& hea
     return;
   }
   Silence& silence = silences_[connection_index];
-  if (std::exchange(silence.unanswered_count, 0) >= kMinProbeCount / 16 &&
-      Picoseconds{header.probe.send_time_ps} - silence.first_probe_time >
-          header.probe.compute_rtt(now)) {
+  const Picoseconds send_time{header.probe.send_time_ps};
+  const Picoseconds rtt = header.probe.compute_rtt(now);
+  // An urgent probe bypasses the queue of the others, and shows only the route's own delay.
+  const bool is_urgent =
+      (header.flags & HeaderFlags::kHasLowPriority) == 0 &&
+      send_time >= silence.urgent_probe_time &&
+      send_time <= silence.urgent_probe_time + HeldProbes::get_max_hold_time(profile);
+  if (std::exchange(silence.unanswered_count, 0) >= kMinProbeCount / 16 && !is_urgent &&
+      send_time - silence.first_probe_time > rtt) {
+    silence.impairment_time = now;
     probe_loss_end_time_ = now + 2 * profile.config.timeout;
     // One packet can need many such replies, and a backoff would grow exponentially in their count.
     if (timers_.get_size() <= kFewSilentCount) {
       liveness.fast_probe_count = ConnectionLiveness::kFastProbeCount;
     }
   }
-  silence.reply_time = now;
-  silence.probe_rtt = header.probe.compute_rtt(now);
-  silence.min_probe_rtt = std::min(silence.min_probe_rtt, silence.probe_rtt);
+  const Picoseconds reply_interval = now - std::exchange(silence.reply_time, now);
+  silence.probe_rtt =
+      is_urgent ? std::max(rtt, silence.probe_rtt - reply_interval / kDrainRoundTripCount) : rtt;
+  silence.min_probe_rtt = is_urgent ? rtt : std::min(silence.min_probe_rtt, rtt);
+  if (rtt > profile.loss_deadline || silence.has_queue(profile, liveness, now)) {
+    silence.impairment_time = now;
+  }
   if ((header.flags & HeaderFlags::kHasCongestionAge) != 0) {
     silence.congestion_time =
         std::max(silence.congestion_time, now - Picoseconds{header.probe.congestion_age_ps});
   }
 }
 
-// If a path loses most packets, the few probes that arrive must not lose their replies too. The
-// copies would lengthen a queue, so the latest reply must have met none.
-bool SilenceProber::needs_reply_copies(const Profile& profile, std::uint32_t connection_index,
-                                       Picoseconds now) const {
+// If a path loses most packets, the few probes that arrive must not lose their replies too.
+std::uint8_t SilenceProber::draw_reply_flags(NicContext& nic, const ConnectionLiveness& liveness,
+                                             std::uint32_t connection_index,
+                                             Picoseconds now) const {
+  const Profile& profile = *nic.profile;
   if (!profile.has_control_priority) {
-    return true;  // One copy, in case no plane works in both directions.
-  }
-  if (connection_index >= silences_.size() || timers_.get_size() > kFewSilentCount) {
-    return false;
+    return HeaderFlags::kRequestsCopies;  // One copy, in case no plane works in both directions.
   }
   const Silence& silence = silences_[connection_index];
-  return silence.unanswered_count > (now < probe_loss_end_time_ ? 0 : kMinProbeCount / 16) &&
-         silence.probe_rtt <= 2 * profile.round_trip;
+  // Among many silent connections a part of the probes asks for copies, since each port may work in
+  // only one direction.
+  constexpr std::uint32_t kProbesPerRequest = 8;
+  const bool has_few_silent = timers_.get_size() <= kFewSilentCount;
+  if (silence.unanswered_count <= (now < probe_loss_end_time_ ? 0 : kMinProbeCount / 16) ||
+      (!has_few_silent && nic.draw_below(kProbesPerRequest) != 0)) {
+    return 0;
+  }
+  // The copies would lengthen a queue, so the latest reply must have met none.
+  const bool has_queue = silence.has_queue(profile, liveness, now);
+  return static_cast<std::uint8_t>((has_few_silent ? HeaderFlags::kRequestsHeldReply : 0) |
+                                   (has_queue ? 0 : HeaderFlags::kRequestsCopies));
+}
+
+bool SilenceProber::admit_urgent_probe(const Profile& profile, const ConnectionLiveness& liveness,
+                                       std::uint32_t connection_index, Picoseconds now) {
+  constexpr std::int64_t kUrgentProbesPerTimeout = 3;
+  Silence& silence = silences_[connection_index];
+  if (now - std::max({silence.urgent_probe_time, silence.reply_time, liveness.last_progress_time}) <
+      profile.config.timeout / kUrgentProbesPerTimeout) {
+    return false;
+  }
+  silence.urgent_probe_time = now;
+  return true;
 }
 
 // At most one for each probe of the timer, so that two silent NICs cannot trigger each other
@@ -142,16 +197,36 @@ bool SilenceProber::admit_triggered_probe(std::uint32_t connection_index) {
          silence.triggered_count++ == 0;
 }
 
-// Other senders can lock a connection out of a full queue until they finish, which is no failure.
+// Returns the time until the progress timeout, at least 0. Other senders can lock a connection out
+// of a full queue until they finish, which is no failure.
 Picoseconds SilenceProber::compute_progress_allowance(const Profile& profile,
                                                       const ConnectionLiveness& liveness,
                                                       std::uint32_t connection_index,
-                                                      Picoseconds now) const {
+                                                      Picoseconds now, bool is_impaired) const {
   Picoseconds stall_time = liveness.get_stall_time(now);
   if (connection_index < silences_.size()) {
-    stall_time = std::min(stall_time, now - silences_[connection_index].congestion_time);
+    const Silence& silence = silences_[connection_index];
+    stall_time = std::min(stall_time, now - silence.congestion_time);
+    is_impaired = is_impaired || silence.impairment_time > liveness.last_progress_time;
   }
-  return std::max(compute_progress_timeout(profile) - stall_time, Picoseconds{0});
+  return std::max(compute_progress_timeout(profile, is_impaired) - stall_time, Picoseconds{0});
+}
+
+bool SilenceProber::has_progress_timeout(const Profile& profile, const ConnectionLiveness& liveness,
+                                         std::uint32_t connection_index, Picoseconds loss_timeout,
+                                         Picoseconds now) const {
+  // The queue of a degraded link can hold a packet for many timeouts.
+  constexpr std::int64_t kMinLossTimeoutCount = 8;
+  if (profile.has_bounded_delay &&
+      liveness.get_stall_time(now) / kMinLossTimeoutCount < loss_timeout) {
+    return false;
+  }
+  // Only a probe reply shows that the path is neither congested nor impaired.
+  const bool lacks_reply = profile.has_bounded_delay &&
+                           (connection_index >= silences_.size() ||
+                            silences_[connection_index].reply_time <= liveness.last_progress_time);
+  return compute_progress_allowance(profile, liveness, connection_index, now, lacks_reply)
+             .count() == 0;
 }
 
 // The interval is random, so that it cannot lock on to a flapping link. It shrinks again before the
@@ -181,26 +256,19 @@ Picoseconds SilenceProber::draw_probe_time(NicContext& nic, const ConnectionLive
           ? std::min(backoff, max_interval)
           : std::min((now - liveness.last_answer_time) / 2, timeout / kMinHostProbeCount);
   // On a degraded link the probes of many senders can be the queue that delays their replies.
-  // That queue may be gone if data has passed since, and no longer explains a longer silence.
-  const Silence& silence = silences_[connection_index];
-  const Picoseconds drain_time = kDrainRoundTripCount * silence.probe_rtt;
-  const bool is_rtt_stale = liveness.last_progress_time > silence.reply_time + drain_time &&
-                            now - liveness.last_answer_time > drain_time;
-  // A delay that every reply has had is the route's own, and fewer probes would not shorten it.
-  const Picoseconds base_rtt = std::max(silence.min_probe_rtt, profile.round_trip);
   const Picoseconds queueing_delay =
-      is_rtt_stale ? Picoseconds{0} : silence.probe_rtt - std::min(base_rtt, silence.probe_rtt);
+      silences_[connection_index].estimate_queueing_delay(profile, liveness, now);
   const Picoseconds interval =
       std::max({std::min(bounded_backoff, remaining_time / 2),
                 std::min(2 * queueing_delay, remaining_time / 4),
                 compute_min_probe_interval(profile, timers_.get_size() + 1, remaining_time)});
   const Picoseconds probe_time = now + std::min(draw_interval(nic, interval), remaining_time);
   if (!profile.has_control_priority || silences_[connection_index].first_probe_time != kNever ||
-      liveness.get_stall_time(liveness.last_answer_time) <= timeout) {
+      now < probe_loss_end_time_ || liveness.get_stall_time(liveness.last_answer_time) <= timeout) {
     return probe_time;
   }
-  // The peer answers but receives no data. Probes have priority, and kMinProbeCount from each of
-  // many senders can saturate its link, so each answer suspends them.
+  // The peer answers but receives no data. kMinProbeCount probes from each of many senders
+  // can take half of its link, so each answer suspends them.
   const Picoseconds suspension = std::max(
       timeout / 8, std::min(liveness.get_backoff(now), compute_progress_timeout(profile) / 16));
   return std::max(probe_time, liveness.last_answer_time + draw_interval(nic, suspension));
@@ -235,7 +303,7 @@ void SilenceProber::begin_silence(NicContext& nic, ConnectionLiveness& liveness,
     silences_.resize(std::max<std::size_t>(silences_.size(), connection_index + 1));
     Silence& silence = silences_[connection_index];
     silence.first_probe_time = kNever;
-    silence.unanswered_count = 0;
+    silence.unanswered_count = silence.staggered_count = 0;
   }
   liveness.state = ConnectionLiveness::State::kSilent;
   if (!liveness.has_probe_timer) {
@@ -265,6 +333,7 @@ SilenceProber::Outcome SilenceProber::handle_timeout(NicContext& nic, SendConnec
   const Picoseconds silent_time = now - liveness.last_answer_time;
   if (!liveness.is_silent() || now >= get_deadline(*nic.profile, liveness, connection_index, now)) {
     liveness.has_probe_timer = false;
+    silences_[connection_index].staggered_count = 0;
     if (liveness.is_silent()) {
       return Outcome::kTimeout;
     }
@@ -274,6 +343,11 @@ SilenceProber::Outcome SilenceProber::handle_timeout(NicContext& nic, SendConnec
         compute_progress_allowance(*nic.profile, liveness, connection_index, now) <
             compute_progress_timeout(*nic.profile) / 2;
     return needs_reply ? Outcome::kProbe : Outcome::kNone;
+  }
+  if (Silence& silence = silences_[connection_index]; silence.staggered_count != 0) {
+    timers_.push(now + (silence.interval_end_time - now) / silence.staggered_count--,
+                 connection_index);
+    return Outcome::kStaggeredProbe;
   }
   // Data that always follows a probe's reply can always miss the up time of a flapping link. So if
   // the path flaps, or the peer has answered for most of the stall, the data is sometimes the
@@ -291,17 +365,38 @@ SilenceProber::Outcome SilenceProber::handle_timeout(NicContext& nic, SendConnec
     timers_.push(now + loss_timeout, connection_index);
     return Outcome::kDataProbe;
   }
-  Picoseconds& first_probe_time = silences_[connection_index].first_probe_time;
-  first_probe_time = std::min(first_probe_time, now);
-  ++silences_[connection_index].unanswered_count;
-  silences_[connection_index].triggered_count = 0;
-  if (now - first_probe_time > nic.profile->probe_interval) {
+  begin_probe_interval(nic, liveness, connection_index, now, pause);
+  return Outcome::kProbe;
+}
+
+void SilenceProber::begin_probe_interval(NicContext& nic, const ConnectionLiveness& liveness,
+                                         std::uint32_t connection_index, Picoseconds now,
+                                         const DataPause& pause) {
+  const Profile& profile = *nic.profile;
+  Silence& silence = silences_[connection_index];
+  silence.first_probe_time = std::min(silence.first_probe_time, now);
+  ++silence.unanswered_count;
+  silence.triggered_count = 0;
+  if (now - silence.first_probe_time > profile.probe_interval) {
     last_outage_time_ = now;
   }
-  timers_.push(
-      include_pause(nic, pause, draw_probe_time(nic, liveness, connection_index, now), now),
-      connection_index);
-  return Outcome::kProbe;
+  silence.interval_end_time =
+      include_pause(nic, pause, draw_probe_time(nic, liveness, connection_index, now), now);
+  // Links that flap together pass all simultaneous probes or none. The same probes at different
+  // times meet a shorter up interval. The first reply may then come from a slow plane, so a brief
+  // outage does not begin that.
+  const Picoseconds interval = silence.interval_end_time - now;
+  const std::int64_t probe_count = count_probe_planes(profile, liveness, now);
+  const auto silent_count = static_cast<std::int64_t>(timers_.get_size() + 1);
+  const bool may_miss_up_time =
+      now < probe_loss_end_time_ || now - silence.first_probe_time > profile.config.timeout / 16;
+  if (may_miss_up_time && profile.has_control_priority && !profile.has_scarce_control_buffer &&
+      silence.unanswered_count > kMinProbeCount / 16 &&
+      !silence.has_queue(profile, liveness, now) &&
+      interval >= probe_count * silent_count * kHeaderSlotsPerProbe * profile.header_time) {
+    silence.staggered_count = probe_count - 1;
+  }
+  timers_.push(now + interval / (silence.staggered_count + 1), connection_index);
 }
 
 }  // namespace spray::transport

@@ -17,9 +17,10 @@ class SilenceProber {
                                                      Picoseconds now);
 
   enum class Outcome : std::uint8_t {
-    kNone,       // The connection is active again, or has no write.
-    kProbe,      // A probe is due.
-    kDataProbe,  // The connection may send data in the place of a probe.
+    kNone,            // The connection is active again, or has no write.
+    kProbe,           // A probe is due.
+    kStaggeredProbe,  // The latest probe is due on its next plane.
+    kDataProbe,       // The connection may send data in the place of a probe.
     kTimeout,
   };
 
@@ -30,14 +31,15 @@ class SilenceProber {
   // Takes any probe reply of the connection's peer on a fabric.
   void record_reply(const Profile& profile, const PacketHeader& header,
                     ConnectionLiveness& liveness, std::uint32_t connection_index, Picoseconds now);
-  // Whether the connection's next probe asks for its reply on several planes.
-  [[nodiscard]] bool needs_reply_copies(const Profile& profile, std::uint32_t connection_index,
-                                        Picoseconds now) const;
-  // The time until the connection fails for lack of progress, even if its peer answers. At least 0.
-  [[nodiscard]] Picoseconds compute_progress_allowance(const Profile& profile,
-                                                       const ConnectionLiveness& liveness,
-                                                       std::uint32_t connection_index,
-                                                       Picoseconds now) const;
+  // The HeaderFlags with which the connection's next probe asks for more than one reply.
+  [[nodiscard]] std::uint8_t draw_reply_flags(NicContext& nic, const ConnectionLiveness& liveness,
+                                              std::uint32_t connection_index,
+                                              Picoseconds now) const;
+  // Whether the connection fails for lack of progress, even if its peer answers.
+  [[nodiscard]] bool has_progress_timeout(const Profile& profile,
+                                          const ConnectionLiveness& liveness,
+                                          std::uint32_t connection_index, Picoseconds loss_timeout,
+                                          Picoseconds now) const;
 
   // Whether some peer has left probes unanswered for several round trips, after `time`.
   [[nodiscard]] bool has_outage_since(Picoseconds time) const { return last_outage_time_ > time; }
@@ -54,6 +56,14 @@ class SilenceProber {
                                        Picoseconds now, const DataPause& pause = {});
   // The peer of a silent connection has sent a probe. Returns whether to probe it at once.
   [[nodiscard]] bool admit_triggered_probe(std::uint32_t connection_index);
+  // Returns whether the next probe takes the control class, on one plane, because those of low
+  // priority may all be queued or dropped.
+  [[nodiscard]] bool admit_urgent_probe(const Profile& profile, const ConnectionLiveness& liveness,
+                                        std::uint32_t connection_index, Picoseconds now);
+  // Whether the probe that is due takes one plane now, and the others later in its interval.
+  [[nodiscard]] bool is_staggered(std::uint32_t connection_index) const {
+    return silences_[connection_index].staggered_count != 0;
+  }
   // The planes on which the next probe goes out.
   [[nodiscard]] std::uint32_t count_probe_planes(const Profile& profile,
                                                  const ConnectionLiveness& liveness,
@@ -78,8 +88,26 @@ class SilenceProber {
     std::int64_t unanswered_count = 0;  // Probes since then.
     Picoseconds min_probe_rtt{kNever};  // Of all replies, also those of earlier silences.
     std::int64_t triggered_count = 0;   // Triggered probes since the latest one of the timer.
+    Picoseconds urgent_probe_time = -kNever / 2;  // Of the latest one.
+    Picoseconds impairment_time{0};    // Of the latest reply that was slow or took many probes.
+    Picoseconds interval_end_time{0};  // Of the current probe interval.
+    std::int64_t staggered_count = 0;  // Staggered probes that are due before then.
+
+    [[nodiscard]] Picoseconds estimate_queueing_delay(const Profile& profile,
+                                                      const ConnectionLiveness& liveness,
+                                                      Picoseconds now) const;
+    [[nodiscard]] bool has_queue(const Profile& profile, const ConnectionLiveness& liveness,
+                                 Picoseconds now) const;
   };
 
+  [[nodiscard]] Picoseconds compute_progress_allowance(const Profile& profile,
+                                                       const ConnectionLiveness& liveness,
+                                                       std::uint32_t connection_index,
+                                                       Picoseconds now,
+                                                       bool is_impaired = false) const;
+  void begin_probe_interval(NicContext& nic, const ConnectionLiveness& liveness,
+                            std::uint32_t connection_index, Picoseconds now,
+                            const DataPause& pause);
   [[nodiscard]] Picoseconds get_deadline(const Profile& profile, const ConnectionLiveness& liveness,
                                          std::uint32_t connection_index, Picoseconds now) const;
   [[nodiscard]] Picoseconds draw_probe_time(NicContext& nic, const ConnectionLiveness& liveness,

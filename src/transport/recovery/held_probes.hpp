@@ -1,0 +1,55 @@
+#pragma once
+
+#include <optional>
+
+#include "base/flat_array.hpp"
+#include "transport/nic_context.hpp"
+
+namespace spray::transport {
+
+// Probes that get another reply at a later time. A link that is up for less than a round trip loses
+// every immediate reply.
+class HeldProbes {
+ public:
+  struct Probe {
+    PacketHeader header;
+    std::uint64_t plane;  // Of its arrival.
+  };
+
+  [[nodiscard]] static Picoseconds get_max_hold_time(const Profile& profile) {
+    return profile.config.timeout / 8;
+  }
+
+  // Holds `probe` for a random time if it has kRequestsHeldReply, unless kMaxCount are held.
+  void handle_probe(NicContext& nic, const Probe& probe, Picoseconds now);
+
+  [[nodiscard]] Picoseconds get_next_deadline() const {
+    return timers_.is_empty() ? kNever : timers_.get_top().key;
+  }
+  [[nodiscard]] std::optional<Probe> poll_due_probe(Picoseconds now) {
+    if (get_next_deadline() > now) {
+      return std::nullopt;
+    }
+    const std::uint32_t index = timers_.pop().index;
+    const Probe probe = probes_[index];
+    probes_.release(index);
+    return probe;
+  }
+
+  [[nodiscard]] std::size_t get_memory_size() const {
+    return timers_.get_memory_size() + probes_.get_memory_size();
+  }
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(timers_, probes_);
+  }
+
+ private:
+  static constexpr std::size_t kMaxCount = 1024;
+
+  IndexHeap<Picoseconds> timers_;
+  Pool<Probe> probes_;
+};
+
+}  // namespace spray::transport

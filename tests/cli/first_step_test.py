@@ -1,0 +1,21 @@
+"""The first step of a job, before any round trip is measured."""
+
+import unittest
+
+from cli_testing import CliTestCase
+
+FAST_LINKS = """
+fabric = { hosts = 16, link_rate = "400Gbps" }
+hardware = { preset = "typical" }
+traffic = [{ pattern = "all-to-all", size = "4KiB" }]
+"""
+
+
+class KnownIssueFirstStepTest(CliTestCase):
+    @unittest.expectedFailure
+    def test_undeclared_latency_causes_no_retransmission(self) -> None:
+        self.write_file("job.toml", FAST_LINKS)
+        # An expected failure would hide a run that fails. A cleanup's failure counts.
+        self.addCleanup(lambda: self.assertEqual(self.read_summary("last")["writes"]["failed"], 0))
+        self.compute_digest("job.toml")
+        self.assertEqual(self.read_summary("last")["packets"]["spurious"], 0)
