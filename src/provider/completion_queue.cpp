@@ -1,13 +1,11 @@
 #include "provider/completion_queue.hpp"
 
-#include <dlfcn.h>
 #include <poll.h>
 
 #include <algorithm>
 #include <chrono>
 #include <csignal>
 #include <cstring>
-#include <string_view>
 #include <thread>
 
 namespace spray::provider {
@@ -44,19 +42,6 @@ class SignalBlock {
   sigset_t original_mask_{};
 };
 
-// Open MPI's collectives and one-sided calls ignore the errors of their internal requests, and then
-// return wrong results or hang. An error of fi_cq_read is the only one that always ends the job.
-bool is_open_mpi_code(const void* address) {
-  Dl_info object{};
-  if (dladdr(address, &object) == 0) {
-    return false;
-  }
-  std::string_view name = object.dli_fname;
-  name.remove_prefix(name.rfind('/') + 1);
-  return name == "mca_mtl_ofi.so" || name.starts_with("libmpi.so") ||
-         name.starts_with("libopen_mpi.so");
-}
-
 }  // namespace
 
 int CompletionQueue::open_queue(fid_domain* domain, fi_cq_attr* attributes, fid_cq** output,
@@ -69,18 +54,12 @@ int CompletionQueue::open_queue(fid_domain* domain, fi_cq_attr* attributes, fid_
     return -FI_ENOSYS;
   }
   attributes->format = std::max(attributes->format, FI_CQ_FORMAT_CONTEXT);
-  // fi_cq_open is an inline function, so the return address is in its caller.
-  const bool has_fatal_errors = is_open_mpi_code(__builtin_return_address(0));
   return open_object<CompletionQueue>(output, Domain::convert_handle(domain),
-                                      kEntrySizes[attributes->format], has_fatal_errors, context);
+                                      kEntrySizes[attributes->format], context);
 }
 
-CompletionQueue::CompletionQueue(Domain& domain, std::size_t entry_size, bool has_fatal_errors,
-                                 void* context)
-    : Object(FI_CLASS_CQ, context),
-      domain_(domain),
-      entry_size_(entry_size),
-      has_fatal_errors_(has_fatal_errors) {
+CompletionQueue::CompletionQueue(Domain& domain, std::size_t entry_size, void* context)
+    : Object(FI_CLASS_CQ, context), domain_(domain), entry_size_(entry_size) {
   static fi_ops_cq operations = {
       .size = sizeof(fi_ops_cq),
       .read = [](fid_cq* handle, void* buffer,
@@ -102,20 +81,10 @@ CompletionQueue::CompletionQueue(Domain& domain, std::size_t entry_size, bool ha
   ops = &operations;
 }
 
-ssize_t CompletionQueue::convert_post_result(ssize_t result) {
-  // A caller that posts within its handling of an entry may repeat the post without a read.
-  const bool is_first_error =
-      has_fatal_errors_ && result != 0 && result != -FI_EAGAIN && post_error_.exchange(result) == 0;
-  return is_first_error ? -FI_EAGAIN : result;
-}
-
 ssize_t CompletionQueue::read_entries(fid_cq* handle, void* buffer, std::size_t count,
                                       fi_addr_t* sources) {
   return run_operation([&]() -> ssize_t {
     CompletionQueue& queue = convert_handle(handle);
-    if (queue.post_error_ != 0) {
-      return queue.post_error_;
-    }
     CompletionList& entries = queue.entries_;
     const auto lock = queue.domain_->lock_objects();
     const int error = entries.empty() || count == 0 ? queue.domain_->make_progress() : 0;
@@ -123,8 +92,7 @@ ssize_t CompletionQueue::read_entries(fid_cq* handle, void* buffer, std::size_t 
       return error != 0 ? error : -FI_EAGAIN;
     }
     if (fi_cq_err_entry& entry = entries.front(); entry.err != 0) {
-      const bool fails_read = (entry.flags & kFailsQueueRead) != 0 ||
-                              (queue.has_fatal_errors_ && is_peer_failure(entry.prov_errno));
+      const bool fails_read = (entry.flags & kFailsQueueRead) != 0;
       entry.flags &= ~kFailsQueueRead;
       return fails_read ? -entry.err : -FI_EAVAIL;
     }

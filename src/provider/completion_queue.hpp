@@ -12,14 +12,10 @@ class CompletionQueue : public Object<CompletionQueue, fid_cq> {
  public:
   static int open_queue(fid_domain* domain, fi_cq_attr* attributes, fid_cq** output, void* context);
 
-  CompletionQueue(Domain& domain, std::size_t entry_size, bool has_fatal_errors, void* context);
+  CompletionQueue(Domain& domain, std::size_t entry_size, void* context);
 
   [[nodiscard]] const Domain& get_domain() const { return *domain_; }
   [[nodiscard]] CompletionList& get_entries() { return entries_; }
-
-  // Returns the result for a post that has ended with `result`. With fatal errors, the first error
-  // becomes -FI_EAGAIN, so that the caller reads the queue, which then fails.
-  [[nodiscard]] ssize_t convert_post_result(ssize_t result);
 
  private:
   static ssize_t read_entries(fid_cq* handle, void* buffer, std::size_t count, fi_addr_t* sources);
@@ -29,8 +25,6 @@ class CompletionQueue : public Object<CompletionQueue, fid_cq> {
 
   Reference<Domain> domain_;
   std::size_t entry_size_;
-  bool has_fatal_errors_;  // A failed peer or post makes every later read fail.
-  std::atomic<ssize_t> post_error_ = 0;
   CompletionList entries_;
   // A signal ends every blocking read in progress, or else the next one.
   std::atomic<std::uint64_t> signal_count_ = 0;

@@ -21,11 +21,6 @@ using CompletionList = std::deque<fi_cq_err_entry>;
 // error in place of -FI_EAVAIL, and clears the flag.
 inline constexpr std::uint64_t kFailsQueueRead = std::uint64_t{1} << 63;
 
-// `status` is a spray_write_status, such as the prov_errno of an entry.
-constexpr bool is_peer_failure(int status) {
-  return status == SPRAY_WRITE_TIMEOUT || status == SPRAY_WRITE_HOST_CRASHED;
-}
-
 // What the success of a send means; see fi_cq(3).
 enum class CompletionLevel : std::uint8_t {
   kTransmit,  // The message is in the peer's memory.

@@ -213,7 +213,7 @@ std::optional<Operation> RdmEndpoint::Direction::make_operation(const fi_msg_tag
 
 ssize_t RdmEndpoint::post_receive(const fi_msg_tagged& message, std::uint64_t kind,
                                   std::uint64_t flags) {
-  const int result = run_operation([&] {
+  return run_operation([&] {
     const auto lock = domain_->lock_objects();
     if (!messenger_ || !receive_.queue) {
       return -FI_EOPBADSTATE;
@@ -238,12 +238,11 @@ ssize_t RdmEndpoint::post_receive(const fi_msg_tagged& message, std::uint64_t ki
     messenger_->post_receive(*operation, source);
     return 0;
   });
-  return receive_.queue ? (*receive_.queue)->convert_post_result(result) : result;
 }
 
 ssize_t RdmEndpoint::post_transmit(const fi_msg_tagged& message, std::uint64_t kind,
                                    std::uint64_t flags, const fi_rma_iov* target) {
-  const int result = run_operation([&] {
+  return run_operation([&] {
     const auto lock = domain_->lock_objects();
     if (!messenger_ || !transmit_.queue) {
       return -FI_EOPBADSTATE;
@@ -275,7 +274,6 @@ ssize_t RdmEndpoint::post_transmit(const fi_msg_tagged& message, std::uint64_t k
     const int error = domain_->make_progress();
     return error != 0 ? error : -FI_EAGAIN;
   });
-  return transmit_.queue ? (*transmit_.queue)->convert_post_result(result) : result;
 }
 
 }  // namespace spray::provider

@@ -6,7 +6,7 @@ if(NOT OPEN_MPI_FOUND OR NOT TARGET spray-fi)
   return()
 endif()
 
-foreach(source IN ITEMS mpi_check.cpp mpi_lost_send.cpp
+foreach(source IN ITEMS mpi_check.cpp mpi_failed_peer.cpp mpi_lost_send.cpp
                         ${PROJECT_SOURCE_DIR}/bench/mpi/mpi_benchmark.cpp)
   get_filename_component(name ${source} NAME_WE)
   add_executable(${name} ${source})
@@ -19,7 +19,8 @@ add_library(pmi_rendezvous MODULE ${PROJECT_SOURCE_DIR}/bench/mpi/pmi_rendezvous
 target_link_libraries(pmi_rendezvous PRIVATE spray_socket)
 
 # Open MPI cannot load a provider that was built with a sanitizer; "Slow" excludes it.
-foreach(name IN ITEMS SlowCollectiveTest SlowLostSendTest SlowPyTorchTest)
+foreach(name IN ITEMS SlowCollectiveTest SlowFailedPeerTest SlowKnownIssueIgnoredErrorTest
+                      SlowLostSendTest SlowPyTorchTest)
   add_test(NAME mpi.${name}
            COMMAND Python3::Interpreter -B -m unittest --verbose mpi_test.${name}
            WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})

@@ -1,15 +1,13 @@
 // An MPI program whose ranks wait for messages that a fault loses.
-// Usage: mpi_lost_send probe|receive|inject|repeat START_FILE
+// Usage: mpi_lost_send probe|receive|inject START_FILE
 //
 // Once START_FILE exists, each rank sends to the next and waits for a message from any source. It
-// does not test the send's request, so only the provider can end that wait. With `repeat` it only
-// posts sends, until a post fails.
+// does not test the send's request, so only the provider can end that wait.
 
 #include <mpi.h>
 
 #include <chrono>
 #include <cstdio>
-#include <deque>
 #include <filesystem>
 #include <string_view>
 #include <thread>
@@ -36,13 +34,6 @@ int exchange_messages(std::string_view operation, const std::filesystem::path& s
   }
 
   MPI_Request request = MPI_REQUEST_NULL;
-  if (operation == "repeat") {
-    std::deque<MPI_Request> requests;
-    while (MPI_Isend(nullptr, 0, MPI_BYTE, next_rank, 1, MPI_COMM_WORLD,
-                     &requests.emplace_back()) == MPI_SUCCESS) {
-      std::this_thread::sleep_for(std::chrono::milliseconds{100});
-    }
-  }
   if (operation == "inject") {
     MPI_Send(nullptr, 0, MPI_BYTE, next_rank, 1, MPI_COMM_WORLD);
   } else {
@@ -66,7 +57,7 @@ int exchange_messages(std::string_view operation, const std::filesystem::path& s
 int main(int argument_count, char** arguments) {
   MPI_Init(&argument_count, &arguments);
   if (argument_count != 3) {
-    print_line("usage: mpi_lost_send probe|receive|inject|repeat START_FILE");
+    print_line("usage: mpi_lost_send probe|receive|inject START_FILE");
     return 2;
   }
   if (exchange_messages(arguments[1], arguments[2]) != MPI_SUCCESS) {

@@ -20,6 +20,7 @@ PROGRAM = str(BUILD_DIRECTORY / "bin" / "spray")
 TORCH_PYTHON = os.environ.get("SPRAY_TORCH_PYTHON", "")
 TIMEOUT = 300
 STOP_TIMEOUT = 20
+FAILED_PEER_TIMEOUT = 30  # Six times libspray's default timeout.
 
 
 class Program:
@@ -139,18 +140,13 @@ class SlowCollectiveTest(MpiTestCase):
 class SlowLostSendTest(MpiTestCase):
     """A rollback fails every rank's send, and no rank is waiting for that send's request."""
 
-    def connect_ranks(self, operation: str) -> tuple[Program, Program, Path]:
-        """Returns the cluster, the job and its START_FILE."""
+    def check_job_ends_with_error(self, operation: str, expected_error: str) -> None:
         cluster = self.start_cluster("--workers=2")
         start_file = Path(self.enterContext(tempfile.TemporaryDirectory())) / "start"
         program = str(BUILD_DIRECTORY / "bin/mpi_lost_send")
         job = self.start_ranks("spray", program, operation, str(start_file))
         for _ in self.hosts:
             job.wait_for_line("connected")
-        return cluster, job, start_file
-
-    def check_job_ends_with_error(self, operation: str) -> None:
-        cluster, job, start_file = self.connect_ranks(operation)
         command = ["pgrep", "--newest", f"--parent={cluster.process.pid}"]
         worker_id = int(subprocess.check_output(command, timeout=TIMEOUT))
         os.kill(worker_id, signal.SIGSTOP)
@@ -161,30 +157,67 @@ class SlowLostSendTest(MpiTestCase):
         finally:
             os.kill(worker_id, signal.SIGKILL)
 
-        self.check_fatal_error(job)
-
-    def check_fatal_error(self, job: Program) -> None:
-        """No request may end with the error, since some collectives would ignore it."""
         output = job.wait_for_exit()
-        self.assertIn("fi_cq_read: Input/output error", output)
-        self.assertNotIn("MPI_Recv has failed", output)
+        self.assertIn(expected_error, output)
         self.assertNotIn("Segmentation fault", output)
         self.assertNotEqual(job.process.returncode, 0)
 
     def test_probe_from_any_source(self) -> None:
-        self.check_job_ends_with_error("probe")
+        self.check_job_ends_with_error("probe", "Error returned by request error callback")
 
     def test_receive_from_any_source(self) -> None:
-        self.check_job_ends_with_error("receive")
+        self.check_job_ends_with_error("receive", "MPI_Recv has failed")
 
     def test_injected_send(self) -> None:
-        self.check_job_ends_with_error("inject")
+        self.check_job_ends_with_error("inject", "fi_cq_read: Input/output error")
 
-    def test_send_after_the_end_of_the_cluster(self) -> None:
-        cluster, job, start_file = self.connect_ranks("repeat")
-        cluster.stop_process()
+
+class FailedPeerTestCase(MpiTestCase):
+    """Two hosts with two ranks each are partitioned before a collective call."""
+
+    def run_partitioned_job(self, operation: str, *options: str) -> tuple[int | None, str]:
+        """Returns the exit status and standard output. The status of a hung job is None."""
+        self.hosts = [host for host in self.hosts[:2] for _ in range(2)]
+        del self.variables["SPRAY_TIMEOUT_MS"]
+        start_file = Path(self.enterContext(tempfile.TemporaryDirectory())) / "start"
+        # A hung MPI_Comm_dup writes to standard error without a limit.
+        launcher = ("sh", "-c", 'exec "$@" 2>/dev/null', "sh")
+        program = str(BUILD_DIRECTORY / "bin/mpi_failed_peer")
+        job = self.start_ranks("spray", *options, *launcher, program, operation, str(start_file))
+        # expectedFailure would hide a failed start, but does not apply to a cleanup.
+        self.addCleanup(lambda: self.assertTrue(start_file.exists(), "the job did not start"))
+        for _ in self.hosts:
+            job.wait_for_line("connected")
+        for host in self.hosts[::2]:
+            host.add_filter_rule("iifname != lo meta l4proto udp drop")
         start_file.touch()
-        self.check_fatal_error(job)
+        try:
+            return job.process.wait(FAILED_PEER_TIMEOUT), job.wait_for_exit()
+        except subprocess.TimeoutExpired:
+            return None, ""
+
+    def check_job_ends_with_error(self, operation: str, *options: str) -> None:
+        status, output = self.run_partitioned_job(operation, *options)
+        self.assertNotIn("wrong result", output)
+        self.assertNotIn(status, (None, 0))
+
+
+class SlowFailedPeerTest(FailedPeerTestCase):
+    def test_all_gather_without_han(self) -> None:
+        self.check_job_ends_with_error("gather", "--mca", "coll", "^han")
+
+
+class SlowKnownIssueIgnoredErrorTest(FailedPeerTestCase):
+    """Open MPI ignores the errors of some internal requests."""
+
+    @unittest.expectedFailure
+    def test_all_gather_with_han(self) -> None:
+        # Open MPI 5 selects han by default, and 4.1 only with a priority.
+        self.check_job_ends_with_error("gather", "--mca", "coll_han_priority", "100")
+
+    @unittest.expectedFailure
+    def test_duplicate_communicator(self) -> None:
+        self.check_job_ends_with_error("duplicate")
 
 
 @unittest.skipUnless(TORCH_PYTHON, "needs SPRAY_TORCH_PYTHON, an interpreter with torch and mpi4py")

@@ -1,0 +1,72 @@
+// An MPI program that makes a collective call after a fault, with the default error handler.
+// Usage: mpi_failed_peer duplicate|gather START_FILE
+//
+// The call is MPI_Comm_dup or MPI_Allgather, and begins once START_FILE exists.
+
+#include <mpi.h>
+
+#include <algorithm>
+#include <chrono>
+#include <cstdio>
+#include <filesystem>
+#include <string_view>
+#include <thread>
+#include <vector>
+
+namespace {
+
+// Above the sizes of an inject and of an eager message.
+constexpr int kElementCount = 1 << 16;
+
+void print_line(const char* text) {
+  std::puts(text);
+  std::fflush(stdout);
+}
+
+std::vector<int> make_result_buffer() {
+  int rank_count = 1;
+  MPI_Comm_size(MPI_COMM_WORLD, &rank_count);
+  return std::vector<int>(static_cast<std::size_t>(rank_count) * kElementCount);
+}
+
+void check_all_gather() {
+  const std::vector<int> source(kElementCount, 1);
+  std::vector<int> result = make_result_buffer();
+  MPI_Allgather(source.data(), kElementCount, MPI_INT, result.data(), kElementCount, MPI_INT,
+                MPI_COMM_WORLD);
+  if (std::ranges::count(result, 1) != std::ssize(result)) {
+    print_line("MPI_Allgather has a wrong result");
+  }
+}
+
+// A rendezvous with each peer follows every earlier inject, whose failure would end the job.
+void complete_injects() {
+  const std::vector<int> source = make_result_buffer();
+  std::vector<int> result = make_result_buffer();
+  MPI_Alltoall(source.data(), kElementCount, MPI_INT, result.data(), kElementCount, MPI_INT,
+               MPI_COMM_WORLD);
+}
+
+}  // namespace
+
+int main(int argument_count, char** arguments) {
+  MPI_Init(&argument_count, &arguments);
+  if (argument_count != 3) {
+    print_line("usage: mpi_failed_peer duplicate|gather START_FILE");
+    return 2;
+  }
+  check_all_gather();  // The first call of coll/han creates its communicators.
+  complete_injects();
+  print_line("connected");
+  while (!std::filesystem::exists(arguments[2])) {
+    std::this_thread::sleep_for(std::chrono::milliseconds{10});
+  }
+
+  if (std::string_view(arguments[1]) == "gather") {
+    check_all_gather();
+  } else {
+    MPI_Comm communicator = MPI_COMM_NULL;
+    MPI_Comm_dup(MPI_COMM_WORLD, &communicator);
+  }
+  return MPI_Finalize();
+}
