@@ -41,8 +41,11 @@ Open MPI 4.1.4 on loopback, one run each on a heavily loaded machine. The time a
 `ProviderProgressTest.InjectsWaitForReceiverAtTheBufferLimit` and `SlowWaitingReceiveGetsMessageBehindInjectsBeyondTheBufferLimit`, `ProviderBufferWindowTest` and `ProviderStallDetectorTest`.
 `KnownIssueProviderMemoryTest.SlowBuffersInjectedMessagesOnlyUpToTheLimit`, whose receiver takes no message, is still an expected failure.
 
-## A limit with an error
+## A limit with an error, withdrawn
 
-Bounded memory, no hang and no error exclude each other for the program above. Beyond 1 GiB from one peer, an inject now fails with `-FI_ENOBUFS`, where the receiver grew until the kernel killed it.
-0.2.0 refused every transmit after 65,536 unmatched injects, at most 512 MiB, so no program that worked there fails. The limit of 4 MiB is still not held.
-Test: `ProviderBufferWindowTest.InjectFailsAtTheLimitOfAllExtensionsUntilCredit`.
+Bounded memory, no hang and no error exclude each other for the program above. Commit cd37452 failed an inject with `-FI_ENOBUFS` beyond 1 GiB from one peer. It broke healthy jobs of Open MPI 5.0.11:
+
+- `coll/han` ignores that error. In 135,000 calls of `MPI_Gather` with 8,000 bytes and a root that was 60 s late, the senders saw only `MPI_SUCCESS` although the provider logged 8,127 failures, and the job hung (2 of 2 runs). Without the limit it finishes with right results.
+- A correct program with 3 GiB of pending `MPI_Isend` calls of 8 KiB was aborted, as an independent test of the fix found (`mpi-isend-backlog-aborts`).
+
+So the extensions have no limit again, and such a receiver can run out of memory. Test: `ProviderBufferWindowTest.EveryExtensionAdmitsInjects`.

@@ -1,7 +1,5 @@
 #include "provider/buffer_window.hpp"
 
-#include <system_error>
-
 #include "provider/limits.hpp"
 
 namespace spray::provider {
@@ -14,10 +12,6 @@ bool BufferWindow::admit_inject() {
   // Every inject needs the space of the largest. Otherwise the credits for small ones would answer
   // each request of a refused one, without making space for it.
   constexpr std::size_t kRequiredSize = compute_buffered_size(kMaxInjectSize);
-  if (buffered_size_ + kRequiredSize > kMaxExtendedSize) {
-    throw std::system_error(std::make_error_code(std::errc::no_buffer_space),
-                            "the peer has no receive for 1 GiB of injected messages, the limit");
-  }
   if (buffered_size_ + kRequiredSize <= kMaxBufferedSize || kRequiredSize <= extension_size_) {
     return true;
   }

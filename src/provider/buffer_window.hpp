@@ -14,8 +14,7 @@ class BufferWindow {
 
   // `size` is a message's. A send that is not admitted uses the rendezvous protocol.
   [[nodiscard]] bool admits_send(std::size_t size) const;
-  // For an inject of any size. Asks the peer for credit if it returns false. Throws
-  // std::system_error at kMaxExtendedSize.
+  // For an inject of any size. Asks the peer for credit if it returns false.
   [[nodiscard]] bool admit_inject();
   void add_message(std::size_t size);
 

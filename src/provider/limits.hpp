@@ -32,9 +32,6 @@ inline constexpr std::size_t kBufferCreditThreshold = kMaxBufferedSize / 4;
 // operation, or else after kMaxInjectStall.
 inline constexpr std::chrono::milliseconds kMaxReceiverStall{100};
 inline constexpr std::chrono::milliseconds kMaxInjectStall{5000};
-// The limit with all extensions, beyond which an inject call fails. Version 0.2.0 accepted
-// kQueueSize unmatched injects, which take about half of it.
-inline constexpr std::size_t kMaxExtendedSize = 1 << 30;
 
 // What a message of `size` bytes counts towards that limit. The rest is its entry in the matcher.
 constexpr std::size_t compute_buffered_size(std::size_t size) { return size + 208; }

@@ -61,18 +61,16 @@ TEST_F(ProviderBufferWindowTest, SmallInjectsDoNotStarveRefusedInject) {
   }
 }
 
-TEST_F(ProviderBufferWindowTest, InjectFailsAtTheLimitOfAllExtensionsUntilCredit) {
-  for (std::size_t index = 0; index < kMaxExtendedSize / compute_buffered_size(kSize); ++index) {
+// A caller that ignores the error of an inject would lose that message.
+TEST_F(ProviderBufferWindowTest, EveryExtensionAdmitsInjects) {
+  constexpr std::size_t kTotalSize = std::size_t{2} << 30;
+  for (std::size_t index = 0; index < kTotalSize / kSize; ++index) {
     if (!window_.admit_inject()) {
       window_.handle_extension();
       ASSERT_TRUE(window_.admit_inject());
     }
     window_.add_message(kSize);
   }
-  EXPECT_THROW(static_cast<void>(window_.admit_inject()), std::system_error);
-
-  window_.handle_credit(kMaxExtendedSize - kMaxBufferedSize / 2);
-  EXPECT_TRUE(window_.admit_inject());
 }
 
 class ProviderStallDetectorTest : public testing::Test {
