@@ -26,14 +26,24 @@ HardwareConfig parse_hardware(const ValueReader& value) {
   table.read_duration_range("nic_latency", config.nic_latency, kMaxHardwareDelay);
   table.read_duration_range("post_interval", config.post_interval, kMaxHardwareDelay);
   // A resolved scenario has every key.
-  const auto is_in_file = [&table](std::string_view key) {
+  if (!preset || !preset->get_node().is_override() ||
+      !std::ranges::all_of(std::span(kKeys).subspan(1), [&table](std::string_view key) {
+        return table.find_value(key).has_value();
+      })) {
+    return config;
+  }
+  const auto differs_in_file = [&](std::string_view key, auto member) {
     const auto key_value = table.find_value(key);
-    return key_value && !key_value->get_node().is_override();
+    return key_value && !key_value->get_node().is_override() &&
+           config.*member != preset_config.*member;
   };
-  if (preset && preset->get_node().is_override() && config != preset_config &&
-      std::ranges::all_of(std::span(kKeys).subspan(1), is_in_file)) {
+  if (differs_in_file("nic_link_delay_spread", &HardwareConfig::nic_link_delay_spread) ||
+      differs_in_file("fabric_link_delay_spread", &HardwareConfig::fabric_link_delay_spread) ||
+      differs_in_file("clock_offset", &HardwareConfig::clock_offset) ||
+      differs_in_file("nic_latency", &HardwareConfig::nic_latency) ||
+      differs_in_file("post_interval", &HardwareConfig::post_interval)) {
     preset->throw_error(
-        "it has no effect, since the file sets every key of [hardware]; put --set hardware= before "
+        "it has no effect, since every other key of [hardware] is set; put --set hardware= before "
         "it");
   }
   return config;

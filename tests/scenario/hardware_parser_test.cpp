@@ -35,6 +35,12 @@ TEST(HardwareParserTest, RefusesAnOverriddenPresetWithoutEffect) {
 
   EXPECT_THAT(capture_input_error([&] { parse_resolved({"hardware.preset=ideal"}); }),
               HasSubstr("no effect"));
+  const std::string assignment = "hardware.clock_offset=0ns";
+  EXPECT_THAT(capture_input_error([&] {
+                parse_resolved({"hardware.preset=ideal", assignment});
+              }),
+              HasSubstr("no effect"));
+  EXPECT_EQ(parse_resolved({"hardware.preset=typical", assignment}), parse_resolved({assignment}));
   EXPECT_EQ(parse_resolved({"hardware.preset=typical"}), typical);
   EXPECT_EQ(parse_resolved({"hardware=", "hardware.preset=ideal"}).hardware, HardwareConfig{});
 }
