@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include <system_error>
+#include <exception>
 
 #include "base/error.hpp"
 #include "base/machine.hpp"
@@ -60,7 +60,7 @@ void check_worker_memory_size(const std::filesystem::path& scenario_path,
 bool has_finished_run(const std::filesystem::path& output_directory) {
   try {
     return report::read_finished_failure_count(output_directory).has_value();
-  } catch (const std::system_error&) {
+  } catch (const std::exception&) {
     return false;  // The resume reports it.
   }
 }
