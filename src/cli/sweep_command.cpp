@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <mutex>
 #include <set>
+#include <system_error>
 #include <thread>
 
 #include "base/error.hpp"
@@ -235,8 +236,12 @@ class SweepCommand : public Command {
       }
     };
     std::vector<std::jthread> threads(concurrency);
-    for (std::jthread& thread : threads) {
-      thread = std::jthread(execute_remaining_runs);
+    try {
+      for (std::jthread& thread : threads) {
+        thread = std::jthread(execute_remaining_runs);
+      }
+    } catch (const std::system_error&) {
+      execute_remaining_runs();  // The system refuses a further thread.
     }
   }
 

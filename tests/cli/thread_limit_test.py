@@ -1,6 +1,8 @@
 """Commands on a system that refuses a new thread. Sanitizers need more address space than this."""
 
+import shutil
 import socket
+import unittest
 
 from cli_testing import PROGRAM, CliTestCase, run_program
 
@@ -37,3 +39,34 @@ class SlowThreadLimitTest(CliTestCase):
             result = run_program(command, self.directory)
 
             self.assertNotIn("terminate called", result.stderr, size)
+
+
+class RefusedThreadTestCase(CliTestCase):
+    def check_sweep(self, call_number: int, *options: str) -> None:
+        """The main thread's clone3 call `call_number` fails."""
+        tracer = ["strace", "-otrace", "-eclone3", "-EASAN_OPTIONS=detect_leaks=0"]
+        tracer.append(f"--inject=clone3:error=EAGAIN:when={call_number}")
+        command = [*tracer, PROGRAM, "sweep", "job.toml", "--output=out", "--seeds=1-4", *options]
+
+        result = run_program(command, self.directory)
+
+        if not any(
+            "CLONE_THREAD" in line and "INJECTED" in line
+            for line in self.read_file("trace").splitlines()
+        ):
+            self.skipTest(f"clone3 call {call_number} creates no thread")
+        self.assertEqual(result.returncode, 0, result.stderr)
+        self.assertEqual([row["status"] for row in self.read_rows("out/sweep.csv")], ["ok"] * 4)
+
+
+@unittest.skipUnless(shutil.which("strace"), "strace is not installed")
+class SlowRefusedThreadTest(RefusedThreadTestCase):
+    def test_a_sweep_without_workers_continues_with_fewer_threads(self) -> None:
+        self.check_sweep(2, "--threads=2")
+
+
+@unittest.skipUnless(shutil.which("strace"), "strace is not installed")
+class SlowKnownIssueCoordinatorThreadTest(RefusedThreadTestCase):
+    @unittest.expectedFailure
+    def test_a_sweep_on_workers_starts_the_run_later(self) -> None:
+        self.check_sweep(3, "--workers=2", "--threads=1")
