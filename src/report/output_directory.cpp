@@ -107,8 +107,8 @@ AnchoredPath lock_output_directory(const AnchoredPath& path) {
 bool OutputDirectory::has_coordinator_files(std::span<const std::string> run_files) const {
   return (!run_files.empty() || has_entry(path_ / kRunManifestName) ||
           has_run_record_signature(path_) || has_unused_coordinator_directory(path_) ||
-          (has_entry(path_ / kClusterDirectoryName / kOwnerMarkerName) &&
-           !has_sweep_table(path_))) &&
+          (has_entry(path_ / kClusterDirectoryName / kOwnerMarkerName) && !has_sweep_table(path_) &&
+           !has_entry(path_ / kSweepManifestName))) &&
          has_coordinator_directory(path_);
 }
 

@@ -18,6 +18,7 @@ inline constexpr const char* kWritesName = "writes.csv";
 inline constexpr const char* kThroughputName = "throughput.csv";
 inline constexpr const char* kSuspectsName = "suspects.csv";
 inline constexpr const char* kRunManifestName = ".spray-run";
+inline constexpr const char* kSweepManifestName = ".spray-sweep";
 inline constexpr const char* kControlDirectoryName = ".spray-control";
 
 // In a sweep's directory, beside those of its runs.

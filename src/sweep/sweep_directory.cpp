@@ -20,7 +20,7 @@ namespace fs = std::filesystem;
 constexpr const char* kTableName = report::kSweepTableName;
 constexpr const char* kPageName = "sweep.html";
 constexpr const char* kPageSignature = "<title>spray sweep</title>";
-constexpr const char* kManifestName = ".spray-sweep";
+constexpr const char* kManifestName = report::kSweepManifestName;
 constexpr std::string_view kRunPrefix = "run-";
 constexpr const char* kRunColumnName = "run";
 
@@ -66,6 +66,39 @@ bool is_emptied_sweep_run(const AnchoredPath& directory, const std::string& run_
                               [&](const std::string& name) { return has_entry(path / name); });
 }
 
+// The non-empty cells of each row of sweep.csv, by run name, and the header under kRunColumnName. A
+// spreadsheet may have changed the separators, the quotes and the letter case.
+std::map<std::string, std::vector<std::string>> split_run_rows(std::string_view table) {
+  std::map<std::string, std::vector<std::string>> rows;
+  const std::string text =
+      convert_to_lowercase(table.substr(table.starts_with("\xEF\xBB\xBF") ? 3 : 0));
+  for (const std::string_view line : split_tokens(text, "\r\n")) {
+    const std::vector<std::string_view> cells = split_tokens(line, ",;\t\"");
+    if (!cells.empty() && (cells.front() == kRunColumnName || parse_run_name(cells.front()))) {
+      rows[std::string(cells.front())].assign(cells.begin(), cells.end());
+    }
+  }
+  return rows;
+}
+
+// Whether the row `cells` has the digest of the run in `run_directory`, or its seed if either is
+// unfinished.
+bool matches_run_row(const AnchoredPath& run_directory, const std::vector<std::string>& header,
+                     const std::vector<std::string>& cells) {
+  try {
+    if (const auto result = read_run_result(run_directory);
+        result && !report::contains_name(cells, "unfinished")) {
+      return report::contains_name(cells, result->digest);
+    }
+    const auto seed_index =
+        static_cast<std::size_t>(std::ranges::find(header, "seed") - header.begin());
+    return seed_index < cells.size() &&
+           parse_decimal(cells[seed_index]) == report::load_saved_scenario(run_directory).seed;
+  } catch (const std::exception&) {
+    return false;  // Its files are damaged, or another program's.
+  }
+}
+
 // The existing tables and run directories in `directory` that a sweep wrote.
 std::set<std::string> find_sweep_entries(const AnchoredPath& directory, bool resumes) {
   std::set<std::string> names;
@@ -89,11 +122,22 @@ std::set<std::string> find_sweep_entries(const AnchoredPath& directory, bool res
   std::set<std::string> listed_names;
   if (manifest) {
     listed_names.insert(manifest->names.begin(), manifest->names.end());
-  }
-  // A restore can put another sweep's table and runs beside the manifest.
-  if (!manifest || names.contains(kTableName)) {
+  } else {
     std::ranges::move(infer_run_names(directory, resumes),
                       std::inserter(listed_names, listed_names.end()));
+  }
+  // A restore can put another sweep's table beside the manifest, with or without its runs.
+  if (manifest && names.contains(kTableName)) {
+    auto rows = split_run_rows(read_regular_file(directory / kTableName));
+    const std::vector<std::string>& header = rows[kRunColumnName];
+    for (const auto& [name, cells] : rows) {
+      if (!listed_names.contains(name) &&
+          get_entry_type(directory / name) == EntryType::kDirectory &&
+          (has_entry(directory / name / report::kRunManifestName) ||
+           matches_run_row(directory / name, header, cells))) {
+        listed_names.insert(name);
+      }
+    }
   }
   for (const std::string& name : listed_names) {
     const AnchoredPath path = directory / name;
@@ -108,21 +152,6 @@ std::set<std::string> find_sweep_entries(const AnchoredPath& directory, bool res
     }
   }
   return names;
-}
-
-// The non-empty cells of each row of sweep.csv, by run name, and the header under kRunColumnName. A
-// spreadsheet may have changed the separators, the quotes and the letter case.
-std::map<std::string, std::vector<std::string>> split_run_rows(std::string_view table) {
-  std::map<std::string, std::vector<std::string>> rows;
-  const std::string text =
-      convert_to_lowercase(table.substr(table.starts_with("\xEF\xBB\xBF") ? 3 : 0));
-  for (const std::string_view line : split_tokens(text, "\r\n")) {
-    const std::vector<std::string_view> cells = split_tokens(line, ",;\t\"");
-    if (!cells.empty() && (cells.front() == kRunColumnName || parse_run_name(cells.front()))) {
-      rows[std::string(cells.front())].assign(cells.begin(), cells.end());
-    }
-  }
-  return rows;
 }
 
 // Whether `cells` starts with those of `planned_cells` that precede `end_cell`.
@@ -326,6 +355,11 @@ void SweepDirectory::check_unfinished_runs() const {
   std::map<std::size_t, std::vector<std::string>> output_names;  // By point.
   for (const SweepRun& run : sweep_.runs) {
     const AnchoredPath path = path_ / run.name;
+    // A resume would mark the run as the sweep's. No sweep removes a run behind a symbolic link.
+    if (!run.result && run.run_id && !run.has_earlier_files &&
+        get_entry_type(path) == EntryType::kDirectory) {
+      throw_foreign_entry_error(path);
+    }
     if (run.result || run.run_id || !has_entry(path)) {
       continue;
     }
@@ -380,6 +414,12 @@ void SweepDirectory::start_sweep(bool uses_workers) {
     }
     if (uses_workers && !has_attempt && has_entry(cluster::get_cluster_directory(path_))) {
       throw_foreign_entry_error(cluster::get_cluster_directory(path_));
+    }
+    for (const SweepRun& run : sweep_.runs) {
+      // Without workers a resume recomputes an unfinished run, which replaces its files.
+      if (!uses_workers && !run.result && run.run_id && !run.has_earlier_files) {
+        throw_foreign_entry_error(path_ / run.name);
+      }
     }
     if (has_attempt) {
       report::check_coordinator_write_access(path_);

@@ -84,6 +84,21 @@ class StaleManifestTest(UserFilesTestCase):
 
             self.assertEqual(len(list(self.directory.glob("out/run-*"))), run_count)
 
+    def test_a_restored_table_identifies_only_its_own_runs(self) -> None:
+        self.run_spray("sweep", "job.toml", "--output=backup", "--threads=1", "--seeds=1-6")
+        for name in ("run-2", "run-3"):
+            self.run_spray("run", "job.toml", f"--output=backup/{name}", "--seed=77", "--overwrite")
+        for name in ("run-3", "run-5"):
+            (self.directory / "backup" / name / "summary.json").unlink()
+        self.run_spray(*SWEEP)
+        paths = (self.directory / "backup", self.directory / "out")
+        shutil.copytree(*paths, ignore=shutil.ignore_patterns(".*"), dirs_exist_ok=True)
+
+        self.run_spray(*SWEEP, "--overwrite")
+
+        names = sorted(path.parent.name for path in self.directory.glob("out/*/writes.csv"))
+        self.assertEqual(names, ["run-0", "run-1", "run-2", "run-3"])
+
     def test_a_run_of_a_release_without_manifests(self) -> None:
         self.restore_list_run()
         summary = self.read_summary("out")

@@ -411,3 +411,30 @@ class ResumeRefusalTest(UserFilesTestCase):
         self.run_spray(*SWEEP, "--workers=1")
 
         self.assert_refused(".cluster exists", *RUN, "--overwrite")
+        (self.directory / "out/sweep.csv").rename(self.directory / "out/partial.csv")
+        self.assert_refused(".cluster exists", *RUN, "--overwrite")
+
+    def test_a_sweep_refuses_an_unfinished_separate_run_with_a_record(self) -> None:
+        self.run_spray(*SWEEP[:-1], "--seeds=1")
+        self.run_spray("run", "job.toml", "--output=out/run-1", "--seed=2", "--workers=1")
+        (self.directory / "out/run-1/summary.json").unlink()
+
+        for options in (("--workers=1",), ()):
+            self.assert_refused("run-1 exists", *SWEEP, "--resume", *options)
+
+    def test_only_workers_continue_a_linked_run(self) -> None:
+        self.run_spray(*SWEEP, "--workers=1")
+        (self.directory / "out/run-1").rename(self.directory / "moved")
+        (self.directory / "out/run-1").symlink_to(self.directory / "moved")
+        (self.directory / "moved/summary.json").unlink()
+
+        self.assert_refused("run-1 exists", *SWEEP, "--resume")
+        self.run_spray(*SWEEP, "--resume", "--workers=1")
+
+    def test_another_programs_summary_is_no_run(self) -> None:
+        for name in ("summary.json", "run-0/summary.json"):
+            self.write_output_file(name, '{"status": "finished", "loss": 0.1}')
+
+        self.assert_refused("holds no run", *RUN, "--resume")
+        self.assert_refused("holds no run", *RUN, "--resume", "--control")
+        self.assert_refused("holds no sweep", *SWEEP, "--resume")
