@@ -14,4 +14,4 @@
 - **Measured** on random finished runs of the real releases, 669 of 0.1.0 and 650 of 0.2.0, 296 of them with failed writes. None is refused. Of the 1,253 that have rows, 843 were accepted without their last row; now 47 are, all with failed writes.
 - **Limit.** No file of those releases has the bytes or the last time of a partial placement, nor, without writes.csv, which writes failed. The bounds from the scenario need this release to draw the same writes as those, which the `watched-list` fixtures check.
 - **Cost.** A resume of such a run reads writes.csv twice if writes failed, and enumerates the writes to the listed NICs.
-- **Test.** `ReleasedThroughputTest`, for both releases.
+- **Test.** `ReleasedThroughputTest`, for both releases. `KnownIssueReleasedLastRowTest` shows the limit, and is expected to fail.

@@ -4,6 +4,7 @@ import json
 import shutil
 import struct
 import tomllib
+import unittest
 from pathlib import Path
 from typing import Any
 
@@ -247,6 +248,19 @@ class ReleasedThroughputTest(FixtureTestCase):
 
 class SecondReleaseThroughputTest(ReleasedThroughputTest):
     fixture_directory = SECOND_RELEASE_DIRECTORY
+
+
+class KnownIssueReleasedLastRowTest(FixtureTestCase):
+    fixture_directory = SECOND_RELEASE_DIRECTORY
+
+    @unittest.expectedFailure
+    def test_resume_refuses_a_truncation_that_no_other_file_proves(self) -> None:
+        self.copy_fixture("failed-writes")
+        (self.directory / "out/writes.csv").unlink()
+        lines = self.read_file("out/throughput.csv").splitlines(keepends=True)
+        self.write_file("out/throughput.csv", "".join(lines[:-1]))
+
+        self.run_spray("run", "out/scenario.toml", "--output=out", "--resume", expected_status=2)
 
 
 class ReleasedInterruptedRunTest(StoredInterruptedRunTest):

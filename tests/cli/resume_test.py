@@ -164,6 +164,19 @@ class SlowInjectedFaultTest(ClusterTestCase):
         self.assertEqual(coordinator.wait_for_exit(), 0, coordinator.log)
         self.assertEqual(self.read_file("renamed/scenario.toml"), expected_text)
 
+    def test_an_emptied_directory_gets_no_injected_fault(self) -> None:
+        self.run_with_fault("out")
+        for path in self.directory.glob("out/[!.]*"):
+            path.unlink()
+
+        self.assert_undisturbed_results(self.start_spray(*RUN, "--resume"), 0)
+
+    def test_a_run_that_lacks_only_its_scenario_keeps_its_fault(self) -> None:
+        self.run_with_fault("out")
+        (self.directory / "out/scenario.toml").rename(self.directory / "expected.toml")
+
+        self.assert_undisturbed_results(self.start_spray(*RUN, "--resume"), 0, "expected.toml")
+
     def test_a_restored_killed_run_gets_no_later_fault(self) -> None:
         self.check_restore(signal.SIGKILL)
 
@@ -249,6 +262,19 @@ class FinishedResultsTest(ClusterTestCase):
 
         self.assertEqual(result.returncode, 2, result.stderr)
         self.assert_output_files(expected_files)
+
+
+class KnownIssueMissingReportTest(ClusterTestCase):
+    @unittest.expectedFailure
+    def test_resume_restores_the_report_or_refuses_the_run(self) -> None:
+        self.write_file("job.toml", SMALL_SCENARIO)
+        self.run_spray(*RUN)
+        path = self.directory / "out/report.html"
+        path.unlink()
+
+        result = run_program([PROGRAM, *RUN, "--resume"], self.directory)
+
+        self.assertEqual(result.returncode, 0 if path.exists() else 2)
 
 
 class ShortenedRowsTest(ClusterTestCase):

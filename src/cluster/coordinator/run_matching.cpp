@@ -178,6 +178,15 @@ void remove_unlisted_faults(const AnchoredPath& output_directory, const SummaryI
   }
 }
 
+// False after `rm DIR/*`. Rows without scenario.toml may still have the record's faults.
+bool has_visible_run_files(const AnchoredPath& output_directory) {
+  return has_entry(get_partial_path(output_directory / kResolvedScenarioName)) ||
+         has_entry(output_directory / kResolvedScenarioName) ||
+         has_entry(output_directory / report::kSummaryName) ||
+         has_entry(output_directory / report::kWritesName) ||
+         has_entry(output_directory / report::kThroughputName);
+}
+
 // Another build may write the same scenario differently, so this compares parsed scenarios.
 std::optional<MatchedRun> match_saved_scenario(const Scenario& scenario,
                                                const AnchoredPath& output_directory,
@@ -236,6 +245,11 @@ MatchedRun match_run(const Scenario& scenario, const AnchoredPath& output_direct
   require_unserved_run(output_directory, summary, record);
   if (record) {
     remove_unlisted_faults(output_directory, summary, record->inputs);
+    // A `scenario` with another checksum may be a copy of scenario.toml, which lists the faults.
+    if (!has_visible_run_files(output_directory) &&
+        compute_scenario_checksum(scenario) == record->inputs.scenario_checksum) {
+      record->inputs.injected_faults.clear();
+    }
   }
   const AnchoredPath saved_path = output_directory / kResolvedScenarioName;
   std::optional<MatchedRun> run;
