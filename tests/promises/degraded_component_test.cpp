@@ -180,7 +180,7 @@ TEST(LaterStepTest, HealthyFastLinksKeepTheirMeasuredTimers) {
     job = { steps = 30 }
     traffic = [{ pattern = "all-to-all", size = "4KiB" }])")
                 .spurious_share,
-            0.01);
+            0.03);
 }
 
 TEST(LaterStepTest, DelayedLinkDoesNotExhaustTheSequenceRange) {

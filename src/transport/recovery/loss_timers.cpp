@@ -80,10 +80,7 @@ Picoseconds LossRecovery::get_max_age(const Context& context, const SentStripe& 
                                       bool is_nic_idle) const {
   const Profile& profile = *context.nic.profile;
   const Picoseconds loss_timeout = rtt_.get_loss_timeout(profile);
-  // Unequal cables can delay a stripe for longer than a shallow queue.
-  const bool may_be_late = profile.drain_time < profile.round_trip && !stripe.has_placed_member &&
-                           !has_known_fault(context);
-  if (!is_nic_idle || may_be_late) {
+  if (!is_nic_idle) {
     return loss_timeout;
   }
   // The receiver acknowledges a lone packet at once, and a short one saves time on each of 4 hops.
