@@ -282,8 +282,15 @@ TEST(ReceiverExitTest, ConfirmsBacklogWithinInitialCongestionWindow) {
         attach::NicEvents{0s, std::move(output)});
   };
   cluster::Mailbox<cluster::ChannelPointer> channels;
-  const auto accept_client = [&](const cluster::ChannelPointer& channel, const cluster::Bytes&) {
+  const auto accept_client = [&](const cluster::ChannelPointer& channel,
+                                 const cluster::Bytes& request) {
     channel->set_handlers({[](const cluster::Bytes&) {}, {}});
+    // A channel that stayed in `channels` would outlive `network`.
+    if (request.size() == sizeof(attach::ConfirmationChannelRequest)) {
+      channel->set_liveness({attach::kInfiniteInterval, attach::kInfiniteInterval});
+      channel->send_message(request);
+      return;
+    }
     attach::AttachReply reply;
     reply.address = {.cluster_id = 1, .client = 1, .nic = 0, .plane_mask = 1};
     reply.liveness = {kTestTimeout, 2 * kTestTimeout};
