@@ -407,7 +407,8 @@ void IncastTracker::record_write(const WriteRecord& record) {
   if (is_receiver(record.destination)) {
     receivers_[record.destination].connections[record.source].writes.push_back(record);
   }
-  if (record.first_placement_time != kNever && record.post_time != kNever) {
+  // The size of a partly placed write would occupy the leaf's links after the write has failed.
+  if (record.placement_time != kNever && record.post_time != kNever) {
     leaf_writes_.push_back({record.post_time, record.destination, record.source, record.message,
                             get_wire_size(record.size, context_.scenario->transport.mtu)});
   }

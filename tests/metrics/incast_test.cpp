@@ -308,6 +308,18 @@ TEST_F(IncastTrackerTest, ANeighborTakesNoMoreOfTheLeafThanItsPortsCarry) {
   EXPECT_NEAR(test::to_microseconds(end_step().worst_tail.reference), 424 + kForwardingTime, 0.01);
 }
 
+TEST_F(IncastTrackerTest, FailedWriteToANeighborExcusesNoLaterWrite) {
+  create_tracker_with_spines(1);
+  add_write(4, 100us, {2ms});
+  WriteRecord record = test::make_ring_write(0, 1, 0us, 50us);
+  record.traffic_block = 1;
+  record.source = 5;
+  record.placement_time = record.delivery_time = kNever;
+  record.outcome = WriteOutcome::kHostCrashed;
+  tracker_->record_write(record);
+  EXPECT_NEAR(test::to_microseconds(end_step().worst_tail.reference), 424 + kForwardingTime, 0.01);
+}
+
 TEST_F(IncastTrackerTest, LeafSharesFollowTheSurvivingCapacity) {
   create_tracker_with_spines(1, {"fault.0={target='spine', kind='down', duration='80us'}"});
   add_write(4, 0us, {2ms});
