@@ -1,7 +1,6 @@
 #include "base/machine.hpp"
 
 #include <malloc.h>
-#include <pthread.h>
 #include <sched.h>
 #include <sys/resource.h>
 #include <unistd.h>
@@ -17,9 +16,6 @@
 
 namespace spray {
 namespace {
-
-constexpr std::uint64_t kArenaSize = 64 << 20;  // Each arena but the first reserves this.
-constexpr std::uint64_t kLimitPerArena = 1 << 30;
 
 // The number after the word `key` in the file, or its first number if `key` is empty.
 std::optional<std::uint64_t> read_number(const std::string& path, std::string_view key = {}) {
@@ -80,34 +76,9 @@ std::uint32_t get_usable_core_count() {
 }
 
 std::uint64_t get_available_memory_size(bool counts_swap) {
-  return std::min(get_machine_memory_size(counts_swap), get_address_space_limit());
-}
-
-std::uint64_t get_address_space_limit() {
   rlimit address_space{};
   getrlimit(RLIMIT_AS, &address_space);
-  return address_space.rlim_cur;
-}
-
-std::uint64_t estimate_usable_address_space(std::size_t thread_count) {
-  constexpr std::uint64_t kProgramSize = 32 << 20;
-  pthread_attr_t attributes{};
-  std::size_t stack_size = 0;
-  pthread_attr_init(&attributes);
-  pthread_attr_getstacksize(&attributes, &stack_size);
-  pthread_attr_destroy(&attributes);
-  std::uint64_t size = get_address_space_limit();
-  size -= std::min(size, kProgramSize + thread_count * stack_size);
-  return size - std::min(size, get_address_space_limit() / kLimitPerArena * kArenaSize);
-}
-
-void limit_arena_count(std::uint32_t max_count) {
-  mallopt(M_ARENA_MAX, static_cast<int>(std::min<std::uint64_t>(
-                           max_count, 1 + get_address_space_limit() / kLimitPerArena)));
-}
-
-std::uint64_t get_machine_memory_size(bool counts_swap) {
-  std::uint64_t size = UINT64_MAX;
+  std::uint64_t size = address_space.rlim_cur;
   if (const auto kibibytes = read_number("/proc/meminfo", "MemAvailable:")) {
     const auto swap_kibibytes = counts_swap ? read_number("/proc/meminfo", "SwapFree:") : 0;
     size = std::min(size, (*kibibytes + swap_kibibytes.value_or(0)) * 1024);

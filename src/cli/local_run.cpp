@@ -6,54 +6,19 @@
 
 #include "base/error.hpp"
 #include "base/machine.hpp"
-#include "cluster/coordinator/planner.hpp"
-#include "engine/estimate.hpp"
 #include "report/derived_metrics.hpp"
 #include "report/output_directory.hpp"
 
 namespace spray::cli {
-namespace {
 
-void require_memory_size(const std::filesystem::path& scenario_path, std::uint64_t required_size,
-                         std::uint64_t available_size) {
+void check_memory_size(const std::filesystem::path& scenario_path, std::uint64_t required_size) {
+  const std::uint64_t available_size = get_available_memory_size();
   if (required_size > available_size) {
     throw InputError(fmt::format(
         "{}: the run needs about {} of memory, but {} is available; reduce fabric.hosts or the "
         "traffic, or use several machines (spray run --listen)",
         scenario_path.string(), report::format_byte_count(static_cast<double>(required_size)),
         report::format_byte_count(static_cast<double>(available_size))));
-  }
-}
-
-}  // namespace
-
-void check_memory_size(const std::filesystem::path& scenario_path, std::uint64_t required_size) {
-  require_memory_size(scenario_path, required_size, get_available_memory_size());
-}
-
-void check_worker_memory_size(const std::filesystem::path& scenario_path,
-                              const engine::Model& model, std::uint32_t worker_count,
-                              std::uint32_t thread_count) {
-  cluster::WorkerDescription worker;
-  worker.thread_count = thread_count;
-  worker.measure_memory();
-  const std::uint64_t required_size = engine::estimate_memory_size(model, /*thread_count=*/1);
-  require_memory_size(scenario_path, required_size, worker.memory_size);
-
-  constexpr std::size_t kCoordinatorThreadCount = 2;
-  const std::uint64_t worker_size = worker.compute_memory_share(worker_count);
-  const bool holds_leaves = cluster::can_hold_leaves(cluster::estimate_run_demand(model),
-                                                     worker_count, thread_count, worker_size);
-  if (!holds_leaves || engine::estimate_coordinator_memory_size(model) >
-                           estimate_usable_address_space(kCoordinatorThreadCount)) {
-    require_memory_size(scenario_path, required_size, worker.address_space_limit);
-  }
-  if (!holds_leaves) {
-    throw InputError(fmt::format(
-        "{}: the run needs about {} of memory, but its leaves do not fit on {} workers with {} "
-        "each; change --workers or --threads",
-        scenario_path.string(), report::format_byte_count(static_cast<double>(required_size)),
-        worker_count, report::format_byte_count(static_cast<double>(worker_size))));
   }
 }
 

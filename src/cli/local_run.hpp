@@ -16,11 +16,6 @@ namespace spray::cli {
 // Throws InputError if `required_size` bytes are more than this machine has available.
 void check_memory_size(const std::filesystem::path& scenario_path, std::uint64_t required_size);
 
-// The same for `model` on local workers, each with `thread_count` threads and its own RLIMIT_AS.
-void check_worker_memory_size(const std::filesystem::path& scenario_path,
-                              const engine::Model& model, std::uint32_t worker_count,
-                              std::uint32_t thread_count);
-
 // Whether a resume of `output_directory` has nothing to simulate, and needs no memory for that.
 bool has_finished_run(const std::filesystem::path& output_directory);
 

@@ -141,10 +141,6 @@ int main(int argument_count, char** arguments) {
   spray::cli::reserve_standard_descriptors();
   std::signal(SIGXFSZ, SIG_IGN);  // A write beyond RLIMIT_FSIZE then fails with EFBIG.
   spray::restart_with_huge_pages(arguments);
-  if (spray::get_address_space_limit() != UINT64_MAX) {
-    constexpr std::uint32_t kArenasPerCore = 8;  // The C library's default.
-    spray::limit_arena_count(kArenasPerCore * spray::get_usable_core_count());
-  }
   try {
     const ExitStatus status = spray::cli::execute_command_line(argument_count, arguments);
     spray::cli::flush_standard_output();

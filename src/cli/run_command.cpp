@@ -46,13 +46,11 @@ class RunCommand : public Command {
           cluster_options_.make_coordinator_options(scenario_options_.thread_count, overwrites_);
     }
     const bool is_finished = cluster_options_.resumes && has_finished_run(output_directory_);
-    if (!is_finished && !coordinator_options_) {
-      check_memory_size(scenario_options_.path,
-                        engine::estimate_memory_size(model, scenario_options_.get_thread_count()));
-    } else if (!is_finished && coordinator_options_->is_self_contained()) {
-      check_worker_memory_size(scenario_options_.path, model,
-                               coordinator_options_->local_worker_count,
-                               coordinator_options_->local_thread_count);
+    if (!is_finished && (!coordinator_options_ || coordinator_options_->is_self_contained())) {
+      check_memory_size(
+          scenario_options_.path,
+          engine::estimate_memory_size(
+              model, coordinator_options_ ? 1 : scenario_options_.get_thread_count()));
     }
     OpenMode mode = coordinator_options_ ? coordinator_options_->open_mode
                     : overwrites_        ? OpenMode::kOverwrite

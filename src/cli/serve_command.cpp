@@ -12,6 +12,7 @@
 #include "cli/interrupt.hpp"
 #include "cli/local_run.hpp"
 #include "cli/scenario_options.hpp"
+#include "engine/estimate.hpp"
 #include "serve/gateway.hpp"
 
 namespace spray::cli {
@@ -50,8 +51,7 @@ class ServeCommand : public Command {
     cluster::CoordinatorOptions options =
         cluster_options_.make_coordinator_options(scenario_options_.thread_count, overwrites_);
     if (options.local_worker_count == options.expected_worker_count) {
-      check_worker_memory_size(scenario_options_.path, model, options.local_worker_count,
-                               options.local_thread_count);
+      check_memory_size(scenario_options_.path, engine::estimate_memory_size(model, 1));
     }
     options.interrupt_flag = &install_interrupt_handler();
     if (output_directory_.empty()) {

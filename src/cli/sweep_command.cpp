@@ -59,7 +59,7 @@ class SweepCommand : public Command {
                    scenario_options_.seed ? std::to_string(*scenario_options_.seed) : seed_list_);
     scenario_text_ = scenario_options_.read_scenario_text();
     sweep_.load_scenario = std::bind_front(&SweepCommand::load_run_scenario, this);
-    validate_points(options);
+    validate_points(options.is_self_contained());
     interrupt_flag_ = &install_interrupt_handler();
     std::optional<std::string> stop_reason;
     if (uses_workers()) {
@@ -136,13 +136,13 @@ class SweepCommand : public Command {
     }
   }
 
-  // Lists the runs, and estimates what they need.
-  void validate_points(const cluster::CoordinatorOptions& options) {
+  // Lists the runs, and estimates what they need. `is_local`: this machine must hold each
+  // unfinished one.
+  void validate_points(bool is_local) {
     const sweep::SweepPlan& plan = sweep_.plan;
     const std::size_t run_count = plan.points.size() * std::max<std::size_t>(plan.seeds.size(), 1);
     const std::filesystem::path& path = scenario_options_.path;
     const DocumentNode document = parse_scenario_document(scenario_text_, {}, path);
-    const bool is_local = options.is_self_contained();  // This machine must hold each run.
     std::set<std::string> warnings;
     for (std::size_t index = 0; index < plan.points.size(); ++index) {
       const engine::Model model(load_point(index, scenario_options_.seed));
@@ -163,10 +163,7 @@ class SweepCommand : public Command {
         sweep_.runs.push_back({sweep::format_run_name(sweep_.runs.size()), index, seed});
         is_finished = is_finished && has_finished_run(output_directory_ / sweep_.runs.back().name);
       }
-      if (is_local && !is_finished && uses_workers()) {
-        check_worker_memory_size(path, model, options.local_worker_count,
-                                 options.local_thread_count);
-      } else if (is_local && !is_finished) {
+      if (is_local && !is_finished) {
         max_memory_size_ = std::max(
             max_memory_size_, engine::estimate_memory_size(model, get_share_of_threads(run_count)));
         check_memory_size(scenario_options_.path, max_memory_size_);

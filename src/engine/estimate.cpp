@@ -325,16 +325,6 @@ std::uint64_t estimate_thread_memory_size(const Model& model) {
          static_cast<std::uint64_t>(kThreadBytesPerPacket * estimate_window_packet_count(model, 0));
 }
 
-std::uint64_t estimate_coordinator_memory_size(const Model& model) {
-  constexpr double kResultShare = 0.2;  // Of a leaf's memory: its results of a step.
-  double size = estimate_result_size(model);
-  for (std::uint32_t leaf = 0; leaf < model.topology.get_leaf_count(); ++leaf) {
-    size += kResultShare * static_cast<double>(estimate_leaf_memory_size(model, leaf)) +
-            estimate_evidence_size(model, leaf);
-  }
-  return estimate_model_memory_size(model) + static_cast<std::uint64_t>(size);
-}
-
 std::uint64_t estimate_memory_size(const Model& model, std::uint32_t thread_count) {
   const std::uint32_t leaf_count = model.topology.get_leaf_count();
   std::uint64_t size = estimate_model_memory_size(model) +

@@ -14,9 +14,6 @@ std::uint64_t estimate_leaf_memory_size(const Model& model, std::uint32_t leaf);
 std::uint64_t estimate_model_memory_size(const Model& model);
 std::uint64_t estimate_thread_memory_size(const Model& model);
 
-// Peak bytes of a process that collects the results from workers and writes the output.
-std::uint64_t estimate_coordinator_memory_size(const Model& model);
-
 // Peak resident bytes of run_simulation and of the output of its results.
 std::uint64_t estimate_memory_size(const Model& model, std::uint32_t thread_count);
 

@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "cluster/coordinator/planner.hpp"
-#include "engine/estimate.hpp"
 #include "metrics/write_rows.hpp"
 #include "report/html_report.hpp"
 #include "scenario/writer.hpp"
@@ -69,7 +68,6 @@ RunShape estimate_run_shape(const engine::Model& model) {
   const std::uint32_t step_count = model.scenario.job.step_count;
   RunShape shape{.process_memory_size = demand.process_memory_size,
                  .thread_memory_size = demand.thread_memory_size,
-                 .coordinator_memory_size = engine::estimate_coordinator_memory_size(model),
                  .leaf_count = model.topology.get_leaf_count(),
                  .nic_count = model.scenario.fabric.get_nic_count(),
                  .step_count = step_count,

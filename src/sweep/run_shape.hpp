@@ -11,7 +11,6 @@ struct RunShape {
   std::uint64_t leaf_memory_size = 0;     // Of all leaves.
   std::uint64_t process_memory_size = 0;  // On each worker, as is the next for each thread.
   std::uint64_t thread_memory_size = 0;
-  std::uint64_t coordinator_memory_size = 0;
   std::uint32_t leaf_count = 1;
   std::uint32_t nic_count = 1;
   std::uint32_t step_count = 1;

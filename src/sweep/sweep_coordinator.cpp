@@ -276,18 +276,6 @@ class SweepCoordinator {
   }
 
   // Returns false if the coordinator cannot take another run yet.
-  // The coordinators of all runs share this process's RLIMIT_AS. One run may always start.
-  [[nodiscard]] bool has_address_space(const SweepRun& run) const {
-    constexpr std::size_t kThreadsPerRun = 2;
-    constexpr std::size_t kOwnThreadCount = 2;
-    std::uint64_t size = shapes_[run.point_index].coordinator_memory_size;
-    for (const auto& [index, entry] : runs_) {
-      size += shapes_[sweep_.runs[index].point_index].coordinator_memory_size;
-    }
-    return runs_.empty() || size <= estimate_usable_address_space(
-                                        kOwnThreadCount + kThreadsPerRun * (runs_.size() + 1));
-  }
-
   bool start_run(RunIndex index) {
     if (++tick_start_count_ > kMaxStartsPerTick) {
       needs_assignment_ = true;
@@ -300,7 +288,7 @@ class SweepCoordinator {
     if (lacks_disk_space_) {
       warn_of_disk_shortage();
     }
-    if (lacks_disk_space_ || released_count_ > max_output_backlog_ || !has_address_space(run)) {
+    if (lacks_disk_space_ || released_count_ > max_output_backlog_) {
       return false;
     }
     cluster::CoordinatorOptions options = options_.cluster;

@@ -21,7 +21,7 @@ print(resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss * 1024)
 """
 
 
-class SlowMemoryEstimateTest(CliTestCase):
+class EstimateTestCase(CliTestCase):
     def check_estimate(self, *assignments: str) -> None:
         self.write_file("job.toml", SCENARIO)
         arguments = ["job.toml", "--threads=1", *(f"--set={text}" for text in assignments)]
@@ -33,6 +33,19 @@ class SlowMemoryEstimateTest(CliTestCase):
         self.assertLess(abs(float(estimate) * 2**20 / peak_size - 1), 0.5, (estimate, peak_size))
         self.assertGreater(self.read_summary("out")["run"]["peak_rss_bytes"], 0.9 * peak_size)
 
+
+class SlowKnownIssueEstimateTest(EstimateTestCase):
+    @unittest.expectedFailure
+    def test_short_writes_before_a_long_write(self) -> None:
+        self.addCleanup(self.read_summary, "out")
+        self.check_estimate(
+            "fabric={ hosts=32 }",
+            'traffic.0={ pattern="all-to-all", size=64, writes=32 }',
+            'traffic.1={ pattern="ring", size="32MB", start="1ms" }',
+        )
+
+
+class SlowMemoryEstimateTest(EstimateTestCase):
     def test_many_steps(self) -> None:
         self.check_estimate("fabric.hosts=2", "job.steps=30000")
 

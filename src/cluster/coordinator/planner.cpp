@@ -122,12 +122,6 @@ std::pair<std::vector<std::uint32_t>, std::uint32_t> rank_workers(
 
 }  // namespace
 
-std::uint64_t RunDemand::subtract_reserved_size(std::uint64_t memory_size,
-                                                std::uint32_t thread_count) const {
-  return memory_size -
-         std::min(memory_size, process_memory_size + thread_count * thread_memory_size);
-}
-
 RunDemand estimate_run_demand(const engine::Model& model) {
   RunDemand demand{
       {}, engine::estimate_model_memory_size(model), engine::estimate_thread_memory_size(model)};
@@ -137,14 +131,6 @@ RunDemand estimate_run_demand(const engine::Model& model) {
                              {}});
   }
   return demand;
-}
-
-bool can_hold_leaves(const RunDemand& demand, std::uint32_t worker_count,
-                     std::uint32_t thread_count, std::uint64_t memory_size) {
-  const WorkerCapacity capacity{
-      .thread_count = thread_count,
-      .memory_size = demand.subtract_reserved_size(memory_size, thread_count)};
-  return assign_leaves(demand.leaves, std::vector(worker_count, capacity)).has_value();
 }
 
 std::optional<Plan> Planner::propose_plan(const Checkpoint& checkpoint, const Plan& previous_plan,
@@ -191,9 +177,8 @@ Planner::Workers Planner::list_healthy_workers(Clock::time_point now) const {
 
 Planner::Workers Planner::list_linked_workers(Clock::time_point now) const {
   Workers candidates = membership_.list_connected_workers();
-  std::ranges::stable_sort(candidates, std::greater{}, [](const auto* worker) {
-    return worker->description.compute_memory_share(1);
-  });
+  std::ranges::stable_sort(candidates, std::greater{},
+                           [](const auto* worker) { return worker->description.memory_size; });
   Workers workers;
   for (const WorkerRecord* candidate : candidates) {
     const auto is_cut_off = [&](const WorkerRecord* worker) {
@@ -330,7 +315,9 @@ std::vector<WorkerCapacity> Planner::compute_capacities(const Workers& workers) 
   for (const WorkerRecord* worker : workers) {
     const WorkerDescription& description = worker->description;
     const std::uint32_t sharing_count = machine_worker_counts[description.machine_id];
-    const std::uint64_t memory_size = description.compute_memory_share(sharing_count);
+    const std::uint64_t memory_size = description.memory_size / sharing_count;
+    const std::uint64_t reserved_size =
+        demand_.process_memory_size + description.thread_count * demand_.thread_memory_size;
     const double benchmark_speed =
         std::clamp(description.thread_speed / median_speed, kMinRelativeSpeed, kMaxRelativeSpeed) *
         (has_measurements ? kUnmeasuredSpeedFactor : 1.0);
@@ -343,7 +330,7 @@ std::vector<WorkerCapacity> Planner::compute_capacities(const Workers& workers) 
              : 0.0);
     const double speed = worker->measured_speed.value_or(benchmark_speed) / slowdown;
     capacities.push_back({is_uniform ? 1.0 : speed, description.thread_count,
-                          demand_.subtract_reserved_size(memory_size, description.thread_count)});
+                          memory_size - std::min(memory_size, reserved_size)});
   }
   return capacities;
 }

@@ -16,17 +16,9 @@ struct RunDemand {
   std::vector<LeafDemand> leaves;  // Without preferred workers.
   std::uint64_t process_memory_size = 0;
   std::uint64_t thread_memory_size = 0;
-
-  // What a worker with `memory_size` bytes has for its leaves.
-  [[nodiscard]] std::uint64_t subtract_reserved_size(std::uint64_t memory_size,
-                                                     std::uint32_t thread_count) const;
 };
 
 RunDemand estimate_run_demand(const engine::Model& model);
-
-// Whether equal workers with `memory_size` bytes each hold the leaves.
-bool can_hold_leaves(const RunDemand& demand, std::uint32_t worker_count,
-                     std::uint32_t thread_count, std::uint64_t memory_size);
 
 // The response to the loss of an owner. Without a spare, every mode rolls back.
 enum class RecoveryMode : std::uint8_t {

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <numeric>
 
-#include "base/machine.hpp"
-
 namespace spray::cluster {
 namespace {
 
@@ -105,17 +103,6 @@ void Plan::validate_shape(std::uint32_t leaf_count) const {
   for (const auto& holders : image_holders) {
     SPRAY_CHECK(holders.empty() || std::ranges::max(holders) < members.size());
   }
-}
-
-void WorkerDescription::measure_memory() {
-  constexpr std::size_t kServiceThreadCount = 4;
-  memory_size = get_machine_memory_size();
-  address_space_limit = get_address_space_limit();
-  // As many threads as simulate also save or restore images.
-  const std::uint64_t size =
-      estimate_usable_address_space(2 * std::size_t{thread_count} + kServiceThreadCount);
-  // Messages and the unused capacity of vectors add up to a third to the estimate.
-  usable_address_space = size / 4 * 3;
 }
 
 }  // namespace spray::cluster

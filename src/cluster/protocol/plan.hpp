@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 #include <vector>
 
@@ -23,23 +22,11 @@ struct WorkerDescription {
   std::uint64_t memory_size = 0;  // Available on its machine before it owned leaves.
   double thread_speed = 0.0;      // 0, the slowest, on the coordinator's machine.
   double steal_share = 0.0;       // See StealMeter. The coordinator updates it from the reports.
-  std::uint64_t address_space_limit = UINT64_MAX;
-  std::uint64_t usable_address_space = UINT64_MAX;  // A low estimate, with a margin.
-
-  // Sets `memory_size` and the two address space sizes for this process. Requires `thread_count`.
-  void measure_memory();
-
-  // The memory of this worker, if its machine has `worker_count`. The low estimate must not refuse
-  // a run that one process would accept.
-  [[nodiscard]] std::uint64_t compute_memory_share(std::uint64_t worker_count) const {
-    return std::min(memory_size / worker_count,
-                    std::max(usable_address_space, address_space_limit / worker_count));
-  }
 
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(id, machine_id, storage_id, address, process_id, thread_count, memory_size,
-            thread_speed, steal_share, address_space_limit, usable_address_space);
+            thread_speed, steal_share);
   }
 };
 

@@ -9,14 +9,12 @@
 #include <memory>
 #include <vector>
 
-#include "base/machine.hpp"
-
 namespace spray::cluster {
 
 void retain_freed_memory(std::uint32_t arena_count) {
   constexpr int kMaxMmapThreshold = 32 << 20;
   constexpr int kTrimThreshold = 1 << 30;
-  limit_arena_count(arena_count);
+  mallopt(M_ARENA_MAX, static_cast<int>(arena_count));
   mallopt(M_MMAP_THRESHOLD, kMaxMmapThreshold);
   mallopt(M_TRIM_THRESHOLD, kTrimThreshold);
 }

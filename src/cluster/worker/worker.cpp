@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <map>
 
+#include "base/machine.hpp"
 #include "cluster/channel/log.hpp"
 #include "cluster/system/machine.hpp"
 #include "cluster/worker/worker_epoch.hpp"
@@ -46,7 +47,7 @@ class Worker {
     description_.storage_id = images_.get_store().get_storage_id();
     description_.process_id = static_cast<std::uint32_t>(getpid());
     description_.thread_count = options.thread_count;
-    description_.measure_memory();
+    description_.memory_size = get_available_memory_size();
     if (!is_loopback_host(options.coordinator_address.host)) {
       description_.thread_speed = measure_thread_speed(kBenchmarkDuration);
       steal_meter_.add_sample();
