@@ -52,6 +52,15 @@ class IncastTrackerTest : public testing::Test {
     tracker_->record_write(record);
   }
 
+  void add_failed_neighbor_write(Picoseconds duration) {
+    WriteRecord record = test::make_ring_write(0, 1, 0us, duration);
+    record.traffic_block = 1;
+    record.source = 5;
+    record.placement_time = record.delivery_time = kNever;
+    record.outcome = WriteOutcome::kHostCrashed;
+    tracker_->record_write(record);
+  }
+
   // Leaves of four NICs.
   void create_tracker_with_spines(int spine_count, std::vector<std::string> overrides = {}) {
     overrides.insert(overrides.end(), {"fabric.hosts=64", "fabric.nics_per_leaf=4",
@@ -311,12 +320,7 @@ TEST_F(IncastTrackerTest, ANeighborTakesNoMoreOfTheLeafThanItsPortsCarry) {
 TEST_F(IncastTrackerTest, FailedWriteToANeighborExcusesNoLaterWrite) {
   create_tracker_with_spines(1);
   add_write(4, 100us, {2ms});
-  WriteRecord record = test::make_ring_write(0, 1, 0us, 50us);
-  record.traffic_block = 1;
-  record.source = 5;
-  record.placement_time = record.delivery_time = kNever;
-  record.outcome = WriteOutcome::kHostCrashed;
-  tracker_->record_write(record);
+  add_failed_neighbor_write(50us);
   EXPECT_NEAR(test::to_microseconds(end_step().worst_tail.reference), 424 + kForwardingTime, 0.01);
 }
 
