@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "cluster/coordinator/epoch_driver.hpp"
 #include "cluster/null_channel.hpp"
@@ -226,10 +227,36 @@ TEST_F(RollbackTest, AWorkerThatTimesOutThreeTimesWithoutAResultIsLeftOut) {
   for (int index = 1; index <= 3; ++index) {
     EXPECT_THAT(list_member_ids(), UnorderedElementsAre(1, 2, 3));
     take_checkpoint(index * 10us, {1, 2});
+    send_report(1, StepFinished{});
     lose_worker(3, CloseReason::kTimeout);
     start_workers({3});
   }
   EXPECT_THAT(list_member_ids(), UnorderedElementsAre(1, 2));
+}
+
+TEST_F(RollbackTest, TimeoutsBetweenTheCheckpointsOfOneStepQuarantineNoWorker) {
+  start_workers({1, 2, 3});
+  for (int index = 1; index <= 3; ++index) {
+    take_checkpoint(index * 10us, {1, 2});
+    lose_worker(3, CloseReason::kTimeout);
+    start_workers({3});
+  }
+  EXPECT_THAT(list_member_ids(), UnorderedElementsAre(1, 2, 3));
+}
+
+using KnownIssueSharedBlackHoleTest = RollbackTest;
+
+TEST_F(KnownIssueSharedBlackHoleTest, TwoWorkersThatTimeOutTogetherThreeTimesAreLeftOut) {
+  start_workers({1, 2, 3});
+  for (int index = 1; index <= 3; ++index) {
+    take_checkpoint(index * 10us, {1, 2});
+    send_report(1, StepFinished{});
+    lose_worker(2, CloseReason::kTimeout);
+    lose_worker(3, CloseReason::kTimeout);
+    start_workers({2, 3});
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list_member_ids(), UnorderedElementsAre(1)),
+                          "list_member_ids");
 }
 
 TEST_F(RollbackTest, TimeoutsOfAllWorkersAtOnceQuarantineNone) {

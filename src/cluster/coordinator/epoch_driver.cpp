@@ -205,7 +205,8 @@ void EpochDriver::handle_worker_loss(std::uint64_t worker_id) {
       })) {
     WorkerRecord& worker = membership_.get_worker(worker_id);
     const bool was_quarantined = worker.quarantine_count != 0;
-    if (membership_.record_replica_loss(worker, Clock::now())) {
+    if (membership_.record_replica_loss(worker, /*has_pending_step=*/!step_reports_.empty(),
+                                        Clock::now())) {
       log_event(fmt::format("{} is quarantined: it timed out repeatedly without delivering a step",
                             worker.format_name()));
       if (!was_quarantined) {  // No earlier attempt has lacked it.

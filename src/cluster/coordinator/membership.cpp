@@ -199,9 +199,11 @@ std::vector<std::uint64_t> Membership::quarantine_flapping_workers(Clock::time_p
   return quarantined_ids;
 }
 
-bool Membership::record_replica_loss(WorkerRecord& worker, Clock::time_point now) {
+bool Membership::record_replica_loss(WorkerRecord& worker, bool has_pending_step,
+                                     Clock::time_point now) {
   ++worker.loss_count;
-  if (!worker.has_timed_out || ++worker.consecutive_timeout_count < kFlappingLossCount) {
+  if (!worker.has_timed_out || !has_pending_step ||
+      ++worker.consecutive_timeout_count < kFlappingLossCount) {
     return false;
   }
   worker.loss_count = 0;

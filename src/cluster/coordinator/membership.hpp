@@ -83,7 +83,8 @@ class Membership {
   std::vector<std::uint64_t> quarantine_flapping_workers(Clock::time_point now);
   // For a lost worker that ran a replica. Each timeout stalls the run for twice as long, so several
   // consecutive ones quarantine it for a multiple of the next stall. Returns whether they do.
-  bool record_replica_loss(WorkerRecord& worker, Clock::time_point now);
+  // A timeout counts only if `has_pending_step`: some owners have delivered a step, but not all.
+  bool record_replica_loss(WorkerRecord& worker, bool has_pending_step, Clock::time_point now);
   void reset_loss_counts();
   void reset_failed_transfer_counts();
 
