@@ -6,4 +6,6 @@
 - **Fix.** It carries only wholly placed writes.
 - **Not chosen.** Ending a failed write at its completion: one that times out competes for nothing during the timeout, so it would still excuse a miss.
 - **Cost.** A write that competes for the leaf's links and fails later is not counted, so the verdict is then as strict as without the leaf shares.
-- **Test.** `IncastTrackerTest.FailedWriteToANeighborExcusesNoLaterWrite`.
+- **The same mistake elsewhere** (`verdicts-p4-held-by-paused-neighbor`). A paused or flapping neighbor, or one whose senders are down, kept its share too. The leaf shares are now undone for steps with any fault
+  but those of spines and fabric links. There the earlier false `broken` remains: `KnownIssueIncastVerdictTest`.
+- **Tests.** `StoppedNeighborTakesNoShareOfTheLeaf` and `IncastTrackerTest.FailedWriteToANeighborExcusesNoLaterWrite`.

@@ -127,6 +127,10 @@ class ActiveConnections {
 // One connection's writes in one block: the source and the block.
 using Flow = std::pair<NicId, std::uint32_t>;
 
+bool is_between_leaves(const Fault* fault) {
+  return fault->target == FaultTarget::kFabricLink || fault->target == FaultTarget::kSpine;
+}
+
 struct LeafShareVariants {
   LeafShares with_faults;
   LeafShares fault_free;
@@ -440,6 +444,10 @@ void IncastTracker::end_step(Picoseconds start_time, Picoseconds next_start_time
   }
   const StepFaults schedule{select_faults(context_.scenario->faults, start_time, next_start_time),
                             start_time, next_start_time};
+  // Any other fault can stop a connection, whose share would then excuse a slow incast.
+  if (!std::ranges::all_of(schedule.faults, is_between_leaves)) {
+    leaf_writes_.clear();
+  }
   const std::vector<InboundWrite> leaf_writes = std::exchange(leaf_writes_, {});
   const LeafShareVariants leaf_shares{{context_, schedule.faults, leaf_writes},
                                       {context_, {}, leaf_writes}};

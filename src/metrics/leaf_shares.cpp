@@ -137,21 +137,14 @@ double update_capacities(const LeafContext& context, const FaultList& faults, Pl
 
 FaultList select_inbound_faults(const LeafContext& context, FaultList faults) {
   std::erase_if(faults, [&](const Fault* fault) {
-    const auto covers_nic = [&](NicId nic) {
-      return get_covered_ports(*fault, *context.topology, nic) != 0;
-    };
     return fault->kind == FaultKind::kFlap || !reduces_capacity(*fault, FaultDirection::kDown) ||
-           (!covers_fabric_links(*fault, context.leaf) &&
-            std::ranges::none_of(context.get_nics(), covers_nic));
+           !covers_fabric_links(*fault, context.leaf);
   });
   return faults;
 }
 
-bool can_be_oversubscribed(const FabricConfig& fabric, const FaultList& faults) {
-  return fabric.spine_count < fabric.nics_per_leaf ||
-         std::ranges::any_of(faults, [](const Fault* fault) {
-           return fault->target == FaultTarget::kFabricLink || fault->target == FaultTarget::kSpine;
-         });
+bool can_be_oversubscribed(const FabricConfig& fabric, const FaultList& inbound_faults) {
+  return fabric.spine_count < fabric.nics_per_leaf || !inbound_faults.empty();
 }
 
 }  // namespace

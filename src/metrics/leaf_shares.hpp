@@ -26,7 +26,7 @@ struct InboundWrite {
 // lower the share that the receiver's ports give.
 class LeafShares {
  public:
-  // `writes` are all those to the NICs of the leaf.
+  // `writes` are all those to the NICs of the leaf. `faults` are of spines or fabric links.
   LeafShares(const LeafContext& context, const FaultList& faults,
              std::span<const InboundWrite> writes);
 

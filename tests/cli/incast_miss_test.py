@@ -218,6 +218,19 @@ class KnownIssueIncastVerdictTest(IncastTestCase):
             f"traffic = [{', '.join(blocks)}]"
         )
 
+    @unittest.expectedFailure
+    def test_fair_share_counts_the_links_of_the_leaf_beside_a_nic_fault(self) -> None:
+        blocks = (
+            f'{{ pattern="incast", senders=8, size=1000000, receiver={nic}, '
+            f'hosts="{nic},{8 * nic + 8}-{8 * nic + 15}" }}'
+            for nic in range(6)
+        )
+        self.assert_promise_holds(
+            "fabric = { hosts = 64, nics_per_host = 1, nics_per_leaf = 8, spines = 1 }\n"
+            'fault = [{ target = "nic", nic = 63, kind = "down" }]\n'
+            f"traffic = [{', '.join(blocks)}]"
+        )
+
 
 class OverlappingWriteTest(IncastTestCase):
     def test_fair_share_allows_a_round_trip_for_each_write(self) -> None:

@@ -324,6 +324,17 @@ TEST_F(IncastTrackerTest, FailedWriteToANeighborExcusesNoLaterWrite) {
   EXPECT_NEAR(test::to_microseconds(end_step().worst_tail.reference), 424 + kForwardingTime, 0.01);
 }
 
+TEST_F(IncastTrackerTest, StoppedNeighborTakesNoShareOfTheLeaf) {
+  for (const std::string fault :
+       {"nic=1, kind='down', duration='5ms'", "nic=5, kind='down', duration='5ms'"}) {
+    create_tracker_with_spines(1, {"fault.0={target='nic', " + fault + "}"});
+    add_write(4, 0us, {2ms});
+    add_neighbor_write(5, 1);
+    EXPECT_NEAR(test::to_microseconds(end_step().worst_tail.reference), 424 + kForwardingTime,
+                0.01);
+  }
+}
+
 TEST_F(IncastTrackerTest, LeafSharesFollowTheSurvivingCapacity) {
   create_tracker_with_spines(1, {"fault.0={target='spine', kind='down', duration='80us'}"});
   add_write(4, 0us, {2ms});
