@@ -1,6 +1,7 @@
 #include "serve/gateway.hpp"
 
 #include <fmt/core.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 #include <atomic>
@@ -190,7 +191,27 @@ class Gateway final : public cluster::ClientService {
          [this, &client] { return_payload_window(client); }, 2 * attach::kMaxBatchSize,
          kMaxQueuedOutputSize, [&client] { return client.input_window->is_congested(); }});
     send_input(make_attach_input(client));
+    close_excess_confirmation_channels();
     return client;
+  }
+
+  // A client works without its confirmation channel, so those must not take the descriptors of
+  // further clients. A quarter of RLIMIT_NOFILE is left for handshakes and files.
+  void close_excess_confirmation_channels() {
+    constexpr std::size_t kDescriptorsPerWorker = 4;
+    rlimit limit{};
+    getrlimit(RLIMIT_NOFILE, &limit);
+    const std::size_t max_count = limit.rlim_cur - limit.rlim_cur / 4;
+    std::size_t descriptor_count = attached_count_ + kDescriptorsPerWorker * owners_.size();
+    if (descriptor_count + attached_count_ <= max_count) {
+      return;
+    }
+    for (auto& [nic, client] : clients_) {
+      if (client.confirmation_channel && ++descriptor_count > max_count &&
+          !client.is_disconnected) {
+        std::exchange(client.confirmation_channel, nullptr)->close();
+      }
+    }
   }
 
   bool accept_confirmation_channel(const ChannelPointer& channel, cluster::ByteSpan first_message) {
@@ -226,6 +247,7 @@ class Gateway final : public cluster::ClientService {
                            .handle_close = handle_close,
                            .max_message_size = sizeof(attach::ConfirmationCount)});
     channel->send_message(cluster::serialize_values(request));
+    close_excess_confirmation_channels();
     return true;
   }
 

@@ -5,12 +5,14 @@
 #include <linux/tcp.h>
 #include <netinet/in.h>
 #include <sched.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <atomic>
 #include <csignal>
+#include <deque>
 
 #include "attach/protocol.hpp"
 #include "cluster/channel/mailbox.hpp"
@@ -136,6 +138,21 @@ TEST(ReceiverExitTest, WriteWithLostAckSucceeds) {
 
 TEST(ReceiverExitTest, WriteWithLostAckSucceedsAfterNicReuse) {
   EXPECT_EQ(complete_write_with_lost_ack(/*closes_endpoint=*/true, /*reuses_nic=*/true),
+            SPRAY_WRITE_OK);
+}
+
+TEST(ReceiverExitTest, ConfirmationChannelsLeaveDescriptorsForClients) {
+  constexpr rlim_t kDescriptorCount = 128;
+  const ServeProcess cluster("", {"--workers=1", "--worker-timeout=60s", "--set=fabric.hosts=80"});
+  const rlimit limit{kDescriptorCount, kDescriptorCount};
+  ASSERT_EQ(prlimit(cluster.get_process_id(), RLIMIT_NOFILE, &limit, nullptr), 0);
+  std::deque<Host> hosts;
+  while (hosts.size() < 80) {
+    hosts.emplace_back(0, cluster.make_options());
+  }
+  Host& sender = hosts.front();
+  const spray_peer peer = sender.endpoint.connect_peer(hosts.back().endpoint.get_address());
+  EXPECT_EQ(sender.complete_write(make_write(peer, hosts.back().region.get_key(), 0, {})),
             SPRAY_WRITE_OK);
 }
 
