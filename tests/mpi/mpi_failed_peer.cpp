@@ -1,7 +1,7 @@
-// An MPI program that makes a collective call after a fault, with the default error handler.
-// Usage: mpi_failed_peer duplicate|gather START_FILE
+// An MPI program that communicates after a fault, with the default error handler.
+// Usage: mpi_failed_peer duplicate|gather|send START_FILE
 //
-// The call is MPI_Comm_dup or MPI_Allgather, and begins once START_FILE exists.
+// The call is MPI_Comm_dup, MPI_Allgather or MPI_Send, and begins once START_FILE exists.
 
 #include <mpi.h>
 
@@ -47,12 +47,22 @@ void complete_injects() {
                MPI_COMM_WORLD);
 }
 
+void exchange_last_message() {
+  int rank = 0;
+  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  if (rank == 0) {
+    MPI_Send(nullptr, 0, MPI_BYTE, 1, 0, MPI_COMM_WORLD);
+  } else if (rank == 1) {
+    MPI_Recv(nullptr, 0, MPI_BYTE, 0, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+  }
+}
+
 }  // namespace
 
 int main(int argument_count, char** arguments) {
   MPI_Init(&argument_count, &arguments);
   if (argument_count != 3) {
-    print_line("usage: mpi_failed_peer duplicate|gather START_FILE");
+    print_line("usage: mpi_failed_peer duplicate|gather|send START_FILE");
     return 2;
   }
   check_all_gather();  // The first call of coll/han creates its communicators.
@@ -62,11 +72,15 @@ int main(int argument_count, char** arguments) {
     std::this_thread::sleep_for(std::chrono::milliseconds{10});
   }
 
-  if (std::string_view(arguments[1]) == "gather") {
+  const std::string_view operation = arguments[1];
+  if (operation == "gather") {
     check_all_gather();
+  } else if (operation == "send") {
+    exchange_last_message();
   } else {
     MPI_Comm communicator = MPI_COMM_NULL;
     MPI_Comm_dup(MPI_COMM_WORLD, &communicator);
   }
-  return MPI_Finalize();
+  MPI_Finalize();
+  print_line("finalized");
 }

@@ -220,6 +220,31 @@ class SlowKnownIssueIgnoredErrorTest(FailedPeerTestCase):
         self.check_job_ends_with_error("duplicate")
 
 
+class SlowKnownIssueFinalizeTest(MpiTestCase):
+    """Rank 0 gets no acknowledgement until rank 1 has closed, or for most of the timeout."""
+
+    def setUp(self) -> None:
+        super().setUp()
+        del self.hosts[2:]
+        self.variables["SPRAY_TIMEOUT_MS"] = "15000"
+        start_file = Path(self.enterContext(tempfile.TemporaryDirectory())) / "start"
+        program = str(BUILD_DIRECTORY / "bin/mpi_failed_peer")
+        job = self.start_ranks("spray", program, "send", str(start_file))
+        for _ in self.hosts:
+            job.wait_for_line("connected")
+        self.hosts[0].add_filter_rule("meta l4proto udp drop")
+        start_file.touch()
+        assert job.process.stdout is not None
+        select.select([job.process.stdout], [], [], 10)
+        self.hosts[0].run_tool("nft flush table ip faults")
+        self.output = job.wait_for_exit()
+        self.status = job.process.returncode
+
+    @unittest.expectedFailure
+    def test_outage_after_the_last_message(self) -> None:
+        self.assertEqual(self.status, 0, self.output)
+
+
 @unittest.skipUnless(TORCH_PYTHON, "needs SPRAY_TORCH_PYTHON, an interpreter with torch and mpi4py")
 class SlowPyTorchTest(MpiTestCase):
     def train_model(self, provider: str, inject_fault: Callable[[], None] = lambda: None) -> str:

@@ -195,3 +195,22 @@ class SlowLibfabricClientTest(NamespaceTestCase):
         )
         self.assertRegex(self.wait_for_exit(client_process), r"\n1m +10 +=10 ")
         self.wait_for_exit(server_process)
+
+
+class SlowKnownIssueUdpBottleneckTest(NamespaceTestCase):
+    """Each step of the incast needs less than a second of the bottleneck."""
+
+    def setUp(self) -> None:
+        super().setUp()
+        self.client.run_tool("ip link set lo mtu 1500")
+        self.client.run_tool("tc qdisc add dev lo root tbf rate 10mbit burst 32k limit 256k")
+        process = self.client.start_program(
+            *(str(BUILD_DIRECTORY / "bin" / "udp_incast"), "spray", "128", "1"),
+            variables={"SPRAY_ADDRESSES": "127.0.0.1"},
+        )
+        self.output = process.communicate(timeout=TIMEOUT)[0]
+        self.assertIn(" failures;", self.output)
+
+    @unittest.expectedFailure
+    def test_incast_through_a_slow_port(self) -> None:
+        self.assertIn("; 0 failures;", self.output)
