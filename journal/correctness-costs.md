@@ -7,6 +7,7 @@ Each comparison is three alternating runs; the table has the median and the rang
 | --- | --- | --- | --- | ---: | ---: |
 | c181be2, 0.3.0 before every fix | e49ab40 | 22.2 (20.5 to 25.3) | 25.2 (23.1 to 29.7) | 1.14 | 1.11 |
 | a57645d, before the failover, timeout and delivery log fixes | e49ab40 | 22.1 (21.7 to 22.5) | 25.9 (23.0 to 25.9) | 1.17 | 1.12 |
+| 067edf1, before the fixes for degraded, flapping and one-way links | ed34246 | 23.1 (22.6 to 23.7) | 22.6 (22.1 to 22.7) | 0.98 | 0.99 |
 
 The wall times of the first comparison overlap; its CPU times do not: 567 s (548 to 569) against 632 s (606 to 641). Peak memory is 2.8 GiB in both.
 The cost was not divided among the fixes. An earlier single run had put the fixes up to a57645d at 3 to 4%, which these runs do not confirm.
