@@ -1,11 +1,8 @@
-# A neighbor's failed writes made P4 `held`
+# Neighbors that sent nothing made P4 `held`
 
-- **Found by** an independent test of [the leaf shares](bug-incast-verdict-leaf-capacity.md), which caused it: `verdicts-p4-held-by-failed-neighbor-writes`.
-- **How it showed.** Long after a host of the receiver's leaf had crashed, an incast at 3.3 to 4.1 times the fair share was `held`.
-- **Cause.** The fluid model carried the whole size of each write that had placed one packet, also after the write had failed.
-- **Fix.** It carries only wholly placed writes.
-- **Not chosen.** Ending a failed write at its completion: one that times out competes for nothing during the timeout, so it would still excuse a miss.
-- **Cost.** A write that competes for the leaf's links and fails later is not counted, so the verdict is then as strict as without the leaf shares.
-- **The same mistake elsewhere** (`verdicts-p4-held-by-paused-neighbor`). A paused or flapping neighbor, or one whose senders are down, kept its share too. The leaf shares are now undone for steps with any fault
-  but those of spines and fabric links. There the earlier false `broken` remains: `KnownIssueIncastVerdictTest`.
-- **Tests.** `StoppedNeighborTakesNoShareOfTheLeaf` and `IncastTrackerTest.FailedWriteToANeighborExcusesNoLaterWrite`.
+- **Found by** two independent tests of [the leaf shares](bug-incast-verdict-leaf-capacity.md), which caused it: the four scripts `verdicts-p4-held-by-*`.
+- **How it showed.** An incast at 3.3 to 4.1 times the fair share was `held` if another host of the receiver's leaf had crashed or was paused, if that host's senders were cut off, or if they used `overlap`.
+- **Cause.** The fluid model gave a full share to each connection with posted bytes, whether it could send or not.
+- **Two repairs that were not enough.** 5ba5f84 left out partly placed writes, and 2821d70 all steps with faults outside the spines and fabric links. The second test then found the last two cases.
+- **Fix.** The leaf shares are undone. A sound model needs the bytes that each neighbor really received during the incast.
+- **Tests.** `FailedWriteToANeighborExcusesNoLaterWrite` and `StoppedNeighborTakesNoShareOfTheLeaf` in `metrics/incast_test.cpp`.

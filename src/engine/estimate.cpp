@@ -5,7 +5,6 @@
 
 #include "metrics/chain_recorder.hpp"
 #include "metrics/evidence_collector.hpp"
-#include "metrics/leaf_shares.hpp"
 #include "metrics/write_rows.hpp"
 #include "scenario/block_dependencies.hpp"
 #include "scenario/limits.hpp"
@@ -190,18 +189,14 @@ double estimate_evidence_size(const Model& model, std::uint32_t leaf) {
 double estimate_incast_size(const Model& model, std::uint32_t leaf) {
   const workload::TrafficPlan& plan = model.environment.plan;
   double receiver_write_count = 0.0;
-  double leaf_write_count = 0.0;
   for (const NicId nic : model.topology.get_leaf_nics(leaf)) {
     const bool is_receiver = std::ranges::any_of(plan.get_segments(nic), [&](const auto& segment) {
       const TrafficBlock& block = plan.get_config(segment.traffic_block);
       return block.pattern == TrafficPattern::kIncast && block.receiver == nic;
     });
     receiver_write_count += is_receiver ? plan.get_incoming_count(nic) : 0;
-    leaf_write_count += plan.get_incoming_count(nic);
   }
-  return receiver_write_count == 0.0 ? 0.0
-                                     : kBytesPerIncastWrite * receiver_write_count +
-                                           sizeof(metrics::InboundWrite) * leaf_write_count;
+  return kBytesPerIncastWrite * receiver_write_count;
 }
 
 // The output bins of one step in which `nic` places a packet.

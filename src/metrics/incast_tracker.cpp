@@ -127,15 +127,6 @@ class ActiveConnections {
 // One connection's writes in one block: the source and the block.
 using Flow = std::pair<NicId, std::uint32_t>;
 
-bool is_between_leaves(const Fault* fault) {
-  return fault->target == FaultTarget::kFabricLink || fault->target == FaultTarget::kSpine;
-}
-
-struct LeafShareVariants {
-  LeafShares with_faults;
-  LeafShares fault_free;
-};
-
 // The least times of one connection under the faults of its own ports and paths.
 class ConnectionBound {
  public:
@@ -193,9 +184,8 @@ bool has_excused_failure(const LeafContext& context, const FaultList& faults,
 
 // Returns the flows that are judged: those that had no failed write.
 std::set<Flow> measure_stalls(const LeafContext& context, const StepFaults& schedule,
-                              const SurvivingPorts& ports, const LeafShareVariants& leaf_shares,
-                              const IncastTracker::Receiver& receiver, const OutageTable& outages,
-                              Totals& totals) {
+                              const SurvivingPorts& ports, const IncastTracker::Receiver& receiver,
+                              const OutageTable& outages, Totals& totals) {
   ActiveConnections active_connections;
   for (const auto& [source, connection] : receiver.connections) {
     active_connections.add_connection(connection.writes);
@@ -240,16 +230,12 @@ std::set<Flow> measure_stalls(const LeafContext& context, const StepFaults& sche
                    active_connections.compute_harmonic_mean(gap));
       const Picoseconds port_duration =
           ports.compute_finish_time(gap.start, share_size * connection_count) - gap.start;
-      // A stall within kMinStallLimit passes anyway, so only its first instant is visited.
-      const Picoseconds leaf_duration = leaf_shares.with_faults.compute_share_duration(
-          writes.front(), gap.start, gap.get_duration() > kMinStallLimit ? gap.end : gap.start,
-          share_size, port_duration);
       const Picoseconds fault_delay = compute_fault_delay(
           context, schedule, writes.front(), gap.start, static_cast<std::uint64_t>(share_size));
-      incast.worst_stall.merge({gap.get_duration(),
-                                std::max({port_duration, leaf_duration, kMinStallLimit}) +
-                                    std::max(fault_delay, outage_allowance),
-                                source});
+      incast.worst_stall.merge(
+          {gap.get_duration(),
+           std::max(port_duration, kMinStallLimit) + std::max(fault_delay, outage_allowance),
+           source});
     }
   }
   return judged_flows;
@@ -288,9 +274,8 @@ Picoseconds compute_priority_delay(const LeafContext& context, const SurvivingPo
 }
 
 void measure_tails(const LeafContext& context, const StepFaults& schedule,
-                   const SurvivingPorts& ports, const LeafShareVariants& leaf_shares,
-                   const IncastTracker::Receiver& receiver, const OutageTable& outages,
-                   const std::set<Flow>& judged_flows, Totals& totals) {
+                   const SurvivingPorts& ports, const IncastTracker::Receiver& receiver,
+                   const OutageTable& outages, const std::set<Flow>& judged_flows, Totals& totals) {
   std::vector<WriteRecord> writes;
   for (const auto& [source, connection] : receiver.connections) {
     std::ranges::copy_if(
@@ -298,29 +283,25 @@ void measure_tails(const LeafContext& context, const StepFaults& schedule,
         [](const WriteRecord& write) { return write.first_placement_time != kNever; });
   }
   sort_by_post(writes);
-  const auto compute_fair_durations = [&](const SurvivingPorts& shared_ports,
-                                          const LeafShares& shares) {
+  const auto compute_fair_durations = [&](const SurvivingPorts& shared_ports) {
     // A connection keeps its share in an outage until the receiver notices it, and competes again
     // afterwards. Each of the two bounds some writes.
     std::vector<Picoseconds> durations = shared_ports.compute_fair_durations(writes, {});
     const std::vector<Picoseconds> deferred_durations =
         schedule.faults.empty() ? durations : shared_ports.compute_fair_durations(writes, outages);
     for (std::size_t index = 0; index < writes.size(); ++index) {
-      durations[index] = std::max({durations[index], deferred_durations[index],
-                                   shares.get_duration(writes[index])}) +
+      durations[index] = std::max(durations[index], deferred_durations[index]) +
                          compute_mean_round_trip(*context.scenario, writes[index].size);
     }
     return durations;
   };
-  const std::vector<Picoseconds> fair_durations =
-      compute_fair_durations(ports, leaf_shares.with_faults);
+  const std::vector<Picoseconds> fair_durations = compute_fair_durations(ports);
   // An outage of the receiver's ports must not count twice.
   const std::vector<Picoseconds> fault_free_durations =
       schedule.faults.empty() || writes.empty()
           ? fair_durations
           : compute_fair_durations(
-                {context, {}, writes.front().destination, FaultDirection::kDown, schedule.horizon},
-                leaf_shares.fault_free);
+                {context, {}, writes.front().destination, FaultDirection::kDown, schedule.horizon});
   const std::vector<Picoseconds> ack_durations =
       compute_ack_durations(context, schedule, writes, outages);
   const std::vector<Picoseconds> round_trips = compute_min_round_trips(context, schedule, writes);
@@ -404,20 +385,6 @@ void IncastTracker::record_placement(const transport::PacketHeader& header, Pico
   }
 }
 
-void IncastTracker::record_write(const WriteRecord& record) {
-  if (receivers_.empty()) {
-    return;
-  }
-  if (is_receiver(record.destination)) {
-    receivers_[record.destination].connections[record.source].writes.push_back(record);
-  }
-  // The size of a partly placed write would occupy the leaf's links after the write has failed.
-  if (record.placement_time != kNever && record.post_time != kNever) {
-    leaf_writes_.push_back({record.post_time, record.destination, record.source, record.message,
-                            get_wire_size(record.size, context_.scenario->transport.mtu)});
-  }
-}
-
 void IncastTracker::add_transfer_times(KeyedTable<std::uint32_t, TransferTime>& times) const {
   std::map<std::uint32_t, std::vector<Gap>> open_intervals;
   for (const auto& [nic, receiver] : receivers_) {
@@ -444,13 +411,6 @@ void IncastTracker::end_step(Picoseconds start_time, Picoseconds next_start_time
   }
   const StepFaults schedule{select_faults(context_.scenario->faults, start_time, next_start_time),
                             start_time, next_start_time};
-  // Any other fault can stop a connection, whose share would then excuse a slow incast.
-  if (!std::ranges::all_of(schedule.faults, is_between_leaves)) {
-    leaf_writes_.clear();
-  }
-  const std::vector<InboundWrite> leaf_writes = std::exchange(leaf_writes_, {});
-  const LeafShareVariants leaf_shares{{context_, schedule.faults, leaf_writes},
-                                      {context_, {}, leaf_writes}};
   for (auto& [nic, receiver] : receivers_) {
     const SurvivingPorts ports(context_, schedule.faults, nic, FaultDirection::kDown,
                                next_start_time);
@@ -464,8 +424,8 @@ void IncastTracker::end_step(Picoseconds start_time, Picoseconds next_start_time
       }
     }
     const std::set<Flow> judged_flows =
-        measure_stalls(context_, schedule, ports, leaf_shares, receiver, outages, totals);
-    measure_tails(context_, schedule, ports, leaf_shares, receiver, outages, judged_flows, totals);
+        measure_stalls(context_, schedule, ports, receiver, outages, totals);
+    measure_tails(context_, schedule, ports, receiver, outages, judged_flows, totals);
     receiver = {};
   }
 }

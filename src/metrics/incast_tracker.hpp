@@ -5,7 +5,6 @@
 
 #include "metrics/index_set.hpp"
 #include "metrics/leaf_context.hpp"
-#include "metrics/leaf_shares.hpp"
 #include "metrics/result_chunk.hpp"
 #include "transport/packet.hpp"
 
@@ -18,10 +17,11 @@ class IncastTracker {
 
   [[nodiscard]] bool is_receiver(NicId nic) const { return receivers_.contains(nic); }
 
-  // Takes every first placement whose destination is_receiver.
+  // These take every first placement and every write whose destination is_receiver.
   void record_placement(const transport::PacketHeader& header, Picoseconds time);
-  // Takes every write to a NIC of the leaf.
-  void record_write(const WriteRecord& record);
+  void record_write(const WriteRecord& record) {
+    receivers_[record.destination].connections[record.source].writes.push_back(record);
+  }
 
   // Adds how long each incast block had an open write. Call before end_step.
   void add_transfer_times(KeyedTable<std::uint32_t, TransferTime>& times) const;
@@ -29,7 +29,7 @@ class IncastTracker {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(receivers_, leaf_writes_);
+    archive(receivers_);
   }
 
   // The time between two consecutive placements on a connection.
@@ -67,7 +67,6 @@ class IncastTracker {
  private:
   LeafContext context_;
   KeyedTable<NicId, Receiver> receivers_;
-  std::vector<InboundWrite> leaf_writes_;  // Empty if the leaf has no receiver.
 };
 
 }  // namespace spray::metrics

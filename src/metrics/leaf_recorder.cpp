@@ -120,7 +120,9 @@ void LeafRecorder::record_write(const WriteRecord& record) {
   if (record.outcome != WriteOutcome::kOk && record.post_time != kNever) {
     attribute_failed_write(record);
   }
-  incasts_.record_write(record);
+  if (incasts_.is_receiver(record.destination)) {
+    incasts_.record_write(record);
+  }
   chains_.record_write(record);
   if (sampler_.is_sampled(record)) {
     if (sampled_writes_.empty()) {

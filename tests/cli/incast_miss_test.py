@@ -219,7 +219,7 @@ class KnownIssueIncastVerdictTest(IncastTestCase):
         )
 
     @unittest.expectedFailure
-    def test_fair_share_counts_the_links_of_the_leaf_beside_a_nic_fault(self) -> None:
+    def test_fair_share_counts_the_links_of_the_receivers_leaf(self) -> None:
         blocks = (
             f'{{ pattern="incast", senders=8, size=1000000, receiver={nic}, '
             f'hosts="{nic},{8 * nic + 8}-{8 * nic + 15}" }}'
@@ -227,7 +227,6 @@ class KnownIssueIncastVerdictTest(IncastTestCase):
         )
         self.assert_promise_holds(
             "fabric = { hosts = 64, nics_per_host = 1, nics_per_leaf = 8, spines = 1 }\n"
-            'fault = [{ target = "nic", nic = 63, kind = "down" }]\n'
             f"traffic = [{', '.join(blocks)}]"
         )
 

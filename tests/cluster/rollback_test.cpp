@@ -262,6 +262,7 @@ TEST_F(KnownIssueSharedBlackHoleTest, TwoWorkersThatTimeOutTogetherThreeTimesAre
 TEST_F(RollbackTest, TimeoutsOfAllWorkersAtOnceQuarantineNone) {
   start_workers({1, 2});
   for (int index = 0; index < 4; ++index) {
+    send_report(2, StepFinished{});
     lose_worker(1, CloseReason::kTimeout);
     lose_worker(2, CloseReason::kTimeout);
     start_workers({1, 2});

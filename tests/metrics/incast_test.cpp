@@ -144,10 +144,6 @@ TEST_F(IncastTrackerTest, StallLimitCountsConnectionsThatPostDuringTheStall) {
   add_write(1, 0ms, {4ms});
   add_write(2, 1ms, {2ms, 3ms, 4ms, 5ms});
   EXPECT_NEAR(test::to_microseconds(end_step().worst_stall.reference), expected_us, 0.01);
-
-  add_write(4, 0ms, {4ms});
-  add_neighbor_write(5, 1, 1ms);
-  EXPECT_NEAR(test::to_microseconds(end_step().worst_stall.reference), expected_us, 0.01);
 }
 
 TEST_F(IncastTrackerTest, StallExcludesTheTimeWithoutAPath) {
@@ -296,18 +292,6 @@ TEST_F(IncastTrackerTest, SlowAcksOfOneSenderExcuseNoOtherSender) {
   EXPECT_GT(end_step().worst_tail.get_ratio(), 5.0);
 }
 
-TEST_F(IncastTrackerTest, RemoteConnectionsShareTheLinksOfTheLeaf) {
-  create_tracker_with_spines(1);
-  for (const auto& [source, post_time, expected_us] :
-       {std::tuple(5, 0us, 840), std::tuple(5, 208us, 632), std::tuple(5, 416us, 424),
-        std::tuple(2, 0us, 424)}) {
-    add_write(4, 0us, {2ms});
-    add_neighbor_write(source, 1, post_time);
-    EXPECT_NEAR(test::to_microseconds(end_step().worst_tail.reference),
-                expected_us + kForwardingTime, 0.01);
-  }
-}
-
 TEST_F(IncastTrackerTest, ANeighborTakesNoMoreOfTheLeafThanItsPortsCarry) {
   create_tracker_with_spines(2);
   add_write(4, 0us, {2ms});
@@ -331,23 +315,6 @@ TEST_F(IncastTrackerTest, StoppedNeighborTakesNoShareOfTheLeaf) {
     add_write(4, 0us, {2ms});
     add_neighbor_write(5, 1);
     EXPECT_NEAR(test::to_microseconds(end_step().worst_tail.reference), 424 + kForwardingTime,
-                0.01);
-  }
-}
-
-TEST_F(IncastTrackerTest, LeafSharesFollowTheSurvivingCapacity) {
-  create_tracker_with_spines(1, {"fault.0={target='spine', kind='down', duration='80us'}"});
-  add_write(4, 0us, {2ms});
-  add_neighbor_write(5, 1);
-  EXPECT_NEAR(test::to_microseconds(end_step().worst_tail.reference), 850 + kForwardingTime, 0.01);
-}
-
-TEST_F(IncastTrackerTest, StallLimitOfARemoteSenderFollowsItsShareOfTheLeaf) {
-  create_tracker_with_spines(1, {"fabric.link_rate=100Mbps"});
-  for (const auto& [source, sharing_count] : {std::pair(4, 2), std::pair(2, 1)}) {
-    add_write(source, 0ms, {1ms, 4ms});
-    add_neighbor_write(5, 1);
-    EXPECT_NEAR(test::to_microseconds(end_step().worst_stall.reference), sharing_count * 40 * 41.6,
                 0.01);
   }
 }
