@@ -29,6 +29,21 @@ std::optional<std::uint64_t> parse_run_name(std::string_view name) {
                                       : std::nullopt;
 }
 
+// The non-empty cells of each row of sweep.csv, by run name, and the header under kRunColumnName. A
+// spreadsheet may have changed the separators, the quotes and the letter case.
+std::map<std::string, std::vector<std::string>> split_run_rows(std::string_view table) {
+  std::map<std::string, std::vector<std::string>> rows;
+  const std::string text =
+      convert_to_lowercase(table.substr(table.starts_with("\xEF\xBB\xBF") ? 3 : 0));
+  for (const std::string_view line : split_tokens(text, "\r\n")) {
+    const std::vector<std::string_view> cells = split_tokens(line, ",;\t\"");
+    if (!cells.empty() && (cells.front() == kRunColumnName || parse_run_name(cells.front()))) {
+      rows[std::string(cells.front())].assign(cells.begin(), cells.end());
+    }
+  }
+  return rows;
+}
+
 // The first column of sweep.csv. Without that table every entry
 // is a candidate for a resume, which checks each run's scenario.
 std::vector<std::string> infer_run_names(const AnchoredPath& directory, bool resumes) {
@@ -36,9 +51,8 @@ std::vector<std::string> infer_run_names(const AnchoredPath& directory, bool res
     return list_directory(directory);
   }
   std::vector<std::string> names;
-  const std::string table = read_regular_file(directory / kTableName);
-  for (const std::string_view line : split_tokens(table, "\n")) {
-    names.emplace_back(line.substr(0, line.find_first_of(",;\t")));
+  for (const auto& [name, cells] : split_run_rows(read_regular_file(directory / kTableName))) {
+    names.push_back(name);
   }
   return names;
 }
@@ -66,34 +80,11 @@ bool is_emptied_sweep_run(const AnchoredPath& directory, const std::string& run_
                               [&](const std::string& name) { return has_entry(path / name); });
 }
 
-// The non-empty cells of each row of sweep.csv, by run name, and the header under kRunColumnName. A
-// spreadsheet may have changed the separators, the quotes and the letter case.
-std::map<std::string, std::vector<std::string>> split_run_rows(std::string_view table) {
-  std::map<std::string, std::vector<std::string>> rows;
-  const std::string text =
-      convert_to_lowercase(table.substr(table.starts_with("\xEF\xBB\xBF") ? 3 : 0));
-  for (const std::string_view line : split_tokens(text, "\r\n")) {
-    const std::vector<std::string_view> cells = split_tokens(line, ",;\t\"");
-    if (!cells.empty() && (cells.front() == kRunColumnName || parse_run_name(cells.front()))) {
-      rows[std::string(cells.front())].assign(cells.begin(), cells.end());
-    }
-  }
-  return rows;
-}
-
-// Whether the row `cells` has the digest of the run in `run_directory`, or its seed if either is
-// unfinished.
-bool matches_run_row(const AnchoredPath& run_directory, const std::vector<std::string>& header,
-                     const std::vector<std::string>& cells) {
+// Whether the row `cells` has the digest of the run in `run_directory`.
+bool matches_run_row(const AnchoredPath& run_directory, const std::vector<std::string>& cells) {
   try {
-    if (const auto result = read_run_result(run_directory);
-        result && !report::contains_name(cells, "unfinished")) {
-      return report::contains_name(cells, result->digest);
-    }
-    const auto seed_index =
-        static_cast<std::size_t>(std::ranges::find(header, "seed") - header.begin());
-    return seed_index < cells.size() &&
-           parse_decimal(cells[seed_index]) == report::load_saved_scenario(run_directory).seed;
+    const auto result = read_run_result(run_directory);
+    return result && report::contains_name(cells, result->digest);
   } catch (const std::exception&) {
     return false;  // Its files are damaged, or another program's.
   }
@@ -128,13 +119,12 @@ std::set<std::string> find_sweep_entries(const AnchoredPath& directory, bool res
   }
   // A restore can put another sweep's table beside the manifest, with or without its runs.
   if (manifest && names.contains(kTableName)) {
-    auto rows = split_run_rows(read_regular_file(directory / kTableName));
-    const std::vector<std::string>& header = rows[kRunColumnName];
+    const auto rows = split_run_rows(read_regular_file(directory / kTableName));
     for (const auto& [name, cells] : rows) {
       if (!listed_names.contains(name) &&
           get_entry_type(directory / name) == EntryType::kDirectory &&
           (has_entry(directory / name / report::kRunManifestName) ||
-           matches_run_row(directory / name, header, cells))) {
+           matches_run_row(directory / name, cells))) {
         listed_names.insert(name);
       }
     }

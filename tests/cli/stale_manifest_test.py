@@ -97,7 +97,19 @@ class StaleManifestTest(UserFilesTestCase):
         self.run_spray(*SWEEP, "--overwrite")
 
         names = sorted(path.parent.name for path in self.directory.glob("out/*/writes.csv"))
-        self.assertEqual(names, ["run-0", "run-1", "run-2", "run-3"])
+        # Nothing but its seed connects the unfinished run-5 with its row.
+        self.assertEqual(names, ["run-0", "run-1", "run-2", "run-3", "run-5"])
+
+    def test_a_quoted_table_lists_the_runs_of_a_sweep_without_a_manifest(self) -> None:
+        self.run_spray(*SWEEP, "--workers=1")
+        for name in (".spray-sweep", "run-1/summary.json"):
+            (self.directory / "out" / name).unlink()
+        table = self.directory / "out/sweep.csv"
+        table.write_text(table.read_text().replace("\nrun-1,", '\n"run-1",'))
+
+        self.run_spray(*SWEEP, "--workers=1", "--resume")
+
+        self.assertEqual(self.read_summary("out/run-1")["status"], "finished")
 
     def test_a_run_of_a_release_without_manifests(self) -> None:
         self.restore_list_run()
