@@ -5,7 +5,7 @@
 - **Causes.** Every request had strict priority over data, and every answer allowed more. A slow NIC's own FIFO filled with repeats for a few peers. The progress timeout was shorter than such a link's queue.
 - **Fix.** A connection without progress has two requests in the control class, and then one probe in a third of the timeout. The rest queue with the trimmed headers. `ControlLimiter` gives each peer one packet of each kind behind a backlog. The progress timeout is at least 8 measured loss timeouts, and 16 timeouts if the probes are slow, mostly lost or unanswered.
 - **Result.** Of 60 random incasts of 16 to 256 senders with timeouts of 2 to 10 ms, 17 had failed writes and 3 have; 1 and 5 exceeded the survey's limit of 5 to 6 s of computing. Of 800 new random jobs with a slow NIC, 9 and 3, and P4 is `broken` in 81 and 43. Of those, 91 are over 1.3 times faster and 7 that much slower, up to 1.52.
-- **Cost.** If data can never arrive but a slow or lossy path still answers probes, the error takes 16 timeouts instead of 2. A job that used to fail early now runs to its end.
+- **Cost.** If data can never arrive but a slow or lossy path still answers probes, the error takes 16 timeouts instead of 2; that part was [undone](bug-progress-timeout-of-sixteen.md). A job that used to fail early now runs to its end.
 - **What failed.**
   - Low priority for probes alone left 10 of the 60: the queries are the larger flood.
   - Low priority for every query beyond two, also with progress, changed the results of ordinary single failures, and tests of P3 failed.

@@ -483,6 +483,16 @@ TEST(RegressionTest, LabelProbesDoNotStarveADegradedNic) {
   EXPECT_TRUE(std::ranges::all_of(record.writes, &WriteRow::is_ok));
 }
 
+// The timeout is about four round trips, so the probe intervals are far below one.
+TEST(RegressionTest, ProbesWithAShortTimeoutStayWithinPacketLimit) {
+  expect_no_violation(R"(
+    seed = 503086
+    fabric = { hosts = 48, nics_per_host = 1, planes = 1, nics_per_leaf = 5, spines = 1, link_rate = "800Gbps", link_delay = "5us", switch_latency = "70ns" }
+    transport = { timeout = "178320ns" }
+    traffic = [{ pattern = "all-to-all", size = 1, group_size = 16 }]
+    fault = [{ target = "plane", kind = "flap", plane = 0, period = "27500723ps", down_time = "6875180ps", silent = true }])");
+}
+
 TEST(RegressionTest, HeavyLossOnOnePlaneCausesNoError) {
   const RunRecord record = record_run(parse_scenario(R"(
     fabric = { hosts = 16, nics_per_host = 1, nics_per_leaf = 4, planes = 1 }

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <utility>
@@ -102,6 +103,74 @@ TEST(ErrorTest, PeerThatAnswersButGetsNoDataTimesOut) {
   ASSERT_TRUE(network.run_until_idle(20ms));
 
   EXPECT_THAT(network.get_statuses(kSender), ElementsAre(WriteStatus::kTimeout));
+}
+
+// Returns the whole timeouts until a write fails whose data is always dropped. `filter_reply` takes
+// each ACK and probe reply, and the current time.
+std::int64_t count_timeouts_until_failure(
+    const std::function<bool(TestPacket&, Picoseconds)>& filter_reply) {
+  constexpr Picoseconds kTimeout = 10ms;
+  TestNetwork network({.timeout = kTimeout});
+  network.set_filter([&](TestPacket& packet) {
+    return packet.stripe.header.kind == PacketKind::kProbeReply ||
+                   packet.stripe.header.kind == PacketKind::kAck
+               ? filter_reply(packet, network.get_time())
+               : !packet.is_data();
+  });
+  network.post_write(kSender, TestNetwork::make_request(kReceiver, 0, 100));
+  while (network.get_statuses(kSender).empty() && network.get_time() < 17 * kTimeout) {
+    network.run_for(kTimeout / 10);
+  }
+  EXPECT_THAT(network.get_statuses(kSender), ElementsAre(WriteStatus::kTimeout));
+  return network.get_time() / kTimeout;
+}
+
+TEST(ErrorTest, WriteWithoutProgressFailsAfterTwoTimeouts) {
+  EXPECT_EQ(count_timeouts_until_failure([](TestPacket&, Picoseconds) { return true; }), 2);
+}
+
+TEST(ErrorTest, SlowRepliesDoNotPostponeTheProgressTimeout) {
+  const std::int64_t timeout_count =
+      count_timeouts_until_failure([](TestPacket& packet, Picoseconds) {
+        packet.delay += 200us;
+        return true;
+      });
+  EXPECT_EQ(timeout_count, 2);
+}
+
+TEST(ErrorTest, LostRepliesDoNotPostponeTheProgressTimeout) {
+  const std::int64_t timeout_count =
+      count_timeouts_until_failure([](TestPacket&, Picoseconds now) { return now % 2ms < 200us; });
+  EXPECT_EQ(timeout_count, 2);
+}
+
+// The progress timeout is at least 8 loss timeouts, which follow the round trips of earlier data.
+TEST(KnownIssueProgressTimeoutTest, LongRoundTripDoesNotPostponeTheProgressTimeout) {
+  TestNetwork network({.timeout = 10ms});
+  bool drops_data = false;
+  network.set_filter([&](TestPacket& packet) {
+    if (packet.is_data()) {  // A queue that grows to 8 ms.
+      packet.delay += std::min<Picoseconds>(network.get_time() / 16, 8ms);
+    }
+    return !(drops_data && packet.is_data());
+  });
+  std::size_t write_count = 0;
+  for (; network.get_time() < 150ms; network.run_for(10us)) {
+    if (network.get_statuses(kSender).size() == write_count) {
+      network.post_write(kSender, TestNetwork::make_request(kReceiver, 0, 100));
+      ++write_count;
+    }
+  }
+  network.run_for(10ms);
+  ASSERT_EQ(network.get_statuses(kSender), std::vector(write_count, WriteStatus::kOk));
+  drops_data = true;
+  network.post_write(kSender, TestNetwork::make_request(kReceiver, 0, 100));
+  network.run_for(40ms);
+  const bool has_failed = network.get_statuses(kSender).back() == WriteStatus::kTimeout;
+  network.run_for(120ms);
+
+  EXPECT_EQ(network.get_statuses(kSender).back(), WriteStatus::kTimeout);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_failed), "has_failed");
 }
 
 TEST(ErrorTest, ReceiverRestartFailsOnlyWritesWithTheOldKey) {

@@ -64,6 +64,14 @@ TEST_F(SymptomAttributionTest, RetiresALinkOnlyForAMarkedPacketBehindAnExcessive
   EXPECT_EQ(find_retired_routes(3), kPlaneBit);
 }
 
+TEST_F(SymptomAttributionTest, ShorterDelayOfAnEarlierPacketDoesNotRestoreARetiredLink) {
+  const Picoseconds drain_time = get_profile().drain_time;
+  record_delay(1, 2 * drain_time, /*is_marked=*/true);
+  ASSERT_EQ(find_retired_routes(1), kPlaneBit);
+  record_delay(1, drain_time, /*is_marked=*/false);
+  EXPECT_EQ(find_retired_routes(1), kPlaneBit);
+}
+
 TEST_F(SymptomAttributionTest, CertainLossesOnTwoLinksThatAnswerAtOnceImplicateThePort) {
   record_loss_and_answer(1, /*is_certain=*/true, /*lost_probe_count=*/0);
   EXPECT_FALSE(is_port_avoided());

@@ -46,16 +46,15 @@ bool is_near_timeout(const Profile& profile, const ConnectionLiveness& liveness,
 
 // The time without progress that fails a connection, even if the peer answers. A packet can be
 // queued for a loss deadline, so it allows for an outage and for many attempts of that length.
-// `is_impaired`: the path is slow or lossy enough that working data can take much longer.
-Picoseconds compute_progress_timeout(const Profile& profile, bool is_impaired = false) {
+Picoseconds compute_progress_timeout(const Profile& profile) {
   const auto multiply = [](Picoseconds duration, std::int64_t count) {
     return std::min(duration, kNever / 2 / count) * count;
   };
   const Picoseconds timeout = profile.config.timeout;
-  return std::max(
-      multiply(timeout, is_impaired ? Profile::kMaxStallTimeoutCount : profile.stall_timeout_count),
-      profile.has_bounded_delay ? timeout + multiply(profile.loss_deadline, kMinAttemptCount)
-                                : timeout);
+  return std::max(multiply(timeout, profile.stall_timeout_count),
+                  profile.has_bounded_delay
+                      ? timeout + multiply(profile.loss_deadline, kMinAttemptCount)
+                      : timeout);
 }
 
 // Uniform between a half and one and a half of `mean_interval`.
@@ -134,7 +133,6 @@ void SilenceProber::record_reply(const Profile& profile, const PacketHeader& hea
       send_time <= silence.urgent_probe_time + HeldProbes::get_max_hold_time(profile);
   if (std::exchange(silence.unanswered_count, 0) >= kMinProbeCount / 16 && !is_urgent &&
       send_time - silence.first_probe_time > rtt) {
-    silence.impairment_time = now;
     probe_loss_end_time_ = now + 2 * profile.config.timeout;
     // One packet can need many such replies, and a backoff would grow exponentially in their count.
     if (timers_.get_size() <= kFewSilentCount) {
@@ -145,9 +143,6 @@ void SilenceProber::record_reply(const Profile& profile, const PacketHeader& hea
   silence.probe_rtt =
       is_urgent ? std::max(rtt, silence.probe_rtt - reply_interval / kDrainRoundTripCount) : rtt;
   silence.min_probe_rtt = is_urgent ? rtt : std::min(silence.min_probe_rtt, rtt);
-  if (rtt > profile.loss_deadline || silence.has_queue(profile, liveness, now)) {
-    silence.impairment_time = now;
-  }
   if ((header.flags & HeaderFlags::kHasCongestionAge) != 0) {
     silence.congestion_time =
         std::max(silence.congestion_time, now - Picoseconds{header.probe.congestion_age_ps});
@@ -202,14 +197,12 @@ bool SilenceProber::admit_triggered_probe(std::uint32_t connection_index) {
 Picoseconds SilenceProber::compute_progress_allowance(const Profile& profile,
                                                       const ConnectionLiveness& liveness,
                                                       std::uint32_t connection_index,
-                                                      Picoseconds now, bool is_impaired) const {
+                                                      Picoseconds now) const {
   Picoseconds stall_time = liveness.get_stall_time(now);
   if (connection_index < silences_.size()) {
-    const Silence& silence = silences_[connection_index];
-    stall_time = std::min(stall_time, now - silence.congestion_time);
-    is_impaired = is_impaired || silence.impairment_time > liveness.last_progress_time;
+    stall_time = std::min(stall_time, now - silences_[connection_index].congestion_time);
   }
-  return std::max(compute_progress_timeout(profile, is_impaired) - stall_time, Picoseconds{0});
+  return std::max(compute_progress_timeout(profile) - stall_time, Picoseconds{0});
 }
 
 bool SilenceProber::has_progress_timeout(const Profile& profile, const ConnectionLiveness& liveness,
@@ -221,12 +214,7 @@ bool SilenceProber::has_progress_timeout(const Profile& profile, const Connectio
       liveness.get_stall_time(now) / kMinLossTimeoutCount < loss_timeout) {
     return false;
   }
-  // Only a probe reply shows that the path is neither congested nor impaired.
-  const bool lacks_reply = profile.has_bounded_delay &&
-                           (connection_index >= silences_.size() ||
-                            silences_[connection_index].reply_time <= liveness.last_progress_time);
-  return compute_progress_allowance(profile, liveness, connection_index, now, lacks_reply)
-             .count() == 0;
+  return compute_progress_allowance(profile, liveness, connection_index, now).count() == 0;
 }
 
 // The interval is random, so that it cannot lock on to a flapping link. It shrinks again before the
@@ -384,14 +372,15 @@ void SilenceProber::begin_probe_interval(NicContext& nic, const ConnectionLivene
       include_pause(nic, pause, draw_probe_time(nic, liveness, connection_index, now), now);
   // Links that flap together pass all simultaneous probes or none. The same probes at different
   // times meet a shorter up interval. The first reply may then come from a slow plane, so a brief
-  // outage does not begin that.
+  // outage does not begin that. Probes under half a round trip apart are dense enough, and a NIC
+  // with few ports would multiply their count.
   const Picoseconds interval = silence.interval_end_time - now;
   const std::int64_t probe_count = count_probe_planes(profile, liveness, now);
   const auto silent_count = static_cast<std::int64_t>(timers_.get_size() + 1);
   const bool may_miss_up_time =
       now < probe_loss_end_time_ || now - silence.first_probe_time > profile.config.timeout / 16;
   if (may_miss_up_time && profile.has_control_priority && !profile.has_scarce_control_buffer &&
-      silence.unanswered_count > kMinProbeCount / 16 &&
+      silence.unanswered_count > kMinProbeCount / 16 && interval >= profile.round_trip / 2 &&
       !silence.has_queue(profile, liveness, now) &&
       interval >= probe_count * silent_count * kHeaderSlotsPerProbe * profile.header_time) {
     silence.staggered_count = probe_count - 1;

@@ -89,9 +89,8 @@ class SilenceProber {
     Picoseconds min_probe_rtt{kNever};  // Of all replies, also those of earlier silences.
     std::int64_t triggered_count = 0;   // Triggered probes since the latest one of the timer.
     Picoseconds urgent_probe_time = -kNever / 2;  // Of the latest one.
-    Picoseconds impairment_time{0};    // Of the latest reply that was slow or took many probes.
-    Picoseconds interval_end_time{0};  // Of the current probe interval.
-    std::int64_t staggered_count = 0;  // Staggered probes that are due before then.
+    Picoseconds interval_end_time{0};             // Of the current probe interval.
+    std::int64_t staggered_count = 0;             // Staggered probes that are due before then.
 
     [[nodiscard]] Picoseconds estimate_queueing_delay(const Profile& profile,
                                                       const ConnectionLiveness& liveness,
@@ -103,8 +102,7 @@ class SilenceProber {
   [[nodiscard]] Picoseconds compute_progress_allowance(const Profile& profile,
                                                        const ConnectionLiveness& liveness,
                                                        std::uint32_t connection_index,
-                                                       Picoseconds now,
-                                                       bool is_impaired = false) const;
+                                                       Picoseconds now) const;
   void begin_probe_interval(NicContext& nic, const ConnectionLiveness& liveness,
                             std::uint32_t connection_index, Picoseconds now,
                             const DataPause& pause);
