@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "cluster/channel/log.hpp"
+#include "cluster/channel/thread_start.hpp"
 
 namespace spray::sweep {
 
@@ -27,7 +28,7 @@ ActiveRun::ActiveRun(cluster::CoordinatorOptions options, RunServices services)
     snapshot_.delivered_packet_count =
         std::max<std::uint64_t>(snapshot_.delivered_packet_count, progress.packets.delivered_data);
   };
-  thread_ = std::jthread([this] {
+  thread_ = cluster::start_thread<std::jthread>("the thread of a run", [this] {
     cluster::set_thread_log_prefix(options_.output_directory.get_path().filename().string() + ": ");
     RunOutcome outcome = coordinate_run();
     output_permit_.reset();
@@ -50,6 +51,9 @@ RunOutcome ActiveRun::coordinate_run() {
     outcome.directory_size = measure_directory_size(options_.output_directory);
   } catch (const RunError& error) {
     outcome.error = error.what();
+  } catch (const cluster::ThreadStartError& error) {
+    outcome.error = error.what();
+    outcome.lacks_thread = true;
   } catch (const std::bad_alloc&) {  // A smaller run may fit.
     outcome.error = "the coordinator lacks the memory for this run";
   } catch (const std::exception& error) {

@@ -37,8 +37,9 @@ struct RunOutcome {
   std::optional<RunResult> result;
   std::uint64_t run_id = 0;  // If there is a result. A copied run has changed its id.
   std::uint64_t directory_size = 0;
-  std::string error;      // If there is no result.
-  bool is_fatal = false;  // The coordinator's machine failed, as it would for any other run.
+  std::string error;          // If there is no result.
+  bool is_fatal = false;      // The coordinator's machine failed, as it would for any other run.
+  bool lacks_thread = false;  // The run has not started, and has changed no file.
 };
 
 // What the runs of a sweep share. The functions are called on a run's thread.

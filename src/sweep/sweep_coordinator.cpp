@@ -7,10 +7,12 @@
 
 #include "base/machine.hpp"
 #include "cluster/channel/log.hpp"
+#include "cluster/channel/thread_start.hpp"
 #include "cluster/coordinator/client.hpp"
 #include "cluster/coordinator/start_policy.hpp"
 #include "sweep/disk_budget.hpp"
 #include "sweep/status.hpp"
+#include "sweep/thread_budget.hpp"
 #include "sweep/worker_gateway.hpp"
 
 namespace spray::sweep {
@@ -115,6 +117,7 @@ class SweepCoordinator {
     std::size_t released_worker_count = 0;
     bool is_released = false;
     bool is_deferred = false;
+    bool is_repeated = false;
   };
 
   [[nodiscard]] std::size_t count_remaining_runs() const {
@@ -141,6 +144,9 @@ class SweepCoordinator {
     gateway_.advance_time(kTickInterval);
     if (pool_.advance_time(kTickInterval,
                            kStableTimeInTimeouts * options_.cluster.worker_timeout)) {
+      needs_assignment_ = true;
+    }
+    if (thread_budget_.advance_time(kTickInterval)) {
       needs_assignment_ = true;
     }
     if (*options_.cluster.interrupt_flag) {
@@ -225,11 +231,12 @@ class SweepCoordinator {
     if (decision == StartDecision::kWait) {
       return;
     }
+    const auto has_pending_run = [this] { return !runs_.empty() || !thread_budget_.admits_run(0); };
     assign_workers();
-    if (runs_.empty() && pool_.end_quarantines()) {  // The remaining runs may need those workers.
+    if (!has_pending_run() && pool_.end_quarantines()) {  // A remaining run may need those workers.
       assign_workers();
     }
-    if (!runs_.empty()) {
+    if (has_pending_run()) {
       return;
     }
     if (lacks_disk_space_) {
@@ -277,6 +284,9 @@ class SweepCoordinator {
 
   // Returns false if the coordinator cannot take another run yet.
   bool start_run(RunIndex index) {
+    if (!thread_budget_.admits_run(runs_.size())) {
+      return false;
+    }
     if (++tick_start_count_ > kMaxStartsPerTick) {
       needs_assignment_ = true;
       return false;
@@ -294,7 +304,7 @@ class SweepCoordinator {
     cluster::CoordinatorOptions options = options_.cluster;
     options.output_directory = directory_.get_path() / run.name;
     // A run that was interrupted during its setup has a directory, but has reported no id.
-    const bool is_repeated = !started_runs_.insert(index).second;
+    const bool is_repeated = started_runs_.contains(index);
     options.open_mode = run.run_id                             ? cluster::OpenMode::kResume
                         : run.has_earlier_files || is_repeated ? cluster::OpenMode::kOverwrite
                                                                : cluster::OpenMode::kCreate;
@@ -312,12 +322,28 @@ class SweepCoordinator {
           });
         }};
     RunEntry entry;
-    entry.run = std::make_unique<ActiveRun>(std::move(options), std::move(services));
+    try {
+      entry.run = std::make_unique<ActiveRun>(std::move(options), std::move(services));
+    } catch (const cluster::ThreadStartError& error) {
+      handle_thread_refusal(error.what());
+      return false;
+    }
+    started_runs_.insert(index);
+    entry.is_repeated = is_repeated;
     entry.finished_share = run.run_id ? std::nullopt : std::optional(0.0);
     first_start_time_ = first_start_time_.value_or(entry.start_time);
     runs_[index] = std::move(entry);
     max_output_backlog_ = std::max(max_output_backlog_, runs_.size() - released_count_);
     return true;
+  }
+
+  void handle_thread_refusal(const std::string& error) {
+    if (!std::exchange(has_warned_of_threads_, true)) {
+      log_event(error + "; starting fewer runs at once");
+    }
+    if (!thread_budget_.record_refusal(runs_.size())) {
+      stop_sweep(error);
+    }
   }
 
   void record_run_id(RunIndex index, std::uint64_t run_id) {
@@ -368,6 +394,15 @@ class SweepCoordinator {
     --released_count_;
     needs_assignment_ = true;
     start_policy_.handle_start();  // Its waits count from the end of the last run.
+    if (outcome.lacks_thread) {
+      if (!entry.is_repeated) {
+        started_runs_.erase(index);
+      }
+      scheduler_.requeue_run(index);
+      handle_thread_refusal(outcome.error);
+      return;
+    }
+    thread_budget_.record_ended_run();
     SweepRun& run = sweep_.runs[index];
     if (outcome.result) {
       record_run_id(index, outcome.run_id);
@@ -494,6 +529,7 @@ class SweepCoordinator {
   SweepDirectory directory_;
   std::map<WorkerId, std::uint32_t> memory_failure_counts_;  // Since a run last finished.
   DiskBudget disk_budget_;
+  ThreadBudget thread_budget_;
   WorkerPool pool_;
   Scheduler scheduler_;
   cluster::StartPolicy start_policy_;
@@ -517,6 +553,7 @@ class SweepCoordinator {
   bool has_unwritten_results_ = false;
   bool lacks_disk_space_ = false;
   bool has_warned_of_disk_ = false;
+  bool has_warned_of_threads_ = false;
   std::optional<std::string> stop_reason_;
   std::map<RunIndex, RunEntry> runs_;  // Last, because their threads use the other members.
 };

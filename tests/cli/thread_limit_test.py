@@ -5,6 +5,7 @@ import socket
 import unittest
 
 from cli_testing import PROGRAM, CliTestCase, run_program
+from cluster_testing import SECRET, ClusterTestCase, SprayProcess
 
 # Each thread's stack takes 1 GiB of the address space.
 LAUNCHER = ("prlimit", f"--stack={1 << 30}", f"--as={7 << 29}")
@@ -41,6 +42,31 @@ class SlowThreadLimitTest(CliTestCase):
             self.assertNotIn("terminate called", result.stderr, size)
 
 
+class SlowSweepThreadLimitTest(ClusterTestCase):
+    def start_sweep(self, max_thread_count: int) -> SprayProcess:
+        """Beside its main thread, the coordinator needs one thread and two for each run."""
+        command = [*LAUNCHER[:-1], f"--as={(max_thread_count << 30) + (7 << 27)}", PROGRAM, "sweep"]
+        command += ["job.toml", "--output=out", "--seeds=1-4", "--set=job.steps=1"]
+        command += [f"--listen={self.address}", "--expect-workers=3"]
+        coordinator = SprayProcess(command, self.directory, SECRET)
+        self.addCleanup(coordinator.kill_process)
+        self.start_workers(3)
+        return coordinator
+
+    def test_a_sweep_finishes_with_the_threads_of_one_run(self) -> None:
+        coordinator = self.start_sweep(3)
+
+        self.assertEqual(coordinator.wait_for_exit(), 0, coordinator.log)
+        self.assertIn("starting fewer runs at once", coordinator.log)
+        self.assertEqual([row["status"] for row in self.read_rows("out/sweep.csv")], ["ok"] * 4)
+
+    def test_a_sweep_stops_without_the_threads_of_one_run(self) -> None:
+        coordinator = self.start_sweep(2)
+
+        self.assertEqual(coordinator.wait_for_exit(), 3, coordinator.log)
+        self.assertRegex(coordinator.log, "cannot start the network thread.*--resume")
+
+
 class RefusedThreadTestCase(CliTestCase):
     def check_sweep(self, call_number: int, *options: str) -> None:
         """The main thread's clone3 call `call_number` fails."""
@@ -64,9 +90,5 @@ class SlowRefusedThreadTest(RefusedThreadTestCase):
     def test_a_sweep_without_workers_continues_with_fewer_threads(self) -> None:
         self.check_sweep(2, "--threads=2")
 
-
-@unittest.skipUnless(shutil.which("strace"), "strace is not installed")
-class SlowKnownIssueCoordinatorThreadTest(RefusedThreadTestCase):
-    @unittest.expectedFailure
     def test_a_sweep_on_workers_starts_the_run_later(self) -> None:
         self.check_sweep(3, "--workers=2", "--threads=1")

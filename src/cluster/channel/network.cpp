@@ -16,6 +16,7 @@
 #include "cluster/channel/handshake_limiter.hpp"
 #include "cluster/channel/log.hpp"
 #include "cluster/channel/tcp_channel.hpp"
+#include "cluster/channel/thread_start.hpp"
 
 namespace spray::cluster {
 namespace {
@@ -125,6 +126,12 @@ class Listener : public std::enable_shared_from_this<Listener> {
       if (reason == CloseReason::kRefused && self->refusal_count_++ < kMaxLoggedRefusalCount) {
         log_event(fmt::format("refused a connection from {}: {}", accepted.get_remote_host(),
                               description));
+      } else if (reason == CloseReason::kTimeout && accepted.is_authenticated() &&
+                 self->refusal_count_++ < kMaxLoggedRefusalCount) {
+        log_event(
+            fmt::format("{} has connected, but its request has not arrived ({}); the path may "
+                        "drop full-size packets",
+                        accepted.get_remote_host(), description));
       }
     };
     const auto hand_over = [self = shared_from_this(), &accepted = *channel](Bytes message) {
@@ -173,7 +180,7 @@ struct Network::State {
 
 Network::Network(const Credentials& credentials, MemoryCheck can_allocate)
     : state_(std::make_unique<State>(credentials, can_allocate)) {
-  state_->thread = std::thread([this] {
+  state_->thread = start_thread<std::thread>("the network thread", [this] {
     while (!state_->context.stopped()) {
       try {
         state_->context.run();

@@ -25,6 +25,8 @@ class TcpChannel final : public Channel, public std::enable_shared_from_this<Tcp
 
   // On the network thread: whether the channel is open and its peer has not been accepted yet.
   [[nodiscard]] bool is_in_handshake() const { return !is_closed_ && !decoder_; }
+  // On the network thread: whether the peer has been accepted, even if the channel is closed now.
+  [[nodiscard]] bool is_authenticated() const { return decoder_.has_value(); }
 
   // On the network thread: closes the channel, and reports `error` to its handlers.
   void close_with_exception(const std::exception& error);
