@@ -122,6 +122,17 @@ class SlowPartitionTest(ClusterTestCase):
         proxy.drops_requests = False
         self.assert_undisturbed_results(coordinator, 1)
 
+    def test_workers_whose_paths_carry_only_small_messages_do_not_join_again(self) -> None:
+        coordinator = self.start_coordinator(3, SHORT_TIMEOUT)
+        proxy = self.start_proxy(("127.0.0.1", 0), self.port)
+        self.start_worker(0)
+        workers = [self.start_worker(index, join=f"127.0.0.1:{proxy.port}") for index in (1, 2)]
+        coordinator.wait_for_log(CHECKPOINT)
+        proxy.max_request_size = 9000
+        self.assert_undisturbed_results(coordinator, 1)
+        for worker in workers:
+            self.assertNotIn(f"pid {worker.process.pid}) has joined", coordinator.log)
+
     def cut_off_from_peers(self, drops_requests: bool) -> None:
         coordinator = self.start_coordinator(3, SHORT_TIMEOUT)
         self.start_workers(2)

@@ -1,6 +1,7 @@
 """Coordinators and workers as processes that a test can watch, stop and cut off."""
 
 import contextlib
+import math
 import os
 import re
 import select
@@ -8,6 +9,7 @@ import signal
 import socket
 import subprocess
 import threading
+from collections import Counter
 from pathlib import Path
 
 from cli_testing import PROGRAM, SMALL_SCENARIO, CliTestCase, wait_until
@@ -91,7 +93,9 @@ class TcpProxy:
     def __init__(self, address: tuple[str, int], target: tuple[str, int]) -> None:
         self.drops_requests = False
         self.drops_replies = False
+        self.max_request_size = math.inf  # Of each connection: its later bytes are discarded.
         self.forwarded_bytes = bytearray()
+        self._request_sizes: Counter[socket.socket] = Counter()
         self._target = target
         self._listener = socket.create_server(address)
         self._is_closed = False
@@ -132,7 +136,9 @@ class TcpProxy:
         data = b""
         with contextlib.suppress(OSError):
             data = source.recv(1 << 16)
-            if not (self.drops_requests if is_request else self.drops_replies):
+            self._request_sizes[source] += len(data) if is_request else 0
+            is_dropped = self.drops_requests if is_request else self.drops_replies
+            if not is_dropped and self._request_sizes[source] <= self.max_request_size:
                 self.forwarded_bytes += data
                 peers[source].sendall(data)
         if not data:

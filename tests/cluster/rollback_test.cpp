@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "cluster/coordinator/epoch_driver.hpp"
 #include "cluster/null_channel.hpp"
@@ -244,9 +243,7 @@ TEST_F(RollbackTest, TimeoutsBetweenTheCheckpointsOfOneStepQuarantineNoWorker) {
   EXPECT_THAT(list_member_ids(), UnorderedElementsAre(1, 2, 3));
 }
 
-using KnownIssueSharedBlackHoleTest = RollbackTest;
-
-TEST_F(KnownIssueSharedBlackHoleTest, TwoWorkersThatTimeOutTogetherThreeTimesAreLeftOut) {
+TEST_F(RollbackTest, TwoWorkersThatTimeOutTogetherThreeTimesAreLeftOut) {
   start_workers({1, 2, 3});
   for (int index = 1; index <= 3; ++index) {
     take_checkpoint(index * 10us, {1, 2});
@@ -255,8 +252,7 @@ TEST_F(KnownIssueSharedBlackHoleTest, TwoWorkersThatTimeOutTogetherThreeTimesAre
     lose_worker(3, CloseReason::kTimeout);
     start_workers({2, 3});
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list_member_ids(), UnorderedElementsAre(1)),
-                          "list_member_ids");
+  EXPECT_THAT(list_member_ids(), UnorderedElementsAre(1));
 }
 
 TEST_F(RollbackTest, TimeoutsOfAllWorkersAtOnceQuarantineNone) {

@@ -198,12 +198,15 @@ void EpochDriver::handle_worker_loss(std::uint64_t worker_id) {
   std::erase_if(failed_links_, [worker_id](const WorkerPair& link) {
     return link.first == worker_id || link.second == worker_id;
   });
-  lost_worker_ids_.insert(worker_id);
+  const bool is_first_loss = lost_worker_ids_.insert(worker_id).second;
   image_relay_.handle_worker_loss(worker_id);
-  if (is_running_ && std::ranges::any_of(plan_.replicas, [&](const Replica& replica) {
+  WorkerRecord& worker = membership_.get_worker(worker_id);
+  // The first of two simultaneous timeouts ends the epoch, but both have stalled its step.
+  const bool has_stalled_step = is_first_loss && worker.has_timed_out && !step_reports_.empty();
+  if ((is_running_ || has_stalled_step) &&
+      std::ranges::any_of(plan_.replicas, [&](const Replica& replica) {
         return plan_.members[replica.member].id == worker_id;
       })) {
-    WorkerRecord& worker = membership_.get_worker(worker_id);
     const bool was_quarantined = worker.quarantine_count != 0;
     if (membership_.record_replica_loss(worker, /*has_pending_step=*/!step_reports_.empty(),
                                         Clock::now())) {

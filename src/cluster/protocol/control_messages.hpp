@@ -16,14 +16,19 @@ namespace spray::cluster {
 
 // ---- The first message on a connection to the coordinator.
 
+// More than a jumbo frame, so that a path that drops full-size packets carries no JoinRequest. It
+// would carry no results or images either, and the run would wait a timeout for each.
+inline constexpr std::size_t kJoinPaddingSize = std::size_t{10} << 10;
+
 struct JoinRequest {
   WorkerDescription worker;
   std::vector<ImageId> stored_images;
   std::uint8_t can_leave_loopback = 0;  // It listens there only because it joins through it.
+  Bytes padding{};                      // See kJoinPaddingSize.
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(worker, stored_images, can_leave_loopback);
+    archive(worker, stored_images, can_leave_loopback, padding);
   }
 };
 

@@ -145,7 +145,8 @@ class Worker {
     coordinator_ = network_.connect_to(options_.coordinator_address, kJoinLiveness,
                                        {queue_order, queue_close});
     coordinator_->send_message(encode_message<CoordinatorRequest>(
-        JoinRequest{description_, images_.get_store().list_images(), can_leave_loopback_}));
+        JoinRequest{description_, images_.get_store().list_images(), can_leave_loopback_,
+                    Bytes(kJoinPaddingSize)}));
   }
 
   void handle_close(CloseReason reason, const std::string& description) {
