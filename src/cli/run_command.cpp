@@ -28,6 +28,18 @@ auto make_progress_handler(const engine::Model& model, ProgressBar& bar) {
   };
 }
 
+bool has_resumable_run(const Scenario& scenario, const AnchoredPath& directory) {
+  if (!cluster::contains_run(directory)) {
+    return false;
+  }
+  try {
+    cluster::identify_run(scenario, directory);
+    return true;
+  } catch (const InputError&) {
+    return false;
+  }
+}
+
 class RunCommand : public Command {
  public:
   std::vector<Option> declare_options() override {
@@ -99,18 +111,22 @@ class RunCommand : public Command {
         return std::nullopt;
       }
     }
-    const bool resumes = mode == OpenMode::kResume && cluster::contains_run(get_control_path());
+    Scenario control_scenario = report::make_control_scenario(scenario);
+    const bool resumes =
+        mode == OpenMode::kResume && has_resumable_run(control_scenario, get_control_path());
     bool has_overwritten_run = false;
     const auto prepare_output = [&] {
       if (mode != OpenMode::kResume) {
         lock_directory().start_run(scenario, mode == OpenMode::kOverwrite);
         has_overwritten_run = mode == OpenMode::kOverwrite;
         lock_directory().remove_control_run();
+      } else if (!resumes) {
+        remove_tree(get_control_path());  // A backup of a run in progress has only some files.
       }
       return get_control_path();
     };
     try {
-      run_model(engine::Model(report::make_control_scenario(scenario)),
+      run_model(engine::Model(std::move(control_scenario)),
                 resumes ? OpenMode::kResume : OpenMode::kOverwrite, /*is_control=*/true,
                 prepare_output);
     } catch (const RunError& error) {

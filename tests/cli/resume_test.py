@@ -1,5 +1,6 @@
 """--resume after damage to the run's files, and after a crash at the run's end."""
 
+import json
 import os
 import shutil
 import signal
@@ -275,6 +276,41 @@ class KnownIssueMissingReportTest(ClusterTestCase):
         result = run_program([PROGRAM, *RUN, "--resume"], self.directory)
 
         self.assertEqual(result.returncode, 0 if path.exists() else 2)
+
+
+class PartialControlRunTest(ClusterTestCase):
+    """A backup has copied the control run's files at different times."""
+
+    def check_resume(self, damage_directory: Callable[[Path], object]) -> None:
+        self.write_file("job.toml", SMALL_SCENARIO)
+        self.run_spray("run", "job.toml", "--output=reference", "--control")
+        options = ("--listen=127.0.0.1:0", "--expect-workers=1", "--join-timeout=1ms")
+        self.run_spray(*RUN, "--control", *options, expected_status=3)
+        (control_directory,) = (self.directory / "out/.spray-control").iterdir()
+        damage_directory(control_directory)
+
+        self.run_spray(*RUN, "--control", "--resume")
+
+        self.assertEqual(
+            {**self.read_summary("out"), "run": None},
+            {**self.read_summary("reference"), "run": None},
+        )
+
+    def test_a_control_run_without_its_scenario_is_recomputed(self) -> None:
+        def remove_files(directory: Path) -> None:
+            shutil.rmtree(directory / ".cluster")
+            (directory / "scenario.toml").unlink()
+
+        self.check_resume(remove_files)
+
+    def test_a_control_run_with_a_later_summary_than_its_rows_is_recomputed(self) -> None:
+        def finish_summary(directory: Path) -> None:
+            summary = json.loads((directory / "summary.json").read_text())
+            summary["status"] = "finished"
+            summary["run"]["csv_bytes"]["throughput.csv"] += 100
+            (directory / "summary.json").write_text(json.dumps(summary))
+
+        self.check_resume(finish_summary)
 
 
 class ShortenedRowsTest(ClusterTestCase):
