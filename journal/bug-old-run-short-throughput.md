@@ -15,3 +15,13 @@
 - **Limit.** No file of those releases has the bytes or the last time of a partial placement, nor, without writes.csv, which writes failed. The bounds from the scenario need this release to draw the same writes as those, which the `watched-list` fixtures check.
 - **Cost.** A resume of such a run reads writes.csv twice if writes failed, and enumerates the writes to the listed NICs.
 - **Test.** `ReleasedThroughputTest`, for both releases. `KnownIssueReleasedLastRowTest` shows the limit, and is expected to fail.
+
+## Partial placements
+
+- **Wrong guess.** The limit above overlooked report.html. It has the placed bytes of the first four steps and the slowest, in total and for the 16 busiest receivers.
+- **Fix.** The rows from the last such step must cover those bytes, if the report has the summary's digest and packet counts. A step with failed writes has also placed all of its writes but that many, which detects the loss of a whole last step.
+- **Failed attempt.** The report's `last_placement_ns` as a bound refused 23 of 1,248 complete runs: an empty write sets it, and has no row.
+- **Measured** on 2,739 random finished runs of both real releases, with more host faults than above and 1 to 8 steps, 888 of them with failed writes. None is refused. Of the 2,586 that have rows, 271 were accepted without their last row; now 57 are.
+- **Why the rest has no fix.** Only throughput.csv records the partial placements of a step or a watched NIC that the report omits. They depend on the old release's transport, which this one cannot simulate. Refusing every run that lacks the proof would refuse complete ones, against the promise that stored runs open.
+- **Cost.** A resume of such a run with failed writes reads report.html, and throughput.csv a second time.
+- **Tests.** `test_partial_placements_that_only_the_report_has` and `test_a_last_step_with_successful_and_failed_writes`. `KnownIssueReleasedLastRowTest` has no report, and stays.

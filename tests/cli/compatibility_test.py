@@ -226,11 +226,14 @@ class ReleasedThroughputTest(FixtureTestCase):
 
     def check_truncations(self, name: str) -> None:
         self.copy_fixture(name)
+        self.check_removed_rows(1, 2)
+
+    def check_removed_rows(self, *removed_counts: int) -> None:
         arguments = ("run", "out/scenario.toml", "--output=out", "--resume")
         status = min(1, self.read_summary("out")["writes"]["failed"])
         self.assertIn("finished already", self.run_spray(*arguments, expected_status=status))
         lines = self.read_file("out/throughput.csv").splitlines(keepends=True)
-        for removed_count in (1, 2):
+        for removed_count in removed_counts:
             self.write_file("out/throughput.csv", "".join(lines[:-removed_count]))
             expected_files = self.read_output_files()
             self.assertIn("throughput.csv counts", self.run_spray(*arguments, expected_status=2))
@@ -244,6 +247,29 @@ class ReleasedThroughputTest(FixtureTestCase):
 
     def test_failed_writes(self) -> None:
         self.check_truncations("failed-writes")
+
+    def copy_failed_run_without_write_rows(self) -> str:
+        """Returns the data of its report.html."""
+        self.copy_fixture("failed-writes")
+        (self.directory / "out/writes.csv").unlink()
+        return (self.fixture_directory / "failed-writes-report.html").read_text()
+
+    def test_partial_placements_that_only_the_report_has(self) -> None:
+        self.write_file("out/report.html", self.copy_failed_run_without_write_rows())
+        self.check_removed_rows(1, 2)
+
+    def test_a_damaged_report_or_that_of_another_run_proves_nothing(self) -> None:
+        page = self.copy_failed_run_without_write_rows()
+        page = page.replace('"placed_bytes":', '"placed_bytes":9')
+        for text in (page[:-100], page.replace('"digest":"', '"digest":"0')):
+            self.write_file("out/report.html", text)
+            self.run_spray(
+                "run", "out/scenario.toml", "--output=out", "--resume", expected_status=1
+            )
+
+    def test_a_last_step_with_successful_and_failed_writes(self) -> None:
+        self.copy_fixture("failed-last-step")
+        self.check_removed_rows(1)
 
 
 class SecondReleaseThroughputTest(ReleasedThroughputTest):

@@ -8,6 +8,8 @@
 #include <charconv>
 #include <map>
 #include <nlohmann/json.hpp>
+#include <system_error>
+#include <vector>
 
 #include "base/error.hpp"
 #include "base/files.hpp"
@@ -80,15 +82,18 @@ std::optional<std::uint64_t> parse_digits(std::string_view text) {
   return error == std::errc{} && end == text.end() ? std::optional(value) : std::nullopt;
 }
 
-// Of throughput.csv, whose last line may be truncated. Returns nothing for another format.
-std::optional<PlacementTotals> read_placement_totals(const AnchoredPath& path) {
+// Of the rows from `min_time_ns` in throughput.csv, whose last line may be truncated. Returns
+// nothing for another format.
+std::optional<PlacementTotals> read_placement_totals(const AnchoredPath& path,
+                                                     std::uint64_t min_time_ns = 0) {
   PlacementTotals totals;
   const auto add_line = [&](std::string_view line, bool is_terminated) {
     const std::vector<std::string_view> fields = split_tokens(line, ",");
     if (fields.size() == 3) {
       const auto nic = fields[1] == "all" ? std::optional(kAllNicsKey) : parse_decimal(fields[1]);
       if (const auto size = parse_decimal(fields[2]); nic && size) {
-        totals[*nic].add_placement(*size, parse_digits(fields[0]).value_or(UINT64_MAX));
+        const std::uint64_t time_ns = parse_digits(fields[0]).value_or(UINT64_MAX);
+        totals[*nic].add_placement(time_ns < min_time_ns ? 0 : *size, time_ns);
         return true;
       }
     }
@@ -130,33 +135,95 @@ PlacementTotals read_write_bounds(const AnchoredPath& path, const OutputConfig& 
   return bounds;
 }
 
-// The lower bounds that the scenario gives: a step without a failed write has placed all of them.
+// The sizes of the non-empty writes to `nic`, in descending order.
+std::vector<std::uint64_t> list_incoming_sizes(const workload::TrafficPlan& plan,
+                                               std::uint32_t step, NicId nic) {
+  std::vector<std::uint64_t> sizes(plan.get_incoming_count(nic));
+  for (std::uint32_t index = 0; index < sizes.size(); ++index) {
+    sizes[index] = plan.get_incoming_write(step, nic, index).size;
+  }
+  std::erase(sizes, 0);
+  std::ranges::sort(sizes, std::greater{});
+  return sizes;
+}
+
+// The lower bounds that the scenario gives: a step has placed all of its writes but as many as have
+// failed, which may be the largest ones.
 PlacementTotals compute_planned_bounds(const Scenario& scenario, const nlohmann::json& steps) {
   const Topology topology(scenario.fabric);
   const workload::TrafficPlan plan(scenario, topology);
-  const auto sum_incoming_sizes = [&plan](std::uint32_t step, NicId nic) {
-    std::uint64_t size = 0;
-    for (std::uint32_t index = 0; index < plan.get_incoming_count(nic); ++index) {
-      size += plan.get_incoming_write(step, nic, index).size;
-    }
-    return size;
-  };
   PlacementTotals bounds;
   for (auto step = static_cast<std::uint32_t>(steps.size()); step-- != 0;) {
-    if (steps[step].at("failed_writes") != 0) {
-      continue;
-    }
+    const auto failed_count = steps[step].at("failed_writes").get<std::uint64_t>();
     const auto start_ns = steps[step].at("start_ns").get<std::uint64_t>();
     for (const NicId nic : scenario.output.watched_nics) {
-      bounds[nic].add_placement(sum_incoming_sizes(step, nic), start_ns);
+      const std::vector<std::uint64_t> sizes = list_incoming_sizes(plan, step, nic);
+      for (std::uint64_t index = failed_count; index < sizes.size(); ++index) {
+        bounds[nic].add_placement(sizes[index], start_ns);
+      }
     }
     // summary.json has the bytes of all NICs, and one placement gives their time.
     PlacementTotal& total = bounds[kAllNicsKey];
+    std::uint64_t write_count = 0;
     for (NicId nic = 0; nic < scenario.fabric.get_nic_count() && total.byte_count == 0; ++nic) {
-      total.add_placement(sum_incoming_sizes(step, nic), start_ns);
+      write_count += list_incoming_sizes(plan, step, nic).size();
+      total.add_placement(write_count > failed_count ? 1 : 0, start_ns);
     }
   }
   return bounds;
+}
+
+struct ReportedStep {
+  std::uint64_t start_ns = 0;
+  PlacementTotals bounds;  // Of the rows that end after `start_ns`.
+};
+
+// report.html has the placed bytes, failed writes included, of the first four steps and the
+// slowest, and of their busiest receivers. Returns the last of those steps that placed any, or
+// nothing if the file is missing, damaged or another run's.
+std::optional<ReportedStep> read_last_reported_step(const AnchoredPath& path,
+                                                    const nlohmann::json& summary,
+                                                    const OutputConfig& output) {
+  constexpr std::string_view kStartTag = R"(<script id="data" type="application/json">)";
+  std::optional<ReportedStep> step;
+  try {
+    const std::string page = read_regular_file(path);
+    const std::size_t tag_index = page.find(kStartTag);
+    if (tag_index == std::string::npos) {
+      return std::nullopt;
+    }
+    const std::string_view text = std::string_view(page).substr(tag_index + kStartTag.size());
+    const auto data = nlohmann::json::parse(text.substr(0, text.find("</script>")));
+    if (data.at("digest") != summary.at("digest") || data.at("packets") != summary.at("packets")) {
+      return std::nullopt;
+    }
+    for (const nlohmann::json& detail : data.at("step_details")) {
+      if (detail.at("placed_bytes") == 0) {
+        continue;
+      }
+      step = ReportedStep{detail.at("start_ns").get<std::uint64_t>(), {}};
+      detail.at("placed_bytes").get_to(step->bounds[kAllNicsKey].byte_count);
+      // `last_placement_ns` is no bound: it can be that of an empty write, which has no row.
+      for (const nlohmann::json& receiver : detail.at("receivers")) {
+        const auto nic = receiver.at("nic").get<NicId>();
+        if (std::ranges::binary_search(output.watched_nics, nic)) {
+          receiver.at("bytes").get_to(step->bounds[nic].byte_count);
+        }
+      }
+    }
+  } catch (const nlohmann::json::exception&) {
+    return std::nullopt;
+  } catch (const std::system_error&) {
+    return std::nullopt;
+  }
+  return step;
+}
+
+// The latest time that a row covers, after its own. Both times are rounded down, so a bin with a
+// fraction of a nanosecond can span one more.
+std::uint64_t compute_max_offset_ns(Picoseconds bin) {
+  const std::uint64_t bin_ns = std::chrono::ceil<std::chrono::nanoseconds>(bin).count();
+  return bin == std::chrono::nanoseconds(bin_ns) ? bin_ns - 1 : bin_ns;
 }
 
 [[noreturn]] void throw_missing_rows_error(std::string_view evidence) {
@@ -166,20 +233,19 @@ PlacementTotals compute_planned_bounds(const Scenario& scenario, const nlohmann:
                   report::kThroughputName, evidence));
 }
 
-void require_bounds(const PlacementTotals& totals, const PlacementTotals& bounds, Picoseconds bin) {
-  const std::uint64_t bin_ns = std::chrono::ceil<std::chrono::nanoseconds>(bin).count();
+void require_bounds(const PlacementTotals& totals, const PlacementTotals& bounds, Picoseconds bin,
+                    const std::string& period = "") {
+  const std::uint64_t max_offset_ns = compute_max_offset_ns(bin);
   for (const auto& [nic, bound] : bounds) {
     const auto entry = totals.find(nic);
     const PlacementTotal total = entry == totals.end() ? PlacementTotal{} : entry->second;
-    const std::string name = nic == kAllNicsKey ? "all NICs" : fmt::format("NIC {}", nic);
+    const std::string name =
+        (nic == kAllNicsKey ? "all NICs" : fmt::format("NIC {}", nic)) + period;
     if (total.byte_count < bound.byte_count) {
       throw_missing_rows_error(
           fmt::format("{} bytes for {}, but the finished run of summary.json placed at least {}",
                       total.byte_count, name, bound.byte_count));
     }
-    // Both times are rounded down, so a bin with a fraction of a nanosecond can span one more.
-    const std::uint64_t max_offset_ns =
-        bin == std::chrono::nanoseconds(bin_ns) ? bin_ns - 1 : bin_ns;
     if (bound.last_time_ns - std::min(bound.last_time_ns, total.last_time_ns) > max_offset_ns) {
       throw_missing_rows_error(fmt::format(
           "no bytes for {} at or after {} ns, but the finished run of summary.json placed some",
@@ -198,6 +264,22 @@ void require_rows_of_all_nics(const PlacementTotals& totals) {
   if (byte_count < expected_count) {
     throw_missing_rows_error(
         fmt::format("{} bytes for all NICs, but {} for single NICs", expected_count, byte_count));
+  }
+}
+
+void require_reported_rows(const AnchoredPath& output_directory, const nlohmann::json& summary,
+                           const OutputConfig& output) {
+  const auto step =
+      read_last_reported_step(output_directory / report::kReportName, summary, output);
+  if (!step) {
+    return;
+  }
+  const std::uint64_t min_time_ns =
+      step->start_ns - std::min(step->start_ns, compute_max_offset_ns(output.bin));
+  if (const auto totals =
+          read_placement_totals(output_directory / report::kThroughputName, min_time_ns)) {
+    require_bounds(*totals, step->bounds, output.bin,
+                   fmt::format(" in the step from {} ns", step->start_ns));
   }
 }
 
@@ -230,6 +312,7 @@ void require_released_rows(const AnchoredPath& output_directory) {
     }
     if (has_failed_writes) {
       require_bounds(*totals, read_write_bounds(writes_path, output), output.bin);
+      require_reported_rows(output_directory, summary, output);
     }
   } catch (const InputError&) {
     return;  // scenario.toml is damaged, so it proves nothing.
