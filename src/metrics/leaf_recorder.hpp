@@ -49,7 +49,7 @@ class LeafRecorder {
   // derive the post from the plan.
   [[nodiscard]] bool record_post(std::uint32_t nic_index, const workload::PlannedWrite& write,
                                  Picoseconds time) {
-    transfers_.record_post(nic_index, write.outgoing_index, time);
+    transfers_.record_post(nic_index, write, time);
     return pace_.record_post(nic_index, write, time);
   }
   // At the receiver, in time order and less than a round trip after the post.

@@ -153,6 +153,8 @@ void IdealBound::merge(const IdealBound& other) {
 void TransferTime::merge(const TransferTime& other) {
   update_maximum(max_nic_duration, other.max_nic_duration);
   rings.merge(other.rings);
+  full_group_payload_size += other.full_group_payload_size;
+  full_group_sender_count += other.full_group_sender_count;
 }
 
 Picoseconds TransferTime::compute_duration() const {

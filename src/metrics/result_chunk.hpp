@@ -285,6 +285,9 @@ struct TransferTime {
 
   Picoseconds max_nic_duration{0};  // Of a sender, or of the receiver of an incast.
   KeyedTable<std::uint32_t, RingSpan> rings;
+  // Sums over the senders, without those of a smaller last group.
+  std::uint64_t full_group_payload_size = 0;
+  std::uint64_t full_group_sender_count = 0;
 
   void merge(const TransferTime& other);
   // Requires the results of all leaves.
@@ -292,7 +295,7 @@ struct TransferTime {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(max_nic_duration, rings);
+    archive(max_nic_duration, rings, full_group_payload_size, full_group_sender_count);
   }
 };
 

@@ -21,15 +21,16 @@ TransferTimer::Activity& TransferTimer::get_activity(std::uint32_t nic_index,
   return activities_[nic_index][segment - segments.begin()];
 }
 
-void TransferTimer::record_post(std::uint32_t nic_index, std::uint32_t outgoing_index,
+void TransferTimer::record_post(std::uint32_t nic_index, const workload::PlannedWrite& write,
                                 Picoseconds time) {
-  Activity& activity = get_activity(nic_index, outgoing_index);
+  Activity& activity = get_activity(nic_index, write.outgoing_index);
   if (activity.first_post_time == kNever) {
     activity.first_post_time = time;
   } else if (activity.open_count == 0) {
     activity.idle_duration += time - activity.last_completion_time;
   }
   ++activity.open_count;
+  activity.posted_size += write.size;
 }
 
 void TransferTimer::record_completion(std::uint32_t nic_index, std::uint32_t outgoing_index,
@@ -55,9 +56,13 @@ void TransferTimer::end_step(KeyedTable<std::uint32_t, TransferTime>& times) {
         duration -= activity.idle_duration;
       }
       time.max_nic_duration = std::max(time.max_nic_duration, duration);
+      const std::uint32_t member = segments[index].member;
+      const std::uint32_t group = member / nics_per_host / block.get_full_group_size();
+      if (group < block.hosts.get_host_count() / block.get_full_group_size()) {
+        time.full_group_payload_size += activity.posted_size;
+        ++time.full_group_sender_count;
+      }
       if (block.round_count > 1) {
-        const std::uint32_t member = segments[index].member;
-        const std::uint32_t group = member / nics_per_host / block.get_full_group_size();
         time.rings[group * nics_per_host + member % nics_per_host].merge(
             {activity.first_post_time, activity.last_completion_time});
       }

@@ -8,13 +8,13 @@
 
 namespace spray::metrics {
 
-// Measures, at the senders of one leaf, the time that a block's bandwidths refer to, as
-// docs/outputs.md defines it. The results of a block with a failed write have no meaning.
+// Measures, at the senders of one leaf, the time and the payload that a block's bandwidths refer
+// to, as docs/outputs.md defines them. The results of a block with a failed write have no meaning.
 class TransferTimer {
  public:
   explicit TransferTimer(const LeafContext& context);
 
-  void record_post(std::uint32_t nic_index, std::uint32_t outgoing_index, Picoseconds time);
+  void record_post(std::uint32_t nic_index, const workload::PlannedWrite& write, Picoseconds time);
   void record_completion(std::uint32_t nic_index, std::uint32_t outgoing_index, Picoseconds time);
   void end_step(KeyedTable<std::uint32_t, TransferTime>& times);
 
@@ -35,6 +35,7 @@ class TransferTimer {
     Picoseconds last_completion_time{0};
     Picoseconds idle_duration{0};  // Without an open write, between those two.
     std::uint64_t open_count = 0;
+    std::uint64_t posted_size = 0;
   };
 
   Activity& get_activity(std::uint32_t nic_index, std::uint32_t outgoing_index);

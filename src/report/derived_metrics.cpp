@@ -72,9 +72,9 @@ Collective classify_block(const TrafficBlock& block) {
 
 // The payload bytes, in all steps, of one rank: the mean over the senders of the full groups, or
 // those that the receiver of an incast gets.
-double compute_rank_payload(const TrafficBlock& block, const metrics::WriteTotals& writes,
-                            std::size_t step_count) {
-  const auto total_size = static_cast<double>(writes.ok_size);
+double compute_rank_payload(const TrafficBlock& block, const RunResults& results,
+                            std::uint32_t block_index) {
+  const auto total_size = static_cast<double>(results.totals.blocks.get_value(block_index).ok_size);
   if (block.pattern == TrafficPattern::kIncast) {
     return total_size;
   }
@@ -82,13 +82,10 @@ double compute_rank_payload(const TrafficBlock& block, const metrics::WriteTotal
     return total_size / static_cast<double>(count_list_senders(block));
   }
   if (block.is_collective()) {
-    return static_cast<double>(block.min_size) * static_cast<double>(step_count) *
+    return static_cast<double>(block.min_size) * static_cast<double>(results.steps.size()) *
            classify_block(block).bus_factor;
   }
-  const double peer_count =
-      block.pattern == TrafficPattern::kAllToAll ? block.get_full_group_size() - 1 : 1;
-  return total_size / static_cast<double>(writes.get_ok_count()) * peer_count * block.round_count *
-         block.write_count * static_cast<double>(step_count);
+  return results.sender_payload_sizes.at(block_index);
 }
 
 }  // namespace
@@ -124,8 +121,7 @@ std::optional<BlockBandwidth> compute_bandwidth(const Scenario& scenario, const 
   const TrafficBlock& block = scenario.traffic[block_index];
   const std::chrono::duration<double> duration = results.transfer_durations.at(block_index);
   const Collective collective = classify_block(block);
-  const double bus_bandwidth =
-      compute_rank_payload(block, writes, results.steps.size()) / duration.count();
+  const double bus_bandwidth = compute_rank_payload(block, results, block_index) / duration.count();
   return BlockBandwidth{collective.name, bus_bandwidth / collective.bus_factor, bus_bandwidth};
 }
 

@@ -21,8 +21,13 @@ void RunResults::add_step(metrics::ResultChunk chunk, std::size_t block_count) {
     step.block_ideals.at(block) = ideal;
   }
   transfer_durations.resize(block_count);
+  sender_payload_sizes.resize(block_count);
   for (const auto& [block, time] : chunk.transfer_times) {
     transfer_durations.at(block) += time.compute_duration();
+    if (time.full_group_sender_count != 0) {
+      sender_payload_sizes.at(block) += static_cast<double>(time.full_group_payload_size) /
+                                        static_cast<double>(time.full_group_sender_count);
+    }
   }
   for (const auto& [block, writes] : chunk.totals.blocks) {
     step.block_slowest_times.at(block) = writes.slowest_time;

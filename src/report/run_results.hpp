@@ -48,6 +48,7 @@ struct RunResults {
   std::vector<StepResult> steps;
   metrics::Totals totals;
   std::vector<Picoseconds> transfer_durations;  // By traffic block: the sum over the steps.
+  std::vector<double> sender_payload_sizes;     // The same for the mean sender of the full groups.
   std::vector<StepDetail> first_steps;
   StepDetail slowest_step;
   std::uint64_t write_row_count = 0;
@@ -65,7 +66,8 @@ struct RunResults {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(steps, totals, transfer_durations, first_steps, slowest_step, write_row_count);
+    archive(steps, totals, transfer_durations, sender_payload_sizes, first_steps, slowest_step,
+            write_row_count);
   }
 };
 

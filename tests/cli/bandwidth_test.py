@@ -67,3 +67,15 @@ class BandwidthTest(CliTestCase):
                 )
                 seconds = buffer_size / block["algbw_bytes_per_second"]
                 self.assertAlmostEqual(seconds * 1e9, block["duration_ns"], delta=1, msg=pattern)
+
+    def test_drawn_sizes_of_a_smaller_last_group_do_not_count(self) -> None:
+        sender_count = 8
+        for pattern in ("all-to-all", "ring"):
+            [block] = self.run_blocks(
+                f"{{ pattern = '{pattern}', size = ['10kB', '4MB'], group_size = 4 }}",
+                "--set=fabric.hosts=7",
+            )
+            rows = self.read_rows("last/writes.csv")
+            size = sum(int(row["bytes"]) for row in rows if int(row["src"]) < sender_count)
+            seconds = size / sender_count / block["busbw_bytes_per_second"]
+            self.assertAlmostEqual(seconds * 1e9, block["duration_ns"], delta=1, msg=pattern)

@@ -23,6 +23,7 @@ BlockBandwidth compute_one_bandwidth(const std::vector<std::string>& overrides) 
   RunResults results;
   results.steps.emplace_back();
   results.transfer_durations = {1ms};
+  results.sender_payload_sizes = {6e6};
   results.totals.blocks[0].outcome_counts[0] =
       workload::TrafficPlan(scenario, Topology(scenario.fabric)).get_write_count();
   results.totals.blocks[0].ok_size = 4 * 6'000'000;
