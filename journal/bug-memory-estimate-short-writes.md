@@ -6,4 +6,4 @@
   An incast of 180,000 writes has 125 MiB for a peak of 111; it had 38. The main job keeps its 31.3 GiB.
 - **Not chosen.** Counting all of a NIC's writes would overestimate rounds, windows, jitter and post intervals. The term takes only those that one block posts together, and none of a list.
 - **Tests.** `EstimateTest.ShortWritesCountAsStripes`, `SlowMemoryEstimateTest.test_incast_of_many_writes`.
-- **Still open.** An independent test found that a later long write dilutes the mean size: 217 MiB for a peak of 740. A block with a `window` and concurrent blocks are also too low. No fix was tried: `SlowKnownIssueEstimateTest`.
+- **Incomplete.** An independent test found that a later long write dilutes the mean size: 217 MiB for a peak of 740. A block with a `window` and concurrent blocks are also too low. Those are [fixed separately](bug-memory-estimate-mixed-blocks.md).

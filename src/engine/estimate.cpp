@@ -2,6 +2,9 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
+#include <tuple>
+#include <vector>
 
 #include "metrics/chain_recorder.hpp"
 #include "metrics/evidence_collector.hpp"
@@ -54,6 +57,8 @@ constexpr double kBytesPerCriticalPath = 1450.0;
 constexpr double kBytesPerCriticalBlock = 1250.0;
 constexpr double kBytesPerStepAndBlock = 50.0;
 constexpr double kBytesPerFault = 2500.0;
+// What the heap keeps of a control run's summary, which is written and then parsed.
+constexpr double kControlSummaryShare = 0.2;
 constexpr double kBytesPerPort = 24.0;
 constexpr std::uint64_t kLeafBaseSize = 16 << 10;
 constexpr std::uint64_t kThreadBaseSize = 3 << 19;  // Most heaps have a partly used huge page.
@@ -89,22 +94,73 @@ double estimate_hardware_memory_size(const Model& model, std::uint32_t leaf) {
              : kHardwareBytesPerPacket * estimate_packet_count(model, leaf, delay);
 }
 
-// The most writes of one block that `nic` posts together.
-double count_simultaneous_posts(const Model& model, NicId nic) {
+// The writes of one block that a NIC posts within a round trip.
+struct PostBurst {
+  const TrafficBlock* block;
+  double write_count;
+  double mean_wire_size;
+  double connection_count;
+
+  // From the end of the predecessors, or from the step's start if there are none.
+  [[nodiscard]] Picoseconds get_start() const { return block->start + block->compute.min; }
+};
+
+// Sorted by predecessors, and then by start.
+std::vector<PostBurst> list_post_bursts(const Model& model, NicId nic) {
   const Scenario& scenario = model.scenario;
   const std::chrono::duration<double> round_trip = scenario.fabric.get_unloaded_round_trip();
-  double max_count = 0.0;
+  std::vector<PostBurst> bursts;
   for (const workload::TrafficPlan::Segment& segment : model.environment.plan.get_segments(nic)) {
     const TrafficBlock& block = scenario.traffic[segment.traffic_block];
     // Each row of a list has its own start.
-    if (!block.has_internal_dependencies() && !block.overlaps &&
-        block.pattern != TrafficPattern::kList) {
-      const double count = segment.outgoing_end - segment.outgoing_begin;
-      const auto duration = block.jitter + count * scenario.hardware.post_interval.max;
-      max_count = std::max(max_count, count / std::max(duration / round_trip, 1.0));
+    if (block.round_count > 1 || block.overlaps || block.pattern == TrafficPattern::kList ||
+        segment.outgoing_end == segment.outgoing_begin) {
+      continue;
     }
+    const workload::TrafficLoad load =
+        model.environment.plan.compute_load(segment, workload::EdgeDirection::kOutgoing);
+    const auto total_count = static_cast<double>(load.write_count);
+    const double count =
+        block.window == 0 ? total_count : std::min<double>(total_count, block.window);
+    const auto duration = block.jitter + block.compute.max - block.compute.min +
+                          count * scenario.hardware.post_interval.max;
+    bursts.push_back({&block, count / std::max(duration / round_trip, 1.0),
+                      (load.payload_bytes + kHeaderSize * load.packet_count) / total_count,
+                      static_cast<double>(load.connection_count)});
   }
-  return max_count;
+  std::ranges::sort(bursts, {}, [](const PostBurst& burst) {
+    return std::make_tuple(std::cref(burst.block->predecessors), burst.get_start());
+  });
+  return bursts;
+}
+
+// The most writes that `nic` has in flight: at most `flight_size` wire bytes, and `window_count`
+// writes on each connection.
+double count_writes_in_flight(const Model& model, NicId nic, double flight_size,
+                              double window_count) {
+  const Picoseconds round_trip = model.scenario.fabric.get_unloaded_round_trip();
+  std::vector<PostBurst> bursts = list_post_bursts(model, nic);
+  double max_count = 0.0;
+  for (auto first = bursts.begin(); first != bursts.end();) {
+    const auto last = std::find_if(first, bursts.end(), [&](const PostBurst& burst) {
+      return burst.block->predecessors != first->block->predecessors ||
+             burst.get_start() > first->get_start() + round_trip;
+    });
+    std::ranges::sort(first, last, {}, &PostBurst::mean_wire_size);
+    double count = 0.0;
+    double connection_count = 0.0;  // Blocks can share their connections.
+    for (double remaining_size = flight_size; first != last; ++first) {
+      const double burst_count =
+          std::min({first->write_count, first->connection_count * window_count,
+                    remaining_size / first->mean_wire_size});
+      count += burst_count;
+      remaining_size -= burst_count * first->mean_wire_size;
+      connection_count = std::max(connection_count, first->connection_count);
+    }
+    max_count = std::max(max_count, std::min(count, connection_count * window_count));
+  }
+  const std::chrono::duration<double> post_interval = model.scenario.hardware.post_interval.max;
+  return max_count / std::max(max_count * post_interval / round_trip, 1.0);
 }
 
 // Each write has a stripe of its own, however short it is. The other terms assume full stripes.
@@ -117,15 +173,10 @@ double estimate_short_stripe_size(const Model& model, std::uint32_t leaf) {
   const double full_stripe_count =
       full_packet_count / std::min<double>(port_count, transport::kMaxStripeSize);
   double stripe_count = 0.0;
-  for (const NicId& nic : model.topology.get_leaf_nics(leaf)) {
-    const workload::TrafficLoad load = model.environment.plan.compute_outgoing_load({&nic, 1});
-    const double wire_size = load.payload_bytes + kHeaderSize * load.packet_count;
-    const double line_rate_count =
-        static_cast<double>(load.write_count) * flight_size / std::max(wire_size, flight_size);
+  for (const NicId nic : model.topology.get_leaf_nics(leaf)) {
     // A connection's window counts packets, whatever their size.
-    const double window_count = static_cast<double>(load.connection_count) * 2 * full_packet_count;
     const double count =
-        std::min({line_rate_count, window_count, count_simultaneous_posts(model, nic)});
+        count_writes_in_flight(model, nic, flight_size, model.environment.profile.max_window);
     stripe_count += std::max(count - full_stripe_count, 0.0);
   }
   return kBytesPerShortStripe * stripe_count;
@@ -256,6 +307,18 @@ double estimate_delivery_log_size(const Model& model) {
              std::min<double>(logged_count, metrics::kMaxAnalyzedStripeCount);
 }
 
+// Of the results of the steps and the faults.
+double estimate_summary_size(const Model& model) {
+  const Scenario& scenario = model.scenario;
+  const double step_size = kBytesPerStep +
+                           kBytesPerStepAndBlock * static_cast<double>(scenario.traffic.size()) +
+                           (metrics::has_critical_path(model.environment.plan)
+                                ? estimate_critical_path_size(scenario.traffic)
+                                : 0.0);
+  return step_size * scenario.job.step_count +
+         kBytesPerFault * static_cast<double>(scenario.faults.size());
+}
+
 // Of what the process that writes the output keeps until the run's end.
 double estimate_result_size(const Model& model) {
   const Scenario& scenario = model.scenario;
@@ -263,13 +326,7 @@ double estimate_result_size(const Model& model) {
   for (NicId nic = 0; nic < scenario.fabric.get_nic_count(); ++nic) {
     bin_count = std::max(bin_count, estimate_bin_count(model, nic));
   }
-  const double step_size = kBytesPerStep +
-                           kBytesPerStepAndBlock * static_cast<double>(scenario.traffic.size()) +
-                           (metrics::has_critical_path(model.environment.plan)
-                                ? estimate_critical_path_size(scenario.traffic)
-                                : 0.0);
-  return step_size * scenario.job.step_count + kBytesPerTotalBin * bin_count +
-         kBytesPerFault * static_cast<double>(scenario.faults.size()) +
+  return estimate_summary_size(model) + kBytesPerTotalBin * bin_count +
          estimate_delivery_log_size(model);
 }
 
@@ -318,6 +375,10 @@ std::uint64_t estimate_model_memory_size(const Model& model) {
 std::uint64_t estimate_thread_memory_size(const Model& model) {
   return kThreadBaseSize +
          static_cast<std::uint64_t>(kThreadBytesPerPacket * estimate_window_packet_count(model, 0));
+}
+
+std::uint64_t estimate_control_memory_size(const Model& model) {
+  return static_cast<std::uint64_t>(kControlSummaryShare * estimate_summary_size(model));
 }
 
 std::uint64_t estimate_memory_size(const Model& model, std::uint32_t thread_count) {

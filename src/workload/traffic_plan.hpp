@@ -142,6 +142,7 @@ class TrafficPlan {
   [[nodiscard]] transport::AllToAllHint get_all_to_all_hint(const PlannedWrite& write) const;
 
   // These do not enumerate the writes of a pattern.
+  [[nodiscard]] TrafficLoad compute_load(const Segment& segment, EdgeDirection direction) const;
   [[nodiscard]] TrafficLoad compute_outgoing_load(std::span<const NicId> nics) const;
   [[nodiscard]] TrafficLoad compute_incoming_load(std::span<const NicId> nics) const;
   [[nodiscard]] TrafficLoad compute_total_load() const;
@@ -161,7 +162,6 @@ class TrafficPlan {
                                                   std::uint32_t member) const;
   [[nodiscard]] PlannedWrite describe_write(std::uint32_t step, const Segment& segment,
                                             EdgeDirection direction, std::uint32_t index) const;
-  [[nodiscard]] TrafficLoad compute_load(const Segment& segment, EdgeDirection direction) const;
   [[nodiscard]] TrafficLoad compute_load(std::span<const NicId> nics,
                                          EdgeDirection direction) const;
   void index_segments(std::uint32_t nic_count);

@@ -34,18 +34,14 @@ class EstimateTestCase(CliTestCase):
         self.assertGreater(self.read_summary("out")["run"]["peak_rss_bytes"], 0.9 * peak_size)
 
 
-class SlowKnownIssueEstimateTest(EstimateTestCase):
-    @unittest.expectedFailure
+class SlowMemoryEstimateTest(EstimateTestCase):
     def test_short_writes_before_a_long_write(self) -> None:
-        self.addCleanup(self.read_summary, "out")
         self.check_estimate(
             "fabric={ hosts=32 }",
             'traffic.0={ pattern="all-to-all", size=64, writes=32 }',
             'traffic.1={ pattern="ring", size="32MB", start="1ms" }',
         )
 
-
-class SlowMemoryEstimateTest(EstimateTestCase):
     def test_many_steps(self) -> None:
         self.check_estimate("fabric.hosts=2", "job.steps=30000")
 
@@ -107,6 +103,15 @@ class ControlGroupTest(CliTestCase):
 
         self.assertEqual(result.returncode, 2)
         self.assertIn("the run needs about", result.stderr)
+
+    def test_a_control_run_counts_towards_the_estimate(self) -> None:
+        self.set_limit("memory.max")
+        for options, peak_mebibytes in {(): 249, ("--control",): 318}.items():
+            self.write_file("job.toml", SCENARIO)
+            command = self.make_command("--set=fabric.hosts=2", "--set=job.steps=100000", *options)
+            message = run_program(command, self.directory).stderr
+            estimate = float(re.findall(r"needs about ([\d.]+) MiB", message)[0])
+            self.assertAlmostEqual(estimate / peak_mebibytes, 1, delta=0.1)
 
     def test_a_run_that_exhausts_its_memory_keeps_its_steps(self) -> None:
         (self.directory / "groups").mkdir()

@@ -49,6 +49,7 @@ std::uint64_t estimate_size_with_lossy_planes(int plane_count, double probabilit
 TEST(EstimateTest, OneHealthyPlaneDoesNotHideTheLossesOfTheOthers) {
   const std::uint64_t size = estimate_size_with_lossy_planes(7, 0.3);
   EXPECT_GT(size, estimate_size_with_lossy_planes(8, 0.3) / 2);
+  EXPECT_GT(estimate_size_with_lossy_planes(4, 0.3), estimate_size_with_lossy_planes(1, 0.3) * 2);
 }
 
 TEST(EstimateTest, BriefLossIsNotCountedForAWholeStep) {
@@ -90,6 +91,41 @@ TEST(EstimateTest, ShortWritesCountAsStripes) {
                        std::to_string(size) + " }]"));
     EXPECT_NEAR(static_cast<double>(estimate_memory_size(model, /*thread_count=*/1) >> 20),
                 peak_mebibytes, 0.2 * peak_mebibytes);
+  }
+}
+
+double estimate_mebibytes(const std::string& blocks) {
+  const Model model(parse_scenario(
+      "fabric = { hosts = 48 }\noutput = { writes = false }\ntraffic = [" + blocks + "]"));
+  return static_cast<double>(estimate_memory_size(model, /*thread_count=*/1) >> 20);
+}
+
+TEST(EstimateTest, ShortWritesCountWhileTheyAreInFlightTogether) {
+  const auto make_block = [](const std::string& keys) {
+    return "{ pattern = 'all-to-all', size = 64, " + keys + " },";
+  };
+  std::string concurrent_blocks;
+  for (int index = 0; index < 8; ++index) {
+    concurrent_blocks += make_block("writes = 2, start = '" + std::to_string(index) + "us'");
+  }
+  for (const auto& [blocks, peak_mebibytes] :
+       {std::pair(make_block("writes = 16") + "{ pattern = 'ring', size = '32MB', start = '1ms' }",
+                  218),
+        std::pair(make_block("writes = 16") + "{ pattern = 'ring', size = '32MB' }", 171),
+        std::pair(make_block("writes = 16, window = 1000"), 241),
+        std::pair(make_block("writes = 16, window = 128"), 92),
+        std::pair(concurrent_blocks, 204)}) {
+    EXPECT_NEAR(estimate_mebibytes(blocks), peak_mebibytes, 0.2 * peak_mebibytes) << blocks;
+  }
+}
+
+TEST(EstimateTest, ShortWritesOfConsecutiveBlocksDoNotAddUp) {
+  const std::string block = "{ pattern = 'all-to-all', size = 64, writes = 8, ";
+  const std::string blocks = block + "name = 'first' }, " + block;
+  for (const char* keys : {"start = '1ms' }", "after = 'first' }", "compute = ['0us', '1ms'] }"}) {
+    EXPECT_LT(estimate_mebibytes(blocks + keys),
+              0.8 * estimate_mebibytes(blocks + "start = '0us' }"))
+        << keys;
   }
 }
 
