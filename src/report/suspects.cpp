@@ -467,11 +467,12 @@ class SuspectFinder {
 
   // A fault displaces traffic within its plane, and at full load the resulting queues never drain.
   // Returns whether `fault` is a later delay in such a plane, which senders do not avoid and which
-  // rose gradually.
+  // the sampled arrivals show to have risen gradually. A faulty NIC or host displaces no traffic.
   [[nodiscard]] bool is_residual_queue(const FaultHypothesis& fault) const {
     const std::uint32_t number = fault.get_number();
     const auto is_earlier_in_plane = [&](const auto& entry) {
-      return entry.second.first_time + entry.second.epoch_duration < fault.first_time &&
+      return !components_.spans_planes(entry.first) &&
+             entry.second.first_time + entry.second.epoch_duration < fault.first_time &&
              (components_.get_planes(entry.first) & components_.get_planes(number)) != 0;
     };
     if (!fault.is_delay() || components_.get_component(number).target == FaultTarget::kPlane ||
@@ -480,7 +481,7 @@ class SuspectFinder {
       return false;
     }
     const ArrivalSkews::DelayStep step = skews_.find_delay_step(number);
-    return !step.is_constant() &&
+    return step.score > 0 && !step.is_constant() &&
            std::min(step.rise, step.level) < kMaxResidualQueueStep * skews_.get_min_excess_delay();
   }
 

@@ -26,6 +26,11 @@ constexpr double kMinLossyGroupShare = 0.8;
 // The groups' relative rates have at most this variance, beyond this many standard errors.
 constexpr double kMaxRateVariance = 0.01;
 constexpr double kMaxStandardScore = 3.0;
+// With fewer sampled losses for each NIC, an even rate must predict kMinLossPairCount pairs of
+// losses that share a NIC, and the sample may have kMaxLossPairRatio times the prediction.
+constexpr double kMinLossesPerNic = 2.0;
+constexpr double kMinLossPairCount = 100.0;
+constexpr double kMaxLossPairRatio = 1.2;
 // A part of a lossy component is a fault of its own with this many times the component's rate.
 // Its routes can have twice the links of the others.
 constexpr double kMinPartLossRatio = 2.0;
@@ -59,6 +64,7 @@ class UniformityTest {
   void add_loss(SampledRoute route) {
     if (route.kind == metrics::EvidenceKind::kCorrupt) {
       std::swap(route.observer, route.peer);  // The receiver observes corruption.
+      has_corrupt_packets_ = true;
     }
     const double count = route.estimate_count();
     loss_count_ += count;
@@ -67,7 +73,9 @@ class UniformityTest {
   }
 
   [[nodiscard]] bool is_uniform() const {
-    return exposure_ > 0.0 &&
+    const auto& [lengths, senders, receivers, connections, nic_links, leaf_pairs, fabric_links] =
+        groups_;
+    return exposure_ > 0.0 && has_sufficient_sample(senders) && has_sufficient_sample(receivers) &&
            std::ranges::all_of(groups_, [&](const Groups& groups) { return has_one_rate(groups); });
   }
 
@@ -77,6 +85,27 @@ class UniformityTest {
     double loss_count = 0.0;
   };
   using Groups = std::map<std::array<std::uint32_t, 3>, Group>;  // By their coordinates.
+
+  // Whether the sample can reveal healthy NICs among `nics`. With few losses for each NIC, most
+  // have none anyway, and only the pairs of losses that share a NIC show how even the rate is.
+  [[nodiscard]] bool has_sufficient_sample(const Groups& nics) const {
+    const double scale = squared_count_sum_ / loss_count_;
+    const double sample_size = loss_count_ / scale;
+    if (sample_size >= kMinLossesPerNic * static_cast<double>(nics.size())) {
+      return true;
+    }
+    double pair_count = 0.0;
+    double expected_pair_count = 0.0;
+    for (const auto& [key, group] : nics) {
+      const double count = group.loss_count / scale;
+      const double expected_count = sample_size * group.exposure / exposure_;
+      pair_count += count * (count - 1) / 2;
+      expected_pair_count += expected_count * expected_count / 2;
+    }
+    // Corrupt packets are sampled apart from the logged ones that `exposure` counts.
+    return !has_corrupt_packets_ && expected_pair_count >= kMinLossPairCount &&
+           pair_count <= kMaxLossPairRatio * expected_pair_count;
+  }
 
   // An occupancy test for groups with few losses, and a chi-squared test for those with many.
   [[nodiscard]] bool has_one_rate(const Groups& groups) const {
@@ -123,6 +152,7 @@ class UniformityTest {
 
   const Topology* topology_;
   bool has_all_links_;
+  bool has_corrupt_packets_ = false;
   std::array<Groups, 7> groups_;  // By their kind, as in visit_groups.
   double exposure_ = 0.0;
   double loss_count_ = 0.0;
@@ -182,6 +212,38 @@ std::vector<std::uint32_t> list_common_sites(const ComponentIndex& components,
   return sites;
 }
 
+// The most logged packets of `planes` that component `number` lost consecutively in `span`, in one
+// of its directions or in both together.
+int find_max_loss_run_length(const ComponentIndex& components, const DeliveryLog& log,
+                             std::uint32_t number, PlaneMask planes, TimeSpan span) {
+  const Component component = components.get_component(number);
+  std::array<int, 3> run_lengths{};  // Inbound, outbound and both.
+  int max_run_length = 0;
+  for (const std::uint32_t index : log.find_stripes(number, span)) {
+    const StripeDelivery& stripe = log.get_stripes()[index];
+    const SampledRoute& route = log.get_route(index);
+    for (const int direction :
+         {components.is_outbound(component, route.observer, route.peer) ? 1 : 0, 2}) {
+      int& run_length = run_lengths.at(direction);
+      run_length = (stripe.sent & ~stripe.lost & planes) != 0
+                       ? 0
+                       : run_length + std::popcount(stripe.lost & planes);
+      max_run_length = std::max(max_run_length, run_length);
+    }
+  }
+  return max_run_length;
+}
+
+// The highest loss rate on a healthy part of a component that has the mean `loss_rate`.
+double compute_max_part_rate(double loss_rate) {
+  return 1 - std::pow(1 - loss_rate, kMinPartLossRatio);
+}
+
+// Whether random loss at `loss_rate` explains `run_length` consecutive losses.
+bool is_random_run(double loss_rate, int run_length) {
+  return std::pow(loss_rate, run_length) >= std::exp(-kMinPartOutageLogOdds);
+}
+
 class UniformLossFinder {
  public:
   UniformLossFinder(const ComponentIndex& components, const DeliveryLog& log,
@@ -203,6 +265,9 @@ class UniformLossFinder {
     }
     std::vector<std::uint32_t> sites = list_common_sites(*components_, *log_, routes);
     const std::uint32_t site = sites.front();
+    if (site != 0 && may_be_outage_edge(site, routes)) {
+      return;
+    }
     std::map<std::uint32_t, std::vector<SampledRoute>> plane_routes;
     PlaneMask planes = 0;
     for (const SampledRoute& route : routes) {
@@ -242,8 +307,13 @@ class UniformLossFinder {
       add_fault(candidates, plane_routes[plane]);
     });
     // Heavy loss can have passed for an outage in the other planes.
+    const DeliveryCounts counts = count_background(site, planes);
+    const double max_rate = compute_max_part_rate(counts.lost / std::max(counts.sent, 1.0));
     for (auto& [number, fault] : *faults_) {
-      if (components_->get_all_planes(number) == site && log_->has_independent_losses(number)) {
+      if (components_->get_all_planes(number) == site && !is_port_event(fault.get_kind()) &&
+          !fault.is_delay() && !fault.has_spurious_losses && log_->has_independent_losses(number) &&
+          is_random_run(max_rate, find_max_loss_run_length(*components_, *log_, number,
+                                                           components_->get_planes(number), {}))) {
         fault.has_uniform_losses = true;
       }
     }
@@ -266,6 +336,22 @@ class UniformLossFinder {
           counts.add_stripe(stripe, has_suspect(route) ? 0 : PlaneMask{1} << route.plane);
         });
     return counts;
+  }
+
+  // A brief outage of a wider component takes only the packets that are in flight, which can all be
+  // on routes through `site`. Returns whether the packets of `routes` were sent within one round
+  // trip, and `site` has too many others without a loss for a constant rate.
+  [[nodiscard]] bool may_be_outage_edge(std::uint32_t site,
+                                        std::span<const SampledRoute> routes) const {
+    const Picoseconds delay = get_detection_time(components_->get_topology().get_config());
+    const TimeSpan span{routes.front().first_time - delay, routes.back().first_time - delay};
+    if (routes.front().kind == metrics::EvidenceKind::kCorrupt ||
+        span.end - span.start > log_->get_reaction_time()) {
+      return false;
+    }
+    const double span_share = static_cast<double>(log_->find_stripes(site, span).size()) /
+                              static_cast<double>(log_->find_stripes(site).size());
+    return static_cast<double>(routes.size()) * -std::log(span_share) >= kCandidateLogOdds;
   }
 
   // As in an outage of all of `planes`.
@@ -354,22 +440,16 @@ bool is_similar_part(const ComponentIndex& components, const DeliveryLog& log, s
     return false;
   }
   DeliveryCounts counts;
-  int run_length = 0;
-  int max_run_length = 0;
   for (const std::uint32_t index : log.find_stripes(number, lossy_site.span)) {
-    const StripeDelivery& stripe = log.get_stripes()[index];
-    counts.add_stripe(stripe, planes);
-    run_length = (stripe.sent & ~stripe.lost & planes) != 0
-                     ? 0
-                     : run_length + std::popcount(stripe.lost & planes);
-    max_run_length = std::max(max_run_length, run_length);
+    counts.add_stripe(log.get_stripes()[index], planes);
   }
   const double other_rate =
       std::clamp((total.lost - counts.lost) / std::max(total.sent - counts.sent, 1.0), 0.0, 1.0);
-  const double max_rate = 1 - std::pow(1 - other_rate, kMinPartLossRatio);
+  const double max_rate = compute_max_part_rate(other_rate);
   const double max_count = max_rate * counts.sent;
   return counts.lost <= max_count + kMaxStandardScore * std::sqrt(max_count) &&
-         std::pow(max_rate, max_run_length) >= std::exp(-kMinPartOutageLogOdds);
+         is_random_run(max_rate,
+                       find_max_loss_run_length(components, log, number, planes, lossy_site.span));
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include <cmath>
 #include <functional>
 #include <map>
+#include <set>
 #include <unordered_map>
 #include <utility>
 
@@ -22,8 +23,10 @@ constexpr double kOverflowBurstSize = 16.0;
 constexpr double kMinUncongestedLossShare = 0.25;
 // A congested component delivers some packets.
 constexpr double kMaxOverflowLossShare = 0.9;
-// Of consecutive logged stripes without a full queue, in an outage.
+// Of consecutive logged stripes whose losses no full queue explains, in an outage.
 constexpr int kMinUncongestedRunLength = 16;
+// The queues of this many receivers do not drop every packet at the same time in one plane alone.
+constexpr std::size_t kMinOutageReceiverCount = 4;
 // With fewer lost packets for each declared loss, the fault is a delay.
 constexpr double kMinRealLossShare = 0.25;
 // This many of the other NICs or hosts can be faulty too, and are no peers.
@@ -133,14 +136,15 @@ double find_peer_count(const ComponentIndex& components,
   return counts[spans_planes ? kFaultyPeerCount : (plane_count - 1) / 2];
 }
 
-// Whether the component lost every packet in one direction for several round trips, mostly without
-// a full queue.
+// Whether the component lost every packet in one direction, either toward many receivers that the
+// other planes still reached, or for several round trips and mostly without a full queue.
 bool has_uncongested_outage(const ComponentIndex& components, const DeliveryLog& log,
                             std::span<const PlaneMask> full_planes, std::uint32_t number) {
   struct ConsecutiveLosses {
     Picoseconds start_time = kNever;
     int stripe_count = 0;
     int uncongested_count = 0;
+    std::set<NicId> receivers;  // Of the stripes that arrived in most other planes.
   };
   const Component component = components.get_component(number);
   const PlaneMask planes = components.get_planes(number);
@@ -157,8 +161,13 @@ bool has_uncongested_outage(const ComponentIndex& components, const DeliveryLog&
       run.start_time = std::min(run.start_time, route.first_time);
       ++run.stripe_count;
       run.uncongested_count += (stripe.unexplained & planes & ~full_planes[index]) != 0 ? 1 : 0;
-      if (run.uncongested_count >= std::max(kMinUncongestedRunLength, run.stripe_count / 2) &&
-          route.first_time - run.start_time >= min_duration) {
+      if (2 * std::popcount(stripe.lost & ~planes) < std::popcount(stripe.sent & ~planes)) {
+        run.receivers.insert(route.peer);
+      }
+      if ((run.stripe_count >= kMinUncongestedRunLength &&
+           run.receivers.size() >= kMinOutageReceiverCount) ||
+          (run.uncongested_count >= std::max(kMinUncongestedRunLength, run.stripe_count / 2) &&
+           route.first_time - run.start_time >= min_duration)) {
         return true;
       }
     }

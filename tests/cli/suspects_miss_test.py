@@ -403,6 +403,52 @@ class BackgroundLossTest(DiagnosisTestCase):
             [f"{fault}, plane={plane}" for plane in range(8)],
         )
 
+    def test_dead_nic_link_is_named_beside_loss_in_every_plane(self) -> None:
+        self.assert_exact_diagnosis(
+            "hosts=16, nics_per_host=2, nics_per_leaf=8",
+            "pattern='permutation', size='4MiB'",
+            [
+                "target='plane', count=8, kind='drop', probability=0.05",
+                "target='nic-link', kind='down', silent=true",
+            ],
+            seeds=(3,),
+        )
+
+    def test_brief_outage_of_every_plane_in_an_incast_names_no_healthy_leaf(self) -> None:
+        rows = self.collect_suspects(
+            "fabric = {hosts=16, nics_per_host=1, nics_per_leaf=8}\n"
+            "hardware = {preset='typical'}\n"
+            "traffic = [{pattern='incast', senders=15, size='64KiB'}]\n"
+            "fault = [{target='plane', count=8, kind='down', silent=true, at='10us',"
+            " duration='10us'}]\n"
+        )
+        plane_groups = {row["group"] for row in rows if row["target"] == "plane"}
+        self.assertEqual({row["group"] for row in rows}, plane_groups)
+
+    def test_few_corrupt_packets_on_many_nics_name_no_plane(self) -> None:
+        rows = self.collect_suspects(
+            "fabric = {hosts=32}\n"
+            "traffic = [{pattern='permutation', size='64KiB'}]\n"
+            "fault = [{target='nic', count=64, kind='corrupt', probability=0.02}]\n"
+        )
+        self.assertNotIn("plane", [row["target"] for row in rows])
+
+    def test_dead_plane_is_down_beside_corruption_in_every_plane(self) -> None:
+        rows = self.collect_suspects(
+            "fabric = {hosts=16, nics_per_host=2, nics_per_leaf=8}\n"
+            "traffic = [{pattern='permutation', size='4MiB'}]\n"
+            "fault = [{target='plane', count=8, kind='corrupt', probability=0.002},"
+            " {target='plane', plane=3, kind='down', at='20us'}]\n"
+        )
+        symptoms = {format_component(row): row["symptom"] for row in rows}
+        self.assertEqual(symptoms["target=plane plane=3"], "down")
+
+    def collect_suspects(self, scenario: str) -> list[dict[str, str]]:
+        """Runs `scenario`, and returns the rows of suspects.csv."""
+        self.write_file("job.toml", scenario)
+        self.run_spray("run", "job.toml", "--output=last", "--threads=2")
+        return self.read_rows("last/suspects.csv")
+
 
 class SmallBufferFaultTest(DiagnosisTestCase):
     def test_flapping_link_is_not_attributed_to_cable_skew(self) -> None:
@@ -425,6 +471,13 @@ class SmallBufferFaultTest(DiagnosisTestCase):
             ["target='spine', kind='down', silent=true, at='35us', duration='100us'"],
             other_tables="hardware = {preset='typical'}",
             seeds=(510367,),
+        )
+
+    def test_dead_spine_is_named_beside_overflows_of_four_packet_buffers(self) -> None:
+        self.assert_exact_diagnosis(
+            "hosts=16, nics_per_host=2, nics_per_leaf=8, trimming=false, port_buffer='16KiB'",
+            "pattern='all-to-all', size='128KiB', skew=1",
+            ["target='spine', kind='down', at='10us'"],
         )
 
 
@@ -576,6 +629,18 @@ class FaultScopeTest(DiagnosisTestCase):
             seeds=(9300548,),
         )
 
+    def test_slow_link_is_named_after_the_fault_of_a_nic(self) -> None:
+        self.assert_exact_diagnosis(
+            "hosts=16, nics_per_host=1, nics_per_leaf=8",
+            "pattern='permutation', size='4MiB'",
+            [
+                "target='nic', kind='corrupt', probability=0.1, at='10us', duration='300us'",
+                "target='fabric-link', kind='degrade', rate='10Gbps', at='20us'",
+            ],
+            other_tables="hardware = {preset='typical'}",
+            seeds=(11706,),
+        )
+
 
 class UntrimmedCongestionTest(DiagnosisTestCase):
     def test_ring_into_buffers_of_four_packets_without_trimming_names_nothing(self) -> None:
@@ -656,74 +721,3 @@ class KnownIssueSuspectsTest(DiagnosisTestCase):
             "hardware = {preset='typical'}",
             seeds=(140,),
         )
-
-    @unittest.expectedFailure
-    def test_slow_link_is_named_after_the_fault_of_a_nic(self) -> None:
-        self.assert_exact_diagnosis(
-            "hosts=16, nics_per_host=1, nics_per_leaf=8",
-            "pattern='permutation', size='4MiB'",
-            [
-                "target='nic', kind='corrupt', probability=0.1, at='10us', duration='300us'",
-                "target='fabric-link', kind='degrade', rate='10Gbps', at='20us'",
-            ],
-            other_tables="hardware = {preset='typical'}",
-            seeds=(11706,),
-        )
-
-    @unittest.expectedFailure
-    def test_dead_spine_is_named_beside_overflows_of_four_packet_buffers(self) -> None:
-        self.assert_exact_diagnosis(
-            "hosts=16, nics_per_host=2, nics_per_leaf=8, trimming=false, port_buffer='16KiB'",
-            "pattern='all-to-all', size='128KiB', skew=1",
-            ["target='spine', kind='down', at='10us'"],
-        )
-
-    @unittest.expectedFailure
-    def test_dead_nic_link_is_named_beside_loss_in_every_plane(self) -> None:
-        self.assert_exact_diagnosis(
-            "hosts=16, nics_per_host=2, nics_per_leaf=8",
-            "pattern='permutation', size='4MiB'",
-            [
-                "target='plane', count=8, kind='drop', probability=0.05",
-                "target='nic-link', kind='down', silent=true",
-            ],
-            seeds=(3,),
-        )
-
-    @unittest.expectedFailure
-    def test_brief_outage_of_every_plane_in_an_incast_names_no_healthy_leaf(self) -> None:
-        rows = self.collect_suspects(
-            "fabric = {hosts=16, nics_per_host=1, nics_per_leaf=8}\n"
-            "hardware = {preset='typical'}\n"
-            "traffic = [{pattern='incast', senders=15, size='64KiB'}]\n"
-            "fault = [{target='plane', count=8, kind='down', silent=true, at='10us',"
-            " duration='10us'}]\n"
-        )
-        plane_groups = {row["group"] for row in rows if row["target"] == "plane"}
-        self.assertEqual({row["group"] for row in rows}, plane_groups)
-
-    @unittest.expectedFailure
-    def test_few_corrupt_packets_on_many_nics_name_no_plane(self) -> None:
-        rows = self.collect_suspects(
-            "fabric = {hosts=32}\n"
-            "traffic = [{pattern='permutation', size='64KiB'}]\n"
-            "fault = [{target='nic', count=64, kind='corrupt', probability=0.02}]\n"
-        )
-        self.assertNotIn("plane", [row["target"] for row in rows])
-
-    @unittest.expectedFailure
-    def test_dead_plane_is_down_beside_corruption_in_every_plane(self) -> None:
-        rows = self.collect_suspects(
-            "fabric = {hosts=16, nics_per_host=2, nics_per_leaf=8}\n"
-            "traffic = [{pattern='permutation', size='4MiB'}]\n"
-            "fault = [{target='plane', count=8, kind='corrupt', probability=0.002},"
-            " {target='plane', plane=3, kind='down', at='20us'}]\n"
-        )
-        symptoms = {format_component(row): row["symptom"] for row in rows}
-        self.assertEqual(symptoms["target=plane plane=3"], "down")
-
-    def collect_suspects(self, scenario: str) -> list[dict[str, str]]:
-        """Runs `scenario`, and returns the rows of suspects.csv."""
-        self.write_file("job.toml", scenario)
-        self.run_spray("run", "job.toml", "--output=last", "--threads=2")
-        return self.read_rows("last/suspects.csv")
