@@ -1,7 +1,13 @@
-# A receiver's close during a brief outage fails a finished MPI job (open)
+# A receiver's close during a brief outage failed a finished MPI job
 
 - **Found by** an independent test of the clients (`mpi-finalize-aborts-after-brief-outage`).
-- **How it shows.** The acknowledgements of a last small `MPI_Send` are dropped for 150 ms. The message is received, but the sender's `fi_close` returns `-FI_ETIMEDOUT`, and Open MPI 4.1.4 exits with 255.
-- **Cause.** A closing UDP endpoint leaves after 60 ms without data. 0.2.0 exits with 0 because its `fi_close` reported no failed send, not even a lost one. That was worse, so the report stays.
-- **Not tried.** Letting queries and probes extend the wait. A close may take only 500 ms, so that would cover a tenth of the timeout.
-- **Test.** `mpi.SlowKnownIssueFinalizeTest`, an expected failure.
+- **How it showed.** The acknowledgements of a last small `MPI_Send` were dropped for 150 ms. The message was received, but the sender's `fi_close` returned `-FI_ETIMEDOUT`, and Open MPI 4.1.4 exited with 255.
+- **Cause.** A closing UDP endpoint left after 60 ms without data, although the sender was still asking. 0.2.0 exits with 0 because its `fi_close` reported no failed send, not even a lost one.
+- **Fix.** Data and queries carry the sender's cumulative sequence. If the packet at that sequence is placed, the sender lacks only an ACK, and its queries and probes prolong the close, for one timeout at most.
+  A sender of unplaced data does not: two closing endpoints would otherwise hold each other. `fi_close` releases the domain's lock for this wait. No datagram has changed.
+- **Result.** The script passes 36 of 36 runs with outages of 0.15, 0.5, 1 and 4 s.
+- **Cost.** During such an outage a close exceeds the 500 ms that used to be its limit, and ends up to a quarter of the timeout after the outage. If a peer has queried its last stripe, as after a deferred ACK, a healthy close takes 250 ms in place of 60.
+- **Wrong guess.** A quiet time of four times the peer's wait, with the old 60 ms as its minimum, failed 3 of 12 runs. A capture showed 64 to 66 ms between a sender's third and fourth round of queries.
+- **Still open.** If both directions fail between the data and its ACK, the receiver hears nothing. That is also what a satisfied sender that has exited looks like, so a wait for a confirmation would add a timeout to every close after a peer's exit.
+  Expected failure: `KnownIssueCloseTest`.
+- **Tests.** `mpi.SlowFinalizeTest`, `CloseTest.SlowCloseAnswersPeerThatLacksAcknowledgement`, `CloseTest.DoesNotWaitForPeerWithUnplacedData`, `ProviderLossTest.SlowCloseWaitsForSenderWithoutBlockingItsDomain`.

@@ -53,12 +53,25 @@ Messenger::Messenger(const spray_options& options, CompletionList& transmit_comp
 // Outstanding writes read the channels' staged bytes until the endpoint has closed, and a region
 // must be revoked before that.
 Messenger::~Messenger() {
+  if (endpoint_) {
+    revoke_all_regions();
+    endpoint_.reset();
+  }
+}
+
+void Messenger::close_endpoint(std::unique_lock<std::mutex>& domain_lock) {
+  revoke_all_regions();
+  domain_lock.unlock();
+  endpoint_.reset();
+  domain_lock.lock();
+}
+
+void Messenger::revoke_all_regions() {
   contact_region_ = {};
   writable_regions_.clear();
   for (auto& [peer, channel] : channels_) {
     channel.revoke_regions();
   }
-  endpoint_.reset();
 }
 
 int Messenger::finish_operations(const std::function<void()>& poll_other_endpoints) {

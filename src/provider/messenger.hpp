@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <exception>
+#include <mutex>
 #include <set>
 #include <unordered_map>
 
@@ -26,11 +27,15 @@ class Messenger {
   Messenger& operator=(const Messenger&) = delete;
   ~Messenger();
 
-  // The last call before the destructor. Discards the outstanding operations, with no completions.
+  // Precedes close_endpoint. Discards the outstanding operations, with no completions.
   // It first lingers for the unobserved ones, since the application cannot know when they end.
   // Returns the negative libfabric code of one that has failed meanwhile, or 0.
   // The wait calls `poll_other_endpoints`, since the peer may wait for one of those in turn.
   [[nodiscard]] int finish_operations(const std::function<void()>& poll_other_endpoints);
+
+  // The last call before the destructor. libspray may wait for a peer, so `domain_lock` is released
+  // meanwhile. The domain must no longer refer to this messenger.
+  void close_endpoint(std::unique_lock<std::mutex>& domain_lock);
 
   [[nodiscard]] Name get_name() const;
 
@@ -101,6 +106,7 @@ class Messenger {
   bool poll_endpoint(std::chrono::nanoseconds timeout);
   void extend_buffers_if_stalled(std::chrono::steady_clock::time_point now);
   void linger_before_close(const std::function<void()>& poll_other_endpoints);
+  void revoke_all_regions();
 
   std::optional<Endpoint> endpoint_;
   ChannelContext context_;

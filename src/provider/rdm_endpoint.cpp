@@ -78,10 +78,11 @@ int RdmEndpoint::close_endpoint(::fid* handle) {
   if (!endpoint->messenger_) {
     return FI_SUCCESS;
   }
-  const auto lock = endpoint->domain_->lock_objects();
+  auto lock = endpoint->domain_->lock_objects();
   endpoint->domain_->remove_messenger(*endpoint->messenger_);
   const int result =
       endpoint->messenger_->finish_operations([&] { endpoint->domain_->make_progress(); });
+  endpoint->messenger_->close_endpoint(lock);
   endpoint->messenger_.reset();
   return result;
 }

@@ -140,8 +140,7 @@ void Driver::repeat_acknowledgements(WallTime deadline) {
   constexpr std::uint32_t kMinCopyCount = 4;
   const std::uint32_t plane_count = sockets_.get_address().plane_count;
   advance_clock();
-  const WallTime min_request_time =
-      wall_time_ - std::chrono::ceil<WallTime::duration>(profile_.config.timeout);
+  const WallTime min_request_time = wall_time_ - get_timeout();
   for (std::uint32_t copy = 0; copy < std::max(plane_count, kMinCopyCount); ++copy) {
     for (NicId id = 1; peers_.contains_peer(id); ++id) {
       if (Peer& peer = peers_.get_peer(id); peer.last_request_time >= min_request_time) {
@@ -154,6 +153,15 @@ void Driver::repeat_acknowledgements(WallTime deadline) {
       }
     }
   }
+}
+
+WallTime Driver::find_acknowledgement_wait_end() {
+  WallTime end_time = WallTime::min();
+  for (NicId id = 1; peers_.contains_peer(id); ++id) {
+    end_time = std::max(end_time,
+                        peers_.get_peer(id).acknowledgement_wait.compute_end_time(get_timeout()));
+  }
+  return end_time;
 }
 
 bool Driver::receive_round() {
@@ -345,6 +353,7 @@ void Driver::handle_packet(const transport::DecodedPacket& packet,
   if (header.kind != transport::PacketKind::kAck &&
       header.kind != transport::PacketKind::kProbeReply) {
     peer.last_request_time = wall_time_;
+    peer.acknowledgement_wait.record_packet(endpoint_, header, member.index, wall_time_);
   }
   if (header.kind == transport::PacketKind::kData) {
     last_data_time_ = wall_time_;

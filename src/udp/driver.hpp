@@ -64,6 +64,13 @@ class Driver {
   // When the last data packet arrived; WallTime::min() if none has.
   [[nodiscard]] WallTime get_last_data_time() const { return last_data_time_; }
 
+  // The latest AcknowledgementWait::compute_end_time of all peers.
+  [[nodiscard]] WallTime find_acknowledgement_wait_end();
+
+  [[nodiscard]] WallTime::duration get_timeout() const {
+    return std::chrono::ceil<WallTime::duration>(profile_.config.timeout);
+  }
+
  private:
   // A query must not overtake the data in another plane's socket, or its reply reports a loss.
   struct DeferredQuery {

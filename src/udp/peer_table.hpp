@@ -5,6 +5,7 @@
 #include <unordered_map>
 
 #include "transport/priority.hpp"
+#include "udp/acknowledgement_wait.hpp"
 #include "udp/datagram.hpp"
 #include "udp/plane_rotation.hpp"
 #include "udp/protocol_clock.hpp"
@@ -49,6 +50,7 @@ struct Peer {
   std::uint32_t received_notice_number = 0;
   WallTime next_keepalive_time;
   WallTime last_request_time = WallTime::min();  // Of its latest data packet, query or probe.
+  AcknowledgementWait acknowledgement_wait;
   // Of the peer's data in the latest round of receive calls that had any.
   PlaneMask data_planes = 0;
   transport::Priority data_priority = transport::Priority::kNormal;

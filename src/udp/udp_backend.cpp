@@ -241,16 +241,34 @@ class UdpBackend final : public backend::Backend {
 
   void linger_after_close() {
     driver_.begin_close();
-    const WallTime limit = Clock::now() + kMaxLingerTime;
+    const WallTime start_time = Clock::now();
+    const WallTime limit = start_time + kMaxLingerTime;
     driver_.repeat_acknowledgements(limit);
     while (true) {
       driver_.make_progress();
       const WallTime end = std::min(limit, driver_.get_last_data_time() + kLingerQuietTime);
       if (Clock::now() >= end) {
-        driver_.repeat_acknowledgements(limit + kMaxRepeatTime);
-        return;
+        break;
       }
       sleep_until(std::min(end, driver_.get_next_deadline()), true);
+    }
+    answer_waiting_peers(start_time + driver_.get_timeout());
+    driver_.repeat_acknowledgements(std::max(limit, Clock::now()) + kMaxRepeatTime);
+  }
+
+  // A peer that still asks for the acknowledgement of placed data has received none of the copies.
+  void answer_waiting_peers(WallTime limit) {
+    while (true) {
+      const WallTime now = Clock::now();
+      const WallTime end =
+          std::min({limit, driver_.find_acknowledgement_wait_end(), now + kLingerQuietTime});
+      if (now >= end) {
+        return;
+      }
+      while (Clock::now() < end) {
+        sleep_until(std::min(end, driver_.get_next_deadline()), true);
+        driver_.make_progress();
+      }
     }
   }
 

@@ -220,7 +220,7 @@ class SlowKnownIssueIgnoredErrorTest(FailedPeerTestCase):
         self.check_job_ends_with_error("duplicate")
 
 
-class SlowKnownIssueFinalizeTest(MpiTestCase):
+class SlowFinalizeTest(MpiTestCase):
     """Rank 0 gets no acknowledgement until rank 1 has closed, or for most of the timeout."""
 
     def setUp(self) -> None:
@@ -240,7 +240,6 @@ class SlowKnownIssueFinalizeTest(MpiTestCase):
         self.output = job.wait_for_exit()
         self.status = job.process.returncode
 
-    @unittest.expectedFailure
     def test_outage_after_the_last_message(self) -> None:
         self.assertEqual(self.status, 0, self.output)
 

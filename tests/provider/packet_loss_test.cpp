@@ -119,6 +119,39 @@ TEST_F(ProviderLossTest, SlowWriteDataDoesNotOvertakeReceiveOfLostMessage) {
   receiver.close_regions();
 }
 
+// The outage of the sender ends only once another endpoint of the closing domain has received.
+TEST_F(ProviderLossTest, SlowCloseWaitsForSenderWithoutBlockingItsDomain) {
+  setenv("SPRAY_ADDRESSES", "127.0.0.2", 1);
+  FabricNode sender(find_info_with_timeout("20000"));
+  unsetenv("SPRAY_ADDRESSES");
+  FabricNode receiver(find_info_with_timeout("20000"));
+  const fi_addr_t destination = sender.insert_peer(receiver);
+  const auto transfer_message = [&](fid_ep* source, fid_ep* target, fi_addr_t address) {
+    ASSERT_EQ(fi_recv(target, nullptr, 0, nullptr, FI_ADDR_UNSPEC, nullptr), 0);
+    ASSERT_EQ(FabricNode::retry_post([&] { return fi_inject(source, "", 0, address); }), 0);
+    ASSERT_EQ(receiver.wait_for_entry().err, 0);
+  };
+  transfer_message(sender.endpoint, receiver.endpoint, destination);
+  ASSERT_TRUE(run_command("nft add rule ip faults input ip daddr 127.0.0.2 drop"));
+  transfer_message(sender.endpoint, receiver.endpoint, destination);
+
+  fid_ep* closing_endpoint = receiver.endpoint;
+  ASSERT_EQ(fi_endpoint(receiver.domain, find_info(*make_hints()).get(), &receiver.endpoint, this),
+            0);
+  ASSERT_EQ(fi_ep_bind(receiver.endpoint, &receiver.address_vector->fid, 0), 0);
+  ASSERT_EQ(fi_ep_bind(receiver.endpoint, &receiver.queue->fid, FI_TRANSMIT | FI_RECV), 0);
+  ASSERT_EQ(fi_enable(receiver.endpoint), 0);
+  std::this_thread::sleep_for(200ms);
+  const std::jthread close_thread([&] { EXPECT_EQ(fi_close(&closing_endpoint->fid), 0); });
+  std::this_thread::sleep_for(600ms);
+  transfer_message(receiver.endpoint, receiver.endpoint, receiver.insert_peer(receiver));
+  ASSERT_TRUE(run_command("nft flush chain ip faults input"));
+
+  sender.poll_queue();
+  EXPECT_TRUE(sender.entries.empty());
+  sender.close_endpoint();
+}
+
 // Open MPI 4.1 passes a buffer of 64 bytes, which holds two of these addresses.
 TEST_F(ProviderLossTest, ShortNameOfUnrelatedIpv6AddressesReachesEveryPlane) {
   const std::array<std::string, 4> addresses = {

@@ -1,9 +1,11 @@
 // Writes through relays that lose, delay, duplicate and damage datagrams in both directions.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <atomic>
 #include <cstring>
+#include <future>
 #include <set>
 
 #include "support/api_host.hpp"
@@ -340,6 +342,69 @@ TEST(CloseTest, RepeatsTheAcknowledgementOnEveryPlane) {
 
     ASSERT_THAT(sender.wait_for_statuses(1), testing::Each(SPRAY_WRITE_OK)) << plane;
   }
+}
+
+// The outage outlasts the 500 ms of a close for which no peer waits.
+TEST(CloseTest, SlowCloseAnswersPeerThatLacksAcknowledgement) {
+  for (const auto close_delay : {0ms, 1000ms}) {
+    test::Host sender(0, make_options(10'000));
+    auto receiver = std::make_unique<test::Host>(1024, make_options(10'000));
+    Relay backward_relay(sender.endpoint.get_address());
+    backward_relay.set_filter(drop_datagram);
+    receiver->endpoint.connect_peer(backward_relay.get_address());
+    const std::vector source = test::generate_bytes(1024, 1);
+    sender.endpoint.post_write(
+        make_write(sender.endpoint.connect_peer(receiver->endpoint.get_address()),
+                   receiver->region.get_key(), 0, source));
+    receiver->wait_for_completions(1);
+    std::this_thread::sleep_for(close_delay);
+    const std::jthread close_thread([&] { receiver.reset(); });
+    std::this_thread::sleep_for(700ms);
+    backward_relay.set_filter([](Datagram&) {});
+
+    EXPECT_THAT(sender.wait_for_statuses(1), testing::Each(SPRAY_WRITE_OK)) << close_delay.count();
+  }
+}
+
+// The sender queries until its timeout, but the closing receiver places no further data.
+TEST(CloseTest, DoesNotWaitForPeerWithUnplacedData) {
+  test::Host sender(0, make_options(60'000));
+  auto receiver = std::make_unique<test::Host>(1024, make_options(60'000));
+  Relay forward_relay(receiver->endpoint.get_address());
+  const spray_peer peer = sender.endpoint.connect_peer(forward_relay.get_address());
+  const std::vector source = test::generate_bytes(1024, 1);
+  sender.endpoint.post_write(make_write(peer, receiver->region.get_key(), 0, source));
+  ASSERT_THAT(sender.wait_for_statuses(1), testing::Each(SPRAY_WRITE_OK));
+  forward_relay.set_filter(
+      [](Datagram& datagram) { datagram.copy_count = datagram.bytes.size() < 200 ? 1 : 0; });
+  sender.endpoint.post_write(make_write(peer, receiver->region.get_key(), 0, source));
+
+  const auto start_time = std::chrono::steady_clock::now();
+  receiver.reset();
+  EXPECT_LT(std::chrono::steady_clock::now() - start_time, 30s);
+}
+
+// Only the data arrives until the receiver has closed, or for most of the timeout.
+TEST(KnownIssueCloseTest, SlowCloseDuringOutageOfBothDirections) {
+  test::Host sender(0, make_options(6000));
+  auto receiver = std::make_unique<test::Host>(1024, make_options(6000));
+  Relay forward_relay(receiver->endpoint.get_address());
+  Relay backward_relay(sender.endpoint.get_address());
+  forward_relay.set_filter(
+      [](Datagram& datagram) { datagram.copy_count = datagram.bytes.size() > 1000 ? 1 : 0; });
+  backward_relay.set_filter(drop_datagram);
+  receiver->endpoint.connect_peer(backward_relay.get_address());
+  const std::vector source = test::generate_bytes(1024, 1);
+  sender.endpoint.post_write(make_write(sender.endpoint.connect_peer(forward_relay.get_address()),
+                                        receiver->region.get_key(), 0, source));
+  receiver->wait_for_completions(1);
+  const std::future close_result = std::async(std::launch::async, [&] { receiver.reset(); });
+  close_result.wait_for(5s);
+  forward_relay.set_filter([](Datagram&) {});
+  backward_relay.set_filter([](Datagram&) {});
+
+  const spray_write_status status = sender.wait_for_statuses(1).at(0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, SPRAY_WRITE_OK), "SPRAY_WRITE_OK");
 }
 
 TEST_F(ShortTimeoutTest, NeverSucceedsWithoutAcknowledgement) {
