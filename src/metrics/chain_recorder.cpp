@@ -15,14 +15,27 @@ bool is_slow_link_fault(const Fault& fault) {
   return fault.kind == FaultKind::kDegrade || fault.kind == FaultKind::kDelay;
 }
 
+// The part of a wait at a slow link that is due to `fault`. A queue or a trim would also take time
+// at the nominal rate, so a degrade is charged the share of that rate which it removes.
+Picoseconds compute_fault_share(Picoseconds wait, const Fault& fault, const Scenario& scenario) {
+  if (fault.kind == FaultKind::kDelay) {
+    return wait;
+  }
+  const double remaining_share =
+      static_cast<double>(fault.bits_per_second) /
+      static_cast<double>(scenario.fabric.link_rate.get_bits_per_second());
+  return std::chrono::duration_cast<Picoseconds>(wait * std::max(0.0, 1 - remaining_share));
+}
+
 // The most that one link of `fault`, a delay or a degrade, adds to a packet's latency.
 Picoseconds compute_max_link_delay(const Fault& fault, const Scenario& scenario) {
   if (fault.kind == FaultKind::kDelay) {
     return fault.extra_delay;
   }
   const double queue_size = scenario.fabric.port_buffer_size + scenario.transport.mtu + kHeaderSize;
-  return Picoseconds{static_cast<std::int64_t>(
+  const Picoseconds queue_time{static_cast<std::int64_t>(
       queue_size / LinkRate{fault.bits_per_second}.get_bytes_per_picosecond())};
+  return compute_fault_share(queue_time, fault, scenario);
 }
 
 }  // namespace
@@ -144,7 +157,10 @@ std::vector<ChainRecord> ChainRecorder::end_step() {
   for (const auto& [packet, copies] : packets_) {
     if (copies.final_time != kNever && copies.unplaced_time != kNever) {
       FaultDelay delay = copies.unplaced_delay;
-      delay.duration = std::max(delay.duration, copies.final_time - copies.unplaced_time);
+      delay.duration =
+          std::max(delay.duration, compute_fault_share(copies.final_time - copies.unplaced_time,
+                                                       context_.scenario->faults[delay.fault_index],
+                                                       *context_.scenario));
       FaultDelay& longest =
           fault_delays_[{packet.destination, packet.source, copies.final_time.count()}];
       longest = std::max(longest, delay);

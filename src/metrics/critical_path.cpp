@@ -96,13 +96,17 @@ class PathTracer {
     const PlannedWrite& write = event.write;
     PathTimes& times = path_.blocks.back().times;
     const bool is_local = is_local_connection(*topology_, write.source, write.destination);
-    const Load load = find_load(event, release_time);
-    const Demand demand{release_time, load.wire_size, Picoseconds{0}, is_local};
+    const std::vector<Load> loads = find_loads(event, release_time);
     const auto compute_end_time = [&](FaultList faults) {
       const StepFaults schedule{std::move(faults), Picoseconds{0}, event.get_time()};
-      const EndTimes end =
-          ResourceTimeline(*scenario_, *topology_, schedule, load.resource).compute_bound(demand);
-      return event.is_completion ? end.completion : end.delivery;
+      Picoseconds latest_time = release_time;
+      for (const Load& load : loads) {
+        const EndTimes end =
+            ResourceTimeline(*scenario_, *topology_, schedule, load.resource)
+                .compute_bound(Demand{release_time, load.wire_size, Picoseconds{0}, is_local});
+        latest_time = std::max(latest_time, event.is_completion ? end.completion : end.delivery);
+      }
+      return latest_time;
     };
     const Picoseconds ack_latency =
         event.is_completion ? get_ack_latency(*scenario_, is_local) : Picoseconds{0};
@@ -142,7 +146,9 @@ class PathTracer {
     }
   }
 
-  [[nodiscard]] Load find_load(const WriteEvent& event, Picoseconds release_time) const {
+  // Both ends count, since a fault can make the one with fewer bytes the slower.
+  [[nodiscard]] std::vector<Load> find_loads(const WriteEvent& event,
+                                             Picoseconds release_time) const {
     const PlannedWrite& write = event.write;
     const TrafficBlock& block = plan_->get_config(write.traffic_block);
     Load load{{ResourceKind::kConnection, write.source, write.destination},
@@ -163,11 +169,10 @@ class PathTracer {
       const auto& segment = plan_->get_segment(write.source, write.traffic_block);
       load.wire_size *= std::min(block.window, segment.outgoing_end - segment.outgoing_begin);
     } else if (block.trigger_count == 0) {
-      for (const EdgeDirection direction : {EdgeDirection::kOutgoing, EdgeDirection::kIncoming}) {
-        load = std::ranges::max(load, sum_port_load(write, direction), {}, &Load::wire_size);
-      }
+      return {load, sum_port_load(write, EdgeDirection::kOutgoing),
+              sum_port_load(write, EdgeDirection::kIncoming)};
     }
-    return load;
+    return {load};
   }
 
   // The block's writes at one end of `write`. Of a list, only those that start no earlier.

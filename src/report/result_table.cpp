@@ -57,13 +57,20 @@ std::string format_faults(const std::vector<Fault>& faults, const metrics::Total
 std::string format_control(const RunResults& results, const ControlResults& control) {
   Picoseconds time{0};
   Picoseconds control_time{0};
+  bool has_failed_write = false;
   for (std::size_t step = 0; step < results.steps.size(); ++step) {
     time += std::chrono::floor<std::chrono::nanoseconds>(
         std::max(results.steps[step].slowest_time, {}));
     control_time += std::max(control.slowest_times.at(step), {});
+    has_failed_write |= results.steps[step].failed_write_count != 0;
   }
-  return fmt::format("control  {} without the faults{}, which {} {} ({:+.1f}%)\n",
-                     format_time(control_time), results.steps.size() > 1 ? " in all steps" : "",
+  const std::string prefix =
+      fmt::format("control  {} without the faults{}", format_time(control_time),
+                  results.steps.size() > 1 ? " in all steps" : "");
+  if (has_failed_write) {
+    return prefix + "; not comparable, since writes failed\n";
+  }
+  return fmt::format("{}, which {} {} ({:+.1f}%)\n", prefix,
                      time >= control_time ? "cost" : "saved",
                      format_time(std::chrono::abs(time - control_time)),
                      100.0 * (time - control_time) / std::max(control_time, Picoseconds{1}));

@@ -173,6 +173,11 @@ class VerdictTest(VerdictTestCase):
         self.assertEqual(self.judge_promise("P3", flap)[0], "inconclusive")
         self.assertEqual(self.judge_promise("P3", flap, "--control")[0], "broken")
 
+    def test_control_prints_no_cost_if_writes_failed(self) -> None:
+        crash = "--set=fault=[{target='host', host=0, kind='crash', at='5us', duration='10us'}]"
+        output = self.run_spray("run", "job.toml", crash, "--control", "--output=out")
+        self.assertIn("without the faults; not comparable, since writes failed", output)
+
     def test_control_is_the_run_without_faults_and_changes_nothing_else(self) -> None:
         steps = "--set=job.steps=2"
         digest = self.compute_digest("job.toml", steps)

@@ -103,6 +103,32 @@ TEST(CriticalPathTest, ChargesLostCapacityToItsFault) {
   EXPECT_GE(times.faults, times.wire / 7 - 1ns);
 }
 
+TEST(CriticalPathTest, ChargesAFaultAtEitherEndOfAnAllToAll) {
+  for (const std::string direction : {"up", "down"}) {
+    const StepResult step = run_traffic(R"(traffic = [
+      { name = "dispatch", pattern = "all-to-all", size = "4MiB" },
+      { after = "dispatch", pattern = "all-to-all", size = "4MiB" }]
+      fault = [{ target = "nic", nic = 1, kind = "degrade", rate = "10Gbps", direction = ')" +
+                                        direction + "' }]")
+                                .steps.at(0);
+    ASSERT_EQ(step.critical_path.faults.size(), 1) << direction;
+    EXPECT_GT(step.critical_path.faults[0].duration,
+              0.9 * (step.ideal.duration - step.fault_free_ideal))
+        << direction;
+  }
+}
+
+TEST(CriticalPathTest, ChargesADegradeOnlyForTheRateThatItRemoves) {
+  const StepResult step = compute_results(engine::Model(parse_scenario(R"(
+    fabric = { hosts = 16, nics_per_host = 1 }
+    traffic = [{ pattern = "all-reduce", size = "256KiB", hosts = "0-1" },
+               { pattern = "incast", senders = 15, size = "100kB" }]
+    fault = [{ target = "nic", nic = 0, kind = "degrade", rate = "99Gbps" }])")))
+                              .steps.at(0);
+  ASSERT_EQ(step.critical_path.faults.size(), 1);
+  EXPECT_LT(step.critical_path.faults[0].duration, step.slowest_time / 50);
+}
+
 TEST(CriticalPathTest, AccountsForTheWholeStepInRandomScenarios) {
   std::uint32_t path_count = 0;
   for (std::uint64_t seed = 1; seed <= 200; ++seed) {
