@@ -209,10 +209,13 @@ inline Picoseconds NicStage::get_wake_time(const nic::SimulatedNic& nic,
       (packet.flags & (PacketFlags::kControl | PacketFlags::kTrimmed)) != 0 ? 1 : 0;
   if ((packet.flags & PacketFlags::kHasAttachment) != 0) [[unlikely]] {
     deliver_attached_packet(nic, packet, now);
-    return;
+  } else {
+    const transport::Stripe& stripe = links_->stripes.get_stripe(packet.stripe);
+    nic.handle_packet(stripe, fabric::get_member(stripe.header, packet), now);
   }
-  const transport::Stripe& stripe = links_->stripes.get_stripe(packet.stripe);
-  nic.handle_packet(stripe, fabric::get_member(stripe.header, packet), now);
+  if ((packet.flags & PacketFlags::kTraced) != 0 && !nic.is_running_until(now)) [[unlikely]] {
+    links_->trace_discarded_packet(packet, now);
+  }
 }
 
 Picoseconds NicStage::run_timers(std::uint32_t index, Picoseconds wake_time, Picoseconds end,

@@ -130,6 +130,16 @@ void LeafLinks::drop_packet(const Packet& packet, const Link& link, Picoseconds 
   }
 }
 
+void LeafLinks::trace_discarded_packet(const Packet& packet, Picoseconds time) const {
+  const Link link{.hop = Hop::kLeafToNic,
+                  .plane = packet.plane,
+                  .leaf = leaf,
+                  .peer = get_header(packet).destination};
+  HopEvent event = make_instant_event(link, HopOutcome::kDiscarded, time);
+  event.enqueue_time -= network->hardware.get_config().nic_latency.max;
+  trace_packet(packet, event);
+}
+
 void LeafLinks::defer_packet(const Arrival& arrival, Stage stage) {
   deferred_.push_back({arrival.packet, arrival.time, static_cast<std::uint64_t>(stage)});
   std::ranges::push_heap(deferred_, std::ranges::greater{}, &DeferredPacket::time);

@@ -102,6 +102,8 @@ class LeafLinks {
   // Removes the payload of `packet`, which met a full data buffer.
   void trim_packet(Packet& packet, const Link& link, Picoseconds time);
   void drop_packet(const Packet& packet, const Link& link, Picoseconds time);
+  // For a traced packet that a paused or crashed host has discarded.
+  void trace_discarded_packet(const Packet& packet, Picoseconds time) const;
 
   // Appends the packet to `output`, the input of `stage`, or keeps it while it is far ahead.
   void forward_packet(Arrival arrival, Stage stage, Buffer<Packet>& output) {

@@ -14,6 +14,9 @@ enum class HopOutcome : std::uint8_t {
   kTrimmed,    // By a full data buffer. A second event gives the fate of the header.
   kDropped,    // By a full buffer.
   kLost,       // By a fault.
+  // By a paused or crashed host, at `start_time`. This event follows that of the last hop, whose
+  // `arrival_time` is between this one's `enqueue_time` and `start_time`.
+  kDiscarded,
 };
 
 // What happened to one packet at the egress port that feeds `link`.

@@ -80,6 +80,22 @@ std::vector<Journey> join_journeys(const std::vector<HopEvent>& events) {
   return journeys;
 }
 
+// The event in which a host discards the packet of `last_hop`, or null. `discards` must be sorted
+// by identity, then by time.
+const HopEvent* find_discard(const std::vector<HopEvent>& discards, const HopEvent& last_hop) {
+  if (last_hop.link.hop != Hop::kLeafToNic) {
+    return nullptr;
+  }
+  for (const HopEvent& discard :
+       std::ranges::equal_range(discards, get_identity(last_hop), {}, get_identity)) {
+    if (discard.enqueue_time <= last_hop.arrival_time &&
+        last_hop.arrival_time <= discard.start_time) {
+      return &discard;
+    }
+  }
+  return nullptr;
+}
+
 Picoseconds get_exit_time(const HopEvent& event) {
   return event.arrival_time == kNever ? event.end_time : event.arrival_time;
 }
@@ -103,13 +119,14 @@ class TraceFormatter {
     add_name("thread_name", {kConnectionProcess, kConnectionProcess}, "trims, losses and repeats");
   }
 
-  void add_journey(const Journey& journey) {
+  // `discard` is null unless the destination's host has discarded the packet.
+  void add_journey(const Journey& journey, const HopEvent* discard) {
     const HopEvent& first = *journey.front();
     const Picoseconds end_time = get_exit_time(*journey.back());
     const Track track = allocate_lane(first, end_time);
     const std::string_view name = classify_journey(first);
 
-    HopOutcome fate = HopOutcome::kSent;
+    HopOutcome fate = discard == nullptr ? HopOutcome::kSent : HopOutcome::kLost;
     std::string arguments =
         fmt::format(R"("sequence":{},"label":{},"plane":{})",
                     first.header.sequence + (is_data(first) ? first.member.index : 0U),
@@ -132,6 +149,10 @@ class TraceFormatter {
     }
     for (const HopEvent* event : journey) {
       add_hop(track, *event, arguments);
+    }
+    if (discard != nullptr) {
+      add_instant(fmt::format("{} lost at the host", is_data(first) ? "data" : "control"),
+                  discard->start_time, arguments);
     }
   }
 
@@ -251,7 +272,11 @@ void PacketTrace::add_event(const HopEvent& event) {
       event.start_time >= selection_.end_time) {
     return;
   }
-  if (event.enqueue_time < selection_.start_time) {
+  if (event.outcome == HopOutcome::kDiscarded) {
+    if (event.start_time >= selection_.start_time && !has_overflowed_) {
+      discards_.push_back(event);
+    }
+  } else if (event.enqueue_time < selection_.start_time) {
     if (is_data(event)) {
       earlier_packets_.insert(get_data_key(event));
     }
@@ -270,9 +295,12 @@ std::string PacketTrace::format_json() {
   std::sort(events_.begin(), events_.end(), [&](const HopEvent& left, const HopEvent& right) {
     return get_order(left) < get_order(right);
   });
+  std::ranges::sort(discards_, {}, [](const HopEvent& event) {
+    return std::pair(get_identity(event), event.start_time);
+  });
   TraceFormatter formatter(selection_, earlier_packets_);
   for (const Journey& journey : join_journeys(events_)) {
-    formatter.add_journey(journey);
+    formatter.add_journey(journey, find_discard(discards_, *journey.back()));
   }
   return formatter.format_document();
 }

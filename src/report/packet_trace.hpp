@@ -38,6 +38,7 @@ class PacketTrace {
  private:
   TraceSelection selection_;
   std::vector<fabric::HopEvent> events_;
+  std::vector<fabric::HopEvent> discards_;             // The events with HopOutcome::kDiscarded.
   std::unordered_set<std::uint64_t> earlier_packets_;  // Data sent before the selection's start.
   bool has_overflowed_ = false;
 };

@@ -1,7 +1,7 @@
 """Tests of `spray trace`."""
 
 import json
-from collections import defaultdict
+from collections import Counter, defaultdict
 from typing import Any
 
 from cli_testing import SMALL_FABRIC, CliTestCase
@@ -54,6 +54,20 @@ class TraceTest(CliTestCase):
         self.assertGreater(counts["dropped"], 0)
         counters = {event["name"] for event in events if event["ph"] == "C"}
         self.assertLessEqual({"window", "queueing at spine port"}, counters)
+
+    def test_packets_that_a_stopped_host_discards_are_lost(self) -> None:
+        for kind, preset in (("pause", "ideal"), ("pause", "typical"), ("crash", "typical")):
+            fault = f'{{target="host", host=7, kind="{kind}", at="10us", duration="50us"}}'
+            options = (f"--set=fault=[{fault}]", f"--set=hardware.preset={preset}")
+            arguments = ("run", "lossy.toml", "--output=out", "--overwrite", *options)
+            self.run_spray(*arguments, expected_status=int(kind == "crash"))
+            expected_count = self.read_summary("out")["packets"]["dropped_by_faults"]
+
+            names = Counter(event["name"] for event in self.record_events(*options))
+
+            self.assertGreater(expected_count, 0)
+            self.assertEqual(names["data (lost)"] + names["repeat (lost)"], expected_count)
+            self.assertEqual(names["data lost at the host"], expected_count)
 
     def test_slices_on_a_track_nest(self) -> None:
         tracks = defaultdict(list)
