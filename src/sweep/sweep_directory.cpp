@@ -284,6 +284,7 @@ std::set<std::string> SweepDirectory::read_runs() {
           path_.to_string(), name, sweep_.runs.size()));
     }
   }
+  const auto rows = split_run_rows(read_regular_file(path_ / kTableName));
   std::set<std::string> matched_names;
   for (SweepRun& run : sweep_.runs) {
     const AnchoredPath path = path_ / run.name;
@@ -302,6 +303,12 @@ std::set<std::string> SweepDirectory::read_runs() {
       }
       matched_names.insert(run.name);
       run.result = read_run_result(path);
+      // An unfinished run of a restored table has no digest, so its whole scenario identifies it.
+      if (!run.result && rows.contains(run.name) && get_entry_type(path) == EntryType::kDirectory &&
+          !has_entry(path / report::kRunManifestName)) {
+        earlier_names_.insert(run.name);
+        run.has_earlier_files = true;
+      }
     }
     run.stored_size = run.result ? 0 : measure_directory_size(path);
   }

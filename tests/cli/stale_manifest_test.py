@@ -100,6 +100,18 @@ class StaleManifestTest(UserFilesTestCase):
         # Nothing but its seed connects the unfinished run-5 with its row.
         self.assertEqual(names, ["run-0", "run-1", "run-2", "run-3", "run-5"])
 
+    def test_resume_identifies_a_restored_unfinished_run_by_its_scenario(self) -> None:
+        self.run_spray("sweep", "job.toml", "--output=backup", "--threads=1", "--seeds=1-3")
+        (self.directory / "backup/run-2/summary.json").unlink()
+        self.run_spray(*SWEEP)
+        paths = (self.directory / "backup", self.directory / "out")
+        shutil.copytree(*paths, ignore=shutil.ignore_patterns(".*"), dirs_exist_ok=True)
+        self.assert_refused("another scenario", *SWEEP[:-1], "--seeds=1,2,4", "--resume")
+
+        self.run_spray(*SWEEP[:-1], "--seeds=1-3", "--resume")
+
+        self.assertEqual(self.read_summary("out/run-2")["status"], "finished")
+
     def test_a_quoted_table_lists_the_runs_of_a_sweep_without_a_manifest(self) -> None:
         self.run_spray(*SWEEP, "--workers=1")
         for name in (".spray-sweep", "run-1/summary.json"):
