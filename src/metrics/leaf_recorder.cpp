@@ -83,8 +83,7 @@ ResultChunk LeafRecorder::end_step(Picoseconds next_start_time) {
   for (std::uint32_t nic_index = 0; nic_index < progress_.size(); ++nic_index) {
     const NicProgress progress = std::exchange(progress_[nic_index], {});
     recovery_.end_step(nic_index, next_start_time, progress.placed_size, chunk_);
-    throughput_.end_step(nic_index, next_start_time, progress.placed_size, chunk_,
-                         rows.throughput_rows);
+    throughput_.end_step(nic_index, next_start_time, progress.placed_size, chunk_, rows);
     if (progress.placed_size != 0) {
       chunk_.placed_size += progress.placed_size;
       ++chunk_.receiver_count;

@@ -184,6 +184,7 @@ void ResultChunk::merge(ResultChunk&& other) {
   receiver_count += other.receiver_count;
   merge_top_elements(busiest_receivers, other.busiest_receivers, kBusiestReceiverCount, is_busier);
   goodput.merge(other.goodput);
+  open_goodput.merge(other.open_goodput);
   std::move(other.rows.begin(), other.rows.end(), std::back_inserter(rows));
 }
 

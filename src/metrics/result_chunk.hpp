@@ -306,10 +306,12 @@ struct LeafRows {
   std::string write_rows;
   std::string throughput_rows;
   std::vector<ChainRecord> chain_records;
+  std::string open_throughput_rows{};  // Of the bins in ResultChunk::open_goodput.
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(leaf, write_row_count, write_rows, throughput_rows, chain_records);
+    archive(leaf, write_row_count, write_rows, throughput_rows, chain_records,
+            open_throughput_rows);
   }
 };
 
@@ -327,6 +329,8 @@ struct ResultChunk {
   std::uint64_t receiver_count = 0;
   std::vector<ReceiverLoad> busiest_receivers;  // Sorted by is_busier.
   KeyedTable<std::int64_t, Counter> goodput;    // Placed bytes, by the index of the output bin.
+  // The same, so far, for a bin that the next step shares. A later chunk has its final value.
+  KeyedTable<std::int64_t, Counter> open_goodput;
   std::vector<LeafRows> rows;
 
   // Requires the same step and disjoint leaves.
@@ -335,7 +339,7 @@ struct ResultChunk {
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(step, leaf_count, start_time, ideal, fault_free_ideal, block_ideals, transfer_times,
-            totals, placed_size, receiver_count, busiest_receivers, goodput, rows);
+            totals, placed_size, receiver_count, busiest_receivers, goodput, open_goodput, rows);
   }
 };
 

@@ -5,6 +5,17 @@
 #include "metrics/csv_row.hpp"
 
 namespace spray::metrics {
+namespace {
+
+void append_row(Picoseconds start_time, NicId nic, std::uint64_t size, std::string& rows) {
+  CsvRow row;
+  row.add_time(start_time);
+  row.add_integer(nic);
+  row.add_integer(size);
+  row.append_to(rows);
+}
+
+}  // namespace
 
 ThroughputTracker::ThroughputTracker(const LeafContext& context)
     : context_(context), open_bins_(context.get_nics().size()), closed_bins_(open_bins_.size()) {
@@ -28,22 +39,23 @@ Picoseconds ThroughputTracker::advance_time(std::uint32_t nic_index, Picoseconds
 }
 
 void ThroughputTracker::end_step(std::uint32_t nic_index, Picoseconds next_start_time,
-                                 std::uint64_t placed_size, ResultChunk& chunk, std::string& rows) {
+                                 std::uint64_t placed_size, ResultChunk& chunk, LeafRows& rows) {
   OpenBin& bin = open_bins_[nic_index];
   if (bin.end_time <= next_start_time || chunk.step + 1 >= context_.scenario->job.step_count) {
     close_bin(nic_index, placed_size, chunk);
   }
+  const NicId nic = context_.get_nics()[nic_index];
+  if (const std::uint64_t open_size = placed_size - bin.start_size; open_size != 0) {
+    const Picoseconds width = context_.scenario->output.bin;
+    chunk.open_goodput[bin.end_time / width - 1].value += open_size;
+    if (is_watched_[nic_index]) {
+      append_row(bin.end_time - width, nic, open_size, rows.open_throughput_rows);
+    }
+  }
   bin.start_size -= placed_size;
 
-  if (closed_bins_[nic_index].empty()) {
-    return;
-  }
-  CsvRow row;
   for (const ClosedBin& closed_bin : closed_bins_[nic_index]) {
-    row.add_time(closed_bin.start_time);
-    row.add_integer(context_.get_nics()[nic_index]);
-    row.add_integer(closed_bin.size);
-    row.append_to(rows);
+    append_row(closed_bin.start_time, nic, closed_bin.size, rows.throughput_rows);
   }
   closed_bins_[nic_index] = std::vector<ClosedBin>();
 }

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <string>
 #include <vector>
 
 #include "base/prefetch.hpp"
@@ -22,10 +21,10 @@ class ThroughputTracker {
 
   void prefetch_bin(std::uint32_t nic_index) const { prefetch_line(&open_bins_[nic_index]); }
 
-  // Appends the watched NIC's closed bins to `rows`. A bin that the next step shares stays open, so
+  // Appends the watched NIC's bins to `rows`. A bin that the next step shares stays open, so
   // that it has one row. `placed_size` restarts from 0 afterwards.
   void end_step(std::uint32_t nic_index, Picoseconds next_start_time, std::uint64_t placed_size,
-                ResultChunk& chunk, std::string& rows);
+                ResultChunk& chunk, LeafRows& rows);
 
   template <typename Archive>
   void visit_state(Archive& archive) {

@@ -17,7 +17,33 @@
 #include "report/suspect_output.hpp"
 
 namespace spray::report {
-namespace {}  // namespace
+namespace {
+
+using GoodputTable = decltype(metrics::ResultChunk::goodput);
+
+std::string format_total_rows(const GoodputTable& goodput, Picoseconds bin_width) {
+  std::string rows;
+  for (const auto& [bin, size] : goodput) {
+    const auto time = std::chrono::floor<std::chrono::nanoseconds>(bin * bin_width);
+    rows += fmt::format("{},all,{}\n", time.count(), size.value);
+  }
+  return rows;
+}
+
+// Leaves the bytes of its own step in `chunk.goodput`, those of its open bin included.
+void isolate_step_goodput(metrics::ResultChunk& chunk, const GoodputTable& earlier_open_goodput) {
+  chunk.goodput.merge(chunk.open_goodput);
+  for (const auto& [bin, size] : earlier_open_goodput) {
+    std::uint64_t& step_size = chunk.goodput[bin].value;
+    // After a rollback, `spray serve` can repeat the earlier step with other times.
+    step_size -= std::min(step_size, size.value);
+    if (step_size == 0) {
+      chunk.goodput.erase(bin);
+    }
+  }
+}
+
+}  // namespace
 
 struct OutputWriter::Implementation {
   Implementation(const Scenario& run_scenario, AnchoredPath directory)
@@ -47,12 +73,8 @@ struct OutputWriter::Implementation {
 
   // `row_count`: the rows that writes.csv holds.
   void finish_step(metrics::ResultChunk& chunk, std::uint64_t row_count) {
-    std::string total_rows;
-    for (const auto& [bin, size] : chunk.goodput) {
-      const auto time = std::chrono::floor<std::chrono::nanoseconds>(bin * scenario->output.bin);
-      total_rows += fmt::format("{},all,{}\n", time.count(), size.value);
-    }
-    throughput_file.append_rows(total_rows);
+    throughput_file.append_rows(format_total_rows(chunk.goodput, scenario->output.bin));
+    std::string open_rows = format_total_rows(chunk.open_goodput, scenario->output.bin);
 
     std::sort(chunk.rows.begin(), chunk.rows.end(),
               [](const auto& left, const auto& right) { return left.leaf < right.leaf; });
@@ -62,6 +84,7 @@ struct OutputWriter::Implementation {
       metrics::LeafRows rows = std::move(chunk.rows.at(leaf));
       SPRAY_CHECK(rows.leaf == leaf);
       throughput_file.append_rows(rows.throughput_rows);
+      open_rows += rows.open_throughput_rows;
       append_write_rows(rows, row_count);
     }
     for (const RowFile* file : row_files) {
@@ -71,6 +94,9 @@ struct OutputWriter::Implementation {
     for (RowFile* file : row_files) {
       file->commit_rows();
     }
+    isolate_step_goodput(chunk, open_goodput);
+    open_goodput = std::exchange(chunk.open_goodput, {});
+    open_throughput_rows = std::move(open_rows);
     results.add_step(std::move(chunk), scenario->traffic.size());
     results.steps.back().critical_path = std::move(critical_path);
     check_last_step();
@@ -87,7 +113,7 @@ struct OutputWriter::Implementation {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(results, pending_chunks);
+    archive(results, pending_chunks, open_goodput, open_throughput_rows);
     for (RowFile* file : row_files) {
       archive(*file);
     }
@@ -102,6 +128,9 @@ struct OutputWriter::Implementation {
   std::vector<RowFile*> row_files{&throughput_file};
   RunResults results;
   metrics::KeyedTable<std::uint32_t, metrics::ResultChunk> pending_chunks;  // By step.
+  // The bin that the last finished step shares with the next one.
+  GoodputTable open_goodput;
+  std::string open_throughput_rows;
   std::string result_table;
 };
 
@@ -149,6 +178,7 @@ void OutputWriter::write_summary(RunStatus status, const RunCost& cost,
   for (const RowFile* file : state.row_files) {
     file->sync_committed_rows();
   }
+  state.throughput_file.write_provisional_rows(state.open_throughput_rows);
   const std::vector<Suspect> suspects =
       find_suspects(*state.scenario, state.topology, state.results.totals.evidence);
   replace_file(state.output_directory / kSuspectsName, format_suspects_csv(suspects));

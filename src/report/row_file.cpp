@@ -5,6 +5,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <system_error>
 
 #include "base/error.hpp"
 
@@ -60,6 +61,19 @@ void RowFile::sync_committed_rows() const {
   }
   if (file_.get_size() > committed_size_) {
     file_.truncate_to(committed_size_);
+  }
+  file_.sync_to_disk();
+}
+
+void RowFile::write_provisional_rows(std::string_view rows) const {
+  if (rows.empty()) {
+    return;
+  }
+  try {
+    file_.write_text(rows);
+  } catch (const std::system_error&) {
+    sync_committed_rows();
+    throw;
   }
   file_.sync_to_disk();
 }

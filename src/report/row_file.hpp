@@ -28,6 +28,10 @@ class RowFile {
   // Drops the rows of a step that a failed write cut short.
   void sync_committed_rows() const;
 
+  // Appends all of `rows` or none, and syncs them. sync_committed_rows removes them, and must
+  // precede any later append_rows.
+  void write_provisional_rows(std::string_view rows) const;
+
   // Restoring throws RunError unless the file starts with the bytes that were committed.
   template <typename Archive>
   void visit_state(Archive& archive) {

@@ -8,8 +8,8 @@ import unittest
 from collections.abc import Callable
 from pathlib import Path
 
-from cli_testing import PROGRAM, SMALL_SCENARIO, run_program
-from cluster_testing import SECRET, ClusterTestCase, SprayProcess
+from cli_testing import PROGRAM, SMALL_SCENARIO, run_program, wait_until
+from cluster_testing import LONG_SCENARIO, SECRET, ClusterTestCase, SprayProcess
 
 RUN = ("run", "job.toml", "--output=out", "--threads=1")
 
@@ -276,6 +276,40 @@ class KnownIssueMissingReportTest(ClusterTestCase):
         result = run_program([PROGRAM, *RUN, "--resume"], self.directory)
 
         self.assertEqual(result.returncode, 0 if path.exists() else 2)
+
+
+class SharedBinTest(ClusterTestCase):
+    """All steps are in one bin of throughput.csv."""
+
+    def setUp(self) -> None:
+        super().setUp()
+        self.write_file("job.toml", LONG_SCENARIO + '[output]\nbin = "10min"\nwatch_nics = "all"\n')
+
+    def test_an_interrupted_run_has_the_bytes_of_its_finished_steps(self) -> None:
+        coordinator = self.start_coordinator(1, "--set=job.steps=1999")
+        self.start_worker(0)
+        wait_until(lambda: "finished steps: 0 " not in self.query_status())
+        coordinator.send_signal(signal.SIGINT)
+        self.assertEqual(coordinator.wait_for_exit(), 3, coordinator.log)
+
+        total_row, *nic_rows = self.read_rows("out/throughput.csv")
+        expected_size = self.read_summary("out")["writes"]["ok_bytes"]
+        self.assertEqual(int(total_row["bytes"]), expected_size)
+        self.assertEqual(sum(int(row["bytes"]) for row in nic_rows), expected_size)
+
+        options = ("--set=job.steps=1999", "--resume", "--join-timeout=1ms")
+        self.assertEqual(self.start_coordinator(1, *options).wait_for_exit(), 3)
+        self.assertEqual(self.read_rows("out/throughput.csv"), [total_row, *nic_rows])
+
+    def test_the_report_charts_each_step_with_its_own_bytes(self) -> None:
+        self.run_spray(*RUN, "--set=job.steps=3")
+
+        text = self.read_file("out/report.html").split('type="application/json">')[1]
+        steps = json.loads(text.split("</script>")[0])["step_details"]
+        self.assertEqual(
+            [step["goodput"] and step["goodput"]["bytes"] for step in steps],
+            [[step["placed_bytes"]] for step in steps],
+        )
 
 
 class PartialControlRunTest(ClusterTestCase):
