@@ -44,6 +44,16 @@ std::map<std::string, std::vector<std::string>> split_run_rows(std::string_view 
   return rows;
 }
 
+// Also for a table that split_run_rows cannot read, such as one in UTF-16 or with an index column.
+std::size_t count_finished_rows(std::string table) {
+  std::erase(table, '\0');
+  table = convert_to_lowercase(table);
+  return std::ranges::count_if(split_tokens(table, "\r\n"), [](std::string_view line) {
+    return line.find(kRunPrefix) != std::string_view::npos &&
+           line.find("unfinished") == std::string_view::npos;
+  });
+}
+
 // The first column of sweep.csv. Without that table every entry
 // is a candidate for a resume, which checks each run's scenario.
 std::vector<std::string> infer_run_names(const AnchoredPath& directory, bool resumes) {
@@ -327,7 +337,15 @@ std::set<std::string> SweepDirectory::read_runs() {
 void SweepDirectory::check_rows_without_runs(const std::set<std::string>& matched_names) const {
   const std::set<std::string> replaced_names(replaced_runs_.begin(), replaced_runs_.end());
   auto planned_rows = split_run_rows(format_sweep_csv(sweep_));
-  auto rows = split_run_rows(read_regular_file(path_ / kTableName));
+  const std::string table = read_regular_file(path_ / kTableName);
+  auto rows = split_run_rows(table);
+  if (const std::size_t row_count = count_finished_rows(table);
+      row_count > rows.size() - rows.count(kRunColumnName) && row_count > matched_names.size()) {
+    throw InputError(fmt::format(
+        "cannot resume in output directory {}: {} has another format than spray's, and holds the "
+        "only results of {} runs; move the tables away, or pass --overwrite",
+        path_.to_string(), kTableName, row_count - matched_names.size()));
+  }
   const bool is_same_sweep =
       !matched_names.empty() &&
       starts_with_cells(rows[kRunColumnName], planned_rows[kRunColumnName], "status");

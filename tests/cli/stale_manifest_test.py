@@ -112,6 +112,20 @@ class StaleManifestTest(UserFilesTestCase):
 
         self.assertEqual(self.read_summary("out/run-2")["status"], "finished")
 
+    def test_resume_keeps_a_converted_table_with_the_only_results(self) -> None:
+        table = self.directory / "out/sweep.csv"
+        for prefix, encoding in (("0,", "utf-8"), ("", "utf-16")):
+            self.run_spray(*SWEEP, "--overwrite")
+            lines = table.read_text().splitlines(keepends=True)
+            contents = (prefix[1:] + prefix.join(lines)).encode(encoding)  # The index has no name.
+            table.write_bytes(contents)
+            self.run_spray(*SWEEP, "--resume")
+            table.write_bytes(contents)
+            for path in self.directory.glob("out/run-*"):
+                shutil.rmtree(path)
+
+            self.assert_refused("only results of 2 runs", *SWEEP[:-1], "--seeds=7", "--resume")
+
     def test_a_quoted_table_lists_the_runs_of_a_sweep_without_a_manifest(self) -> None:
         self.run_spray(*SWEEP, "--workers=1")
         for name in (".spray-sweep", "run-1/summary.json"):
