@@ -372,9 +372,13 @@ class SuspectFinder {
     };
     const double count = count_events(fault);
     const double other_count = count_events(other);
-    const bool is_alike = count / components_.get_nominal_traffic(fault.get_number()) <
-                              kMinNestedRateRatio * (other_count - fault.revealing_count) /
-                                  components_.get_nominal_traffic(other.get_number()) ||
+    const auto has_similar_rate = [&](EvidenceKind exposure_kind) {
+      return count / components_.get_exposure(fault.get_number(), exposure_kind) <
+             kMinNestedRateRatio * (other_count - fault.revealing_count) /
+                 components_.get_exposure(other.get_number(), exposure_kind);
+    };
+    // A busy port logs more signals of one fault, but one without data can log a signal too.
+    const bool is_alike = has_similar_rate(EvidenceKind::kLost) || has_similar_rate(kind) ||
                           std::ranges::count(other.candidates, fault.get_number()) != 0 ||
                           std::ranges::count(fault.candidates, other.get_number()) != 0;
     // A fault that ends leaves queues behind, which last while their links are fully loaded.

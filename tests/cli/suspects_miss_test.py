@@ -641,6 +641,15 @@ class FaultScopeTest(DiagnosisTestCase):
             seeds=(11706,),
         )
 
+    def test_port_signal_of_a_dead_plane_names_no_nic_without_data(self) -> None:
+        self.assert_exact_diagnosis(
+            "hosts=8, nics_per_host=4, nics_per_leaf=8, link_rate='400Gbps'",
+            "pattern='incast', senders=24, size='100kB'",
+            ["target='plane', kind='down', at='10us'"],
+            other_tables="hardware = {preset='typical'}",
+            seeds=(3000595,),
+        )
+
 
 class UntrimmedCongestionTest(DiagnosisTestCase):
     def test_ring_into_buffers_of_four_packets_without_trimming_names_nothing(self) -> None:
@@ -720,4 +729,51 @@ class KnownIssueSuspectsTest(DiagnosisTestCase):
             other_tables="transport = {congestion_control='nscc', path_selection='single-path'}\n"
             "hardware = {preset='typical'}",
             seeds=(140,),
+        )
+
+    @unittest.expectedFailure
+    def test_trimmed_incast_on_two_planes_names_nothing(self) -> None:
+        self.assert_exact_diagnosis(
+            "hosts=24, nics_per_host=4, nics_per_leaf=8, planes=2, link_rate='400Gbps',"
+            " link_delay='500ns', cabling='rail-optimized'",
+            "pattern='incast', senders=24, size='500kB'",
+            [],
+            other_tables="transport = {timeout='5ms'}\nhardware = {preset='typical'}",
+            seeds=(70138,),
+        )
+
+    @unittest.expectedFailure
+    def test_spurious_losses_under_variable_nic_latency_name_nothing(self) -> None:
+        self.assert_exact_diagnosis(
+            "hosts=8, nics_per_host=4, nics_per_leaf=1, link_rate='800Gbps', port_buffer='64KiB'",
+            "pattern='ring', size=33000, hosts='5-6', writes=2, rounds=2},"
+            " {pattern='incast', size=4096, writes=5, senders=5, receiver=27, jitter='100us',"
+            " compute='10us'},"
+            " {pattern='all-to-all', size=100000, hosts='0-5', placement='random'",
+            [],
+            other_tables="transport = {mtu=1024}\n"
+            "hardware = {preset='typical', nic_latency=['0ns', '2us']}",
+            seeds=(70072,),
+        )
+
+    @unittest.expectedFailure
+    def test_queue_of_a_receiver_in_one_plane_names_nothing(self) -> None:
+        self.assert_exact_diagnosis(
+            "hosts=64, nics_per_host=1, spines=16, link_delay='500ns', port_buffer='128KiB',"
+            " trimming=false",
+            "pattern='all-to-all', jitter='20us', size='8MB', group_size=8, skew=0.5,"
+            " placement='random'}, {pattern='ring', size='4MB', rounds=14, placement='random'",
+            [],
+            seeds=(9500342,),
+        )
+
+    @unittest.expectedFailure
+    def test_delayed_plane_does_not_name_its_leaves(self) -> None:
+        self.assert_exact_diagnosis(
+            "hosts=16, nics_per_host=4, nics_per_leaf=8, link_rate='50Gbps',"
+            " cabling='rail-optimized'",
+            "pattern='all-to-all', size='100kB'",
+            ["target='plane', kind='delay', extra_delay='20us'"],
+            other_tables="transport = {mtu=9000, timeout='5ms'}",
+            seeds=(70014,),
         )
