@@ -27,4 +27,6 @@ An independent test of that commit found them.
 - **Cost.** Loss in all planes is missed again if the sample is sparse.
 - **Failed.** Accepting a run of losses toward one receiver if it lasts a detection time found 4 more faults in 1,000 runs, but a healthy incast that starves senders got 27 wrong suspects instead of 7.
   Halving the odds against a plane as a candidate changed none of 1,747 runs' counts.
+  Applying the rule for one round trip to corrupt packets too corrected 1 of 25 wrong runs, and was dropped.
+- **Open.** In the two brief families and with many lossy NICs, more runs have a wrong suspect than in 0.2.0, which mostly named nothing. That predates dde5f11. `KnownIssueSuspectsTest` has a run with brief corruption and one with lossy senders.
 - **Tests.** One for each row of the first table, in `BackgroundLossTest`, `SmallBufferFaultTest` and `FaultScopeTest`.

@@ -777,3 +777,21 @@ class KnownIssueSuspectsTest(DiagnosisTestCase):
             other_tables="transport = {mtu=9000, timeout='5ms'}",
             seeds=(70014,),
         )
+
+    @unittest.expectedFailure
+    def test_brief_corruption_in_every_plane_names_no_healthy_leaf(self) -> None:
+        self.assert_exact_diagnosis(
+            "hosts=32, nics_per_host=1, nics_per_leaf=16",
+            "pattern='incast', senders=31, size='64KiB'",
+            ["target='plane', count=8, kind='corrupt', probability=0.1, at='10us', duration='30us'"],
+            seeds=(1005004,),
+        )
+
+    @unittest.expectedFailure
+    def test_many_lossy_senders_of_an_incast_do_not_name_its_receiver(self) -> None:
+        self.assert_exact_diagnosis(
+            "hosts=32, nics_per_host=4, nics_per_leaf=4, planes=4",
+            "pattern='incast', senders=124, size='1MiB'",
+            ["target='nic', count=32, kind='drop', probability=0.1"],
+            seeds=(1005121,),
+        )
