@@ -175,7 +175,9 @@ class VerdictTest(VerdictTestCase):
 
     def test_control_prints_no_cost_if_writes_failed(self) -> None:
         crash = "--set=fault=[{target='host', host=0, kind='crash', at='5us', duration='10us'}]"
-        output = self.run_spray("run", "job.toml", crash, "--control", "--output=out")
+        output = self.run_spray(
+            "run", "job.toml", crash, "--control", "--output=out", expected_status=1
+        )
         self.assertIn("without the faults; not comparable, since writes failed", output)
 
     def test_control_is_the_run_without_faults_and_changes_nothing_else(self) -> None:
