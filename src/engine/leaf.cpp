@@ -370,7 +370,7 @@ void Leaf::visit_state(ArchiveWriter& archive) { visit_members(archive); }
 
 void Leaf::visit_state(ArchiveReader& archive) {
   visit_members(archive);
-  invalidate_signals();
+  refresh_deadlines();
 }
 
 }  // namespace spray::engine

@@ -40,7 +40,7 @@ class NicStage {
   [[nodiscard]] Picoseconds get_committed_time() const { return ports_.get_committed_time(); }
   void mark_stripes();
 
-  // After reading, call invalidate_signals.
+  // After reading, call refresh_deadlines.
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(ports_, signals_);

@@ -17,7 +17,7 @@ namespace spray::engine {
 namespace {
 
 constexpr std::uint32_t kNotOwned = std::numeric_limits<std::uint32_t>::max();
-constexpr std::uint32_t kLeafStateVersion = 6;
+constexpr std::uint32_t kLeafStateVersion = 7;
 
 // A round that is expected to take less than this is not worth waking other threads for.
 constexpr std::chrono::microseconds kMinParallelDuration{20};
@@ -309,7 +309,7 @@ void Partition::save_leaf(std::uint32_t leaf, ArchiveWriter& archive) {
     self.receive_batches(slot, /*runs_window=*/false, self.threads.front().workspace);
   }
   std::uint32_t version = kLeafStateVersion;
-  archive(version, leaf, *self.slots[slot].leaf);
+  archive(version, leaf, self.fault_count, *self.slots[slot].leaf);
 }
 
 void Partition::restore_leaf(std::uint32_t leaf, ArchiveReader& archive) {
@@ -322,7 +322,12 @@ void Partition::restore_leaf(std::uint32_t leaf, ArchiveReader& archive) {
         fmt::format("expected the state of leaf {} in version {}, got leaf {} in version {}", leaf,
                     kLeafStateVersion, saved_leaf, version));
   }
-  archive(*slot.leaf);
+  std::size_t fault_count = 0;
+  archive(fault_count, *slot.leaf);
+  // A needless invalidation would give a replay other statuses than the original's.
+  if (fault_count != implementation_->model->scenario.faults.size()) {
+    slot.leaf->invalidate_signals();
+  }
   slot.status = slot.leaf->get_status();
 }
 

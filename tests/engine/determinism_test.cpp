@@ -201,6 +201,39 @@ TEST(DeterminismTest, LeavesMoveBetweenPartitionsAtAnyRound) {
   check_random_scenarios(3'000'000, 100, check);
 }
 
+std::vector<std::byte> serialize_status(const PartitionedRun& run) {
+  RoundStatus status = run.get_controller().get_status();
+  std::vector<std::byte> bytes;
+  bytes.reserve(sizeof(status));  // Avoids a false -Wstringop-overflow of GCC 12.
+  ArchiveWriter writer(bytes);
+  writer(status);
+  return bytes;
+}
+
+// A replay's checksum covers every status, and one that differs makes the run roll back.
+TEST(DeterminismTest, RestoredLeavesReportTheSameStatusInEveryRound) {
+  const auto check = [](const Scenario& scenario) {
+    PartitionedRun original(scenario, 2);
+    PartitionedRun replica(scenario, 2);
+    std::uint32_t step = 0;
+    for (std::uint64_t round = 1; original.run_round(); ++round) {
+      const bool ends_step = std::exchange(step, original.get_controller().get_step()) !=
+                             original.get_controller().get_step();
+      if (ends_step || hash_values(scenario.seed, round) % (2 + round / 8) == 0) {
+        replica.move_leaves(2);
+      }
+      ASSERT_TRUE(replica.run_round());
+      ASSERT_TRUE(serialize_status(replica) == serialize_status(original)) << "round " << round;
+    }
+  };
+  check(parse_scenario(R"(
+    fabric = { hosts = 8, nics_per_host = 1, nics_per_leaf = 2 }
+    job = { steps = 10, step_period = "10us" }
+    traffic = [{ pattern = "ring", size = "256KiB" }]
+    fault = [{ target = "plane", kind = "drop", probability = 0.2 }])"));
+  check_random_scenarios(6'000'000, 30, check);
+}
+
 TEST(DeterminismTest, DependentTrafficMatchesOracleOnThreadsAndPartitions) {
   const Scenario scenario = load_scenario(
       SPRAY_SOURCE_DIRECTORY "/scenarios/training-step.toml",
