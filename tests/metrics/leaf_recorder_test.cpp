@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "metrics/metrics_testing.hpp"
@@ -59,6 +60,22 @@ TEST(LeafRecorderTest, SamplesByDefaultOnlyAboveTheRowLimit) {
   EXPECT_EQ(compute_write_share(small.scenario, small.plan), 1.0);
   const MeasuredScenario large(kSmallRing, {"job.steps=1000", "traffic.0.writes=5000"});
   EXPECT_EQ(compute_write_share(large.scenario, large.plan), 0.25);
+}
+
+// The writer omits the rows beyond the limit, which are those of the last steps.
+TEST(KnownIssueWriteSampleTest, TheSampleOfFewConnectionsFitsTheRowLimit) {
+  const MeasuredScenario model(
+      kSmallRing, {"seed=9", "job.steps=60", "traffic.0.hosts=0-1", "traffic.0.writes=100000"});
+  const WriteSampler sampler(model.scenario, model.plan);
+  std::uint64_t row_count = 0;
+  for (const NicId source : {0U, 1U}) {
+    WriteRecord record{};
+    record.source = source;
+    record.destination = 1 - source;
+    row_count += sampler.is_sampled(record) ? 6'000'000 : 0;
+  }
+  ASSERT_EQ(model.plan.get_write_count(), 200'000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(row_count, kDefaultMaxRowCount), "row_count");
 }
 
 TEST(LeafRecorderTest, GivesABinThatTwoStepsShareOneRow) {
