@@ -3,7 +3,7 @@
 namespace spray::transport {
 
 // Each peer has at most one packet of each kind and priority in the backlogs, on the port that is
-// idle first.
+// idle first. A backlog of over a sixteenth of the timeout takes one probe in each sixteenth.
 PlaneMask ControlLimiter::admit_behind_backlog(const NicContext& nic, const PacketHeader& header,
                                                PlaneMask ready_planes, Picoseconds now) {
   if (!nic.profile->has_control_priority) {
@@ -23,10 +23,13 @@ PlaneMask ControlLimiter::admit_behind_backlog(const NicContext& nic, const Pack
     return ready_planes;
   }
   const PlaneMask busy_planes = header.plane_mask ^ ready_planes;
-  departure_time = nic.ports.find_earliest_idle_time(busy_planes);
+  const Picoseconds idle_time = nic.ports.find_earliest_idle_time(busy_planes);
+  // One probe in each backlog would leave a timeout with too few, or with none.
+  departure_time = header.kind == PacketKind::kProbe
+                       ? std::min(idle_time, now + nic.profile->config.timeout / 16)
+                       : idle_time;
   return ready_planes |
-         std::bit_floor(
-             nic.ports.find_ready_ports(busy_planes, departure_time, Picoseconds{1}).planes);
+         std::bit_floor(nic.ports.find_ready_ports(busy_planes, idle_time, Picoseconds{1}).planes);
 }
 
 }  // namespace spray::transport

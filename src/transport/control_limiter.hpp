@@ -26,8 +26,7 @@ class ControlLimiter {
   }
 
  private:
-  // By PacketKind and priority: when the latest packet that was admitted behind a backlog leaves
-  // its port.
+  // By PacketKind and priority: from when the next packet is admitted behind a backlog.
   using Departures =
       std::array<std::array<Picoseconds, 2>, static_cast<std::size_t>(PacketKind::kProbeReply) + 1>;
 

@@ -50,6 +50,11 @@ struct alignas(16) SendConnection {
     return liveness.is_flapping() ? std::max(count, kFlapAllowance) - kFlapAllowance : count;
   }
 
+  // Whether fewer than half of the packets from `sequence` on can still be in flight.
+  [[nodiscard]] bool is_overtaken(std::uint32_t sequence) const {
+    return compute_distance(sequence, writes.get_next_sequence()) > 2 * flight.packet_count;
+  }
+
   // Returns true if `slot_count` more packet slots finish a turn of `turn_size`: one slot of each
   // plane that reaches the peer. Counting whole turns keeps the order of the peers, and the Latin
   // square, intact when stripes are partial.

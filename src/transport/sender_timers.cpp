@@ -10,6 +10,28 @@ bool has_port_backlog(const NicContext& nic, PlaneMask planes, Picoseconds now) 
          nic.ports.find_earliest_idle_time(planes) > now + nic.profile->round_trip;
 }
 
+void set_verified_route(PeerPaths& paths, std::uint32_t plane, std::uint16_t label, bool is_slow) {
+  paths.verified_plane = static_cast<std::uint8_t>(plane);
+  paths.verified_label = label;
+  paths.has_replaced_slow_route =
+      paths.has_replaced_slow_route || (paths.is_verified_route_slow && !is_slow);
+  paths.is_verified_route_slow = is_slow;
+}
+
+// A probe that has waited on a slow link until an outage ended gets the first reply, although the
+// other planes work again too.
+void probe_other_planes(NicContext& nic, const PathHealth& health, SendConnection& connection,
+                        Picoseconds now) {
+  const PlaneMask planes =
+      health.get_usable_planes(nic) & ~(PlaneMask{1} << connection.paths.verified_plane);
+  if (planes != 0) {
+    nic.queue_probe(connection.paths.peer,
+                    PortPacer::take_in_rotation(planes, 2, connection.next_plane), nic.draw_label(),
+                    now)
+        .flags = HeaderFlags::kHasLowPriority;
+  }
+}
+
 }  // namespace
 
 // The probe shows that its route is up now. The timer's probes can miss every short up interval.
@@ -60,15 +82,26 @@ void Sender::handle_probe_reply(NicContext& nic, PathHealth& health, const Packe
     health.handle_probe_reply(nic, &connection.paths, header, plane, liveness.is_silent(), now);
     label_balancer_.handle_probe_reply(*index, plane, header.label);
   }
+  const bool is_slow =
+      profile.balances_planes && is_slow_round_trip(profile, header.probe.compute_rtt(now));
   if (liveness.is_silent() && is_route_usable) {
     prober_.end_silence(now);
-    connection.paths.has_verified_route = true;
-    connection.paths.verified_plane = static_cast<std::uint8_t>(plane);
-    connection.paths.verified_label = header.label;
+    // A slow link can deliver the probes of an outage for many later silences.
+    if (is_slow && prober_.has_timely_probe_since(*index, Picoseconds{header.probe.send_time_ps})) {
+      connection.paths.has_replaced_slow_route = true;
+    } else {
+      connection.paths.has_verified_route = true;
+      set_verified_route(connection.paths, plane, header.label, is_slow);
+      if (is_slow) {
+        probe_other_planes(nic, health, connection, now);
+      }
+    }
     // The only route left may be slower than the loss timeout.
     if (profile.has_bounded_delay) {
-      recovery_.record_slow_route(profile, header.probe.compute_rtt(now));
+      recovery_.record_probe_rtt(profile, header.probe.compute_rtt(now), now);
     }
+  } else if (connection.paths.is_verified_route_slow && !is_slow) {
+    set_verified_route(connection.paths, plane, header.label, false);
   }
   liveness.record_answer(now);
   if (profile.has_bounded_delay) {

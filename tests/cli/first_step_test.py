@@ -11,10 +11,19 @@ traffic = [{ pattern = "all-to-all", size = "4KiB" }]
 """
 
 
-class KnownIssueFirstStepTest(CliTestCase):
-    @unittest.expectedFailure
+class FirstStepTest(CliTestCase):
     def test_undeclared_latency_causes_no_retransmission(self) -> None:
         self.write_file("job.toml", FAST_LINKS)
+        for options in ([], ["--set=fabric.link_rate=800Gbps", "--set=job.steps=3"]):
+            self.compute_digest("job.toml", *options)
+            self.assertEqual(self.read_summary("last")["writes"]["failed"], 0)
+            self.assertEqual(self.read_summary("last")["packets"]["spurious"], 0)
+
+
+class KnownIssueFirstStepTest(CliTestCase):
+    @unittest.expectedFailure
+    def test_undeclared_latency_to_the_only_peer_causes_no_retransmission(self) -> None:
+        self.write_file("job.toml", FAST_LINKS.replace("all-to-all", "permutation"))
         # An expected failure would hide a run that fails. A cleanup's failure counts.
         self.addCleanup(lambda: self.assertEqual(self.read_summary("last")["writes"]["failed"], 0))
         self.compute_digest("job.toml")

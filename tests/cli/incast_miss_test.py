@@ -268,8 +268,50 @@ fault = [{ target = "nic", nic = 0, kind = "degrade", rate = "1Gbps" }]
         )
 
 
-class SlowKnownIssueIncastTest(IncastTestCase):
-    @unittest.expectedFailure
+class SlowImpairedPlaneIncastTest(IncastTestCase):
+    def test_first_reply_after_a_pause_does_not_pin_the_slow_link(self) -> None:
+        self.assert_promise_holds(
+            """seed = 3
+fabric = { hosts = 64, nics_per_host = 1, nics_per_leaf = 16, planes = 4 }
+job = { steps = 2, step_period = "1ms" }
+traffic = [{ pattern = "incast", senders = 56, size = 296070 }]
+fault = [
+  { target = "host", host = 0, kind = "pause", at = "1020us", duration = "17349us" },
+  { target = "nic-link", nic = 0, at = "4us", kind = "degrade", rate = "10Mbps" },
+]
+"""
+        )
+
+    def test_first_reply_after_an_outage_does_not_delay_later_steps(self) -> None:
+        self.assert_promise_holds(
+            """job = { steps = 4, step_period = "1ms" }
+traffic = [{ pattern = "incast", senders = 120, size = 153822 }]
+fault = [
+  { target = "nic", nic = 0, kind = "down", silent = true, at = "1003us", duration = "50908us" },
+  { target = "leaf", leaf = 0, at = "107us", kind = "degrade", rate = "100Mbps" },
+]
+[fabric]
+hosts = 64
+nics_per_host = 2
+nics_per_leaf = 8
+planes = 4
+link_rate = "200Gbps"
+port_buffer = "32KiB"
+"""
+        )
+
+    def test_repaired_delay_does_not_slow_a_later_failover(self) -> None:
+        self.assert_promise_holds(
+            """fabric = { hosts = 65 }
+job = { steps = 6, step_period = "2ms" }
+traffic = [{ pattern = "incast", size = "16KiB" }]
+fault = [
+  { target = "nic", nic = 0, duration = "1ms", kind = "delay", extra_delay = "800us" },
+  { target = "plane", plane = 3, kind = "down", silent = true, at = "6001us" },
+]
+"""
+        )
+
     def test_uneven_writes_beside_a_slow_plane_with_deep_buffers(self) -> None:
         self.assert_promise_holds(
             """job = { steps = 2 }
@@ -287,6 +329,8 @@ port_buffer = "4MiB"
 """
         )
 
+
+class SlowKnownIssueIncastTest(IncastTestCase):
     @unittest.expectedFailure
     def test_tiny_writes_beside_a_dead_link_of_the_receiver(self) -> None:
         self.assert_promise_holds(

@@ -24,16 +24,16 @@ fault = [{ target = "spine", count = 31, kind = "down", silent = true }]
 """
 
 
-class KnownIssueMultipleFaultTest(CliTestCase):
-    @unittest.expectedFailure
+class MultipleFaultTest(CliTestCase):
     def test_an_impaired_plane_stalls_no_later_step(self) -> None:
         self.write_file("job.toml", IMPAIRED_PLANE)
-        # An expected failure would hide a run that fails. A cleanup's failure counts.
-        self.addCleanup(lambda: self.assertEqual(self.read_summary("last")["writes"]["failed"], 0))
         self.compute_digest("job.toml")
+        self.assertEqual(self.read_summary("last")["writes"]["failed"], 0)
         durations = [step["slowest_ns"] for step in self.read_summary("last")["steps"]]
         self.assertLess(max(durations), 2 * min(durations))
 
+
+class KnownIssueMultipleFaultTest(CliTestCase):
     @unittest.expectedFailure
     def test_entropy_labels_find_the_only_live_spine(self) -> None:
         self.write_file("job.toml", ONE_LIVE_SPINE)

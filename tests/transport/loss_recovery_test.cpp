@@ -225,6 +225,33 @@ TEST(LossRecoveryTest, ProbesResumeWhileADataProbeWaitsForItsPort) {
   is_up = false;
   network.post_write(kSender, TestNetwork::make_request(kReceiver, 0, 1));
   network.run_for(2 * network.get_profile().loss_deadline);  // The connection is now silent.
+  for (std::uint32_t plane = 0; plane < network.get_profile().plane_count; ++plane) {
+    network.get_endpoint(kSender).handle_port_backlog(plane, network.get_time() + 20ms);
+  }
+  network.run_for(5ms);
+  std::uint32_t probe_count = 0;
+  network.set_filter([&](TestPacket& packet) {
+    probe_count += packet.stripe.header.kind == PacketKind::kProbe ? 1 : 0;
+    return false;
+  });
+  network.run_for(1ms);
+
+  EXPECT_GT(probe_count, 0);
+}
+
+TEST(LossRecoveryTest, ProbesResumeWhileADataProbeWaitsBehindAShortBacklog) {
+  TestNetwork network({.timeout = 10ms});
+  bool is_up = false;
+  network.set_filter([&](TestPacket& /*packet*/) { return is_up; });
+  // After a stall that ends, a quarter of the probes are data.
+  network.post_write(kSender, TestNetwork::make_request(kReceiver, 0, 1));
+  network.run_for(1ms);
+  is_up = true;
+  ASSERT_TRUE(network.run_until_idle(5ms));
+
+  is_up = false;
+  network.post_write(kSender, TestNetwork::make_request(kReceiver, 0, 1));
+  network.run_for(2 * network.get_profile().loss_deadline);  // The connection is now silent.
   // Data waits for the backlog, which stays too short for ControlLimiter to drop a probe.
   const auto run_with_backlog = [&](Picoseconds duration) {
     const Picoseconds round_trip = network.get_profile().round_trip;

@@ -51,8 +51,10 @@ struct PeerPaths {
   std::uint16_t verified_label = 0;
   std::uint8_t verified_plane = 0;
   bool has_verified_route : 1 = false;
-  bool has_port_entries : 1 = false;  // In the ComponentTable.
-  bool has_many_senders : 1 = false;  // More than kFewSenderCount, by the peer's latest ACK.
+  bool is_verified_route_slow : 1 = false;   // By the round trip of that probe.
+  bool has_replaced_slow_route : 1 = false;  // The loss timers still allow for that round trip.
+  bool has_port_entries : 1 = false;         // In the ComponentTable.
+  bool has_many_senders : 1 = false;         // More than kFewSenderCount, by the peer's latest ACK.
 };
 
 }  // namespace spray::transport

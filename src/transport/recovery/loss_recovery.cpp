@@ -208,10 +208,37 @@ MemberMask LossRecovery::record_rtt(const Context& context, const AckFields& ack
     stripe.first_rtt = rtt;
     if (is_majority) {
       health.record_rtt(nic, connection.paths, rtt, now);
+      is_round_trip_confirmed_ |= connection.paths.leaf != nic.location.leaf &&
+                                  now - stripe.send_time <= profile.round_trip + profile.drain_time;
     }
   }
   const float min_rtt = health.get_min_rtt(nic, connection.paths);
   result.queueing_delay = std::max(rtt - min_rtt, 0.0F);
+  // The queue of one slow plane grows so gradually in a deep buffer that the timers would follow
+  // it.
+  const bool is_from_slow_plane =
+      arrived_count == 1 && profile.balances_planes &&
+      profile.drain_time > 4 * profile.round_trip &&
+      result.queueing_delay > std::max(convert_to_float(4 * profile.round_trip), tolerance) &&
+      rtt < convert_to_float(profile.loss_deadline) && connection.is_overtaken(stripe.sequence);
+  if (!is_from_slow_plane) [[likely]] {
+    update_timers(context, stripe, skew, has_nic_backlog);
+  }
+  return is_late ? slowest : MemberMask{0};
+}
+
+// An ACK of `stripe` has reported an arrival `skew` picoseconds after its first one.
+void LossRecovery::update_timers(const Context& context, const SentStripe& stripe, float skew,
+                                 bool has_nic_backlog) {
+  const auto& [nic, health, connection, now] = context;
+  const Profile& profile = *nic.profile;
+  const float min_rtt = health.get_min_rtt(nic, connection.paths);
+  // A probe passes an idle slow link in time, so only data shows that the new route is faster.
+  if (connection.paths.has_replaced_slow_route &&
+      !is_slow_round_trip(profile, now - stripe.send_time)) [[unlikely]] {
+    connection.paths.has_replaced_slow_route = false;
+    rtt_.discard_probe_rtts();
+  }
   // Short timers risk needless retransmissions. Without trimming, a full queue can look like a
   // fault.
   const bool is_draining = !has_nic_backlog && profile.has_trimming && has_recent_fault(now);
@@ -225,7 +252,6 @@ MemberMask LossRecovery::record_rtt(const Context& context, const AckFields& ack
        .keeps_peaks = stripe.has_shared_plane && rtt_.is_backing_off(now)});
   stripes_.set_expiry_age(stripe.has_shared_plane ? rtt_.get_early_query_timeout(min_rtt)
                                                   : rtt_.get_query_timeout());
-  return is_late ? slowest : MemberMask{0};
 }
 
 MemberMask LossRecovery::apply_ack(const Context& context, const AckFields& ack,

@@ -65,8 +65,8 @@ class LossRecovery {
   void record_late_ack(const Profile& profile, const PacketHeader& header, bool was_stalled,
                        Picoseconds now);
   // That of RttEstimator.
-  void record_slow_route(const Profile& profile, Picoseconds rtt) {
-    rtt_.record_slow_route(profile, rtt);
+  void record_probe_rtt(const Profile& profile, Picoseconds rtt, Picoseconds now) {
+    rtt_.record_probe_rtt(profile, rtt, now);
     stripes_.set_expiry_age(rtt_.get_query_timeout());
   }
 
@@ -74,6 +74,9 @@ class LossRecovery {
   std::uint32_t add_stripe(SendConnection& connection, const SentStripe& stripe) {
     if (unacknowledged_count_ == 0) {
       rtt_.record_start(stripe.send_time);
+      only_connection_index_ = stripe.connection_index;
+    } else if (only_connection_index_ != stripe.connection_index) {
+      only_connection_index_ = kNoIndex;
     }
     connection.flight.packet_count =
         static_cast<std::uint16_t>(connection.flight.packet_count + count_bits(stripe.outstanding));
@@ -115,13 +118,16 @@ class LossRecovery {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(rtt_, unacknowledged_count_, stripes_, fault_end_time_, next_stalled_query_time_);
+    archive(rtt_, unacknowledged_count_, stripes_, fault_end_time_, next_stalled_query_time_,
+            only_connection_index_, is_round_trip_confirmed_);
   }
 
  private:
   // loss_recovery.cpp
   MemberMask record_rtt(const Context& context, const AckFields& ack, bool has_nic_backlog,
                         AckResult& result);
+  void update_timers(const Context& context, const SentStripe& stripe, float skew,
+                     bool has_nic_backlog);
   void resolve_members(SendConnection& connection, SentStripe& stripe, MemberMask members);
   void release_if_resolved(std::uint32_t stripe_id);
   void mark_lost(const Context& context, std::uint32_t stripe_id, MemberMask members);
@@ -137,6 +143,8 @@ class LossRecovery {
 
   // loss_timers.cpp
   [[nodiscard]] bool has_known_fault(const Context& context) const;
+  [[nodiscard]] bool may_have_undeclared_latency(const Context& context,
+                                                 const SentStripe& stripe) const;
   [[nodiscard]] bool is_repeat_due(const Context& context, const SentStripe& stripe,
                                    const Load& load) const;
   [[nodiscard]] Picoseconds estimate_queue_time(const Context& context, const Load& load) const;
@@ -166,6 +174,10 @@ class LossRecovery {
   SentStripes stripes_;
   Picoseconds fault_end_time_{0};
   Picoseconds next_stalled_query_time_{0};
+  // That of every stripe since none was unacknowledged, or kNoIndex if they differ.
+  std::uint32_t only_connection_index_ = kNoIndex;
+  // An ACK from another leaf has come within the configured round trip and one queue.
+  bool is_round_trip_confirmed_ = false;
 };
 
 }  // namespace spray::transport

@@ -99,6 +99,16 @@ bool LossRecovery::has_known_fault(const Context& context) const {
   return has_recent_fault(context.now) || context.health.get_retired_link_count() != 0;
 }
 
+// Cables and NICs can add more than a shallow queue. That is likelier than a loss if the NIC has
+// written to several peers, and no round trip between leaves has ever been as short as configured.
+bool LossRecovery::may_have_undeclared_latency(const Context& context,
+                                               const SentStripe& stripe) const {
+  const Profile& profile = *context.nic.profile;
+  return profile.drain_time < profile.round_trip && !is_round_trip_confirmed_ &&
+         only_connection_index_ == kNoIndex && !stripe.has_placed_member &&
+         !has_known_fault(context);
+}
+
 // Deep buffers can make the loss timeout far longer than the timeout. A stalled connection does not
 // wait for it if there is evidence of a loss. `stripe` may still be queued, so the interval
 // doubles.
@@ -193,6 +203,7 @@ LossRecovery::TimeoutResult LossRecovery::handle_overdue_stripe(const Context& c
   const bool may_repeat_early = profile.retires_planes && load.is_nic_idle &&
                                 liveness.get_stall_time(now) <= profile.loss_deadline;
   if (may_repeat_early && stripe.query_count == 0 &&
+      !may_have_undeclared_latency(context, stripe) &&
       count_bits(stripe.outstanding) <= (stripe.has_placed_member ? 2 : 1)) {
     due_time =
         std::clamp(stripe.send_time + get_max_age(context, stripe, true) + jitter, now, due_time);
@@ -215,7 +226,14 @@ LossRecovery::TimeoutResult LossRecovery::handle_overdue_stripe(const Context& c
   }
   // Behind deep buffers the loss timeout is far longer than any measured round trip.
   const Picoseconds age = now - stripe.send_time;
-  const bool may_be_queued = age < estimate_queue_time(context, load);
+  // If later packets have passed the stripe and the peer still answers, the measured queue is that
+  // of the stripe's own slow plane.
+  const bool is_on_slow_plane = profile.balances_planes &&
+                                connection.is_overtaken(stripe.sequence) &&
+                                now - liveness.last_answer_time <= 2 * reply_timeout;
+  const bool may_be_queued =
+      age < (is_on_slow_plane ? std::min(2 * load.flight_time, profile.drain_time)
+                              : estimate_queue_time(context, load));
   if (is_reported_missing && !has_overflow && !may_be_queued &&
       age >= kMaxQueryTimeoutCount * rtt_.get_query_timeout() &&
       liveness.get_stall_time(now) < age / 2) {

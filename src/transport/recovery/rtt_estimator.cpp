@@ -18,6 +18,11 @@ float compute_initial_peak_rtt(const Profile& profile) {
   return convert_to_float(profile.round_trip) + compute_initial_queueing_delay(profile) / 2;
 }
 
+// On fast links the loss deadline can be below what cables and NIC latency add.
+bool indicates_fault(const Profile& profile, Picoseconds rtt) {
+  return rtt > profile.loss_deadline && is_slow_round_trip(profile, rtt);
+}
+
 }  // namespace
 
 RttEstimator::RttEstimator(const Profile& profile)
@@ -36,14 +41,15 @@ RttEstimator::RttEstimator(const Profile& profile)
   }
 }
 
-// A peak above the loss deadline came from a fault, which may have ended while the NIC was idle.
-// It is suspended until a round trip shows that fault again.
+// A peak above the loss deadline came from a fault, which may have ended if nothing has shown it
+// for two loss timeouts. It is suspended until a round trip shows that fault again.
 void RttEstimator::revalidate_peak(const Profile& profile, Picoseconds send_time, Picoseconds now) {
   const Picoseconds idle_time = start_time_ - std::exchange(last_sample_time_, now);
-  // On fast links the loss deadline can be below what cables and NIC latency add.
-  const Picoseconds max_healthy_rtt = std::max(profile.loss_deadline, 8 * profile.round_trip);
-  if (peak_rtt_ > convert_to_float(max_healthy_rtt) && profile.has_bounded_delay &&
-      idle_time > 2 * get_loss_timeout(profile)) [[unlikely]] {
+  if (indicates_fault(profile, now - send_time)) [[unlikely]] {
+    last_delay_time_ = now;
+  }
+  if (indicates_fault(profile, convert_to_duration(peak_rtt_)) && profile.has_bounded_delay &&
+      std::max(idle_time, now - last_delay_time_) > 2 * get_loss_timeout(profile)) [[unlikely]] {
     suspended_peak_rtt_ = std::exchange(peak_rtt_, compute_initial_peak_rtt(profile));
   }
   if (now - send_time > profile.loss_deadline) [[unlikely]] {
@@ -70,11 +76,30 @@ void RttEstimator::record_sample(const Sample& sample) {
     peak_rtt_ = 0;
   }
   update_peak(peak_rtt_, sample.first_rtt + skew, decay);
+  if (data_peak_rtt_ != 0) [[unlikely]] {
+    update_peak(data_peak_rtt_, sample.first_rtt + skew, decay);
+  }
   // The constants keep the values from decaying into the slow subnormal range.
   update_peak(peak_skew_, std::max(skew, 1.0F), decay);
   update_peak(suspended_peak_rtt_, 1.0F, decay);
   smoothed_queueing_delay_ +=
       kSmoothingGain * (sample.queueing_delay + 1 - smoothed_queueing_delay_);
+}
+
+void RttEstimator::record_probe_rtt(const Profile& profile, Picoseconds rtt, Picoseconds now) {
+  if (data_peak_rtt_ == 0) {
+    data_peak_rtt_ = peak_rtt_;
+  }
+  if (indicates_fault(profile, rtt)) {
+    last_delay_time_ = now;
+  }
+  record_slow_route(profile, rtt);
+}
+
+void RttEstimator::discard_probe_rtts() {
+  if (data_peak_rtt_ != 0) {
+    peak_rtt_ = std::min(peak_rtt_, std::exchange(data_peak_rtt_, 0.0F));
+  }
 }
 
 void RttEstimator::record_slow_route(const Profile& profile, Picoseconds rtt) {
@@ -94,6 +119,7 @@ void RttEstimator::back_off(const Profile& profile, Picoseconds now, bool is_eve
   if (now >= next_backoff_time_) {
     const Picoseconds timeout = get_loss_timeout(profile);
     next_backoff_time_ = now + timeout;
+    last_delay_time_ = now;
     if (is_every_ack_late) {
       peak_rtt_ = convert_to_float(timeout);
     } else {

@@ -5,6 +5,11 @@
 
 namespace spray::transport {
 
+// Whether `rtt` is longer than unequal cables and the latency of NICs explain.
+[[nodiscard]] inline bool is_slow_round_trip(const Profile& profile, Picoseconds rtt) {
+  return rtt > 8 * profile.round_trip;
+}
+
 // Follows the round trips of one NIC's data, and derives its loss timers from them. Queues are
 // bounded, so the timers use decaying maxima rather than a mean and a deviation. Samples are in
 // picoseconds.
@@ -28,8 +33,10 @@ class RttEstimator {
   // Call before each sample, with the time at which its stripe was sent.
   void revalidate_peak(const Profile& profile, Picoseconds send_time, Picoseconds now);
   void record_sample(const Sample& sample);
-  // Raises the loss timeout above `rtt`, which was not measured on a stripe.
-  void record_slow_route(const Profile& profile, Picoseconds rtt);
+  // Raises the loss timeout above `rtt`, which is that of the only route known to work.
+  void record_probe_rtt(const Profile& profile, Picoseconds rtt, Picoseconds now);
+  // Undoes those raises, since a faster route works.
+  void discard_probe_rtts();
   // An ACK came after its stripe was declared lost. Acts once in a loss timeout. The peak stays
   // within an eighth of the timeout, unless `is_every_ack_late`.
   void back_off(const Profile& profile, Picoseconds now, bool is_every_ack_late = false);
@@ -71,6 +78,8 @@ class RttEstimator {
   }
 
  private:
+  // Raises the loss timeout above `rtt`, which was not measured on a stripe.
+  void record_slow_route(const Profile& profile, Picoseconds rtt);
   // Ends a suspension, since its fault lasts.
   void restore_peak();
 
@@ -78,7 +87,9 @@ class RttEstimator {
   Picoseconds next_backoff_time_{0};
   Picoseconds last_sample_time_{0};
   Picoseconds start_time_{0};
+  Picoseconds last_delay_time_{0};  // Of the latest evidence of a round trip that needs a fault.
   float peak_rtt_;
+  float data_peak_rtt_ = 0;  // `peak_rtt_` without the probes' round trips; 0 if it has none.
   float suspended_peak_rtt_ = 0;
   float peak_skew_;
   float max_skew_step_;

@@ -4,6 +4,7 @@
 
 #include "transport/congestion_feedback.hpp"
 #include "transport/recovery/held_probes.hpp"
+#include "transport/recovery/rtt_estimator.hpp"
 
 namespace spray::transport {
 namespace {
@@ -143,6 +144,12 @@ void SilenceProber::record_reply(const Profile& profile, const PacketHeader& hea
   silence.probe_rtt =
       is_urgent ? std::max(rtt, silence.probe_rtt - reply_interval / kDrainRoundTripCount) : rtt;
   silence.min_probe_rtt = is_urgent ? rtt : std::min(silence.min_probe_rtt, rtt);
+  if (!is_slow_round_trip(profile, rtt)) {
+    silence.timely_probe_time = std::max(silence.timely_probe_time, send_time);
+  }
+  if (rtt > 2 * profile.round_trip) {
+    silence.slow_reply_time = now;
+  }
   if ((header.flags & HeaderFlags::kHasCongestionAge) != 0) {
     silence.congestion_time =
         std::max(silence.congestion_time, now - Picoseconds{header.probe.congestion_age_ps});
@@ -208,10 +215,15 @@ Picoseconds SilenceProber::compute_progress_allowance(const Profile& profile,
 bool SilenceProber::has_progress_timeout(const Profile& profile, const ConnectionLiveness& liveness,
                                          std::uint32_t connection_index, Picoseconds loss_timeout,
                                          Picoseconds now) const {
-  // The queue of a degraded link can hold a packet for many timeouts.
-  constexpr std::int64_t kMinLossTimeoutCount = 8;
+  // The queue of a degraded link can hold a packet for many timeouts. Such a link also delays
+  // probes, so a stall in which all replies were prompt allows for only one retransmission.
+  const bool has_only_prompt_replies =
+      connection_index < silences_.size() &&
+      silences_[connection_index].reply_time > liveness.last_progress_time &&
+      silences_[connection_index].slow_reply_time <= liveness.last_progress_time;
+  const std::int64_t min_loss_timeout_count = has_only_prompt_replies ? 2 : 8;
   if (profile.has_bounded_delay &&
-      liveness.get_stall_time(now) / kMinLossTimeoutCount < loss_timeout) {
+      liveness.get_stall_time(now) / min_loss_timeout_count < loss_timeout) {
     return false;
   }
   return compute_progress_allowance(profile, liveness, connection_index, now).count() == 0;
@@ -244,14 +256,17 @@ Picoseconds SilenceProber::draw_probe_time(NicContext& nic, const ConnectionLive
           ? std::min(backoff, max_interval)
           : std::min((now - liveness.last_answer_time) / 2, timeout / kMinHostProbeCount);
   // On a degraded link the probes of many senders can be the queue that delays their replies.
-  const Picoseconds queueing_delay =
-      silences_[connection_index].estimate_queueing_delay(profile, liveness, now);
+  // If data has passed since the latest reply, that may have taken only one slow route.
+  const Silence& silence = silences_[connection_index];
+  const Picoseconds queueing_delay = std::min(
+      silence.estimate_queueing_delay(profile, liveness, now),
+      liveness.last_progress_time > silence.reply_time ? liveness.get_stall_time(now) : kNever);
   const Picoseconds interval =
       std::max({std::min(bounded_backoff, remaining_time / 2),
                 std::min(2 * queueing_delay, remaining_time / 4),
                 compute_min_probe_interval(profile, timers_.get_size() + 1, remaining_time)});
   const Picoseconds probe_time = now + std::min(draw_interval(nic, interval), remaining_time);
-  if (!profile.has_control_priority || silences_[connection_index].first_probe_time != kNever ||
+  if (!profile.has_control_priority || silence.first_probe_time != kNever ||
       now < probe_loss_end_time_ || liveness.get_stall_time(liveness.last_answer_time) <= timeout) {
     return probe_time;
   }

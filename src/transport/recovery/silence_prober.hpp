@@ -73,6 +73,13 @@ class SilenceProber {
     return timers_.get_memory_size() + silences_.get_memory_size();
   }
 
+  // Whether a probe that the connection sent after `send_time` has had a timely reply.
+  [[nodiscard]] bool has_timely_probe_since(std::uint32_t connection_index,
+                                            Picoseconds send_time) const {
+    return connection_index < silences_.size() &&
+           silences_[connection_index].timely_probe_time > send_time;
+  }
+
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(timers_, silences_, silence_end_time_, last_outage_time_, probe_loss_end_time_);
@@ -89,8 +96,10 @@ class SilenceProber {
     Picoseconds min_probe_rtt{kNever};  // Of all replies, also those of earlier silences.
     std::int64_t triggered_count = 0;   // Triggered probes since the latest one of the timer.
     Picoseconds urgent_probe_time = -kNever / 2;  // Of the latest one.
-    Picoseconds interval_end_time{0};             // Of the current probe interval.
-    std::int64_t staggered_count = 0;             // Staggered probes that are due before then.
+    Picoseconds slow_reply_time{0};    // Of the latest one that took over two round trips.
+    Picoseconds timely_probe_time{0};  // Of the latest probe without a slow round trip.
+    Picoseconds interval_end_time{0};  // Of the current probe interval.
+    std::int64_t staggered_count = 0;  // Staggered probes that are due before then.
 
     [[nodiscard]] Picoseconds estimate_queueing_delay(const Profile& profile,
                                                       const ConnectionLiveness& liveness,
