@@ -9,6 +9,16 @@
 #include "provider/object.hpp"
 
 namespace spray::provider {
+namespace {
+
+// A send with neither a buffer nor a completion holds nothing of the application. It is the usual
+// acknowledgement of an upper layer, whose completion handler cannot read the queue for a retry.
+bool needs_transmit_space(const Operation& operation) {
+  return (operation.completion_flags & FI_SEND) == 0 || !operation.buffer.empty() ||
+         operation.reports_success || operation.is_injected;
+}
+
+}  // namespace
 
 template <typename Function>
 void Channel::run_or_fail(Function function) {
@@ -40,7 +50,7 @@ bool Channel::post_transmit(const Operation& operation, RmaTarget target) {
     writes_.finish_transmit(operation, get_failure());
     return true;
   }
-  if (!has_transmit_space()) {
+  if (needs_transmit_space(operation) && !has_transmit_space()) {
     has_retried_operation_ = true;
     return false;
   }

@@ -264,6 +264,23 @@ TEST_F(ProviderProgressTest, PeerThatFillsTheQueueBlocksNoOther) {
   expect_message(100);
 }
 
+TEST_F(ProviderProgressTest, FullQueueAcceptsEmptySendWithoutCompletion) {
+  FabricNode sender(find_info(*make_hints()), FI_SELECTIVE_COMPLETION);
+  const fi_msg message{nullptr, nullptr, 0, sender.insert_peer(receiver_), nullptr, 0};
+  for (std::size_t index = 0; index < provider::kQueueSize; ++index) {
+    ASSERT_EQ(fi_sendmsg(sender.endpoint, &message, FI_COMPLETION | FI_MORE), 0);
+  }
+  ASSERT_EQ(fi_sendmsg(sender.endpoint, &message, FI_COMPLETION), -FI_EAGAIN);
+  ASSERT_EQ(fi_sendmsg(sender.endpoint, &message, 0), 0);
+
+  for (std::size_t index = 0; index <= provider::kQueueSize; ++index) {
+    ASSERT_EQ(fi_recv(receiver_.endpoint, nullptr, 0, nullptr, FI_ADDR_UNSPEC, nullptr), 0);
+  }
+  for (std::size_t index = 0; index <= provider::kQueueSize; ++index) {
+    ASSERT_EQ(receiver_.wait_for_entry().err, 0);
+  }
+}
+
 TEST_F(ProviderProgressTest, SlowSmallMessagesCountWithTheirBookkeeping) {
   constexpr std::size_t kCount = provider::kMaxBufferedSize / 200;
   for (std::size_t index = 0; index < kCount; ++index) {
