@@ -279,27 +279,28 @@ class KnownIssueMissingReportTest(ClusterTestCase):
 
 
 class SharedBinTest(ClusterTestCase):
-    """All steps are in one bin of throughput.csv."""
+    """2,000 steps share a bin of throughput.csv."""
 
     def setUp(self) -> None:
         super().setUp()
         self.write_file("job.toml", LONG_SCENARIO + '[output]\nbin = "10min"\nwatch_nics = "all"\n')
 
     def test_an_interrupted_run_has_the_bytes_of_its_finished_steps(self) -> None:
-        coordinator = self.start_coordinator(1, "--set=job.steps=1999")
+        coordinator = self.start_coordinator(1, "--set=job.steps=1000000")
         self.start_worker(0)
         wait_until(lambda: "finished steps: 0 " not in self.query_status())
         coordinator.send_signal(signal.SIGINT)
         self.assertEqual(coordinator.wait_for_exit(), 3, coordinator.log)
 
-        total_row, *nic_rows = self.read_rows("out/throughput.csv")
+        rows = self.read_rows("out/throughput.csv")
         expected_size = self.read_summary("out")["writes"]["ok_bytes"]
-        self.assertEqual(int(total_row["bytes"]), expected_size)
-        self.assertEqual(sum(int(row["bytes"]) for row in nic_rows), expected_size)
+        for is_total in (True, False):
+            sizes = [int(row["bytes"]) for row in rows if (row["nic"] == "all") == is_total]
+            self.assertEqual(sum(sizes), expected_size)
 
-        options = ("--set=job.steps=1999", "--resume", "--join-timeout=1ms")
+        options = ("--set=job.steps=1000000", "--resume", "--join-timeout=1ms")
         self.assertEqual(self.start_coordinator(1, *options).wait_for_exit(), 3)
-        self.assertEqual(self.read_rows("out/throughput.csv"), [total_row, *nic_rows])
+        self.assertEqual(self.read_rows("out/throughput.csv"), rows)
 
     def test_the_report_charts_each_step_with_its_own_bytes(self) -> None:
         self.run_spray(*RUN, "--set=job.steps=3")
