@@ -20,3 +20,6 @@ Two limits of the pace test showed, and are now in [the docs](../docs/verdicts.m
   The one that I traced is the end of a collision, where 13 writes finish together. A test of each backlogged connection was rejected when the pace was defined, for its false alarms.
 - Seed 16 is `broken` at 0.79, where the outside judge gives 0.98. A receiver's leaf learns of a post one window late, so H is too short. With 4 us of that lag the outside judge gives
   0.65, 0.79 and 0.60 for seeds 8, 16 and 24, and `spray` 0.66, 0.79 and 0.59. The dip is real: 86 kB in 10 us. An exact H would need each receiver's placements for a round trip, and would flag less, so I did not try it.
+
+By the documented definition, seed 16's `broken` is therefore wrong. A second check with `pace_judge.py` gave 0.79, 0.98 and 0.62 for seeds 8, 16 and 24, so the other two are right.
+A fix would judge each slot one window later, when the drain time has every post; it was not tried. `SlowKnownIssuePairwiseTest.test_drain_time_counts_a_post_at_once` expects the failure.

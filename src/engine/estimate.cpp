@@ -49,6 +49,7 @@ constexpr double kThreadBytesPerPacket = 60.0;
 constexpr double kBytesPerRow = 200.0;          // Of writes.csv: the record, then its text.
 constexpr double kBytesPerWatchedBin = 60.0;    // Of throughput.csv, held for a step.
 constexpr double kBytesPerIncastWrite = 450.0;  // Its record, and the copies that judge it.
+constexpr double kBytesPerCompetingWrite = 1.5 * sizeof(metrics::CompetingWrite);
 constexpr double kBytesPerLeafBin = 32.0;
 constexpr double kBytesPerTotalBin = 200.0;  // The report keeps those of five steps.
 // The results, and then their tree and text for summary.json.
@@ -236,18 +237,25 @@ double estimate_evidence_size(const Model& model, std::uint32_t leaf) {
                    kMaxEvidenceSize / model.topology.get_leaf_count()});
 }
 
-// Of the writes that IncastTracker keeps for a step.
+// Of the writes that the P4 verdict keeps for a step.
 double estimate_incast_size(const Model& model, std::uint32_t leaf) {
   const workload::TrafficPlan& plan = model.environment.plan;
   double receiver_write_count = 0.0;
+  double leaf_write_count = 0.0;
+  double sender_write_count = 0.0;
   for (const NicId nic : model.topology.get_leaf_nics(leaf)) {
     const bool is_receiver = std::ranges::any_of(plan.get_segments(nic), [&](const auto& segment) {
       const TrafficBlock& block = plan.get_config(segment.traffic_block);
       return block.pattern == TrafficPattern::kIncast && block.receiver == nic;
     });
     receiver_write_count += is_receiver ? plan.get_incoming_count(nic) : 0;
+    leaf_write_count += plan.get_incoming_count(nic);
+    sender_write_count += plan.is_incast_sender(nic) ? plan.get_outgoing_count(nic) : 0;
   }
-  return kBytesPerIncastWrite * receiver_write_count;
+  const double competing_count =
+      sender_write_count + (receiver_write_count > 0.0 ? leaf_write_count : 0.0);
+  return kBytesPerIncastWrite * receiver_write_count +
+         (model.scenario.traffic.size() > 1 ? kBytesPerCompetingWrite * competing_count : 0.0);
 }
 
 // The output bins of one step in which `nic` places a packet.

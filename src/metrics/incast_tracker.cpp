@@ -1,7 +1,6 @@
 #include "metrics/incast_tracker.hpp"
 
 #include <algorithm>
-#include <functional>
 #include <map>
 #include <set>
 #include <tuple>
@@ -12,12 +11,12 @@
 #include "metrics/path_outage.hpp"
 #include "metrics/resource_bound.hpp"
 #include "metrics/surviving_ports.hpp"
+#include "metrics/tail_selection.hpp"
 
 namespace spray::metrics {
 namespace {
 
 constexpr Picoseconds kMinStallLimit = std::chrono::milliseconds{1};
-constexpr double kStallPacketCount = 40;
 // A sender that backs off exponentially can notice the end of an outage as late again.
 constexpr int kStallOutageFactor = 2;
 
@@ -185,13 +184,15 @@ bool has_excused_failure(const LeafContext& context, const FaultList& faults,
 // Returns the flows that are judged: those that had no failed write.
 std::set<Flow> measure_stalls(const LeafContext& context, const StepFaults& schedule,
                               const SurvivingPorts& ports, const IncastTracker::Receiver& receiver,
-                              const OutageTable& outages, Totals& totals) {
+                              const OutageTable& outages, Totals& totals,
+                              LateIncasts& late_incasts) {
   ActiveConnections active_connections;
   for (const auto& [source, connection] : receiver.connections) {
     active_connections.add_connection(connection.writes);
   }
   active_connections.sort_times();
-  const double share_size = kStallPacketCount * (context.scenario->transport.mtu + kHeaderSize);
+  const double share_size =
+      IncastTotals::kStallPacketCount * (context.scenario->transport.mtu + kHeaderSize);
   std::set<Flow> judged_flows;
   for (const auto& [source, connection] : receiver.connections) {
     std::map<std::uint32_t, std::vector<WriteRecord>> writes_by_block;
@@ -232,50 +233,55 @@ std::set<Flow> measure_stalls(const LeafContext& context, const StepFaults& sche
           ports.compute_finish_time(gap.start, share_size * connection_count) - gap.start;
       const Picoseconds fault_delay = compute_fault_delay(
           context, schedule, writes.front(), gap.start, static_cast<std::uint64_t>(share_size));
-      incast.worst_stall.merge(
-          {gap.get_duration(),
-           std::max(port_duration, kMinStallLimit) + std::max(fault_delay, outage_allowance),
-           source});
+      const DurationRatio ratio{
+          gap.get_duration(),
+          std::max(port_duration, kMinStallLimit) + std::max(fault_delay, outage_allowance),
+          source};
+      incast.worst_stall.merge(ratio);
+      if (ratio.get_ratio() > 1.0) {
+        late_incasts[block].stalls.push_back({gap.start, ratio});
+      }
     }
   }
   return judged_flows;
 }
 
-// The p99 of `values`, by the key that `projection` gives.
-template <typename Value, typename Projection = std::identity>
-Value select_tail(std::vector<Value> values, Projection projection = {}) {
-  const auto tail = values.begin() + (std::ssize(values) * 99 + 99) / 100 - 1;
-  std::ranges::nth_element(values, tail, {}, projection);
-  return *tail;
-}
-
 // How long the ports need for the writes that overlap those of `block` and have a higher priority.
+// None counts that is posted after the limit that `fair_tail` and the earlier ones give.
 Picoseconds compute_priority_delay(const LeafContext& context, const SurvivingPorts& ports,
-                                   std::span<const WriteRecord> writes, std::uint32_t block) {
+                                   std::span<const WriteRecord> writes, std::uint32_t block,
+                                   Picoseconds fair_tail) {
   const auto is_high = [&](std::uint32_t index) {
     return context.scenario->traffic[index].priority == transport::Priority::kHigh;
   };
   Picoseconds start_time = kNever;
+  Picoseconds last_post_time{0};
   Picoseconds end_time{0};
   for (const WriteRecord& write : writes) {
     if (write.traffic_block == block) {
       start_time = std::min(start_time, write.post_time);
+      last_post_time = std::max(last_post_time, write.post_time);
       end_time = std::max(end_time, get_placement_end(write));
     }
   }
-  double size = 0.0;
+  Picoseconds finish_time = start_time;
   for (const WriteRecord& write : writes) {
     if (is_high(write.traffic_block) && !is_high(block) && write.post_time < end_time &&
-        get_placement_end(write) > start_time) {
-      size += static_cast<double>(get_wire_size(write.size, context.scenario->transport.mtu));
+        get_placement_end(write) > start_time &&
+        (write.post_time - last_post_time) / IncastTotals::kMaxTailRatio <=
+            fair_tail + finish_time - start_time) {
+      finish_time = ports.compute_finish_time(
+          finish_time,
+          static_cast<double>(get_wire_size(write.size, context.scenario->transport.mtu)));
     }
   }
-  return ports.compute_finish_time(start_time, size) - start_time;
+  return finish_time - start_time;
 }
 
 void measure_tails(const LeafContext& context, const StepFaults& schedule,
                    const SurvivingPorts& ports, const IncastTracker::Receiver& receiver,
-                   const OutageTable& outages, const std::set<Flow>& judged_flows, Totals& totals) {
+                   const OutageTable& outages, const std::set<Flow>& judged_flows, Totals& totals,
+                   LateIncasts& late_incasts) {
   std::vector<WriteRecord> writes;
   for (const auto& [source, connection] : receiver.connections) {
     std::ranges::copy_if(
@@ -316,6 +322,11 @@ void measure_tails(const LeafContext& context, const StepFaults& schedule,
   std::vector<Picoseconds> min_durations;
   for (std::size_t index = 0; index < writes.size(); ++index) {
     const WriteRecord& write = writes[index];
+    // A failure ends all open writes of its connection, so no later one waits for these bytes.
+    if (write.outcome != WriteOutcome::kOk) {
+      min_durations.emplace_back(0);
+      continue;
+    }
     // A write to the same buffer as an earlier one starts only when that has completed.
     Picoseconds& end_time = end_times[{write.source, write.traffic_block}];
     const bool overlaps =
@@ -333,8 +344,8 @@ void measure_tails(const LeafContext& context, const StepFaults& schedule,
     }
   }
   for (const auto& [block, block_writes] : blocks) {
-    const Picoseconds fair_tail = select_tail(block_writes.fair_durations) +
-                                  compute_priority_delay(context, ports, writes, block);
+    Picoseconds fair_tail = select_tail(block_writes.fair_durations);
+    fair_tail += compute_priority_delay(context, ports, writes, block, fair_tail);
     const Picoseconds ack_tail = select_tail(block_writes.ack_durations);
     // Each write has its own allowance, so that one sender's faults excuse no other sender.
     std::vector<DurationRatio> ratios;
@@ -350,9 +361,11 @@ void measure_tails(const LeafContext& context, const StepFaults& schedule,
           {fair_tail + duration_with_faults - fair_durations[index], ack_tail, round_trips[index]});
       ratios.push_back({write.completion_time - write.post_time, reference, write.step});
     }
-    totals.incasts[block].worst_tail.merge(select_tail(
-        std::move(ratios),
-        [](const DurationRatio& ratio) { return std::pair(ratio.get_ratio(), ratio.duration); }));
+    const DurationRatio tail = select_tail_ratio(ratios);
+    totals.incasts[block].worst_tail.merge(tail);
+    if (tail.get_ratio() > IncastTotals::kMaxTailRatio || late_incasts.contains(block)) {
+      late_incasts[block].ratios = std::move(ratios);
+    }
   }
 }
 
@@ -405,9 +418,11 @@ void IncastTracker::add_transfer_times(KeyedTable<std::uint32_t, TransferTime>& 
   }
 }
 
-void IncastTracker::end_step(Picoseconds start_time, Picoseconds next_start_time, Totals& totals) {
+LateIncasts IncastTracker::end_step(Picoseconds start_time, Picoseconds next_start_time,
+                                    Totals& totals) {
+  LateIncasts late_incasts;
   if (receivers_.empty()) {
-    return;
+    return late_incasts;
   }
   const StepFaults schedule{select_faults(context_.scenario->faults, start_time, next_start_time),
                             start_time, next_start_time};
@@ -424,10 +439,11 @@ void IncastTracker::end_step(Picoseconds start_time, Picoseconds next_start_time
       }
     }
     const std::set<Flow> judged_flows =
-        measure_stalls(context_, schedule, ports, receiver, outages, totals);
-    measure_tails(context_, schedule, ports, receiver, outages, judged_flows, totals);
+        measure_stalls(context_, schedule, ports, receiver, outages, totals, late_incasts);
+    measure_tails(context_, schedule, ports, receiver, outages, judged_flows, totals, late_incasts);
     receiver = {};
   }
+  return late_incasts;
 }
 
 }  // namespace spray::metrics

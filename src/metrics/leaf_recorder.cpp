@@ -72,13 +72,15 @@ ResultChunk LeafRecorder::end_step(Picoseconds next_start_time) {
   pace_.end_step(chunk_.totals);
   transfers_.end_step(chunk_.transfer_times);
   incasts_.add_transfer_times(chunk_.transfer_times);
-  incasts_.end_step(chunk_.start_time, next_start_time, chunk_.totals);
+  LateIncasts late_incasts = incasts_.end_step(chunk_.start_time, next_start_time, chunk_.totals);
 
   LeafRows rows{context_.leaf,
                 sampled_writes_.size(),
                 format_write_rows(sampled_writes_),
                 {},
-                chains_.end_step()};
+                chains_.end_step(),
+                std::exchange(competing_writes_, {}),
+                std::move(late_incasts)};
   sampled_writes_ = std::vector<WriteRecord>();
   for (std::uint32_t nic_index = 0; nic_index < progress_.size(); ++nic_index) {
     const NicProgress progress = std::exchange(progress_[nic_index], {});
@@ -121,6 +123,11 @@ void LeafRecorder::record_write(const WriteRecord& record) {
   }
   if (incasts_.is_receiver(record.destination)) {
     incasts_.record_write(record);
+  }
+  if (incasts_.is_competing(record)) {
+    competing_writes_.push_back({record.source, record.destination, record.traffic_block,
+                                 record.size, record.post_time, record.first_placement_time,
+                                 record.placement_time});
   }
   chains_.record_write(record);
   if (sampler_.is_sampled(record)) {

@@ -133,8 +133,8 @@ class LeafRecorder {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(chunk_, progress_, endpoints_, sampled_writes_, first_posts_, chains_, throughput_,
-            transfers_, recovery_, pace_, incasts_, evidence_, losses_);
+    archive(chunk_, progress_, endpoints_, sampled_writes_, competing_writes_, first_posts_,
+            chains_, throughput_, transfers_, recovery_, pace_, incasts_, evidence_, losses_);
   }
 
  private:
@@ -168,6 +168,7 @@ class LeafRecorder {
   std::vector<NicProgress> progress_;
   std::vector<EndpointTotals> endpoints_;
   std::vector<WriteRecord> sampled_writes_;
+  std::vector<CompetingWrite> competing_writes_;
   FirstPostTable first_posts_;
   ChainRecorder chains_;
   ThroughputTracker throughput_;

@@ -93,6 +93,8 @@ void IncastTotals::merge(const IncastTotals& other) {
   update_maximum(max_stall, other.max_stall);
   worst_stall.merge(other.worst_stall);
   worst_tail.merge(other.worst_tail);
+  inconclusive_stall.merge(other.inconclusive_stall);
+  inconclusive_tail.merge(other.inconclusive_tail);
   excused_failure_count += other.excused_failure_count;
   failure_count += other.failure_count;
 }

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "metrics/chain_record.hpp"
+#include "metrics/competing_write.hpp"
 #include "metrics/histogram.hpp"
 #include "metrics/keyed_table.hpp"
 #include "metrics/link_id.hpp"
@@ -140,11 +141,15 @@ struct DurationRatio {
 // none.
 struct IncastTotals {
   static constexpr int kMaxTailRatio = 3;
+  static constexpr double kStallPacketCount = 40;
 
   Picoseconds max_stall = kUnset;
   DurationRatio worst_stall;  // Over its limit. The index is the sender.
   DurationRatio
       worst_tail;  // The p99 completion time over that of equal shares. The index is the step.
+  // These two replace those for a step that exceeds a limit, but maybe only by other traffic.
+  DurationRatio inconclusive_stall;
+  DurationRatio inconclusive_tail;
   // These count a connection once in each step.
   std::uint64_t excused_failure_count = 0;  // With a failed write whose paths all had a fault.
   std::uint64_t failure_count = 0;          // With any other failed write.
@@ -299,19 +304,39 @@ struct TransferTime {
   }
 };
 
-// The CSV rows of one leaf, formatted by its owner, and its records for the critical path.
+// An incast that exceeds a limit for its receiver's ports in one step.
+struct LateIncast {
+  struct Stall {
+    Picoseconds start_time;
+    DurationRatio ratio;  // As IncastTotals::worst_stall.
+  };
+
+  std::vector<DurationRatio> ratios;  // Each write's completion time over its fair-share time.
+  std::vector<Stall> stalls;          // Each connection's worst, if it exceeds its limit.
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(ratios, stalls);
+  }
+};
+
+using LateIncasts = KeyedTable<std::uint32_t, LateIncast>;  // By traffic block.
+
+// The CSV rows of one leaf, formatted by its owner, and its records for the critical path and P4.
 struct LeafRows {
   std::uint32_t leaf = 0;
   std::uint64_t write_row_count = 0;
   std::string write_rows;
   std::string throughput_rows;
   std::vector<ChainRecord> chain_records;
+  std::vector<CompetingWrite> competing_writes;
+  LateIncasts late_incasts;
   std::string open_throughput_rows{};  // Of the bins in ResultChunk::open_goodput.
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(leaf, write_row_count, write_rows, throughput_rows, chain_records,
-            open_throughput_rows);
+    archive(leaf, write_row_count, write_rows, throughput_rows, chain_records, competing_writes,
+            late_incasts, open_throughput_rows);
   }
 };
 

@@ -14,12 +14,12 @@ namespace {
 
 // A change of what one connection can send.
 struct Event {
-  enum class Kind : std::uint8_t { kPost, kOutageStart, kOutageEnd };
+  enum class Kind : std::uint8_t { kPost, kFailure, kOutageStart, kOutageEnd };
 
   Picoseconds time;
   NicId source;
   Kind kind;
-  std::size_t write_index = 0;  // Of a post.
+  std::size_t write_index = 0;  // Of a post or a failure.
 };
 
 // In time order.
@@ -27,6 +27,10 @@ std::vector<Event> list_events(std::span<const WriteRecord> writes, const Outage
   std::vector<Event> events;
   for (std::size_t index = 0; index < writes.size(); ++index) {
     events.push_back({writes[index].post_time, writes[index].source, Event::Kind::kPost, index});
+    if (const WriteRecord& write = writes[index];
+        write.outcome != WriteOutcome::kOk && write.completion_time != kNever) {
+      events.push_back({write.completion_time, write.source, Event::Kind::kFailure, index});
+    }
   }
   for (const auto& [source, path_outages] : outages) {
     for (const PathOutages::Outage& outage : path_outages.get_outages()) {
@@ -119,10 +123,11 @@ std::vector<Picoseconds> SurvivingPorts::share_ports(std::span<const WriteRecord
   std::unordered_map<NicId, Connection> connections;
   std::set<std::pair<double, NicId>> active_tags;
   std::vector<Picoseconds> durations(writes.size());
+  std::vector<bool> has_failed(writes.size());
   Picoseconds time{0};
   double virtual_time = 0.0;
   const auto get_size = [&](std::size_t index, bool is_queued) {
-    return static_cast<double>(compute_size(writes[index], is_queued));
+    return has_failed[index] ? 0.0 : static_cast<double>(compute_size(writes[index], is_queued));
   };
   const auto activate_connection = [&](NicId source, Connection& connection) {
     if (connection.is_active()) {
@@ -167,6 +172,11 @@ std::vector<Picoseconds> SurvivingPorts::share_ports(std::span<const WriteRecord
         connection.tag = get_size(event.write_index, /*is_queued=*/false);
       }
       connection.open_writes.append() = event.write_index;
+    } else if (event.kind == Event::Kind::kFailure) {
+      has_failed[event.write_index] = true;
+      if (!connection.open_writes.is_empty() && connection.open_writes[0] == event.write_index) {
+        connection.tag = 0.0;
+      }
     } else {
       connection.has_path = event.kind == Event::Kind::kOutageEnd;
     }

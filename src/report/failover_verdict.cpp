@@ -255,6 +255,14 @@ PromiseResult judge_failover(const RunSummary& summary) {
                        "A link, switch or plane failure causes no error, and goodput is back to "
                        "85% of the surviving capacity within 200 us.",
                        Verdict::kNotTested, "No link, switch or plane went down under traffic."};
+  if (std::ranges::any_of(summary.scenario.faults, [&](const Fault& fault) {
+        return (fault.kind == FaultKind::kDown || fault.kind == FaultKind::kFlap) &&
+               !metrics::is_judged_failure(fault, summary.scenario.fabric);
+      })) {
+    result.evidence =
+        "The promise covers only failures that leave every connection a path, and none of those "
+        "occurred under traffic.";
+  }
   const metrics::WriteTotals writes = summary.results.sum_writes();
   if (writes.get_ok_count() != writes.get_write_count()) {
     judge_failed_writes(summary, writes.get_write_count() - writes.get_ok_count(), result);

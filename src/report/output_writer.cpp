@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/machine.hpp"
+#include "metrics/incast_contention.hpp"
 #include "metrics/write_rows.hpp"
 #include "report/html_report.hpp"
 #include "report/output_directory.hpp"
@@ -80,6 +81,7 @@ struct OutputWriter::Implementation {
               [](const auto& left, const auto& right) { return left.leaf < right.leaf; });
     metrics::CriticalPath critical_path =
         metrics::trace_critical_path(*scenario, topology, plan, chunk);
+    metrics::judge_contended_incasts(*scenario, topology, chunk);
     for (std::uint32_t leaf = 0; leaf < topology.get_leaf_count(); ++leaf) {
       metrics::LeafRows rows = std::move(chunk.rows.at(leaf));
       SPRAY_CHECK(rows.leaf == leaf);

@@ -26,10 +26,19 @@ PromiseResult judge_self_check(const RunSummary& summary, PromiseResult result) 
 
 // The verdict on one incast block.
 struct IncastResult {
-  double severity;  // Above 1 if the promise is broken.
+  double severity;  // Above 1 if the promise is or may be broken.
   Verdict verdict;
   std::string evidence;
 };
+
+std::string describe_incast(const TrafficBlock& block, const metrics::DurationRatio& tail,
+                            const metrics::DurationRatio& stall) {
+  return fmt::format(
+      "{}-to-1: p99 is {}, {:.2f}x the fair-share time. The worst stall of a connection took {} "
+      "(from NIC {}), against a limit of {}.",
+      block.sender_count, format_time(tail.duration), tail.get_ratio(), format_time(stall.duration),
+      stall.index, format_time(stall.reference));
+}
 
 IncastResult judge_incast_block(const TrafficBlock& block, const metrics::IncastTotals& incast) {
   if (incast.failure_count != 0) {
@@ -41,6 +50,13 @@ IncastResult judge_incast_block(const TrafficBlock& block, const metrics::Incast
   const metrics::DurationRatio& stall = incast.worst_stall;
   const double severity =
       std::max(tail.get_ratio() / metrics::IncastTotals::kMaxTailRatio, stall.get_ratio());
+  if (incast.inconclusive_tail.duration != metrics::kUnset && severity <= 1.0) {
+    return {std::nextafter(1.0, 2.0), Verdict::kInconclusive,
+            fmt::format("{} Other traffic on the senders' ports or the leaves' links may cause "
+                        "that. To judge the incast to NIC {} by itself, run it alone.",
+                        describe_incast(block, incast.inconclusive_tail, incast.inconclusive_stall),
+                        block.receiver)};
+  }
   if (incast.excused_failure_count != 0 && severity <= 1.0) {
     // This hides a block that held, but not one that broke the promise.
     return {
@@ -51,11 +67,7 @@ IncastResult judge_incast_block(const TrafficBlock& block, const metrics::Incast
     return {0.0, Verdict::kNotTested,
             fmt::format("No sender to NIC {} posted a write.", block.receiver)};
   }
-  std::string evidence = fmt::format(
-      "{}-to-1: p99 is {}, {:.2f}x the fair-share time. The worst stall of a connection took {} "
-      "(from NIC {}), against a limit of {}.",
-      block.sender_count, format_time(tail.duration), tail.get_ratio(), format_time(stall.duration),
-      stall.index, format_time(stall.reference));
+  std::string evidence = describe_incast(block, tail, stall);
   if (incast.excused_failure_count != 0) {
     evidence += fmt::format(" Connections whose writes failed under faults on all their paths: {}.",
                             format_count(incast.excused_failure_count));

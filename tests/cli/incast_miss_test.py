@@ -206,8 +206,7 @@ fault = [
         )
 
 
-class KnownIssueIncastVerdictTest(IncastTestCase):
-    @unittest.expectedFailure
+class IncastVerdictTest(IncastTestCase):
     def test_fair_share_counts_the_links_of_the_senders_leaf(self) -> None:
         blocks = (
             f'{{ pattern="incast", senders=8, size=1000000, receiver={nic}, hosts="0-7,{nic}" }}'
@@ -218,7 +217,6 @@ class KnownIssueIncastVerdictTest(IncastTestCase):
             f"traffic = [{', '.join(blocks)}]"
         )
 
-    @unittest.expectedFailure
     def test_fair_share_counts_the_links_of_the_receivers_leaf(self) -> None:
         blocks = (
             f'{{ pattern="incast", senders=8, size=1000000, receiver={nic}, '

@@ -1,5 +1,7 @@
 """The verdicts on P3 and P4, and `spray run --control`."""
 
+import unittest
+
 from cli_testing import CliTestCase
 from cluster_testing import ClusterTestCase
 
@@ -313,6 +315,29 @@ fault = [{ target = "plane", kind = "down", at = "50us" }]
         self.write_file("overlap.toml", OBLIVIOUS_FAILOVER)
         later_writes = "--set=traffic.1={pattern='permutation', size=1, start='500us'}"
         self.compute_digest("overlap.toml", "--control", "--set=fault.0.duration=900us", later_writes)
+        self.assertEqual(self.read_summary("last")["promises"][2]["verdict"], "broken")
+
+    def test_evidence_does_not_deny_a_failure_without_another_path(self) -> None:
+        self.write_file("job.toml", FAILOVER + 'duration = "100us"')
+        self.compute_digest("job.toml", "--set=fabric.planes=1")
+        self.assertIn("covers only failures", self.read_summary("last")["promises"][2]["evidence"])
+
+
+class KnownIssueIdleFlapTest(CliTestCase):
+    @unittest.expectedFailure
+    def test_flap_without_traffic_hides_no_dip(self) -> None:
+        self.addCleanup(self.read_summary, "last")
+        self.write_file(
+            "job.toml",
+            """fabric = { hosts = 7, nics_per_host = 1, nics_per_leaf = 2, planes = 2 }
+transport = { congestion_control = "nscc", path_selection = "oblivious" }
+traffic = [{ pattern = "ring", size = "20MB", hosts = "0-5", start = "300us" }]
+fault = [
+  { target = "plane", plane = 1, kind = "down", silent = true, at = "100us" },
+  { target = "nic-link", nic = 6, plane = 0, kind = "flap", period = "210us", down_time = "5us" },
+]""",
+        )
+        self.compute_digest("job.toml", "--control")
         self.assertEqual(self.read_summary("last")["promises"][2]["verdict"], "broken")
 
 
