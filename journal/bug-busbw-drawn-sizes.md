@@ -6,4 +6,5 @@
 - **Fix.** `TransferTimer` adds up the bytes that the senders of the full groups post. Blocks with a fixed size and no skew keep their figures.
 - **Kept.** The time is still that of the slowest sender of any group, so that a fault in the last group shows.
 - **Cost.** 8 bytes for each NIC in each block.
+- **A regression of the first version.** It divided by the group size of a list too, which is 0 in the block that `LoadSharingTest` builds without the parser.
 - **Test.** `test_drawn_sizes_of_a_smaller_last_group_do_not_count` in `cli/bandwidth_test.py`, which computes the payload from writes.csv.

@@ -56,6 +56,9 @@ void TransferTimer::end_step(KeyedTable<std::uint32_t, TransferTime>& times) {
         duration -= activity.idle_duration;
       }
       time.max_nic_duration = std::max(time.max_nic_duration, duration);
+      if (block.pattern == TrafficPattern::kList) {
+        continue;  // A list has no groups.
+      }
       const std::uint32_t member = segments[index].member;
       const std::uint32_t group = member / nics_per_host / block.get_full_group_size();
       if (group < block.hosts.get_host_count() / block.get_full_group_size()) {
