@@ -118,6 +118,7 @@ class SweepCoordinator {
     bool is_released = false;
     bool is_deferred = false;
     bool is_repeated = false;
+    bool is_starting = true;  // Its coordinator has not reported yet.
   };
 
   [[nodiscard]] std::size_t count_remaining_runs() const {
@@ -146,7 +147,8 @@ class SweepCoordinator {
                            kStableTimeInTimeouts * options_.cluster.worker_timeout)) {
       needs_assignment_ = true;
     }
-    if (thread_budget_.advance_time(kTickInterval)) {
+    const auto is_starting = [](const auto& run) { return run.second.is_starting; };
+    if (thread_budget_.advance_time(kTickInterval, std::ranges::any_of(runs_, is_starting))) {
       needs_assignment_ = true;
     }
     if (*options_.cluster.interrupt_flag) {
@@ -366,6 +368,7 @@ class SweepCoordinator {
     const double finished_share =
         std::min(1.0, static_cast<double>(packet_count) /
                           shapes_[sweep_.runs[index].point_index].packet_count);
+    entry.is_starting = state.run_id == 0;
     record_run_id(index, state.run_id);
     record_progress(index, entry, finished_share);
     scheduler_.update_run(index, finished_share, state.lacks_memory);

@@ -25,8 +25,12 @@ class ThreadBudget {
   // For a run that got its threads.
   void record_ended_run() { idle_refusal_count_ = 0; }
 
-  // Returns whether the limit has grown.
-  bool advance_time(std::chrono::milliseconds tick) {
+  // Returns whether the limit has grown. `has_starting_run`: a run has yet to start its second
+  // thread, which a further run could take from it.
+  bool advance_time(std::chrono::milliseconds tick, bool has_starting_run) {
+    if (has_starting_run) {
+      return false;
+    }
     limit_age_ += tick;
     if (!max_run_count_ || limit_age_ < std::chrono::seconds{1}) {
       return false;
