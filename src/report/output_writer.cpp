@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <chrono>
 #include <optional>
+#include <system_error>
 #include <utility>
 
 #include "base/machine.hpp"
@@ -175,12 +176,30 @@ void OutputWriter::add_step(const std::function<metrics::ResultChunk(std::uint32
 
 void OutputWriter::write_summary(RunStatus status, const RunCost& cost,
                                  const ControlResults* control) {
+  const Implementation& state = *implementation_;
+  try {
+    write_summary_files(status, cost, control, state.open_throughput_rows);
+  } catch (const std::system_error& error) {
+    // On a full disk, the summary takes precedence over the open bin's rows of single NICs.
+    const int code = error.code().value();
+    const std::string total_rows =
+        format_total_rows(state.open_goodput, state.scenario->output.bin);
+    if ((code != ENOSPC && code != EDQUOT && code != EFBIG) ||
+        total_rows == state.open_throughput_rows) {
+      throw;
+    }
+    write_summary_files(status, cost, control, total_rows);
+  }
+}
+
+void OutputWriter::write_summary_files(RunStatus status, const RunCost& cost,
+                                       const ControlResults* control, std::string_view open_rows) {
   const auto start_time = std::chrono::steady_clock::now();
   Implementation& state = *implementation_;
   for (const RowFile* file : state.row_files) {
     file->sync_committed_rows();
   }
-  state.throughput_file.write_provisional_rows(state.open_throughput_rows);
+  state.throughput_file.write_provisional_rows(open_rows);
   const std::vector<Suspect> suspects =
       find_suspects(*state.scenario, state.topology, state.results.totals.evidence);
   replace_file(state.output_directory / kSuspectsName, format_suspects_csv(suspects));

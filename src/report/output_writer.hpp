@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <string_view>
 
 #include "base/anchored_path.hpp"
 #include "base/archive.hpp"
@@ -64,6 +65,11 @@ class OutputWriter {
 
  private:
   struct Implementation;
+
+  // `open_rows`: of the bin that the last finished step shares with the next one.
+  void write_summary_files(RunStatus status, const RunCost& cost, const ControlResults* control,
+                           std::string_view open_rows);
+
   std::unique_ptr<Implementation> implementation_;
 };
 

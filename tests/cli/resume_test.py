@@ -302,6 +302,19 @@ class SharedBinTest(ClusterTestCase):
         self.assertEqual(self.start_coordinator(1, *options).wait_for_exit(), 3)
         self.assertEqual(self.read_rows("out/throughput.csv"), rows)
 
+    def test_a_full_disk_gets_the_summary_and_the_total_row(self) -> None:
+        self.write_file(
+            "job.toml",
+            'fabric.hosts = 512\njob.steps = 100\ntraffic = [{pattern = "ring", size = 64}]\n'
+            'output = {writes = false, bin = "600ms", watch_nics = "all"}\n',
+        )
+
+        self.assertEqual(self.start_spray(*RUN, max_file_blocks=1200).wait_for_exit(), 3)
+
+        rows = [row for row in self.read_rows("out/throughput.csv") if row["nic"] == "all"]
+        expected_size = self.read_summary("out")["writes"]["ok_bytes"]
+        self.assertEqual(sum(int(row["bytes"]) for row in rows), expected_size)
+
     def test_the_report_charts_each_step_with_its_own_bytes(self) -> None:
         self.run_spray(*RUN, "--set=job.steps=3")
 
