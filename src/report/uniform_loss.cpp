@@ -73,10 +73,17 @@ class UniformityTest {
   }
 
   [[nodiscard]] bool is_uniform() const {
+    return exposure_ > 0.0 &&
+           std::ranges::all_of(groups_, [&](const Groups& groups) { return has_one_rate(groups); });
+  }
+
+  // Whether the sample can reveal healthy NICs below a switch. A plane has both ends of its routes
+  // below it, and a leaf needs only one.
+  [[nodiscard]] bool can_reveal_healthy_nics() const {
     const auto& [lengths, senders, receivers, connections, nic_links, leaf_pairs, fabric_links] =
         groups_;
-    return exposure_ > 0.0 && has_sufficient_sample(senders) && has_sufficient_sample(receivers) &&
-           std::ranges::all_of(groups_, [&](const Groups& groups) { return has_one_rate(groups); });
+    return has_all_links_ ? has_sufficient_sample(senders) && has_sufficient_sample(receivers)
+                          : has_sufficient_sample(senders) || has_sufficient_sample(receivers);
   }
 
  private:
@@ -389,7 +396,8 @@ class UniformLossFinder {
         test.add_loss(route);
       }
     }
-    return test.is_uniform();
+    // One NIC or host is a single fault, which is likelier than faults of many of its peers.
+    return test.is_uniform() && (components_->is_hardware(site) || test.can_reveal_healthy_nics());
   }
 
   void add_fault(const std::vector<std::uint32_t>& candidates,

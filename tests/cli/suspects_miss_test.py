@@ -376,6 +376,14 @@ class BackgroundLossTest(DiagnosisTestCase):
             ["target='nic', nic=0, kind='corrupt', probability=0.1"],
         )
 
+    def test_corrupting_receiver_of_many_senders_is_named(self) -> None:
+        self.assert_exact_diagnosis(
+            "hosts=72",
+            "pattern='incast', senders=512, size='256KiB'",
+            ["target='nic', nic=0, kind='corrupt', probability=0.02"],
+            seeds=(1,),
+        )
+
     def test_loss_in_every_plane_names_the_planes(self) -> None:
         for probability in (0.01, 0.3):
             fault = f"target='plane', kind='drop', probability={probability}, silent=true"
