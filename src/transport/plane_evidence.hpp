@@ -67,8 +67,13 @@ class PlaneEvidenceCounter {
 
   // Polls all route observations of `endpoint`.
   void drain_observations(auto& endpoint) {
+    drain_observations(endpoint, [](const RouteObservation&) {});
+  }
+  // The same, and passes each to `handle_observation`.
+  void drain_observations(auto& endpoint, auto handle_observation) {
     using Kind = RouteObservation::Kind;
     while (const auto observation = endpoint.poll_route_observation()) {
+      handle_observation(*observation);
       visit_planes(observation->planes, [kind = observation->kind](PlaneEvidence& plane) {
         plane.late_packets += kind == Kind::kLate ? 1 : 0;
         plane.lost_packets += kind == Kind::kLost ? 1 : 0;
