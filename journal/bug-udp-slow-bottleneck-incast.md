@@ -1,7 +1,25 @@
-# A UDP incast through a slow port times out (open)
+# Control packets filled a slow UDP port, and writes timed out (fixed up to about 160 senders)
 
-- **Found by** an independent test of the clients (`udp-slow-bottleneck-incast-collapse`). 0.2.0 has it too.
-- **How it shows.** 64 senders write 16 KiB each through 10 Mbit/s with a queue of 256 KiB. 39 writes fail, and over 40 senders warn of an MTU black hole that does not exist. No write failed at 50 Mbit/s or more.
-- **Probable cause.** No window limits control packets, so they fill the queue: 128 senders sent 196,351 of them beside 966 data packets and 10,003 retransmissions. A full queue still passes small packets, which resembles a black hole.
-- **No fix was tried.**
-- **Test.** `network.SlowKnownIssueUdpBottleneckTest`, an expected failure.
+- **Found by** independent tests of the clients: `udp-slow-bottleneck-incast-collapse`, `udp-policer-mtu-probe-collapse` and `udp-slow-peer-beside-fast-peer`.
+- **How it showed.** 64 senders wrote 16 KiB each through 10 Mbit/s with a queue of 256 KiB. 39 writes failed, and over 40 senders warned of an MTU black hole that did not exist.
+- **Cause.** A full queue passes small packets and drops large ones, and no window limits control packets. A capture of 128 senders had six seconds with 1 kB of data. Queries and their replies took 60% of the link,
+  since only data measured the round trip. MTU probes took 23%, because each loss started a series on all eight planes, and route searches 9%.
+- **Fix.** The last four rows of the table. No datagram has changed.
+
+| 128 senders, 256 writes | Failed writes |
+| --- | --- |
+| Before | 144 |
+| Experiment: only a constant 200 ms before each query | 128 |
+| Experiment: only no MTU probes | 0 |
+| One series of MTU probes for each peer, on a plane that has lost data. A retest is one probe of each size | 128 to 168 in three runs |
+| + no query before the latest probe's round trip, until data is acknowledged | 8 and 14 in two of 21 runs |
+| + eight such round trips between two route searches | None in 42 runs |
+| + four unpadded probes in a round | None in 42 runs |
+
+- **Results.** The first script passes in 1.6 s with no warning. 48 senders behind a policer of 12 MB/s finish in 19 s with 65 MB of MTU probes, where they had sent about 3 GB and not finished in 45 s.
+  A write over 2 Mbit/s beside a fast peer, which timed out, takes 16 to 20 s, as it does alone.
+- **Wrong guess.** One series would find a black hole as fast as eight. The loss of its one unpadded probe stalled it, and with 20% loss and a timeout of 1 s writes failed that had not before. The last row repairs that:
+  with 40% loss, 12 writes fail in eight runs, against 86 before all changes.
+- **Cost.** After a black hole on one plane, the others carry fragments until their retest returns.
+- **Still open.** 160 senders pass, but with 256 two thirds of the writes fail: `network.SlowKnownIssueUdpBottleneckTest`. A policer still causes the false warning, in 46 of 48 senders, and a full queue in a few.
+- **Test.** `network.SlowUdpBottleneckTest`.

@@ -254,7 +254,12 @@ void Driver::handle_notice(NicId source, const ReceivedDatagram& datagram) {
     sockets_.send_notice(peer, datagram.plane, DatagramKind::kMtuProbeReply, notice.number,
                          notice.value);
   } else if (notice.kind == DatagramKind::kMtuProbeReply) {
-    path_mtu_.handle_probe_reply(peer, datagram.plane, notice);
+    const Picoseconds now = clock_.get_time();
+    if (notice.value == 0 && notice.number == peer.mtu_probe_series.round_number) {
+      flow_control_.get_window_limiter().record_probe_round_trip(
+          source, now - peer.path_mtus[datagram.plane].round_send_time);
+    }
+    path_mtu_.handle_probe_reply(peer, datagram.plane, notice, now);
   } else {
     flow_control_.handle_notice(source, notice, clock_.get_time());
   }
@@ -364,6 +369,9 @@ void Driver::handle_packet(const transport::DecodedPacket& packet,
     flow_control_.record_data(header, member.plane, kDatagramHeaderSize + payload.size());
   } else if (header.kind == transport::PacketKind::kAck && header.ack.arrived != 0) {
     flow_control_.get_window_limiter().record_acknowledgement(header.source);
+  } else if (header.kind == transport::PacketKind::kProbeReply) {
+    flow_control_.get_window_limiter().record_probe_round_trip(
+        header.source, header.probe.compute_rtt(clock_.get_time()));
   }
   evidence_.count_arrival(header, member);
   const auto placement = endpoint_.handle_packet(header, member, clock_.get_time());
@@ -392,7 +400,7 @@ bool Driver::send_batch() {
       sender_.send_batch(now);
     }
   }
-  evidence_.drain_observations(endpoint_);
+  drain_observations();
   // The application can take these only after the batch, which points to their sources, has left.
   collect_completions();
   visible_completion_count_ = completions_.size();
@@ -423,6 +431,7 @@ void Driver::add_stripe(transport::Stripe& stripe) {
   if (transport::is_data_class(header)) {
     const std::uint64_t retransmission_count = endpoint_.get_counters().retransmitted_packets;
     if (std::exchange(retransmission_count_, retransmission_count) != retransmission_count) {
+      drain_observations();
       path_mtu_.record_loss(peer, transport::get_payload_size(header, 0, profile_.config.mtu), now);
     }
     const std::uint32_t plane =
@@ -433,7 +442,9 @@ void Driver::add_stripe(transport::Stripe& stripe) {
   }
   if (header.kind == transport::PacketKind::kQuery ||
       header.kind == transport::PacketKind::kProbe) {
-    route_search_.check_connection(header.destination, now);
+    route_search_.check_connection(
+        header.destination,
+        flow_control_.get_window_limiter().get_probe_round_trip(header.destination), now);
   }
   if (header.kind == transport::PacketKind::kQuery && !std::has_single_bit(header.plane_mask)) {
     share_route(peer.query_route, header, now);
@@ -442,6 +453,14 @@ void Driver::add_stripe(transport::Stripe& stripe) {
     share_route(peer.ack_route, header, now);
   }
   sender_.add_control_stripe(header, peer);
+}
+
+void Driver::drain_observations() {
+  evidence_.drain_observations(endpoint_, [this](const transport::RouteObservation& observation) {
+    if (observation.kind == transport::RouteObservation::Kind::kLost) {
+      peers_.get_peer(observation.peer).mtu_probe_series.lossy_planes |= observation.planes;
+    }
+  });
 }
 
 void Driver::collect_completions() {

@@ -102,6 +102,7 @@ class Driver {
   void handle_packet(const transport::DecodedPacket& packet, std::span<const std::byte> payload);
   bool send_batch();
   void add_stripe(transport::Stripe& stripe);
+  void drain_observations();
   void collect_completions();
 
   PlaneSockets sockets_;

@@ -25,12 +25,14 @@ class PathMtuDiscovery {
   // `peer` has reported a packet of `payload_size` bytes as missing.
   void record_loss(Peer& peer, std::uint32_t payload_size, Picoseconds now);
 
-  void handle_probe_reply(Peer& peer, std::uint32_t plane, const Notice& reply);
+  void handle_probe_reply(Peer& peer, std::uint32_t plane, const Notice& reply, Picoseconds now);
 
  private:
-  void send_probes(Peer& peer, std::uint32_t plane) const;
+  void send_probes(Peer& peer, std::uint32_t plane, Picoseconds now) const;
+  void send_retest_probes(Peer& peer, std::uint32_t plane) const;
+  void handle_black_hole(Peer& peer, std::uint32_t plane);
   [[nodiscard]] std::uint32_t get_full_probe_size(const PathMtu& path) const {
-    return std::min(sockets_.get_address().mtu, path.route_payload_size);
+    return std::min(sockets_.get_address().mtu, path.get_max_payload_size());
   }
   void print_warning(const Peer& peer, std::uint32_t plane, std::string_view cause,
                      std::uint32_t payload_size) const;

@@ -22,13 +22,23 @@ struct PathMtu {
   std::uint32_t route_payload_size = kUnlimited;
   std::uint32_t probed_payload_size = kUnlimited;  // Limited only by a black hole.
   std::uint32_t largest_reply_size = 0;            // In the current series of probe rounds.
-  std::uint32_t round_number = 0;
-  std::uint8_t failed_round_count = 0;
+  std::uint32_t retest_count = 0;
+  Picoseconds round_send_time{0};  // Of the latest probe round on this plane.
   Picoseconds next_check_time{0};
 
   [[nodiscard]] std::uint32_t get_max_payload_size() const {
     return std::min(route_payload_size, probed_payload_size);
   }
+};
+
+// The series of probe rounds to a peer, which tests one plane at a time.
+struct MtuProbeSeries {
+  PlaneMask lossy_planes = 0;  // That have lost data since a loss last caused a round.
+  std::uint32_t plane = 0;     // Of that round.
+  std::uint32_t round_number = 0;
+  std::uint8_t failed_round_count = 0;
+  Picoseconds next_probe_time{0};
+  Picoseconds probe_interval{0};
 };
 
 // The route that the control packets of one kind share in the batch of `time`.
@@ -61,8 +71,7 @@ struct Peer {
   ControlRoute ack_route;
   ControlRoute query_route;
   std::array<PathMtu, backend::kMaxUdpPlaneCount> path_mtus;
-  Picoseconds next_mtu_probe_time{0};
-  Picoseconds mtu_probe_interval{0};
+  MtuProbeSeries mtu_probe_series;
 };
 
 // Assigns the transport's NIC ids to identities. A restarted process is a new peer.

@@ -14,6 +14,7 @@ constexpr Picoseconds kProbeInterval = std::chrono::microseconds{20};
 
 // A stage waits for the slower routes of the previous one for timeout / kCollectionDivisor.
 constexpr std::int64_t kCollectionDivisor = 64;
+constexpr Picoseconds kMaxCollectionTime = std::chrono::milliseconds{80};  // Timeouts can differ.
 
 }  // namespace
 
@@ -27,8 +28,14 @@ RouteSearch::RouteSearch(const PlaneSockets& sockets, PeerTable& peers,
   }
 }
 
-void RouteSearch::check_connection(NicId id, Picoseconds now) {
-  if (is_stalled(id, now) && now >= states_[id].next_search_time) {
+void RouteSearch::check_connection(NicId id, Picoseconds probe_round_trip, Picoseconds now) {
+  if (!is_stalled(id, now)) {
+    return;
+  }
+  // The stall can come from a full queue, which the searches of many senders would keep full.
+  const Picoseconds interval = std::max(timeout_ / 8, 8 * probe_round_trip);
+  if (const auto search_time = states_[id].search_time;
+      !search_time || now >= *search_time + interval) {
     queue_stage(id, kRequestStage, now);
   }
 }
@@ -71,7 +78,8 @@ bool RouteSearch::handle_probe(NicId source, std::span<const std::byte> bytes, P
     if (transport::compute_distance(state.search_number, probe.search_number) > 0) {
       state.search_number = probe.search_number;
       state.arrived_routes = {};
-      queue_stage(source, next_stage, now + timeout_ / kCollectionDivisor);
+      queue_stage(source, next_stage,
+                  now + std::min(timeout_ / kCollectionDivisor, kMaxCollectionTime));
     }
     state.arrived_routes.add_route({probe.plane, probe.port_index});
   }
@@ -92,7 +100,7 @@ void RouteSearch::send_due_stage(Picoseconds now) {
       return;
     }
     ++state.search_number;
-    peer_state.next_search_time = now + timeout_ / 8;
+    peer_state.search_time = now;
   }
   const Peer& peer = peers_.get_peer(queued.peer);
   RouteProbe probe{.envelope = {peer.identity, sockets_.get_address().identity},

@@ -22,7 +22,7 @@ class RouteSearch {
               Picoseconds timeout);
 
   // Starts a search if one is due. Call for each query or probe to `id`.
-  void check_connection(NicId id, Picoseconds now);
+  void check_connection(NicId id, Picoseconds probe_round_trip, Picoseconds now);
   // Returns false if `bytes` is no valid RouteProbe.
   [[nodiscard]] bool handle_probe(NicId source, std::span<const std::byte> bytes, Picoseconds now,
                                   WallTime wall_time);
@@ -43,7 +43,7 @@ class RouteSearch {
 
   struct PeerState {
     std::array<StageState, RouteProbe::kStageCount> stages;
-    Picoseconds next_search_time{0};
+    std::optional<Picoseconds> search_time;  // Of this end's latest request.
   };
 
   struct QueuedStage {

@@ -57,8 +57,24 @@ void WindowLimiter::record_completion(NicId peer, WallTime now) {
 }
 
 void WindowLimiter::record_acknowledgement(NicId peer) {
-  if (peer < connections_.size() && connections_[peer].state == State::kStarting) {
+  if (peer >= connections_.size()) {
+    return;
+  }
+  Connection& connection = connections_[peer];
+  const Picoseconds probe_round_trip = std::exchange(connection.probe_round_trip, Picoseconds{0});
+  if (connection.state == State::kStarting) {
     set_state(peer, State::kOpen, kNoPacketLimit);
+  } else if (probe_round_trip != Picoseconds{0}) {
+    apply_limits(peer);
+  }
+}
+
+// The transport measures round trips only on data. A full queue that passes only small packets
+// would leave its timers short, and the queries and their replies would keep that queue full.
+void WindowLimiter::record_probe_round_trip(NicId peer, Picoseconds round_trip) {
+  if (peer < connections_.size() && connections_[peer].write_count != 0) {
+    connections_[peer].probe_round_trip = std::min(round_trip, max_pause_time_ / 4);
+    apply_limits(peer);
   }
 }
 
@@ -96,8 +112,16 @@ void WindowLimiter::set_state(NicId peer, State state, std::uint32_t packet_limi
   if (std::exchange(connection.state, state) == State::kPaused) {
     pauses_.erase({connection.pause_end_time, peer});
   }
+  connection.packet_limit = packet_limit;
+  apply_limits(peer);
+}
+
+void WindowLimiter::apply_limits(NicId peer) {
+  const Connection& connection = connections_[peer];
+  const Picoseconds pause_interval =
+      connection.state == State::kOpen ? Picoseconds{0} : connection.min_query_interval;
   endpoint_.limit_flow(
-      peer, {packet_limit, state == State::kOpen ? Picoseconds{0} : connection.min_query_interval});
+      peer, {connection.packet_limit, std::max(pause_interval, connection.probe_round_trip)});
 }
 
 }  // namespace spray::udp

@@ -22,6 +22,11 @@ class WindowLimiter {
   void record_completion(NicId peer, WallTime now);
   // `peer` has reported that data arrived. A pause would have come first.
   void record_acknowledgement(NicId peer);
+  // A probe has returned from `peer`. Until data is acknowledged, no query precedes `round_trip`.
+  void record_probe_round_trip(NicId peer, Picoseconds round_trip);
+  [[nodiscard]] Picoseconds get_probe_round_trip(NicId peer) const {
+    return peer < connections_.size() ? connections_[peer].probe_round_trip : Picoseconds{0};
+  }
   void handle_command(const FlowCommand& command, Picoseconds now);
 
   void end_expired_pauses(Picoseconds now);
@@ -36,6 +41,8 @@ class WindowLimiter {
     State state = State::kOpen;
     std::uint32_t write_count = 0;  // Outstanding.
     WallTime restart_time;          // From then on, a post on the idle connection starts small.
+    std::uint32_t packet_limit = UINT32_MAX;
+    Picoseconds probe_round_trip{0};  // The latest since the last ACK of data.
     Picoseconds pause_end_time{0};
     Picoseconds min_query_interval{0};  // From the longest pause of its latest writes.
     std::uint64_t start_size = 0;       // Bytes posted since it last started small.
@@ -43,6 +50,7 @@ class WindowLimiter {
   };
 
   void set_state(NicId peer, State state, std::uint32_t packet_limit);
+  void apply_limits(NicId peer);
 
   transport::Endpoint& endpoint_;
   std::uint32_t start_packet_count_;

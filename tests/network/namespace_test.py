@@ -197,19 +197,32 @@ class SlowLibfabricClientTest(NamespaceTestCase):
         self.wait_for_exit(server_process)
 
 
-class SlowKnownIssueUdpBottleneckTest(NamespaceTestCase):
-    """Each step of the incast needs less than a second of the bottleneck."""
+class UdpBottleneckTestCase(NamespaceTestCase):
+    """In each step of the incast, 128 senders need less than a second of the bottleneck."""
+
+    incast_arguments: tuple[str, str]  # The sender count, and the total MiB of a step.
 
     def setUp(self) -> None:
         super().setUp()
         self.client.run_tool("ip link set lo mtu 1500")
         self.client.run_tool("tc qdisc add dev lo root tbf rate 10mbit burst 32k limit 256k")
         process = self.client.start_program(
-            *(str(BUILD_DIRECTORY / "bin" / "udp_incast"), "spray", "128", "1"),
+            *(str(BUILD_DIRECTORY / "bin" / "udp_incast"), "spray", *self.incast_arguments),
             variables={"SPRAY_ADDRESSES": "127.0.0.1"},
         )
         self.output = process.communicate(timeout=TIMEOUT)[0]
         self.assertIn(" failures;", self.output)
+
+
+class SlowUdpBottleneckTest(UdpBottleneckTestCase):
+    incast_arguments = ("128", "1")
+
+    def test_incast_through_a_slow_port(self) -> None:
+        self.assertIn("; 0 failures;", self.output)
+
+
+class SlowKnownIssueUdpBottleneckTest(UdpBottleneckTestCase):
+    incast_arguments = ("384", "3")
 
     @unittest.expectedFailure
     def test_incast_through_a_slow_port(self) -> None:

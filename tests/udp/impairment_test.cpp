@@ -318,6 +318,39 @@ TEST_F(OneWayPlanesTest, UsesEveryPlaneAgainAfterRepair) {
   EXPECT_EQ(data_planes, 0xff);
 }
 
+// One write of 100 KB from a sender with a timeout of 3 s.
+spray_write_status complete_filtered_write(std::uint32_t receiver_timeout_ms,
+                                           Relay::Filter forward_filter,
+                                           Relay::Filter backward_filter) {
+  const std::vector source = test::generate_bytes(100'000, 1);
+  test::Host sender(0, make_options(3000));
+  test::Host receiver(source.size(), make_options(receiver_timeout_ms));
+  Relay forward_relay(receiver.endpoint.get_address());
+  Relay backward_relay(sender.endpoint.get_address());
+  forward_relay.set_filter(std::move(forward_filter));
+  backward_relay.set_filter(std::move(backward_filter));
+  receiver.endpoint.connect_peer(backward_relay.get_address());
+  sender.endpoint.post_write(make_write(sender.endpoint.connect_peer(forward_relay.get_address()),
+                                        receiver.region.get_key(), 0, source));
+  return sender.wait_for_statuses(1).at(0);
+}
+
+TEST(RouteSearchTest, SlowReceiverWithLongTimeoutRepliesInTime) {
+  EXPECT_EQ(
+      complete_filtered_write(600'000, make_single_route_filter(1), make_single_route_filter(3)),
+      SPRAY_WRITE_OK);
+}
+
+TEST(KnownIssueRouteSearchTest, SlowCrossesMtuBlackHoleOnOneWayPlanes) {
+  const spray_write_status status = complete_filtered_write(
+      3000,
+      [](Datagram& datagram) {
+        datagram.copy_count = datagram.plane >= 4 && datagram.bytes.size() <= 1300 ? 1 : 0;
+      },
+      [](Datagram& datagram) { datagram.copy_count = datagram.plane < 4 ? 1 : 0; });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, SPRAY_WRITE_OK), "SPRAY_WRITE_OK");
+}
+
 TEST(CloseTest, RepeatsTheAcknowledgementOnEveryPlane) {
   for (std::uint32_t plane = 0; plane < 8; ++plane) {
     test::Host sender(0, make_options(30'000));
