@@ -13,3 +13,5 @@
 - **Wrong guess.** An earlier entry expected too few held replies to pass.
 - **Open.** Up times below a round trip that are 1% of the period, rarely 5%, or with over 16 silent peers. A write under 95% loss still takes about 16 times its ideal time.
 - **Tests.** `FlappingNicTest.test_up_time_below_*`, `RegressionTest.HeavyLossOnOnePlaneCausesNoError`. Expected failures: `KnownIssueFlappingNicTest`, `KnownIssueHeavyLossTest`.
+- **A changed test.** `ProbeBackoffIsSuspendedForALimitedTimeAfterAStall` now divides all probes by the planes, since a staggered round has several first members. 17 mutants of the suspension's start, length and expiry
+  gave the same verdicts with the old test on the old code and the new one on the new: 11 fail both.

@@ -100,6 +100,12 @@ void Sender::handle_probe_reply(NicContext& nic, PathHealth& health, const Packe
     if (profile.has_bounded_delay) {
       recovery_.record_probe_rtt(profile, header.probe.compute_rtt(now), now);
     }
+  } else if (is_slow && liveness.state == ConnectionLiveness::State::kDataProbe &&
+             !connection.paths.has_verified_route &&
+             !prober_.has_timely_probe_since(*index, Picoseconds{header.probe.send_time_ps})) {
+    // A data probe ends each silence long before a slow reply, and could always take a dead plane.
+    connection.paths.has_verified_route = true;
+    set_verified_route(connection.paths, plane, header.label, true);
   } else if (connection.paths.is_verified_route_slow && !is_slow) {
     set_verified_route(connection.paths, plane, header.label, false);
   }

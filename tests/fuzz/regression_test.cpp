@@ -493,6 +493,32 @@ TEST(RegressionTest, ProbesWithAShortTimeoutStayWithinPacketLimit) {
     fault = [{ target = "plane", kind = "flap", plane = 0, period = "27500723ps", down_time = "6875180ps", silent = true }])");
 }
 
+// The leaf is up for long enough to pass a probe or its held reply, but hardly any data.
+TEST(RegressionTest, SlowStallWithHeldRepliesStaysWithinPacketLimit) {
+  expect_no_violation(R"(
+    fabric = { hosts = 3, nics_per_host = 1, planes = 1, nics_per_leaf = 2, spines = 3, link_rate = "56Gbps", switch_latency = "400ns", port_buffer = "130KiB", signal_delay = "1us" }
+    transport = { timeout = "209485800ns" }
+    job = { steps = 3, step_period = "0us" }
+    traffic = [{ pattern = "ring", size = [42, 569343], writes = 6, group_size = 2, placement = "strided", stride = 3 }]
+    fault = [{ target = "leaf", kind = "flap", leaf = 1, period = "6366624ps", down_time = "4774968ps", at = "23945262ps" }])");
+}
+
+// A probe's reply takes 20 ms on the only plane that reaches NIC 0.
+TEST(RegressionTest, DataProbesOnADeadPlaneDoNotHideADelayedOne) {
+  for (int seed = 4; seed <= 5; ++seed) {
+    const RunRecord record = record_run(parse_scenario("seed = " + std::to_string(seed) + R"(
+      fabric = { hosts = 8, nics_per_host = 1, nics_per_leaf = 2, planes = 2 }
+      transport = { path_label = "entropy" }
+      job = { steps = 2, step_period = "1ms" }
+      traffic = [{ pattern = "all-to-all", size = 33368 }]
+      fault = [
+        { target = "plane", plane = 0, kind = "delay", at = "5us", extra_delay = "2454us" },
+        { target = "nic-link", nic = 0, plane = 1, kind = "down", at = "30us", silent = true },
+      ])"));
+    EXPECT_TRUE(std::ranges::all_of(record.writes, &WriteRow::is_ok)) << seed;
+  }
+}
+
 TEST(RegressionTest, HeavyLossOnOnePlaneCausesNoError) {
   const RunRecord record = record_run(parse_scenario(R"(
     fabric = { hosts = 16, nics_per_host = 1, nics_per_leaf = 4, planes = 1 }

@@ -17,6 +17,8 @@ constexpr std::int64_t kHeaderSlotsPerProbe = 32;
 constexpr std::int64_t kDrainRoundTripCount = 4;
 // A NIC with more silent connections spends no extra probes or replies on one of them.
 constexpr std::size_t kFewSilentCount = 16;
+// Each allows about 64 data probes.
+constexpr std::int64_t kMaxFastProbeRenewalCount = 64;
 
 // Probes that saturate a link displace their own replies. Those of a NIC's `silent_count`
 // connections therefore take a small part of its share of the uplinks, which may be degraded.
@@ -132,11 +134,17 @@ void SilenceProber::record_reply(const Profile& profile, const PacketHeader& hea
       (header.flags & HeaderFlags::kHasLowPriority) == 0 &&
       send_time >= silence.urgent_probe_time &&
       send_time <= silence.urgent_probe_time + HeldProbes::get_max_hold_time(profile);
+  if (liveness.last_progress_time >= silence.reply_time) {
+    silence.fast_probe_renewal_count = 0;
+  }
   if (std::exchange(silence.unanswered_count, 0) >= kMinProbeCount / 16 && !is_urgent &&
       send_time - silence.first_probe_time > rtt) {
     probe_loss_end_time_ = now + 2 * profile.config.timeout;
     // One packet can need many such replies, and a backoff would grow exponentially in their count.
-    if (timers_.get_size() <= kFewSilentCount) {
+    // Those probes cause further replies, so a limit ends them if the data can never arrive.
+    if (timers_.get_size() <= kFewSilentCount &&
+        silence.fast_probe_renewal_count < kMaxFastProbeRenewalCount) {
+      ++silence.fast_probe_renewal_count;
       liveness.fast_probe_count = ConnectionLiveness::kFastProbeCount;
     }
   }

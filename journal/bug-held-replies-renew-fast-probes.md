@@ -1,0 +1,8 @@
+# Held replies suspended the probe backoff for a whole stall
+
+- **Found by** an independent run of `spray fuzz`, seed 44001820. [An earlier fix](bug-up-time-below-round-trip.md) caused it.
+- **How it showed.** Through a leaf that passed probes but hardly any data, 423 packets caused 855,890 retransmissions before their writes failed.
+- **Cause.** Each reply that took 8 probes allowed 255 more without backoff, a quarter of them data. Those caused the next reply.
+- **Fix.** At most 64 replies do so without progress: 260,322 retransmissions, and the same 31 failed writes.
+- **Cost.** None was measured: 800 random jobs with a flapping or lossy NIC have the same times and failures.
+- **Test.** `RegressionTest.SlowStallWithHeldRepliesStaysWithinPacketLimit`.
