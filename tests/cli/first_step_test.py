@@ -14,8 +14,10 @@ traffic = [{ pattern = "all-to-all", size = "4KiB" }]
 class FirstStepTest(CliTestCase):
     def test_undeclared_latency_causes_no_retransmission(self) -> None:
         self.write_file("job.toml", FAST_LINKS)
-        for options in ([], ["--set=fabric.link_rate=800Gbps", "--set=job.steps=3"]):
-            self.compute_digest("job.toml", *options)
+        for rate, step_count in (("400Gbps", 1), ("800Gbps", 3)):
+            self.compute_digest(
+                "job.toml", f"--set=fabric.link_rate={rate}", f"--set=job.steps={step_count}"
+            )
             self.assertEqual(self.read_summary("last")["writes"]["failed"], 0)
             self.assertEqual(self.read_summary("last")["packets"]["spurious"], 0)
 
