@@ -401,11 +401,11 @@ TEST(CloseTest, SlowCloseAnswersPeerThatLacksAcknowledgement) {
 
 // The sender queries until its timeout, but the closing receiver places no further data.
 TEST(CloseTest, DoesNotWaitForPeerWithUnplacedData) {
+  const std::vector source = test::generate_bytes(1024, 1);  // Outlives the outstanding write.
   test::Host sender(0, make_options(60'000));
   auto receiver = std::make_unique<test::Host>(1024, make_options(60'000));
   Relay forward_relay(receiver->endpoint.get_address());
   const spray_peer peer = sender.endpoint.connect_peer(forward_relay.get_address());
-  const std::vector source = test::generate_bytes(1024, 1);
   sender.endpoint.post_write(make_write(peer, receiver->region.get_key(), 0, source));
   ASSERT_THAT(sender.wait_for_statuses(1), testing::Each(SPRAY_WRITE_OK));
   forward_relay.set_filter(
