@@ -5,3 +5,5 @@
 - **Cause.** `PathTracer::find_load` chose one end of a write by its bytes alone, and the faults were applied only to that end.
 - **Fix.** The bound is the largest of the connection's and both ends'. Only the report changes.
 - **Test.** `CriticalPathTest.ChargesAFaultAtEitherEndOfAnAllToAll`.
+- **A regression of that fix.** A second independent test found 120 us charged to a receiver whose fault cost 2 us. The bound of the ends ignores the uplinks, and bytes that arrived before a late sender started.
+  Faults now get at most the step's time beyond its fault-free ideal, which covers both (`ChargesNoFaultForTheTimeThatTheUplinksNeed`). The latest waits on the path are charged first.

@@ -7,3 +7,6 @@
 - **Wrong guess.** Testing the header: that of pandas parses, since its index column has no name.
 - **Rejected.** Refusing every such table would stop resumes that lose nothing. A more lenient parser would also widen what `--overwrite` removes.
 - **Test.** `test_resume_keeps_a_converted_table_with_the_only_results`.
+
+An independent test showed that this first fix, which compared counts of rows and runs, erred both ways: an unfinished run hid a removed one, and the sweep's own command was refused.
+`normalize_table` now makes such rows readable, so the check of ordinary tables applies to each.

@@ -8,3 +8,6 @@
 - **Rejected.** Counting the second timeout alone leaves the relay's stalls, and misses timeouts that are over 100 ms apart. Not relaying a quarantined worker's images would discard the checkpoints of workers that were only paused.
 - **Cost.** Such a worker cannot serve as a spare or a relay, does not hear of the run's end, and exits with status 3 after `--join-timeout`. If the others lack the memory, the run ends with status 3 after five worker timeouts, as in any outage, and `--resume` continues it. Each join sends 10 KiB more.
 - **Tests.** `test_workers_whose_paths_carry_only_small_messages_do_not_join_again` in `cli/cluster_recovery_test.py`, and `RollbackTest.TwoWorkersThatTimeOutTogetherThreeTimesAreLeftOut`.
+
+An independent test of the fix found that nothing named the cause: the worker closes after 8 s, and the coordinator logged only its own timeout of 20 s.
+It now logs both (`test_coordinator_logs_a_join_request_that_does_not_arrive`). A run so small that it sent no full-size packet used to work on such a path, and no longer does.

@@ -34,6 +34,8 @@ class PathTracer {
 
   CriticalPath trace_path(const WriteRecord& last) && {
     faults_ = select_faults(scenario_->faults, chunk_->start_time, last.completion_time);
+    fault_budget_ = last.completion_time - chunk_->start_time - chunk_->fault_free_ideal.duration;
+    fault_budget_ = std::max(fault_budget_, Picoseconds{0});
     const PlannedWrite write =
         plan_->get_incoming_write(last.step, last.destination, last.incoming_index);
     std::optional<WriteEvent> event = index_.find_event(write, /*is_completion=*/true)
@@ -129,17 +131,19 @@ class PathTracer {
           covers_connection(*fault, *topology_, write.source, write.destination)) {
         faults.push_back(fault);
         const Picoseconds previous_end_time = std::exchange(end_time, compute_end_time(faults));
-        add_fault_time(fault - scenario_->faults.data(),
-                       take_duration(remaining, end_time - previous_end_time));
+        add_fault_time(fault - scenario_->faults.data(), end_time - previous_end_time, remaining);
       }
     }
     const FaultDelay& delay = event.record.fault_delay;
-    add_fault_time(delay.fault_index, take_duration(remaining, delay.duration));
+    add_fault_time(delay.fault_index, delay.duration, remaining);
     times.posting += take_duration(remaining, event.record.post_time - release_time);
     times.queueing += remaining;
   }
 
-  void add_fault_time(std::uint64_t fault_index, Picoseconds duration) {
+  // Moves up to `limit` from `remaining` to the fault.
+  void add_fault_time(std::uint64_t fault_index, Picoseconds limit, Picoseconds& remaining) {
+    const Picoseconds duration = take_duration(remaining, std::min(limit, fault_budget_));
+    fault_budget_ -= duration;
     if (duration.count() != 0) {
       fault_durations_[fault_index] += duration;
       path_.blocks.back().times.faults += duration;
@@ -198,6 +202,8 @@ class PathTracer {
   const ResultChunk* chunk_;
   ChainIndex index_;
   FaultList faults_;  // Of the step, by start time.
+  // The faults can have cost only what the step took beyond its fault-free ideal time.
+  Picoseconds fault_budget_{0};
   CriticalPath path_;
   std::map<std::uint64_t, Picoseconds> fault_durations_;
 };

@@ -44,14 +44,19 @@ std::map<std::string, std::vector<std::string>> split_run_rows(std::string_view 
   return rows;
 }
 
-// Also for a table that split_run_rows cannot read, such as one in UTF-16 or with an index column.
-std::size_t count_finished_rows(std::string table) {
+// Makes a table that was saved as UTF-16, or with columns before the run's, readable for
+// split_run_rows.
+std::string normalize_table(std::string table) {
   std::erase(table, '\0');
   table = convert_to_lowercase(table);
-  return std::ranges::count_if(split_tokens(table, "\r\n"), [](std::string_view line) {
-    return line.find(kRunPrefix) != std::string_view::npos &&
-           line.find("unfinished") == std::string_view::npos;
-  });
+  std::string text;
+  for (const std::string_view line : split_tokens(table, "\r\n")) {
+    const std::size_t name_offset = line.find(kRunPrefix);
+    const std::size_t offset =
+        name_offset != std::string_view::npos ? name_offset : line.find(kRunColumnName);
+    text.append(line.substr(std::min(offset, line.size()))).push_back('\n');
+  }
+  return text;
 }
 
 // The first column of sweep.csv. Without that table every entry
@@ -339,13 +344,7 @@ void SweepDirectory::check_rows_without_runs(const std::set<std::string>& matche
   auto planned_rows = split_run_rows(format_sweep_csv(sweep_));
   const std::string table = read_regular_file(path_ / kTableName);
   auto rows = split_run_rows(table);
-  if (const std::size_t row_count = count_finished_rows(table);
-      row_count > rows.size() - rows.count(kRunColumnName) && row_count > matched_names.size()) {
-    throw InputError(fmt::format(
-        "cannot resume in output directory {}: {} has another format than spray's, and holds the "
-        "only results of {} runs; move the tables away, or pass --overwrite",
-        path_.to_string(), kTableName, row_count - matched_names.size()));
-  }
+  rows.merge(split_run_rows(normalize_table(table)));
   const bool is_same_sweep =
       !matched_names.empty() &&
       starts_with_cells(rows[kRunColumnName], planned_rows[kRunColumnName], "status");

@@ -133,6 +133,14 @@ class SlowPartitionTest(ClusterTestCase):
         for worker in workers:
             self.assertNotIn(f"pid {worker.process.pid}) has joined", coordinator.log)
 
+    def test_coordinator_logs_a_join_request_that_does_not_arrive(self) -> None:
+        coordinator = self.start_coordinator(1, SHORT_TIMEOUT)
+        proxy = self.start_proxy(("127.0.0.1", 0), self.port)
+        proxy.max_request_size = 9000
+        self.start_worker(0, join=f"127.0.0.1:{proxy.port}")
+        coordinator.wait_for_log("127.0.0.1 has connected, but .* may drop full-size packets")
+        self.assertNotIn("has joined", coordinator.log)
+
     def cut_off_from_peers(self, drops_requests: bool) -> None:
         coordinator = self.start_coordinator(3, SHORT_TIMEOUT)
         self.start_workers(2)

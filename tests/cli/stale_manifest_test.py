@@ -121,10 +121,13 @@ class StaleManifestTest(UserFilesTestCase):
             table.write_bytes(contents)
             self.run_spray(*SWEEP, "--resume")
             table.write_bytes(contents)
+            shutil.rmtree(self.directory / "out/run-1")
+            self.run_spray(*SWEEP, "--resume")
+            table.write_bytes(contents)
             for path in self.directory.glob("out/run-*"):
                 shutil.rmtree(path)
 
-            self.assert_refused("only results of 2 runs", *SWEEP[:-1], "--seeds=7", "--resume")
+            self.assert_refused("only result of run-0", *SWEEP[:-1], "--seeds=7", "--resume")
 
     def test_a_quoted_table_lists_the_runs_of_a_sweep_without_a_manifest(self) -> None:
         self.run_spray(*SWEEP, "--workers=1")

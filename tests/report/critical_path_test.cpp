@@ -129,6 +129,18 @@ TEST(CriticalPathTest, ChargesADegradeOnlyForTheRateThatItRemoves) {
   EXPECT_LT(step.critical_path.faults[0].duration, step.slowest_time / 50);
 }
 
+TEST(CriticalPathTest, ChargesNoFaultForTheTimeThatTheUplinksNeed) {
+  // Each NIC's degraded ports are still twice as fast as its share of the uplinks.
+  const StepResult step = compute_results(engine::Model(parse_scenario(R"(
+    fabric = { hosts = 32, nics_per_host = 1, nics_per_leaf = 8, spines = 1 }
+    traffic = [{ name = "first", pattern = "ring", size = 64 },
+               { after = "first", pattern = "all-to-all", size = "256KiB" }]
+    fault = [{ target = "nic", count = 32, kind = "degrade", rate = "33Gbps" }])")))
+                              .steps.at(0);
+  ASSERT_EQ(step.critical_path.blocks.size(), 2);
+  EXPECT_LE(step.critical_path.blocks[1].times.faults, step.slowest_time - step.fault_free_ideal);
+}
+
 TEST(CriticalPathTest, AccountsForTheWholeStepInRandomScenarios) {
   std::uint32_t path_count = 0;
   for (std::uint64_t seed = 1; seed <= 200; ++seed) {

@@ -126,8 +126,8 @@ class Listener : public std::enable_shared_from_this<Listener> {
       if (reason == CloseReason::kRefused && self->refusal_count_++ < kMaxLoggedRefusalCount) {
         log_event(fmt::format("refused a connection from {}: {}", accepted.get_remote_host(),
                               description));
-      } else if (reason == CloseReason::kTimeout && accepted.is_authenticated() &&
-                 self->refusal_count_++ < kMaxLoggedRefusalCount) {
+      } else if ((reason == CloseReason::kTimeout || reason == CloseReason::kDisconnected) &&
+                 accepted.is_authenticated() && self->refusal_count_++ < kMaxLoggedRefusalCount) {
         log_event(
             fmt::format("{} has connected, but its request has not arrived ({}); the path may "
                         "drop full-size packets",
