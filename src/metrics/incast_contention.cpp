@@ -22,7 +22,7 @@ constexpr double kMinCapacityShare = 0.5;
 
 // Which writes count as competitors.
 enum class Contention : std::uint8_t {
-  kMeasured,  // Those whose placements show when they crossed.
+  kMeasured,  // Those to other NICs whose placements show when they crossed.
   kPossible   // All, at IncastTotals::kMaxTailRatio times their mean rates.
 };
 
@@ -90,6 +90,9 @@ class StepContention {
     }
     std::vector<Picoseconds> durations(writes_.size());
     for (const auto& [resource, indexes] : resources_) {
+      if (has_single_destination(resource)) {
+        continue;
+      }
       std::map<Picoseconds, BlockIndexes> judged_indexes;  // By time scale.
       for (const std::size_t index : indexes) {
         const auto entry = time_scales.find(writes_[index]->traffic_block);
@@ -99,8 +102,7 @@ class StepContention {
         }
       }
       for (const auto& [time_scale, block_indexes] : judged_indexes) {
-        raise_durations(make_shares(resource, contention, time_scale), block_indexes, time_scale,
-                        durations);
+        raise_durations(resource, contention, block_indexes, time_scale, durations);
       }
     }
     std::map<std::uint64_t, std::vector<Picoseconds>> block_durations;
@@ -134,6 +136,9 @@ class StepContention {
     const double min_size =
         IncastTotals::kStallPacketCount * (scenario_->transport.mtu + kHeaderSize);
     for (const auto& [resource, stalls] : resource_stalls) {
+      if (has_single_destination(resource)) {
+        continue;
+      }
       const LinkShares shares = make_shares(resource, Contention::kPossible, kNever);
       for (LateIncast::Stall* stall : stalls) {
         const Picoseconds duration = stall->ratio.duration;
@@ -154,14 +159,24 @@ class StepContention {
  private:
   using BlockIndexes = std::map<std::uint64_t, std::vector<std::size_t>>;
 
+  // The judgement at the receiver's ports covers all the traffic of such a resource.
+  [[nodiscard]] bool has_single_destination(const LinkSet& resource) const {
+    const std::vector<std::size_t>& indexes = resources_.at(resource);
+    return std::ranges::all_of(indexes, [&](std::size_t index) {
+      return writes_[index]->destination == writes_[indexes.front()]->destination;
+    });
+  }
+
   // A packet that is sent at a post is placed half a round trip later, so placements are moved back
   // by that time. The first packet can have crossed as much earlier again.
-  [[nodiscard]] LinkShares::Transfer make_transfer(std::size_t index, bool starts_at_post) const {
+  [[nodiscard]] LinkShares::Transfer make_transfer(std::size_t index, Contention contention,
+                                                   bool starts_at_post) const {
     const CompetingWrite& write = *writes_[index];
     const Picoseconds latency = compute_mean_round_trip(*scenario_, write.size) / 2;
     return {write.source,
             write.destination,
             write.traffic_block,
+            contention == Contention::kMeasured ? write.destination : write.traffic_block,
             static_cast<double>(get_wire_size(write.size, scenario_->transport.mtu)),
             write.post_time,
             starts_at_post ? write.post_time
@@ -185,14 +200,21 @@ class StepContention {
                                        Picoseconds time_scale) const {
     std::vector<LinkShares::Transfer> transfers;
     transfers.reserve(resources_.at(resource).size());
+    std::map<std::pair<NicId, NicId>, Picoseconds> busy_ends;  // By connection.
     for (const std::size_t index : resources_.at(resource)) {
       const CompetingWrite& write = *writes_[index];
       if (contention == Contention::kPossible) {
-        transfers.push_back(make_transfer(index, /*starts_at_post=*/!has_faults_[index]));
+        transfers.push_back(
+            make_transfer(index, contention, /*starts_at_post=*/!has_faults_[index]));
         transfers.back().wire_size *= IncastTotals::kMaxTailRatio;
       } else if (!has_faults_[index] && !scenario_->traffic[write.traffic_block].overlaps &&
                  write.placement_time - write.first_placement_time <= time_scale) {
-        transfers.push_back(make_transfer(index, /*starts_at_post=*/false));
+        transfers.push_back(make_transfer(index, contention, /*starts_at_post=*/false));
+        // A connection has one share, however many blocks use it: that of its oldest open write.
+        LinkShares::Transfer& transfer = transfers.back();
+        Picoseconds& busy_end = busy_ends[{write.source, write.destination}];
+        transfer.post_time = std::max(transfer.post_time, busy_end);
+        busy_end = std::max(busy_end, transfer.end_time);
       }
     }
     const double healthy_capacity = compute_capacity(resource, {}, Picoseconds{0});
@@ -206,16 +228,22 @@ class StepContention {
             compute_capacity({ResourceKind::kNicOutbound, 0}, {}, Picoseconds{0})};
   }
 
-  void raise_durations(const LinkShares& shares, const BlockIndexes& block_indexes,
-                       Picoseconds time_scale, std::vector<Picoseconds>& durations) const {
+  void raise_durations(const LinkSet& resource, Contention contention,
+                       const BlockIndexes& block_indexes, Picoseconds time_scale,
+                       std::vector<Picoseconds>& durations) const {
+    LinkShares shares = make_shares(resource, contention, time_scale);
+    Picoseconds first_post_time = kNever;
+    for (const auto& [block, indexes] : block_indexes) {
+      first_post_time = std::min(first_post_time, writes_[indexes.front()]->post_time);
+    }
     for (const auto& [block, indexes] : block_indexes) {
       std::vector<LinkShares::Transfer> transfers;
       transfers.reserve(indexes.size());
       for (const std::size_t index : indexes) {
-        transfers.push_back(make_transfer(index, /*starts_at_post=*/true));
+        transfers.push_back(make_transfer(index, contention, /*starts_at_post=*/true));
       }
       const std::vector<Picoseconds> fair_durations =
-          shares.compute_fair_durations(transfers, time_scale / kIntervalCount);
+          shares.compute_fair_durations(transfers, first_post_time, time_scale / kIntervalCount);
       for (std::size_t position = 0; position < indexes.size(); ++position) {
         Picoseconds& duration = durations[indexes[position]];
         duration = std::max(duration, fair_durations[position]);

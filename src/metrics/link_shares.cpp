@@ -1,12 +1,19 @@
 #include "metrics/link_shares.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <queue>
 #include <tuple>
 #include <unordered_map>
 #include <utility>
 
 namespace spray::metrics {
+namespace {
+
+// Bounds the memory of a LinkShares. It holds 128 intervals of 4,096 competitors.
+constexpr std::size_t kMaxCachedSegmentCount = std::size_t{1} << 19;
+
+}  // namespace
 
 void LinkShares::StepFunction::add_interval(Picoseconds start, Picoseconds end, double value) {
   points_.push_back({start, value});
@@ -54,7 +61,7 @@ LinkShares::LinkShares(std::vector<Transfer> transfers, CapacityFunction get_cap
     const bool is_new = previous == nullptr || previous->traffic_block != transfer.traffic_block ||
                         previous->destination != transfer.destination;
     if (is_new) {
-      competitors_.push_back({transfer.traffic_block, {}, {}});
+      competitors_.push_back({transfer.group, {}, {}});
     }
     const Picoseconds busy_start = is_new || previous->source != transfer.source
                                        ? transfer.post_time
@@ -73,48 +80,83 @@ LinkShares::LinkShares(std::vector<Transfer> transfers, CapacityFunction get_cap
   }
 }
 
-std::function<double(double)> LinkShares::make_share_function(std::uint64_t excluded_block,
-                                                              Picoseconds start,
-                                                              Picoseconds end) const {
-  // Up to `max_share`, the further connections share `capacity` with `connection_count` others.
-  struct Level {
-    double max_share;
-    double connection_count;
-    double capacity = 0.0;
+void LinkShares::DemandCurve::accumulate_segments() {
+  std::ranges::sort(segments_, {}, [](const Segment& segment) {
+    return std::pair(segment.max_share, segment.connection_count);
+  });
+  segments_.push_back({HUGE_VAL, 0.0});
+  for (std::size_t index = 1; index < segments_.size(); ++index) {
+    const Segment& previous = segments_[index - 1];
+    segments_[index].fixed_rate =
+        previous.fixed_rate + previous.connection_count * previous.max_share;
+  }
+  for (std::size_t index = segments_.size() - 1; index > 0; --index) {
+    segments_[index - 1].connection_count += segments_[index].connection_count;
+  }
+}
+
+const LinkShares::DemandCurve::Segment& LinkShares::DemandCurve::find_segment(double share) const {
+  return *std::ranges::lower_bound(segments_, share, {}, &Segment::max_share);
+}
+
+double LinkShares::IntervalLoad::compute_share(std::uint64_t group, double further_count) const {
+  using Segment = DemandCurve::Segment;
+  const auto group_demand = group_demands.find(group);
+  const auto solve_segment = [&](const Segment& total) {
+    const Segment excluded = group_demand == group_demands.end()
+                                 ? Segment{HUGE_VAL, 0.0}
+                                 : group_demand->second.find_segment(total.max_share);
+    return (capacity - (total.fixed_rate - excluded.fixed_rate)) /
+           (total.connection_count - excluded.connection_count + further_count);
   };
-  std::vector<Level> levels;
-  double remaining_count = 0.0;
+  return solve_segment(*std::ranges::partition_point(
+      total_demand.get_segments(),
+      [&](const Segment& total) { return solve_segment(total) > total.max_share; }));
+}
+
+LinkShares::IntervalLoad LinkShares::compute_load(Picoseconds start, Picoseconds end,
+                                                  bool has_groups) const {
+  IntervalLoad load;
+  load.capacity = get_capacity_(start);
   for (const Competitor& competitor : competitors_) {
     const double rate = std::min(competitor.rate.compute_mean(start, end), max_nic_rate_);
     const double count = competitor.connection_count.compute_mean(start, end);
-    if (competitor.traffic_block != excluded_block && rate > 0.0 && count > 0.0) {
-      levels.push_back({rate / count, count});
-      remaining_count += count;
+    if (rate > 0.0 && count > 0.0) {
+      load.total_demand.add_competitor(rate, count);
+      if (has_groups) {
+        load.group_demands[competitor.group].add_competitor(rate, count);
+      }
     }
   }
-  std::ranges::sort(levels, {}, [](const Level& level) {
-    return std::pair(level.max_share, level.connection_count);
-  });
-  double remaining_capacity = get_capacity_(start);
-  for (Level& level : levels) {
-    const double count = std::exchange(level.connection_count, remaining_count);
-    level.capacity = remaining_capacity;
-    remaining_count -= count;
-    remaining_capacity -= count * level.max_share;
+  load.total_demand.accumulate_segments();
+  for (auto& [group, demand] : load.group_demands) {
+    demand.accumulate_segments();
   }
-  return [levels = std::move(levels), remaining_capacity](double further_count) {
-    const auto compute_share = [&](const Level& level) {
-      return level.capacity / (level.connection_count + further_count);
-    };
-    const auto match = std::ranges::partition_point(
-        levels, [&](const Level& level) { return compute_share(level) > level.max_share; });
-    return match == levels.end() ? remaining_capacity / further_count : compute_share(*match);
-  };
+  return load;
+}
+
+const LinkShares::IntervalLoad& LinkShares::get_cached_load(Picoseconds start, Picoseconds end) {
+  if (const auto entry = cached_loads_.find({start, end}); entry != cached_loads_.end()) {
+    return entry->second;
+  }
+  if (cached_segment_count_ > kMaxCachedSegmentCount) {
+    cached_loads_.clear();
+    cached_segment_count_ = 0;
+  }
+  const IntervalLoad& load = cached_loads_[{start, end}] =
+      compute_load(start, end, /*has_groups=*/true);
+  cached_segment_count_ += load.total_demand.get_segments().size();
+  return load;
+}
+
+double LinkShares::compute_fair_rate(Picoseconds start, Picoseconds end) const {
+  return compute_load(start, end, /*has_groups=*/false).compute_share(/*group=*/UINT64_MAX, 1.0);
 }
 
 // Processor sharing in virtual time: the bytes that a connection that is always active has got.
 std::vector<Picoseconds> LinkShares::compute_fair_durations(std::span<const Transfer> writes,
-                                                            Picoseconds resolution) const {
+                                                            Picoseconds origin,
+                                                            Picoseconds resolution) {
   struct Connection {
     double end_tag;  // Of its last open write.
     std::size_t open_count = 0;
@@ -123,7 +165,7 @@ std::vector<Picoseconds> LinkShares::compute_fair_durations(std::span<const Tran
   std::priority_queue<OpenWrite, std::vector<OpenWrite>, std::greater<>> open_writes;
   std::unordered_map<NicId, Connection> connections;
   std::vector<Picoseconds> durations(writes.size());
-  std::function<double(double)> compute_share;
+  const IntervalLoad* load = nullptr;
   Picoseconds time{0};
   Picoseconds interval_end{0};
   double virtual_time = 0.0;
@@ -140,11 +182,13 @@ std::vector<Picoseconds> LinkShares::compute_fair_durations(std::span<const Tran
       open_writes.emplace(connection.end_tag, next_index++);
       continue;
     }
-    if (time >= interval_end) {
-      interval_end = time + resolution;
-      compute_share = make_share_function(writes.front().traffic_block, time, interval_end);
+    if (load == nullptr || time >= interval_end) {
+      const Picoseconds interval_start = time - (time - origin) % resolution;
+      interval_end = interval_start + resolution;
+      load = &get_cached_load(interval_start, interval_end);
     }
-    const double share = compute_share(static_cast<double>(connections.size()));
+    const double share =
+        load->compute_share(writes.front().group, static_cast<double>(connections.size()));
     const Picoseconds deadline = std::min(post_time, interval_end);
     const double deadline_tag =
         virtual_time + share * static_cast<double>((deadline - time).count());

@@ -59,6 +59,22 @@ traffic = [
         fault = 'fault=[{ target="host", host=1, kind="pause", duration="2ms" }]'
         self.assertEqual(self.judge_incast(SLOW_INCAST, fault), "broken")
 
+    def test_later_writes_of_the_same_connections_excuse_no_miss(self) -> None:
+        scenario = "fabric = { hosts = 68, spines = 1 }\n" + "".join(
+            f'[[traffic]]\npattern = "incast"\nsize = {size}\nhosts = "0,4-67"\n'
+            for size in (4096, 8192, 8192)
+        )
+        self.assertEqual(self.judge_incast(scenario), "broken")
+        self.write_rows("32,1,64,0")
+        scenario += '[[traffic]]\npattern = "list"\nfile = "rows.csv"'
+        self.assertNotEqual(self.judge_incast(scenario), "held")
+
+    def test_connection_with_many_blocks_has_one_share(self) -> None:
+        self.write_rows(*(f"{8 * nic},{nic},16000,0" for nic in range(1, 8)))
+        incast = '[[traffic]]\npattern = "incast"\nsenders = 56\nsize = 70000\nhosts = "0,8-63"\n'
+        blocks = 200 * '[[traffic]]\npattern = "list"\nfile = "rows.csv"\n'
+        self.assertNotEqual(self.judge_incast(OVERSUBSCRIBED_FABRIC + incast + blocks), "held")
+
     def test_write_that_has_failed_excuses_no_miss(self) -> None:
         self.write_rows("8,0,64000000,0")
         fault = 'fault=[{ target="host", host=8, kind="crash", at="20us", duration="10us" }]'
