@@ -6,7 +6,7 @@ import shutil
 import signal
 
 from cli_testing import wait_until
-from cluster_testing import RESUMED_EPOCH, ClusterTestCase, SprayProcess
+from cluster_testing import RESUMED_EPOCH, WAIT_TIMEOUT_SECONDS, ClusterTestCase, SprayProcess
 
 CHECKPOINT = r"checkpoint \d+ at .* copies: 2"
 SHORT_TIMEOUT = "--worker-timeout=600ms"
@@ -138,6 +138,8 @@ class SlowPartitionTest(ClusterTestCase):
         proxy = self.start_proxy(("127.0.0.1", 0), self.port)
         proxy.max_request_size = 9000
         self.start_worker(0, join=f"127.0.0.1:{proxy.port}")
+        self.assertTrue(proxy.request_truncated.wait(WAIT_TIMEOUT_SECONDS))
+        proxy.close_proxy()  # The worker closes before the coordinator's timeout too.
         coordinator.wait_for_log("127.0.0.1 has connected, but .* may drop full-size packets")
         self.assertNotIn("has joined", coordinator.log)
 

@@ -94,6 +94,7 @@ class TcpProxy:
         self.drops_requests = False
         self.drops_replies = False
         self.max_request_size = math.inf  # Of each connection: its later bytes are discarded.
+        self.request_truncated = threading.Event()
         self.forwarded_bytes = bytearray()
         self._request_sizes: Counter[socket.socket] = Counter()
         self._target = target
@@ -137,10 +138,14 @@ class TcpProxy:
         with contextlib.suppress(OSError):
             data = source.recv(1 << 16)
             self._request_sizes[source] += len(data) if is_request else 0
+            excess_size = int(max(self._request_sizes[source] - self.max_request_size, 0))
             is_dropped = self.drops_requests if is_request else self.drops_replies
-            if not is_dropped and self._request_sizes[source] <= self.max_request_size:
-                self.forwarded_bytes += data
-                peers[source].sendall(data)
+            if not is_dropped:
+                prefix = data[: max(len(data) - excess_size, 0)]
+                self.forwarded_bytes += prefix
+                peers[source].sendall(prefix)
+            if excess_size != 0:
+                self.request_truncated.set()
         if not data:
             destination = peers.pop(source)
             del peers[destination]
