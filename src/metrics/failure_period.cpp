@@ -21,6 +21,45 @@ bool is_judged_failure(const Fault& fault, const FabricConfig& fabric) {
          has_other_path(fault, fabric);
 }
 
+bool covers_traffic(const Fault& fault, const Topology& topology, const workload::TrafficPlan& plan,
+                    std::uint32_t step, Picoseconds max_start) {
+  const auto covers_write = [&](const workload::PlannedWrite& write) {
+    return write.start < max_start &&
+           covers_connection(fault, topology, write.source, write.destination);
+  };
+  const auto covers_nic_traffic = [&](NicId nic) {
+    if (!covers_paths(fault, topology, nic)) {
+      return false;
+    }
+    for (std::uint32_t index = 0; index < plan.get_outgoing_count(nic); ++index) {
+      if (covers_write(plan.get_outgoing_write(step, nic, index))) {
+        return true;
+      }
+    }
+    for (std::uint32_t index = 0; index < plan.get_incoming_count(nic); ++index) {
+      if (covers_write(plan.get_incoming_write(step, nic, index))) {
+        return true;
+      }
+    }
+    return false;
+  };
+  const auto covers_leaf_traffic = [&](std::uint32_t leaf) {
+    return std::ranges::any_of(topology.get_leaf_nics(leaf), covers_nic_traffic);
+  };
+  if (fault.target == FaultTarget::kNicLink || fault.target == FaultTarget::kNic) {
+    return covers_nic_traffic(fault.nic);
+  }
+  if (fault.target == FaultTarget::kFabricLink || fault.target == FaultTarget::kLeaf) {
+    return covers_leaf_traffic(fault.leaf);
+  }
+  for (std::uint32_t leaf = 0; leaf < topology.get_leaf_count(); ++leaf) {
+    if (covers_leaf_traffic(leaf)) {
+      return true;
+    }
+  }
+  return false;
+}
+
 FailurePeriod find_failure_period(const FaultList& faults, const FabricConfig& fabric,
                                   Picoseconds time) {
   const auto next_fault = std::ranges::upper_bound(faults, time, {}, &Fault::start);
@@ -44,7 +83,8 @@ FailurePeriod find_failure_period(const FaultList& faults, const FabricConfig& f
 }
 
 JudgedSegment find_judged_segment(const FaultList& faults, const FabricConfig& fabric,
-                                  Picoseconds period_start, Picoseconds time) {
+                                  Picoseconds period_start, Picoseconds time,
+                                  const std::function<bool(const Fault&)>& has_traffic) {
   const FailurePeriod period = find_failure_period(faults, fabric, time);
   if (period.start != period_start) {
     return {kNever, false};
@@ -66,7 +106,8 @@ JudgedSegment find_judged_segment(const FaultList& faults, const FabricConfig& f
       break;
     }
     add_boundary(fault->end);
-    if (fault->kind == FaultKind::kFlap && fault->period - fault->down_time >= kMaxRecoveryTime) {
+    if (fault->kind == FaultKind::kFlap && fault->period - fault->down_time >= kMaxRecoveryTime &&
+        has_traffic(*fault)) {
       const Picoseconds last_time = std::min(time, fault->end - Picoseconds{1});
       const Picoseconds outage_start = last_time - (last_time - fault->start) % fault->period;
       add_outage(outage_start);

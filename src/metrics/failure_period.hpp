@@ -1,6 +1,9 @@
 #pragma once
 
+#include <functional>
+
 #include "metrics/fault_scope.hpp"
+#include "workload/traffic_plan.hpp"
 
 // Which faults promise 3 covers, and when they are judged.
 namespace spray::metrics {
@@ -12,6 +15,10 @@ bool has_other_path(const Fault& fault, const FabricConfig& fabric);
 
 // Whether `fault` is a `down` or `flap` fault that has_other_path.
 bool is_judged_failure(const Fault& fault, const FabricConfig& fabric);
+
+// Whether `fault` covers a path of any write of `step` whose planned start is before `max_start`.
+bool covers_traffic(const Fault& fault, const Topology& topology, const workload::TrafficPlan& plan,
+                    std::uint32_t step, Picoseconds max_start = kNever);
 
 // The judged failures that start at one instant. They are judged together, until the last of them
 // ends or another fault starts.
@@ -31,8 +38,10 @@ struct JudgedSegment {
   bool is_judged;
 };
 
-// The segment from `time` on, in the period that starts at `period_start`.
+// The segment from `time` on, in the period that starts at `period_start`. The outages of a flap
+// count only if `has_traffic` returns true for it.
 JudgedSegment find_judged_segment(const FaultList& faults, const FabricConfig& fabric,
-                                  Picoseconds period_start, Picoseconds time);
+                                  Picoseconds period_start, Picoseconds time,
+                                  const std::function<bool(const Fault&)>& has_traffic);
 
 }  // namespace spray::metrics

@@ -59,6 +59,7 @@ void PaceTracker::begin_step(std::uint32_t step, Picoseconds start_time) {
   step_ = step;
   step_start_ = start_time;
   period_end_ = Picoseconds{0};
+  traffic_coverage_.clear();
   own_sample_ = {};
   noticed_writes_.assign(memories_.size(), {});
   drain_rates_ = {{0, compute_drain_rate(kMinDrainTime)}};
@@ -76,6 +77,14 @@ const FaultList& PaceTracker::get_judged_faults(Picoseconds time) {
 
 const FaultList& PaceTracker::get_capacity_faults(Picoseconds time) {
   return capacity_fault_selector_.get_faults(step_start_, time + kFaultLookahead);
+}
+
+bool PaceTracker::has_traffic(const Fault& fault) {
+  const auto [entry, is_new] = traffic_coverage_.try_emplace(fault_selector_.get_index(fault));
+  if (is_new) {
+    entry->second = covers_traffic(fault, *context_.topology, *context_.plan, step_);
+  }
+  return entry->second;
 }
 
 std::int64_t PaceTracker::get_wire_size(std::uint64_t size) const {
@@ -241,8 +250,9 @@ void PaceTracker::record_drain_sample(const DrainSample& sample) {
 
 void PaceTracker::begin_segment(std::uint32_t nic_index, Picoseconds time, Picoseconds last_time) {
   Receiver& receiver = receivers_[nic_index];
-  const JudgedSegment segment = find_judged_segment(get_judged_faults(last_time),
-                                                    context_.scenario->fabric, period_start_, time);
+  const JudgedSegment segment =
+      find_judged_segment(get_judged_faults(last_time), context_.scenario->fabric, period_start_,
+                          time, [this](const Fault& fault) { return has_traffic(fault); });
   receiver.segment_end = std::min(segment.end, last_time + kFaultLookahead);
   receiver.fault_count = static_cast<std::uint32_t>(context_.scenario->faults.size());
   receiver.is_judged = segment.is_judged;

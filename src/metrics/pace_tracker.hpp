@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <span>
 #include <vector>
@@ -90,6 +91,7 @@ class PaceTracker {
     archive(step_, step_start_, period_start_, own_sample_, backlogs_, receivers_, noticed_writes_,
             drain_rates_, score_, scores_);
     period_end_ = Picoseconds{0};
+    traffic_coverage_.clear();
   }
 
  private:
@@ -132,6 +134,8 @@ class PaceTracker {
   // include all that start soon after `time`.
   const FaultList& get_judged_faults(Picoseconds time);
   const FaultList& get_capacity_faults(Picoseconds time);
+  // Whether `fault`, one of get_judged_faults, covers a path of a write of the step.
+  bool has_traffic(const Fault& fault);
   [[nodiscard]] bool is_post_planned(const workload::PlannedWrite& write) const;
   [[nodiscard]] std::int64_t get_wire_size(std::uint64_t size) const;
 
@@ -168,7 +172,8 @@ class PaceTracker {
   Picoseconds window_end_{0};
   std::size_t fault_count_ = 0;  // When the next two were computed.
   Picoseconds period_end_{0};
-  Picoseconds notice_start_ = kNever;  // Posts from here on always have a notice.
+  Picoseconds notice_start_ = kNever;               // Posts from here on always have a notice.
+  std::map<std::uint32_t, bool> traffic_coverage_;  // Caches has_traffic, by fault index.
 
   DrainSample own_sample_;
   std::vector<IndexSet> noticed_writes_;  // By NIC.

@@ -65,31 +65,6 @@ struct FailureTests {
   }
 };
 
-// Whether `fault` covers a path of any write of `step` whose planned start is before `max_start`.
-bool covers_traffic(const RunSummary& summary, const Fault& fault, std::uint32_t step = 0,
-                    Picoseconds max_start = kNever) {
-  const auto covers_write = [&](const workload::PlannedWrite& write) {
-    return write.start < max_start &&
-           metrics::covers_connection(fault, summary.topology, write.source, write.destination);
-  };
-  for (NicId nic = 0; nic < summary.scenario.fabric.get_nic_count(); ++nic) {
-    if (!metrics::covers_paths(fault, summary.topology, nic)) {
-      continue;
-    }
-    for (std::uint32_t index = 0; index < summary.plan.get_outgoing_count(nic); ++index) {
-      if (covers_write(summary.plan.get_outgoing_write(step, nic, index))) {
-        return true;
-      }
-    }
-    for (std::uint32_t index = 0; index < summary.plan.get_incoming_count(nic); ++index) {
-      if (covers_write(summary.plan.get_incoming_write(step, nic, index))) {
-        return true;
-      }
-    }
-  }
-  return false;
-}
-
 // The index of the last step that starts at or before `time`; 0 if there is none.
 std::uint32_t find_step(const RunSummary& summary, Picoseconds time) {
   const std::vector<StepResult>& steps = summary.results.steps;
@@ -108,7 +83,8 @@ bool has_other_fault(const RunSummary& summary, const Fault& failure) {
     const bool is_active = metrics::is_judged_failure(other, summary.scenario.fabric)
                                ? other.start < failure.start && other.end > failure.start
                                : other.start <= failure.start && other.end > step_start;
-    return is_active && covers_traffic(summary, other, step, other.end - step_start);
+    return is_active && metrics::covers_traffic(other, summary.topology, summary.plan, step,
+                                                other.end - step_start);
   });
 }
 
@@ -140,7 +116,8 @@ std::vector<FailureTests> list_failure_tests(const RunSummary& summary) {
         summary.results.totals.pace_scores.get_value(faults[index].start.count());
     if (metrics::is_judged_failure(faults[index], summary.scenario.fabric) &&
         (totals.lost_packets != 0 || totals.recovery.duration != metrics::kUnset ||
-         (pace.is_judged() && covers_traffic(summary, faults[index])))) {
+         (pace.is_judged() &&
+          metrics::covers_traffic(faults[index], summary.topology, summary.plan, 0)))) {
       const bool is_down = faults[index].kind == FaultKind::kDown;
       failures.push_back({index, is_down ? totals.isolated_recovery : metrics::Recovery{}, pace,
                           has_control ? &summary.control->faults[index] : nullptr,

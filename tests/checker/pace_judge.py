@@ -164,6 +164,17 @@ class PaceJudge:
         self._packet_size = mtu + HEADER_SIZE
         self._min_owed_size = MIN_OWED_PACKET_COUNT * self._packet_size
         self._progress = Progress(directory, mtu)
+        self._flaps_with_traffic = [
+            fault for fault in self._faults if fault["kind"] == "flap" and self._has_traffic(fault)
+        ]
+
+    def _has_traffic(self, fault: Table) -> bool:
+        healthy, faulty = Capacity(self._fabric, []), Capacity(self._fabric, [fault])
+        return any(
+            faulty.compute_rate(resource) < healthy.compute_rate(resource)
+            for write in self._progress.writes
+            for resource in healthy.list_resources(write.source, write.destination)
+        )
 
     def _compute_max_capacity(self, start: float, end: float) -> Capacity:
         """What the faults leave that are down from `start` to `end`."""
@@ -237,7 +248,7 @@ class PaceJudge:
         for fault in started_faults:
             if get_start(fault) > start:
                 return False
-            if fault["kind"] == "flap":
+            if fault in self._flaps_with_traffic:
                 period = parse_quantity(fault["period"])
                 phase = (time - get_start(fault)) % period
                 up_time = period - parse_quantity(fault["down_time"])

@@ -1,7 +1,5 @@
 """The verdicts on P3 and P4, and `spray run --control`."""
 
-import unittest
-
 from cli_testing import CliTestCase
 from cluster_testing import ClusterTestCase
 
@@ -323,10 +321,8 @@ fault = [{ target = "plane", kind = "down", at = "50us" }]
         self.assertIn("covers only failures", self.read_summary("last")["promises"][2]["evidence"])
 
 
-class KnownIssueIdleFlapTest(CliTestCase):
-    @unittest.expectedFailure
+class IdleFlapTest(CliTestCase):
     def test_flap_without_traffic_hides_no_dip(self) -> None:
-        self.addCleanup(self.read_summary, "last")
         self.write_file(
             "job.toml",
             """fabric = { hosts = 7, nics_per_host = 1, nics_per_leaf = 2, planes = 2 }
