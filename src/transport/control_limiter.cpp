@@ -3,7 +3,7 @@
 namespace spray::transport {
 
 // Each peer has at most one packet of each kind and priority in the backlogs, on the port that is
-// idle first. A backlog of over a sixteenth of the timeout takes one probe in each sixteenth.
+// idle first. A backlog of over a timeout takes one probe in each sixteenth of a timeout.
 PlaneMask ControlLimiter::admit_behind_backlog(const NicContext& nic, const PacketHeader& header,
                                                PlaneMask ready_planes, Picoseconds now) {
   if (!nic.profile->has_control_priority) {
@@ -24,9 +24,10 @@ PlaneMask ControlLimiter::admit_behind_backlog(const NicContext& nic, const Pack
   }
   const PlaneMask busy_planes = header.plane_mask ^ ready_planes;
   const Picoseconds idle_time = nic.ports.find_earliest_idle_time(busy_planes);
-  // One probe in each backlog would leave a timeout with too few, or with none.
-  departure_time = header.kind == PacketKind::kProbe
-                       ? std::min(idle_time, now + nic.profile->config.timeout / 16)
+  // One probe in each such backlog would leave a whole timeout without a reply.
+  const Picoseconds timeout = nic.profile->config.timeout;
+  departure_time = header.kind == PacketKind::kProbe && idle_time - now > timeout
+                       ? now + timeout / 16
                        : idle_time;
   return ready_planes |
          std::bit_floor(nic.ports.find_ready_ports(busy_planes, idle_time, Picoseconds{1}).planes);

@@ -519,6 +519,33 @@ TEST(RegressionTest, DataProbesOnADeadPlaneDoNotHideADelayedOne) {
   }
 }
 
+// One packet delays a probe by less than a round trip, but the queue exceeds the timeout.
+TEST(RegressionTest, SlowQueueWithPromptProbesCausesNoError) {
+  const RunRecord record = record_run(parse_scenario(R"(
+    seed = 10
+    fabric = { hosts = 8, nics_per_host = 1, planes = 2, port_buffer = "4MiB", link_delay = "5us" }
+    transport = { timeout = "20ms", mtu = 512 }
+    job = { steps = 3, step_period = "1ms" }
+    traffic = [{ pattern = "incast", size = 39552, senders = 7 }]
+    fault = [{ target = "nic", nic = 0, direction = "down", kind = "degrade", rate = "112Mbps", at = "1us" }])"));
+  EXPECT_TRUE(std::ranges::all_of(record.writes, &WriteRow::is_ok));
+}
+
+TEST(RegressionTest, ProbesDoNotFillTheBacklogOfASlowNic) {
+  const RunRecord record = record_run(parse_scenario(R"(
+    seed = 208
+    fabric = { hosts = 16, nics_per_host = 1, nics_per_leaf = 16, planes = 4, trimming = false }
+    hardware = { preset = "typical" }
+    transport = { timeout = "10ms" }
+    job = { steps = 2, step_period = "5ms" }
+    traffic = [{ pattern = "all-to-all", size = 414 }]
+    fault = [
+      { target = "nic", nic = 0, kind = "degrade", rate = "1Mbps", direction = "up" },
+      { target = "nic", nic = 0, kind = "down", silent = true, at = "10us", duration = "4181us" },
+    ])"));
+  EXPECT_TRUE(std::ranges::all_of(record.writes, &WriteRow::is_ok));
+}
+
 TEST(RegressionTest, HeavyLossOnOnePlaneCausesNoError) {
   const RunRecord record = record_run(parse_scenario(R"(
     fabric = { hosts = 16, nics_per_host = 1, nics_per_leaf = 4, planes = 1 }

@@ -155,9 +155,6 @@ void SilenceProber::record_reply(const Profile& profile, const PacketHeader& hea
   if (!is_slow_round_trip(profile, rtt)) {
     silence.timely_probe_time = std::max(silence.timely_probe_time, send_time);
   }
-  if (rtt > 2 * profile.round_trip) {
-    silence.slow_reply_time = now;
-  }
   if ((header.flags & HeaderFlags::kHasCongestionAge) != 0) {
     silence.congestion_time =
         std::max(silence.congestion_time, now - Picoseconds{header.probe.congestion_age_ps});
@@ -223,15 +220,10 @@ Picoseconds SilenceProber::compute_progress_allowance(const Profile& profile,
 bool SilenceProber::has_progress_timeout(const Profile& profile, const ConnectionLiveness& liveness,
                                          std::uint32_t connection_index, Picoseconds loss_timeout,
                                          Picoseconds now) const {
-  // The queue of a degraded link can hold a packet for many timeouts. Such a link also delays
-  // probes, so a stall in which all replies were prompt allows for only one retransmission.
-  const bool has_only_prompt_replies =
-      connection_index < silences_.size() &&
-      silences_[connection_index].reply_time > liveness.last_progress_time &&
-      silences_[connection_index].slow_reply_time <= liveness.last_progress_time;
-  const std::int64_t min_loss_timeout_count = has_only_prompt_replies ? 2 : 8;
+  // The queue of a degraded link can hold a packet for many timeouts.
+  constexpr std::int64_t kMinLossTimeoutCount = 8;
   if (profile.has_bounded_delay &&
-      liveness.get_stall_time(now) / min_loss_timeout_count < loss_timeout) {
+      liveness.get_stall_time(now) / kMinLossTimeoutCount < loss_timeout) {
     return false;
   }
   return compute_progress_allowance(profile, liveness, connection_index, now).count() == 0;

@@ -96,11 +96,10 @@ class SilenceProber {
     Picoseconds min_probe_rtt{kNever};  // Of all replies, also those of earlier silences.
     std::int64_t triggered_count = 0;   // Triggered probes since the latest one of the timer.
     Picoseconds urgent_probe_time = -kNever / 2;  // Of the latest one.
-    Picoseconds slow_reply_time{0};             // Of the latest one that took over two round trips.
-    Picoseconds timely_probe_time{0};           // Of the latest probe without a slow round trip.
-    std::int64_t fast_probe_renewal_count = 0;  // By replies, since the last progress.
-    Picoseconds interval_end_time{0};           // Of the current probe interval.
-    std::int64_t staggered_count = 0;           // Staggered probes that are due before then.
+    Picoseconds timely_probe_time{0};             // Of the latest probe without a slow round trip.
+    std::int64_t fast_probe_renewal_count = 0;    // By replies, since the last progress.
+    Picoseconds interval_end_time{0};             // Of the current probe interval.
+    std::int64_t staggered_count = 0;             // Staggered probes that are due before then.
 
     [[nodiscard]] Picoseconds estimate_queueing_delay(const Profile& profile,
                                                       const ConnectionLiveness& liveness,
