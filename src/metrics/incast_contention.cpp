@@ -7,9 +7,9 @@
 #include <utility>
 
 #include "metrics/capacity.hpp"
+#include "metrics/fault_coverage.hpp"
 #include "metrics/link_shares.hpp"
 #include "metrics/path_latency.hpp"
-#include "metrics/path_outage.hpp"
 #include "metrics/tail_selection.hpp"
 
 namespace spray::metrics {
@@ -37,17 +37,6 @@ std::vector<LinkSet> list_link_sets(const Topology& topology, NicId source, NicI
           {ResourceKind::kLeafDownlinks, topology.get_location(destination).leaf}};
 }
 
-bool has_faults_on_all_paths(const Topology& topology, const FaultList& faults,
-                             const CompetingWrite& write) {
-  WriteRecord record{};
-  record.source = write.source;
-  record.destination = write.destination;
-  record.post_time = write.post_time;
-  record.completion_time = write.placement_time;
-  return compute_covered_duration(topology, select_write_faults(topology, faults, record), record) >
-         Picoseconds{0};
-}
-
 // Two to four times the p99. Blocks with the same one share a LinkShares.
 Picoseconds compute_time_scale(const std::vector<DurationRatio>& ratios) {
   const auto duration = static_cast<std::uint64_t>(select_tail_ratio(ratios).duration.count());
@@ -73,9 +62,10 @@ class StepContention {
                         write->size);
     });
     faults_ = select_faults(scenario.faults, chunk.start_time, end_time);
+    FaultCoverage coverage(topology, faults_);
     for (std::size_t index = 0; index < writes_.size(); ++index) {
       const CompetingWrite& write = *writes_[index];
-      has_faults_.push_back(has_faults_on_all_paths(topology, faults_, write));
+      has_faults_.push_back(coverage.has_faults_on_all_paths(write));
       for (const LinkSet& resource : list_link_sets(topology, write.source, write.destination)) {
         resources_[resource].push_back(index);
       }
