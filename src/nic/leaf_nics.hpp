@@ -94,6 +94,7 @@ class BasicLeafNics {
         has_activation = true;
       }
     }
+    recorder_->get_pace_tracker().end_post_notices();
     return has_activation;
   }
 
