@@ -11,5 +11,5 @@
   Also, a window that repeats after a save lost its notices' drain times, which `DeterminismTest` showed.
 - **Cost.** 64 bytes in each round's status and command, and 40 bytes for each receiver and slot of a round trip. The wall time was not measured.
 - **Open.** In 5 of those 31, `spray` gives `held` before and after the fix, at 0.94 to 1.24, and the outside judge `broken`, at 0.04 to 0.79. In the two that were traced, the outside judge's
-  window owes 100 to 102 packets and ends about when a new write's first packets arrive. Presumably the sampled drain time owes slightly less, so that the window extends into that write. This has no test.
+  window owes 100 to 102 packets and ends about when a new write's first packets arrive. Presumably the sampled drain time owes slightly less, so that the window extends into that write. No fix was tried. `KnownIssuePaceTest` is expected to fail.
 - **Test.** `SlowPairwiseTest.test_drain_time_counts_a_post_at_once`.
