@@ -5,5 +5,5 @@
 - **Cause.** Open MPI acknowledges a synchronous send from its completion callback, and the provider refused that send with `-FI_EAGAIN`. The retry reads the queue again. By inference from a stack trace and a run with batches of one, that overwrites the outer batch.
 - **Fix.** An empty send that is not injected and has no completion is never refused. It waits in the provider like any other.
 - **Rejected.** No limit for any send: a sender that relies on `-FI_EAGAIN` would exhaust its memory while its peer is stopped.
-- **Cost.** A program that posts only such empty sends has no backpressure.
+- **Cost.** A program that posts only such empty sends had no backpressure, until [a separate limit](bug-provider-empty-sends-unbounded.md).
 - **Test.** `ProviderProgressTest.FullQueueAcceptsEmptySendWithoutCompletion`.

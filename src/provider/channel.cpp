@@ -13,9 +13,9 @@ namespace {
 
 // A send with neither a buffer nor a completion holds nothing of the application. It is the usual
 // acknowledgement of an upper layer, whose completion handler cannot read the queue for a retry.
-bool needs_transmit_space(const Operation& operation) {
-  return (operation.completion_flags & FI_SEND) == 0 || !operation.buffer.empty() ||
-         operation.reports_success || operation.is_injected;
+bool is_unreported_empty_send(const Operation& operation) {
+  return (operation.completion_flags & FI_SEND) != 0 && operation.buffer.empty() &&
+         !operation.reports_success && !operation.is_injected;
 }
 
 }  // namespace
@@ -37,8 +37,11 @@ void Channel::send_greeting(spray_key peer_contact_key, spray_key local_contact_
   }
 }
 
-bool Channel::has_transmit_space() const {
-  const std::size_t reserved_count = std::max<std::size_t>(kQueueSize / context_.peer_count, 1);
+bool Channel::has_transmit_space(const Operation& operation) const {
+  const std::size_t reserved_count =
+      is_unreported_empty_send(operation)
+          ? kReservedEmptySendCount
+          : std::max<std::size_t>(kQueueSize / context_.peer_count, 1);
   return context_.transmit_count - context_.announced_count < kQueueSize ||
          writes_.get_transmit_count() - sender_.get_announced_count() < reserved_count;
 }
@@ -50,7 +53,7 @@ bool Channel::post_transmit(const Operation& operation, RmaTarget target) {
     writes_.finish_transmit(operation, get_failure());
     return true;
   }
-  if (needs_transmit_space(operation) && !has_transmit_space()) {
+  if (!has_transmit_space(operation)) {
     has_retried_operation_ = true;
     return false;
   }

@@ -122,7 +122,7 @@ class Channel {
   void release_ring_if_due();
   void fail_waiting_operations(spray_write_status status);
 
-  [[nodiscard]] bool has_transmit_space() const;
+  [[nodiscard]] bool has_transmit_space(const Operation& operation) const;
   [[nodiscard]] bool has_failed() const { return get_failure() != SPRAY_WRITE_OK; }
 
   ChannelContext& context_;

@@ -43,4 +43,8 @@ inline constexpr std::size_t kMaxInjectSize = compute_max_eager_size(kMinRingSiz
 // share of this count although the queue is full, so that one that does not poll blocks no other.
 inline constexpr std::size_t kQueueSize = 65'536;
 
+// Replaces a peer's share for an empty send that is not injected and has no completion. Open MPI
+// 4.1 acknowledges a synchronous send with one, and corrupts its memory if that is refused.
+inline constexpr std::size_t kReservedEmptySendCount = 16 * kQueueSize;
+
 }  // namespace spray::provider

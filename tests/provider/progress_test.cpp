@@ -281,6 +281,22 @@ TEST_F(ProviderProgressTest, FullQueueAcceptsEmptySendWithoutCompletion) {
   }
 }
 
+TEST_F(ProviderProgressTest, SlowEmptySendsWithoutCompletionHaveBackpressure) {
+  FabricNode sender(find_info(*make_hints()), FI_SELECTIVE_COMPLETION);
+  const fi_msg message{nullptr, nullptr, 0, sender.insert_peer(receiver_), nullptr, 0};
+  for (std::size_t index = 0; index < provider::kReservedEmptySendCount; ++index) {
+    ASSERT_EQ(fi_sendmsg(sender.endpoint, &message, FI_MORE), 0);
+  }
+  ASSERT_EQ(fi_sendmsg(sender.endpoint, &message, 0), -FI_EAGAIN);
+
+  for (std::size_t index = 0; index < provider::kReservedEmptySendCount; ++index) {
+    ASSERT_EQ(fi_recv(receiver_.endpoint, nullptr, 0, nullptr, FI_ADDR_UNSPEC, nullptr), 0);
+  }
+  for (std::size_t index = 0; index < provider::kReservedEmptySendCount; ++index) {
+    ASSERT_EQ(receiver_.wait_for_entry().err, 0);
+  }
+}
+
 TEST_F(ProviderProgressTest, SlowSmallMessagesCountWithTheirBookkeeping) {
   constexpr std::size_t kCount = provider::kMaxBufferedSize / 200;
   for (std::size_t index = 0; index < kCount; ++index) {
