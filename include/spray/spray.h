@@ -145,7 +145,8 @@ SPRAY_EXPORT spray_result spray_open_endpoint(const spray_options* options,
                                               spray_endpoint** endpoint);
 
 /* Revokes all regions and abandons outstanding writes: the library touches none of their memory
- * after this call. `endpoint` may be NULL. */
+ * after this call. `endpoint` may be NULL. On UDP the call takes at most 500 ms, or up to the
+ * timeout while a peer keeps asking for the acknowledgement of placed data. */
 SPRAY_EXPORT void spray_close_endpoint(spray_endpoint* endpoint);
 
 SPRAY_EXPORT spray_result spray_get_address(spray_endpoint* endpoint, spray_address* address);

@@ -25,6 +25,9 @@ constexpr int kFullProbeCount = 4;
 // A round with no reply to these waits for the probe interval.
 constexpr int kUnpaddedProbeCount = 4;
 
+// After this many sends of a round with no reply, each further one also searches the other planes.
+constexpr std::uint32_t kMaxUnansweredSendCount = 2;
+
 }  // namespace
 
 std::uint32_t PathMtuDiscovery::find_max_payload_size(Peer& peer, std::uint32_t plane,
@@ -69,11 +72,28 @@ void PathMtuDiscovery::record_loss(Peer& peer, std::uint32_t payload_size, Picos
   series.plane = planes != 0 ? transport::find_next_plane(planes, series.plane + 1)
                              : (series.plane + 1) % sockets_.get_address().plane_count;
   send_probes(peer, series.plane, now);
+  if (series.round_send_count > kMaxUnansweredSendCount) {
+    send_reachability_probes(peer, now);
+  }
+}
+
+// A plane that has lost data may be dead. One unpadded probe on each untested plane finds one that
+// replies.
+void PathMtuDiscovery::send_reachability_probes(Peer& peer, Picoseconds now) const {
+  const MtuProbeSeries& series = peer.mtu_probe_series;
+  for (std::uint32_t plane = 0; plane < sockets_.get_address().plane_count; ++plane) {
+    if ((series.round_planes & (1U << plane)) == 0) {
+      sockets_.send_notice(peer, plane, DatagramKind::kMtuProbe, series.round_number, 0);
+      peer.path_mtus[plane].round_send_time = now;
+    }
+  }
 }
 
 // One round. Its last probes have no padding.
 void PathMtuDiscovery::send_probes(Peer& peer, std::uint32_t plane, Picoseconds now) const {
-  const MtuProbeSeries& series = peer.mtu_probe_series;
+  MtuProbeSeries& series = peer.mtu_probe_series;
+  series.round_planes |= 1U << plane;
+  ++series.round_send_count;
   const auto send_probe = [&](std::uint32_t payload_size) {
     sockets_.send_notice(peer, plane, DatagramKind::kMtuProbe, series.round_number, payload_size);
   };
@@ -116,6 +136,11 @@ void PathMtuDiscovery::handle_probe_reply(Peer& peer, std::uint32_t plane, const
     return;
   }
   ++series.round_number;
+  series.round_send_count = 0;
+  if ((std::exchange(series.round_planes, 0) & (1U << plane)) == 0) {
+    send_probes(peer, plane, now);  // No full probe preceded this one, so no round has failed.
+    return;
+  }
   if (path.largest_reply_size < get_full_probe_size(path)) {
     if (series.failed_round_count++ < kBlackHoleRoundCount) {
       send_probes(peer, plane, now);

@@ -29,6 +29,7 @@ class PathMtuDiscovery {
 
  private:
   void send_probes(Peer& peer, std::uint32_t plane, Picoseconds now) const;
+  void send_reachability_probes(Peer& peer, Picoseconds now) const;
   void send_retest_probes(Peer& peer, std::uint32_t plane) const;
   void handle_black_hole(Peer& peer, std::uint32_t plane);
   [[nodiscard]] std::uint32_t get_full_probe_size(const PathMtu& path) const {

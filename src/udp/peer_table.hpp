@@ -36,6 +36,8 @@ struct MtuProbeSeries {
   PlaneMask lossy_planes = 0;  // That have lost data since a loss last caused a round.
   std::uint32_t plane = 0;     // Of that round.
   std::uint32_t round_number = 0;
+  PlaneMask round_planes = 0;  // On which the round of `round_number` was sent.
+  std::uint32_t round_send_count = 0;
   std::uint8_t failed_round_count = 0;
   Picoseconds next_probe_time{0};
   Picoseconds probe_interval{0};

@@ -432,9 +432,35 @@ TEST(KnownIssueCloseTest, SlowCloseDuringOutageOfBothDirections) {
                                         receiver->region.get_key(), 0, source));
   receiver->wait_for_completions(1);
   const std::future close_result = std::async(std::launch::async, [&] { receiver.reset(); });
-  close_result.wait_for(5s);
-  forward_relay.set_filter([](Datagram&) {});
-  backward_relay.set_filter([](Datagram&) {});
+  // After the close, a repair would only pass ACKs from the outage that the relay has yet to read.
+  if (close_result.wait_for(5s) == std::future_status::timeout) {
+    forward_relay.set_filter([](Datagram&) {});
+    backward_relay.set_filter([](Datagram&) {});
+  }
+
+  const spray_write_status status = sender.wait_for_statuses(1).at(0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, SPRAY_WRITE_OK), "SPRAY_WRITE_OK");
+}
+
+// Only ACKs are dropped. The relay's delay of the queries stands in for a sender's long timers.
+TEST(KnownIssueCloseTest, SlowCloseBeforeLateQuery) {
+  const std::vector source = test::generate_bytes(1024, 1);
+  test::Host sender(0, make_options(6000));
+  auto receiver = std::make_unique<test::Host>(1024, make_options(6000));
+  Relay forward_relay(receiver->endpoint.get_address());
+  Relay backward_relay(sender.endpoint.get_address());
+  forward_relay.set_filter(
+      [](Datagram& datagram) { datagram.delay = datagram.bytes.size() > 1000 ? 0s : 3s; });
+  backward_relay.set_filter(drop_datagram);
+  receiver->endpoint.connect_peer(backward_relay.get_address());
+  sender.endpoint.post_write(make_write(sender.endpoint.connect_peer(forward_relay.get_address()),
+                                        receiver->region.get_key(), 0, source));
+  receiver->wait_for_completions(1);
+  const std::future close_result = std::async(std::launch::async, [&] { receiver.reset(); });
+  // After the close, a repair would only pass ACKs from the outage that the relay has yet to read.
+  if (close_result.wait_for(4s) == std::future_status::timeout) {
+    backward_relay.set_filter([](Datagram&) {});
+  }
 
   const spray_write_status status = sender.wait_for_statuses(1).at(0);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, SPRAY_WRITE_OK), "SPRAY_WRITE_OK");
