@@ -32,10 +32,11 @@ constexpr double kMinWiderTrafficRatio = 1.25;
 constexpr double kMinMissingLateCount = 16.0;
 // The log refutes no suspect of which it should have fewer losses.
 constexpr double kMinRefutableLossCount = 4.0;
-// Of its nominal traffic, on a component that senders do not avoid.
+// Of the nominal traffic of its live spines, on a component that senders do not avoid.
 constexpr double kMinUnavoidedTrafficShare = 0.95;
 // In units of the least excess delay.
 constexpr int kMaxResidualQueueStep = 3;
+constexpr int kMaxLowTrafficQueueStep = 2;
 
 // The least ambiguous evidence goes first. Each kind sees only the routes that no suspect explains.
 constexpr std::array kSearchOrder{EvidenceKind::kPortSlow, EvidenceKind::kPortDown,
@@ -440,12 +441,11 @@ class SuspectFinder {
     return other_count > own_count && 4 * own_count < expected_count;
   }
 
-  // Whether `fault` is a delay of a plane, a leaf or a NIC link with more traffic than its routes'
-  // remaining spines would nominally carry, given the outages of other suspects.
-  [[nodiscard]] bool is_failover_queue(const FaultHypothesis& fault) const {
+  // The share of the spines of `fault`'s routes that the outages of other suspects leave usable.
+  [[nodiscard]] double compute_live_spine_share(const FaultHypothesis& fault) const {
     const Component component = components_.get_component(fault.get_number());
-    if (!fault.is_delay() || component.spine != Component::kAny) {
-      return false;
+    if (component.spine != Component::kAny) {
+      return 1.0;
     }
     double dead_path_count = 0.0;
     for (const auto& [number, other] : faults_) {
@@ -463,10 +463,15 @@ class SuspectFinder {
     }
     const double path_count = static_cast<double>(fault.routes.size()) *
                               components_.get_topology().get_config().spine_count;
-    return dead_path_count > 0.0 &&
-           static_cast<double>(components_.sum_traffic(component).data_packets) >
-               kMinFailoverTrafficShare * (1 - dead_path_count / path_count) *
-                   components_.get_nominal_traffic(fault.get_number());
+    return dead_path_count > 0.0 ? 1 - dead_path_count / path_count : 1.0;
+  }
+
+  // Whether `fault` is a delay of a plane, a leaf or a NIC link with more traffic than its routes'
+  // remaining spines would nominally carry, given the outages of other suspects.
+  [[nodiscard]] bool is_failover_queue(const FaultHypothesis& fault) const {
+    const double live_share = fault.is_delay() ? compute_live_spine_share(fault) : 1.0;
+    return live_share < 1.0 && classifier_.compute_traffic_share(fault.get_number()) >
+                                   kMinFailoverTrafficShare * live_share;
   }
 
   // A fault displaces traffic within its plane, and at full load the resulting queues never drain.
@@ -479,14 +484,18 @@ class SuspectFinder {
              entry.second.first_time + entry.second.epoch_duration < fault.first_time &&
              (components_.get_planes(entry.first) & components_.get_planes(number)) != 0;
     };
+    const double traffic_share = classifier_.compute_traffic_share(number);
     if (!fault.is_delay() || components_.get_component(number).target == FaultTarget::kPlane ||
-        classifier_.compute_traffic_share(number) < kMinUnavoidedTrafficShare ||
+        traffic_share < kMinUnavoidedTrafficShare * compute_live_spine_share(fault) ||
         std::ranges::none_of(faults_, is_earlier_in_plane)) {
       return false;
     }
     const ArrivalSkews::DelayStep step = skews_.find_delay_step(number);
+    // If only dead spines explain a low `traffic_share`, senders may avoid the component as well.
+    const int max_step =
+        traffic_share < kMinUnavoidedTrafficShare ? kMaxLowTrafficQueueStep : kMaxResidualQueueStep;
     return step.score > 0 && !step.is_constant() &&
-           std::min(step.rise, step.level) < kMaxResidualQueueStep * skews_.get_min_excess_delay();
+           std::min(step.rise, step.level) < max_step * skews_.get_min_excess_delay();
   }
 
   // Senders avoid a fault at different times, and each kind of evidence sees a part of it.

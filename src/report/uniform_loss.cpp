@@ -26,6 +26,11 @@ constexpr double kMinLossyGroupShare = 0.8;
 // The groups' relative rates have at most this variance, beyond this many standard errors.
 constexpr double kMaxRateVariance = 0.01;
 constexpr double kMaxStandardScore = 3.0;
+// The log selects stripes by their sequence numbers, so the errors of short connections correlate.
+// That adds this many times the relative variance of independent stripes to a group's exposure, up
+// to kMaxExposureVariance.
+constexpr double kExposureVarianceRatio = 16.0;
+constexpr double kMaxExposureVariance = 0.1;
 // With fewer sampled losses for each NIC, an even rate must predict kMinLossPairCount pairs of
 // losses that share a NIC, and the sample may have kMaxLossPairRatio times the prediction.
 constexpr double kMinLossesPerNic = 2.0;
@@ -48,17 +53,27 @@ constexpr double kMinHeavyLossRate = 0.1;
 class UniformityTest {
  public:
   // `has_all_links` tells whether the component has every link of its routes, as a plane does.
-  UniformityTest(const Topology& topology, bool has_all_links)
-      : topology_(&topology), has_all_links_(has_all_links) {}
+  // The log has one of every `logging_period` stripes.
+  UniformityTest(const Topology& topology, bool has_all_links, double logging_period)
+      : topology_(&topology),
+        has_all_links_(has_all_links),
+        unlogged_share_(1 - 1 / logging_period) {}
 
-  // `loss_rate` is that of all the packets.
-  void add_packet(const SampledRoute& route, double loss_rate) {
+  // `loss_rate` is that of all the packets. Those of one `stripe` must be added consecutively.
+  void add_packet(const SampledRoute& route, const StripeDelivery& stripe, double loss_rate) {
     // A route inside a leaf has half the links, and so the square root of the delivered share.
     const double exposure = has_all_links_ && get_leaf(route.observer) == get_leaf(route.peer)
                                 ? 1 / (1 + std::sqrt(std::max(1 - loss_rate, 0.0)))
                                 : 1.0;
     exposure_ += exposure;
-    visit_groups(route, [&](Group& group) { group.exposure += exposure; });
+    visit_groups(route, [&](Group& group) {
+      if (std::exchange(group.last_stripe, &stripe) != &stripe) {
+        group.stripe_exposure = 0.0;
+      }
+      group.exposure += exposure;
+      group.squared_exposure_sum += (2 * group.stripe_exposure + exposure) * exposure;
+      group.stripe_exposure += exposure;
+    });
   }
 
   void add_loss(SampledRoute route) {
@@ -90,6 +105,9 @@ class UniformityTest {
   struct Group {
     double exposure = 0.0;  // In logged packets.
     double loss_count = 0.0;
+    double squared_exposure_sum = 0.0;  // Over the logged stripes.
+    double stripe_exposure = 0.0;       // Of `last_stripe`.
+    const StripeDelivery* last_stripe = nullptr;
   };
   using Groups = std::map<std::array<std::uint32_t, 3>, Group>;  // By their coordinates.
 
@@ -114,6 +132,14 @@ class UniformityTest {
            pair_count <= kMaxLossPairRatio * expected_pair_count;
   }
 
+  // The sampling variance of `group.exposure`, relative to its square.
+  [[nodiscard]] double estimate_exposure_variance(const Group& group) const {
+    const double variance =
+        unlogged_share_ * group.squared_exposure_sum / (group.exposure * group.exposure);
+    return variance +
+           std::min(kExposureVarianceRatio * variance, unlogged_share_ * kMaxExposureVariance);
+  }
+
   // An occupancy test for groups with few losses, and a chi-squared test for those with many.
   [[nodiscard]] bool has_one_rate(const Groups& groups) const {
     const double scale = squared_count_sum_ / loss_count_;
@@ -128,7 +154,12 @@ class UniformityTest {
       lossy_count += count > 0.0 ? 1 : 0;
       expected_lossy_count -= std::expm1(-expected_count);
       if (expected_count >= 1) {
-        excess += ((count - expected_count) * (count - expected_count) - count) / expected_count;
+        // Corrupt packets are sampled apart from the log, so `expected_count` has an error too.
+        const double relative_variance =
+            has_corrupt_packets_ ? estimate_exposure_variance(group) : 0.0;
+        const double error = count - expected_count;
+        excess += (error * error - count - relative_variance * count * (count - 1)) /
+                  (expected_count + relative_variance * expected_count * expected_count);
         variance += 2;
       }
     }
@@ -159,6 +190,7 @@ class UniformityTest {
 
   const Topology* topology_;
   bool has_all_links_;
+  double unlogged_share_;
   bool has_corrupt_packets_ = false;
   std::array<Groups, 7> groups_;  // By their kind, as in visit_groups.
   double exposure_ = 0.0;
@@ -384,11 +416,12 @@ class UniformLossFinder {
       return false;
     }
     const double loss_rate = sum_events(routes) / (counts.sent * log_->get_period() + 1);
-    UniformityTest test(components_->get_topology(), /*has_all_links=*/site == 0);
+    UniformityTest test(components_->get_topology(), /*has_all_links=*/site == 0,
+                        log_->get_period());
     visit_logged_packets(*log_, site, planes,
-                         [&](const SampledRoute& route, const StripeDelivery& /*stripe*/) {
+                         [&](const SampledRoute& route, const StripeDelivery& stripe) {
                            if (!has_suspect(route)) {
-                             test.add_packet(route, loss_rate);
+                             test.add_packet(route, stripe, loss_rate);
                            }
                          });
     for (const SampledRoute& route : routes) {

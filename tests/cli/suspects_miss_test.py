@@ -384,6 +384,14 @@ class BackgroundLossTest(DiagnosisTestCase):
             seeds=(1,),
         )
 
+    def test_dense_corruption_in_every_plane_names_the_planes(self) -> None:
+        self.assert_exact_diagnosis(
+            "hosts=16",
+            "pattern='all-to-all', size='1MiB'",
+            ["target='plane', count=8, kind='corrupt', probability=0.01"],
+            seeds=(1,),
+        )
+
     def test_loss_in_every_plane_names_the_planes(self) -> None:
         for probability in (0.01, 0.3):
             fault = f"target='plane', kind='drop', probability={probability}, silent=true"
@@ -637,6 +645,25 @@ class FaultScopeTest(DiagnosisTestCase):
             seeds=(9300548,),
         )
 
+    def test_queue_after_the_outage_of_a_spine_names_no_leaf(self) -> None:
+        self.assert_exact_diagnosis(
+            "hosts=16, nics_per_host=2, nics_per_leaf=8",
+            "pattern='permutation', size='16MiB'",
+            ["target='spine', kind='down', at='20us'"],
+            seeds=(1, 8),
+        )
+
+    def test_delayed_leaf_is_named_after_the_outage_of_a_spine(self) -> None:
+        self.assert_exact_diagnosis(
+            "hosts=16, nics_per_host=2, nics_per_leaf=8",
+            "pattern='permutation', size='16MiB'",
+            [
+                "target='spine', plane=1, kind='down', at='20us'",
+                "target='leaf', plane=1, kind='delay', extra_delay='2us', at='70us'",
+            ],
+            seeds=(95,),
+        )
+
     def test_slow_link_is_named_after_the_fault_of_a_nic(self) -> None:
         self.assert_exact_diagnosis(
             "hosts=16, nics_per_host=1, nics_per_leaf=8",
@@ -802,4 +829,14 @@ class KnownIssueSuspectsTest(DiagnosisTestCase):
             "pattern='incast', senders=124, size='1MiB'",
             ["target='nic', count=32, kind='drop', probability=0.1"],
             seeds=(1005121,),
+        )
+
+    @unittest.expectedFailure
+    def test_corruption_in_every_plane_at_full_load_names_no_healthy_link(self) -> None:
+        self.assert_exact_diagnosis(
+            "hosts=16, nics_per_host=2, nics_per_leaf=8",
+            "pattern='permutation', size='16MiB'",
+            ["target='plane', count=8, kind='corrupt', probability=0.01"],
+            other_tables="hardware = {preset='typical'}",
+            seeds=(1,),
         )
