@@ -23,7 +23,8 @@ constexpr double kMinCapacityShare = 0.5;
 // Which writes count as competitors.
 enum class Contention : std::uint8_t {
   kMeasured,  // Those to other NICs whose placements show when they crossed.
-  kPossible   // All, at IncastTotals::kMaxTailRatio times their mean rates.
+  kPossible,  // All, at IncastTotals::kMaxTailRatio times their mean rates.
+  kQueued     // As kPossible, but all writes to the receiver queue on their connections.
 };
 
 using LinkSet = std::pair<ResourceKind, std::uint32_t>;
@@ -83,15 +84,8 @@ class StepContention {
       if (has_single_destination(resource)) {
         continue;
       }
-      std::map<Picoseconds, BlockIndexes> judged_indexes;  // By time scale.
-      for (const std::size_t index : indexes) {
-        const auto entry = time_scales.find(writes_[index]->traffic_block);
-        if (entry != time_scales.end() &&
-            (contention == Contention::kPossible || !has_faults_[index])) {
-          judged_indexes[entry->second][entry->first].push_back(index);
-        }
-      }
-      for (const auto& [time_scale, block_indexes] : judged_indexes) {
+      for (const auto& [time_scale, block_indexes] :
+           select_judged_writes(indexes, time_scales, contention)) {
         raise_durations(resource, contention, block_indexes, time_scale, durations);
       }
     }
@@ -149,6 +143,34 @@ class StepContention {
  private:
   using BlockIndexes = std::map<std::uint64_t, std::vector<std::size_t>>;
 
+  // The writes of `indexes` that the fluid model serves together, by time scale: each late block's,
+  // or with kQueued all to its receiver, under the block with the longest time scale.
+  [[nodiscard]] std::map<Picoseconds, BlockIndexes> select_judged_writes(
+      const std::vector<std::size_t>& indexes,
+      const std::map<std::uint64_t, Picoseconds>& time_scales, Contention contention) const {
+    std::map<Picoseconds, BlockIndexes> judged_indexes;
+    std::map<NicId, std::pair<Picoseconds, std::uint64_t>> receivers;  // Time scale and block.
+    for (const std::size_t index : indexes) {
+      const auto entry = time_scales.find(writes_[index]->traffic_block);
+      if (entry == time_scales.end()) {
+        continue;
+      }
+      if (contention == Contention::kQueued) {
+        auto& receiver = receivers[writes_[index]->destination];
+        receiver = std::max(receiver, std::pair(entry->second, entry->first));
+      } else if (contention == Contention::kPossible || !has_faults_[index]) {
+        judged_indexes[entry->second][entry->first].push_back(index);
+      }
+    }
+    for (const std::size_t index : indexes) {
+      if (const auto entry = receivers.find(writes_[index]->destination);
+          entry != receivers.end()) {
+        judged_indexes[entry->second.first][entry->second.second].push_back(index);
+      }
+    }
+    return judged_indexes;
+  }
+
   // The judgement at the receiver's ports covers all the traffic of such a resource.
   [[nodiscard]] bool has_single_destination(const LinkSet& resource) const {
     const std::vector<std::size_t>& indexes = resources_.at(resource);
@@ -166,7 +188,7 @@ class StepContention {
     return {write.source,
             write.destination,
             write.traffic_block,
-            contention == Contention::kMeasured ? write.destination : write.traffic_block,
+            contention == Contention::kPossible ? write.traffic_block : write.destination,
             static_cast<double>(get_wire_size(write.size, scenario_->transport.mtu)),
             write.post_time,
             starts_at_post ? write.post_time
@@ -193,7 +215,7 @@ class StepContention {
     std::map<std::pair<NicId, NicId>, Picoseconds> busy_ends;  // By connection.
     for (const std::size_t index : resources_.at(resource)) {
       const CompetingWrite& write = *writes_[index];
-      if (contention == Contention::kPossible) {
+      if (contention != Contention::kMeasured) {
         transfers.push_back(
             make_transfer(index, contention, /*starts_at_post=*/!has_faults_[index]));
         transfers.back().wire_size *= IncastTotals::kMaxTailRatio;
@@ -222,6 +244,10 @@ class StepContention {
                        const BlockIndexes& block_indexes, Picoseconds time_scale,
                        std::vector<Picoseconds>& durations) const {
     LinkShares shares = make_shares(resource, contention, time_scale);
+    const Picoseconds resolution = time_scale / kIntervalCount;
+    // Averaging moves competing bytes by up to an interval, which must not excuse a miss.
+    const Picoseconds error_margin =
+        contention == Contention::kMeasured ? resolution : Picoseconds{0};
     Picoseconds first_post_time = kNever;
     for (const auto& [block, indexes] : block_indexes) {
       first_post_time = std::min(first_post_time, writes_[indexes.front()]->post_time);
@@ -233,10 +259,10 @@ class StepContention {
         transfers.push_back(make_transfer(index, contention, /*starts_at_post=*/true));
       }
       const std::vector<Picoseconds> fair_durations =
-          shares.compute_fair_durations(transfers, first_post_time, time_scale / kIntervalCount);
+          shares.compute_fair_durations(transfers, first_post_time, resolution);
       for (std::size_t position = 0; position < indexes.size(); ++position) {
         Picoseconds& duration = durations[indexes[position]];
-        duration = std::max(duration, fair_durations[position]);
+        duration = std::max(duration, fair_durations[position] - error_margin);
       }
     }
   }
@@ -273,6 +299,7 @@ void judge_contended_incasts(const Scenario& scenario, const Topology& topology,
   }
   std::erase_if(blocks, is_within_limits);
   contention.raise_references(blocks, Contention::kPossible);
+  contention.raise_references(blocks, Contention::kQueued);
   contention.remove_contended_stalls(blocks);
   for (const auto& entry : blocks) {
     if (is_within_limits(entry)) {

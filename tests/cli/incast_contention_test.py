@@ -75,6 +75,10 @@ traffic = [
         blocks = 200 * '[[traffic]]\npattern = "list"\nfile = "rows.csv"\n'
         self.assertNotEqual(self.judge_incast(OVERSUBSCRIBED_FABRIC + incast + blocks), "held")
 
+    def test_wait_behind_a_write_on_shared_links_is_inconclusive(self) -> None:
+        self.write_rows("8,0,1000000,0", *(f"{nic},{nic % 7 + 1},1000000,0" for nic in range(16, 44)))
+        self.assertEqual(self.judge_incast(SLOW_INCAST, "transport={}", "traffic.0.size=4096"), "inconclusive")
+
     def test_write_that_has_failed_excuses_no_miss(self) -> None:
         self.write_rows("8,0,64000000,0")
         fault = 'fault=[{ target="host", host=8, kind="crash", at="20us", duration="10us" }]'
