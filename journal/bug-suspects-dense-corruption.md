@@ -11,3 +11,4 @@
 - **Failed.** The variance of independent stripes alone is too small for the short connections of an all-to-all.
   A flat tolerance for all groups found all 1,600 planes, but named planes in 2 of the 200 runs with many corrupting components.
 - **Test.** `test_dense_corruption_in_every_plane_names_the_planes`.
+- **Open.** The 9 runs that still miss the planes are all-to-alls of 200 KiB on 32 hosts at 0.3%. Before a2f8d8f they missed 56 of those 72 planes. `test_corruption_in_every_plane_under_short_writes_names_the_planes` is expected to fail.

@@ -840,3 +840,12 @@ class KnownIssueSuspectsTest(DiagnosisTestCase):
             other_tables="hardware = {preset='typical'}",
             seeds=(1,),
         )
+
+    @unittest.expectedFailure
+    def test_corruption_in_every_plane_under_short_writes_names_the_planes(self) -> None:
+        self.assert_exact_diagnosis(
+            "hosts=32",
+            "pattern='all-to-all', size='200KiB'",
+            ["target='plane', count=8, kind='corrupt', probability=0.003"],
+            seeds=(19,),
+        )
