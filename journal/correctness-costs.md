@@ -11,3 +11,5 @@ Each comparison is three alternating runs; the table has the median and the rang
 
 The wall times of the first comparison overlap; its CPU times do not: 567 s (548 to 569) against 632 s (606 to 641). Peak memory is 2.8 GiB in both.
 The cost was not divided among the fixes. An earlier single run had put the fixes up to a57645d at 3 to 4%, which these runs do not confirm.
+
+The fixes from defd9ff to e5a8aa3 cost no measurable time on the main job at 1,024 hosts. Three alternating runs on 32 cores took 23.7 to 30.0 s before (median 24.2) and 23.1 to 25.7 s after (23.7), with one digest.

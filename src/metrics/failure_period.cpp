@@ -52,6 +52,10 @@ bool covers_traffic(const Fault& fault, const Topology& topology, const workload
   if (fault.target == FaultTarget::kFabricLink || fault.target == FaultTarget::kLeaf) {
     return covers_leaf_traffic(fault.leaf);
   }
+  // Each leaf asks in each step, and would otherwise scan the writes of all leaves.
+  if (fault.target == FaultTarget::kSpine && !plan.has_traffic_between_leaves(topology)) {
+    return false;
+  }
   for (std::uint32_t leaf = 0; leaf < topology.get_leaf_count(); ++leaf) {
     if (covers_leaf_traffic(leaf)) {
       return true;

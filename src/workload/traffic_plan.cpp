@@ -343,4 +343,22 @@ TrafficLoad TrafficPlan::compute_total_load() const {
   return load;
 }
 
+bool TrafficPlan::has_traffic_between_leaves(const Topology& topology) const {
+  const auto find_locality = [&] {
+    for (NicId nic = 0; nic < scenario_->fabric.get_nic_count(); ++nic) {
+      for (std::uint32_t index = 0; index < get_outgoing_count(nic); ++index) {
+        const NicId peer = get_outgoing_write(0, nic, index).destination;
+        if (topology.get_location(peer).leaf != topology.get_location(nic).leaf) {
+          return Locality::kBetweenLeaves;
+        }
+      }
+    }
+    return Locality::kWithinLeaves;
+  };
+  if (*locality_ == Locality::kUnknown) {
+    *locality_ = find_locality();
+  }
+  return *locality_ == Locality::kBetweenLeaves;
+}
+
 }  // namespace spray::workload

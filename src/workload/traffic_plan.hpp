@@ -1,7 +1,9 @@
 #pragma once
 
 #include <algorithm>
+#include <atomic>
 #include <cstdint>
+#include <memory>
 #include <span>
 #include <string>
 #include <string_view>
@@ -127,6 +129,10 @@ class TrafficPlan {
   // Whether any block has `after` or `window`.
   [[nodiscard]] bool has_block_progress() const { return has_block_progress_; }
 
+  // Whether any write has its ends on two leaves of `topology`, which must be the plan's. The first
+  // call can scan all writes. Thread-safe.
+  [[nodiscard]] bool has_traffic_between_leaves(const Topology& topology) const;
+
   // PlannedWrite::start, given that the predecessors of the block end at offset `ready_time`.
   [[nodiscard]] Picoseconds get_start(const PlannedWrite& write, Picoseconds ready_time) const {
     return write.start +
@@ -167,7 +173,11 @@ class TrafficPlan {
                                          EdgeDirection direction) const;
   void index_segments(std::uint32_t nic_count);
 
+  enum class Locality : std::uint8_t { kUnknown, kWithinLeaves, kBetweenLeaves };
+
   const Scenario* scenario_;
+  std::shared_ptr<std::atomic<Locality>> locality_ =
+      std::make_shared<std::atomic<Locality>>(Locality::kUnknown);
   std::uint64_t write_count_ = 0;
   std::uint64_t awaited_write_count_ = 0;
   double packet_count_ = 0.0;

@@ -503,6 +503,18 @@ TEST(RegressionTest, SlowStallWithHeldRepliesStaysWithinPacketLimit) {
     fault = [{ target = "leaf", kind = "flap", leaf = 1, period = "6366624ps", down_time = "4774968ps", at = "23945262ps" }])");
 }
 
+// One write needs over 64 replies, one in each period.
+TEST(RegressionTest, BriefUpTimesKeepTheProbesFast) {
+  const RunRecord record = record_run(parse_scenario(R"(
+    seed = 746
+    fabric = { hosts = 8, nics_per_host = 1, nics_per_leaf = 1, planes = 2, spines = 2, link_rate = "200Gbps" }
+    transport = { path_label = "entropy" }
+    job = { steps = 2 }
+    traffic = [{ pattern = "ring", size = 516 }]
+    fault = [{ target = "nic", nic = 0, kind = "flap", period = "1ms", down_time = "998us", direction = "down" }])"));
+  EXPECT_EQ(std::ranges::count_if(record.writes, &WriteRow::is_ok), 16);
+}
+
 // A probe's reply takes 20 ms on the only plane that reaches NIC 0.
 TEST(RegressionTest, DataProbesOnADeadPlaneDoNotHideADelayedOne) {
   for (int seed = 4; seed <= 5; ++seed) {

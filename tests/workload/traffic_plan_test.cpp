@@ -80,6 +80,15 @@ TEST(TrafficPlanTest, AllToAllPostsToFollowingRanksInOrder) {
   EXPECT_THAT(fixture.get_destinations(12), ElementsAre(8, 10));
 }
 
+TEST(TrafficPlanTest, DetectsTrafficBetweenLeaves) {
+  for (const std::string placement : {"contiguous", "strided"}) {
+    const PlanFixture fixture(
+        "hosts = 8, nics_per_host = 1, nics_per_leaf = 4",
+        "{ pattern = 'ring', size = 1, group_size = 4, placement = '" + placement + "' }");
+    EXPECT_EQ(fixture.plan.has_traffic_between_leaves(fixture.topology), placement == "strided");
+  }
+}
+
 TEST(TrafficPlanTest, StridedGroupsInterleaveHosts) {
   const PlanFixture fixture(
       "hosts = 8, nics_per_host = 1",

@@ -18,7 +18,7 @@ constexpr std::int64_t kDrainRoundTripCount = 4;
 // A NIC with more silent connections spends no extra probes or replies on one of them.
 constexpr std::size_t kFewSilentCount = 16;
 // Each allows about 64 data probes.
-constexpr std::int64_t kMaxFastProbeRenewalCount = 64;
+constexpr std::int64_t kMaxFastProbeRenewalCount = 128;
 
 // Probes that saturate a link displace their own replies. Those of a NIC's `silent_count`
 // connections therefore take a small part of its share of the uplinks, which may be degraded.
