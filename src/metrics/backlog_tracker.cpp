@@ -12,10 +12,6 @@ constexpr double kMaxDrainTime = 1e18;
 
 double invert_rate(double rate) { return rate > 0.0 ? 1.0 / rate : kMaxDrainTime; }
 
-Picoseconds convert_drain_time(double drain_time) {
-  return drain_time < kMaxDrainTime ? Picoseconds{static_cast<std::int64_t>(drain_time)} : kNever;
-}
-
 }  // namespace
 
 BacklogTracker::BacklogTracker(const LeafContext& context)
@@ -177,7 +173,7 @@ void BacklogTracker::update_byte_times(const SurvivingCapacity& capacity) {
   }
 }
 
-Picoseconds BacklogTracker::compute_incoming_drain_time(const FaultList& faults, Picoseconds time) {
+Picoseconds BacklogTracker::sample_drain_time(const FaultList& faults, Picoseconds time) {
   for (RecentConnection& connection : recent_connections_) {
     flush_connection(connection);
   }
@@ -186,28 +182,8 @@ Picoseconds BacklogTracker::compute_incoming_drain_time(const FaultList& faults,
   const auto add_resource = [&](std::int64_t size, double byte_time) {
     drain_time = std::max(drain_time, static_cast<double>(size) * byte_time);
   };
-  std::int64_t downlink_size = 0;
-  for (std::size_t index = 0; index < nics_.size(); ++index) {
-    const ClassSizes& sizes = nics_[index].unplaced_sizes;
-    const std::int64_t remote_size = sizes[0] + sizes[2];
-    add_resource(remote_size + sizes[1] + sizes[3], nic_byte_times_[index].inbound);
-    downlink_size += remote_size;
-  }
-  add_resource(downlink_size, downlink_byte_time_);
-  for (const PartialBacklog& backlog : partial_backlogs_) {
-    add_resource(backlog.size, backlog.byte_time);
-  }
-  return convert_drain_time(drain_time);
-}
-
-Picoseconds BacklogTracker::sample_drain_time(const FaultList& faults, Picoseconds time) {
-  // This also updates the byte times.
-  const Picoseconds incoming_drain_time = compute_incoming_drain_time(faults, time);
-  double drain_time = 0.0;
-  const auto add_resource = [&](std::int64_t size, double byte_time) {
-    drain_time = std::max(drain_time, static_cast<double>(size) * byte_time);
-  };
   std::int64_t uplink_size = 0;
+  std::int64_t downlink_size = 0;
   for (std::size_t index = 0; index < nics_.size(); ++index) {
     NicBacklog& nic = nics_[index];
     const float unacknowledged_share = static_cast<float>(nic.unacknowledged_count) /
@@ -222,12 +198,20 @@ Picoseconds BacklogTracker::sample_drain_time(const FaultList& faults, Picosecon
     nic.flight_sizes = {unacknowledged_share * nic.flight_sizes[0],
                         unacknowledged_share * nic.flight_sizes[1]};
     nic.flight_count = nic.flight_count == 0 ? 0 : nic.unacknowledged_count;
+    const std::int64_t remote_incoming_size = nic.unplaced_sizes[0] + nic.unplaced_sizes[2];
     add_resource(remote_outgoing_size, nic_byte_times_[index].remote_outbound);
     add_resource(remote_outgoing_size + local_outgoing_size, nic_byte_times_[index].outbound);
+    add_resource(remote_incoming_size + nic.unplaced_sizes[1] + nic.unplaced_sizes[3],
+                 nic_byte_times_[index].inbound);
     uplink_size += remote_outgoing_size;
+    downlink_size += remote_incoming_size;
   }
   add_resource(uplink_size, uplink_byte_time_);
-  return std::max(incoming_drain_time, convert_drain_time(drain_time));
+  add_resource(downlink_size, downlink_byte_time_);
+  for (const PartialBacklog& backlog : partial_backlogs_) {
+    add_resource(backlog.size, backlog.byte_time);
+  }
+  return drain_time < kMaxDrainTime ? Picoseconds{static_cast<std::int64_t>(drain_time)} : kNever;
 }
 
 }  // namespace spray::metrics

@@ -70,8 +70,6 @@ class BacklogTracker {
   // The largest backlog over the capacity at `time`; kNever if a backlog has no capacity. Call
   // it every half round trip: as many ACKs as came since the previous call are still returning.
   Picoseconds sample_drain_time(const FaultList& faults, Picoseconds time);
-  // The same for the backlogs of add_incoming_size only. It can be called at any rate.
-  Picoseconds compute_incoming_drain_time(const FaultList& faults, Picoseconds time);
 
   void prefetch_nic(std::uint32_t nic_index) const { prefetch_line(&nics_[nic_index]); }
 

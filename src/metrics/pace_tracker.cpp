@@ -15,7 +15,6 @@ constexpr Picoseconds kPaceSlot = RecoveryTracker::kSlot;
 constexpr Picoseconds kMinDrainTime = std::chrono::microseconds{20};
 constexpr std::int64_t kMinOwedPacketCount = 100;
 constexpr std::size_t kMaxDrainRateCount = 256;
-constexpr auto kPostAgeCount = static_cast<std::int64_t>(DrainSample::kPostAgeCount);
 // Periods and segments are computed again after at most this time.
 constexpr Picoseconds kFaultLookahead = std::chrono::milliseconds{2};
 
@@ -52,7 +51,6 @@ PaceTracker::PaceTracker(const LeafContext& context)
       on_time_posts_(*context.scenario),
       min_owed_size_(kMinOwedPacketCount * (context.scenario->transport.mtu + kHeaderSize) *
                      PaceWindows::kUnitsPerByte),
-      round_trip_(context.scenario->fabric.get_unloaded_round_trip()),
       memories_(context.get_nics().size()) {
   begin_step(0, Picoseconds{0});
 }
@@ -63,7 +61,6 @@ void PaceTracker::begin_step(std::uint32_t step, Picoseconds start_time) {
   period_end_ = Picoseconds{0};
   traffic_coverage_.clear();
   own_sample_ = {};
-  last_sample_time_ = Picoseconds{0};
   noticed_writes_.assign(memories_.size(), {});
   drain_rates_ = {{0, compute_drain_rate(kMinDrainTime)}};
 }
@@ -103,18 +100,11 @@ void PaceTracker::begin_window(Picoseconds start_time, Picoseconds end_time) {
 }
 
 void PaceTracker::end_window() {
-  end_post_notices();
   if (std::exchange(has_activity_, false)) {
-    // A repeated window keeps the notices of its first part.
-    if (own_sample_.time == window_end_) {
-      std::ranges::transform(post_drain_times_, own_sample_.post_drain_times,
-                             post_drain_times_.begin(), std::ranges::max);
-    }
-    own_sample_ = is_tracking() ? DrainSample{window_end_,
-                                              backlogs_.sample_drain_time(
-                                                  get_capacity_faults(window_end_), window_end_),
-                                              std::exchange(post_drain_times_, {})}
-                                : DrainSample{};
+    own_sample_ = is_tracking()
+                      ? DrainSample{window_end_, backlogs_.sample_drain_time(
+                                                     get_capacity_faults(window_end_), window_end_)}
+                      : DrainSample{};
   }
 }
 
@@ -224,20 +214,12 @@ void PaceTracker::record_post_notice(std::uint32_t nic_index, std::uint32_t inco
   if (!is_tracking()) {
     return;
   }
-  // An idle leaf may have yet to judge the previous period, whose drain time must not change.
-  const auto age = static_cast<std::size_t>(std::clamp<std::int64_t>(
-      (window_end_ - std::max(time, period_start_)) * kPostAgeCount / round_trip_, 0,
-      kPostAgeCount - 1));
-  if (pending_post_age_ != age) {
-    end_post_notices();
-    pending_post_age_ = age;
-  }
   const workload::PlannedWrite write =
       context_.plan->get_incoming_write(step_, context_.get_nics()[nic_index], incoming_index);
   const std::int64_t size = get_wire_size(write.size);
   const std::size_t sender_class = backlogs_.add_incoming_size(nic_index, write.source, size);
   Receiver& receiver = receivers_[nic_index];
-  receiver.noticed_sizes[sender_class] += size;
+  receiver.noticed_size += size;
   receiver.recent_sizes[sender_class] += size;
   const bool is_local = is_local_connection(*context_.topology, write.source, write.destination);
   RingQueue<RecentPost>& posts = receiver.recent_posts;
@@ -250,59 +232,17 @@ void PaceTracker::record_post_notice(std::uint32_t nic_index, std::uint32_t inco
   }
 }
 
-void PaceTracker::end_post_notices() {
-  if (const std::optional<std::size_t> age = std::exchange(pending_post_age_, std::nullopt)) {
-    post_drain_times_[*age] =
-        backlogs_.compute_incoming_drain_time(get_capacity_faults(window_end_), window_start_);
-  }
-}
-
-void PaceTracker::raise_drain_time(Picoseconds time, Picoseconds drain_time) {
-  const auto split_rates = [&](std::int64_t slot) {
-    const auto next = std::ranges::upper_bound(drain_rates_, slot, {}, &DrainRate::first_slot);
-    SPRAY_CHECK(next != drain_rates_.begin());
-    return next[-1].first_slot == slot ? next - 1
-                                       : drain_rates_.insert(next, {slot, next[-1].rate});
-  };
-  // The backlogs are those of up to half a round trip before the sample. To stay a lower bound,
-  // `drain_time` falls as fast as they can drain after that.
-  const Picoseconds backlog_time = last_sample_time_ - round_trip_ / 2;
-  const std::int64_t end_slot = round_up_to_slot(last_sample_time_);
-  const std::int64_t stride = std::max<std::int64_t>(round_trip_ / kPostAgeCount / kPaceSlot, 1);
-  for (std::int64_t slot = round_up_to_slot(time); slot < end_slot; slot += stride) {
-    if (slot + stride < end_slot) {
-      split_rates(slot + stride);
-    }
-    const Picoseconds elapsed_time = std::max((slot + stride - 1) * kPaceSlot - backlog_time, {});
-    const double max_rate = compute_drain_rate(drain_time - elapsed_time);
-    for (auto entry = split_rates(slot);
-         entry != drain_rates_.end() && entry->first_slot < slot + stride; ++entry) {
-      entry->rate = std::min(entry->rate, max_rate);
-    }
-  }
-}
-
 void PaceTracker::record_drain_sample(const DrainSample& sample) {
-  if (std::exchange(last_sample_time_, sample.time) != sample.time) {
-    for (std::int64_t age = 0; age < kPostAgeCount; ++age) {
-      if (const Picoseconds drain_time = sample.post_drain_times[age]; drain_time > kMinDrainTime) {
-        raise_drain_time(sample.time - round_trip_ * age / kPostAgeCount, drain_time);
-      }
-    }
-  }
   const DrainRate rate{round_up_to_slot(sample.time), compute_drain_rate(sample.drain_time)};
   if (rate.first_slot == drain_rates_.back().first_slot) {
     drain_rates_.back() = rate;
   } else if (rate.first_slot > drain_rates_.back().first_slot) {
     // A leaf that has been idle may have yet to begin a period that needs the earlier rates.
     if (drain_rates_.size() >= kMaxDrainRateCount && window_end_ >= sample.time) {
-      const std::int64_t final_slot = (sample.time - round_trip_) / kPaceSlot;
       for (std::uint32_t nic_index = 0; nic_index < receivers_.size(); ++nic_index) {
-        judge_slots(nic_index, final_slot);
+        judge_slots(nic_index, drain_rates_.back().first_slot - 1);
       }
-      const auto next_rate = std::ranges::upper_bound(drain_rates_.begin() + 1, drain_rates_.end(),
-                                                      final_slot, {}, &DrainRate::first_slot);
-      drain_rates_.erase(drain_rates_.begin(), next_rate - 1);
+      drain_rates_.erase(drain_rates_.begin(), drain_rates_.end() - 1);
     }
     drain_rates_.push_back(rate);
   }
@@ -325,12 +265,12 @@ void PaceTracker::begin_segment(std::uint32_t nic_index, Picoseconds time, Picos
   }
 }
 
-inline bool PaceTracker::close_windows(std::uint32_t nic_index, const Snapshot& snapshot,
-                                       std::int64_t slot) {
+inline bool PaceTracker::close_windows(std::uint32_t nic_index, std::int64_t slot) {
   bool has_placements = true;
   Receiver& receiver = receivers_[nic_index];
-  receiver.windows.set_placed_size(
-      std::reduce(snapshot.placed_sizes.begin(), snapshot.placed_sizes.end()));
+  const BacklogTracker::ClassSizes& unplaced_sizes = backlogs_.get_unplaced_sizes(nic_index);
+  receiver.windows.set_placed_size(receiver.noticed_size -
+                                   std::reduce(unplaced_sizes.begin(), unplaced_sizes.end()));
   receiver.windows.close_windows(slot, min_owed_size_, [&](std::int64_t first_slot, double score) {
     if (score <= score_.score) {
       score_.merge(
@@ -342,7 +282,6 @@ inline bool PaceTracker::close_windows(std::uint32_t nic_index, const Snapshot& 
 }
 
 inline std::optional<std::int64_t> PaceTracker::compute_owed_size(std::uint32_t nic_index,
-                                                                  const Snapshot& snapshot,
                                                                   std::int64_t slot,
                                                                   std::int64_t& end_slot) {
   Receiver& receiver = receivers_[nic_index];
@@ -354,12 +293,12 @@ inline std::optional<std::int64_t> PaceTracker::compute_owed_size(std::uint32_t 
     }
     receiver.recent_sizes[post.sender_class] -= post.size;
   }
+  const BacklogTracker::ClassSizes& unplaced_sizes = backlogs_.get_unplaced_sizes(nic_index);
   double backlog = 0.0;
   double weighted_rate = 0.0;
-  for (std::size_t index = 0; index < snapshot.placed_sizes.size(); ++index) {
-    const std::int64_t unplaced_size = receiver.noticed_sizes[index] - snapshot.placed_sizes[index];
+  for (std::size_t index = 0; index < unplaced_sizes.size(); ++index) {
     const auto size = static_cast<double>(
-        std::max<std::int64_t>(unplaced_size - receiver.recent_sizes[index], 0));
+        std::max<std::int64_t>(unplaced_sizes[index] - receiver.recent_sizes[index], 0));
     backlog += size;
     weighted_rate += size * receiver.class_rates[index];
   }
@@ -381,29 +320,7 @@ inline std::optional<std::int64_t> PaceTracker::compute_owed_size(std::uint32_t 
                                    kSlotUnits);
 }
 
-BacklogTracker::ClassSizes PaceTracker::get_placed_sizes(std::uint32_t nic_index) const {
-  BacklogTracker::ClassSizes sizes{};
-  std::ranges::transform(receivers_[nic_index].noticed_sizes,
-                         backlogs_.get_unplaced_sizes(nic_index), sizes.begin(), std::minus{});
-  return sizes;
-}
-
-void PaceTracker::record_snapshot(std::uint32_t nic_index, Picoseconds time) {
-  judge_slots(nic_index, (time - round_trip_) / kPaceSlot);
-  receivers_[nic_index].snapshots.append() = {time / kPaceSlot, get_placed_sizes(nic_index)};
-}
-
 void PaceTracker::judge_slots(std::uint32_t nic_index, std::int64_t last_slot) {
-  RingQueue<Snapshot>& snapshots = receivers_[nic_index].snapshots;
-  for (; !snapshots.is_empty() && snapshots[0].slot <= last_slot; snapshots.pop_front()) {
-    judge_snapshot(nic_index, snapshots[0]);
-  }
-  judge_snapshot(nic_index, {last_slot, snapshots.is_empty() ? get_placed_sizes(nic_index)
-                                                             : snapshots[0].placed_sizes});
-}
-
-void PaceTracker::judge_snapshot(std::uint32_t nic_index, const Snapshot& snapshot) {
-  const std::int64_t last_slot = snapshot.slot;
   Receiver& receiver = receivers_[nic_index];
   while (receiver.next_slot <= last_slot) {
     const std::int64_t slot = receiver.next_slot;
@@ -411,13 +328,12 @@ void PaceTracker::judge_snapshot(std::uint32_t nic_index, const Snapshot& snapsh
         receiver.fault_count != context_.scenario->faults.size()) {
       begin_segment(nic_index, slot * kPaceSlot, last_slot * kPaceSlot);
     }
-    if (!close_windows(nic_index, snapshot, slot)) {
+    if (!close_windows(nic_index, slot)) {
       receiver.next_slot = std::numeric_limits<std::int64_t>::max();
       return;
     }
     std::int64_t end_slot = last_slot + 1;
-    const std::optional<std::int64_t> owed_size =
-        compute_owed_size(nic_index, snapshot, slot, end_slot);
+    const std::optional<std::int64_t> owed_size = compute_owed_size(nic_index, slot, end_slot);
     // The segments have no effect on an idle receiver without an open window.
     if (slot != last_slot && (owed_size || !receiver.windows.is_empty())) {
       end_slot = std::min(end_slot, round_up_to_slot(receiver.segment_end));

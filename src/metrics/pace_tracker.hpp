@@ -44,8 +44,6 @@ class PaceTracker {
   [[nodiscard]] bool record_post(std::uint32_t nic_index, const workload::PlannedWrite& write,
                                  Picoseconds time);
   void record_post_notice(std::uint32_t nic_index, std::uint32_t incoming_index, Picoseconds time);
-  // Call after the window's notices, and before its placements.
-  void end_post_notices();
 
   // Takes the wire bytes and the packets of a first transmission.
   void record_transmission(std::uint32_t nic_index, NicId destination, std::int64_t size,
@@ -59,12 +57,11 @@ class PaceTracker {
     backlogs_.set_unacknowledged_count(nic_index, unacknowledged_count);
   }
 
-  // Judges the NIC's slot boundaries up to a round trip before `time`, for which the drain time is
-  // final. Call before the first placement in each slot.
+  // Judges the NIC's slot boundaries up to `time`. Call before the first placement in each slot.
   void advance_time(std::uint32_t nic_index, Picoseconds time) {
     has_activity_ = true;
     if (is_tracking()) {
-      record_snapshot(nic_index, time);
+      judge_slots(nic_index, time / RecoveryTracker::kSlot);
     }
   }
 
@@ -92,7 +89,7 @@ class PaceTracker {
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(step_, step_start_, period_start_, own_sample_, backlogs_, receivers_, noticed_writes_,
-            drain_rates_, last_sample_time_, score_, scores_);
+            drain_rates_, score_, scores_);
     period_end_ = Picoseconds{0};
     traffic_coverage_.clear();
   }
@@ -107,16 +104,10 @@ class PaceTracker {
     std::uint64_t sender_class;
   };
 
-  // A receiver's get_placed_sizes at the boundaries after the previous snapshot's, up to `slot`.
-  struct Snapshot {
-    std::int64_t slot;
-    BacklogTracker::ClassSizes placed_sizes;
-  };
-
   struct alignas(64) Receiver {
     PaceWindows windows;
-    std::int64_t next_slot = 0;                  // The first boundary that is not judged yet.
-    BacklogTracker::ClassSizes noticed_sizes{};  // Of the posts since the period began.
+    std::int64_t next_slot = 0;     // The first boundary that is not judged yet.
+    std::int64_t noticed_size = 0;  // Of the posts since the period began.
     Picoseconds segment_end{0};
     Picoseconds capacity_end{0};    // When `class_rates` must be computed again.
     ClassRates class_rates{};       // Each class's equal-share capacity, in bytes per picosecond.
@@ -124,12 +115,11 @@ class PaceTracker {
     bool is_judged = false;
     BacklogTracker::ClassSizes recent_sizes{};
     RingQueue<RecentPost> recent_posts;  // In slot order.
-    RingQueue<Snapshot> snapshots;       // In slot order.
 
     template <typename Archive>
     void visit_state(Archive& archive) {
-      archive(windows, next_slot, noticed_sizes, segment_end, capacity_end, class_rates,
-              fault_count, is_judged, recent_sizes, recent_posts, snapshots);
+      archive(windows, next_slot, noticed_size, segment_end, capacity_end, class_rates, fault_count,
+              is_judged, recent_sizes, recent_posts);
     }
   };
 
@@ -157,19 +147,13 @@ class PaceTracker {
   void compute_class_rates(std::uint32_t nic_index, Picoseconds time, auto classify_write);
   // Slots up to `last_time` will be judged at once.
   void begin_segment(std::uint32_t nic_index, Picoseconds time, Picoseconds last_time);
-  // Makes the drain time at least `drain_time` from `time` on.
-  void raise_drain_time(Picoseconds time, Picoseconds drain_time);
-  // Running totals by sender class: the noticed less the unplaced bytes.
-  [[nodiscard]] BacklogTracker::ClassSizes get_placed_sizes(std::uint32_t nic_index) const;
-  void record_snapshot(std::uint32_t nic_index, Picoseconds time);
   void judge_slots(std::uint32_t nic_index, std::int64_t last_slot);
-  void judge_snapshot(std::uint32_t nic_index, const Snapshot& snapshot);
   // Returns false if a window had no placement, after which the score cannot fall.
-  bool close_windows(std::uint32_t nic_index, const Snapshot& snapshot, std::int64_t slot);
+  bool close_windows(std::uint32_t nic_index, std::int64_t slot);
   // The size that the receiver is owed in `slot`. Lowers `end_slot` to the next change of that.
   // Returns nothing if no segment would owe it any.
-  std::optional<std::int64_t> compute_owed_size(std::uint32_t nic_index, const Snapshot& snapshot,
-                                                std::int64_t slot, std::int64_t& end_slot);
+  std::optional<std::int64_t> compute_owed_size(std::uint32_t nic_index, std::int64_t slot,
+                                                std::int64_t& end_slot);
 
   Picoseconds period_start_ = kNever;
   bool has_activity_ = false;  // In the current window.
@@ -180,7 +164,6 @@ class PaceTracker {
   FaultSelector capacity_fault_selector_;
   OnTimePosts on_time_posts_;
   std::int64_t min_owed_size_;
-  Picoseconds round_trip_;
   std::vector<std::span<const workload::ReceiverHalf>> memories_;
 
   std::uint32_t step_ = 0;
@@ -192,12 +175,7 @@ class PaceTracker {
   Picoseconds notice_start_ = kNever;               // Posts from here on always have a notice.
   std::map<std::uint32_t, bool> traffic_coverage_;  // Caches has_traffic, by fault index.
 
-  // Of the current window: its sample's entries, and the age of the notices that they still lack.
-  decltype(DrainSample::post_drain_times) post_drain_times_{};
-  std::optional<std::size_t> pending_post_age_;
-
   DrainSample own_sample_;
-  Picoseconds last_sample_time_{0};       // Of record_drain_sample.
   std::vector<IndexSet> noticed_writes_;  // By NIC.
   std::vector<DrainRate> drain_rates_;    // In time order; never empty.
   PaceScore score_;                       // Of the current period.

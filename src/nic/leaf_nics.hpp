@@ -94,7 +94,6 @@ class BasicLeafNics {
         has_activation = true;
       }
     }
-    recorder_->get_pace_tracker().end_post_notices();
     return has_activation;
   }
 
