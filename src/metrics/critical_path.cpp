@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 #include <map>
+#include <span>
 
 #include "metrics/chain_index.hpp"
 #include "metrics/chain_recorder.hpp"
@@ -35,7 +36,6 @@ class PathTracer {
   CriticalPath trace_path(const WriteRecord& last) && {
     faults_ = select_faults(scenario_->faults, chunk_->start_time, last.completion_time);
     fault_budget_ = last.completion_time - chunk_->start_time - chunk_->fault_free_ideal.duration;
-    fault_budget_ = std::max(fault_budget_, Picoseconds{0});
     const PlannedWrite write =
         plan_->get_incoming_write(last.step, last.destination, last.incoming_index);
     std::optional<WriteEvent> event = index_.find_event(write, /*is_completion=*/true)
@@ -99,10 +99,10 @@ class PathTracer {
     PathTimes& times = path_.blocks.back().times;
     const bool is_local = is_local_connection(*topology_, write.source, write.destination);
     const std::vector<Load> loads = find_loads(event, release_time);
-    const auto compute_end_time = [&](FaultList faults) {
+    const auto compute_end_time = [&](std::span<const Load> bounded_loads, FaultList faults) {
       const StepFaults schedule{std::move(faults), Picoseconds{0}, event.get_time()};
       Picoseconds latest_time = release_time;
-      for (const Load& load : loads) {
+      for (const Load& load : bounded_loads) {
         const EndTimes end =
             ResourceTimeline(*scenario_, *topology_, schedule, load.resource)
                 .compute_bound(Demand{release_time, load.wire_size, Picoseconds{0}, is_local});
@@ -120,7 +120,9 @@ class PathTracer {
             compute_unloaded_delivery_time(*scenario_, *topology_, write.source, write.destination,
                                            write.size) -
             compute_serialization_time(*scenario_, *topology_, write.source, write.size));
-    Picoseconds end_time = compute_end_time({});
+    const auto connection_load = std::span(loads).first(1);
+    Picoseconds end_time = compute_end_time(loads, {});
+    Picoseconds connection_end_time = compute_end_time(connection_load, {});
     times.wire += take_duration(
         remaining, end_time - release_time - get_data_latency(*scenario_, is_local) - ack_latency);
 
@@ -130,8 +132,14 @@ class PathTracer {
       if (fault->start < event.get_time() && fault->end > release_time &&
           covers_connection(*fault, *topology_, write.source, write.destination)) {
         faults.push_back(fault);
-        const Picoseconds previous_end_time = std::exchange(end_time, compute_end_time(faults));
-        add_fault_time(fault - scenario_->faults.data(), end_time - previous_end_time, remaining);
+        const Picoseconds previous_end_time =
+            std::exchange(end_time, compute_end_time(loads, faults));
+        const Picoseconds previous_connection_end_time =
+            std::exchange(connection_end_time, compute_end_time(connection_load, faults));
+        const Picoseconds max_duration =
+            std::max(fault_budget_, connection_end_time - previous_connection_end_time);
+        add_fault_time(fault - scenario_->faults.data(),
+                       std::min(end_time - previous_end_time, max_duration), remaining);
       }
     }
     const FaultDelay& delay = event.record.fault_delay;
@@ -142,7 +150,7 @@ class PathTracer {
 
   // Moves up to `limit` from `remaining` to the fault.
   void add_fault_time(std::uint64_t fault_index, Picoseconds limit, Picoseconds& remaining) {
-    const Picoseconds duration = take_duration(remaining, std::min(limit, fault_budget_));
+    const Picoseconds duration = take_duration(remaining, limit);
     fault_budget_ -= duration;
     if (duration.count() != 0) {
       fault_durations_[fault_index] += duration;
@@ -150,7 +158,8 @@ class PathTracer {
     }
   }
 
-  // Both ends count, since a fault can make the one with fewer bytes the slower.
+  // The connection's load is the first. Both ends count, since a fault can make the one with fewer
+  // bytes the slower.
   [[nodiscard]] std::vector<Load> find_loads(const WriteEvent& event,
                                              Picoseconds release_time) const {
     const PlannedWrite& write = event.write;
@@ -202,7 +211,8 @@ class PathTracer {
   const ResultChunk* chunk_;
   ChainIndex index_;
   FaultList faults_;  // Of the step, by start time.
-  // The faults can have cost only what the step took beyond its fault-free ideal time.
+  // What the step took beyond its fault-free ideal time, less the charges so far. It limits those
+  // for the other bytes of a write's ends, which may have arrived earlier or waited elsewhere.
   Picoseconds fault_budget_{0};
   CriticalPath path_;
   std::map<std::uint64_t, Picoseconds> fault_durations_;

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "engine/simulation.hpp"
 #include "fuzz/scenario_generator.hpp"
@@ -139,6 +140,32 @@ TEST(CriticalPathTest, ChargesNoFaultForTheTimeThatTheUplinksNeed) {
                               .steps.at(0);
   ASSERT_EQ(step.critical_path.blocks.size(), 2);
   EXPECT_LE(step.critical_path.blocks[1].times.faults, step.slowest_time - step.fault_free_ideal);
+}
+
+// The path's last block beside a ring on other hosts that takes almost 1 ms.
+PathTimes run_beside_long_block(const std::string& blocks, const std::string& fault) {
+  const RunResults results = compute_results(engine::Model(
+      parse_scenario("fabric = { hosts = 10, nics_per_host = 1 }\n"
+                     "traffic = [{ pattern = 'ring', hosts = '0-1', size = '96MB' }, " +
+                     blocks + "]\nfault = [{ target = 'nic', nic = 2, " + fault + " }]")));
+  const std::vector<metrics::PathBlock>& path_blocks = results.steps.at(0).critical_path.blocks;
+  return path_blocks.at(path_blocks.size() - 1).times;
+}
+
+TEST(CriticalPathTest, ChargesAnOutageBesideALongBlock) {
+  const PathTimes times =
+      run_beside_long_block("{ pattern = 'all-reduce', hosts = '2-3', size = '1MiB' }",
+                            "kind = 'down', duration = '1ms'");
+  EXPECT_GT(times.faults, 900us);
+}
+
+TEST(KnownIssueCriticalPathTest, ChargesASlowPortBesideALongBlock) {
+  const PathTimes times = run_beside_long_block(
+      "{ name = 'first', pattern = 'ring', hosts = '2-9', size = 1 }, "
+      "{ after = 'first', pattern = 'all-to-all', hosts = '2-9', size = '1500kB' }",
+      "kind = 'degrade', rate = '10Gbps'");
+  ASSERT_GT(times.faults + times.queueing, 900us);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(times.faults, times.queueing), "times.queueing");
 }
 
 TEST(CriticalPathTest, AccountsForTheWholeStepInRandomScenarios) {
