@@ -11,7 +11,7 @@
   Also, a window that repeats after a save lost its notices' drain times, which `DeterminismTest` showed.
 - **Cost.** 64 bytes in each round's status and command, and 40 bytes for each receiver and slot of a round trip. The wall time was not measured.
 - **Open.** In 5 of those 31, `spray` gives `held` before and after the fix, at 0.94 to 1.24, and the outside judge `broken`, at 0.04 to 0.79. In the two that were traced, the outside judge's
-  window owes 100 to 102 packets and ends about when a new write's first packets arrive. Presumably the sampled drain time owes slightly less, so that the window extends into that write. No fix was tried. `KnownIssuePaceTest` is expected to fail.
+  window owes 100 to 102 packets and ends about when a new write's first packets arrive. Presumably the sampled drain time owes slightly less, so that the window extends into that write. In one such run that an independent test traced, the outside judge was wrong: it owed 229 packets of a backlog of about 8. No fix was tried. `KnownIssuePaceTest` is expected to fail.
 - **Why it was undone.** An independent test found that a checkpoint in the round in which a failure ends then changed its score, such as from 1.21 to 1.12: a save judges the period's last slots before the next sample raises their drain time.
   Output that depends on checkpoints is worse than a rare false `broken`. Passing the last sample to the leaves before a save may repair that; there was no time to test it.
 - **Test.** `SlowKnownIssuePairwiseTest`, expected to fail.

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <map>
 #include <utility>
 
@@ -44,10 +45,12 @@ std::map<std::string, std::vector<std::string>> split_run_rows(std::string_view 
   return rows;
 }
 
-// Makes a table that was saved as UTF-16, or with columns before the run's, readable for
-// split_run_rows.
+// Makes a table that was saved as UTF-16, with other separators or with columns before the run's,
+// readable for split_run_rows.
 std::string normalize_table(std::string table) {
   std::erase(table, '\0');
+  std::ranges::replace_if(
+      table, [](char character) { return character == ' ' || character == '|'; }, ',');
   table = convert_to_lowercase(table);
   std::string text;
   for (const std::string_view line : split_tokens(table, "\r\n")) {

@@ -129,6 +129,16 @@ class StaleManifestTest(UserFilesTestCase):
 
             self.assert_refused("only result of run-0", *SWEEP[:-1], "--seeds=7", "--resume")
 
+    def test_resume_keeps_a_table_with_other_separators_and_the_only_results(self) -> None:
+        self.run_spray(*SWEEP)
+        table = self.directory / "out/sweep.csv"
+        text = table.read_text()
+        for path in self.directory.glob("out/run-*"):
+            shutil.rmtree(path)
+        for separator in " |":
+            table.write_text(text.replace(",", separator))
+            self.assert_refused("only result of run-0", *SWEEP[:-1], "--seeds=7", "--resume")
+
     def test_a_quoted_table_lists_the_runs_of_a_sweep_without_a_manifest(self) -> None:
         self.run_spray(*SWEEP, "--workers=1")
         for name in (".spray-sweep", "run-1/summary.json"):

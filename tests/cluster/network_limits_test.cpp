@@ -55,10 +55,13 @@ TEST_F(NetworkLimitsTest, KeepsListeningAfterExceptionInHandler) {
         message.at(1) = std::byte{0};
         echo_message(channel, std::move(message));
       });
+  testing::internal::CaptureStderr();
   send_first_message(address, Bytes(1));
   EXPECT_EQ(wait_for_value(client_reasons_), CloseReason::kDisconnected);
   send_first_message(address, Bytes(2));
   EXPECT_EQ(wait_for_value(replies_), Bytes(2));
+  const std::string log = testing::internal::GetCapturedStderr();
+  EXPECT_EQ(log.find("has not arrived"), std::string::npos) << log;
 }
 
 TEST_F(NetworkLimitsTest, ClosesChannelOfOversizedFirstMessage) {

@@ -120,21 +120,25 @@ class Listener : public std::enable_shared_from_this<Listener> {
  private:
   void start_channel(tcp::socket socket) {
     const auto channel = channels_.create_channel({}, {});
-    const auto log_refusal = [self = shared_from_this(), &accepted = *channel](
+    const auto has_request = std::make_shared<bool>(false);
+    const auto log_refusal = [self = shared_from_this(), &accepted = *channel, has_request](
                                  CloseReason reason, const std::string& description) {
       constexpr int kMaxLoggedRefusalCount = 20;
       if (reason == CloseReason::kRefused && self->refusal_count_++ < kMaxLoggedRefusalCount) {
         log_event(fmt::format("refused a connection from {}: {}", accepted.get_remote_host(),
                               description));
       } else if ((reason == CloseReason::kTimeout || reason == CloseReason::kDisconnected) &&
-                 accepted.is_authenticated() && self->refusal_count_++ < kMaxLoggedRefusalCount) {
+                 accepted.is_authenticated() && !*has_request &&
+                 self->refusal_count_++ < kMaxLoggedRefusalCount) {
         log_event(
             fmt::format("{} has connected, but its request has not arrived ({}); the path may "
                         "drop full-size packets",
                         accepted.get_remote_host(), description));
       }
     };
-    const auto hand_over = [self = shared_from_this(), &accepted = *channel](Bytes message) {
+    const auto hand_over = [self = shared_from_this(), &accepted = *channel,
+                            has_request](Bytes message) {
+      *has_request = true;
       self->handle_accept_(accepted.shared_from_this(), std::move(message));
     };
     channel->set_handlers({.handle_message = hand_over,
