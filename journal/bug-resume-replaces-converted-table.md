@@ -10,4 +10,4 @@
 
 An independent test showed that this first fix, which compared counts of rows and runs, erred both ways: an unfinished run hid a removed one, and the sweep's own command was refused.
 `normalize_table` now makes such rows readable, so the check of ordinary tables applies to each.
-Another test found that it missed spaces and `|` as separators; it now converts those too.
+Another test found that it missed spaces and `|` as separators; converting those split swept values, and missed `:`. A run's name now ends at any separator.

@@ -6,3 +6,4 @@
 - **Fix.** A plane still needs that sample at both ends, a leaf at one, and a NIC or host at none. The finder's 20 seeds name the NIC.
 - **Cost.** Of 800 random runs, one with many lossy NICs gained wrong suspects.
 - **Test.** `test_corrupting_receiver_of_many_senders_is_named`.
+- **Open.** Another independent test showed that a leaf with 1% corruption in every plane is still missed under 32 KiB writes, as in 0.2.0. No fix was tried: `test_leaves_that_corrupt_short_writes_in_every_plane_are_named`.

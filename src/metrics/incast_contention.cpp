@@ -86,7 +86,7 @@ class StepContention {
       }
       for (const auto& [time_scale, block_indexes] :
            select_judged_writes(indexes, time_scales, contention)) {
-        raise_durations(resource, contention, block_indexes, time_scale, durations);
+        raise_durations(blocks, resource, contention, block_indexes, time_scale, durations);
       }
     }
     std::map<std::uint64_t, std::vector<Picoseconds>> block_durations;
@@ -240,9 +240,9 @@ class StepContention {
             compute_capacity({ResourceKind::kNicOutbound, 0}, {}, Picoseconds{0})};
   }
 
-  void raise_durations(const LinkSet& resource, Contention contention,
-                       const BlockIndexes& block_indexes, Picoseconds time_scale,
-                       std::vector<Picoseconds>& durations) const {
+  void raise_durations(const LateIncasts& late_blocks, const LinkSet& resource,
+                       Contention contention, const BlockIndexes& block_indexes,
+                       Picoseconds time_scale, std::vector<Picoseconds>& durations) const {
     LinkShares shares = make_shares(resource, contention, time_scale);
     const Picoseconds resolution = time_scale / kIntervalCount;
     // Averaging moves competing bytes by up to an interval, which must not excuse a miss.
@@ -257,6 +257,8 @@ class StepContention {
       transfers.reserve(indexes.size());
       for (const std::size_t index : indexes) {
         transfers.push_back(make_transfer(index, contention, /*starts_at_post=*/true));
+        transfers.back().needs_duration =
+            late_blocks.contains(static_cast<std::uint32_t>(writes_[index]->traffic_block));
       }
       const std::vector<Picoseconds> fair_durations =
           shares.compute_fair_durations(transfers, first_post_time, resolution);

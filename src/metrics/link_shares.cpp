@@ -169,7 +169,8 @@ std::vector<Picoseconds> LinkShares::compute_fair_durations(std::span<const Tran
   Picoseconds time{0};
   Picoseconds interval_end{0};
   double virtual_time = 0.0;
-  for (std::size_t next_index = 0; next_index < writes.size() || !open_writes.empty();) {
+  auto pending_count = std::ranges::count_if(writes, &Transfer::needs_duration);
+  for (std::size_t next_index = 0; pending_count != 0;) {
     const Picoseconds post_time =
         next_index < writes.size() ? writes[next_index].post_time : kNever;
     if (open_writes.empty() || time == post_time) {
@@ -202,6 +203,7 @@ std::vector<Picoseconds> LinkShares::compute_fair_durations(std::span<const Tran
                     time + Picoseconds{static_cast<std::int64_t>((tag - virtual_time) / share)});
     virtual_time = tag;
     durations[index] = time - writes[index].post_time;
+    pending_count -= writes[index].needs_duration ? 1 : 0;
     open_writes.pop();
     if (--connections.at(writes[index].source).open_count == 0) {
       connections.erase(writes[index].source);

@@ -27,6 +27,7 @@ class LinkShares {
     Picoseconds post_time;
     Picoseconds start_time;
     Picoseconds end_time;
+    bool needs_duration = true;  // compute_fair_durations ends with the last such write.
   };
 
   // Gives wire bytes per picosecond, above 0.

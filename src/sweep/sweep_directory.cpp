@@ -49,15 +49,15 @@ std::map<std::string, std::vector<std::string>> split_run_rows(std::string_view 
 // readable for split_run_rows.
 std::string normalize_table(std::string table) {
   std::erase(table, '\0');
-  std::ranges::replace_if(
-      table, [](char character) { return character == ' ' || character == '|'; }, ',');
   table = convert_to_lowercase(table);
   std::string text;
   for (const std::string_view line : split_tokens(table, "\r\n")) {
     const std::size_t name_offset = line.find(kRunPrefix);
     const std::size_t offset =
         name_offset != std::string_view::npos ? name_offset : line.find(kRunColumnName);
-    text.append(line.substr(std::min(offset, line.size()))).push_back('\n');
+    std::string row(line.substr(std::min(offset, line.size())));
+    row.insert(std::min(row.find_first_not_of("run-0123456789"), row.size()), 1, ',');
+    text.append(row).push_back('\n');
   }
   return text;
 }

@@ -4,6 +4,7 @@ import os
 import re
 import shutil
 import signal
+import time
 
 from cli_testing import wait_until
 from cluster_testing import RESUMED_EPOCH, WAIT_TIMEOUT_SECONDS, ClusterTestCase, SprayProcess
@@ -139,6 +140,7 @@ class SlowPartitionTest(ClusterTestCase):
         proxy.max_request_size = 9000
         self.start_worker(0, join=f"127.0.0.1:{proxy.port}")
         self.assertTrue(proxy.request_truncated.wait(WAIT_TIMEOUT_SECONDS))
+        time.sleep(4.5)  # An earlier close is not logged.
         proxy.close_proxy()  # The worker closes before the coordinator's timeout too.
         coordinator.wait_for_log("127.0.0.1 has connected, but .* may drop full-size packets")
         self.assertNotIn("has joined", coordinator.log)

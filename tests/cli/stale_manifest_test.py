@@ -135,7 +135,7 @@ class StaleManifestTest(UserFilesTestCase):
         text = table.read_text()
         for path in self.directory.glob("out/run-*"):
             shutil.rmtree(path)
-        for separator in " |":
+        for separator in " |:":
             table.write_text(text.replace(",", separator))
             self.assert_refused("only result of run-0", *SWEEP[:-1], "--seeds=7", "--resume")
 

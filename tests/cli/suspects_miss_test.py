@@ -727,6 +727,28 @@ class UntrimmedCongestionTest(DiagnosisTestCase):
 
 class KnownIssueSuspectsTest(DiagnosisTestCase):
     @unittest.expectedFailure
+    def test_leaves_that_corrupt_short_writes_in_every_plane_are_named(self) -> None:
+        self.assert_exact_diagnosis(
+            "hosts=72",
+            "pattern='all-to-all', group_size=16, size='32KiB'",
+            ["target='leaf', leaf=1, count=8, kind='corrupt', probability=0.01"],
+            seeds=(1,),
+        )
+
+    @unittest.expectedFailure
+    def test_delayed_leaf_is_named_beside_a_dead_spine(self) -> None:
+        self.assert_exact_diagnosis(
+            "hosts=16, nics_per_host=2, nics_per_leaf=8",
+            "pattern='permutation', size='16MiB'",
+            [
+                "target='spine', plane=1, kind='down', at='20us'",
+                "target='leaf', plane=1, kind='delay', extra_delay='5us', at='70us'",
+            ],
+            other_tables="hardware = {preset='typical'}",
+            seeds=(5,),
+        )
+
+    @unittest.expectedFailure
     def test_lossy_link_is_named_beside_overflows_of_four_packet_buffers(self) -> None:
         self.assert_exact_diagnosis(
             "hosts=32, nics_per_host=2, nics_per_leaf=8, planes=4, trimming=false,"

@@ -32,5 +32,22 @@ TEST(LinkSharesTest, BlocksReuseTheLoadOfEachInterval) {
   EXPECT_LE(load_count, kIntervalCount + 1);
 }
 
+TEST(LinkSharesTest, EndsWithTheLastWriteThatNeedsADuration) {
+  constexpr Picoseconds kStartTime{0};
+  constexpr Picoseconds kResolution{1000};
+  const std::vector<LinkShares::Transfer> transfers{
+      {1, 0, 0, 0, 100.0, kStartTime, kStartTime, kResolution, /*needs_duration=*/true},
+      {1, 0, 1, 0, 1e6, kStartTime, kStartTime, 1000 * kResolution, /*needs_duration=*/false}};
+  int load_count = 0;
+  const auto get_capacity = [&](Picoseconds) {
+    ++load_count;
+    return 1.0;
+  };
+  LinkShares shares(transfers, get_capacity, 1.0);
+  EXPECT_EQ(shares.compute_fair_durations(transfers, kStartTime, kResolution).front(),
+            Picoseconds{100});
+  EXPECT_EQ(load_count, 1);
+}
+
 }  // namespace
 }  // namespace spray::metrics

@@ -121,13 +121,18 @@ class Listener : public std::enable_shared_from_this<Listener> {
   void start_channel(tcp::socket socket) {
     const auto channel = channels_.create_channel({}, {});
     const auto has_request = std::make_shared<bool>(false);
-    const auto log_refusal = [self = shared_from_this(), &accepted = *channel, has_request](
+    const auto log_refusal = [self = shared_from_this(), &accepted = *channel, has_request,
+                              accept_time = std::chrono::steady_clock::now()](
                                  CloseReason reason, const std::string& description) {
       constexpr int kMaxLoggedRefusalCount = 20;
+      // A healthy peer can close at once, as when its epoch ends.
+      const bool has_waited =
+          std::chrono::steady_clock::now() - accept_time >= std::chrono::seconds{4};
       if (reason == CloseReason::kRefused && self->refusal_count_++ < kMaxLoggedRefusalCount) {
         log_event(fmt::format("refused a connection from {}: {}", accepted.get_remote_host(),
                               description));
-      } else if ((reason == CloseReason::kTimeout || reason == CloseReason::kDisconnected) &&
+      } else if ((reason == CloseReason::kTimeout ||
+                  (reason == CloseReason::kDisconnected && has_waited)) &&
                  accepted.is_authenticated() && !*has_request &&
                  self->refusal_count_++ < kMaxLoggedRefusalCount) {
         log_event(
