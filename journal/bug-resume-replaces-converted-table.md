@@ -11,4 +11,4 @@
 An independent test showed that this first fix, which compared counts of rows and runs, erred both ways: an unfinished run hid a removed one, and the sweep's own command was refused.
 `normalize_table` now makes such rows readable, so the check of ordinary tables applies to each.
 Another test found that it missed spaces and `|` as separators; converting those split swept values, and missed `:`. A run's name now ends at any separator.
-Open, without a test: the rest of such a row is one cell, so `unfinished` is not found and an interrupted sweep refuses its own resume. An independent test found it, and no fix was tried.
+That left the rest of the row as one cell: see [the parser that replaced `normalize_table`](bug-converted-table-refuses-resume.md).

@@ -11,6 +11,7 @@
 #include "scenario/quantity.hpp"
 #include "scenario/text.hpp"
 #include "sweep/page.hpp"
+#include "sweep/stored_table.hpp"
 #include "sweep/table.hpp"
 
 namespace spray::sweep {
@@ -23,43 +24,42 @@ constexpr const char* kPageName = "sweep.html";
 constexpr const char* kPageSignature = "<title>spray sweep</title>";
 constexpr const char* kManifestName = report::kSweepManifestName;
 constexpr std::string_view kRunPrefix = "run-";
-constexpr const char* kRunColumnName = "run";
 
 std::optional<std::uint64_t> parse_run_name(std::string_view name) {
   return name.starts_with(kRunPrefix) ? parse_decimal(name.substr(kRunPrefix.size()))
                                       : std::nullopt;
 }
 
-// The non-empty cells of each row of sweep.csv, by run name, and the header under kRunColumnName. A
-// spreadsheet may have changed the separators, the quotes and the letter case.
+// The non-empty cells of each row of sweep.csv, by run name. A spreadsheet may have changed the
+// separators, the quotes and the letter case.
 std::map<std::string, std::vector<std::string>> split_run_rows(std::string_view table) {
   std::map<std::string, std::vector<std::string>> rows;
   const std::string text =
       convert_to_lowercase(table.substr(table.starts_with("\xEF\xBB\xBF") ? 3 : 0));
   for (const std::string_view line : split_tokens(text, "\r\n")) {
     const std::vector<std::string_view> cells = split_tokens(line, ",;\t\"");
-    if (!cells.empty() && (cells.front() == kRunColumnName || parse_run_name(cells.front()))) {
+    if (!cells.empty() && parse_run_name(cells.front())) {
       rows[std::string(cells.front())].assign(cells.begin(), cells.end());
     }
   }
   return rows;
 }
 
-// Makes a table that was saved as UTF-16, with other separators or with columns before the run's,
-// readable for split_run_rows.
-std::string normalize_table(std::string table) {
-  std::erase(table, '\0');
-  table = convert_to_lowercase(table);
-  std::string text;
-  for (const std::string_view line : split_tokens(table, "\r\n")) {
-    const std::size_t name_offset = line.find(kRunPrefix);
-    const std::size_t offset =
-        name_offset != std::string_view::npos ? name_offset : line.find(kRunColumnName);
-    std::string row(line.substr(std::min(offset, line.size())));
-    row.insert(std::min(row.find_first_not_of("run-0123456789"), row.size()), 1, ',');
-    text.append(row).push_back('\n');
+// The rows that list a sweep's runs. A resume checks each run's scenario, so it also accepts those
+// that only parse_stored_table finds.
+std::map<std::string, std::vector<std::string>> read_run_rows(const AnchoredPath& directory,
+                                                              bool resumes) {
+  const std::string text = read_regular_file(directory / kTableName);
+  auto rows = split_run_rows(text);
+  if (resumes) {
+    const StoredTable table = parse_stored_table(text);
+    for (const StoredRow& row : table.rows) {
+      if (row.status != RowStatus::kUnknown) {
+        rows.try_emplace(row.cells.front(), row.cells);
+      }
+    }
   }
-  return text;
+  return rows;
 }
 
 // The first column of sweep.csv. Without that table every entry
@@ -69,7 +69,7 @@ std::vector<std::string> infer_run_names(const AnchoredPath& directory, bool res
     return list_directory(directory);
   }
   std::vector<std::string> names;
-  for (const auto& [name, cells] : split_run_rows(read_regular_file(directory / kTableName))) {
+  for (const auto& [name, cells] : read_run_rows(directory, resumes)) {
     names.push_back(name);
   }
   return names;
@@ -137,7 +137,7 @@ std::set<std::string> find_sweep_entries(const AnchoredPath& directory, bool res
   }
   // A restore can put another sweep's table beside the manifest, with or without its runs.
   if (manifest && names.contains(kTableName)) {
-    const auto rows = split_run_rows(read_regular_file(directory / kTableName));
+    const auto rows = read_run_rows(directory, resumes);
     for (const auto& [name, cells] : rows) {
       if (!listed_names.contains(name) &&
           get_entry_type(directory / name) == EntryType::kDirectory &&
@@ -162,11 +162,12 @@ std::set<std::string> find_sweep_entries(const AnchoredPath& directory, bool res
   return names;
 }
 
-// Whether `cells` starts with those of `planned_cells` that precede `end_cell`.
+// Whether `cells` starts with those of `planned_cells` that precede the last `end_cell`.
 bool starts_with_cells(const std::vector<std::string>& cells,
                        const std::vector<std::string>& planned_cells, std::string_view end_cell) {
   const auto differing_cell = std::ranges::mismatch(planned_cells, cells).in1;
-  return !planned_cells.empty() && differing_cell >= std::ranges::find(planned_cells, end_cell);
+  const auto last_cell = std::find(planned_cells.rbegin(), planned_cells.rend(), end_cell);
+  return last_cell != planned_cells.rend() && differing_cell >= std::prev(last_cell.base());
 }
 
 bool has_valid_scenario(const AnchoredPath& run_directory) {
@@ -302,7 +303,7 @@ std::set<std::string> SweepDirectory::read_runs() {
           path_.to_string(), name, sweep_.runs.size()));
     }
   }
-  const auto rows = split_run_rows(read_regular_file(path_ / kTableName));
+  const auto rows = read_run_rows(path_, /*resumes=*/true);
   std::set<std::string> matched_names;
   for (SweepRun& run : sweep_.runs) {
     const AnchoredPath path = path_ / run.name;
@@ -344,16 +345,17 @@ std::set<std::string> SweepDirectory::read_runs() {
 // its scenario.
 void SweepDirectory::check_rows_without_runs(const std::set<std::string>& matched_names) const {
   const std::set<std::string> replaced_names(replaced_runs_.begin(), replaced_runs_.end());
-  auto planned_rows = split_run_rows(format_sweep_csv(sweep_));
-  const std::string table = read_regular_file(path_ / kTableName);
-  auto rows = split_run_rows(table);
-  rows.merge(split_run_rows(normalize_table(table)));
+  const StoredTable table = parse_stored_table(read_regular_file(path_ / kTableName));
+  const StoredTable planned_table = parse_stored_table(format_sweep_csv(sweep_), table.separators);
+  std::map<std::string, std::vector<std::string>> planned_rows;
+  for (const StoredRow& row : planned_table.rows) {
+    planned_rows.emplace(row.cells.front(), row.cells);
+  }
   const bool is_same_sweep =
-      !matched_names.empty() &&
-      starts_with_cells(rows[kRunColumnName], planned_rows[kRunColumnName], "status");
-  rows.erase(kRunColumnName);
-  for (const auto& [name, cells] : rows) {
-    if (report::contains_name(cells, "unfinished") || matched_names.contains(name) ||
+      !matched_names.empty() && starts_with_cells(table.header, planned_table.header, "status");
+  for (const auto& [cells, status] : table.rows) {
+    const std::string& name = cells.front();
+    if (status == RowStatus::kUnfinished || matched_names.contains(name) ||
         replaced_names.contains(name)) {
       continue;
     }
