@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import unittest
 
 from user_files_test import LIST_SCENARIO, RUN, SWEEP, WRITE_LIST, UserFilesTestCase
 
@@ -163,3 +164,15 @@ class StaleManifestTest(UserFilesTestCase):
         self.write_file("out/traffic-0.csv", WRITE_LIST + "# The user's own.\n")
 
         self.assert_refused("traffic-0.csv exists", "run", "list.toml", *RUN[2:], "--overwrite")
+
+
+class KnownIssueKilledReleaseRunTest(UserFilesTestCase):
+    def setUp(self) -> None:
+        """Leaves what 0.1.0 and 0.2.0 have written before they open the CSV files."""
+        super().setUp()
+        self.compute_digest("job.toml")
+        self.write_output_file("scenario.toml", self.read_file("last/scenario.toml"))
+
+    @unittest.expectedFailure
+    def test_overwrite_replaces_a_run_that_saved_only_its_scenario(self) -> None:
+        self.run_spray(*RUN, "--overwrite")
