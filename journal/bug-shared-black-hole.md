@@ -11,4 +11,4 @@
 
 An independent test of the fix found that nothing named the cause: the worker closes after 8 s, and the coordinator logged only its own timeout of 20 s.
 It now logs both (`test_coordinator_logs_a_join_request_that_does_not_arrive`). A run so small that it sent no full-size packet used to work on such a path, and no longer does.
-That line then appeared in 15 of 20 healthy starts, for links that a worker had itself rejected, as another independent test found. It now needs a request that did not arrive in 4 s (`KeepsListeningAfterExceptionInHandler`).
+That line then appeared in 15 of 20 healthy starts, for links that a worker had itself rejected, as another independent test found. It now needs a request that did not arrive in 4 s (`DoesNotLogLateCloseAfterRequest` and `DoesNotLogEarlyCloseWithoutRequest` of `NetworkLimitsTest`, which fail without their conditions).

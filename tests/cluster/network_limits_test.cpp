@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <thread>
+
 #include "cluster/channel/mailbox.hpp"
 #include "cluster/channel/network.hpp"
 
@@ -30,6 +32,17 @@ class NetworkLimitsTest : public testing::Test {
     channel->send_message(std::move(message));
   }
 
+  // Returns the log of the echo server at `address`, which answers a new channel after the close.
+  std::string close_and_capture_log(const ChannelPointer& channel, const Address& address) {
+    testing::internal::CaptureStderr();
+    channel->close();
+    send_first_message(address, Bytes(2));
+    EXPECT_EQ(wait_for_value(replies_), Bytes(2));
+    return testing::internal::GetCapturedStderr();
+  }
+
+  // The listener logs a close without a request from this age of the connection.
+  static constexpr std::chrono::seconds kMinLoggedAge{4};
   const Address any_address_{"127.0.0.1", 0};
   Mailbox<Bytes> replies_;
   Mailbox<CloseReason> client_reasons_;
@@ -62,6 +75,31 @@ TEST_F(NetworkLimitsTest, KeepsListeningAfterExceptionInHandler) {
   EXPECT_EQ(wait_for_value(replies_), Bytes(2));
   const std::string log = testing::internal::GetCapturedStderr();
   EXPECT_EQ(log.find("has not arrived"), std::string::npos) << log;
+}
+
+TEST_F(NetworkLimitsTest, DoesNotLogLateCloseAfterRequest) {
+  const Address address = server_.listen_at(any_address_, echo_message);
+  const ChannelPointer channel = send_first_message(address, Bytes(1));
+  ASSERT_TRUE(wait_for_value(replies_));
+  std::this_thread::sleep_for(kMinLoggedAge);
+
+  EXPECT_EQ(close_and_capture_log(channel, address), "");
+}
+
+TEST_F(NetworkLimitsTest, DoesNotLogEarlyCloseWithoutRequest) {
+  const Address address = server_.listen_at(any_address_, echo_message);
+  const Clock::time_point start_time = Clock::now();
+  const auto read_attempts = std::make_shared<Mailbox<bool>>();  // They follow the handshake.
+  ChannelHandlers handlers = make_client_handlers();
+  handlers.is_congested = [read_attempts] {
+    read_attempts->push_value(true);
+    return false;
+  };
+  const ChannelPointer channel = client_.connect_to(address, {}, std::move(handlers));
+  ASSERT_TRUE(wait_for_value(*read_attempts));
+
+  const std::string log = close_and_capture_log(channel, address);
+  EXPECT_TRUE(log.empty() || Clock::now() - start_time >= kMinLoggedAge) << log;
 }
 
 TEST_F(NetworkLimitsTest, ClosesChannelOfOversizedFirstMessage) {

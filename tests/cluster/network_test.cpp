@@ -97,7 +97,10 @@ TEST(NetworkTest, DeliversLastMessageOfPeerAfterWriteError) {
         accepted_channels.push_value(channel);
       });
   Network client(make_credentials(""));
-  const ChannelPointer client_channel = client.connect_to(address, {}, {[](const Bytes&) {}, {}});
+  // An asynchronous write can leave the last message queued, and close() discards the queue.
+  const ChannelPointer client_channel = client.connect_to(
+      address, {},
+      {.handle_message = [](const Bytes&) {}, .handle_close = {}, .writes_synchronously = true});
   client_channel->send_message(message);
   const ChannelPointer server_channel = accepted_channels.wait_for_value({}).value_or(nullptr);
   client.post_task([&] {
