@@ -353,7 +353,7 @@ class SlowSweepFailureTest(SweepTestCase):
         self.assertEqual(coordinator.wait_for_exit(), 3, coordinator.log)
         self.assertLess(coordinator.log.count("is lost"), 60)
 
-    def check_small_run_follows(self, oversized_count: int, data_size: int) -> None:
+    def check_small_run_follows(self, oversized_count: int, data_size: int) -> SprayProcess:
         self.write_file(
             "job.toml",
             "fabric = { hosts = 2, nics_per_host = 1 }\n"
@@ -369,13 +369,23 @@ class SlowSweepFailureTest(SweepTestCase):
         self.addCleanup(coordinator.kill_process)
         self.start_worker(0)
 
-        coordinator.wait_for_log("(?s)(queued again|failed).*run-0: finished")
+        # A run releases its worker before it ends, so run-0 can finish before that end is logged.
+        events: set[str] = set()
+        while "run-0: finished" not in events or len(events) < 2:
+            events.add(coordinator.wait_for_log("queued again|failed|run-0: finished")[0])
+        return coordinator
 
     def test_messages_of_ten_combinations_that_exceed_the_coordinators_memory(self) -> None:
         self.check_small_run_follows(10, 24 << 20)
 
     def test_results_that_exceed_the_coordinators_memory(self) -> None:
-        self.check_small_run_follows(1, 64 << 20)
+        coordinator = self.check_small_run_follows(1, 64 << 20)
+
+        if "run-1: failed" in coordinator.log:
+            self.assertEqual(coordinator.wait_for_exit(), 3, coordinator.log)
+            self.assertNotIn("continue the sweep", coordinator.log)  # Each stop_sweep logs that.
+        else:
+            wait_until(lambda: len(re.findall(r"run-1: epoch \d+ starts", coordinator.log)) > 1)
 
     def test_a_sweep_without_workers_stops_with_status_3(self) -> None:
         self.sweep_options = ENDLESS_SWEEP
