@@ -5,4 +5,4 @@
 - **Cause.** The fluid model served all later writes to the receiver too, in the incast's intervals of 0.5 us.
 - **Fix.** It ends with the last write of a late block. Those durations are unchanged.
 - **Test.** `LinkSharesTest.EndsWithTheLastWriteThatNeedsADuration`.
-- **Open, without a test.** An independent test of this fix found that an incast after the all-to-all still takes 9.4 s instead of 0.9 s. The model starts at the first write to the receiver. No fix was tried.
+- **Incomplete.** An independent test of this fix found that an incast after the all-to-all [still took 9.4 s instead of 0.9 s](bug-p4-time-of-incast-after-traffic.md).

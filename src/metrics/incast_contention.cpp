@@ -17,6 +17,12 @@ namespace {
 
 // Competing rates are averaged over this many intervals of a block's time scale.
 constexpr int kIntervalCount = 128;
+// The least `interval_divisor` of kPossible and kQueued, which only decide whether a fair-share
+// time reaches a third of the p99. Their intervals grow only beyond half of the p99 from a post.
+constexpr int kMinIntervalDivisor = kIntervalCount / 8;
+// An interval's cost is proportional to the step's writes, so a step with fewer writes gets a
+// larger `interval_divisor`: this budget over its write count.
+constexpr std::size_t kIntervalBudget = std::size_t{1} << 22;
 // A fault that removes more is an outage, for which each write has its own allowance.
 constexpr double kMinCapacityShare = 0.5;
 
@@ -248,6 +254,9 @@ class StepContention {
     // Averaging moves competing bytes by up to an interval, which must not excuse a miss.
     const Picoseconds error_margin =
         contention == Contention::kMeasured ? resolution : Picoseconds{0};
+    const int interval_divisor =
+        std::max(contention == Contention::kMeasured ? kIntervalCount : kMinIntervalDivisor,
+                 static_cast<int>(kIntervalBudget / writes_.size()));
     Picoseconds first_post_time = kNever;
     for (const auto& [block, indexes] : block_indexes) {
       first_post_time = std::min(first_post_time, writes_[indexes.front()]->post_time);
@@ -261,7 +270,7 @@ class StepContention {
             late_blocks.contains(static_cast<std::uint32_t>(writes_[index]->traffic_block));
       }
       const std::vector<Picoseconds> fair_durations =
-          shares.compute_fair_durations(transfers, first_post_time, resolution);
+          shares.compute_fair_durations(transfers, first_post_time, resolution, interval_divisor);
       for (std::size_t position = 0; position < indexes.size(); ++position) {
         Picoseconds& duration = durations[indexes[position]];
         duration = std::max(duration, fair_durations[position] - error_margin);

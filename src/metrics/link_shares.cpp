@@ -1,6 +1,7 @@
 #include "metrics/link_shares.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <queue>
 #include <tuple>
@@ -12,6 +13,33 @@ namespace {
 
 // Bounds the memory of a LinkShares. It holds 128 intervals of 4,096 competitors.
 constexpr std::size_t kMaxCachedSegmentCount = std::size_t{1} << 19;
+
+// The longest `resolution` * 2^n within `max_length`, and at least `resolution`.
+Picoseconds compute_interval_length(Picoseconds resolution, Picoseconds max_length) {
+  const auto ratio = static_cast<std::uint64_t>(std::max(max_length, resolution) / resolution);
+  return resolution * static_cast<std::int64_t>(std::bit_floor(ratio));
+}
+
+// Of the writes with `needs_duration`.
+std::vector<Picoseconds> list_needed_post_times(std::span<const LinkShares::Transfer> writes) {
+  std::vector<Picoseconds> post_times;
+  for (const LinkShares::Transfer& write : writes) {
+    if (write.needs_duration) {
+      post_times.push_back(write.post_time);
+    }
+  }
+  return post_times;
+}
+
+// From `time` to the nearest of the sorted `post_times`. Past posts count only while there are more
+// than `completed_count`.
+Picoseconds compute_post_distance(std::span<const Picoseconds> post_times,
+                                  std::ptrdiff_t completed_count, Picoseconds time) {
+  const auto next = std::ranges::upper_bound(post_times, time);
+  const Picoseconds distance = next == post_times.end() ? kNever : *next - time;
+  return next - post_times.begin() > completed_count ? std::min(distance, time - *std::prev(next))
+                                                     : distance;
+}
 
 }  // namespace
 
@@ -156,7 +184,8 @@ double LinkShares::compute_fair_rate(Picoseconds start, Picoseconds end) const {
 // Processor sharing in virtual time: the bytes that a connection that is always active has got.
 std::vector<Picoseconds> LinkShares::compute_fair_durations(std::span<const Transfer> writes,
                                                             Picoseconds origin,
-                                                            Picoseconds resolution) {
+                                                            Picoseconds resolution,
+                                                            int interval_divisor) {
   struct Connection {
     double end_tag;  // Of its last open write.
     std::size_t open_count = 0;
@@ -169,8 +198,9 @@ std::vector<Picoseconds> LinkShares::compute_fair_durations(std::span<const Tran
   Picoseconds time{0};
   Picoseconds interval_end{0};
   double virtual_time = 0.0;
-  auto pending_count = std::ranges::count_if(writes, &Transfer::needs_duration);
-  for (std::size_t next_index = 0; pending_count != 0;) {
+  const std::vector<Picoseconds> needed_post_times = list_needed_post_times(writes);
+  std::ptrdiff_t completed_count = 0;  // Of the writes with `needs_duration`.
+  for (std::size_t next_index = 0; completed_count < std::ssize(needed_post_times);) {
     const Picoseconds post_time =
         next_index < writes.size() ? writes[next_index].post_time : kNever;
     if (open_writes.empty() || time == post_time) {
@@ -184,8 +214,11 @@ std::vector<Picoseconds> LinkShares::compute_fair_durations(std::span<const Tran
       continue;
     }
     if (load == nullptr || time >= interval_end) {
-      const Picoseconds interval_start = time - (time - origin) % resolution;
-      interval_end = interval_start + resolution;
+      const Picoseconds length = compute_interval_length(
+          resolution,
+          compute_post_distance(needed_post_times, completed_count, time) / interval_divisor);
+      const Picoseconds interval_start = time - (time - origin) % length;
+      interval_end = interval_start + length;
       load = &get_cached_load(interval_start, interval_end);
     }
     const double share =
@@ -203,7 +236,7 @@ std::vector<Picoseconds> LinkShares::compute_fair_durations(std::span<const Tran
                     time + Picoseconds{static_cast<std::int64_t>((tag - virtual_time) / share)});
     virtual_time = tag;
     durations[index] = time - writes[index].post_time;
-    pending_count -= writes[index].needs_duration ? 1 : 0;
+    completed_count += writes[index].needs_duration ? 1 : 0;
     open_writes.pop();
     if (--connections.at(writes[index].source).open_count == 0) {
       connections.erase(writes[index].source);

@@ -42,10 +42,13 @@ class LinkShares {
   // `writes` belong to one block and are sorted by post time. Returns the time from the post to
   // the last byte of each, if their connections get fair shares beside the other groups' transfers.
   // Those are averaged over intervals of `resolution` from `origin`, which no post precedes.
-  // Calls with the same `origin` and `resolution` reuse the averages.
+  // An interval is doubled while `interval_divisor` of them fit before the next post that needs a
+  // duration, and after the previous one if such a write is open. So the interval count is
+  // logarithmic in the durations. Calls with the same `origin` and `resolution` reuse the averages.
   [[nodiscard]] std::vector<Picoseconds> compute_fair_durations(std::span<const Transfer> writes,
                                                                 Picoseconds origin,
-                                                                Picoseconds resolution);
+                                                                Picoseconds resolution,
+                                                                int interval_divisor);
 
  private:
   // A sum of constant values that each last for an interval.
