@@ -58,5 +58,7 @@ The fix uses the order of arrival instead of penalties. If most later packets of
 Requiring a reply to the stripe's own query, instead of any recent answer, left 12 of 42 seeds `broken`, against none.
 Of 400 new random incasts beside a slow plane or link, 48 are over 1.3 times faster and none that much slower. P4 is `broken` in 49 instead of 86, two of them new.
 The cost: one of 400 jobs with a flapping NIC has P4 `broken` in 25 of 42 seeds instead of 1.
+A later check confirmed that: 17 of them are at 3.05 to 3.08 times the fair share and the worst at 10.1. In 0.2.0 all 42 are `broken`.
+It is open: `KnownIssueFlappingNicTest.test_incast_into_a_flapping_nic_behind_deep_buffers_holds_p4`.
 
 Test: `test_uneven_writes_beside_a_slow_plane_with_deep_buffers` in `cli/incast_miss_test.py`.

@@ -124,3 +124,26 @@ port_buffer = "8MiB"
         self.addCleanup(lambda: self.assertEqual(self.read_summary("last")["writes"]["failed"], 0))
         self.compute_digest("job.toml")
         self.assertLess(self.read_summary("last")["steps"][0]["slowest_ns"], 500_000)
+
+    @unittest.expectedFailure
+    def test_incast_into_a_flapping_nic_behind_deep_buffers_holds_p4(self) -> None:
+        self.write_file(
+            "job.toml",
+            """traffic = [{ pattern = "incast", size = 44121, senders = 7 }]
+fault = [{ target = "nic", nic = 0, kind = "flap", period = "243us", down_time = "218700ns", at = "3us", duration = "3ms" }]
+[fabric]
+hosts = 8
+nics_per_host = 1
+nics_per_leaf = 8
+planes = 2
+link_delay = "3us"
+port_buffer = "8MiB"
+trimming = false
+""",
+        )
+        verdicts: list[str] = []
+        self.addCleanup(lambda: self.assertEqual(len(verdicts), 4))
+        for seed in (1, 2, 3, 4):
+            self.compute_digest("job.toml", f"--seed={seed}")
+            verdicts.append(self.read_summary("last")["promises"][3]["verdict"])
+        self.assertNotIn("broken", verdicts)
