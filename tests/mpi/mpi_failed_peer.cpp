@@ -1,7 +1,8 @@
 // An MPI program that communicates after a fault, with the default error handler.
 // Usage: mpi_failed_peer duplicate|gather|send START_FILE
 //
-// The call is MPI_Comm_dup, MPI_Allgather or MPI_Send, and begins once START_FILE exists.
+// The call is MPI_Comm_dup, MPI_Allgather or MPI_Send, and begins once START_FILE exists. The
+// receiver of MPI_Send calls MPI_Finalize once START_FILE has been removed.
 
 #include <mpi.h>
 
@@ -47,13 +48,21 @@ void complete_injects() {
                MPI_COMM_WORLD);
 }
 
-void exchange_last_message() {
+void wait_for_file_state(const char* path, bool should_exist) {
+  while (std::filesystem::exists(path) != should_exist) {
+    std::this_thread::sleep_for(std::chrono::milliseconds{10});
+  }
+}
+
+void exchange_last_message(const char* start_path) {
   int rank = 0;
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   if (rank == 0) {
     MPI_Send(nullptr, 0, MPI_BYTE, 1, 0, MPI_COMM_WORLD);
   } else if (rank == 1) {
     MPI_Recv(nullptr, 0, MPI_BYTE, 0, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    print_line("received");
+    wait_for_file_state(start_path, /*should_exist=*/false);
   }
 }
 
@@ -68,15 +77,13 @@ int main(int argument_count, char** arguments) {
   check_all_gather();  // The first call of coll/han creates its communicators.
   complete_injects();
   print_line("connected");
-  while (!std::filesystem::exists(arguments[2])) {
-    std::this_thread::sleep_for(std::chrono::milliseconds{10});
-  }
+  wait_for_file_state(arguments[2], /*should_exist=*/true);
 
   const std::string_view operation = arguments[1];
   if (operation == "gather") {
     check_all_gather();
   } else if (operation == "send") {
-    exchange_last_message();
+    exchange_last_message(arguments[2]);
   } else {
     MPI_Comm communicator = MPI_COMM_NULL;
     MPI_Comm_dup(MPI_COMM_WORLD, &communicator);

@@ -223,6 +223,16 @@ class SlowKnownIssueIgnoredErrorTest(FailedPeerTestCase):
 class SlowFinalizeTest(MpiTestCase):
     """Rank 0 gets no acknowledgement until rank 1 has closed, or for most of the timeout."""
 
+    def wait_for_query(self) -> None:
+        """A close before the sender's first query is a known issue, with a test of its own."""
+        # The low bits of PacketHeader::kind, after the UDP header and the envelope. Probes (3)
+        # replace the queries (2) in a long outage.
+        self.hosts[1].add_filter_rule("meta l4proto udp @th,304,8 & 6 == 2 counter")
+        deadline = time.monotonic() + TIMEOUT
+        while "packets 0 " in self.hosts[1].run_tool("nft list table ip faults"):
+            self.assertLess(time.monotonic(), deadline)
+            time.sleep(0.01)
+
     def setUp(self) -> None:
         super().setUp()
         del self.hosts[2:]
@@ -234,6 +244,9 @@ class SlowFinalizeTest(MpiTestCase):
             job.wait_for_line("connected")
         self.hosts[0].add_filter_rule("meta l4proto udp drop")
         start_file.touch()
+        job.wait_for_line("received")
+        self.wait_for_query()
+        start_file.unlink()
         assert job.process.stdout is not None
         select.select([job.process.stdout], [], [], 10)
         self.hosts[0].run_tool("nft flush table ip faults")

@@ -44,10 +44,14 @@ class ProviderCompletionTest : public testing::Test {
   }
 
   // A write's completion shows that the transport has delivered the earlier messages.
-  void expect_no_send_completion() {
+  void post_empty_write() {
     ASSERT_EQ(fi_write(sender_->endpoint, nullptr, 0, nullptr, address_, 0,
                        receiver_.register_memory({}), nullptr),
               0);
+  }
+
+  void expect_no_send_completion() {
+    post_empty_write();
     EXPECT_EQ(sender_->wait_for_entry().flags, FI_RMA | FI_WRITE);
   }
 
@@ -55,10 +59,19 @@ class ProviderCompletionTest : public testing::Test {
     post_receive(buffer_);
     receiver_.is_polled = false;
     post_send(0, 100, flags);
-    expect_no_send_completion();
+    post_empty_write();
 
-    receiver_.is_polled = true;
-    EXPECT_EQ(sender_->wait_for_entry().op_context, &source_);
+    // The receiver's progress thread may deliver the message before the write completes. A send
+    // that completes first must therefore have filled the buffer without a poll of the receiver.
+    fi_cq_err_entry entry = sender_->wait_for_entry();
+    if (entry.flags == (FI_RMA | FI_WRITE)) {
+      receiver_.is_polled = true;
+      entry = sender_->wait_for_entry();
+    }
+    EXPECT_EQ(entry.err, 0);
+    EXPECT_EQ(entry.op_context, &source_);
+    // Synchronizes with the progress thread. Unlike fi_cq_read, this makes no progress.
+    EXPECT_EQ(fi_cq_readerr(receiver_.queue, &entry, 0), -FI_EAGAIN);
     EXPECT_EQ(std::memcmp(buffer_.data(), source_.data(), 100), 0);
   }
 

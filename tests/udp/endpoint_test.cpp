@@ -85,7 +85,8 @@ TEST(UdpEndpointTest, RefusesAddressWithAnyByteChanged) {
 
 TEST(UdpEndpointTest, CountsAndDropsStrayAndMalformedDatagrams) {
   test::Host sender;
-  test::Host receiver(4096);
+  // On 127.0.0.1, the datagrams of other tests to their closed endpoints would count too.
+  test::Host receiver(4096, make_address_options(make_process_loopback_address(getpid()).c_str()));
   const spray_peer peer = sender.connect_to(receiver);
   receiver.connect_to(sender);
   const EndpointAddress address = decode_address(receiver.endpoint.get_address()).value();
@@ -93,7 +94,8 @@ TEST(UdpEndpointTest, CountsAndDropsStrayAndMalformedDatagrams) {
   const auto send_datagram = [&](Envelope envelope, std::size_t size) {
     std::vector bytes = test::generate_bytes(sizeof(envelope) + size, size);
     std::memcpy(bytes.data(), &envelope, sizeof(envelope));
-    LoopbackSocket().send_datagram(std::span(bytes).first(size), address.ports[0]);
+    LoopbackSocket().send_datagram(std::span(bytes).first(size), address.ports[0],
+                                   address.ip_addresses[0]);
   };
 
   send_datagram({address.identity + 1, sender_identity}, 200);

@@ -172,6 +172,11 @@ TEST_F(WaitingSenderTest, TimesOutOnlyAfterTheKeepalivesEnd) {
   EXPECT_EQ(endpoint_.poll_completion().value().status, transport::WriteStatus::kTimeout);
 }
 
+TEST_F(WaitingSenderTest, QueriesWithinTheLingerTimeOfAClose) {
+  run_for(59ms);
+  EXPECT_GT(endpoint_.get_counters().control_packets, 0);
+}
+
 TEST_F(WaitingSenderTest, SendsAShortRequestAndDefersQueriesInALongPause) {
   run_for(1ms);
   receive_notice(DatagramKind::kPause, 20'000);

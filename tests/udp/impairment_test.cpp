@@ -377,19 +377,33 @@ TEST(CloseTest, RepeatsTheAcknowledgementOnEveryPlane) {
   }
 }
 
-// The outage outlasts the 500 ms of a close for which no peer waits.
+bool is_query_reply_for_placed_data(const Datagram& datagram) {
+  const auto packet = decode_header(datagram);
+  return packet && packet->header.kind == transport::PacketKind::kAck &&
+         packet->header.ack.arrived == 0 && packet->header.ack.placed != 0;
+}
+
+// The outage outlasts the 500 ms of a close for which no peer waits. `close_delay` starts at the
+// receiver's first reply to a query: a close before it is SlowCloseBeforeLateQuery.
 TEST(CloseTest, SlowCloseAnswersPeerThatLacksAcknowledgement) {
   for (const auto close_delay : {0ms, 1000ms}) {
     test::Host sender(0, make_options(10'000));
     auto receiver = std::make_unique<test::Host>(1024, make_options(10'000));
+    std::promise<void> query_reply;
     Relay backward_relay(sender.endpoint.get_address());
-    backward_relay.set_filter(drop_datagram);
+    backward_relay.set_filter([&query_reply, has_reply = false](Datagram& datagram) mutable {
+      if (is_query_reply_for_placed_data(datagram) && !std::exchange(has_reply, true)) {
+        query_reply.set_value();
+      }
+      drop_datagram(datagram);
+    });
     receiver->endpoint.connect_peer(backward_relay.get_address());
     const std::vector source = test::generate_bytes(1024, 1);
     sender.endpoint.post_write(
         make_write(sender.endpoint.connect_peer(receiver->endpoint.get_address()),
                    receiver->region.get_key(), 0, source));
     receiver->wait_for_completions(1);
+    ASSERT_EQ(query_reply.get_future().wait_for(test::kTestTimeout), std::future_status::ready);
     std::this_thread::sleep_for(close_delay);
     const std::jthread close_thread([&] { receiver.reset(); });
     std::this_thread::sleep_for(700ms);
@@ -397,6 +411,19 @@ TEST(CloseTest, SlowCloseAnswersPeerThatLacksAcknowledgement) {
 
     EXPECT_THAT(sender.wait_for_statuses(1), testing::Each(SPRAY_WRITE_OK)) << close_delay.count();
   }
+}
+
+// WaitingSenderTest.QueriesWithinTheLingerTimeOfAClose tests the sender's side of these 60 ms.
+TEST(CloseTest, LingersForTheFirstQuery) {
+  test::Host sender(0, make_options(30'000));
+  auto receiver = std::make_unique<test::Host>(0, make_options(30'000));
+  const auto start_time = std::chrono::steady_clock::now();
+  sender.endpoint.post_write(
+      make_write(sender.connect_to(*receiver), receiver->region.get_key(), 0, {}));
+  receiver->wait_for_completions(1);
+  receiver.reset();
+
+  EXPECT_GE(std::chrono::steady_clock::now() - start_time, 60ms);
 }
 
 // The sender queries until its timeout, but the closing receiver places no further data.

@@ -11,6 +11,7 @@
 
 #include "support/api_host.hpp"
 #include "udp/datagram.hpp"
+#include "udp/relay.hpp"
 
 namespace spray::udp {
 namespace {
@@ -98,10 +99,7 @@ class ReceiverProcess {
     spray_options options = make_options();
     // No other process binds this address, so a killed receiver's port stays free for its
     // successor.
-    const pid_t test_id = getppid();
-    const std::string address = "127." + std::to_string(128 + (test_id >> 16)) + "." +
-                                std::to_string((test_id >> 8) & 255) + "." +
-                                std::to_string(test_id & 255);
+    const std::string address = make_process_loopback_address(getppid());
     options.addresses = address.c_str();
     options.port = shared_->port;
     Endpoint endpoint(options);

@@ -2,12 +2,26 @@
 
 #include <poll.h>
 
+#include <cstring>
+
 namespace spray::udp {
 namespace {
 
-constexpr IpAddress kLoopback = {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff, 127, 0, 0, 1};
+bool has_destination(std::span<const std::byte> bytes, Identity identity) {
+  Envelope envelope{};
+  if (bytes.size() < sizeof(envelope)) {
+    return false;
+  }
+  std::memcpy(&envelope, bytes.data(), sizeof(envelope));
+  return envelope.destination == identity;
+}
 
 }  // namespace
+
+std::string make_process_loopback_address(pid_t process_id) {
+  return "127." + std::to_string(128 + (process_id >> 16)) + "." +
+         std::to_string((process_id >> 8) & 255) + "." + std::to_string(process_id & 255);
+}
 
 LoopbackSocket::LoopbackSocket() : socket_(socket(AF_INET, SOCK_DGRAM, 0), "socket") {
   const SocketAddress address(kLoopback, 0);
@@ -16,8 +30,9 @@ LoopbackSocket::LoopbackSocket() : socket_(socket(AF_INET, SOCK_DGRAM, 0), "sock
   setsockopt(get_descriptor(), SOL_SOCKET, SO_RCVBUF, &buffer_size, sizeof(buffer_size));
 }
 
-void LoopbackSocket::send_datagram(std::span<const std::byte> bytes, std::uint16_t port) const {
-  const SocketAddress address(kLoopback, port);
+void LoopbackSocket::send_datagram(std::span<const std::byte> bytes, std::uint16_t port,
+                                   const IpAddress& ip_address) const {
+  const SocketAddress address(ip_address, port);
   check_system_call(sendto(get_descriptor(), bytes.data(), bytes.size(), 0, address.get_data(),
                            address.get_size()),
                     "sendto");
@@ -73,6 +88,10 @@ void Relay::receive_datagrams(std::uint32_t plane) {
       return;
     }
     Datagram datagram{{buffer.begin(), buffer.begin() + size}, plane, ntohs(source.sin_port)};
+    // Another test may still send to a closed endpoint that had this port.
+    if (!has_destination(datagram.bytes, target_.identity)) {
+      continue;
+    }
     const std::lock_guard lock(filter_mutex_);
     filter_(datagram);
     for (std::uint32_t copy = 1; copy <= datagram.copy_count; ++copy) {

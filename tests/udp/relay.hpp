@@ -4,6 +4,7 @@
 #include <map>
 #include <mutex>
 #include <span>
+#include <string>
 #include <thread>
 
 #include "socket/file_descriptor.hpp"
@@ -11,13 +12,19 @@
 
 namespace spray::udp {
 
+inline constexpr IpAddress kLoopback = {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff, 127, 0, 0, 1};
+
+// An address in 127.128.0.0/9 that no other test process binds or sends to.
+std::string make_process_loopback_address(pid_t process_id);
+
 // A UDP socket on a free port of 127.0.0.1.
 class LoopbackSocket {
  public:
   LoopbackSocket();
 
   [[nodiscard]] int get_descriptor() const { return socket_.get_value(); }
-  void send_datagram(std::span<const std::byte> bytes, std::uint16_t port) const;
+  void send_datagram(std::span<const std::byte> bytes, std::uint16_t port,
+                     const IpAddress& ip_address = kLoopback) const;
 
  private:
   FileDescriptor socket_;
