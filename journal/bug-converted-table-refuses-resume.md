@@ -3,7 +3,7 @@
 - **Found by** an independent test of [an earlier fix](bug-resume-replaces-converted-table.md): `operator-converted-table-blocks-resume`.
 - **How it showed.** With `|`, spaces, colons, `, ` or `; ` as separators, the resume got status 2: the table supposedly held the only result of an unfinished run.
 - **Cause.** The separators were a fixed list, and any other one only ended the run's name. The rest of the row was one cell, so its status was not found.
-- **Invariant.** A resume replaces a row only if it has no result, its run is present or being overwritten, or the plan has the same keys, values and seed and another run shows the scenario. No conversion may change that decision.
+- **Invariant.** A resume replaces a row only if it has no result, its run is present, or the plan has the same keys, values and seed and another run shows the scenario. No conversion may change that decision.
 - **Fix.** `parse_stored_table` reads the separator from the header, between `seed` and `status`: the signature of a sweep's table has those columns side by side.
   The planned table goes through the same parser with the same separators, so a swept value that contains one is split alike in both.
 - **The same mistake elsewhere.** Reading the check against the invariant showed three more, of which the last two could lose a row:

@@ -170,6 +170,34 @@ bool starts_with_cells(const std::vector<std::string>& cells,
   return last_cell != planned_cells.rend() && differing_cell >= std::prev(last_cell.base());
 }
 
+// The table of a sweep, split as `table` is.
+class PlannedTable {
+ public:
+  PlannedTable(const Sweep& sweep, const StoredTable& table) {
+    const StoredTable planned_table = parse_stored_table(format_sweep_csv(sweep), table.separators);
+    if (starts_with_cells(table.header, planned_table.header, "status")) {
+      for (const StoredRow& row : planned_table.rows) {
+        rows_.emplace(row.cells.front(), row.cells);
+      }
+    }
+  }
+
+  // Whether the sweep has a run with the name, keys, values and seed of `row`.
+  [[nodiscard]] bool contains_run(const StoredRow& row) const {
+    const auto entry = rows_.find(row.cells.front());
+    return entry != rows_.end() && starts_with_cells(row.cells, entry->second, "unfinished");
+  }
+
+ private:
+  std::map<std::string, std::vector<std::string>> rows_;  // Empty if the keys differ.
+};
+
+// A removal starts with the record and the summary, so a run that has either is still whole.
+bool has_run_results(const AnchoredPath& run_directory) {
+  return has_entry(run_directory / report::kSummaryName) ||
+         has_entry(cluster::get_cluster_directory(run_directory) / report::kRecordName);
+}
+
 bool has_valid_scenario(const AnchoredPath& run_directory) {
   try {
     report::load_saved_scenario(run_directory);
@@ -276,23 +304,40 @@ bool SweepDirectory::is_resumable_run(const std::string& name) const {
   if (!index || *index >= sweep_.runs.size() || !cluster::contains_run(path_ / name)) {
     return false;
   }
-  // A removal starts with the record and the summary, so a run that has either is still whole.
   const AnchoredPath path = path_ / name;
-  const bool has_results = has_entry(path / report::kSummaryName) ||
-                           has_entry(cluster::get_cluster_directory(path) / report::kRecordName);
-  return (has_results || has_valid_scenario(path)) &&
+  return (has_run_results(path) || has_valid_scenario(path)) &&
          !cluster::has_other_scenario(sweep_.load_scenario(sweep_.runs[*index]), path);
+}
+
+// --overwrite saves its table before it removes a run. With any other table, or with a result in
+// the run's row, the resume is another sweep's or the earlier sweep has been restored.
+std::set<std::string> SweepDirectory::find_replaced_runs(const report::Manifest& manifest) const {
+  if (manifest.replaced_names.empty()) {
+    return {};
+  }
+  const StoredTable table = parse_stored_table(read_regular_file(path_ / kTableName));
+  const PlannedTable planned_table(sweep_, table);
+  bool is_own_table = !table.rows.empty();
+  std::set<std::string> finished_names;
+  for (const StoredRow& row : table.rows) {
+    is_own_table = is_own_table && planned_table.contains_run(row);
+    if (row.status != RowStatus::kUnfinished) {
+      finished_names.insert(row.cells.front());
+    }
+  }
+  std::set<std::string> names;
+  for (const std::string& name : manifest.replaced_names) {
+    if (parse_run_name(name) && earlier_names_.contains(name) && !is_resumable_run(name) &&
+        ((is_own_table && !finished_names.contains(name)) || !has_run_results(path_ / name))) {
+      names.insert(name);
+    }
+  }
+  return names;
 }
 
 std::set<std::string> SweepDirectory::read_runs() {
   const auto manifest = report::read_manifest(path_ / kManifestName).value_or(report::Manifest{});
-  // Completes an interrupted --overwrite, but keeps what a resume of the earlier sweep can use.
-  std::set<std::string> replaced_names;
-  for (const std::string& name : manifest.replaced_names) {
-    if (parse_run_name(name) && earlier_names_.contains(name) && !is_resumable_run(name)) {
-      replaced_names.insert(name);
-    }
-  }
+  const std::set<std::string> replaced_names = find_replaced_runs(manifest);
   replaced_runs_.assign(replaced_names.begin(), replaced_names.end());
   for (const std::string& name : earlier_names_) {
     if (const auto index = parse_run_name(name); index && *index >= sweep_.runs.size() &&
@@ -344,22 +389,14 @@ std::set<std::string> SweepDirectory::read_runs() {
 // row only by the same run: one with its keys, values and seed, in a sweep whose other runs show
 // its scenario.
 void SweepDirectory::check_rows_without_runs(const std::set<std::string>& matched_names) const {
-  const std::set<std::string> replaced_names(replaced_runs_.begin(), replaced_runs_.end());
   const StoredTable table = parse_stored_table(read_regular_file(path_ / kTableName));
-  const StoredTable planned_table = parse_stored_table(format_sweep_csv(sweep_), table.separators);
-  std::map<std::string, std::vector<std::string>> planned_rows;
-  for (const StoredRow& row : planned_table.rows) {
-    planned_rows.emplace(row.cells.front(), row.cells);
-  }
-  const bool is_same_sweep =
-      !matched_names.empty() && starts_with_cells(table.header, planned_table.header, "status");
-  for (const auto& [cells, status] : table.rows) {
-    const std::string& name = cells.front();
-    if (status == RowStatus::kUnfinished || matched_names.contains(name) ||
-        replaced_names.contains(name)) {
+  const PlannedTable planned_table(sweep_, table);
+  for (const StoredRow& row : table.rows) {
+    const std::string& name = row.cells.front();
+    if (row.status == RowStatus::kUnfinished || matched_names.contains(name)) {
       continue;
     }
-    if (!is_same_sweep || !starts_with_cells(cells, planned_rows[name], "unfinished")) {
+    if (matched_names.empty() || !planned_table.contains_run(row)) {
       throw InputError(fmt::format(
           "cannot resume in output directory {}: {} holds the only result of {}, which may be "
           "another sweep's; {}, or pass --overwrite",

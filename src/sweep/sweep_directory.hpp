@@ -46,6 +46,8 @@ class SweepDirectory {
   void check_replacement(bool overwrites);
   void check_replaced_runs() const;
   [[nodiscard]] bool is_resumable_run(const std::string& name) const;
+  // The runs that a resume removes to complete an interrupted --overwrite.
+  [[nodiscard]] std::set<std::string> find_replaced_runs(const report::Manifest& manifest) const;
   // Returns the names of the runs whose stored scenario is the planned one.
   std::set<std::string> read_runs();
   void check_rows_without_runs(const std::set<std::string>& matched_names) const;

@@ -14,6 +14,7 @@ class KilledOverwriteTest(CliTestCase):
     def setUp(self) -> None:
         super().setUp()
         self.run_spray(*SWEEP, "--seeds=1-3")
+        shutil.copytree(self.directory / "out", self.directory / "backup")
         tracer = ["strace", "-o/dev/null", "-Pout/run-1", "--inject=unlinkat:signal=KILL"]
         run_program([*tracer, PROGRAM, *SWEEP, "--seeds=7-8", "--overwrite"], self.directory)
         self.assertEqual(self.list_run_names(), ["run-1", "run-2"])
@@ -34,6 +35,35 @@ class KilledOverwriteTest(CliTestCase):
         self.run_spray(*SWEEP, "--seeds=1-3", "--resume")
 
         self.assertEqual(self.read_summary("out/run-2"), expected_summary)
+
+    def assert_resume_refused(self, *options: str) -> None:
+        expected_files = self.read_output_files()
+        self.run_spray(*SWEEP, "--resume", *options, expected_status=2)
+        self.assert_output_files(expected_files)
+
+    def test_resume_of_a_third_sweep_removes_no_finished_run(self) -> None:
+        self.assert_resume_refused()
+
+    def restore_visible_files(self) -> None:
+        paths = (self.directory / "backup", self.directory / "out")
+        shutil.copytree(*paths, ignore=shutil.ignore_patterns(".*"), dirs_exist_ok=True)
+
+    def test_a_restored_sweep_accepts_only_its_own_resume(self) -> None:
+        self.restore_visible_files()
+        for options in (("--seeds=7-8",), (), ("--seeds=1-3", "--set=job.steps=2")):
+            self.assert_resume_refused(*options)
+
+        self.run_spray(*SWEEP, "--seeds=1-3", "--resume")
+
+        for name in ("run-0", "run-1", "run-2"):
+            self.assertEqual(self.read_summary(f"out/{name}"), self.read_summary(f"backup/{name}"))
+
+    def test_a_restored_row_of_a_partly_removed_run_is_kept(self) -> None:
+        self.restore_visible_files()
+        (self.directory / "out/run-2/summary.json").unlink()
+
+        self.assert_resume_refused("--seeds=1-2")
+        self.run_spray(*SWEEP, "--seeds=1-3", "--resume")
 
     def test_a_run_that_fails_another_check_is_refused_and_not_removed(self) -> None:
         self.write_file("out/run-2/writes.csv", self.read_file("out/run-2/writes.csv")[:200])
