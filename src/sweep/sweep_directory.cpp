@@ -480,6 +480,9 @@ void SweepDirectory::start_sweep(bool uses_workers) {
     if (has_attempt) {
       report::check_coordinator_write_access(path_);
     }
+    if (has_attempt && uses_workers && !replaces_runs) {
+      create_private_directory(cluster::get_cluster_directory(path_));  // Checks its owner.
+    }
     if (!earlier_names_.empty() && !has_entry(path_ / kManifestName)) {
       report::remove_released_partial_file(path_ / kTableName, report::kSweepTableSignature);
       report::remove_released_partial_file(path_ / kPageName, kPageSignature);

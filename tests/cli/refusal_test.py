@@ -32,6 +32,16 @@ class WriteProtectionTest(UserFilesTestCase):
         for options in ((), ("--workers=1",)):
             self.check_refusal("out/.cluster", *SWEEP, "--overwrite", *options)
 
+    def test_workers_refuse_another_users_cluster_directory(self) -> None:
+        self.run_spray(*SWEEP, "--workers=1")
+        try:
+            os.chown(self.directory / "out/.cluster", os.geteuid() + 1, -1)
+        except OSError:
+            self.skipTest("cannot change a directory's owner")
+
+        self.assert_refused("belongs to another user", *SWEEP, "--resume", "--workers=1")
+        self.run_spray(*SWEEP, "--resume")
+
     def test_protected_images_keep_the_whole_sweep(self) -> None:
         self.run_spray(*SWEEP, "--workers=1")
         self.write_output_file("run-1/.cluster/state/0.leaf", "image")
