@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/error.hpp"
 #include "scenario/limits.hpp"
 #include "scenario/list_columns.hpp"
 #include "scenario/list_numbers.hpp"
@@ -22,7 +23,8 @@ constexpr std::size_t kMaxTitleLineCount = 1000;
 // Splits lines into CSV records; a quoted field may span lines.
 class RecordSplitter {
  public:
-  explicit RecordSplitter(char separator, char quote = '"') : separator_(separator) {
+  explicit RecordSplitter(char separator, char quote = '"', bool keeps_empty_fields = false)
+      : keeps_empty_fields_(keeps_empty_fields || separator != ' ') {
     csv_init(&parser_, CSV_REPALL_NL);
     csv_set_quote(&parser_, quote);
     csv_set_delim(&parser_, separator);
@@ -49,7 +51,7 @@ class RecordSplitter {
   static void handle_field(void* data, std::size_t size, void* context) {
     auto& self = *static_cast<RecordSplitter*>(context);
     // Columns that are aligned with spaces have runs of them.
-    if (size != 0 || self.separator_ != ' ') {
+    if (size != 0 || self.keeps_empty_fields_) {
       self.fields_.emplace_back(trim_whitespace({static_cast<const char*>(data), size}));
     }
   }
@@ -59,7 +61,7 @@ class RecordSplitter {
   }
 
   csv_parser parser_{};
-  char separator_;
+  bool keeps_empty_fields_;
   bool is_complete_ = true;
   std::vector<std::string> fields_;
 };
@@ -86,19 +88,25 @@ char find_separator(std::string_view names) {
   return ' ';
 }
 
+// "start ns" and "Start-NS" name start_ns too.
+std::string normalize_column_name(std::string_view field) {
+  std::string name = convert_to_lowercase(field);
+  std::ranges::replace_if(
+      name, [](char character) { return character == ' ' || character == '-'; }, '_');
+  return name;
+}
+
 // Returns nothing unless `line` names each column once, and then may set `partial_header`.
 std::optional<ListHeader> parse_header(std::string_view line, PartialHeader& partial_header) {
   ListHeader header{};
-  // "start ns" and "Start-NS" name start_ns too, and numpy.savetxt puts "#" before the header.
+  // numpy.savetxt puts "#" before the header.
   std::string names = convert_to_lowercase(line.substr(line.starts_with('#') ? 1 : 0));
   header.separator = find_separator(names);
   RecordSplitter splitter(header.separator);
   splitter.add_line(names);
   std::vector<std::string>& fields = splitter.get_fields();
   for (std::string& field : fields) {
-    std::replace_if(
-        field.begin(), field.end(),
-        [](char character) { return character == ' ' || character == '-'; }, '_');
+    field = normalize_column_name(field);
   }
   const auto count_fields = [&](std::string_view name) {
     return std::count(fields.begin(), fields.end(), name);
@@ -299,6 +307,83 @@ void check_titles(std::string_view titles, const ListHeader& header, ListRowRead
   reader.set_line_number(header_line_number);
 }
 
+// Whether each word of `row` starts or ends at the same offset as that of `header_line`.
+bool is_aligned_row(std::string_view row, std::string_view header_line) {
+  const auto is_aligned = [&](std::string_view cell, std::string_view name) {
+    const std::size_t cell_offset = cell.data() - row.data();
+    const std::size_t name_offset = name.data() - header_line.data();
+    return cell_offset == name_offset || cell_offset + cell.size() == name_offset + name.size();
+  };
+  return std::ranges::equal(split_tokens(row, " "), split_tokens(header_line, " #"), is_aligned);
+}
+
+// Extra spaces are read as an alignment. In the header they may be unnamed columns instead, such as
+// an index: that second reading exists if single spaces give every row the header's field count,
+// and numbers in its four columns.
+class UnnamedColumnDetector {
+ public:
+  // `titles` is the text up to and including the header.
+  UnnamedColumnDetector(std::string_view titles, const ListHeader& header)
+      : aligned_indices_(header.column_indices.begin(), header.column_indices.end()) {
+    if (header.separator != ' ') {
+      return;
+    }
+    std::string_view line;
+    while (!titles.empty()) {
+      line = pop_line(titles);
+    }
+    header_line_ = line;
+    splitter_.add_line(line.substr(line.starts_with("# ") ? 2 : (line.starts_with('#') ? 1 : 0)));
+    const std::vector<std::string>& names = splitter_.get_fields();
+    field_count_ = names.size();
+    for (const std::string_view name : kColumnNames) {
+      const auto is_column_name = [name](const std::string& field) {
+        return normalize_column_name(field) == name;
+      };
+      literal_indices_.push_back(std::ranges::find_if(names, is_column_name) - names.begin());
+    }
+    has_second_reading_ = field_count_ != header.field_count;
+  }
+
+  void add_row(const std::vector<std::string>& fields, std::string_view record,
+               const ListRowReader& reader) {
+    if (!has_second_reading_) {
+      return;
+    }
+    const std::vector<std::string>& literal_fields = splitter_.get_fields();
+    has_second_reading_ = splitter_.add_line(record) && literal_fields.size() == field_count_;
+    for (std::size_t column = 0; has_second_reading_ && column < kColumnNames.size(); ++column) {
+      const std::size_t index = literal_indices_[column];
+      has_second_reading_ = index < field_count_ && aligned_indices_[column] < fields.size() &&
+                            resembles_quantity(literal_fields[index]);
+      if (has_second_reading_ && error_.empty() &&
+          literal_fields[index] != fields[aligned_indices_[column]] &&
+          !is_aligned_row(record, header_line_)) {
+        error_ =
+            reader.format_error({"row", record},
+                                "extra spaces here and in the header may be empty cells or an "
+                                "alignment; name every column, or separate the fields with commas");
+      }
+    }
+  }
+
+  // Throws if the two readings differ in a row that is not aligned with the header.
+  void check_rows() const {
+    if (has_second_reading_ && !error_.empty()) {
+      throw InputError(error_);
+    }
+  }
+
+ private:
+  RecordSplitter splitter_{' ', '"', /*keeps_empty_fields=*/true};
+  std::string_view header_line_;
+  std::vector<std::size_t> aligned_indices_;
+  std::vector<std::size_t> literal_indices_;
+  std::size_t field_count_ = 0;
+  bool has_second_reading_ = false;
+  std::string error_;
+};
+
 ListedWrite parse_row(std::vector<std::string>& fields, const ListHeader& header,
                       const ListRowReader& reader, NumberNormalizer& normalizer) {
   // An unquoted "1,024" shifts the later columns, which shows as a field past the header's last.
@@ -335,7 +420,9 @@ std::vector<ListedWrite> parse_write_list(std::string_view text, const std::stri
   ListRowReader reader(file_name, topology);
   const std::string_view whole_text = text;
   const ListHeader header = pop_header(text, reader);
-  check_titles(whole_text.substr(0, whole_text.size() - text.size()), header, reader);
+  const std::string_view titles = whole_text.substr(0, whole_text.size() - text.size());
+  check_titles(titles, header, reader);
+  UnnamedColumnDetector unnamed_column_detector(titles, header);
   RecordSplitter splitter(header.separator);
   NumberNormalizer normalizer(header.separator, reader);
   ShiftDetector shift_detector(header, reader);
@@ -362,6 +449,7 @@ std::vector<ListedWrite> parse_write_list(std::string_view text, const std::stri
     if (is_record_complete &&
         !std::all_of(fields.begin(), fields.end(), [](auto& field) { return field.empty(); })) {
       shift_detector.add_row(fields, record);
+      unnamed_column_detector.add_row(fields, record, reader);
       reader.append_write(parse_row(fields, header, reader, normalizer), writes);
     }
   }
@@ -369,6 +457,7 @@ std::vector<ListedWrite> parse_write_list(std::string_view text, const std::stri
     reader.throw_error("a quoted field has no closing quote");
   }
   shift_detector.check_rows();
+  unnamed_column_detector.check_rows();
   normalizer.check_consistency();
   if (writes.empty()) {
     reader.set_line_number(header_line_number);

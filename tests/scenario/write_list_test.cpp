@@ -203,6 +203,29 @@ TEST(WriteListTest, SpacesRefuseNoRowWithOneReading) {
   }
 }
 
+TEST(WriteListTest, RefusesExtraSpacesThatMayBeUnnamedColumns) {
+  for (const char* contents : {" src dst bytes start_ns note\n0 8 17 65536 0 \n1 9 33 4096 2500 \n",
+                               "\"\" SRC dst bytes start-ns note\r\n0 8 17 65536 0 \"\"\r\n",
+                               "src dst  bytes start_ns note\n8 17 1 65536 0 "}) {
+    EXPECT_THAT(capture_input_error([&] { load_list(contents, {}); }),
+                testing::ContainsRegex("list.txt:2: .* may be empty cells or an alignment"))
+        << contents;
+  }
+}
+
+TEST(WriteListTest, AcceptsExtraSpacesWithOneReading) {
+  for (const char* contents :
+       {" src dst bytes start_ns job\n0 9 1048576 0 7 \n1200 3 4096 2.5 7",
+        " src dst bytes start_ns\n0 9 1048576 0 \n1200 3 4096 2.5 ",
+        "# src dst bytes start_ns job\n0 9 1048576 0 7 \n1200 3 4096 2.5 7 ",
+        "src dst bytes start_ns job \n0 9 1048576 0 7 \n1200 3 4096 2.5 7 "}) {
+    EXPECT_EQ(load_list(contents, {}), load_list(kCleanList, {})) << contents;
+  }
+  EXPECT_EQ(
+      load_list(" start_ns  src priority bytes id dst\n441427330 1086  9139451 29743 73  83", {}),
+      load_list("src,dst,bytes,start_ns\n1086,83,29743,441427330", {}));
+}
+
 TEST(WriteListTest, RefusesAGroupedNumberThatCompletesItsRow) {
   for (const char* contents : {
            "src dst start_ns bytes note\n0 9 0 65 536\n1 9 0 131 072",
