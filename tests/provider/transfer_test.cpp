@@ -45,8 +45,10 @@ class ProviderTransferTest : public testing::Test {
   }
 
   void post_write(std::uint64_t key, std::size_t offset, std::size_t size, std::uint64_t data) {
-    ASSERT_EQ(fi_writedata(sender_.endpoint, source_.data(), size, nullptr, data, address_, offset,
-                           key, nullptr),
+    ASSERT_EQ(FabricNode::retry_post([&] {
+                return fi_writedata(sender_.endpoint, source_.data(), size, nullptr, data, address_,
+                                    offset, key, nullptr);
+              }),
               0);
   }
 
@@ -165,8 +167,10 @@ TEST_F(ProviderTransferTest, PlacesInjectedWritesWithEqualAndChangedSources) {
   std::vector<std::byte> expected_bytes;
   for (std::size_t index = 0; index < kWriteCount; ++index) {
     bytes.back() = static_cast<std::byte>(1 + index / 3);
-    ASSERT_EQ(fi_inject_writedata(sender_.endpoint, bytes.data(), kWriteSize, index, address_,
-                                  index * kWriteSize, key),
+    ASSERT_EQ(FabricNode::retry_post([&] {
+                return fi_inject_writedata(sender_.endpoint, bytes.data(), kWriteSize, index,
+                                           address_, index * kWriteSize, key);
+              }),
               0);
     expected_bytes.insert(expected_bytes.end(), bytes.begin(), bytes.end());
   }
