@@ -5,7 +5,7 @@ import signal
 from pathlib import Path
 
 from cli_testing import wait_until
-from cluster_testing import RESUMED_EPOCH, ClusterTestCase, SprayProcess
+from cluster_testing import ENDLESS_OPTIONS, RESUMED_EPOCH, ClusterTestCase, SprayProcess
 
 SHORT_TIMEOUT = "--worker-timeout=600ms"
 RESTART = r"blocked for ([\d.]+) s; restarting worker process (\d+)"
@@ -35,7 +35,8 @@ class SlowHangTest(ClusterTestCase):
 
     def start_local_run(self, *options: str) -> SprayProcess:
         arguments = ("run", "job.toml", "--output=out", "--workers=1", "--threads=2")
-        return self.start_spray(*arguments, "--checkpoint-interval=100ms", SHORT_TIMEOUT, *options)
+        options = ("--checkpoint-interval=100ms", SHORT_TIMEOUT, *ENDLESS_OPTIONS, *options)
+        return self.start_spray(*arguments, *options)
 
     def resume_local_run_on_hung_disk(self) -> SprayProcess:
         coordinator = self.start_local_run()
@@ -51,7 +52,7 @@ class SlowHangTest(ClusterTestCase):
         self.assertEqual([coordinator.wait_for_log(RESTART)[1] for _ in range(2)], ["1.2", "2.4"])
         self.repair_disk()
 
-        self.assert_undisturbed_results(coordinator, 3)
+        self.assert_undisturbed_steps(coordinator, 3)
         self.assertNotIn("starts at 0us", coordinator.log)
 
     def test_a_restarted_local_worker_still_ends_with_its_coordinator(self) -> None:

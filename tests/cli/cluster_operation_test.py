@@ -5,7 +5,7 @@ import signal
 import socket
 
 from cli_testing import SMALL_FABRIC, SMALL_SCENARIO
-from cluster_testing import RESUMED_EPOCH, SECRET, ClusterTestCase
+from cluster_testing import ENDLESS_OPTIONS, RESUMED_EPOCH, SECRET, ClusterTestCase
 
 
 class StatusTest(ClusterTestCase):
@@ -51,7 +51,7 @@ class SlowInjectTest(ClusterTestCase):
         self.assertIsNotNone(self.read_summary("out")["faults"][0]["reuse_ns"])
 
     def test_inject_refuses_a_bad_fault(self) -> None:
-        coordinator = self.start_coordinator(1)
+        coordinator = self.start_coordinator(1, *ENDLESS_OPTIONS)
         self.start_worker(0)
         for assignments, expected_text in (
             (["target=plane", "kind=down", "plane=9"], "plane"),
@@ -61,7 +61,7 @@ class SlowInjectTest(ClusterTestCase):
                 "inject", "out", "--token-file=token", *assignments, expected_status=2
             )
             self.assertIn(expected_text, error)
-        self.assert_undisturbed_results(coordinator, 0)
+        self.assert_undisturbed_steps(coordinator, 0)
 
 
 class AuthenticationTest(ClusterTestCase):

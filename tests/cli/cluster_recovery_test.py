@@ -7,7 +7,13 @@ import signal
 import time
 
 from cli_testing import wait_until
-from cluster_testing import RESUMED_EPOCH, WAIT_TIMEOUT_SECONDS, ClusterTestCase, SprayProcess
+from cluster_testing import (
+    ENDLESS_OPTIONS,
+    RESUMED_EPOCH,
+    WAIT_TIMEOUT_SECONDS,
+    ClusterTestCase,
+    SprayProcess,
+)
 
 CHECKPOINT = r"checkpoint \d+ at .* copies: 2"
 SHORT_TIMEOUT = "--worker-timeout=600ms"
@@ -43,7 +49,7 @@ class SlowWorkerLossTest(ClusterTestCase):
         self.assert_undisturbed_results(coordinator, 1)
 
     def test_a_paused_worker_wakes_up_late_and_gets_leaves_again(self) -> None:
-        coordinator = self.start_coordinator(2, SHORT_TIMEOUT)
+        coordinator = self.start_coordinator(2, SHORT_TIMEOUT, *ENDLESS_OPTIONS)
         workers = self.start_workers(2)
         coordinator.wait_for_log(CHECKPOINT)
         workers[1].send_signal(signal.SIGSTOP)
@@ -51,7 +57,7 @@ class SlowWorkerLossTest(ClusterTestCase):
         coordinator.wait_for_log("1 owners")
         workers[1].send_signal(signal.SIGCONT)
         coordinator.wait_for_log(RESUMED_EPOCH + ".* 2 owners")
-        self.assert_undisturbed_results(coordinator, 1)
+        self.assert_undisturbed_steps(coordinator, 1)
 
     def test_a_second_failure_during_recovery(self) -> None:
         coordinator = self.start_coordinator(4)

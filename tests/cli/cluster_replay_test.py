@@ -4,7 +4,7 @@ import re
 import signal
 
 from cli_testing import SMALL_SCENARIO
-from cluster_testing import ClusterTestCase, SprayProcess
+from cluster_testing import ENDLESS_OPTIONS, ClusterTestCase, SprayProcess
 
 CHECKPOINT = r"checkpoint \d+ at .* copies: 2"
 TAKEOVER = r"without a rollback: .* pid (\d+)\) owns rank (\d+)"
@@ -46,6 +46,9 @@ class SlowReplayTest(ClusterTestCase):
 
     def assert_no_rollback(self, takeover_count: int, scenario: str = "job.toml") -> None:
         self.assert_undisturbed_results(self.coordinator, takeover_count, scenario)
+        self.assert_no_rollback_in_log()
+
+    def assert_no_rollback_in_log(self) -> None:
         log = self.coordinator.log
         self.assertEqual(re.findall(r"epoch (\d+) starts at \S+:", log), ["1"], log)
 
@@ -99,14 +102,15 @@ class SlowReplayTest(ClusterTestCase):
         self.assert_undisturbed_results(self.coordinator, 2)
 
     def test_a_paused_owner_wakes_up_beside_its_replacement(self) -> None:
-        self.start_cluster(4, timeout="20s")
+        self.start_cluster(4, *ENDLESS_OPTIONS, timeout="20s")
         for rank, pattern in ((6, REPLAY_END), (5, REPLAY_START)):
             self.coordinator.wait_for_log(CHECKPOINT)
             self.workers[rank].send_signal(signal.SIGSTOP)
             self.coordinator.wait_for_log(pattern)
             self.workers[rank].send_signal(signal.SIGCONT)
             self.coordinator.wait_for_log("answers again")
-        self.assert_no_rollback(1)
+        self.assert_undisturbed_steps(self.coordinator, 1, further_step_count=100)
+        self.assert_no_rollback_in_log()
         self.assertNotIn("is lost", self.coordinator.log)
 
     def test_a_replay_of_rank_zero_repeats_an_injected_fault(self) -> None:

@@ -11,11 +11,15 @@ import subprocess
 import threading
 from collections import Counter
 from pathlib import Path
+from typing import Any
+from unittest import mock
 
-from cli_testing import PROGRAM, SMALL_SCENARIO, CliTestCase, wait_until
+from cli_testing import PROGRAM, SMALL_SCENARIO, CliTestCase, run_program, wait_until
 
 # Long enough for several checkpoints and failures; each step lasts a few milliseconds.
 LONG_SCENARIO = SMALL_SCENARIO + "\n[job]\nsteps = 250\n"
+# One worker finishes LONG_SCENARIO in less than a second. This many steps outlast every wait.
+ENDLESS_OPTIONS = ("--set=job.steps=100000", "--set=output.writes=1.0")
 
 SECRET = "test-secret-5f0c1d"
 WAIT_TIMEOUT_SECONDS = 240.0
@@ -225,6 +229,10 @@ class ClusterTestCase(CliTestCase):
     def query_status(self) -> str:
         return self.run_spray("status", self.address, "--token-file=token")
 
+    def query_step_count(self) -> int:
+        status = self.run_spray("status", "out", "--token-file=token")
+        return int(re.findall(r"finished steps: (\d+)", status)[0])
+
     def wait_for_status(self, text: str) -> None:
         wait_until(lambda: text in self.query_status())
 
@@ -234,7 +242,33 @@ class ClusterTestCase(CliTestCase):
         """Waits for the run, and compares it with one of `scenario` in a single process."""
         self.assertEqual(coordinator.wait_for_exit(), 0, coordinator.log)
         self.compute_digest(scenario)
-        summary, expected_summary = self.read_summary("out"), self.read_summary("last")
+        self._compare_results(coordinator, min_restart_count, self.read_summary("last"))
+
+    def assert_undisturbed_steps(
+        self, coordinator: SprayProcess, min_restart_count: int, further_step_count: int = 250
+    ) -> None:
+        """Interrupts a run with ENDLESS_OPTIONS after `further_step_count` more steps.
+
+        Compares it with a run in a single process, which a file size limit stops at the same step.
+        """
+        min_step_count = self.query_step_count() + further_step_count
+        wait_until(lambda: self.query_step_count() >= min_step_count)
+        coordinator.send_signal(signal.SIGINT)
+        self.assertEqual(coordinator.wait_for_exit(), 3, coordinator.log)
+        max_file_size = (self.directory / "out/writes.csv").stat().st_size
+        command = ["prlimit", f"--fsize={max_file_size}", PROGRAM, "run", "job.toml", "--threads=2"]
+        result = run_program([*command, "--output=last", *ENDLESS_OPTIONS], self.directory)
+        self.assertIn("last/writes.csv: File too large", result.stderr)
+        expected_summary = self.read_summary("last")
+        expected_summary["status"] = "interrupted"
+        for promise in expected_summary["promises"][:2]:  # A failed run does not judge P1 and P2.
+            promise.update(verdict="held", evidence=mock.ANY)
+        self._compare_results(coordinator, min_restart_count, expected_summary)
+
+    def _compare_results(
+        self, coordinator: SprayProcess, min_restart_count: int, expected_summary: dict[str, Any]
+    ) -> None:
+        summary = self.read_summary("out")
         self.assertGreaterEqual(summary.pop("run")["restarts"], min_restart_count, coordinator.log)
         del expected_summary["run"]
         self.assertEqual(summary, expected_summary)
