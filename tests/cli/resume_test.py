@@ -665,3 +665,16 @@ class FailedRowCopyTest(ClusterTestCase):
         self.assertIn("needs its own copy", result.stderr)
         self.assertTrue((self.directory / "copy/report.html").exists())
         self.assertEqual(list(self.directory.glob("copy/*.spray-partial")), [])
+
+
+class KnownIssueRestoredRowsTest(ClusterTestCase):
+    def setUp(self) -> None:
+        """Replaces the rows by as many with other numbers, as another release computes them."""
+        super().setUp()
+        self.write_file("job.toml", SMALL_SCENARIO)
+        self.run_spray(*RUN)
+        self.write_file("out/writes.csv", self.read_file("out/writes.csv").replace("7", "8"))
+
+    @unittest.expectedFailure
+    def test_resume_refuses_other_rows_of_the_same_size(self) -> None:
+        self.run_spray(*RUN, "--resume", expected_status=2)

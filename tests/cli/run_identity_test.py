@@ -74,7 +74,8 @@ class MovedDirectoryTest(ClusterTestCase):
         self.assertFalse((self.directory / "out/summary.json").exists())
 
     def test_a_run_whose_rows_are_extended_keeps_its_whole_steps(self) -> None:
-        coordinator = self.start_coordinator(1, "--set=job.steps=2")
+        # A checkpoint before the first step would remove the extra row, without an error.
+        coordinator = self.start_coordinator(1, "--set=job.steps=2", checkpoint_interval="1h")
         header = self.read_file("out/writes.csv")
         self.write_file("out/writes.csv", header + "0,0,0\n")
 
