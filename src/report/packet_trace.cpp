@@ -37,6 +37,18 @@ const char* get_hop_name(const HopEvent& event) {
 
 bool is_data(const HopEvent& event) { return event.header.kind == PacketKind::kData; }
 
+bool is_trimmed(const HopEvent& event) {
+  return is_data(event) && (event.member.marks & transport::PacketMarks::kTrimmed) != 0;
+}
+
+// What `event.outcome` applies to. After a trim, only the header is left.
+std::string_view get_packet_class_name(const HopEvent& event) {
+  if (!is_data(event)) {
+    return "control";
+  }
+  return is_trimmed(event) && event.outcome != HopOutcome::kTrimmed ? "header" : "data";
+}
+
 std::uint64_t get_data_key(const HopEvent& event) {
   return std::uint64_t{event.header.incarnation} << 32 |
          (event.header.sequence + event.member.index);
@@ -137,6 +149,9 @@ class TraceFormatter {
         arguments += fmt::format(R"(,"spine":{})", event->link.peer);
       }
     }
+    if (is_trimmed(*journey.back())) {
+      fate = HopOutcome::kTrimmed;
+    }
     const char* fate_name = kOutcomeNames.at(static_cast<std::size_t>(fate));
     const bool is_marked = (journey.back()->member.marks & transport::PacketMarks::kEcn) != 0;
     add_slice(
@@ -151,7 +166,7 @@ class TraceFormatter {
       add_hop(track, *event, arguments);
     }
     if (discard != nullptr) {
-      add_instant(fmt::format("{} lost at the host", is_data(first) ? "data" : "control"),
+      add_instant(fmt::format("{} lost at the host", get_packet_class_name(*journey.back())),
                   discard->start_time, arguments);
     }
   }
@@ -205,7 +220,7 @@ class TraceFormatter {
   void add_hop(Track track, const HopEvent& event, std::string_view packet_arguments) {
     const char* hop_name = get_hop_name(event);
     if (event.outcome != HopOutcome::kSent) {
-      add_instant(fmt::format("{} {} at the {}", is_data(event) ? "data" : "control",
+      add_instant(fmt::format("{} {} at the {}", get_packet_class_name(event),
                               kOutcomeNames.at(static_cast<std::size_t>(event.outcome)), hop_name),
                   event.start_time, packet_arguments);
     }

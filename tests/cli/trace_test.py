@@ -21,6 +21,8 @@ probability = 0.05
 """
 )
 CONNECTION = ("trace", "lossy.toml", "--src=0", "--dst=15")
+SLOW_RECEIVER = '{target="nic", nic=15, kind="degrade", rate="10Gbps"}'
+SMALL_BUFFER = "--set=fabric.port_buffer=16KiB"
 
 
 def get_interval(event: Any) -> tuple[int, int]:
@@ -68,6 +70,21 @@ class TraceTest(CliTestCase):
             self.assertGreater(expected_count, 0)
             self.assertEqual(names["data (lost)"] + names["repeat (lost)"], expected_count)
             self.assertEqual(names["data lost at the host"], expected_count)
+
+    def test_a_lost_header_is_not_lost_data(self) -> None:
+        for fault, expected_mark in (
+            ('target="host", host=7, kind="pause"', "header lost at the host"),
+            ('target="nic", nic=15, kind="drop", probability=0.2', "header lost at the leaf downlink"),
+        ):
+            options = (f'--set=fault=[{SLOW_RECEIVER}, {{{fault}, at="1us", duration="50us"}}]', SMALL_BUFFER)
+            self.compute_digest("lossy.toml", *options)
+            counts = self.read_summary("last")["packets"]
+
+            names = Counter(event["name"] for event in self.record_events(*options))
+
+            self.assertEqual(names["data (lost)"] + names["repeat (lost)"], counts["dropped_by_faults"])
+            self.assertEqual(names["data (trimmed)"] + names["repeat (trimmed)"], counts["trimmed"])
+            self.assertIn(expected_mark, names)
 
     def test_slices_on_a_track_nest(self) -> None:
         tracks = defaultdict(list)
