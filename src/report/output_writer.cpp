@@ -10,6 +10,7 @@
 
 #include "base/machine.hpp"
 #include "metrics/incast_contention.hpp"
+#include "metrics/row_sample.hpp"
 #include "metrics/write_rows.hpp"
 #include "report/html_report.hpp"
 #include "report/output_directory.hpp"
@@ -53,6 +54,7 @@ struct OutputWriter::Implementation {
         output_directory(std::move(directory)),
         topology(run_scenario.fabric),
         plan(run_scenario, topology),
+        row_share(metrics::compute_row_share(run_scenario, plan)),
         throughput_file(output_directory / kThroughputName, "time_ns,nic,bytes\n") {
     if (scenario->output.write_share != 0.0) {
       row_files.push_back(
@@ -63,6 +65,7 @@ struct OutputWriter::Implementation {
 
   // Moves the rows of writes.csv from `rows` to the file, and adds their number to `row_count`.
   void append_write_rows(metrics::LeafRows& rows, std::uint64_t& row_count) {
+    metrics::sample_write_rows(rows, row_share, scenario->seed, results.steps.size());
     std::string text;
     text.swap(rows.write_rows);  // Unlike clear, this frees the memory.
     const std::uint64_t added_count = std::exchange(rows.write_row_count, 0);
@@ -126,6 +129,7 @@ struct OutputWriter::Implementation {
   AnchoredPath output_directory;
   Topology topology;
   workload::TrafficPlan plan;
+  double row_share;
   RowFile throughput_file;
   std::optional<RowFile> writes_file;
   std::vector<RowFile*> row_files{&throughput_file};

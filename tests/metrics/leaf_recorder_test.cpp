@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "metrics/metrics_testing.hpp"
+#include "metrics/row_sample.hpp"
 
 namespace spray::metrics {
 namespace {
@@ -63,7 +63,7 @@ TEST(LeafRecorderTest, SamplesByDefaultOnlyAboveTheRowLimit) {
 }
 
 // The writer omits the rows beyond the limit, which are those of the last steps.
-TEST(KnownIssueWriteSampleTest, TheSampleOfFewConnectionsFitsTheRowLimit) {
+TEST(WriteSampleTest, TheSampleOfFewConnectionsFitsTheRowLimit) {
   const MeasuredScenario model(
       kSmallRing, {"seed=9", "job.steps=60", "traffic.0.hosts=0-1", "traffic.0.writes=100000"});
   const WriteSampler sampler(model.scenario, model.plan);
@@ -75,7 +75,40 @@ TEST(KnownIssueWriteSampleTest, TheSampleOfFewConnectionsFitsTheRowLimit) {
     row_count += sampler.is_sampled(record) ? 6'000'000 : 0;
   }
   ASSERT_EQ(model.plan.get_write_count(), 200'000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(row_count, kDefaultMaxRowCount), "row_count");
+  EXPECT_LE(static_cast<double>(row_count) * compute_row_share(model.scenario, model.plan),
+            kDefaultMaxRowCount);
+}
+
+TEST(WriteSampleTest, RowsAreSampledOnlyIfTheSampledConnectionsExceedTheRowLimit) {
+  constexpr std::string_view kText = R"(
+    fabric = { hosts = 4, nics_per_host = 1, nics_per_leaf = 2 }
+    job = { steps = 1000 }
+    traffic = [{ pattern = "ring", size = 64, hosts = "0-1", writes = 2000, rounds = 3 },
+               { pattern = "all-to-all", size = 64, writes = 5 },
+               { pattern = "all-reduce", size = 4096 },
+               { pattern = "incast", size = 64, senders = 2, writes = 7 }])";
+  int overflow_count = 0;
+  for (int seed = 1; seed <= 12; ++seed) {
+    MeasuredScenario model(kText, {"seed=" + std::to_string(seed)});
+    const WriteSampler sampler(model.scenario, model.plan);
+    double row_count = 0;
+    for (NicId source = 0; source < 4; ++source) {
+      for (std::uint32_t index = 0; index < model.plan.get_outgoing_count(source); ++index) {
+        WriteRecord record{};
+        record.source = source;
+        record.destination = model.plan.get_outgoing_write(0, source, index).destination;
+        row_count += sampler.is_sampled(record) ? 1000 : 0;
+      }
+    }
+    const bool exceeds_limit = row_count > kDefaultMaxRowCount;
+    overflow_count += exceeds_limit ? 1 : 0;
+    EXPECT_DOUBLE_EQ(compute_row_share(model.scenario, model.plan),
+                     exceeds_limit ? 5e6 / row_count : 1.0);
+    model.scenario.output.write_share = 1.0;
+    EXPECT_EQ(compute_row_share(model.scenario, model.plan), 1.0);
+  }
+  EXPECT_GT(overflow_count, 0);
+  EXPECT_LT(overflow_count, 12);
 }
 
 TEST(LeafRecorderTest, GivesABinThatTwoStepsShareOneRow) {

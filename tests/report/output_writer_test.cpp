@@ -89,6 +89,39 @@ TEST_F(OutputWriterTest, ResumingDiscardsTheRowsAfterTheSavedState) {
   EXPECT_THROW(test::restore_state(writer, state), RunError);
 }
 
+// Both connections are sampled, and the plan has 12 million writes. Each step records 2,000.
+TEST_F(OutputWriterTest, ConnectionsAboveTheRowLimitKeepAShareOfEveryStepAcrossAResume) {
+  const test::MeasuredScenario large_model(
+      test::kSmallRing,
+      {"seed=9", "job.steps=60", "traffic.0.hosts=0-1", "traffic.0.writes=100000"});
+  std::vector<ResultChunk> chunks = make_chunks();
+  for (ResultChunk& chunk : chunks) {
+    metrics::LeafRows& rows = chunk.rows.front();
+    rows.write_rows.clear();
+    rows.chain_records.clear();
+    for (rows.write_row_count = 0; rows.write_row_count < 1000; ++rows.write_row_count) {
+      rows.write_rows += std::to_string(rows.write_row_count) + "\n";
+    }
+  }
+  OutputWriter writer(large_model.scenario, output.get_path());
+  std::vector<std::byte> state;
+  for (std::size_t step = 0; step < 2; ++step) {
+    state = test::save_state(writer);
+    const std::uint64_t earlier_row_count = writer.get_results().write_row_count;
+    writer.add_chunk(chunks[2 * step + 1]);
+    writer.add_chunk(chunks[2 * step]);
+    EXPECT_NEAR(static_cast<double>(writer.get_results().write_row_count - earlier_row_count),
+                2000.0 * 5 / 12, 100);
+  }
+  const std::string expected_rows = output.read_file("writes.csv");
+  EXPECT_EQ(std::ranges::count(expected_rows, '\n'), 1 + writer.get_results().write_row_count);
+
+  writer = OutputWriter(large_model.scenario, output.get_path());
+  test::restore_state(writer, state);
+  writer.add_step([&](std::uint32_t leaf) { return chunks[2 + leaf]; });
+  EXPECT_EQ(output.read_file("writes.csv"), expected_rows);
+}
+
 TEST_F(OutputWriterTest, AnInterruptLeavesOnlyTheFinishedSteps) {
   const std::vector<ResultChunk> chunks = make_chunks();
   OutputWriter writer = open_writer(output);
