@@ -8,4 +8,4 @@
   For `held`, one averaging interval is subtracted from the fair-share time.
 - **Result.** 1 of the 600 is `broken` with a model ratio of at most 3, and none is `held` above 3. Before [one share for a connection](bug-incast-verdict-own-later-writes.md) and the margin, 4 were.
 - **Cost.** 20 of 201 right `broken` and, with that fix, 9 of 256 right `held` are now `inconclusive`. Of the second judgement's 320 jobs, 5 change from `broken` to `inconclusive`.
-- **Test.** `test_wait_behind_a_write_on_shared_links_is_inconclusive` in `cli/incast_contention_test.py`. The margin has no test of its own.
+- **Test.** `test_wait_behind_a_write_on_shared_links_is_inconclusive` in `cli/incast_contention_test.py`. `IncastContentionTest.AveragingErrorOfAShortBurstExcusesNoMiss` covers the margin: without it, a ratio of 3.01 reads as 2.99.
