@@ -194,6 +194,10 @@ PlaneMask BatchSender::send_batch(Picoseconds now, const SendThreads::SideTask& 
   now_ = now;
   piggyback_acks();
   for (Burst& burst : bursts_) {
+    if (!sockets_.admit_burst(*burst.peer, {burst.plane, burst.port_index})) {
+      burst.datagrams.clear();
+      burst.needs_introduction = false;
+    }
     fragment_datagrams(burst);
   }
   if (batch_size_ >= kMinParallelSize) {

@@ -355,6 +355,7 @@ void Driver::handle_packet(const transport::DecodedPacket& packet,
   malformed_count_ += (member.marks & PacketMarks::kCorruptPayload) != 0 ? 1 : 0;
   Peer& peer = peers_.get_peer(header.source);
   peer.needs_introduction = false;
+  peer.last_packet_time = wall_time_;
   if (header.kind != transport::PacketKind::kAck &&
       header.kind != transport::PacketKind::kProbeReply) {
     peer.last_request_time = wall_time_;

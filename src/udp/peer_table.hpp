@@ -56,12 +56,14 @@ struct Peer {
   // Below the plane count after a partial address. The other planes then borrow these addresses.
   std::uint32_t known_plane_count = 0;
   WallTime next_address_request_time;
+  std::array<WallTime, backend::kMaxUdpPlaneCount> next_resolution_times;  // See admit_burst.
   bool needs_introduction = true;  // No datagram has arrived from the peer.
   bool is_in_error_state = false;
   std::uint32_t sent_notice_number = 0;  // Of the latest pause or admission in each direction.
   std::uint32_t received_notice_number = 0;
   WallTime next_keepalive_time;
   WallTime last_request_time = WallTime::min();  // Of its latest data packet, query or probe.
+  WallTime last_packet_time = WallTime::min();   // Of its latest packet of any kind.
   AcknowledgementWait acknowledgement_wait;
   // Of the peer's data in the latest round of receive calls that had any.
   PlaneMask data_planes = 0;

@@ -1,14 +1,17 @@
 #include "udp/plane_sockets.hpp"
 
 #include <fmt/core.h>
+#include <linux/sockios.h>
 #include <netinet/ip.h>
 #include <netinet/udp.h>
+#include <sys/ioctl.h>
 
 #include <algorithm>
 #include <cstring>
 
 #include "base/error.hpp"
 #include "transport/config.hpp"
+#include "udp/neighbor_table.hpp"
 
 namespace spray::udp {
 namespace {
@@ -18,6 +21,16 @@ constexpr int kRequestedBufferSize = 4 << 20;
 
 // Larger packets gain nothing over segmentation offload (journal/udp-data-path.md).
 constexpr std::uint32_t kMaxDefaultMtu = 16'256;
+
+// Sends to a peer with a more recent packet skip the system calls of should_drop_datagram.
+constexpr std::chrono::seconds kMinPeerSilenceTime{1};
+
+// Fractions of a send buffer; see should_drop_datagram and admit_burst.
+constexpr double kMinDropUsage = 0.5;
+constexpr double kMinResolutionUsage = 0.75;
+
+// Shorter than the 3 s after which the kernel abandons a resolution.
+constexpr std::chrono::seconds kMinResolutionInterval{1};
 
 std::uint32_t choose_mtu(const std::vector<LocalInterface>& interfaces,
                          std::uint32_t requested_mtu) {
@@ -44,6 +57,19 @@ std::uint32_t get_socket_option(int socket, int level, int name) {
   socklen_t size = sizeof(value);
   check_system_call(getsockopt(socket, level, name, &value, &size), "getsockopt");
   return value;
+}
+
+// The used fraction of the send buffer.
+double read_send_buffer_usage(int socket) {
+  int queued_size = 0;
+  if (ioctl(socket, SIOCOUTQ, &queued_size) != 0 || queued_size == 0) {
+    return 0;
+  }
+  return static_cast<double>(queued_size) / get_socket_option(socket, SOL_SOCKET, SO_SNDBUF);
+}
+
+bool is_peer_silent(const Peer& peer, WallTime now) {
+  return now >= peer.last_packet_time + kMinPeerSilenceTime;
 }
 
 // Every option is an optimization, so a kernel that refuses one is not an error.
@@ -121,6 +147,7 @@ PlaneSockets::PlaneSockets(const backend::Options& options, Identity identity)
     for (std::uint32_t port_index = 1; port_index < ports_per_plane_; ++port_index) {
       sockets_.push_back(open_socket(ip_address, 0, false));
     }
+    interface_indexes_[plane] = interfaces[plane % interfaces.size()].index;
     address_.ip_addresses[plane] = ip_address;
     address_.ports[plane] = SocketAddress::get_bound_address(get_socket(plane, 0)).get_port();
   }
@@ -169,8 +196,30 @@ void PlaneSockets::send_introduction(const Peer& peer, Route route, bool is_requ
                     .first(is_request ? sizeof(AddressRequest) : sizeof(Introduction)));
 }
 
+bool PlaneSockets::should_drop_datagram(const Peer& peer, Route route) const {
+  return is_peer_silent(peer, std::chrono::steady_clock::now()) &&
+         read_send_buffer_usage(get_socket(route.plane, route.port_index)) >= kMinDropUsage &&
+         is_neighbor_unresolved(interface_indexes_[route.plane],
+                                peer.plane_addresses[route.plane].get_ip_address());
+}
+
+bool PlaneSockets::admit_burst(Peer& peer, Route route) const {
+  const WallTime now = std::chrono::steady_clock::now();
+  WallTime& next_resolution_time = peer.next_resolution_times[route.plane];
+  if (is_peer_silent(peer, now) && now >= next_resolution_time &&
+      read_send_buffer_usage(get_socket(route.plane, route.port_index)) >= kMinResolutionUsage &&
+      !should_drop_datagram(peer, route)) {
+    next_resolution_time = now + kMinResolutionInterval;
+    send_introduction(peer, route, /*is_request=*/false);
+  }
+  return !should_drop_datagram(peer, route);
+}
+
 void PlaneSockets::send_datagram(const Peer& peer, Route route,
                                  std::span<const std::byte> bytes) const {
+  if (should_drop_datagram(peer, route)) {
+    return;
+  }
   const SocketAddress& destination = peer.plane_addresses[route.plane];
   sendto(get_socket(route.plane, route.port_index), bytes.data(), bytes.size(), 0,
          destination.get_data(), destination.get_size());

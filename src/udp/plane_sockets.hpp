@@ -29,6 +29,13 @@ class PlaneSockets {
   [[nodiscard]] std::optional<std::uint32_t> find_route_mtu(std::uint32_t plane,
                                                             const SocketAddress& destination) const;
 
+  // The kernel queues datagrams to an unresolved neighbor for seconds, in the send buffer that all
+  // peers share. Returns whether `peer` is such a neighbor and that buffer of `route` is half full.
+  [[nodiscard]] bool should_drop_datagram(const Peer& peer, Route route) const;
+  // Returns whether a burst may be sent. In a nearly full buffer it first sends an introduction, so
+  // that a small datagram starts the resolution instead of the burst.
+  [[nodiscard]] bool admit_burst(Peer& peer, Route route) const;
+
   // Sends `bytes` at once. A datagram that the kernel refuses is lost like any other.
   void send_datagram(const Peer& peer, Route route, std::span<const std::byte> bytes) const;
   // The same, for a Notice. It takes one of Peer::working_routes, unless it tests `plane`.
@@ -40,6 +47,7 @@ class PlaneSockets {
  private:
   std::uint32_t ports_per_plane_;
   EndpointAddress address_;
+  std::array<std::uint32_t, backend::kMaxUdpPlaneCount> interface_indexes_{};  // By plane.
   std::vector<FileDescriptor> sockets_;
 };
 

@@ -88,7 +88,8 @@ LocalInterface resolve_entry(const std::string& entry,
   for (const InterfaceAddress& candidate : candidates) {
     if (candidate.name == entry || candidate.address == address ||
         (address && is_ipv4_loopback(*address) && is_ipv4_loopback(candidate.address))) {
-      return {address.value_or(candidate.address), read_interface_mtu(candidate.name)};
+      return {address.value_or(candidate.address), read_interface_mtu(candidate.name),
+              if_nametoindex(candidate.name.c_str())};
     }
   }
   throw InputError(

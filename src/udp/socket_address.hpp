@@ -43,6 +43,7 @@ class SocketAddress {
 struct LocalInterface {
   IpAddress address;
   std::uint32_t mtu;  // Bytes of an IP packet.
+  std::uint32_t index;
 };
 
 // Resolves comma-separated local IP addresses and interface names. A name stands for the
