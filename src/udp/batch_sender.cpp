@@ -107,9 +107,13 @@ void BatchSender::add_control_packet(const transport::PacketHeader& header,
     burst = &open_burst(peer, route, header);
   }
   burst->has_only_acks &= header.kind == transport::PacketKind::kAck && header.ack.arrived != 0;
+  // Both ends of a stalled connection have working routes. The cause may be an MTU black hole that
+  // drops batched queries or replies, and only the losses that those report start MTU probes.
+  const std::uint32_t max_appended_size =
+      peer.working_routes.get_planes() != 0 ? transport::kMinMtu : std::min(mtu_, kMaxAppendedSize);
   HeaderBytes* bytes = nullptr;
   if (burst->datagrams.empty() ||
-      burst->datagrams.back().payload.size() + kHeaderSize > std::min(mtu_, kMaxAppendedSize)) {
+      burst->datagrams.back().payload.size() + kHeaderSize > max_appended_size) {
     bytes = &add_datagram(*burst, {}).header;
   } else {
     std::span<const std::byte>& payload = burst->datagrams.back().payload;
