@@ -8,4 +8,4 @@
 - **Test.** `ControlDatagramTest.FitsTheMinimumMtuAfterARouteSearch`, which fails without the fix.
 - **Cost.** More control datagrams for two timeouts after a stall. Through a port of 10 Mbit/s, 128 senders have no failure in 8 runs before and after.
   384 senders have 660 to 686 before and 660 to 696 after (5 runs each).
-- **Open.** With the fix, 1 of 62 trials failed, on a loaded machine. Its cause is unknown.
+- **Open.** With the fix, 1 of 142 trials failed, on a loaded machine. Its records were not kept, so the kind of failure and its cause are unknown.
