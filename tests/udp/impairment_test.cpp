@@ -413,11 +413,40 @@ TEST(CloseTest, SlowCloseAnswersPeerThatLacksAcknowledgement) {
   }
 }
 
+// Closes the receiver right after the data, in an outage of its acknowledgements of 700 ms.
+bool complete_write_across_immediate_close() {
+  const std::vector source = test::generate_bytes(1024, 1);  // Outlives the outstanding write.
+  test::Host sender(0, make_options(10'000));
+  auto receiver = std::make_unique<test::Host>(1024, make_options(10'000));
+  Relay backward_relay(sender.endpoint.get_address());
+  backward_relay.set_filter(drop_datagram);
+  receiver->endpoint.connect_peer(backward_relay.get_address());
+  sender.endpoint.post_write(
+      make_write(sender.connect_to(*receiver), receiver->region.get_key(), 0, source));
+  receiver->wait_for_completions(1);
+  const std::future close_result = std::async(std::launch::async, [&] { receiver.reset(); });
+  if (close_result.wait_for(700ms) == std::future_status::ready) {
+    return false;
+  }
+  backward_relay.set_filter([](Datagram&) {});
+  return sender.wait_for_statuses(1).at(0) == SPRAY_WRITE_OK;
+}
+
+// An attempt whose query the scheduler delays beyond 60 ms is SlowCloseBeforeLateQuery. A close
+// that waits only for the peers that have queried before it fails every attempt.
+TEST(CloseTest, SlowCloseAnswersFirstQueryDuringTheClose) {
+  constexpr int kMaxAttemptCount = 50;
+  for (int attempt_count = 1; !complete_write_across_immediate_close(); ++attempt_count) {
+    ASSERT_LT(attempt_count, kMaxAttemptCount);
+  }
+}
+
 // WaitingSenderTest.QueriesWithinTheLingerTimeOfAClose tests the sender's side of these 60 ms.
 TEST(CloseTest, LingersForTheFirstQuery) {
   test::Host sender(0, make_options(30'000));
-  auto receiver = std::make_unique<test::Host>(0, make_options(30'000));
+  // The receiver reads its clock before its sockets, possibly before the post.
   const auto start_time = std::chrono::steady_clock::now();
+  auto receiver = std::make_unique<test::Host>(0, make_options(30'000));
   sender.endpoint.post_write(
       make_write(sender.connect_to(*receiver), receiver->region.get_key(), 0, {}));
   receiver->wait_for_completions(1);
