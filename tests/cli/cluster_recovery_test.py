@@ -6,7 +6,7 @@ import shutil
 import signal
 import time
 
-from cli_testing import wait_until
+from cli_testing import SMALL_SCENARIO, wait_until
 from cluster_testing import (
     ENDLESS_OPTIONS,
     RESUMED_EPOCH,
@@ -58,6 +58,22 @@ class SlowWorkerLossTest(ClusterTestCase):
         workers[1].send_signal(signal.SIGCONT)
         coordinator.wait_for_log(RESUMED_EPOCH + ".* 2 owners")
         self.assert_undisturbed_steps(coordinator, 1)
+
+    def test_a_run_finishes_after_leaves_move_to_a_late_joiner(self) -> None:
+        """A run can finish before the move, so a longer one follows. Each must be correct."""
+        for step_count in (250, 1000, 4000):
+            self.write_file("job.toml", f"{SMALL_SCENARIO}\n[job]\nsteps = {step_count}\n")
+            coordinator = self.start_coordinator(1, "--overwrite")
+            workers = self.start_workers(1)
+            coordinator.wait_for_log("epoch 1 starts")
+            workers.append(self.start_worker(1))
+            self.assert_undisturbed_results(coordinator, 0)
+            if "changing roles" in coordinator.log:
+                return
+            for worker in workers:
+                worker.kill_process()
+        # Slow checkpoints defer the move. The previous test requires it, in an endless run.
+        self.skipTest(f"no leaf has moved in {step_count} steps")
 
     def test_a_second_failure_during_recovery(self) -> None:
         coordinator = self.start_coordinator(4)
