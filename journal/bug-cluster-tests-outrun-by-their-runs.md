@@ -39,3 +39,9 @@ is equal, but `suspects.csv` is not: the sampling of delays depends on `job.step
 
 The other recovery tests need their first checkpoint within a run of 1.2 s or more. At a load average
 above 100 on 32 cores, no checkpoint without a paused worker took more than 0.18 s.
+
+## Independent check
+
+No recovery test then had to finish a run after leaves had moved: a planted failure in the last step passed them all.
+`test_a_run_finishes_after_leaves_move_to_a_late_joiner` fails 10 of 10 runs with it. It lengthens its run until a leaf moves,
+checks each run's files, and is skipped if none has moved in 4,000 steps.

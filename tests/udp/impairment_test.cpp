@@ -414,6 +414,7 @@ TEST(CloseTest, SlowCloseAnswersPeerThatLacksAcknowledgement) {
 }
 
 // Closes the receiver right after the data, in an outage of its acknowledgements of 700 ms.
+// Returns false if the close ends within the outage.
 bool complete_write_across_immediate_close() {
   const std::vector source = test::generate_bytes(1024, 1);  // Outlives the outstanding write.
   test::Host sender(0, make_options(10'000));
@@ -429,7 +430,8 @@ bool complete_write_across_immediate_close() {
     return false;
   }
   backward_relay.set_filter([](Datagram&) {});
-  return sender.wait_for_statuses(1).at(0) == SPRAY_WRITE_OK;
+  EXPECT_EQ(sender.wait_for_statuses(1).at(0), SPRAY_WRITE_OK);
+  return true;
 }
 
 // An attempt whose query the scheduler delays beyond 60 ms is SlowCloseBeforeLateQuery. A close
