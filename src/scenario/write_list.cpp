@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 #include "base/error.hpp"
 #include "scenario/limits.hpp"
@@ -307,12 +308,18 @@ void check_titles(std::string_view titles, const ListHeader& header, ListRowRead
   reader.set_line_number(header_line_number);
 }
 
+// `cell` is a substring of `row`, and `name` one of `header_line`.
+bool is_aligned_cell(std::string_view cell, std::string_view row, std::string_view name,
+                     std::string_view header_line) {
+  const std::size_t cell_offset = cell.data() - row.data();
+  const std::size_t name_offset = name.data() - header_line.data();
+  return cell_offset == name_offset || cell_offset + cell.size() == name_offset + name.size();
+}
+
 // Whether each word of `row` starts or ends at the same offset as that of `header_line`.
 bool is_aligned_row(std::string_view row, std::string_view header_line) {
   const auto is_aligned = [&](std::string_view cell, std::string_view name) {
-    const std::size_t cell_offset = cell.data() - row.data();
-    const std::size_t name_offset = name.data() - header_line.data();
-    return cell_offset == name_offset || cell_offset + cell.size() == name_offset + name.size();
+    return is_aligned_cell(cell, row, name, header_line);
   };
   return std::ranges::equal(split_tokens(row, " "), split_tokens(header_line, " #"), is_aligned);
 }
@@ -384,6 +391,82 @@ class UnnamedColumnDetector {
   std::string error_;
 };
 
+// The number of `""` fields in a space-separated `record`, which RecordSplitter omits.
+std::size_t count_quoted_empty_fields(std::string_view record) {
+  if (record.find(R"("")") == std::string_view::npos) {
+    return 0;
+  }
+  std::size_t field_count = 0;
+  std::size_t quote_count = 0;
+  for (const std::string_view token : split_tokens(record, " ")) {
+    field_count += quote_count % 2 == 0 && token == R"("")" ? 1 : 0;
+    quote_count += std::ranges::count(token, '"');
+  }
+  return field_count;
+}
+
+// Between spaces, a row with an unnamed index and an empty cell has the header's field count.
+class RowIndexDetector {
+ public:
+  // `titles` is the text up to and including the header.
+  RowIndexDetector(std::string_view titles, const ListHeader& header)
+      : first_used_index_(std::ranges::min(header.column_indices)) {
+    if (header.separator != ' ' || header.field_count == kColumnNames.size()) {
+      return;
+    }
+    while (!titles.empty()) {
+      header_line_ = pop_line(titles);
+    }
+    names_ = split_tokens(header_line_, " ");
+    field_count_ = header.field_count + count_quoted_empty_fields(header_line_);
+  }
+
+  void add_row(std::size_t field_count, std::string_view record, const ListRowReader& reader) {
+    if (names_.empty() || !has_only_indexed_rows_) {
+      return;
+    }
+    has_only_indexed_rows_ =
+        field_count + count_quoted_empty_fields(record) > field_count_ || has_aligned_index(record);
+    if (has_only_indexed_rows_ && error_.empty()) {
+      error_ = reader.format_error({"row", record},
+                                   "its first field may be an index that the header omits; name "
+                                   "every column, or separate the fields with commas");
+    }
+  }
+
+  // Throws if every row has an index.
+  void check_rows() const {
+    if (has_only_indexed_rows_ && !error_.empty()) {
+      throw InputError(error_);
+    }
+  }
+
+ private:
+  // Whether the first word precedes the header's first name, and the others align with the names,
+  // of which a used one then has another word.
+  [[nodiscard]] bool has_aligned_index(std::string_view record) const {
+    const std::vector<std::string_view> cells = split_tokens(record, " ");
+    if (cells.size() != names_.size() ||
+        record.find(' ', record.find_first_not_of(' ')) >= header_line_.find_first_not_of(' ')) {
+      return false;
+    }
+    const auto is_aligned = [&](std::string_view cell, std::string_view name) {
+      return is_aligned_cell(cell, record, name, header_line_);
+    };
+    const auto [cell, empty_name] =
+        std::mismatch(cells.begin() + 1, cells.end(), names_.begin(), is_aligned);
+    return std::cmp_greater(empty_name - names_.begin(), first_used_index_) &&
+           std::equal(cell, cells.end(), empty_name + 1, is_aligned);
+  }
+
+  std::size_t first_used_index_;
+  std::string_view header_line_;
+  std::vector<std::string_view> names_;  // Empty if no row can have an undetected index.
+  std::size_t field_count_ = 0;
+  bool has_only_indexed_rows_ = true;
+  std::string error_;
+};
+
 ListedWrite parse_row(std::vector<std::string>& fields, const ListHeader& header,
                       const ListRowReader& reader, NumberNormalizer& normalizer) {
   // An unquoted "1,024" shifts the later columns, which shows as a field past the header's last.
@@ -423,6 +506,7 @@ std::vector<ListedWrite> parse_write_list(std::string_view text, const std::stri
   const std::string_view titles = whole_text.substr(0, whole_text.size() - text.size());
   check_titles(titles, header, reader);
   UnnamedColumnDetector unnamed_column_detector(titles, header);
+  RowIndexDetector row_index_detector(titles, header);
   RecordSplitter splitter(header.separator);
   NumberNormalizer normalizer(header.separator, reader);
   ShiftDetector shift_detector(header, reader);
@@ -450,6 +534,7 @@ std::vector<ListedWrite> parse_write_list(std::string_view text, const std::stri
         !std::all_of(fields.begin(), fields.end(), [](auto& field) { return field.empty(); })) {
       shift_detector.add_row(fields, record);
       unnamed_column_detector.add_row(fields, record, reader);
+      row_index_detector.add_row(fields.size(), record, reader);
       reader.append_write(parse_row(fields, header, reader, normalizer), writes);
     }
   }
@@ -458,6 +543,7 @@ std::vector<ListedWrite> parse_write_list(std::string_view text, const std::stri
   }
   shift_detector.check_rows();
   unnamed_column_detector.check_rows();
+  row_index_detector.check_rows();
   normalizer.check_consistency();
   if (writes.empty()) {
     reader.set_line_number(header_line_number);

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "scenario/limits.hpp"
 #include "scenario/scenario_testing.hpp"
 
@@ -211,6 +213,33 @@ TEST(WriteListTest, RefusesExtraSpacesThatMayBeUnnamedColumns) {
                 testing::ContainsRegex("list.txt:2: .* may be empty cells or an alignment"))
         << contents;
   }
+}
+
+TEST(WriteListTest, RefusesAnIndexThatTheHeaderOmits) {
+  for (const char* contents :
+       {"\"src\" \"dst\" \"bytes\" \"start_ns\" \"note\"\n\"1\" 8 17 65536 0 \"\"\n",
+        "   src  dst    bytes  start_ns note\n0    8   17    65536         0     \n",
+        "   src  dst note  bytes  start_ns\n0    8   17       65536         0\n"}) {
+    EXPECT_THAT(capture_input_error([&] { load_list(contents, {}); }),
+                testing::ContainsRegex("list.txt:2: .* may be an index"))
+        << contents;
+  }
+}
+
+TEST(WriteListTest, AcceptsIndentedHeadersAndQuotesWithoutAnIndex) {
+  for (const char* contents : {"src dst bytes start_ns note\n8 17 65536 0 \"\"",
+                               "src dst bytes start_ns note\n8 17 65536 0 \"a \"\" b\"",
+                               "   src  dst  bytes  start_ns job\n8        17  65536         0   7",
+                               "  src dst bytes start_ns job\n8 17 65536 0 7"}) {
+    EXPECT_EQ(load_list(contents, {}), load_list("src,dst,bytes,start_ns\n8,17,65536,0", {}))
+        << contents;
+  }
+}
+
+TEST(KnownIssueListIndexTest, AnIndexAndATrailingEmptyCellDoNotShiftColumns) {
+  const auto writes = load_list("src dst bytes start_ns note\n0 8 17 65536 0 \n", {});
+  const auto expected_writes = load_list("src,dst,bytes,start_ns\n8,17,65536,0", {});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(writes, expected_writes), "expected_writes");
 }
 
 TEST(WriteListTest, AcceptsExtraSpacesWithOneReading) {
