@@ -11,15 +11,29 @@ namespace spray::sweep {
 namespace {
 
 constexpr std::string_view kDigits = "0123456789";
+constexpr std::string_view kAlphanumerics = "abcdefghijklmnopqrstuvwxyz0123456789";
 constexpr std::size_t kNotFound = std::string_view::npos;
+
+// Whether the letters and digits of `line` start with `prefix`.
+bool has_alphanumeric_prefix(std::string_view line, std::string_view prefix) {
+  for (const char character : prefix) {
+    const std::size_t index = line.find_first_of(kAlphanumerics);
+    if (index == kNotFound || line[index] != character) {
+      return false;
+    }
+    line.remove_prefix(index + 1);
+  }
+  return true;
+}
 
 // The text between the columns "seed" and "status", if `line` is the header.
 std::optional<std::string_view> find_header_separator(std::string_view line) {
   constexpr std::string_view kSeedName = "seed";
   for (std::size_t index = line.find(kSeedName); index != kNotFound; index = line.find(kSeedName)) {
     line.remove_prefix(index + kSeedName.size());
-    const std::size_t size = line.find_first_of("abcdefghijklmnopqrstuvwxyz0123456789");
-    if (line.find("slowest") != kNotFound && line.substr(size).starts_with("status")) {
+    const std::size_t size = line.find_first_of(kAlphanumerics);
+    if (has_alphanumeric_prefix(line, "statusslowestns") &&
+        line.substr(size).starts_with("status")) {
       return line.substr(0, size);
     }
   }
@@ -67,7 +81,7 @@ StoredTable parse_stored_table(std::string text, std::string_view extra_separato
       table.separators += *separator;
       const auto cells =
           split_tokens(line.substr(std::min(line.find("run"), line.size())), table.separators);
-      table.header.assign(cells.begin(), cells.end());
+      table.header.assign(std::ranges::find(cells, "run"), cells.end());
       break;
     }
   }

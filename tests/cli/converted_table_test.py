@@ -3,6 +3,7 @@
 import csv
 import re
 import shutil
+import unittest
 from collections.abc import Iterator
 
 from user_files_test import LIST_SCENARIO, WRITE_LIST, UserFilesTestCase
@@ -17,6 +18,8 @@ def convert_table(text: str) -> Iterator[bytes]:
     for separator in (",", "|", " ", ":", ", ", "; ", "-"):
         yield text.replace(",", separator).encode()
     yield f"Runs by seed\n{text}best,run-1\nrun-1 was ok\n".encode()
+    yield f"Seed, status and slowest write of each run\n{text}".encode()
+    yield ("run_index," + text.replace("\nrun-", "\n0,run-")).encode()
     rows = list(csv.reader(text.upper().splitlines()))
     lines = ("|".join([str(index), *row]) for index, row in enumerate(rows))
     yield "\r\n".join(lines).encode("utf-16")
@@ -66,3 +69,25 @@ class ConvertedTableTest(UserFilesTestCase):
             self.table_path.write_bytes(contents)
             with self.subTest(contents):
                 self.assert_refused("only result of run-1", *SWEEP, option, "--resume")
+
+
+class KnownIssueEditedTableTest(UserFilesTestCase):
+    COMMAND = (*SWEEP, "--set=fabric.link_delay=1\u00b5s,2\u00b5s")
+
+    def setUp(self) -> None:
+        super().setUp()
+        self.write_file("job.toml", LIST_SCENARIO.format(FILE_NAMES[0]))
+        self.write_file(FILE_NAMES[0], WRITE_LIST)
+        self.run_spray(*self.COMMAND)
+        self.table_path = self.directory / "out/sweep.csv"
+
+    @unittest.expectedFailure
+    def test_a_title_may_contain_a_run_name(self) -> None:
+        self.table_path.write_bytes(b"Results of dry-run-7\n" + self.table_path.read_bytes())
+        self.run_spray(*self.COMMAND, "--resume")
+
+    @unittest.expectedFailure
+    def test_a_utf16_table_may_have_non_ascii_values(self) -> None:
+        self.table_path.write_bytes(self.table_path.read_bytes().decode().encode("utf-16"))
+        shutil.rmtree(self.directory / "out/run-1")
+        self.run_spray(*self.COMMAND, "--resume")
