@@ -1,5 +1,6 @@
 #include "metrics/link_shares.hpp"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <stdexcept>
@@ -103,6 +104,18 @@ TEST(LinkSharesTest, KeepsTheResolutionAtEachPostThatNeedsADuration) {
       {burst}, [](Picoseconds) { return 1.5; }, 1.0);
   EXPECT_EQ(shares.compute_fair_durations(writes, kStartTime, kResolution, kIntervalDivisor).back(),
             Picoseconds{200});
+}
+
+TEST(KnownIssueFlapAliasingTest, GrownIntervalsUseTheMeanCapacity) {
+  constexpr Picoseconds kStartTime{0};
+  constexpr Picoseconds kResolution{1000};
+  constexpr Picoseconds kEndTime{1'000'000};
+  const LinkShares::Transfer write{1, 0, 0, 0, 750'000.0, kStartTime, kStartTime, kEndTime};
+  const auto get_capacity = [](Picoseconds time) { return time.count() % 2000 < 1000 ? 0.5 : 1.0; };
+  LinkShares shares({}, get_capacity, 1.0);
+  const Picoseconds duration =
+      shares.compute_fair_durations({&write, 1}, kStartTime, kResolution, kIntervalDivisor).back();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(duration, kEndTime + kEndTime / 10), "duration");
 }
 
 }  // namespace
