@@ -1,6 +1,7 @@
 #include "sweep/sweep_directory.hpp"
 
 #include <fmt/core.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <map>
@@ -198,6 +199,16 @@ bool has_run_results(const AnchoredPath& run_directory) {
          has_entry(cluster::get_cluster_directory(run_directory) / report::kRecordName);
 }
 
+// Whether `path` has a later ctime than `reference_path`. A restore can preserve only the mtime.
+bool has_later_change_time(const AnchoredPath& path, const AnchoredPath& reference_path) {
+  struct stat status {};
+  struct stat reference_status {};
+  return stat(path.get_path().c_str(), &status) == 0 &&
+         stat(reference_path.get_path().c_str(), &reference_status) == 0 &&
+         std::pair(status.st_ctim.tv_sec, status.st_ctim.tv_nsec) >
+             std::pair(reference_status.st_ctim.tv_sec, reference_status.st_ctim.tv_nsec);
+}
+
 bool has_valid_scenario(const AnchoredPath& run_directory) {
   try {
     report::load_saved_scenario(run_directory);
@@ -310,7 +321,8 @@ bool SweepDirectory::is_resumable_run(const std::string& name) const {
 }
 
 // --overwrite saves its table before it removes a run. With any other table, or with a result in
-// the run's row, the resume is another sweep's or the earlier sweep has been restored.
+// the run's row, the resume is another sweep's or the earlier sweep has been restored. A summary
+// that is newer than the manifest has been restored too.
 std::set<std::string> SweepDirectory::find_replaced_runs(const report::Manifest& manifest) const {
   if (manifest.replaced_names.empty()) {
     return {};
@@ -328,6 +340,7 @@ std::set<std::string> SweepDirectory::find_replaced_runs(const report::Manifest&
   std::set<std::string> names;
   for (const std::string& name : manifest.replaced_names) {
     if (parse_run_name(name) && earlier_names_.contains(name) && !is_resumable_run(name) &&
+        !has_later_change_time(path_ / name / report::kSummaryName, path_ / kManifestName) &&
         ((is_own_table && !finished_names.contains(name)) || !has_run_results(path_ / name))) {
       names.insert(name);
     }
