@@ -8,6 +8,8 @@
 #include <unordered_map>
 #include <utility>
 
+#include "base/hash.hpp"
+
 namespace spray::metrics {
 namespace {
 
@@ -143,9 +145,9 @@ double LinkShares::IntervalLoad::compute_share(std::uint64_t group, double furth
 }
 
 LinkShares::IntervalLoad LinkShares::compute_load(Picoseconds start, Picoseconds end,
-                                                  bool has_groups) const {
+                                                  Picoseconds sample_time, bool has_groups) const {
   IntervalLoad load;
-  load.capacity = get_capacity_(start);
+  load.capacity = get_capacity_(sample_time);
   for (const Competitor& competitor : competitors_) {
     const double rate = std::min(competitor.rate.compute_mean(start, end), max_nic_rate_);
     const double count = competitor.connection_count.compute_mean(start, end);
@@ -163,7 +165,8 @@ LinkShares::IntervalLoad LinkShares::compute_load(Picoseconds start, Picoseconds
   return load;
 }
 
-const LinkShares::IntervalLoad& LinkShares::get_cached_load(Picoseconds start, Picoseconds end) {
+const LinkShares::IntervalLoad& LinkShares::get_cached_load(Picoseconds start, Picoseconds end,
+                                                            Picoseconds resolution) {
   if (const auto entry = cached_loads_.find({start, end}); entry != cached_loads_.end()) {
     return entry->second;
   }
@@ -171,14 +174,19 @@ const LinkShares::IntervalLoad& LinkShares::get_cached_load(Picoseconds start, P
     cached_loads_.clear();
     cached_segment_count_ = 0;
   }
+  // A fixed offset would sample a flap at one phase if its period divides the interval's length.
+  const std::uint64_t sample_index = mix_bits(static_cast<std::uint64_t>(start.count())) %
+                                     static_cast<std::uint64_t>((end - start) / resolution);
+  const Picoseconds sample_time = start + resolution * static_cast<std::int64_t>(sample_index);
   const IntervalLoad& load = cached_loads_[{start, end}] =
-      compute_load(start, end, /*has_groups=*/true);
+      compute_load(start, end, sample_time, /*has_groups=*/true);
   cached_segment_count_ += load.total_demand.get_segments().size();
   return load;
 }
 
 double LinkShares::compute_fair_rate(Picoseconds start, Picoseconds end) const {
-  return compute_load(start, end, /*has_groups=*/false).compute_share(/*group=*/UINT64_MAX, 1.0);
+  return compute_load(start, end, /*sample_time=*/start, /*has_groups=*/false)
+      .compute_share(/*group=*/UINT64_MAX, 1.0);
 }
 
 // Processor sharing in virtual time: the bytes that a connection that is always active has got.
@@ -219,7 +227,7 @@ std::vector<Picoseconds> LinkShares::compute_fair_durations(std::span<const Tran
           compute_post_distance(needed_post_times, completed_count, time) / interval_divisor);
       const Picoseconds interval_start = time - (time - origin) % length;
       interval_end = interval_start + length;
-      load = &get_cached_load(interval_start, interval_end);
+      load = &get_cached_load(interval_start, interval_end, resolution);
     }
     const double share =
         load->compute_share(writes.front().group, static_cast<double>(connections.size()));

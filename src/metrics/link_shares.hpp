@@ -112,9 +112,9 @@ class LinkShares {
 
   // Without `has_groups`, `group_demands` stays empty.
   [[nodiscard]] IntervalLoad compute_load(Picoseconds start, Picoseconds end,
-                                          bool has_groups) const;
+                                          Picoseconds sample_time, bool has_groups) const;
   // The result is valid until the next call.
-  const IntervalLoad& get_cached_load(Picoseconds start, Picoseconds end);
+  const IntervalLoad& get_cached_load(Picoseconds start, Picoseconds end, Picoseconds resolution);
 
   std::vector<Competitor> competitors_;
   CapacityFunction get_capacity_;
