@@ -1,11 +1,13 @@
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <linux/sockios.h>
 #include <sched.h>
 #include <sys/ioctl.h>
 
 #include <cstdlib>
+#include <deque>
 
 #include "udp/batch_sender.hpp"
 
@@ -71,6 +73,31 @@ class UnresolvedNeighborTest : public ::testing::TestWithParam<std::string> {
     EXPECT_FALSE(sockets->should_drop_datagram(make_peer(6), {0, 0}));
   }
 
+  // Sends a burst to each of 24 new hosts, and returns the planes whose buffer was full.
+  [[nodiscard]] PlaneMask send_first_bursts(std::size_t hosts_per_batch) const {
+    PathMtuDiscovery path_mtu(*sockets);
+    BatchSender sender(*sockets, path_mtu, 1);
+    const std::vector<std::byte> payload(sockets->get_address().mtu);
+    transport::Stripe stripe{};
+    stripe.header.plane_mask = 1;
+    stripe.header.data = {};
+    stripe.header.data.write_size = sockets->get_address().mtu;
+    stripe.source_address = reinterpret_cast<std::uintptr_t>(payload.data());
+    constexpr std::uint32_t kBurstPacketCount = 10;
+    std::deque<Peer> peers;
+    PlaneMask blocked_planes = 0;
+    for (std::uint8_t host_number = 3; host_number < 27; ++host_number) {
+      Peer& peer = peers.emplace_back(make_peer(host_number));
+      for (std::uint32_t index = 0; index < kBurstPacketCount; ++index) {
+        sender.add_data_stripe(stripe, peer, kBurstPacketCount);
+      }
+      if (peers.size() % hosts_per_batch == 0) {
+        blocked_planes |= sender.send_batch({});
+      }
+    }
+    return blocked_planes;
+  }
+
   FileDescriptor original_namespace{open("/proc/self/ns/net", O_RDONLY | O_CLOEXEC), "open"};
   std::unique_ptr<PlaneSockets> sockets;
 };
@@ -96,26 +123,28 @@ TEST_P(UnresolvedNeighborTest, BatchesFillOnlyHalfOfTheSendBuffer) {
 }
 
 TEST_P(UnresolvedNeighborTest, FirstBurstsToManyHostsDoNotFillTheSendBuffer) {
-  PathMtuDiscovery path_mtu(*sockets);
-  BatchSender sender(*sockets, path_mtu, 1);
-  const std::vector<std::byte> payload(sockets->get_address().mtu);
-  transport::Stripe stripe{};
-  stripe.header.plane_mask = 1;
-  stripe.header.data = {};
-  stripe.header.data.write_size = sockets->get_address().mtu;
-  stripe.source_address = reinterpret_cast<std::uintptr_t>(payload.data());
-  constexpr std::uint32_t kBurstPacketCount = 10;
-  for (std::uint8_t host_number = 3; host_number < 27; ++host_number) {
-    Peer peer = make_peer(host_number);
-    for (std::uint32_t index = 0; index < kBurstPacketCount; ++index) {
-      sender.add_data_stripe(stripe, peer, kBurstPacketCount);
-    }
-    EXPECT_EQ(sender.send_batch({}), 0);
-  }
+  EXPECT_EQ(send_first_bursts(/*hosts_per_batch=*/1), 0);
   Peer resolved_peer = make_peer(2);
   EXPECT_TRUE(sockets->admit_burst(resolved_peer, {0, 0}));
 }
 
+using KnownIssueUnresolvedNeighborTest = UnresolvedNeighborTest;
+
+TEST_P(KnownIssueUnresolvedNeighborTest, RecentPeersFillOnlyHalfOfTheSendBuffer) {
+  const auto send_to_recent_peer = [&](Peer& peer) {
+    peer.last_packet_time = std::chrono::steady_clock::now();
+    sockets->send_introduction(peer, {0, 0}, /*is_request=*/false);
+  };
+  EXPECT_NONFATAL_FAILURE(check_buffer_limit(send_to_recent_peer), "kSendBufferSize * 3 / 4");
+}
+
+TEST_P(KnownIssueUnresolvedNeighborTest, OneBatchToManyHostsDoesNotFillTheSendBuffer) {
+  const PlaneMask blocked_planes = send_first_bursts(/*hosts_per_batch=*/24);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(blocked_planes, 0), "blocked_planes");
+}
+
+INSTANTIATE_TEST_SUITE_P(Subnets, KnownIssueUnresolvedNeighborTest, ::testing::Values("10.0.0."),
+                         [](const auto&) { return "Ipv4"; });
 INSTANTIATE_TEST_SUITE_P(Subnets, UnresolvedNeighborTest, ::testing::Values("10.0.0.", "fd00::"),
                          [](const auto& subnet) { return subnet.index == 0 ? "Ipv4" : "Ipv6"; });
 
