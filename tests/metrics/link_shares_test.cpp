@@ -1,6 +1,5 @@
 #include "metrics/link_shares.hpp"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <stdexcept>
@@ -106,7 +105,7 @@ TEST(LinkSharesTest, KeepsTheResolutionAtEachPostThatNeedsADuration) {
             Picoseconds{200});
 }
 
-TEST(KnownIssueFlapAliasingTest, GrownIntervalsUseTheMeanCapacity) {
+TEST(LinkSharesTest, GrownIntervalsUseTheMeanCapacity) {
   constexpr Picoseconds kStartTime{0};
   constexpr Picoseconds kResolution{1000};
   constexpr Picoseconds kEndTime{1'000'000};
@@ -115,7 +114,7 @@ TEST(KnownIssueFlapAliasingTest, GrownIntervalsUseTheMeanCapacity) {
   LinkShares shares({}, get_capacity, 1.0);
   const Picoseconds duration =
       shares.compute_fair_durations({&write, 1}, kStartTime, kResolution, kIntervalDivisor).back();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(duration, kEndTime + kEndTime / 10), "duration");
+  EXPECT_LE(std::chrono::abs(duration - kEndTime), kEndTime / 10);
 }
 
 }  // namespace
