@@ -209,6 +209,13 @@ bool has_later_change_time(const AnchoredPath& path, const AnchoredPath& referen
              std::pair(reference_status.st_ctim.tv_sec, reference_status.st_ctim.tv_nsec);
 }
 
+// A copy changes the summary's ctime, and a rename that of `run_directory`.
+bool is_restored_run(const AnchoredPath& run_directory, const AnchoredPath& manifest_path) {
+  return has_run_results(run_directory) &&
+         (has_later_change_time(run_directory, manifest_path) ||
+          has_later_change_time(run_directory / report::kSummaryName, manifest_path));
+}
+
 bool has_valid_scenario(const AnchoredPath& run_directory) {
   try {
     report::load_saved_scenario(run_directory);
@@ -321,8 +328,7 @@ bool SweepDirectory::is_resumable_run(const std::string& name) const {
 }
 
 // --overwrite saves its table before it removes a run. With any other table, or with a result in
-// the run's row, the resume is another sweep's or the earlier sweep has been restored. A summary
-// that is newer than the manifest has been restored too.
+// the run's row, the resume is another sweep's or the earlier sweep has been restored.
 std::set<std::string> SweepDirectory::find_replaced_runs(const report::Manifest& manifest) const {
   if (manifest.replaced_names.empty()) {
     return {};
@@ -340,7 +346,7 @@ std::set<std::string> SweepDirectory::find_replaced_runs(const report::Manifest&
   std::set<std::string> names;
   for (const std::string& name : manifest.replaced_names) {
     if (parse_run_name(name) && earlier_names_.contains(name) && !is_resumable_run(name) &&
-        !has_later_change_time(path_ / name / report::kSummaryName, path_ / kManifestName) &&
+        !is_restored_run(path_ / name, path_ / kManifestName) &&
         ((is_own_table && !finished_names.contains(name)) || !has_run_results(path_ / name))) {
       names.insert(name);
     }

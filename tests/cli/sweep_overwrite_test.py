@@ -4,6 +4,7 @@ import os
 import shutil
 import time
 import unittest
+from collections.abc import Callable
 
 from cli_testing import PROGRAM, CliTestCase, run_program
 
@@ -59,18 +60,25 @@ class KilledOverwriteTest(CliTestCase):
         for name in ("run-0", "run-1", "run-2"):
             self.assertEqual(self.read_summary(f"out/{name}"), self.read_summary(f"backup/{name}"))
 
-    def test_a_restored_sweep_without_finished_rows_is_kept(self) -> None:
+    def assert_restore_kept(self, restore_files: Callable[[], object], changed_path: str) -> None:
         # Killed sweeps with the same keys, values and seeds have equal tables.
         self.write_file("backup/sweep.csv", self.read_file("out/sweep.csv"))
         kill_time = max(path.stat().st_ctime_ns for path in self.directory.glob("out/.spray*"))
         deadline = time.monotonic() + 60
-        self.restore_visible_files()
+        restore_files()
         # File timestamps advance only with the kernel's tick.
-        while (self.directory / "out/run-2/summary.json").stat().st_ctime_ns <= kill_time:
+        while (self.directory / changed_path).stat().st_ctime_ns <= kill_time:
             self.assertLess(time.monotonic(), deadline)
-            self.restore_visible_files()
+            restore_files()
 
         self.assert_resume_refused("--seeds=7-8")
+
+    def test_a_restored_sweep_without_finished_rows_is_kept(self) -> None:
+        self.assert_restore_kept(self.restore_visible_files, "out/run-2/summary.json")
+
+    def test_a_run_that_was_moved_back_is_kept(self) -> None:
+        path = self.directory / "out/run-2"
+        self.assert_restore_kept(lambda: path.rename(self.directory / "moved").rename(path), "out/run-2")
 
     def test_a_restored_row_of_a_partly_removed_run_is_kept(self) -> None:
         self.restore_visible_files()

@@ -1,6 +1,7 @@
 """Tests of `spray trace`."""
 
 import json
+import unittest
 from collections import Counter, defaultdict
 from typing import Any
 
@@ -30,7 +31,7 @@ def get_interval(event: Any) -> tuple[int, int]:
     return start_time, start_time + round(1000 * event["dur"])
 
 
-class TraceTest(CliTestCase):
+class TraceTestCase(CliTestCase):
     def setUp(self) -> None:
         super().setUp()
         self.write_file("lossy.toml", LOSSY_SCENARIO)
@@ -40,6 +41,8 @@ class TraceTest(CliTestCase):
         self.run_spray(*CONNECTION, "--output=trace.json", "--overwrite", *options)
         return list(json.loads(self.read_file("trace.json"))["traceEvents"])
 
+
+class TraceTest(TraceTestCase):
     def test_trace_has_every_transmission_of_the_run(self) -> None:
         self.compute_digest("lossy.toml")
         counts = self.read_summary("last")["packets"]
@@ -129,3 +132,16 @@ class TraceTest(CliTestCase):
         ]:
             self.assertIn(expected_text, self.run_spray(*arguments, expected_status=2))
         self.assertEqual(self.read_file("kept.json"), "text")
+
+
+class KnownIssueTraceFateTest(TraceTestCase):
+    @unittest.expectedFailure
+    def test_duplicated_packets_have_the_trim_count_of_the_summary(self) -> None:
+        fault = '{target="plane", plane=0, kind="duplicate", probability=0.2}'
+        options = (f"--set=fault=[{SLOW_RECEIVER}, {fault}]", SMALL_BUFFER)
+        self.compute_digest("lossy.toml", *options)
+
+        names = Counter(event["name"] for event in self.record_events(*options))
+
+        expected_count = self.read_summary("last")["packets"]["trimmed"]
+        self.assertEqual(names["data (trimmed)"] + names["repeat (trimmed)"], expected_count)

@@ -208,6 +208,14 @@ fault = [
   EXPECT_EQ(write_and_reload(scenario), scenario);
 }
 
+TEST(NonAsciiValueTest, MayBeUnquotedOnlyInAnOverride) {
+  EXPECT_EQ(parse_scenario("fabric.hosts = 8", {"fabric.link_delay=2\u00b5s"}),
+            parse_scenario("fabric.hosts = 8", {"fabric.link_delay=2us"}));
+  for (const std::string character : {"\u00b5", "\u3001", "\ufe50"}) {
+    EXPECT_THROW(parse_scenario("fabric.hosts = 8" + character), InputError);
+  }
+}
+
 TEST(WriterTest, ANewDirectoryReplacesNoFile) {
   const TemporaryDirectory directory;
   for (const char* contents : {"first", "second"}) {

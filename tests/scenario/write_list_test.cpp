@@ -242,6 +242,13 @@ TEST(KnownIssueListIndexTest, AnIndexAndATrailingEmptyCellDoNotShiftColumns) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(writes, expected_writes), "expected_writes");
 }
 
+TEST(KnownIssueListIndexTest, AnAlignedIndexAndTwoEmptyCellsDoNotShiftColumns) {
+  const auto writes = load_list(
+      "   src  dst  bytes  start_ns note tag\n0    8   17  65536         0         \n", {});
+  const auto expected_writes = load_list("src,dst,bytes,start_ns\n8,17,65536,0", {});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(writes, expected_writes), "expected_writes");
+}
+
 TEST(WriteListTest, AcceptsExtraSpacesWithOneReading) {
   for (const char* contents :
        {" src dst bytes start_ns job\n0 9 1048576 0 7 \n1200 3 4096 2.5 7",

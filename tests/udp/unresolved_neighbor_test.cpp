@@ -36,7 +36,10 @@ class UnresolvedNeighborTest : public ::testing::TestWithParam<std::string> {
     if (std::system(command.c_str()) != 0) {
       GTEST_SKIP() << "needs ip, veth and the address family of " << GetParam();
     }
-    const std::string local_address = GetParam() + "1";
+    open_sockets(GetParam() + "1");
+  }
+
+  void open_sockets(const std::string& local_address) {
     spray_options options{};
     options.addresses = local_address.c_str();
     options.plane_count = options.ports_per_plane = 1;
@@ -141,6 +144,15 @@ TEST_P(KnownIssueUnresolvedNeighborTest, RecentPeersFillOnlyHalfOfTheSendBuffer)
 TEST_P(KnownIssueUnresolvedNeighborTest, OneBatchToManyHostsDoesNotFillTheSendBuffer) {
   const PlaneMask blocked_planes = send_first_bursts(/*hosts_per_batch=*/24);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(blocked_planes, 0), "blocked_planes");
+}
+
+TEST_P(KnownIssueUnresolvedNeighborTest, LimitAppliesToAnAddressOfAnotherInterface) {
+  ASSERT_EQ(std::system("ip address add 10.0.0.200/32 dev lo"), 0);
+  open_sockets("10.0.0.200");
+  const auto send_to_peer = [&](const Peer& peer) {
+    sockets->send_introduction(peer, {0, 0}, /*is_request=*/false);
+  };
+  EXPECT_NONFATAL_FAILURE(check_buffer_limit(send_to_peer), "kSendBufferSize * 3 / 4");
 }
 
 INSTANTIATE_TEST_SUITE_P(Subnets, KnownIssueUnresolvedNeighborTest, ::testing::Values("10.0.0."),
