@@ -5,10 +5,16 @@ import shutil
 import time
 import unittest
 from collections.abc import Callable
+from pathlib import Path
 
 from cli_testing import PROGRAM, CliTestCase, run_program
 
 SWEEP = ("sweep", "job.toml", "--output=out", "--threads=1", "--set=traffic.size=4KiB")
+
+
+def kill_overwrite(directory: Path) -> None:
+    tracer = ["strace", "-o/dev/null", "-Pout/run-1", "--inject=unlinkat:signal=KILL"]
+    run_program([*tracer, PROGRAM, *SWEEP, "--seeds=7-8", "--overwrite"], directory)
 
 
 @unittest.skipUnless(shutil.which("strace"), "strace is not installed")
@@ -17,8 +23,7 @@ class KilledOverwriteTest(CliTestCase):
         super().setUp()
         self.run_spray(*SWEEP, "--seeds=1-3")
         shutil.copytree(self.directory / "out", self.directory / "backup")
-        tracer = ["strace", "-o/dev/null", "-Pout/run-1", "--inject=unlinkat:signal=KILL"]
-        run_program([*tracer, PROGRAM, *SWEEP, "--seeds=7-8", "--overwrite"], self.directory)
+        kill_overwrite(self.directory)
         self.assertEqual(self.list_run_names(), ["run-1", "run-2"])
 
     def list_run_names(self) -> list[str]:
@@ -128,3 +133,32 @@ class FullDiskOverwriteTest(CliTestCase):
         self.assertEqual(self.overwrite_with_error("sweep.html", "ENOSPC"), 3)
 
         self.assertEqual(self.read_file("out/sweep.csv"), expected_table)
+
+
+@unittest.skipUnless(shutil.which("strace"), "strace is not installed")
+class KnownIssueKilledOverwriteTest(CliTestCase):
+    def setUp(self) -> None:
+        super().setUp()
+        self.run_spray(*SWEEP, "--seeds=1-3")
+        kill_overwrite(self.directory)
+
+    def advance_change_time(self, name: str, reference_name: str) -> None:
+        path = self.directory / name
+        deadline = time.monotonic() + 60
+        while path.stat().st_ctime_ns <= (self.directory / reference_name).stat().st_ctime_ns:
+            self.assertLess(time.monotonic(), deadline)
+            path.chmod(path.stat().st_mode)
+
+    @unittest.expectedFailure
+    def test_a_restored_run_is_kept_after_a_chmod(self) -> None:
+        path = self.directory / "out/run-2"
+        path.rename(self.directory / "moved").rename(path)
+        self.advance_change_time("out/.spray-sweep", "out/run-2")
+
+        self.run_spray(*SWEEP, "--seeds=7-8", "--resume", expected_status=2)
+
+    @unittest.expectedFailure
+    def test_resume_continues_a_removal_that_has_left_the_summary(self) -> None:
+        self.advance_change_time("out/run-2", "out/.spray-sweep")  # As the removal of .cluster does.
+
+        self.run_spray(*SWEEP, "--seeds=7-8", "--resume")
