@@ -17,6 +17,24 @@ function(spray_add_library name)
   set_target_properties(spray_${name} PROPERTIES UNITY_BUILD ${SPRAY_UNITY_BUILD})
 endfunction()
 
+# Adds the sources of the named subdirectories to `target`. Each is one file of a unity build.
+function(spray_add_source_directories target)
+  foreach(directory IN LISTS ARGN)
+    file(GLOB sources CONFIGURE_DEPENDS ${directory}/*.cpp)
+    target_sources(${target} PRIVATE ${sources})
+    set_source_files_properties(${sources} PROPERTIES UNITY_GROUP ${directory})
+  endforeach()
+  set_target_properties(${target} PROPERTIES UNITY_BUILD_MODE GROUP)
+endfunction()
+
+# Reads the file at `path` into `variable`, and configures again when the file changes.
+function(read_page_part variable path)
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${path})
+  file(READ ${path} contents)
+  string(REGEX REPLACE "//# sourceMappingURL=[^\n]*" "" contents "${contents}")
+  set(${variable} "${contents}" PARENT_SCOPE)
+endfunction()
+
 # For a target that no packet passes through. -O1 compiles as quickly as -O0, in a third of the
 # time that -O3 takes; journal/build-time.md has the measurements.
 function(spray_optimize_for_build_time target)

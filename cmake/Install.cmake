@@ -1,5 +1,5 @@
-# Installs the program, its manual and the samples, and describes the Debian package. src/api and
-# src/provider install their own files.
+# Installs the program, its manual and the samples, and describes the Debian package. src/host/api and
+# src/host/provider install their own files.
 include(GNUInstallDirs)
 
 set(manual_page ${PROJECT_BINARY_DIR}/spray.1)

@@ -1,6 +1,6 @@
 # Why P3 holds in a slow pairwise all-to-all
 
-[That all-to-all](bug-pairwise-all-to-all-dead-plane.md) has a step of 1,776 to 2,231 us in 21 of 24 seeds, for an ideal time of 1,189. P3 is `held` in 18 of them.
+[That all-to-all](bugs/pairwise-all-to-all-dead-plane.md) has a step of 1,776 to 2,231 us in 21 of 24 seeds, for an ideal time of 1,189. P3 is `held` in 18 of them.
 The guess that the judge is defective was wrong, and it is unchanged.
 
 | Check | Result |

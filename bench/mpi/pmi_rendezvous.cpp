@@ -10,7 +10,7 @@
 #include <utility>
 #include <vector>
 
-#include "socket/tcp_stream.hpp"
+#include "net/socket/tcp_stream.hpp"
 
 namespace spray::bench {
 namespace {

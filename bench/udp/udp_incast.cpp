@@ -21,7 +21,7 @@
 #include <vector>
 
 #include "base/hash.hpp"
-#include "socket/file_descriptor.hpp"
+#include "net/socket/file_descriptor.hpp"
 
 namespace spray {
 namespace {

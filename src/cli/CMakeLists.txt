@@ -19,3 +19,5 @@ set_target_properties(spray PROPERTIES UNITY_BUILD ${SPRAY_UNITY_BUILD})
 # crashes the link-time optimizer of GCC 12.
 target_compile_options(spray PRIVATE $<$<CONFIG:Release>:-O1>)
 target_compile_definitions(spray PRIVATE SPRAY_VERSION="${PROJECT_VERSION}")
+
+add_subdirectory(demo)

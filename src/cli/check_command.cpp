@@ -5,10 +5,10 @@
 
 #include "cli/local_run.hpp"
 #include "cli/scenario_options.hpp"
-#include "engine/estimate.hpp"
 #include "report/derived_metrics.hpp"
 #include "scenario/quantity.hpp"
 #include "scenario/writer.hpp"
+#include "sim/engine/estimate.hpp"
 
 namespace spray::cli {
 namespace {

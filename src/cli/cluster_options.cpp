@@ -7,7 +7,7 @@
 
 #include "base/error.hpp"
 #include "base/machine.hpp"
-#include "cluster/channel/authentication.hpp"
+#include "net/channel/authentication.hpp"
 #include "scenario/quantity.hpp"
 #include "scenario/text.hpp"
 

@@ -2,11 +2,11 @@
 
 #include <system_error>
 
-#include "aicb/converter.hpp"
 #include "base/error.hpp"
 #include "base/fabric_config.hpp"
 #include "base/files.hpp"
 #include "cli/command.hpp"
+#include "scenario/aicb/converter.hpp"
 #include "scenario/limits.hpp"
 #include "scenario/text.hpp"
 

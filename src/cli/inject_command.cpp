@@ -1,8 +1,8 @@
 #include <fmt/core.h>
 
 #include "cli/cluster_options.hpp"
-#include "cluster/channel/authentication.hpp"
 #include "cluster/coordinator/client.hpp"
+#include "net/channel/authentication.hpp"
 
 namespace spray::cli {
 namespace {

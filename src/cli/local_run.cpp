@@ -7,7 +7,7 @@
 #include "base/error.hpp"
 #include "base/machine.hpp"
 #include "report/derived_metrics.hpp"
-#include "report/output_directory.hpp"
+#include "store/output_directory.hpp"
 
 namespace spray::cli {
 

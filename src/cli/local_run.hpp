@@ -7,8 +7,8 @@
 #include <functional>
 #include <string>
 
-#include "engine/simulation.hpp"
 #include "report/output_writer.hpp"
+#include "sim/engine/simulation.hpp"
 
 // The steps that `run`, `check` and `sweep` share.
 namespace spray::cli {

@@ -4,9 +4,9 @@
 
 #include "base/error.hpp"
 #include "cli/command.hpp"
-#include "cluster/channel/address.hpp"
-#include "perf/server.hpp"
-#include "perf/tables.hpp"
+#include "host/perf/server.hpp"
+#include "host/perf/tables.hpp"
+#include "net/channel/address.hpp"
 #include "scenario/quantity.hpp"
 
 namespace spray::cli {

@@ -5,9 +5,9 @@
 #include "cli/local_run.hpp"
 #include "cli/progress_bar.hpp"
 #include "cli/scenario_options.hpp"
-#include "cluster/channel/authentication.hpp"
-#include "engine/estimate.hpp"
-#include "report/output_directory.hpp"
+#include "net/channel/authentication.hpp"
+#include "sim/engine/estimate.hpp"
+#include "store/output_directory.hpp"
 
 namespace spray::cli {
 namespace {

@@ -12,8 +12,8 @@
 #include "cli/interrupt.hpp"
 #include "cli/local_run.hpp"
 #include "cli/scenario_options.hpp"
-#include "engine/estimate.hpp"
-#include "serve/gateway.hpp"
+#include "cluster/serve/gateway.hpp"
+#include "sim/engine/estimate.hpp"
 
 namespace spray::cli {
 namespace {

@@ -14,11 +14,11 @@
 #include "cli/progress_bar.hpp"
 #include "cli/scenario_options.hpp"
 #include "cli/sweep_plan.hpp"
-#include "engine/estimate.hpp"
+#include "cluster/sweep/sweep_coordinator.hpp"
+#include "cluster/sweep/table.hpp"
 #include "scenario/parser.hpp"
 #include "scenario/warnings.hpp"
-#include "sweep/sweep_coordinator.hpp"
-#include "sweep/table.hpp"
+#include "sim/engine/estimate.hpp"
 
 namespace spray::cli {
 namespace {

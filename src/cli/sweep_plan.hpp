@@ -6,8 +6,8 @@
 #include <string_view>
 #include <vector>
 
+#include "cluster/sweep/sweep.hpp"
 #include "scenario/document.hpp"
-#include "sweep/sweep.hpp"
 
 namespace spray::cli {
 

@@ -5,9 +5,9 @@
 #include "base/files.hpp"
 #include "cli/local_run.hpp"
 #include "cli/scenario_options.hpp"
-#include "engine/estimate.hpp"
 #include "report/packet_trace.hpp"
 #include "scenario/quantity.hpp"
+#include "sim/engine/estimate.hpp"
 
 namespace spray::cli {
 namespace {

@@ -4,10 +4,10 @@
 #include "cli/cluster_options.hpp"
 #include "cli/interrupt.hpp"
 #include "cli/scenario_options.hpp"
-#include "cluster/channel/authentication.hpp"
 #include "cluster/system/heap.hpp"
 #include "cluster/system/process.hpp"
 #include "cluster/worker/worker.hpp"
+#include "net/channel/authentication.hpp"
 
 namespace spray::cli {
 namespace {

@@ -4,8 +4,8 @@
 #include <numeric>
 #include <vector>
 
-#include "fabric/fault_schedule.hpp"
 #include "fuzz/run_limits.hpp"
+#include "sim/fabric/fault_schedule.hpp"
 
 namespace spray::fuzz {
 namespace {

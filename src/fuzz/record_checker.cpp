@@ -10,7 +10,7 @@
 #include "fuzz/posting_checker.hpp"
 #include "fuzz/reachability.hpp"
 #include "fuzz/run_limits.hpp"
-#include "workload/traffic_plan.hpp"
+#include "sim/workload/traffic_plan.hpp"
 
 namespace spray::fuzz {
 namespace {

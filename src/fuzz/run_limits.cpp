@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/topology.hpp"
-#include "workload/traffic_plan.hpp"
+#include "sim/workload/traffic_plan.hpp"
 
 namespace spray::fuzz {
 namespace {

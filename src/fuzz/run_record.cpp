@@ -3,11 +3,11 @@
 #include <fmt/core.h>
 
 #include "base/error.hpp"
-#include "engine/simulation.hpp"
 #include "fuzz/posting_checker.hpp"
 #include "fuzz/run_limits.hpp"
 #include "scenario/quantity.hpp"
 #include "scenario/text.hpp"
+#include "sim/engine/simulation.hpp"
 
 namespace spray::fuzz {
 namespace {

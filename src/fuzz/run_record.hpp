@@ -5,7 +5,7 @@
 #include <string_view>
 #include <vector>
 
-#include "metrics/result_chunk.hpp"
+#include "analysis/metrics/result_chunk.hpp"
 #include "scenario/scenario.hpp"
 
 namespace spray::fuzz {

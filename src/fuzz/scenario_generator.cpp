@@ -10,7 +10,7 @@
 #include "fuzz/posting_generator.hpp"
 #include "fuzz/random_stream.hpp"
 #include "fuzz/run_limits.hpp"
-#include "workload/traffic_plan.hpp"
+#include "sim/workload/traffic_plan.hpp"
 
 // Each statement holds at most one draw, or nests them: the order in which operands are evaluated
 // is unspecified.

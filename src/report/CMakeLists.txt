@@ -1,15 +1,7 @@
-spray_add_library(report spray_metrics spray::json)
+spray_add_library(report spray_analysis spray_store spray::json)
 target_link_libraries(spray_report PRIVATE spray::xxhash)
 spray_optimize_for_build_time(spray_report)
 target_compile_definitions(spray_report PRIVATE SPRAY_VERSION="${PROJECT_VERSION}")
-
-# Reads the file at `path` into `variable`, and configures again when the file changes.
-function(read_page_part variable path)
-  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${path})
-  file(READ ${path} contents)
-  string(REGEX REPLACE "//# sourceMappingURL=[^\n]*" "" contents "${contents}")
-  set(${variable} "${contents}" PARENT_SCOPE)
-endfunction()
 
 set(third_party ${PROJECT_SOURCE_DIR}/third_party)
 read_page_part(CHART_LICENSE ${third_party}/chart.js/LICENSE.md)
@@ -27,7 +19,5 @@ string(CONFIGURE "${page_template}" PAGE @ONLY)
 configure_file(page/page.cpp.in page.cpp @ONLY)
 target_sources(spray_report PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/page.cpp)
 
-# These loop over millions of routes or rows in a large run.
-set_source_files_properties(arrival_skew.cpp component_index.cpp event_attribution.cpp route_index.cpp
-                            row_file.cpp source_model.cpp stripe_sample.cpp suspects.cpp
-                            PROPERTIES COMPILE_OPTIONS $<$<CONFIG:Release>:-O2>)
+# This loops over millions of rows in a large run.
+set_source_files_properties(row_file.cpp PROPERTIES COMPILE_OPTIONS $<$<CONFIG:Release>:-O2>)

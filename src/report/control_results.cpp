@@ -3,8 +3,8 @@
 #include <nlohmann/json.hpp>
 #include <utility>
 
-#include "report/output_directory.hpp"
 #include "report/summary_json.hpp"
+#include "store/output_directory.hpp"
 
 namespace spray::report {
 namespace {

@@ -6,7 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <span>
 
-#include "metrics/chain_recorder.hpp"
+#include "analysis/metrics/chain_recorder.hpp"
 #include "report/block_times.hpp"
 #include "report/derived_metrics.hpp"
 #include "scenario/writer.hpp"

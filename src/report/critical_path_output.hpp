@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "metrics/critical_path.hpp"
+#include "analysis/metrics/critical_path.hpp"
 #include "report/run_summary.hpp"
 #include "report/summary_json.hpp"
 

@@ -7,8 +7,8 @@
 #include <cmath>
 #include <tuple>
 
-#include "metrics/failure_period.hpp"
-#include "metrics/recovery_tracker.hpp"
+#include "analysis/verdicts/failure_period.hpp"
+#include "analysis/verdicts/recovery_tracker.hpp"
 #include "report/derived_metrics.hpp"
 #include "report/write_overlap.hpp"
 

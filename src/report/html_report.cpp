@@ -6,7 +6,7 @@
 #include <span>
 #include <vector>
 
-#include "metrics/fault_scope.hpp"
+#include "analysis/metrics/fault_scope.hpp"
 #include "report/block_times.hpp"
 #include "report/critical_path_output.hpp"
 #include "report/derived_metrics.hpp"

@@ -9,7 +9,7 @@
 #include <set>
 #include <utility>
 
-#include "report/component_index.hpp"
+#include "analysis/suspects/component_index.hpp"
 
 namespace spray::report {
 namespace {

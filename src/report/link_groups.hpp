@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
+#include "analysis/metrics/result_chunk.hpp"
 #include "base/topology.hpp"
-#include "metrics/result_chunk.hpp"
 
 namespace spray::report {
 

@@ -8,16 +8,16 @@
 #include <system_error>
 #include <utility>
 
+#include "analysis/metrics/row_sample.hpp"
+#include "analysis/metrics/write_rows.hpp"
+#include "analysis/verdicts/incast_contention.hpp"
 #include "base/machine.hpp"
-#include "metrics/incast_contention.hpp"
-#include "metrics/row_sample.hpp"
-#include "metrics/write_rows.hpp"
 #include "report/html_report.hpp"
-#include "report/output_directory.hpp"
 #include "report/result_table.hpp"
 #include "report/row_file.hpp"
 #include "report/summary_json.hpp"
 #include "report/suspect_output.hpp"
+#include "store/output_directory.hpp"
 
 namespace spray::report {
 namespace {

@@ -6,9 +6,9 @@
 #include <string>
 #include <string_view>
 
+#include "analysis/metrics/result_chunk.hpp"
 #include "base/anchored_path.hpp"
 #include "base/archive.hpp"
-#include "metrics/result_chunk.hpp"
 #include "report/control_results.hpp"
 #include "report/run_results.hpp"
 #include "scenario/scenario.hpp"

@@ -6,7 +6,7 @@
 #include <unordered_set>
 #include <vector>
 
-#include "fabric/trace.hpp"
+#include "sim/fabric/trace.hpp"
 
 namespace spray::report {
 

@@ -4,8 +4,8 @@
 #include <optional>
 #include <vector>
 
-#include "metrics/critical_path.hpp"
-#include "metrics/result_chunk.hpp"
+#include "analysis/metrics/critical_path.hpp"
+#include "analysis/metrics/result_chunk.hpp"
 
 namespace spray::report {
 

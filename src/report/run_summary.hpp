@@ -3,11 +3,11 @@
 #include <cstdint>
 #include <span>
 
+#include "analysis/suspects/suspects.hpp"
 #include "base/topology.hpp"
 #include "report/output_writer.hpp"
 #include "report/run_results.hpp"
-#include "report/suspects.hpp"
-#include "workload/traffic_plan.hpp"
+#include "sim/workload/traffic_plan.hpp"
 
 namespace spray::report {
 

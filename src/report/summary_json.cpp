@@ -5,8 +5,8 @@
 #include <array>
 #include <nlohmann/json.hpp>
 
-#include "metrics/counter_fields.hpp"
-#include "metrics/write_rows.hpp"
+#include "analysis/metrics/counter_fields.hpp"
+#include "analysis/metrics/write_rows.hpp"
 #include "report/block_times.hpp"
 #include "report/critical_path_output.hpp"
 #include "report/derived_metrics.hpp"

@@ -3,8 +3,8 @@
 #include <span>
 #include <string>
 
+#include "analysis/suspects/suspects.hpp"
 #include "report/summary_json.hpp"
-#include "report/suspects.hpp"
 
 namespace spray::report {
 

@@ -6,10 +6,10 @@
 #include <array>
 #include <optional>
 
-#include "metrics/fault_scope.hpp"
-#include "metrics/ideal_time.hpp"
-#include "metrics/path_latency.hpp"
-#include "metrics/write_rows.hpp"
+#include "analysis/metrics/fault_scope.hpp"
+#include "analysis/metrics/ideal_time.hpp"
+#include "analysis/metrics/path_latency.hpp"
+#include "analysis/metrics/write_rows.hpp"
 #include "report/derived_metrics.hpp"
 #include "scenario/writer.hpp"
 

@@ -4,9 +4,9 @@
 #include <map>
 #include <set>
 
-#include "metrics/capacity.hpp"
-#include "metrics/path_latency.hpp"
-#include "metrics/recovery_tracker.hpp"
+#include "analysis/metrics/capacity.hpp"
+#include "analysis/metrics/path_latency.hpp"
+#include "analysis/verdicts/recovery_tracker.hpp"
 
 namespace spray::report {
 namespace {

@@ -1,9 +1,9 @@
-#include "aicb/converter.hpp"
+#include "scenario/aicb/converter.hpp"
 
 #include <map>
 
 #include "scenario/scenario_testing.hpp"
-#include "workload/traffic_plan.hpp"
+#include "sim/workload/traffic_plan.hpp"
 
 namespace spray::aicb {
 namespace {

@@ -1,4 +1,4 @@
-#include "api/compact_address.hpp"
+#include "host/api/compact_address.hpp"
 
 #include <gtest/gtest.h>
 
@@ -6,7 +6,7 @@
 #include <cstring>
 
 #include "base/error.hpp"
-#include "udp/datagram.hpp"
+#include "host/udp/datagram.hpp"
 
 namespace spray::test {
 namespace {

@@ -4,9 +4,9 @@
 #include <string_view>
 
 #include "base/hash.hpp"
-#include "cluster/channel/serialization.hpp"
-#include "engine/partition.hpp"
-#include "engine/step_controller.hpp"
+#include "net/channel/serialization.hpp"
+#include "sim/engine/partition.hpp"
+#include "sim/engine/step_controller.hpp"
 
 namespace spray::cluster {
 

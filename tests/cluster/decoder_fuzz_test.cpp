@@ -5,7 +5,6 @@
 
 #include <random>
 
-#include "cluster/channel/frame.hpp"
 #include "cluster/cluster_testing.hpp"
 #include "cluster/coordinator/run_directory.hpp"
 #include "cluster/exchange/batch_codec.hpp"
@@ -13,6 +12,7 @@
 #include "cluster/exchange/exchange.hpp"
 #include "cluster/protocol/peer_messages.hpp"
 #include "fuzz/scenario_generator.hpp"
+#include "net/channel/frame.hpp"
 
 namespace spray::cluster {
 namespace {

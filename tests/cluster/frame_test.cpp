@@ -1,4 +1,4 @@
-#include "cluster/channel/frame.hpp"
+#include "net/channel/frame.hpp"
 
 #include <gmock/gmock.h>
 

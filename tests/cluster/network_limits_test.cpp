@@ -4,8 +4,8 @@
 
 #include <thread>
 
-#include "cluster/channel/mailbox.hpp"
-#include "cluster/channel/network.hpp"
+#include "net/channel/mailbox.hpp"
+#include "net/channel/network.hpp"
 
 namespace spray::cluster {
 namespace {

@@ -1,12 +1,12 @@
-#include "cluster/channel/network.hpp"
+#include "net/channel/network.hpp"
 
 #include <gmock/gmock.h>
 
 #include <latch>
 
-#include "cluster/channel/mailbox.hpp"
-#include "cluster/channel/request.hpp"
 #include "cluster/cluster_testing.hpp"
+#include "net/channel/mailbox.hpp"
+#include "net/channel/request.hpp"
 #include "support/deadline.hpp"
 
 namespace spray::cluster {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/channel/channel.hpp"
+#include "net/channel/channel.hpp"
 
 namespace spray::cluster {
 

@@ -4,7 +4,7 @@
 
 #include <thread>
 
-#include "cluster/channel/mailbox.hpp"
+#include "net/channel/mailbox.hpp"
 
 namespace spray::cluster {
 namespace {

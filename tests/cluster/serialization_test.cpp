@@ -1,4 +1,4 @@
-#include "cluster/channel/serialization.hpp"
+#include "net/channel/serialization.hpp"
 
 #include <gtest/gtest.h>
 #include <sys/resource.h>

@@ -1,4 +1,4 @@
-#include "engine/estimate.hpp"
+#include "sim/engine/estimate.hpp"
 
 #include <gtest/gtest.h>
 

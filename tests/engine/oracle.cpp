@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "engine/oracle_nics.hpp"
-#include "engine/step_controller.hpp"
+#include "sim/engine/step_controller.hpp"
 
 namespace spray::engine {
 namespace {

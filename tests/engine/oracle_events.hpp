@@ -8,8 +8,8 @@
 #include <tuple>
 #include <vector>
 
-#include "fabric/link.hpp"
-#include "fabric/packet.hpp"
+#include "sim/fabric/link.hpp"
+#include "sim/fabric/packet.hpp"
 
 namespace spray::engine {
 

@@ -7,9 +7,9 @@
 #include <utility>
 #include <vector>
 
-#include "engine/model.hpp"
 #include "engine/oracle_events.hpp"
 #include "engine/run_summary.hpp"
+#include "sim/engine/model.hpp"
 
 namespace spray::engine {
 

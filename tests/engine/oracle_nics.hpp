@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "engine/oracle_fabric.hpp"
-#include "nic/leaf_nics.hpp"
+#include "sim/nic/leaf_nics.hpp"
 
 namespace spray::engine {
 

@@ -6,9 +6,9 @@
 #include <memory>
 #include <vector>
 
-#include "engine/partition.hpp"
 #include "engine/run_summary.hpp"
-#include "engine/step_controller.hpp"
+#include "sim/engine/partition.hpp"
+#include "sim/engine/step_controller.hpp"
 
 namespace spray::engine {
 

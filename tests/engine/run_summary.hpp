@@ -3,8 +3,8 @@
 #include <cstdint>
 #include <utility>
 
-#include "engine/simulation.hpp"
-#include "metrics/result_chunk.hpp"
+#include "analysis/metrics/result_chunk.hpp"
+#include "sim/engine/simulation.hpp"
 
 namespace spray::engine {
 

@@ -1,4 +1,4 @@
-#include "fabric/fault_schedule.hpp"
+#include "sim/fabric/fault_schedule.hpp"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
@@ -6,7 +6,7 @@
 #include <array>
 #include <vector>
 
-#include "fabric/network.hpp"
+#include "sim/fabric/network.hpp"
 
 namespace spray::fabric {
 namespace {

@@ -1,1 +1,1 @@
-spray_add_test(metrics spray_metrics)
+spray_add_test(metrics spray_analysis)

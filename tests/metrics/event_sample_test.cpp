@@ -1,4 +1,4 @@
-#include "metrics/event_sample.hpp"
+#include "analysis/suspects/event_sample.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,10 +1,10 @@
-#include "metrics/fault_coverage.hpp"
+#include "analysis/verdicts/fault_coverage.hpp"
 
 #include <gtest/gtest.h>
 
 #include <vector>
 
-#include "metrics/path_outage.hpp"
+#include "analysis/verdicts/path_outage.hpp"
 
 namespace spray::metrics {
 namespace {

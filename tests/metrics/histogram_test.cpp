@@ -1,4 +1,4 @@
-#include "metrics/histogram.hpp"
+#include "analysis/metrics/histogram.hpp"
 
 #include <gtest/gtest.h>
 

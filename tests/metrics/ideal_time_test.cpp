@@ -1,4 +1,4 @@
-#include "metrics/ideal_time.hpp"
+#include "analysis/metrics/ideal_time.hpp"
 
 #include <gtest/gtest.h>
 

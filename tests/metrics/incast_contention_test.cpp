@@ -1,9 +1,9 @@
-#include "metrics/incast_contention.hpp"
+#include "analysis/verdicts/incast_contention.hpp"
 
 #include <gtest/gtest.h>
 
+#include "analysis/metrics/path_latency.hpp"
 #include "metrics/metrics_testing.hpp"
-#include "metrics/path_latency.hpp"
 
 namespace spray::metrics {
 namespace {

@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "analysis/metrics/row_sample.hpp"
 #include "metrics/metrics_testing.hpp"
-#include "metrics/row_sample.hpp"
 
 namespace spray::metrics {
 namespace {

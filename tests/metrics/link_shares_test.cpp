@@ -1,4 +1,4 @@
-#include "metrics/link_shares.hpp"
+#include "analysis/verdicts/link_shares.hpp"
 
 #include <gtest/gtest.h>
 

@@ -6,9 +6,9 @@
 #include <string_view>
 #include <vector>
 
-#include "fabric/network.hpp"
-#include "metrics/leaf_recorder.hpp"
+#include "analysis/metrics/leaf_recorder.hpp"
 #include "scenario/parser.hpp"
+#include "sim/fabric/network.hpp"
 
 namespace spray::test {
 

@@ -1,4 +1,4 @@
-#include "nic/clocked_endpoint.hpp"
+#include "sim/nic/clocked_endpoint.hpp"
 
 #include <gtest/gtest.h>
 

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/hash.hpp"
-#include "nic/leaf_nics.hpp"
+#include "sim/nic/leaf_nics.hpp"
 
 namespace spray::nic {
 

@@ -2,8 +2,8 @@
 
 #include <future>
 
-#include "perf/server.hpp"
-#include "perf/statistics.hpp"
+#include "host/perf/server.hpp"
+#include "host/perf/statistics.hpp"
 #include "support/deadline.hpp"
 
 namespace spray::perf {

@@ -3,7 +3,7 @@ if(TARGET spray-fi)
   # protocol_test.cpp needs these parts of the provider. The other tests load it by its name.
   set(parts buffer_window.cpp message_receiver.cpp message_sender.cpp operation.cpp receive_ring.cpp
             ring_writer.cpp write_queue.cpp)
-  list(TRANSFORM parts PREPEND ${PROJECT_SOURCE_DIR}/src/provider/)
+  list(TRANSFORM parts PREPEND ${PROJECT_SOURCE_DIR}/src/host/provider/)
   target_sources(provider_test PRIVATE ../serve/processes.cpp ${parts})
   target_compile_definitions(
     provider_test PRIVATE SPRAY_PROVIDER_DIRECTORY="$<TARGET_FILE_DIR:spray-fi>"

@@ -1,10 +1,10 @@
 // The limit on a peer's buffered messages, and its extension.
 
-#include "provider/buffer_window.hpp"
+#include "host/provider/buffer_window.hpp"
 
 #include <gtest/gtest.h>
 
-#include "provider/stall_detector.hpp"
+#include "host/provider/stall_detector.hpp"
 
 namespace spray::provider {
 namespace {

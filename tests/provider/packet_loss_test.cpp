@@ -8,8 +8,8 @@
 #include <array>
 #include <thread>
 
+#include "net/socket/file_descriptor.hpp"
 #include "provider/fabric_node.hpp"
-#include "socket/file_descriptor.hpp"
 
 namespace spray::test {
 namespace {

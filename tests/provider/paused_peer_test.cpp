@@ -9,8 +9,8 @@
 #include <csignal>
 
 #include "base/error.hpp"
+#include "net/socket/file_descriptor.hpp"
 #include "provider/fabric_node.hpp"
-#include "socket/file_descriptor.hpp"
 #include "support/api_host.hpp"
 
 namespace spray::test {

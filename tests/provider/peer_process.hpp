@@ -3,9 +3,9 @@
 #include <array>
 #include <optional>
 
+#include "net/socket/tcp_stream.hpp"
 #include "provider/fabric_node.hpp"
 #include "serve/processes.hpp"
-#include "socket/tcp_stream.hpp"
 
 namespace spray::test {
 

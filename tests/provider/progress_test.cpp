@@ -5,8 +5,8 @@
 
 #include <thread>
 
+#include "host/provider/limits.hpp"
 #include "provider/fabric_node.hpp"
-#include "provider/limits.hpp"
 #include "support/api_host.hpp"
 
 namespace spray::test {

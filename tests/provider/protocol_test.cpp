@@ -2,11 +2,11 @@
 
 #include <gtest/gtest.h>
 
+#include "host/provider/message_receiver.hpp"
+#include "host/provider/message_sender.hpp"
+#include "host/provider/name.hpp"
+#include "host/provider/receive_ring.hpp"
 #include "provider/fabric_node.hpp"
-#include "provider/message_receiver.hpp"
-#include "provider/message_sender.hpp"
-#include "provider/name.hpp"
-#include "provider/receive_ring.hpp"
 #include "support/api_host.hpp"
 
 namespace spray::provider {

@@ -4,8 +4,8 @@
 #include <malloc.h>
 #include <sys/resource.h>
 
+#include "host/provider/limits.hpp"
 #include "provider/fabric_node.hpp"
-#include "provider/limits.hpp"
 #include "support/api_host.hpp"
 
 namespace spray::test {

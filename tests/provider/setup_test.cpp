@@ -4,8 +4,8 @@
 #include <csignal>
 #include <future>
 
+#include "net/socket/tcp_stream.hpp"
 #include "provider/fabric_node.hpp"
-#include "socket/tcp_stream.hpp"
 #include "support/api_host.hpp"
 
 namespace spray::test {

@@ -3,8 +3,8 @@
 #include <cstring>
 #include <optional>
 
+#include "host/provider/limits.hpp"
 #include "provider/fabric_node.hpp"
-#include "provider/limits.hpp"
 #include "support/api_host.hpp"
 
 namespace spray::test {

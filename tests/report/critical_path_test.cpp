@@ -1,12 +1,12 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
-#include "engine/simulation.hpp"
+#include "analysis/metrics/chain_recorder.hpp"
 #include "fuzz/scenario_generator.hpp"
-#include "metrics/chain_recorder.hpp"
 #include "report/block_times.hpp"
 #include "report/report_testing.hpp"
 #include "scenario/parser.hpp"
+#include "sim/engine/simulation.hpp"
 
 namespace spray::report {
 namespace {

@@ -1,8 +1,8 @@
 #include <gtest/gtest.h>
 
-#include "engine/simulation.hpp"
 #include "fuzz/scenario_generator.hpp"
 #include "report/report_testing.hpp"
+#include "sim/engine/simulation.hpp"
 
 namespace spray::report {
 namespace {

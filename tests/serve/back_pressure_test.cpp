@@ -7,9 +7,9 @@
 #include <future>
 #include <thread>
 
-#include "attach/protocol.hpp"
-#include "cluster/channel/mailbox.hpp"
-#include "cluster/channel/network.hpp"
+#include "host/attach/protocol.hpp"
+#include "net/channel/mailbox.hpp"
+#include "net/channel/network.hpp"
 #include "serve/processes.hpp"
 
 namespace spray::test {

@@ -1,8 +1,8 @@
-#include "nic/client_endpoint.hpp"
+#include "sim/nic/client_endpoint.hpp"
 
 #include <gtest/gtest.h>
 
-#include "engine/model.hpp"
+#include "sim/engine/model.hpp"
 
 namespace spray::nic {
 namespace {

@@ -229,7 +229,7 @@ TEST_F(ClockPacerTest, SkipsIdleTimeBetweenWritesOnlyUpToOverdueStep) {
 using KnownIssueClockPacerTest = ClockPacerTest;
 
 // The gateway sets `is_measuring` for every client that may be measuring, also one that is not.
-// journal/bug-serve-idle-timer-measures-wall-time.md has the reason.
+// journal/bugs/serve-idle-timer-measures-wall-time.md has the reason.
 TEST_F(KnownIssueClockPacerTest, ReachesStepsBesideWriterThatMayHaveReadClock) {
   const Picoseconds duration = run_periodic_writes({.is_active = 1, .is_measuring = 1}, 5ms, 1s);
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(duration, kRunDuration / 3), "duration");

@@ -6,12 +6,12 @@
 
 #include <thread>
 
-#include "attach/protocol.hpp"
-#include "cluster/channel/network.hpp"
+#include "cluster/serve/upload_holds.hpp"
 #include "cluster/worker/clock_pacer.hpp"
-#include "engine/step_controller.hpp"
+#include "host/attach/protocol.hpp"
+#include "net/channel/network.hpp"
 #include "serve/processes.hpp"
-#include "serve/upload_holds.hpp"
+#include "sim/engine/step_controller.hpp"
 
 namespace spray::test {
 namespace {

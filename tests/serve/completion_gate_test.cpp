@@ -1,4 +1,4 @@
-#include "serve/completion_gate.hpp"
+#include "cluster/serve/completion_gate.hpp"
 
 #include <gmock/gmock.h>
 

@@ -1,11 +1,11 @@
 // The gateway between mock clients and scripted reports of a worker.
 
-#include "serve/gateway.hpp"
+#include "cluster/serve/gateway.hpp"
 
 #include <gmock/gmock.h>
 
-#include "attach/protocol.hpp"
 #include "cluster/null_channel.hpp"
+#include "host/attach/protocol.hpp"
 
 namespace spray::serve {
 namespace {

@@ -1,12 +1,12 @@
 // The gateway's check of the windows that bound a client's bytes in the workers.
 
-#include "serve/outstanding_writes.hpp"
+#include "cluster/serve/outstanding_writes.hpp"
 
 #include <gtest/gtest.h>
 
 #include <random>
 
-#include "attach/write_tracker.hpp"
+#include "host/attach/write_tracker.hpp"
 #include "support/api_host.hpp"
 
 namespace spray::serve {

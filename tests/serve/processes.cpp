@@ -12,7 +12,7 @@
 #include <thread>
 
 #include "base/error.hpp"
-#include "socket/file_descriptor.hpp"
+#include "net/socket/file_descriptor.hpp"
 
 namespace spray::test {
 namespace {

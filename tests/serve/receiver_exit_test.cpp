@@ -14,11 +14,11 @@
 #include <csignal>
 #include <deque>
 
-#include "attach/protocol.hpp"
-#include "cluster/channel/mailbox.hpp"
-#include "cluster/channel/network.hpp"
+#include "host/attach/protocol.hpp"
+#include "net/channel/mailbox.hpp"
+#include "net/channel/network.hpp"
+#include "net/socket/tcp_stream.hpp"
 #include "serve/processes.hpp"
-#include "socket/tcp_stream.hpp"
 
 namespace spray::test {
 namespace {

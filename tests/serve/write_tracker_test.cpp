@@ -1,4 +1,4 @@
-#include "attach/write_tracker.hpp"
+#include "host/attach/write_tracker.hpp"
 
 #include <gmock/gmock.h>
 

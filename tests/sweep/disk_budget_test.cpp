@@ -1,4 +1,4 @@
-#include "sweep/disk_budget.hpp"
+#include "cluster/sweep/disk_budget.hpp"
 
 #include <gtest/gtest.h>
 

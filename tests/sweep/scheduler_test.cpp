@@ -1,4 +1,4 @@
-#include "sweep/scheduler.hpp"
+#include "cluster/sweep/scheduler.hpp"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

@@ -1,4 +1,4 @@
-#include "sweep/thread_budget.hpp"
+#include "cluster/sweep/thread_budget.hpp"
 
 #include <gtest/gtest.h>
 

@@ -3,8 +3,8 @@
 
 #include <set>
 
+#include "host/udp/driver.hpp"
 #include "support/api_host.hpp"
-#include "udp/driver.hpp"
 #include "udp/relay.hpp"
 
 namespace spray::udp {

@@ -2,7 +2,7 @@
 #include <netinet/udp.h>
 #include <poll.h>
 
-#include "udp/batch_sender.hpp"
+#include "host/udp/batch_sender.hpp"
 #include "udp/relay.hpp"
 
 namespace spray::udp {

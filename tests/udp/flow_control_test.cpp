@@ -1,4 +1,4 @@
-#include "udp/flow_control.hpp"
+#include "host/udp/flow_control.hpp"
 
 #include <gmock/gmock.h>
 #include <poll.h>

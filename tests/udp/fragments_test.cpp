@@ -1,4 +1,4 @@
-#include "udp/fragments.hpp"
+#include "host/udp/fragments.hpp"
 
 #include <gmock/gmock.h>
 

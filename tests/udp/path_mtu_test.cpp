@@ -1,4 +1,4 @@
-#include "udp/path_mtu.hpp"
+#include "host/udp/path_mtu.hpp"
 
 #include <gtest/gtest-spi.h>
 #include <poll.h>

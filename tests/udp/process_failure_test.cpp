@@ -9,8 +9,8 @@
 #include <csignal>
 #include <thread>
 
+#include "host/udp/datagram.hpp"
 #include "support/api_host.hpp"
-#include "udp/datagram.hpp"
 #include "udp/relay.hpp"
 
 namespace spray::udp {

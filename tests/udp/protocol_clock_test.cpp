@@ -1,4 +1,4 @@
-#include "udp/protocol_clock.hpp"
+#include "host/udp/protocol_clock.hpp"
 
 #include <gtest/gtest.h>
 

@@ -7,8 +7,8 @@
 #include <string>
 #include <thread>
 
-#include "socket/file_descriptor.hpp"
-#include "udp/datagram.hpp"
+#include "host/udp/datagram.hpp"
+#include "net/socket/file_descriptor.hpp"
 
 namespace spray::udp {
 

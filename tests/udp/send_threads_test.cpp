@@ -1,4 +1,4 @@
-#include "udp/send_threads.hpp"
+#include "host/udp/send_threads.hpp"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "udp/spin_policy.hpp"
+#include "host/udp/spin_policy.hpp"
 
 #include <gtest/gtest.h>
 

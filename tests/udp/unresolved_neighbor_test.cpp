@@ -9,7 +9,7 @@
 #include <cstdlib>
 #include <deque>
 
-#include "udp/batch_sender.hpp"
+#include "host/udp/batch_sender.hpp"
 
 namespace spray::udp {
 namespace {

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "scenario/parser.hpp"
-#include "workload/traffic_plan.hpp"
+#include "sim/workload/traffic_plan.hpp"
 
 namespace spray::workload {
 namespace {

@@ -1,10 +1,10 @@
-#include "workload/simulated_memory.hpp"
+#include "sim/workload/simulated_memory.hpp"
 
 #include <gmock/gmock.h>
 
 #include "base/error.hpp"
 #include "scenario/parser.hpp"
-#include "workload/source_memory.hpp"
+#include "sim/workload/source_memory.hpp"
 
 namespace spray::workload {
 namespace {

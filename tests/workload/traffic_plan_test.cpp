@@ -1,4 +1,4 @@
-#include "workload/traffic_plan.hpp"
+#include "sim/workload/traffic_plan.hpp"
 
 #include <gmock/gmock.h>
 

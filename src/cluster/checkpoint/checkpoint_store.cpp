@@ -9,8 +9,8 @@
 
 #include "base/files.hpp"
 #include "base/hash.hpp"
-#include "cluster/channel/log.hpp"
 #include "cluster/system/machine.hpp"
+#include "net/channel/log.hpp"
 
 namespace spray::cluster {
 namespace {

@@ -6,7 +6,7 @@
 #include <filesystem>
 #include <vector>
 
-#include "cluster/channel/serialization.hpp"
+#include "net/channel/serialization.hpp"
 
 namespace spray::cluster {
 

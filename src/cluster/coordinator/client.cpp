@@ -3,10 +3,10 @@
 #include <fmt/core.h>
 
 #include "base/files.hpp"
-#include "cluster/channel/authentication.hpp"
-#include "cluster/channel/request.hpp"
 #include "cluster/coordinator/injection_queue.hpp"
 #include "cluster/coordinator/run_directory.hpp"
+#include "net/channel/authentication.hpp"
+#include "net/channel/request.hpp"
 
 namespace spray::cluster {
 namespace {

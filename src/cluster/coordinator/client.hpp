@@ -3,9 +3,9 @@
 #include <string>
 
 #include "base/anchored_path.hpp"
-#include "cluster/channel/address.hpp"
-#include "cluster/channel/network.hpp"
 #include "cluster/protocol/control_messages.hpp"
+#include "net/channel/address.hpp"
+#include "net/channel/network.hpp"
 
 namespace spray::cluster {
 

@@ -7,9 +7,6 @@
 #include <thread>
 
 #include "base/machine.hpp"
-#include "cluster/channel/log.hpp"
-#include "cluster/channel/mailbox.hpp"
-#include "cluster/channel/network.hpp"
 #include "cluster/coordinator/client.hpp"
 #include "cluster/coordinator/epoch_driver.hpp"
 #include "cluster/coordinator/local_workers.hpp"
@@ -18,6 +15,9 @@
 #include "cluster/coordinator/status_report.hpp"
 #include "cluster/system/heap.hpp"
 #include "cluster/system/machine.hpp"
+#include "net/channel/log.hpp"
+#include "net/channel/mailbox.hpp"
+#include "net/channel/network.hpp"
 
 namespace spray::cluster {
 namespace {

@@ -12,7 +12,7 @@
 #include "cluster/coordinator/planner.hpp"
 #include "cluster/coordinator/run_directory.hpp"
 #include "cluster/worker/worker.hpp"
-#include "engine/simulation.hpp"
+#include "sim/engine/simulation.hpp"
 
 namespace spray::cluster {
 

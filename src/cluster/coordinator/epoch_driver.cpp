@@ -6,10 +6,10 @@
 #include <numeric>
 #include <utility>
 
-#include "cluster/channel/log.hpp"
 #include "cluster/coordinator/status_report.hpp"
-#include "engine/simulation.hpp"
+#include "net/channel/log.hpp"
 #include "scenario/quantity.hpp"
+#include "sim/engine/simulation.hpp"
 
 namespace spray::cluster {
 namespace {

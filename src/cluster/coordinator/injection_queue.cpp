@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "cluster/channel/log.hpp"
+#include "net/channel/log.hpp"
 #include "scenario/limits.hpp"
 #include "scenario/parser.hpp"
 #include "scenario/quantity.hpp"

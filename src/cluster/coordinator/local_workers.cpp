@@ -12,9 +12,9 @@
 #include <csignal>
 #include <utility>
 
-#include "cluster/channel/authentication.hpp"
-#include "cluster/channel/log.hpp"
-#include "socket/file_descriptor.hpp"
+#include "net/channel/authentication.hpp"
+#include "net/channel/log.hpp"
+#include "net/socket/file_descriptor.hpp"
 
 namespace spray::cluster {
 

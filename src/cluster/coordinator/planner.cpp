@@ -4,9 +4,9 @@
 #include <map>
 #include <numeric>
 
-#include "cluster/channel/authentication.hpp"
 #include "cluster/coordinator/relay_selection.hpp"
-#include "engine/estimate.hpp"
+#include "net/channel/authentication.hpp"
+#include "sim/engine/estimate.hpp"
 
 namespace spray::cluster {
 namespace {

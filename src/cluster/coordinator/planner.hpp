@@ -7,7 +7,7 @@
 #include "cluster/coordinator/assignment.hpp"
 #include "cluster/coordinator/membership.hpp"
 #include "cluster/protocol/plan.hpp"
-#include "engine/model.hpp"
+#include "sim/engine/model.hpp"
 
 namespace spray::cluster {
 

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "cluster/channel/log.hpp"
+#include "net/channel/log.hpp"
 #include "scenario/quantity.hpp"
 
 namespace spray::cluster {

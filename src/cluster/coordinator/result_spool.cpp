@@ -8,7 +8,7 @@
 #include <utility>
 
 #include "base/files.hpp"
-#include "cluster/channel/authentication.hpp"
+#include "net/channel/authentication.hpp"
 
 namespace spray::cluster {
 

@@ -6,13 +6,13 @@
 #include <system_error>
 #include <utility>
 
-#include "cluster/channel/authentication.hpp"
-#include "cluster/channel/log.hpp"
 #include "cluster/coordinator/result_spool.hpp"
 #include "cluster/coordinator/run_location.hpp"
 #include "cluster/coordinator/run_matching.hpp"
-#include "report/manifest.hpp"
+#include "net/channel/authentication.hpp"
+#include "net/channel/log.hpp"
 #include "scenario/writer.hpp"
+#include "store/manifest.hpp"
 
 namespace spray::cluster {
 namespace {

@@ -7,8 +7,8 @@
 #include "cluster/coordinator/run_record.hpp"
 #include "cluster/coordinator/worker_group.hpp"
 #include "cluster/protocol/control_messages.hpp"
-#include "report/output_directory.hpp"
 #include "report/output_writer.hpp"
+#include "store/output_directory.hpp"
 
 namespace spray::cluster {
 

@@ -6,8 +6,8 @@
 
 #include "base/files.hpp"
 #include "cluster/coordinator/run_record.hpp"
-#include "report/run_files.hpp"
 #include "scenario/quantity.hpp"
+#include "store/run_files.hpp"
 
 namespace spray::cluster {
 namespace {

@@ -8,11 +8,11 @@
 #include <nlohmann/json.hpp>
 
 #include "base/files.hpp"
-#include "cluster/coordinator/released_rows.hpp"
-#include "report/manifest.hpp"
-#include "report/run_files.hpp"
 #include "scenario/quantity.hpp"
 #include "scenario/writer.hpp"
+#include "store/manifest.hpp"
+#include "store/released_rows.hpp"
+#include "store/run_files.hpp"
 
 namespace spray::cluster {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <bit>
 
-#include "cluster/channel/authentication.hpp"
+#include "net/channel/authentication.hpp"
 
 namespace spray::cluster {
 namespace {

@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <optional>
 
-#include "cluster/channel/channel.hpp"
+#include "net/channel/channel.hpp"
 
 namespace spray::cluster {
 

@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <functional>
 
-#include "cluster/channel/network.hpp"
+#include "net/channel/network.hpp"
 
 namespace spray::cluster {
 

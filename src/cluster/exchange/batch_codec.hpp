@@ -4,10 +4,10 @@
 #include <deque>
 #include <vector>
 
-#include "cluster/channel/serialization.hpp"
-#include "engine/model.hpp"
-#include "engine/round.hpp"
-#include "fabric/buffer.hpp"
+#include "net/channel/serialization.hpp"
+#include "sim/engine/model.hpp"
+#include "sim/engine/round.hpp"
+#include "sim/fabric/buffer.hpp"
 
 // The packets that cross between workers, as bytes. StripeFormat defines most of them.
 namespace spray::cluster {

@@ -7,7 +7,7 @@
 #include <cstring>
 #include <utility>
 
-#include "cluster/channel/serialization.hpp"
+#include "net/channel/serialization.hpp"
 
 // Bit fields for the batch codec, lowest bit first, whose inner loops cannot afford a capacity
 // check or a branch for each field. The writer and the reader have the same transfer methods, so

@@ -7,8 +7,8 @@
 #include <memory>
 #include <vector>
 
-#include "cluster/channel/channel.hpp"
 #include "cluster/exchange/exchange.hpp"
+#include "net/channel/channel.hpp"
 
 namespace spray::cluster {
 

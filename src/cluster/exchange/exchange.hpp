@@ -6,8 +6,8 @@
 #include <memory>
 #include <vector>
 
-#include "cluster/channel/serialization.hpp"
 #include "cluster/exchange/routing.hpp"
+#include "net/channel/serialization.hpp"
 
 namespace spray::cluster {
 

@@ -7,9 +7,9 @@
 #include <span>
 
 #include "cluster/exchange/bit_stream.hpp"
-#include "engine/model.hpp"
-#include "engine/round.hpp"
-#include "workload/address.hpp"
+#include "sim/engine/model.hpp"
+#include "sim/engine/round.hpp"
+#include "sim/workload/address.hpp"
 
 namespace spray::cluster {
 

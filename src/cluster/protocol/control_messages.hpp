@@ -6,10 +6,10 @@
 #include <variant>
 #include <vector>
 
+#include "analysis/metrics/result_chunk.hpp"
 #include "cluster/protocol/plan.hpp"
-#include "engine/round.hpp"
-#include "metrics/result_chunk.hpp"
-#include "nic/client_messages.hpp"
+#include "sim/engine/round.hpp"
+#include "sim/nic/client_messages.hpp"
 
 // The messages between the coordinator and its workers and clients.
 namespace spray::cluster {

@@ -3,10 +3,10 @@
 #include <cstdint>
 #include <vector>
 
-#include "cluster/channel/address.hpp"
-#include "cluster/channel/channel.hpp"
 #include "cluster/checkpoint/checkpoint_store.hpp"
 #include "cluster/exchange/routing.hpp"
+#include "net/channel/address.hpp"
+#include "net/channel/channel.hpp"
 #include "scenario/scenario.hpp"
 
 namespace spray::cluster {

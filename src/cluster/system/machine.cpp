@@ -14,7 +14,7 @@
 #include <vector>
 
 #include "base/hash.hpp"
-#include "cluster/channel/serialization.hpp"
+#include "net/channel/serialization.hpp"
 
 namespace spray::cluster {
 

@@ -11,7 +11,7 @@
 #include <fstream>
 #include <utility>
 
-#include "cluster/channel/log.hpp"
+#include "net/channel/log.hpp"
 #include "scenario/quantity.hpp"
 
 namespace spray::cluster {

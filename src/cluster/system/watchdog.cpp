@@ -5,7 +5,7 @@
 
 #include <utility>
 
-#include "cluster/channel/mailbox.hpp"
+#include "net/channel/mailbox.hpp"
 
 namespace spray::cluster {
 namespace {

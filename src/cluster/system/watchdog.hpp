@@ -7,7 +7,7 @@
 #include <string>
 #include <thread>
 
-#include "cluster/channel/channel.hpp"
+#include "net/channel/channel.hpp"
 
 // Finds a simulation thread that hangs while its worker still answers keepalives.
 namespace spray::cluster {

@@ -8,10 +8,10 @@
 #include <stop_token>
 #include <vector>
 
-#include "cluster/channel/mailbox.hpp"
 #include "cluster/worker/clock_pacer.hpp"
-#include "engine/partition.hpp"
-#include "engine/step_controller.hpp"
+#include "net/channel/mailbox.hpp"
+#include "sim/engine/partition.hpp"
+#include "sim/engine/step_controller.hpp"
 
 namespace spray::cluster {
 

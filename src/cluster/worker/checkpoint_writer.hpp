@@ -9,7 +9,7 @@
 
 #include "cluster/protocol/control_messages.hpp"
 #include "cluster/worker/image_service.hpp"
-#include "engine/partition.hpp"
+#include "sim/engine/partition.hpp"
 
 namespace spray::cluster {
 

@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <utility>
 
-#include "cluster/channel/log.hpp"
-#include "cluster/channel/request.hpp"
+#include "net/channel/log.hpp"
+#include "net/channel/request.hpp"
 
 namespace spray::cluster {
 namespace {

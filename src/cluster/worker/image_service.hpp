@@ -7,12 +7,12 @@
 #include <stop_token>
 #include <thread>
 
-#include "cluster/channel/mailbox.hpp"
-#include "cluster/channel/network.hpp"
 #include "cluster/checkpoint/checkpoint_store.hpp"
 #include "cluster/protocol/control_messages.hpp"
 #include "cluster/protocol/peer_messages.hpp"
 #include "cluster/protocol/plan.hpp"
+#include "net/channel/mailbox.hpp"
+#include "net/channel/network.hpp"
 
 namespace spray::cluster {
 

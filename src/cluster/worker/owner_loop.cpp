@@ -4,9 +4,9 @@
 #include <utility>
 
 #include "cluster/system/parallel.hpp"
-#include "engine/estimate.hpp"
-#include "engine/simulation.hpp"
 #include "scenario/limits.hpp"
+#include "sim/engine/estimate.hpp"
+#include "sim/engine/simulation.hpp"
 
 namespace spray::cluster {
 namespace {

@@ -6,15 +6,15 @@
 #include <mutex>
 #include <stop_token>
 
-#include "cluster/channel/mailbox.hpp"
 #include "cluster/exchange/batch_codec.hpp"
 #include "cluster/exchange/exchange.hpp"
 #include "cluster/protocol/control_messages.hpp"
 #include "cluster/worker/attached_nics.hpp"
 #include "cluster/worker/checkpoint_writer.hpp"
 #include "cluster/worker/image_service.hpp"
-#include "engine/partition.hpp"
-#include "engine/step_controller.hpp"
+#include "net/channel/mailbox.hpp"
+#include "sim/engine/partition.hpp"
+#include "sim/engine/step_controller.hpp"
 
 namespace spray::cluster {
 

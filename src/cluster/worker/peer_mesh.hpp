@@ -5,12 +5,12 @@
 #include <memory>
 #include <set>
 
-#include "cluster/channel/network.hpp"
 #include "cluster/exchange/detour_router.hpp"
 #include "cluster/exchange/exchange.hpp"
 #include "cluster/exchange/message_log.hpp"
 #include "cluster/protocol/control_messages.hpp"
 #include "cluster/protocol/peer_messages.hpp"
+#include "net/channel/network.hpp"
 
 namespace spray::cluster {
 

@@ -8,9 +8,9 @@
 #include <map>
 
 #include "base/machine.hpp"
-#include "cluster/channel/log.hpp"
 #include "cluster/system/machine.hpp"
 #include "cluster/worker/worker_epoch.hpp"
+#include "net/channel/log.hpp"
 
 namespace spray::cluster {
 namespace {

@@ -6,8 +6,8 @@
 #include <optional>
 #include <string>
 
-#include "cluster/channel/address.hpp"
-#include "cluster/channel/channel.hpp"
+#include "net/channel/address.hpp"
+#include "net/channel/channel.hpp"
 
 namespace spray::cluster {
 

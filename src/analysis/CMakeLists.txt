@@ -1,0 +1,2 @@
+spray_add_library(analysis spray_fabric spray_workload)
+spray_add_source_directories(spray_analysis metrics suspects verdicts)

@@ -1,0 +1,87 @@
+#include "analysis/metrics/fault_scope.hpp"
+
+#include <algorithm>
+
+namespace spray::metrics {
+
+PlaneMask get_covered_ports(const Fault& fault, const Topology& topology, NicId nic) {
+  const NicLocation& location = topology.get_location(nic);
+  const PlaneMask port = location.plane_mask & (PlaneMask{1} << fault.plane);
+  switch (fault.target) {
+    case FaultTarget::kNicLink:
+      return fault.nic == nic ? port : 0;
+    case FaultTarget::kNic:
+      return fault.nic == nic ? location.plane_mask : 0;
+    case FaultTarget::kHost:
+      return fault.host == nic / topology.get_config().nics_per_host ? location.plane_mask : 0;
+    case FaultTarget::kLeaf:
+      return fault.leaf == location.leaf ? port : 0;
+    case FaultTarget::kPlane:
+      return port;
+    default:
+      return 0;
+  }
+}
+
+bool covers_fabric_links(const Fault& fault, std::uint32_t leaf) {
+  const bool has_leaf =
+      fault.target == FaultTarget::kFabricLink || fault.target == FaultTarget::kLeaf;
+  return has_leaf ? fault.leaf == leaf
+                  : fault.target == FaultTarget::kSpine || fault.target == FaultTarget::kPlane;
+}
+
+bool covers_paths(const Fault& fault, const Topology& topology, NicId nic) {
+  const NicLocation& location = topology.get_location(nic);
+  return get_covered_ports(fault, topology, nic) != 0 ||
+         (covers_fabric_links(fault, location.leaf) &&
+          ((location.plane_mask >> fault.plane) & 1) != 0);
+}
+
+bool covers_connection(const Fault& fault, const Topology& topology, NicId source,
+                       NicId destination) {
+  if (topology.get_location(source).leaf == topology.get_location(destination).leaf) {
+    return (get_covered_ports(fault, topology, source) |
+            get_covered_ports(fault, topology, destination)) != 0;
+  }
+  return covers_paths(fault, topology, source) || covers_paths(fault, topology, destination);
+}
+
+std::optional<LinkId> get_lossy_link(const Fault& fault) {
+  const bool is_lossy = fault.kind == FaultKind::kDown || fault.kind == FaultKind::kFlap ||
+                        fault.kind == FaultKind::kDrop || fault.kind == FaultKind::kCorrupt;
+  if (is_lossy && fault.target == FaultTarget::kFabricLink) {
+    return make_fabric_link(fault.plane, fault.leaf, fault.spine);
+  }
+  if (is_lossy && fault.target == FaultTarget::kNicLink) {
+    return make_nic_link(fault.plane, fault.nic);
+  }
+  return std::nullopt;
+}
+
+FaultList select_faults(const std::vector<Fault>& faults, Picoseconds begin, Picoseconds end) {
+  FaultList selection;
+  for (const Fault& fault : faults) {
+    if (fault.start < end && fault.end > begin) {
+      selection.push_back(&fault);
+    }
+  }
+  std::stable_sort(selection.begin(), selection.end(), [](const Fault* left, const Fault* right) {
+    return left->start < right->start;
+  });
+  return selection;
+}
+
+const FaultList& FaultSelector::get_faults(Picoseconds begin, Picoseconds time) {
+  constexpr Picoseconds kLookahead = std::chrono::milliseconds{10};
+  if (begin != begin_ || time >= horizon_ || faults_->size() != cached_count_ ||
+      faults_->data() != cached_data_) {
+    begin_ = begin;
+    horizon_ = time + kLookahead;
+    cached_data_ = faults_->data();
+    cached_count_ = faults_->size();
+    selection_ = select_faults(*faults_, begin_, horizon_);
+  }
+  return selection_;
+}
+
+}  // namespace spray::metrics

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "analysis/metrics/link_id.hpp"
+#include "base/topology.hpp"
+#include "scenario/scenario.hpp"
+
+// Which links and which times a fault covers.
+namespace spray::metrics {
+
+using FaultList = std::vector<const Fault*>;
+
+// The planes in which `fault` covers the link of `nic`.
+PlaneMask get_covered_ports(const Fault& fault, const Topology& topology, NicId nic);
+// Whether `fault` covers a link between leaf index `leaf` and a spine.
+bool covers_fabric_links(const Fault& fault, std::uint32_t leaf);
+// Whether `fault` covers a link of `nic`, or a fabric link of its leaf in one of its planes.
+bool covers_paths(const Fault& fault, const Topology& topology, NicId nic);
+// Whether `fault` covers a link that packets between the two NICs can take.
+bool covers_connection(const Fault& fault, const Topology& topology, NicId source,
+                       NicId destination);
+
+// The link of `fault`, if its target is one link and its kind loses packets.
+std::optional<LinkId> get_lossy_link(const Fault& fault);
+
+// The faults that overlap [`begin`, `end`), in the order of their start times.
+FaultList select_faults(const std::vector<Fault>& faults, Picoseconds begin, Picoseconds end);
+
+// Caches select_faults for the current step, so that a long list of faults in other steps costs
+// one scan. It has no state to save.
+class FaultSelector {
+ public:
+  explicit FaultSelector(const std::vector<Fault>& faults) : faults_(&faults) {}
+
+  // Includes every fault that overlaps [`begin`, `time`], and some that start later.
+  const FaultList& get_faults(Picoseconds begin, Picoseconds time);
+
+  [[nodiscard]] std::uint32_t get_index(const Fault& fault) const {
+    return static_cast<std::uint32_t>(&fault - faults_->data());
+  }
+
+ private:
+  const std::vector<Fault>* faults_;
+  const Fault* cached_data_ = nullptr;
+  std::size_t cached_count_ = 0;
+  Picoseconds begin_ = kNever;
+  Picoseconds horizon_{0};
+  FaultList selection_;
+};
+
+}  // namespace spray::metrics

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "analysis/metrics/leaf_context.hpp"
+#include "analysis/metrics/outgoing_sizes.hpp"
+#include "analysis/metrics/result_chunk.hpp"
+#include "analysis/metrics/step_bounds.hpp"
+
+// The ideal time of a step and of its traffic blocks, as docs/outputs.md defines it.
+namespace spray::metrics {
+
+struct StepInterval {
+  std::uint32_t step;
+  Picoseconds start_time;
+  Picoseconds next_start_time;  // Faults that start at or after this time are ignored.
+
+  bool operator==(const StepInterval&) const = default;
+};
+
+// The bounds of one step, with its dependencies propagated over all NICs.
+struct PropagatedBounds {
+  // Ignores `context.leaf`.
+  PropagatedBounds(const LeafContext& context, const StepInterval& step_interval);
+
+  StepInterval interval;
+  StepBounds fault_free;
+  std::optional<StepBounds> with_faults;  // Unset if the step has no fault.
+};
+
+// Lets the leaves of one run share the PropagatedBounds of the current step, and the sizes that
+// bound its goodput. Thread-safe.
+class PropagatedBoundsCache {
+ public:
+  [[nodiscard]] std::shared_ptr<const PropagatedBounds> get_bounds(
+      const LeafContext& context, const StepInterval& interval) const;
+  [[nodiscard]] const OutgoingSizesCache& get_outgoing_sizes() const { return outgoing_sizes_; }
+
+ private:
+  OutgoingSizesCache outgoing_sizes_;
+  mutable std::mutex mutex_;
+  mutable std::shared_ptr<const PropagatedBounds> bounds_;
+};
+
+// One NIC's writes of one traffic block, in one direction.
+struct SegmentKey {
+  NicId nic;
+  std::uint32_t traffic_block;
+  std::uint32_t is_outgoing;
+
+  auto operator<=>(const SegmentKey&) const = default;
+};
+
+// The measured offset of the first post of each segment whose block has predecessors.
+using FirstPostTable = HashedTable<SegmentKey, Picoseconds>;
+
+struct IdealBounds {
+  IdealBound with_faults;
+  IdealBound fault_free;
+  KeyedTable<std::uint32_t, BlockIdeal> blocks;  // With faults.
+
+  void merge(const IdealBounds& other) {
+    with_faults.merge(other.with_faults);
+    fault_free.merge(other.fault_free);
+    blocks.merge(other.blocks);
+  }
+};
+
+// The largest bound among the resources of one leaf index: its NICs' ports, posts, connections and
+// dependency chains, and its uplinks and downlinks. The step's ideal time is the maximum over the
+// leaves. `first_posts` affects only the bounds of the blocks.
+IdealBounds compute_leaf_ideal(const LeafContext& context, const PropagatedBounds& bounds,
+                               const FirstPostTable& first_posts = {});
+
+// A time in which a resource has bytes to carry.
+struct BusyPeriod {
+  Picoseconds start;  // Offset in the step.
+  Picoseconds duration;
+  std::uint64_t wire_size;
+};
+
+// The busy periods, in time order and with faults, of the ports of `nic` (kNicOutbound,
+// kNicInbound) or of the fabric links of its leaf (kLeafUplinks, kLeafDownlinks), if no write
+// waited for a block or a trigger. `context.leaf` must be the leaf of `nic`.
+std::vector<BusyPeriod> list_busy_periods(const LeafContext& context, const StepInterval& interval,
+                                          ResourceKind kind, NicId nic);
+
+}  // namespace spray::metrics

@@ -1,0 +1,183 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "analysis/metrics/chain_recorder.hpp"
+#include "analysis/metrics/ideal_time.hpp"
+#include "analysis/metrics/leaf_context.hpp"
+#include "analysis/metrics/loss_tracker.hpp"
+#include "analysis/metrics/result_chunk.hpp"
+#include "analysis/metrics/throughput_tracker.hpp"
+#include "analysis/metrics/transfer_timer.hpp"
+#include "analysis/metrics/write_rows.hpp"
+#include "analysis/suspects/evidence_collector.hpp"
+#include "analysis/verdicts/incast_tracker.hpp"
+#include "analysis/verdicts/pace_tracker.hpp"
+#include "analysis/verdicts/recovery_tracker.hpp"
+#include "transport/packet.hpp"
+#include "transport/work.hpp"
+
+namespace spray::metrics {
+
+// Measures what happens on one leaf index. Not thread-safe; movable. `nic_index` is
+// NicLocation::index, and `fault_index` an index into Scenario::faults. Times must not decrease
+// for one NIC; different NICs and the fabric's calls need no common order. Calls between two steps
+// count towards the later one.
+class LeafRecorder {
+ public:
+  // The arguments must outlive the recorder. Faults that start in the future may be appended to
+  // `scenario` between calls.
+  LeafRecorder(const Scenario& scenario, const fabric::Network& network,
+               const workload::TrafficPlan& plan, const PropagatedBoundsCache& bounds_cache,
+               std::uint32_t leaf);
+
+  // Call for every leaf, idle ones included, before the step's first post.
+  void begin_step(std::uint32_t step, Picoseconds start_time);
+  // Call for every leaf, on its own thread, once the step's writes are recorded. Computes the
+  // leaf's share of the ideal time and formats its rows. `next_start_time` is when the next step
+  // starts, or would start; no placement so far may be later.
+  [[nodiscard]] ResultChunk end_step(Picoseconds next_start_time);
+
+  // Takes the windows, the transmissions and the drain samples.
+  [[nodiscard]] PaceTracker& get_pace_tracker() { return pace_; }
+  [[nodiscard]] const PaceTracker& get_pace_tracker() const { return pace_; }
+  // Takes what the endpoints observe.
+  [[nodiscard]] EvidenceCollector& get_evidence_collector() { return evidence_; }
+
+  // At the sender. Returns whether the receiver's leaf needs record_post_notice, because it cannot
+  // derive the post from the plan.
+  [[nodiscard]] bool record_post(std::uint32_t nic_index, const workload::PlannedWrite& write,
+                                 Picoseconds time) {
+    transfers_.record_post(nic_index, write, time);
+    return pace_.record_post(nic_index, write, time);
+  }
+  // At the receiver, in time order and less than a round trip after the post.
+  void record_post_notice(std::uint32_t nic_index, std::uint32_t incoming_index, Picoseconds time) {
+    recovery_.record_post_notice(nic_index, incoming_index, time, chunk_.step);
+    pace_.record_post_notice(nic_index, incoming_index, time);
+  }
+  // Takes the sender's completion of its write `outgoing_index`.
+  void record_completion(std::uint32_t nic_index, std::uint32_t outgoing_index, Picoseconds time) {
+    transfers_.record_completion(nic_index, outgoing_index, time);
+  }
+
+  // Takes the first placement of member `member_index` of `header`, with `size` payload bytes.
+  [[gnu::always_inline]] void record_placement(std::uint32_t nic_index,
+                                               const transport::PacketHeader& header,
+                                               std::uint32_t member_index, std::uint32_t size,
+                                               Picoseconds time) {
+    NicProgress& progress = progress_[nic_index];
+    if (time >= progress.next_boundary) [[unlikely]] {
+      advance_time(nic_index, time);
+    }
+    if (progress.missing_count != 0 || progress.is_incast_receiver != 0) [[unlikely]] {
+      record_watched_placement(nic_index, header, member_index, time);
+    }
+    pace_.record_placement(nic_index, header.source, size + kHeaderSize);
+    progress.placed_size += size;
+    progress.last_placement_time = time;
+  }
+  // Takes, at the destination, a data packet that a fault destroyed at `loss_time` and whose bytes
+  // are not placed yet. Its later placement gives a loss repair time.
+  void record_missing_packet(std::uint32_t nic_index, const transport::PacketHeader& header,
+                             std::uint32_t member_index, std::uint32_t fault_index,
+                             Picoseconds loss_time);
+  // Starts loading what the NIC's placements will touch.
+  void prefetch_receiver(std::uint32_t nic_index) const {
+    prefetch_line(&progress_[nic_index]);
+    throughput_.prefetch_bin(nic_index);
+    recovery_.prefetch_receiver(nic_index);
+    pace_.prefetch_nic(nic_index);
+    evidence_.prefetch_nic(nic_index);
+  }
+  // The same for the placements of the stripe with `header`, once that has been loaded.
+  void prefetch_placement(std::uint32_t nic_index, const transport::PacketHeader& header) const {
+    evidence_.prefetch_route(header);
+    if (progress_[nic_index].missing_count != 0) {
+      losses_.prefetch_filter(header);
+    }
+  }
+  // Takes the receiver's completion of its write `incoming_index`.
+  void record_delivery(std::uint32_t nic_index, std::uint32_t incoming_index) {
+    recovery_.record_delivery(nic_index, incoming_index);
+  }
+  // Takes, after its placement, the data packet that lets its receiver complete a write.
+  void record_final_packet(const transport::PacketHeader& header, transport::Member member,
+                           Picoseconds time) {
+    chains_.record_final_packet(header, member, chunk_.start_time, time);
+  }
+  // Takes a data packet that was trimmed, rejected or already placed.
+  void record_unplaced_packet(const transport::PacketHeader& header, transport::Member member,
+                              Picoseconds time) {
+    chains_.record_unplaced_packet(header, member, chunk_.start_time, time);
+  }
+  // Takes the arrival of a trimmed header.
+  void record_trimmed_header(std::uint32_t nic_index) { ++progress_[nic_index].trimmed_count; }
+  // Takes each write once, at its destination's leaf.
+  void record_write(const WriteRecord& record);
+  // Takes the time of the first post of `nic` in a block that has predecessors.
+  void record_first_post(NicId nic, std::uint32_t traffic_block, Picoseconds time);
+  void record_path_event(NicId nic, const transport::PathEvent& event);
+  // Takes an endpoint's running totals. Call before end_step and before Endpoint::reset.
+  void record_endpoint(std::uint32_t nic_index, const transport::Counters& counters,
+                       std::uint64_t memory_size);
+
+  // Adds `totals` to this leaf's ports of one plane and tier: for each event, or in bulk.
+  void record_ports(std::uint32_t plane, PortTier tier, const PortTotals& totals);
+  // Takes an untrimmed data packet from `source` that the fault destroyed or corrupted on `link`.
+  void record_fault_loss(std::uint32_t fault_index, LinkId link, NicId source, Picoseconds time);
+  // Takes an untrimmed data packet from `source` that enters a link of the fault's target, lost or
+  // not. Needed from FaultTotals::kBaselineDuration before the fault to kReuseHorizon after it.
+  void record_fault_crossing(std::uint32_t fault_index, NicId source, Picoseconds time);
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(chunk_, progress_, endpoints_, sampled_writes_, competing_writes_, first_posts_,
+            chains_, throughput_, transfers_, recovery_, pace_, incasts_, evidence_, losses_);
+  }
+
+ private:
+  // All that a placement touches. The sizes and counts are those of the current step.
+  struct alignas(32) NicProgress {
+    Picoseconds next_boundary{0};  // Of an output bin or a recovery slot.
+    Picoseconds last_placement_time{0};
+    std::uint64_t placed_size = 0;
+    std::uint32_t missing_count : 31 = 0;
+    std::uint32_t is_incast_receiver : 1 = 0;
+    std::uint32_t trimmed_count = 0;
+  };
+
+  struct EndpointTotals {
+    transport::Counters counters;
+    std::uint64_t peak_memory_size = 0;
+  };
+
+  void advance_time(std::uint32_t nic_index, Picoseconds time);
+  void record_watched_placement(std::uint32_t nic_index, const transport::PacketHeader& header,
+                                std::uint32_t member_index, Picoseconds time);
+  void add_post(const SegmentKey& segment, Picoseconds time);
+  void attribute_failed_write(const WriteRecord& record);
+  void attach_evidence(std::vector<SlowWrite>& writes) const;
+
+  LeafContext context_;
+  const PropagatedBoundsCache* bounds_cache_;
+  WriteSampler sampler_;
+  FaultSelector fault_selector_;
+  ResultChunk chunk_;
+  std::vector<NicProgress> progress_;
+  std::vector<EndpointTotals> endpoints_;
+  std::vector<WriteRecord> sampled_writes_;
+  std::vector<CompetingWrite> competing_writes_;
+  FirstPostTable first_posts_;
+  ChainRecorder chains_;
+  ThroughputTracker throughput_;
+  TransferTimer transfers_;
+  RecoveryTracker recovery_;
+  PaceTracker pace_;
+  IncastTracker incasts_;
+  EvidenceCollector evidence_;
+  LossTracker losses_;
+};
+
+}  // namespace spray::metrics

@@ -1,0 +1,179 @@
+#include "analysis/metrics/resource_bound.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "analysis/metrics/added_delay.hpp"
+#include "scenario/limits.hpp"
+
+namespace spray::metrics {
+namespace {
+
+// What is known of the sources and of the destinations of the bytes that cross `resource`.
+std::pair<PathEnd, PathEnd> get_path_ends(const Topology& topology, const Resource& resource) {
+  switch (resource.kind) {
+    case ResourceKind::kNicOutbound:
+      return {make_path_end(topology, resource.index), {}};
+    case ResourceKind::kNicInbound:
+      return {{}, make_path_end(topology, resource.index)};
+    case ResourceKind::kLeafUplinks:
+      return {{resource.index, std::nullopt}, {}};
+    case ResourceKind::kLeafDownlinks:
+      return {{}, {resource.index, std::nullopt}};
+    default:
+      return {make_path_end(topology, resource.index),
+              make_path_end(topology, resource.destination)};
+  }
+}
+
+}  // namespace
+
+ResourceTimeline::ResourceTimeline(const Scenario& scenario, const Topology& topology,
+                                   const StepFaults& schedule, Resource resource)
+    : scenario_(&scenario),
+      topology_(&topology),
+      schedule_(&schedule),
+      resource_(resource),
+      faults_(scenario, topology, schedule, resource) {
+  std::ranges::copy_if(schedule.faults, std::back_inserter(delay_faults_),
+                       [](const Fault* fault) { return fault->kind == FaultKind::kDelay; });
+}
+
+int ResourceTimeline::get_hop() const {
+  switch (resource_.kind) {
+    case ResourceKind::kLeafUplinks:
+      return 1;
+    case ResourceKind::kLeafDownlinks:
+      return 2;
+    case ResourceKind::kNicInbound:
+      return kLastHop;
+    default:
+      return 0;
+  }
+}
+
+Picoseconds ResourceTimeline::compute_lead_time(const Demand& demand) const {
+  if (faults_.get_faults().empty()) {
+    return Picoseconds{0};  // It has no effect at a constant capacity.
+  }
+  const int hop = get_hop();
+  const int switch_count = demand.is_local ? std::min(hop, 1) : hop;
+  return scenario_->hardware.nic_latency.min +
+         switch_count * (scenario_->fabric.link_delay + scenario_->fabric.switch_latency) +
+         demand.forwarding_delay * hop / kLastHop;
+}
+
+Picoseconds ResourceTimeline::carry_bytes(Picoseconds start, std::uint64_t wire_size,
+                                          Picoseconds lead_time) {
+  auto remaining_size = static_cast<double>(wire_size);
+  for (Picoseconds offset = add_saturating(start, lead_time); offset < kMaxRunTime;
+       offset = next_change_) {
+    if (offset >= next_change_ || offset < rate_start_) {
+      update_rate(offset);
+    }
+    const Picoseconds interval = std::min(next_change_, kMaxRunTime) - offset;
+    const double interval_size = static_cast<double>(interval.count()) * bytes_per_picosecond_;
+    if (remaining_size <= interval_size) {
+      // The margin keeps a quotient that is exact in decimal from rounding down.
+      const double duration = remaining_size / bytes_per_picosecond_ + 1e-3;
+      return offset + Picoseconds{static_cast<std::int64_t>(duration)} - lead_time;
+    }
+    remaining_size -= interval_size;
+  }
+  return kNever;
+}
+
+Picoseconds ResourceTimeline::compute_finish_time(const Demand& demand) {
+  return carry_bytes(demand.start, demand.wire_size, compute_lead_time(demand));
+}
+
+EndTimes ResourceTimeline::compute_bound(const Demand& demand) {
+  return add_latency(demand, compute_finish_time(demand));
+}
+
+EndTimes ResourceTimeline::compute_bound(std::vector<Demand>& demands) {
+  std::erase_if(demands, [](const Demand& demand) { return demand.wire_size == 0; });
+  if (!std::ranges::is_sorted(demands, {}, &Demand::start)) {
+    std::ranges::sort(demands, {}, &Demand::start);
+  }
+  EndTimes bound;
+  std::size_t period_count = 0;
+  for (auto next = demands.begin(); next != demands.end();) {
+    Demand period;
+    Picoseconds finish_time = next->start;
+    // Each iteration serves the demands that started during the previous one.
+    for (Picoseconds last_start = finish_time; next != demands.end() && next->start <= last_start;
+         last_start = add_saturating(finish_time, Picoseconds{-1})) {
+      const Demand served = period;
+      for (; next != demands.end() && next->start <= last_start; ++next) {
+        period.merge(*next);
+      }
+      const Picoseconds lead_time = compute_lead_time(period);
+      finish_time = served.wire_size != 0 && compute_lead_time(served) == lead_time
+                        ? carry_bytes(finish_time, period.wire_size - served.wire_size, lead_time)
+                        : compute_finish_time(period);
+    }
+    bound.merge(add_latency(period, finish_time));
+    demands[period_count++] = period;
+  }
+  demands.resize(period_count);
+  return bound;
+}
+
+EndTimes ResourceTimeline::add_latency(const Demand& demand, Picoseconds finish_time) const {
+  if (finish_time == kNever) {
+    return {kNever, kNever};
+  }
+  const Picoseconds ack_latency = get_ack_latency(*scenario_, demand.is_local);
+  Picoseconds delivery =
+      finish_time + demand.forwarding_delay + get_data_latency(*scenario_, demand.is_local);
+  if (delay_faults_.empty()) {
+    return {delivery, delivery + ack_latency};
+  }
+  const auto [source, destination] = get_path_ends(*topology_, resource_);
+  const Picoseconds origin = schedule_->step_start;
+  delivery += compute_data_delay(demand, finish_time, delivery);
+  const Picoseconds ack_delay =
+      AddedDelay(*topology_, delay_faults_, destination, source, demand.is_local)
+          .compute_packet_delay(origin + delivery, origin + delivery + ack_latency);
+  return {delivery, delivery + ack_latency + ack_delay};
+}
+
+Picoseconds ResourceTimeline::compute_data_delay(const Demand& demand, Picoseconds finish_time,
+                                                 Picoseconds delivery_time) const {
+  const auto [source, destination] = get_path_ends(*topology_, resource_);
+  const Picoseconds origin = schedule_->step_start;
+  const Picoseconds start = origin + demand.start;
+  // The resource's queue can bridge the gap that a delay on an earlier link leaves when it starts.
+  TransferStart transfer{start, faults_.has_destination_port() ? kLastHop : get_hop(),
+                         faults_.compute_max_packet_duration()};
+  const Picoseconds delay =
+      AddedDelay(*topology_, delay_faults_, source, destination, demand.is_local, transfer)
+          .compute_transfer_delay(faults_.compute_capacities(faults_.get_faults(), start), start,
+                                  origin + finish_time, origin + delivery_time);
+  if (get_next_change(faults_.get_faults(), start) > origin + delivery_time + delay) {
+    return delay;
+  }
+  // Delayed bytes can meet a higher capacity, so only the last byte's way from here is certain.
+  transfer.ignores_earlier_links = true;
+  return AddedDelay(*topology_, delay_faults_, source, destination, demand.is_local, transfer)
+      .compute_packet_delay(origin + finish_time, origin + delivery_time);
+}
+
+void ResourceTimeline::update_rate(Picoseconds offset) {
+  const Picoseconds time = schedule_->step_start + offset;
+  FaultList faults = faults_.get_faults();
+  if (time >= schedule_->horizon) {
+    std::erase_if(faults, [](const Fault* fault) { return fault->kind == FaultKind::kFlap; });
+  }
+  const CapacityInterval interval = find_capacity_interval(
+      faults, time, get_packet_duration(*scenario_), [&](const FaultList& subset) {
+        return sum_capacities(faults_.compute_capacities(subset, time));
+      });
+  bytes_per_picosecond_ =
+      interval.capacity * topology_->get_config().link_rate.get_bytes_per_picosecond();
+  rate_start_ = offset;
+  next_change_ = interval.end == kNever ? kNever : interval.end - schedule_->step_start;
+}
+
+}  // namespace spray::metrics

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "analysis/metrics/capacity.hpp"
+#include "analysis/metrics/result_chunk.hpp"
+
+namespace spray::metrics {
+
+// A set of links whose capacity bounds a step's duration.
+struct Resource {
+  ResourceKind kind;
+  std::uint32_t index;    // A leaf index or a NIC id; the source, for a connection.
+  NicId destination = 0;  // Of a connection.
+};
+
+// The faults of one step.
+struct StepFaults {
+  FaultList faults;
+  Picoseconds step_start{0};
+  // From here on a flap counts as repaired, which bounds the work for a resource that stays down.
+  Picoseconds horizon = kNever;
+};
+
+// The faults that lower the capacity of one resource. Each is shortened to the time in which no
+// packet can escape it, so that the capacity is an upper bound. Times are those at which bytes
+// enter the resource's links; for a connection, the source's.
+//
+// A connection has, in each plane, the port of one end. The lesser of both at each instant would be
+// no bound, since the queues between them can bridge a fault.
+class ResourceFaults {
+ public:
+  // The references must outlive the object.
+  ResourceFaults(const Scenario& scenario, const Topology& topology, const StepFaults& schedule,
+                 Resource resource);
+  ResourceFaults(ResourceFaults&&) = default;
+  ResourceFaults& operator=(ResourceFaults&&) = default;
+
+  [[nodiscard]] const FaultList& get_faults() const { return faults_; }
+  // Whether a connection has a port of its destination.
+  [[nodiscard]] bool has_destination_port() const { return destination_planes_ != 0; }
+
+  // Of a full packet on the resource's slowest link.
+  [[nodiscard]] Picoseconds compute_max_packet_duration() const;
+
+  // `faults` is a subset of get_faults().
+  [[nodiscard]] PlaneCapacities compute_capacities(const FaultList& faults, Picoseconds time) const;
+
+ private:
+  void add_connection_faults(const StepFaults& schedule);
+  // Adds the faults of the ports of `nic` in `direction`. They start `start_lead` earlier and end
+  // `end_lead` earlier than on those ports.
+  void add_port_faults(const StepFaults& schedule, NicId nic, FaultDirection direction,
+                       Picoseconds start_lead = {}, Picoseconds end_lead = {});
+  void add_leaf_faults(const StepFaults& schedule, FaultDirection direction);
+  // Adds a copy of `fault` for `direction`, with the start and end of each outage moved by the
+  // offsets, unless that leaves none.
+  void add_fault(Fault fault, FaultDirection direction, Picoseconds start_offset,
+                 Picoseconds end_offset);
+
+  const Scenario* scenario_;
+  const Topology* topology_;
+  Resource resource_;
+  PlaneMask destination_planes_ = 0;
+  std::vector<Fault> storage_;
+  FaultList faults_;  // Points into storage_.
+};
+
+}  // namespace spray::metrics

@@ -1,0 +1,193 @@
+#include "analysis/metrics/result_chunk.hpp"
+
+#include <iterator>
+#include <numeric>
+#include <tuple>
+
+#include "analysis/metrics/counter_fields.hpp"
+
+namespace spray::metrics {
+namespace {
+
+template <typename Value>
+void update_maximum(Value& maximum, const Value& value) {
+  maximum = std::max(maximum, value);
+}
+
+template <typename Element, typename Compare>
+void merge_top_elements(std::vector<Element>& elements, const std::vector<Element>& other,
+                        std::size_t limit, Compare precedes) {
+  for (const Element& element : other) {
+    insert_top_element(elements, element, limit, precedes);
+  }
+}
+
+// Orders `record` by the time from `origin` to its completion.
+auto get_sort_key(const WriteRecord& record, Picoseconds origin) {
+  return std::tuple(record.outcome == WriteOutcome::kOk, origin - record.completion_time,
+                    record.step, record.source, record.destination, record.connection,
+                    record.message);
+}
+
+}  // namespace
+
+void PortTotals::merge(const PortTotals& other) {
+  trimmed_packets += other.trimmed_packets;
+  dropped_data_packets += other.dropped_data_packets;
+  dropped_headers += other.dropped_headers;
+  dropped_control_packets += other.dropped_control_packets;
+  update_maximum(peak_queue_size, other.peak_queue_size);
+}
+
+void LinkTotals::merge(const LinkTotals& other) {
+  lost_packets += other.lost_packets;
+  retirement_count += other.retirement_count;
+  restoration_count += other.restoration_count;
+  first_loss_time = std::min(first_loss_time, other.first_loss_time);
+  first_retirement_time = std::min(first_retirement_time, other.first_retirement_time);
+}
+
+void WriteTotals::merge(const WriteTotals& other) {
+  for (std::size_t outcome = 0; outcome < kOutcomeCount; ++outcome) {
+    outcome_counts[outcome] += other.outcome_counts[outcome];
+  }
+  ok_size += other.ok_size;
+  update_maximum(slowest_time, other.slowest_time);
+  update_maximum(max_first_wait, other.max_first_wait);
+  update_maximum(max_gap, other.max_gap);
+  completion_times.merge(other.completion_times);
+}
+
+std::uint64_t WriteTotals::get_write_count() const {
+  return std::accumulate(outcome_counts.begin(), outcome_counts.end(), std::uint64_t{0});
+}
+
+void SenderExposure::merge(const SenderExposure& other) {
+  first_loss_time = std::min(first_loss_time, other.first_loss_time);
+  update_maximum(last_use_time, other.last_use_time);
+  merge_top_elements(
+      verdicts, other.verdicts, kMaxVerdictCount,
+      [](const Verdict& left, const Verdict& right) { return left.time < right.time; });
+}
+
+void Recovery::merge(const Recovery& other) {
+  if (std::tie(other.duration, nic) > std::tie(duration, other.nic)) {
+    *this = other;
+  }
+}
+
+void PaceScore::merge(const PaceScore& other) {
+  if (std::tie(other.score, other.start_time, other.nic) < std::tie(score, start_time, nic)) {
+    *this = other;
+  }
+}
+
+void DurationRatio::merge(const DurationRatio& other) {
+  if (std::tuple(other.get_ratio(), other.duration, other.reference, index) >
+      std::tuple(get_ratio(), duration, reference, other.index)) {
+    *this = other;
+  }
+}
+
+void IncastTotals::merge(const IncastTotals& other) {
+  update_maximum(max_stall, other.max_stall);
+  worst_stall.merge(other.worst_stall);
+  worst_tail.merge(other.worst_tail);
+  inconclusive_stall.merge(other.inconclusive_stall);
+  inconclusive_tail.merge(other.inconclusive_tail);
+  excused_failure_count += other.excused_failure_count;
+  failure_count += other.failure_count;
+}
+
+void FaultTotals::merge(const FaultTotals& other) {
+  lost_packets += other.lost_packets;
+  update_maximum(last_loss_time, other.last_loss_time);
+  recovery.merge(other.recovery);
+  isolated_recovery.merge(other.isolated_recovery);
+  update_maximum(max_testable_recovery, other.max_testable_recovery);
+  failed_writes += other.failed_writes;
+  baseline_packets += other.baseline_packets;
+  reuse_packets.resize(std::max(reuse_packets.size(), other.reuse_packets.size()));
+  for (std::size_t bin = 0; bin < other.reuse_packets.size(); ++bin) {
+    reuse_packets[bin] += other.reuse_packets[bin];
+  }
+  senders.merge(other.senders);
+}
+
+bool has_longer_duration(const SlowWrite& left, const SlowWrite& right) {
+  return get_sort_key(left.record, left.record.post_time) <
+         get_sort_key(right.record, right.record.post_time);
+}
+
+bool has_later_completion(const SlowWrite& left, const SlowWrite& right) {
+  return get_sort_key(left.record, left.step_start) < get_sort_key(right.record, right.step_start);
+}
+
+bool is_busier(const ReceiverLoad& left, const ReceiverLoad& right) {
+  return std::tie(right.placed_size, right.last_placement_offset, left.step, left.nic) <
+         std::tie(left.placed_size, left.last_placement_offset, right.step, right.nic);
+}
+
+void Totals::merge(Totals other) {
+  digest += other.digest;
+  for (const CounterField& field : kCounterFields) {
+    counters.*field.member += other.counters.*field.member;
+  }
+  transport_memory_size += other.transport_memory_size;
+  blocks.merge(other.blocks);
+  faults.merge(std::move(other.faults));
+  pace_scores.merge(other.pace_scores);
+  incasts.merge(other.incasts);
+  ports.merge(std::move(other.ports));
+  links.merge(std::move(other.links));
+  evidence.merge(std::move(other.evidence));
+  loss_repair_times.merge(other.loss_repair_times);
+  merge_top_elements(longest_writes, other.longest_writes, kSlowestWriteCount, has_longer_duration);
+  merge_top_elements(last_writes, other.last_writes, kSlowestWriteCount, has_later_completion);
+}
+
+void IdealBound::merge(const IdealBound& other) {
+  if (std::tie(other.duration, kind, index) > std::tie(duration, other.kind, other.index)) {
+    *this = other;
+  }
+}
+
+void TransferTime::merge(const TransferTime& other) {
+  update_maximum(max_nic_duration, other.max_nic_duration);
+  rings.merge(other.rings);
+  full_group_payload_size += other.full_group_payload_size;
+  full_group_sender_count += other.full_group_sender_count;
+}
+
+Picoseconds TransferTime::compute_duration() const {
+  Picoseconds duration = max_nic_duration;
+  for (const auto& [ring, span] : rings) {
+    update_maximum(duration, span.end_time - span.last_start_time);
+  }
+  return duration;
+}
+
+void ResultChunk::merge(ResultChunk&& other) {
+  if (other.leaf_count == 0) {
+    return;
+  }
+  if (leaf_count == 0) {
+    *this = std::move(other);
+    return;
+  }
+  SPRAY_CHECK(step == other.step && start_time == other.start_time);
+  leaf_count += other.leaf_count;
+  ideal.merge(other.ideal);
+  fault_free_ideal.merge(other.fault_free_ideal);
+  block_ideals.merge(other.block_ideals);
+  transfer_times.merge(std::move(other.transfer_times));
+  totals.merge(std::move(other.totals));
+  placed_size += other.placed_size;
+  receiver_count += other.receiver_count;
+  merge_top_elements(busiest_receivers, other.busiest_receivers, kBusiestReceiverCount, is_busier);
+  goodput.merge(other.goodput);
+  open_goodput.merge(other.open_goodput);
+  std::move(other.rows.begin(), other.rows.end(), std::back_inserter(rows));
+}
+
+}  // namespace spray::metrics

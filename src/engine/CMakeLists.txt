@@ -1,1 +1,0 @@
-spray_add_library(engine spray_fabric spray_nic spray_metrics Threads::Threads)

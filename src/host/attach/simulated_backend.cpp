@@ -1,0 +1,481 @@
+#include "host/attach/simulated_backend.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <bit>
+#include <condition_variable>
+#include <cstring>
+#include <exception>
+#include <future>
+#include <mutex>
+
+#include "analysis/metrics/counter_fields.hpp"
+#include "base/hash.hpp"
+#include "host/attach/write_tracker.hpp"
+#include "host/backend/conversion.hpp"
+#include "host/backend/library_thread.hpp"
+#include "net/channel/network.hpp"
+
+namespace spray::attach {
+namespace {
+
+using CommandKind = nic::ClientCommand::Kind;
+using Lock = std::unique_lock<std::mutex>;
+
+// Every event carries the simulated time. get_time asks the gateway if the last one is older.
+constexpr cluster::Milliseconds kMaxTimeAge{1};
+
+// With this many completions unpolled, the client confirms no write, which stops the senders once
+// their windows are full.
+constexpr std::size_t kMaxCompletionCount = std::size_t{2} * SPRAY_MAX_OUTSTANDING_WRITES;
+
+// The contents of a spray_address, after its first byte.
+struct AddressFields {
+  ClientAddress address;
+  std::uint64_t checksum;
+};
+
+std::uint64_t compute_address_checksum(const ClientAddress& address) {
+  return hash_values(address.cluster_id, address.client, address.nic, address.plane_mask);
+}
+
+// The NIC and its transport are in a worker of the cluster. This end holds the memory: it uploads
+// source bytes and applies placements, on the network thread.
+class SimulatedBackend final : public backend::Backend {
+ public:
+  explicit SimulatedBackend(const backend::Options& options) : cluster_name_(options.cluster) {
+    const cluster::Address address =
+        cluster::parse_address(options.cluster, "option cluster (SPRAY_CLUSTER)");
+    const cluster::Credentials credentials =
+        cluster::make_library_credentials(cluster::load_secret({}));
+    // The network's thread inherits the signal mask of this one.
+    std::packaged_task start_network([&] { network_.emplace(credentials); });
+    backend::start_library_thread("spray-cluster", std::ref(start_network)).join();
+    start_network.get_future().get();
+
+    Lock lock(mutex_);
+    cluster::ChannelHandlers handlers{
+        [this](const cluster::Bytes& message) { handle_message(message); },
+        [this](cluster::CloseReason reason, const std::string& description) {
+          const Lock close_lock(mutex_);
+          record_failure(reason, description);
+        },
+        [this] { handle_drain(); }};
+    handlers.writes_synchronously = true;  // As for `confirmation_channel_`, which can fail.
+    handlers.handle_read_end = [this] { apply_received_messages(); };
+    channel_ = network_->connect_to(address, {}, std::move(handlers));
+    try {
+      channel_->send_message(
+          cluster::serialize_values(AttachRequest{.nic = options.nic.value_or(kAnyNic)}));
+      wait_for_request(lock, kAttachRequestNumber);
+      check_failure();
+      open_confirmation_channel(lock, address);
+      check_failure();
+    } catch (...) {
+      lock.unlock();
+      network_->stop_thread();
+      throw;
+    }
+  }
+
+  // Waits for the gateway, so that the NIC goes on acknowledging and is free when this returns.
+  ~SimulatedBackend() override {
+    Lock lock(mutex_);
+    is_closing_ = true;
+    try {
+      writes_.fail_writes();
+      send_request(lock, {.kind = CommandKind::kClose});
+    } catch (const std::bad_alloc&) {  // NOLINT(bugprone-empty-catch): the gateway sees a crash.
+    }
+    lock.unlock();
+    network_->stop_thread();
+  }
+
+  spray_address get_address() override {
+    spray_address address{};
+    address.bytes[0] = static_cast<std::uint8_t>(backend::AddressKind::kSimulated);
+    const AddressFields fields{*address_, compute_address_checksum(*address_)};
+    std::memcpy(&address.bytes[1], &fields, sizeof(fields));
+    return address;
+  }
+
+  bool register_region(spray_key key, std::span<std::byte> memory) override {
+    Lock lock(mutex_);
+    check_failure();
+    if (regions_.size() == kMaxRegionCount) {
+      throw InputError(
+          fmt::format("the endpoint has {} regions, a simulated cluster's limit", kMaxRegionCount));
+    }
+    if (!regions_.try_emplace(key, Region{memory, false}).second) {
+      return false;
+    }
+    send_request(lock, {.kind = CommandKind::kRegister, .key = key, .size = memory.size()});
+    if (failure_) {
+      regions_.erase(key);
+      std::rethrow_exception(failure_);
+    }
+    return true;
+  }
+
+  // The placements that the NIC made before it revoked the region arrive before its reply.
+  bool revoke_region(spray_key key) override {
+    Lock lock(mutex_);
+    const auto entry = regions_.find(key);
+    if (entry == regions_.end() || std::exchange(entry->second.is_revoking, true)) {
+      return false;
+    }
+    send_request(lock, {.kind = CommandKind::kRevoke, .key = key});
+    regions_.erase(key);
+    return true;
+  }
+
+  spray_peer connect_peer(const spray_address& address) override {
+    AddressFields fields{};
+    std::memcpy(static_cast<void*>(&fields), &address.bytes[1], sizeof(fields));
+    const ClientAddress& peer = fields.address;
+    if (address.bytes[0] != static_cast<std::uint8_t>(backend::AddressKind::kSimulated) ||
+        fields.checksum != compute_address_checksum(peer) ||
+        peer.cluster_id != address_->cluster_id) {
+      throw InputError(fmt::format("address is not of an endpoint on cluster {}", cluster_name_));
+    }
+    if ((peer.plane_mask & address_->plane_mask) == 0) {
+      throw InputError(
+          fmt::format("NIC {} and the peer's NIC {} share no plane", address_->nic, peer.nic));
+    }
+    const Lock lock(mutex_);
+    check_failure();
+    writes_.add_peer(peer.client, peer.nic);
+    writes_.clear_error_state(peer.client);
+    return peer.client;
+  }
+
+  void reset_peer(spray_peer peer) override {
+    const Lock lock(mutex_);
+    check_failure();
+    check_peer(peer);
+    writes_.clear_error_state(peer);
+  }
+
+  void post_writes(std::span<const spray_write> writes) override {
+    const Lock lock(mutex_);
+    check_failure();
+    for (const spray_write& write : writes) {
+      check_peer(write.peer);
+      if (write.size > nic::kMaxClientWriteSize) {
+        throw InputError(fmt::format("write.size {} exceeds a simulated cluster's limit of {}",
+                                     write.size, nic::kMaxClientWriteSize));
+      }
+    }
+    for (const spray_write& write : writes) {
+      writes_.post_write(write);
+    }
+    schedule_upload();
+    if (!completions_.empty()) {
+      state_change_.notify_all();
+    }
+  }
+
+  std::size_t poll_completions(std::span<spray_completion> completions,
+                               cluster::Clock::time_point deadline) override {
+    Lock lock(mutex_);
+    if (deadline != cluster::Clock::time_point::min()) {
+      state_change_.wait_until(lock, deadline,
+                               [this] { return !completions_.empty() || failure_; });
+    }
+    if (completions_.empty()) {
+      check_failure();
+      // A caller that polls in a loop would keep the mutex and a processor from the network thread.
+      lock.unlock();
+      std::this_thread::yield();
+      return 0;
+    }
+    const std::size_t count = std::min(completions.size(), completions_.size());
+    std::copy_n(completions_.begin(), count, completions.begin());
+    completions_.erase(completions_.begin(),
+                       completions_.begin() + static_cast<std::ptrdiff_t>(count));
+    send_confirmations();
+    return count;
+  }
+
+  spray_counters get_counters() override {
+    const Lock lock(mutex_);
+    return backend::convert_counters(counters_);
+  }
+
+  std::vector<transport::PlaneEvidence> get_plane_evidence() override {
+    const Lock lock(mutex_);
+    std::vector<transport::PlaneEvidence> planes = plane_evidence_;
+    planes.resize(std::bit_width(address_->plane_mask));
+    return planes;
+  }
+
+  std::chrono::nanoseconds get_time() override {
+    Lock lock(mutex_);
+    // The first request also tells the gateway that this client reads the clock.
+    if (time_request_count_ == 0 || cluster::Clock::now() >= time_expiry_) {
+      const std::uint64_t request_count = ++time_request_count_;
+      send_message(TimeRequest{});
+      state_change_.wait(lock, [&] { return time_reply_count_ >= request_count || failure_; });
+    }
+    check_failure();
+    return std::chrono::floor<std::chrono::nanoseconds>(time_);
+  }
+
+ private:
+  struct Region {
+    std::span<std::byte> memory;
+    bool is_revoking;
+  };
+
+  // Returns when the gateway has the channel or it has failed. The endpoint works without it.
+  void open_confirmation_channel(Lock& lock, const cluster::Address& address) {
+    const auto end_wait = [this](const auto&... /*arguments*/) {
+      const Lock reply_lock(mutex_);
+      has_confirmation_channel_result_ = true;
+      state_change_.notify_all();
+    };
+    // The program may exit as soon as it has polled a receive completion. The count is sent under
+    // `mutex_`, so the socket has it by then.
+    confirmation_channel_ = network_->connect_to(
+        address, liveness_,
+        {.handle_message = end_wait, .handle_close = end_wait, .writes_synchronously = true});
+    confirmation_channel_->send_message(
+        cluster::serialize_values(ConfirmationChannelRequest{.address = *address_}));
+    state_change_.wait(lock, [this] { return has_confirmation_channel_result_ || failure_; });
+    confirmation_channel_->set_liveness({liveness_.keepalive_interval, kInfiniteInterval});
+  }
+
+  void check_peer(spray_peer peer) const {
+    if (!writes_.contains_peer(peer)) {
+      throw InputError(fmt::format("peer {} is not a peer of this endpoint", peer));
+    }
+  }
+
+  void check_failure() const {
+    if (failure_) {
+      std::rethrow_exception(failure_);
+    }
+  }
+
+  // Wakes the waiting calls even if an allocation fails.
+  void record_failure(cluster::CloseReason reason, const std::string& description) {
+    failure_ = std::make_exception_ptr(std::bad_alloc());
+    state_change_.notify_all();
+    if (confirmation_channel_) {
+      confirmation_channel_->close();  // The gateway frees the NIC after both channels' ends.
+    }
+    writes_.fail_writes();
+    if (reason != cluster::CloseReason::kOutOfMemory) {
+      const std::string message =
+          fmt::format("simulated cluster {}: {}", cluster_name_, description);
+      failure_ = reason == cluster::CloseReason::kRefused
+                     ? std::make_exception_ptr(InputError(message))
+                     : std::make_exception_ptr(RunError(message));
+    }
+  }
+
+  void wait_for_request(Lock& lock, std::uint64_t request_number) {
+    state_change_.wait(lock,
+                       [&] { return answered_request_number_ >= request_number || failure_; });
+  }
+
+  // Returns when the NIC has applied `command`, or the connection has ended.
+  void send_request(Lock& lock, const nic::ClientCommand& command) {
+    const std::uint64_t request_number = ++last_request_number_;
+    send_message(RegionRequest{request_number, command});
+    wait_for_request(lock, request_number);
+  }
+
+  void send_message(const ClientMessage& message) {
+    channel_->send_message(cluster::encode_message(message));
+  }
+
+  void send_confirmations() {
+    if (unconfirmed_count_ != 0 && completions_.size() < kMaxCompletionCount) {
+      channel_->send_messages(std::vector<cluster::Bytes>(
+          unconfirmed_count_, cluster::encode_message<ClientMessage>(Confirmation{})));
+      confirmed_count_ += std::exchange(unconfirmed_count_, 0);
+      if (std::exchange(has_unconfirmed_delivery_, false) && confirmation_channel_) {
+        confirmation_channel_->send_message(
+            cluster::serialize_values(ConfirmationCount{confirmed_count_}));
+      }
+    }
+  }
+
+  // One batch at a time, so that source bytes are copied no faster than the socket takes them.
+  // Within kUploadWindowSize the gateway keeps reading, so no request waits behind an upload.
+  void schedule_upload() {
+    if (!writes_.has_upload() || is_upload_scheduled_ || uncredited_size_ >= kUploadWindowSize) {
+      return;
+    }
+    network_->post_task([this] {
+      Lock lock(mutex_);
+      WriteBatch batch = writes_.take_batch();
+      batch.restart_count = restart_count_;
+      uncredited_size_ += get_charged_size(batch);
+      lock.unlock();
+      is_batch_queued_ = true;
+      send_message(std::move(batch));
+    });
+    is_upload_scheduled_ = true;
+  }
+
+  void handle_drain() {
+    if (std::exchange(is_batch_queued_, false)) {
+      const Lock lock(mutex_);
+      is_upload_scheduled_ = false;
+      schedule_upload();
+    }
+  }
+
+  void handle_message(const cluster::Bytes& message) {
+    if (address_) {
+      received_messages_.push_back(cluster::decode_message<GatewayMessage>(message));
+      return;
+    }
+    AttachReply reply;
+    cluster::deserialize_values(message, reply);
+    const Lock lock(mutex_);
+    if (reply.error.empty()) {
+      address_ = reply.address;
+      liveness_ = reply.liveness;
+      channel_->set_liveness(liveness_);
+    } else {
+      channel_->close();
+      record_failure(reply.is_input_error ? cluster::CloseReason::kRefused
+                                          : cluster::CloseReason::kDisconnected,
+                     reply.error);
+    }
+  }
+
+  // The confirmations of one read share a TCP segment. With a segment each, a backlog would fill
+  // the congestion window, and an exit would discard the rest.
+  void apply_received_messages() {
+    const std::vector<GatewayMessage> messages = std::exchange(received_messages_, {});
+    if (messages.empty()) {
+      return;
+    }
+    Lock lock(mutex_);
+    const std::uint64_t earlier_request_number = answered_request_number_;
+    for (const GatewayMessage& message : messages) {
+      std::visit([this](const auto& body) { handle_body(body); }, message);
+    }
+    send_confirmations();
+    if (!completions_.empty() || answered_request_number_ != earlier_request_number) {
+      lock.unlock();
+      state_change_.notify_all();
+    }
+  }
+
+  void update_time(Picoseconds time) {
+    time_ = time;
+    time_expiry_ = cluster::Clock::now() + kMaxTimeAge;
+  }
+
+  void handle_body(const EvidenceIncrements& increments) {
+    plane_evidence_.resize(std::max(plane_evidence_.size(), increments.planes.size()));
+    for (std::size_t plane = 0; plane < increments.planes.size(); ++plane) {
+      plane_evidence_[plane].merge(increments.planes[plane]);
+    }
+  }
+
+  void handle_body(const UploadCredit& credit) {
+    SPRAY_CHECK(credit.size <= uncredited_size_);
+    uncredited_size_ -= credit.size;
+    schedule_upload();
+  }
+
+  void handle_body(const TimeReply& reply) {
+    update_time(reply.time);
+    ++time_reply_count_;
+    state_change_.notify_all();
+  }
+
+  void handle_body(const NicRestarted& /*message*/) {
+    ++restart_count_;
+    writes_.fail_writes();
+    state_change_.notify_all();
+  }
+
+  void handle_body(const NicEvents& events) {
+    const nic::ClientOutput& output = events.output;
+    if (is_closing_) {
+      return;
+    }
+    update_time(events.time);
+    apply_placements(output);
+    for (const nic::ClientDelivery& delivery : output.deliveries) {
+      writes_.add_peer(delivery.source, delivery.source_nic);
+      completions_.push_back({.kind = SPRAY_COMPLETION_RECEIVE,
+                              .status = SPRAY_WRITE_OK,
+                              .peer = delivery.source,
+                              .immediate = delivery.immediate,
+                              .context = 0,
+                              .size = delivery.size});
+    }
+    unconfirmed_count_ += needs_confirmation(output) ? 1 : 0;
+    has_unconfirmed_delivery_ |= !output.deliveries.empty();
+    for (const nic::ClientCompletion& completion : output.completions) {
+      writes_.handle_completion(completion);
+    }
+    for (const metrics::CounterField& field : metrics::kCounterFields) {
+      counters_.*field.member += output.counter_increments.*field.member;
+    }
+    answered_request_number_ = std::max(answered_request_number_, output.request_number);
+    schedule_upload();
+  }
+
+  void apply_placements(const nic::ClientOutput& output) {
+    cluster::ByteSpan payload = output.payload;
+    for (const nic::ClientPlacement& placement : output.placements) {
+      const auto entry = regions_.find(placement.key);
+      SPRAY_CHECK(entry != regions_.end() && placement.size <= payload.size());
+      const std::span<std::byte> memory = entry->second.memory;
+      SPRAY_CHECK(placement.offset <= memory.size() &&
+                  placement.size <= memory.size() - placement.offset);
+      std::copy_n(payload.data(), placement.size, memory.subspan(placement.offset).data());
+      payload = payload.subspan(placement.size);
+    }
+  }
+
+  std::string cluster_name_;
+  std::optional<cluster::Network> network_;  // Its thread stops before any member is destroyed.
+  cluster::ChannelPointer channel_;
+  std::optional<ClientAddress> address_;           // Constant once the constructor has returned.
+  bool is_batch_queued_ = false;                   // In `channel_`. For the network thread only.
+  std::vector<GatewayMessage> received_messages_;  // Of the current read. Likewise.
+
+  std::mutex mutex_;  // Guards the remaining members.
+  std::condition_variable state_change_;
+  std::exception_ptr failure_;
+  cluster::Liveness liveness_;
+  cluster::ChannelPointer confirmation_channel_;
+  std::unordered_map<spray_key, Region> regions_;
+  std::deque<spray_completion> completions_;
+  WriteTracker writes_{completions_};
+  transport::Counters counters_;
+  std::vector<transport::PlaneEvidence> plane_evidence_;
+  Picoseconds time_{0};
+  cluster::Clock::time_point time_expiry_;
+  std::uint64_t time_request_count_ = 0;
+  std::uint64_t time_reply_count_ = 0;
+  std::uint64_t last_request_number_ = kAttachRequestNumber;
+  std::uint64_t answered_request_number_ = 0;
+  std::uint64_t unconfirmed_count_ = 0;  // Of the applied NicEvents.
+  std::uint64_t confirmed_count_ = 0;    // Likewise.
+  std::uint64_t uncredited_size_ = 0;    // Of the sent batches.
+  std::uint32_t restart_count_ = 0;
+  bool is_upload_scheduled_ = false;  // Until the socket has taken the batch.
+  bool is_closing_ = false;
+  bool has_unconfirmed_delivery_ = false;
+  bool has_confirmation_channel_result_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<backend::Backend> open_simulated_backend(const backend::Options& options) {
+  return std::make_unique<SimulatedBackend>(options);
+}
+
+}  // namespace spray::attach

@@ -1,0 +1,193 @@
+#include "host/attach/write_tracker.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "host/backend/conversion.hpp"
+
+namespace spray::attach {
+namespace {
+
+static_assert(nic::kHostCrashedStatus == SPRAY_WRITE_HOST_CRASHED);
+static_assert(nic::ClientCommand::kHasImmediate == SPRAY_WRITE_WITH_IMMEDIATE &&
+              nic::ClientCommand::kHasHighPriority == SPRAY_WRITE_HIGH_PRIORITY);
+
+constexpr std::uint64_t kPartSize = nic::ClientCommand::kPartSize;
+static_assert(2 * kPartSize <= kReservedPeerSize);
+
+}  // namespace
+
+void WriteTracker::add_peer(nic::ClientId client, NicId nic) {
+  peers_[client].nic = nic;
+  nic::ClientId& latest_client = peer_nics_[nic].latest_client;
+  if (client > latest_client && latest_client != 0) {
+    admit_writes(peers_.at(std::exchange(latest_client, client)));
+  }
+  latest_client = std::max(latest_client, client);
+}
+
+void WriteTracker::clear_error_state(nic::ClientId client) {
+  Peer& peer = peers_.at(client);
+  peer.generation = std::max(peer.generation, peer.live_generation);
+}
+
+void WriteTracker::post_write(const spray_write& write) {
+  Peer& peer = peers_.at(write.peer);
+  peer.writes.push_back({write, peer.generation});
+  if ((write.flags & SPRAY_WRITE_HIGH_PRIORITY) != 0) {
+    peer.posted_priority_end = peer.completed_count + peer.writes.size();
+  }
+  admit_writes(peer);
+}
+
+// Parts are taken from the end, so a write that exceeds its region changes no byte.
+spray_write WriteTracker::make_admitted_request(const Peer& peer, std::size_t index) {
+  spray_write request = peer.writes[index].request;
+  if (index != 0) {
+    return request;
+  }
+  request.size -= peer.placed_part_count * kPartSize;
+  if (peer.has_admitted_part) {
+    const std::uint64_t offset = std::exchange(request.size, kPartSize) - kPartSize;
+    request.source = static_cast<const std::byte*>(request.source) + offset;
+    request.remote_offset += offset;
+    request.flags &= ~nic::ClientCommand::kHasImmediate;
+    request.flags |= peer.placed_part_count == 0 ? nic::ClientCommand::kIsFirstPart : 0;
+  }
+  request.flags |= peer.placed_part_count << nic::ClientCommand::kPartCountShift;
+  return request;
+}
+
+void WriteTracker::admit_writes(Peer& peer) {
+  PeerNic& nic = peer_nics_.at(peer.nic);
+  while (peer.admitted_count < peer.writes.size() && !peer.has_admitted_part) {
+    // The NIC knows a connection's priority only from the writes that it has. So the writes before
+    // one with high priority carry its flag, and the first of them passes a full window.
+    const std::uint64_t index = peer.completed_count + peer.admitted_count;
+    const bool has_high_priority = index < peer.posted_priority_end;
+    const bool raises_priority =
+        has_high_priority && peer.admitted_priority_end <= peer.completed_count;
+    if (peer.admitted_size >= kPeerWindowSize && !raises_priority) {
+      return;
+    }
+    const Write& write = peer.writes[peer.admitted_count];
+    const bool is_flushed = write.generation < peer.live_generation;
+    if (is_flushed || write.request.peer != nic.latest_client) {
+      if (peer.admitted_count != 0) {
+        return;
+      }
+      complete_oldest_write(peer, is_flushed ? SPRAY_WRITE_FLUSHED : SPRAY_WRITE_INVALID_KEY);
+      continue;
+    }
+    // The NIC may still reject a write from before the reset, and would flush this one with it.
+    if (peer.writes.front().generation != write.generation) {
+      return;
+    }
+    if (nic.admitted_peer != nullptr && nic.admitted_peer != &peer &&
+        nic.admitted_peer->admitted_count != 0) {
+      return;
+    }
+    // At a full window, a large write goes in parts, one at a time, until its rest fits.
+    if (!fits_client_window(admitted_size_, peer.admitted_size,
+                            make_admitted_request(peer, peer.admitted_count).size)) {
+      if (peer.admitted_count != 0) {
+        return;
+      }
+      peer.has_admitted_part = true;
+    }
+    nic.admitted_peer = &peer;
+    uploads_.push_back({make_admitted_request(peer, peer.admitted_count), write.generation});
+    const std::uint64_t charged_size = get_charged_size(uploads_.back().request.size);
+    if (has_high_priority) {
+      uploads_.back().request.flags |= SPRAY_WRITE_HIGH_PRIORITY;
+      peer.admitted_priority_end = index + 1;
+    }
+    ++peer.admitted_count;
+    peer.admitted_size += charged_size;
+    admitted_size_ += charged_size;
+  }
+}
+
+WriteBatch WriteTracker::take_batch() {
+  WriteBatch batch;
+  const auto get_free_size = [&] {
+    const std::size_t size =
+        batch.payload.size() + batch.commands.size() * sizeof(nic::ClientCommand);
+    return kMaxBatchSize - std::min(size, kMaxBatchSize);
+  };
+  while (has_upload() && get_free_size() != 0) {
+    const auto& [write, generation] = uploads_.front();
+    const std::size_t size = std::min<std::uint64_t>(write.size - uploaded_size_, get_free_size());
+    const auto* const source = static_cast<const std::byte*>(write.source) + uploaded_size_;
+    batch.payload.insert(batch.payload.end(), source, source + size);
+    uploaded_size_ += size;
+    const bool is_complete = uploaded_size_ == write.size;
+    batch.commands.push_back(
+        {.kind = is_complete ? nic::ClientCommand::Kind::kPost : nic::ClientCommand::Kind::kUpload,
+         .payload_size = static_cast<std::uint32_t>(size),
+         .key = write.key,
+         .peer = write.peer,
+         .peer_nic = peers_.at(write.peer).nic,
+         .generation = generation,
+         .immediate = write.immediate,
+         .flags = write.flags,
+         .remote_offset = write.remote_offset,
+         .size = write.size});
+    if (is_complete) {
+      uploads_.pop_front();
+      uploaded_size_ = 0;
+    }
+  }
+  batch.has_successor = has_upload();
+  return batch;
+}
+
+void WriteTracker::handle_completion(const nic::ClientCompletion& completion) {
+  const auto entry = peers_.find(completion.peer);
+  SPRAY_CHECK(entry != peers_.end() && entry->second.admitted_count != 0);
+  Peer& peer = entry->second;
+  --peer.admitted_count;
+  const std::uint64_t charged_size = get_charged_size(make_admitted_request(peer, 0).size);
+  peer.admitted_size -= charged_size;
+  admitted_size_ -= charged_size;
+  // The gateway can turn a success into a timeout, and then the NIC has not flushed the next
+  // writes.
+  const bool is_flushed = peer.writes.front().generation < peer.live_generation &&
+                          (completion.status == SPRAY_WRITE_INVALID_KEY ||
+                           completion.status == SPRAY_WRITE_OUT_OF_BOUNDS);
+  if (std::exchange(peer.has_admitted_part, false) && completion.status == SPRAY_WRITE_OK) {
+    ++peer.placed_part_count;
+  } else {
+    complete_oldest_write(peer, is_flushed ? SPRAY_WRITE_FLUSHED
+                                           : static_cast<spray_write_status>(completion.status));
+  }
+  admit_writes(peer);
+  admit_writes(peers_.at(peer_nics_.at(peer.nic).latest_client));
+}
+
+void WriteTracker::complete_oldest_write(Peer& peer, spray_write_status status) {
+  const Write& write = peer.writes.front();
+  completions_.push_back(backend::make_failed_completion(write.request, status));
+  if (status != SPRAY_WRITE_OK) {
+    peer.live_generation = std::max(peer.live_generation, write.generation + 1);
+  }
+  peer.writes.pop_front();
+  ++peer.completed_count;
+  peer.placed_part_count = 0;
+  peer.has_admitted_part = false;
+}
+
+void WriteTracker::fail_writes() {
+  uploads_.clear();
+  uploaded_size_ = 0;
+  admitted_size_ = 0;
+  for (auto& [client, peer] : peers_) {
+    while (!peer.writes.empty()) {
+      complete_oldest_write(peer, SPRAY_WRITE_HOST_CRASHED);
+    }
+    peer.admitted_count = 0;
+    peer.admitted_size = 0;
+  }
+}
+
+}  // namespace spray::attach

@@ -1,0 +1,62 @@
+#include "host/provider/progress_thread.hpp"
+
+#include <algorithm>
+#include <chrono>
+
+#include "host/backend/library_thread.hpp"
+
+namespace spray::provider {
+namespace {
+
+// The period doubles whenever the thread handles no completion. A process can have thousands of
+// domains, whose threads would otherwise take the processors from the application.
+constexpr std::chrono::microseconds kMinPollPeriod{500};
+constexpr std::chrono::microseconds kFirstPollPeriod{20'000};
+constexpr std::chrono::microseconds kMaxPollPeriod{500'000};
+
+}  // namespace
+
+ProgressThread::ProgressThread(std::function<bool()> poll)
+    : thread_(backend::start_library_thread(
+          "spray-provider", [this, function = std::move(poll)] { run_thread(function); })) {}
+
+ProgressThread::~ProgressThread() {
+  {
+    const std::lock_guard lock(mutex_);
+    is_stopping_ = true;
+  }
+  state_change_.notify_one();
+  thread_.join();
+}
+
+void ProgressThread::request_poll() {
+  if (!is_poll_requested_) {
+    const std::lock_guard lock(mutex_);
+    is_poll_requested_ = true;
+    state_change_.notify_one();
+  }
+}
+
+void ProgressThread::run_thread(const std::function<bool()>& poll) {
+  auto period = kFirstPollPeriod;
+  std::unique_lock lock(mutex_);
+  while (true) {
+    if (!is_poll_requested_) {
+      period = kFirstPollPeriod;
+    }
+    state_change_.wait(lock, [this] { return is_poll_requested_ || is_stopping_; });
+    if (state_change_.wait_for(lock, period, [this] { return is_stopping_; })) {
+      return;
+    }
+    if (has_application_polled_.exchange(false, std::memory_order_relaxed)) {
+      period = std::clamp(2 * period, kFirstPollPeriod, kMaxPollPeriod);
+      continue;
+    }
+    is_poll_requested_ = false;
+    lock.unlock();
+    period = poll() ? kMinPollPeriod : std::min(2 * period, kMaxPollPeriod);
+    lock.lock();
+  }
+}
+
+}  // namespace spray::provider

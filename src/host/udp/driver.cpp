@@ -1,0 +1,479 @@
+#include "host/udp/driver.hpp"
+
+#include <fmt/core.h>
+
+#include <bit>
+#include <cstring>
+#include <utility>
+
+#include "base/error.hpp"
+#include "host/backend/conversion.hpp"
+#include "host/backend/random.hpp"
+#include "host/udp/prefetch.hpp"
+
+namespace spray::udp {
+namespace {
+
+using transport::PacketMarks;
+
+constexpr transport::HostNetwork kDefaultNetwork;
+
+// How long a plane rests after its socket buffer was full.
+constexpr Picoseconds kBacklogDelay = std::chrono::microseconds{200};
+
+// A post this soon after a deferred batch continues that round, and does not read the sockets
+// again.
+constexpr std::chrono::microseconds kMaxReplyDelay{20};
+
+// With this many completions unpolled, the driver drops data, so that peers cannot exhaust memory.
+constexpr std::size_t kMaxCompletionCount = std::size_t{2} * SPRAY_MAX_OUTSTANDING_WRITES;
+
+// Further queries are dropped, and their senders repeat them.
+constexpr std::size_t kMaxDeferredQueryCount = 1 << 16;
+
+transport::Profile make_profile(const backend::Options& options, const PlaneSockets& sockets) {
+  transport::TransportConfig config;
+  config.path_label = transport::PathLabel::kEntropy;
+  config.mtu = sockets.get_address().mtu;
+  config.timeout = options.timeout;
+  transport::HostNetwork network;
+  network.plane_count = options.plane_count;
+  network.buffer_size = sockets.get_buffer_size();
+  return {config, network, backend::draw_secret<std::uint64_t>()};
+}
+
+// The ACKs of one batch take the route of the first, which makes them one send. So do the queries
+// that do not follow their stripes.
+void share_route(ControlRoute& route, transport::PacketHeader& header, Picoseconds now) {
+  if (route.time != now) {
+    route = {now, header.plane_mask, header.label};
+  }
+  header.plane_mask = route.planes;
+  header.label = route.label;
+}
+
+}  // namespace
+
+Driver::Driver(const backend::Options& options)
+    : sockets_(options, backend::draw_secret<Identity>()),
+      peers_(sockets_.get_address()),
+      receiver_(sockets_),
+      reassembler_(options.timeout),
+      path_mtu_(sockets_),
+      sender_(sockets_, path_mtu_, options.send_thread_count),
+      profile_(make_profile(options, sockets_)),
+      endpoint_(profile_, kLocalNicId),
+      evidence_(options.plane_count),
+      flow_control_(sockets_, peers_, endpoint_, profile_.config),
+      route_search_(sockets_, peers_, endpoint_, profile_.config.timeout),
+      wall_time_(std::chrono::steady_clock::now()),
+      clock_(wall_time_, kDefaultNetwork.max_scheduling_delay) {}
+
+bool Driver::register_region(spray_key key, std::span<std::byte> memory) {
+  return endpoint_.register_region(key, reinterpret_cast<std::uintptr_t>(memory.data()),
+                                   memory.size());
+}
+
+spray_peer Driver::connect_peer(const spray_address& address) {
+  const std::optional<EndpointAddress> decoded = decode_address(address);
+  if (!decoded) {
+    throw InputError(
+        "address is not that of a UDP endpoint of this version: it is damaged, or its endpoint is "
+        "attached to a simulated cluster");
+  }
+  const NicId id = peers_.add_peer(*decoded);
+  reset_peer(id);
+  return id;
+}
+
+void Driver::reset_peer(spray_peer peer) {
+  check_peer(peer);
+  peers_.get_peer(peer).is_in_error_state = false;
+}
+
+void Driver::post_writes(std::span<const spray_write> writes) {
+  for (const spray_write& write : writes) {
+    check_peer(write.peer);
+  }
+  advance_clock();
+  if (endpoint_.get_next_deadline() <= clock_.get_time() &&
+      (!deferral_time_ || wall_time_ > *deferral_time_ + kMaxReplyDelay)) {
+    receive_round();  // As in make_progress.
+    collect_completions();
+  }
+  for (const spray_write& write : writes) {
+    if (peers_.get_peer(write.peer).is_in_error_state) {
+      completions_.push_back(backend::make_failed_completion(write, SPRAY_WRITE_FLUSHED));
+    } else {
+      endpoint_.post_write(backend::convert_write(write), clock_.get_time());
+      flow_control_.get_window_limiter().record_post(write.peer, write.size, wall_time_);
+    }
+  }
+  send_batch();
+}
+
+spray_counters Driver::get_counters() const {
+  spray_counters counters = backend::convert_counters(endpoint_.get_counters());
+  counters.stray_datagrams = stray_count_;
+  counters.malformed_datagrams = malformed_count_;
+  counters.send_errors = sender_.get_error_count();
+  return counters;
+}
+
+bool Driver::make_progress(bool defers_sending) {
+  // Receiving comes first, so that no timer expires on an acknowledgement that has arrived.
+  advance_clock();
+  const bool has_received = receive_round();
+  if (defers_sending && has_received && !deferral_time_) {
+    collect_completions();
+    if (std::ranges::find(completions_, SPRAY_COMPLETION_RECEIVE, &spray_completion::kind) !=
+        completions_.end()) {
+      visible_completion_count_ = completions_.size();
+      deferral_time_ = wall_time_;
+      return true;
+    }
+  }
+  return send_batch() || has_received;
+}
+
+void Driver::repeat_acknowledgements(WallTime deadline) {
+  constexpr std::uint32_t kMinCopyCount = 4;
+  const std::uint32_t plane_count = sockets_.get_address().plane_count;
+  advance_clock();
+  const WallTime min_request_time = wall_time_ - get_timeout();
+  for (std::uint32_t copy = 0; copy < std::max(plane_count, kMinCopyCount); ++copy) {
+    for (NicId id = 1; peers_.contains_peer(id); ++id) {
+      if (Peer& peer = peers_.get_peer(id); peer.last_request_time >= min_request_time) {
+        if (std::chrono::steady_clock::now() >= deadline) {
+          return;
+        }
+        peer.ack_route = {};  // Each copy keeps its own plane.
+        endpoint_.repeat_acknowledgement(id, (id + copy) % plane_count, clock_.get_time());
+        send_batch();
+      }
+    }
+  }
+}
+
+WallTime Driver::find_acknowledgement_wait_end() {
+  WallTime end_time = WallTime::min();
+  for (NicId id = 1; peers_.contains_peer(id); ++id) {
+    end_time = std::max(end_time,
+                        peers_.get_peer(id).acknowledgement_wait.compute_end_time(get_timeout()));
+  }
+  return end_time;
+}
+
+bool Driver::receive_round() {
+  const std::size_t query_count = deferred_queries_.size();
+  const PlaneMask readable_planes = receiver_.poll_planes();
+  for (PlaneMask planes = readable_planes; planes != 0;) {
+    for (const ReceivedDatagram& datagram : receiver_.receive_batch(planes)) {
+      handle_datagram(datagram);
+    }
+  }
+  handle_deferred_queries(query_count);
+  flow_control_.finish_round(clock_.get_time());
+  route_search_.send_due_stage(clock_.get_time());
+  return readable_planes != 0;
+}
+
+void Driver::handle_deferred_queries(std::size_t count) {
+  for (; count != 0; --count) {
+    DeferredQuery query = deferred_queries_.front();
+    deferred_queries_.pop_front();
+    query.lagging_planes &= receiver_.find_lagging_planes(query.arrival_time);
+    if (query.lagging_planes == 0) {
+      handle_packet(query.packet, {});
+    } else {
+      deferred_queries_.push_back(query);
+    }
+  }
+}
+
+std::size_t Driver::take_completions(std::span<spray_completion> completions) {
+  const auto count =
+      static_cast<std::ptrdiff_t>(std::min(completions.size(), visible_completion_count_));
+  visible_completion_count_ -= count;
+  std::copy_n(completions_.begin(), count, completions.begin());
+  completions_.erase(completions_.begin(), completions_.begin() + count);
+  return count;
+}
+
+void Driver::check_peer(spray_peer peer) const {
+  if (!peers_.contains_peer(peer)) {
+    throw InputError(fmt::format("peer {} is not a peer of this endpoint", peer));
+  }
+}
+
+void Driver::advance_clock() {
+  wall_time_ = std::chrono::steady_clock::now();
+  clock_.advance_time(wall_time_, get_protocol_deadline());
+}
+
+void Driver::handle_datagram(const ReceivedDatagram& datagram) {
+  if (datagram.bytes.size() < sizeof(Notice)) {
+    ++malformed_count_;
+    return;
+  }
+  Envelope envelope{};
+  std::memcpy(&envelope, datagram.bytes.data(), sizeof(envelope));
+  const bool is_for_endpoint = envelope.destination == sockets_.get_address().identity;
+  const std::optional<NicId> source = peers_.find_peer(envelope.source);
+  const auto kind = static_cast<DatagramKind>(datagram.bytes[sizeof(Envelope)]);
+  if (is_for_endpoint && envelope.source == 0) {
+    handle_introduction(datagram);
+  } else if (!is_for_endpoint || !source) {
+    ++stray_count_;
+  } else if (kind == DatagramKind::kRouteProbe) {
+    if (flow_control_.is_stale_datagram(datagram.arrival_time)) {
+      flow_control_.send_keepalive(*source, datagram.plane, wall_time_);
+    } else if (!route_search_.handle_probe(*source, datagram.bytes, clock_.get_time(),
+                                           wall_time_)) {
+      ++malformed_count_;
+    }
+  } else if (kind > DatagramKind::kFragment) {
+    handle_notice(*source, datagram);
+  } else if (datagram.bytes.size() < kDatagramHeaderSize) {
+    ++malformed_count_;
+  } else if (kind == DatagramKind::kFragment) {
+    handle_fragment(*source, datagram);
+  } else {
+    handle_packets(*source, datagram);
+  }
+}
+
+void Driver::handle_notice(NicId source, const ReceivedDatagram& datagram) {
+  Notice notice{};
+  std::memcpy(&notice, datagram.bytes.data(), sizeof(notice));
+  Peer& peer = peers_.get_peer(source);
+  if (notice.checksum != notice.compute_checksum() || notice.kind > DatagramKind::kKeepalive ||
+      datagram.bytes.size() != notice.get_datagram_size()) {
+    ++malformed_count_;
+  } else if (notice.kind == DatagramKind::kMtuProbe) {
+    sockets_.send_notice(peer, datagram.plane, DatagramKind::kMtuProbeReply, notice.number,
+                         notice.value);
+  } else if (notice.kind == DatagramKind::kMtuProbeReply) {
+    const Picoseconds now = clock_.get_time();
+    if (notice.value == 0 && notice.number == peer.mtu_probe_series.round_number) {
+      flow_control_.get_window_limiter().record_probe_round_trip(
+          source, now - peer.path_mtus[datagram.plane].round_send_time);
+    }
+    path_mtu_.handle_probe_reply(peer, datagram.plane, notice, now);
+  } else {
+    flow_control_.handle_notice(source, notice, clock_.get_time());
+  }
+}
+
+void Driver::handle_fragment(NicId source, ReceivedDatagram datagram) {
+  if (!Reassembler::is_valid_fragment(datagram.bytes)) {
+    ++malformed_count_;
+    return;
+  }
+  datagram.bytes = reassembler_.add_fragment(datagram.bytes, wall_time_);
+  if (!datagram.bytes.empty()) {
+    handle_packets(source, datagram);
+  }
+}
+
+void Driver::handle_introduction(const ReceivedDatagram& datagram) {
+  Introduction introduction{};
+  const bool is_request = datagram.bytes.size() == sizeof(AddressRequest);
+  if (is_request || datagram.bytes.size() == sizeof(introduction)) {
+    std::memcpy(&introduction, datagram.bytes.data(), sizeof(introduction));
+  }
+  const std::optional<EndpointAddress> address = decode_address(introduction.source_address);
+  if (!address) {
+    ++malformed_count_;
+    return;
+  }
+  try {
+    Peer& peer = peers_.get_peer(peers_.add_peer(*address));
+    peer.needs_introduction = false;
+    if (is_request) {
+      sockets_.send_introduction(peer, peer.working_routes.select_route(draw_route(datagram.plane)),
+                                 /*is_request=*/false);
+    }
+  } catch (const InputError&) {
+    ++stray_count_;
+  }
+}
+
+Route Driver::draw_route(std::uint32_t plane) const {
+  return {plane, backend::draw_secret<std::uint32_t>() % sockets_.get_ports_per_plane()};
+}
+
+// The transport's own packets and their repetitions pace the requests.
+void Driver::request_address(Peer& peer) {
+  if (wall_time_ < peer.next_address_request_time) {
+    return;
+  }
+  peer.next_address_request_time = wall_time_ + std::chrono::milliseconds{1};
+  for (std::uint32_t plane = 0; plane < peer.known_plane_count; ++plane) {
+    sockets_.send_introduction(peer, peer.working_routes.select_port(draw_route(plane)),
+                               /*is_request=*/true);
+  }
+}
+
+void Driver::handle_packets(NicId source, const ReceivedDatagram& datagram) {
+  const EndpointAddress& local_address = sockets_.get_address();
+  for (auto bytes = datagram.bytes.subspan(sizeof(Envelope)); !bytes.empty();) {
+    std::optional<transport::DecodedPacket> packet;
+    if (bytes.size() >= kHeaderSize) {
+      packet = transport::decode_packet(bytes.first<kHeaderSize>(), bytes.subspan(kHeaderSize),
+                                        local_address.mtu);
+    }
+    if (!packet || packet->header.plane_mask >> local_address.plane_count != 0 ||
+        (packet->member.plane != datagram.plane && !transport::is_data_class(packet->header) &&
+         packet->header.kind != transport::PacketKind::kAck)) {
+      ++malformed_count_;
+      return;
+    }
+    packet->header.source = source;
+    packet->header.destination = kLocalNicId;
+    bytes = bytes.subspan(kHeaderSize);
+    if (transport::is_data_class(packet->header)) {
+      packet->member.plane = static_cast<std::uint8_t>(datagram.plane);
+      packet->member.marks |= datagram.has_congestion_mark ? PacketMarks::kEcn : 0;
+      handle_packet(*packet, std::exchange(bytes, {}));
+    } else if (flow_control_.is_stale_request(packet->header, datagram.arrival_time)) {
+      flow_control_.send_keepalive(source, datagram.plane, wall_time_);
+    } else {
+      packet->member.marks = 0;  // The bytes after a control packet are not its payload.
+      if (packet->header.kind != transport::PacketKind::kQuery) {
+        handle_packet(*packet, {});
+      } else if (deferred_queries_.size() < kMaxDeferredQueryCount) {
+        deferred_queries_.push_back({*packet, datagram.arrival_time, ~PlaneMask{0}});
+      }
+    }
+  }
+}
+
+void Driver::handle_packet(const transport::DecodedPacket& packet,
+                           std::span<const std::byte> payload) {
+  const auto& [header, member] = packet;
+  malformed_count_ += (member.marks & PacketMarks::kCorruptPayload) != 0 ? 1 : 0;
+  Peer& peer = peers_.get_peer(header.source);
+  peer.needs_introduction = false;
+  peer.last_packet_time = wall_time_;
+  if (header.kind != transport::PacketKind::kAck &&
+      header.kind != transport::PacketKind::kProbeReply) {
+    peer.last_request_time = wall_time_;
+    peer.acknowledgement_wait.record_packet(endpoint_, header, member.index, wall_time_);
+  }
+  if (header.kind == transport::PacketKind::kData) {
+    last_data_time_ = wall_time_;
+    if ((is_closing_ || completions_.size() >= kMaxCompletionCount) &&
+        !endpoint_.is_placed(header, member.index)) {
+      return;
+    }
+    flow_control_.record_data(header, member.plane, kDatagramHeaderSize + payload.size());
+  } else if (header.kind == transport::PacketKind::kAck && header.ack.arrived != 0) {
+    flow_control_.get_window_limiter().record_acknowledgement(header.source);
+  } else if (header.kind == transport::PacketKind::kProbeReply) {
+    flow_control_.get_window_limiter().record_probe_round_trip(
+        header.source, header.probe.compute_rtt(clock_.get_time()));
+  }
+  evidence_.count_arrival(header, member);
+  const auto placement = endpoint_.handle_packet(header, member, clock_.get_time());
+  if (placement && placement->size != 0) {
+    SPRAY_CHECK(placement->size == payload.size() && !is_closing_);
+    prefetch_later_payload<true>(placement->address, payload.size());
+    std::memcpy(reinterpret_cast<void*>(placement->address), payload.data(), payload.size());
+  }
+}
+
+bool Driver::send_batch() {
+  deferral_time_.reset();
+  peers_.complete_addresses();
+  const Picoseconds now = clock_.get_time();
+  bool has_sent = false;
+  transport::Stripe stripe;
+  while (!sender_.is_full() && endpoint_.get_next_deadline() <= now &&
+         endpoint_.poll_stripe(now, stripe)) {
+    if (!is_closing_ || !transport::is_data_class(stripe.header)) {
+      add_stripe(stripe);
+    }
+    has_sent = true;
+    // A round can read more requests than a batch answers. Their backlog must stay in the sockets,
+    // where it is bounded and its age shows, so all control packets leave before the next round.
+    if (sender_.is_full() && !transport::is_data_class(stripe.header)) {
+      sender_.send_batch(now);
+    }
+  }
+  drain_observations();
+  // The application can take these only after the batch, which points to their sources, has left.
+  collect_completions();
+  visible_completion_count_ = completions_.size();
+  if (has_sent) {
+    const PlaneMask blocked_planes = sender_.send_batch(now, [this] {
+      advance_clock();
+      return receive_round();
+    });
+    visit_planes(blocked_planes, [&](std::uint32_t plane) {
+      endpoint_.handle_port_backlog(plane, now + kBacklogDelay);
+    });
+    collect_completions();
+  }
+  return has_sent;
+}
+
+void Driver::add_stripe(transport::Stripe& stripe) {
+  const Picoseconds now = clock_.get_time();
+  transport::PacketHeader& header = stripe.header;
+  Peer& peer = peers_.get_peer(header.destination);
+  if (wall_time_ >= peer.route_expiry_time) {
+    peer.working_routes = {};
+    peer.route_expiry_time = WallTime::max();
+  }
+  if (peer.known_plane_count != sockets_.get_address().plane_count) {
+    request_address(peer);
+  }
+  if (transport::is_data_class(header)) {
+    const std::uint64_t retransmission_count = endpoint_.get_counters().retransmitted_packets;
+    if (std::exchange(retransmission_count_, retransmission_count) != retransmission_count) {
+      drain_observations();
+      path_mtu_.record_loss(peer, transport::get_payload_size(header, 0, profile_.config.mtu), now);
+    }
+    const std::uint32_t plane =
+        sender_.add_data_stripe(stripe, peer, endpoint_.get_plane_burst_size(header.destination));
+    endpoint_.set_shared_plane(header, plane);
+    evidence_.count_sent_packets(plane, transport::count_bits(header.plane_mask));
+    return;
+  }
+  if (header.kind == transport::PacketKind::kQuery ||
+      header.kind == transport::PacketKind::kProbe) {
+    route_search_.check_connection(
+        header.destination,
+        flow_control_.get_window_limiter().get_probe_round_trip(header.destination), now);
+  }
+  if (header.kind == transport::PacketKind::kQuery && !std::has_single_bit(header.plane_mask)) {
+    share_route(peer.query_route, header, now);
+  } else if (header.kind == transport::PacketKind::kAck && std::has_single_bit(header.plane_mask) &&
+             (header.ack.arrived != 0 || peer.ack_route.time == now)) {
+    share_route(peer.ack_route, header, now);
+  }
+  sender_.add_control_stripe(header, peer);
+}
+
+void Driver::drain_observations() {
+  evidence_.drain_observations(endpoint_, [this](const transport::RouteObservation& observation) {
+    if (observation.kind == transport::RouteObservation::Kind::kLost) {
+      peers_.get_peer(observation.peer).mtu_probe_series.lossy_planes |= observation.planes;
+    }
+  });
+}
+
+void Driver::collect_completions() {
+  while (const std::optional<transport::Completion> completion = endpoint_.poll_completion()) {
+    if (completion->status != transport::WriteStatus::kOk) {
+      peers_.get_peer(completion->peer).is_in_error_state = true;
+    }
+    if (completion->kind == transport::CompletionKind::kSend) {
+      flow_control_.get_window_limiter().record_completion(completion->peer, wall_time_);
+    }
+    completions_.push_back(backend::convert_completion(*completion));
+  }
+}
+
+}  // namespace spray::udp

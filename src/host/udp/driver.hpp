@@ -1,0 +1,133 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <span>
+
+#include "host/backend/options.hpp"
+#include "host/udp/batch_receiver.hpp"
+#include "host/udp/batch_sender.hpp"
+#include "host/udp/flow_control.hpp"
+#include "host/udp/fragments.hpp"
+#include "host/udp/peer_table.hpp"
+#include "host/udp/plane_sockets.hpp"
+#include "host/udp/protocol_clock.hpp"
+#include "host/udp/route_search.hpp"
+#include "transport/endpoint.hpp"
+#include "transport/plane_evidence.hpp"
+#include "transport/wire_format.hpp"
+
+namespace spray::udp {
+
+// Runs one transport::Endpoint on UDP sockets. It never blocks, and is not thread-safe. The calls
+// that backend::Backend also has are documented there.
+class Driver {
+ public:
+  explicit Driver(const backend::Options& options);
+  Driver(const Driver&) = delete;
+  Driver& operator=(const Driver&) = delete;
+
+  [[nodiscard]] spray_address get_address() const { return encode_address(sockets_.get_address()); }
+  [[nodiscard]] bool register_region(spray_key key, std::span<std::byte> memory);
+  [[nodiscard]] bool revoke_region(spray_key key) { return endpoint_.revoke_region(key); }
+  [[nodiscard]] spray_peer connect_peer(const spray_address& address);
+  void reset_peer(spray_peer peer);
+  void post_writes(std::span<const spray_write> writes);
+  [[nodiscard]] spray_counters get_counters() const;
+  [[nodiscard]] const std::vector<transport::PlaneEvidence>& get_plane_evidence() const {
+    return evidence_.get_planes();
+  }
+
+  // Receives one batch from each plane, runs the timers and sends one batch. Returns whether it
+  // received or sent anything. With `defers_sending`, it returns before the batch if a write of a
+  // peer has completed; the next call or post sends it.
+  bool make_progress(bool defers_sending = false);
+
+  // make_progress is due at this time, or earlier if one of get_poll_descriptors() is readable.
+  [[nodiscard]] WallTime get_next_deadline() const {
+    return clock_.convert_to_wall_time(get_protocol_deadline());
+  }
+  [[nodiscard]] std::span<const pollfd> get_poll_descriptors() const {
+    return receiver_.get_poll_descriptors();
+  }
+
+  [[nodiscard]] bool has_completion() const { return visible_completion_count_ != 0; }
+  [[nodiscard]] std::size_t take_completions(std::span<spray_completion> completions);
+
+  // From now on the driver touches no application memory: it only repeats acknowledgements.
+  void begin_close() { is_closing_ = true; }
+
+  // Sends each peer that may still wait for an ACK its cumulative sequence, on every plane, or
+  // on as many as `deadline` allows.
+  void repeat_acknowledgements(WallTime deadline);
+
+  // When the last data packet arrived; WallTime::min() if none has.
+  [[nodiscard]] WallTime get_last_data_time() const { return last_data_time_; }
+
+  // The latest AcknowledgementWait::compute_end_time of all peers.
+  [[nodiscard]] WallTime find_acknowledgement_wait_end();
+
+  [[nodiscard]] WallTime::duration get_timeout() const {
+    return std::chrono::ceil<WallTime::duration>(profile_.config.timeout);
+  }
+
+ private:
+  // A query must not overtake the data in another plane's socket, or its reply reports a loss.
+  struct DeferredQuery {
+    transport::DecodedPacket packet;
+    std::chrono::nanoseconds arrival_time;
+    PlaneMask lagging_planes;
+  };
+
+  void check_peer(spray_peer peer) const;
+  [[nodiscard]] Picoseconds get_protocol_deadline() const {
+    if (!deferred_queries_.empty() || visible_completion_count_ != completions_.size()) {
+      return Picoseconds{0};
+    }
+    return std::min({endpoint_.get_next_deadline(), flow_control_.get_next_deadline(),
+                     route_search_.get_next_deadline()});
+  }
+  void advance_clock();
+  // Returns whether a socket was readable.
+  bool receive_round();
+  // Handles those of the first `count` deferred queries that no earlier datagram can follow.
+  void handle_deferred_queries(std::size_t count);
+  void handle_datagram(const ReceivedDatagram& datagram);
+  void handle_introduction(const ReceivedDatagram& datagram);
+  [[nodiscard]] Route draw_route(std::uint32_t plane) const;
+  void request_address(Peer& peer);
+  void handle_notice(NicId source, const ReceivedDatagram& datagram);
+  void handle_fragment(NicId source, ReceivedDatagram datagram);
+  void handle_packets(NicId source, const ReceivedDatagram& datagram);
+  void handle_packet(const transport::DecodedPacket& packet, std::span<const std::byte> payload);
+  bool send_batch();
+  void add_stripe(transport::Stripe& stripe);
+  void drain_observations();
+  void collect_completions();
+
+  PlaneSockets sockets_;
+  PeerTable peers_;
+  BatchReceiver receiver_;
+  Reassembler reassembler_;
+  PathMtuDiscovery path_mtu_;
+  BatchSender sender_;
+  transport::Profile profile_;
+  transport::Endpoint endpoint_;
+  transport::PlaneEvidenceCounter evidence_;
+  FlowControl flow_control_;
+  RouteSearch route_search_;
+  WallTime wall_time_;
+  ProtocolClock clock_;
+  std::deque<spray_completion> completions_;
+  // The application gets a completion only after the ACK of its write has left.
+  std::size_t visible_completion_count_ = 0;
+  std::deque<DeferredQuery> deferred_queries_;
+  WallTime last_data_time_ = WallTime::min();
+  std::optional<WallTime> deferral_time_;  // Set while a batch is deferred.
+  bool is_closing_ = false;
+  std::uint64_t retransmission_count_ = 0;  // The endpoint's, at the latest stripe.
+  std::uint64_t stray_count_ = 0;
+  std::uint64_t malformed_count_ = 0;
+};
+
+}  // namespace spray::udp

@@ -1,0 +1,86 @@
+#include "host/udp/send_threads.hpp"
+
+#include <exception>
+#include <system_error>
+
+#include "host/backend/library_thread.hpp"
+#include "host/udp/spin_policy.hpp"
+
+namespace spray::udp {
+
+SendThreads::~SendThreads() {
+  unclaimed_count_ = -1;
+  unclaimed_count_.notify_all();
+  for (std::thread& helper : helpers_) {
+    helper.join();
+  }
+}
+
+void SendThreads::run_tasks(std::uint32_t task_count, const Task& task, const SideTask& side_task,
+                            std::size_t max_helper_count) {
+  try {
+    while (helpers_.size() + 1 < thread_count_ && helpers_.size() < max_helper_count) {
+      helpers_.push_back(backend::start_library_thread("spray-send", [this] { run_helper(); }));
+    }
+  } catch (const std::system_error&) {
+    thread_count_ = helpers_.size() + 1;  // The process has reached its limit of threads.
+  }
+  task_ = &task;
+  task_count_ = task_count;
+  unfinished_count_ = static_cast<int>(task_count);
+  unclaimed_count_ = static_cast<int>(task_count);
+  for (std::size_t awake_count = helpers_.size() - sleeping_count_;
+       awake_count < std::min(helpers_.size(), max_helper_count); ++awake_count) {
+    unclaimed_count_.notify_one();
+  }
+  // The helpers use `task` until the last has finished, so an exception must wait.
+  std::exception_ptr failure;
+  while (unfinished_count_ != 0) {
+    bool has_worked = run_unclaimed_task();
+    if (side_task && !helpers_.empty() && !failure && unfinished_count_ != 0) {
+      try {
+        has_worked |= side_task();
+      } catch (const std::exception&) {
+        failure = std::current_exception();
+      }
+    }
+    if (!has_worked) {
+      std::this_thread::yield();
+    }
+  }
+  if (failure) {
+    std::rethrow_exception(failure);
+  }
+}
+
+// A wake-up takes half as long as a burst, so a helper polls through the short gaps of a
+// collective.
+void SendThreads::run_helper() {
+  SpinPolicy spin_policy;
+  while (unclaimed_count_ >= 0) {
+    const WallTime now = std::chrono::steady_clock::now();
+    if (run_unclaimed_task()) {
+      spin_policy.record_activity(now);
+    } else if (spin_policy.record_idle_poll(now)) {
+      std::this_thread::yield();
+      spin_policy.record_yield(now, std::chrono::steady_clock::now());
+    } else {
+      ++sleeping_count_;
+      unclaimed_count_.wait(0);
+      --sleeping_count_;
+    }
+  }
+}
+
+bool SendThreads::run_unclaimed_task() {
+  for (int count = unclaimed_count_; count > 0;) {
+    if (unclaimed_count_.compare_exchange_weak(count, count - 1)) {
+      (*task_)(task_count_ - count);
+      --unfinished_count_;
+      return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace spray::udp

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <optional>
+#include <utility>
+
+#include "host/udp/protocol_clock.hpp"
+
+namespace spray::udp {
+
+// Decides whether a thread that has found nothing to do yields and polls again, or sleeps.
+class SpinPolicy {
+ public:
+  // Exceeds a local round trip, and the cost of a wake-up.
+  static constexpr std::chrono::microseconds kSpinTime{200};
+
+  // A longer yield has lost a time slice to another thread, which a sleeping thread would have
+  // preempted on its wake-up. Threads then sleep at once for kContentionTime.
+  static constexpr std::chrono::microseconds kMaxYieldTime{500};
+  static constexpr std::chrono::milliseconds kContentionTime{50};
+
+  // After this many waits in a row that spinning could not have bridged, threads sleep at once
+  // until a wait is short again. Hundreds of waiting senders would starve their receiver.
+  static constexpr int kMaxLongWaitCount = 2;
+
+  // The driver has sent or received.
+  void record_activity(WallTime now) {
+    if (const std::optional<WallTime> start = std::exchange(idle_start_, std::nullopt)) {
+      long_wait_count_ =
+          now - *start < 2 * kSpinTime ? 0 : std::min(long_wait_count_ + 1, kMaxLongWaitCount);
+    }
+  }
+
+  // The driver has found nothing to do. Returns whether to poll again.
+  [[nodiscard]] bool record_idle_poll(WallTime now) {
+    idle_start_ = idle_start_.value_or(now);
+    return long_wait_count_ < kMaxLongWaitCount && now >= contention_end_ &&
+           now - *idle_start_ < kSpinTime;
+  }
+
+  void record_yield(WallTime start, WallTime end) {
+    if (end - start > kMaxYieldTime) {
+      contention_end_ = end + kContentionTime;
+    }
+  }
+
+ private:
+  std::optional<WallTime> idle_start_;
+  int long_wait_count_ = kMaxLongWaitCount;
+  WallTime contention_end_ = WallTime::min();
+};
+
+}  // namespace spray::udp

@@ -1,0 +1,127 @@
+#include "host/udp/window_limiter.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace spray::udp {
+namespace {
+
+constexpr std::uint32_t kNoPacketLimit = UINT32_MAX;
+
+// Twice TCP's initial window, after half of the idle time at which TCP returns to that.
+constexpr std::uint32_t kStartWindowSize = 32 << 10;
+constexpr std::chrono::milliseconds kRestartIdleTime{100};
+
+// Longer writes need a second round trip anyway. With this, a receiver's default socket buffers
+// hold the requests of 4,000 senders.
+constexpr std::uint32_t kRequestSize = 4 << 10;
+
+// A pause grows with the number of senders, so this bounds the rate of all their queries.
+constexpr std::int64_t kMaxQueriesPerPause = 64;
+
+}  // namespace
+
+WindowLimiter::WindowLimiter(transport::Endpoint& endpoint,
+                             const transport::TransportConfig& config)
+    : endpoint_(endpoint),
+      start_packet_count_((kStartWindowSize - 1) / config.mtu + 1),
+      request_packet_count_((kRequestSize - 1) / config.mtu + 1),
+      // A paused connection has no timer that would notice the receiver's death.
+      max_pause_time_(config.timeout / 4) {}
+
+void WindowLimiter::record_post(NicId peer, std::uint64_t size, WallTime now) {
+  connections_.resize(std::max<std::size_t>(connections_.size(), peer + 1));
+  Connection& connection = connections_[peer];
+  if (connection.write_count++ == 0 && now >= connection.restart_time) {
+    connection.start_size = 0;
+    set_state(peer, State::kStarting, start_packet_count_);
+  }
+  connection.start_size += size;
+  if (connection.state == State::kStarting && connection.start_size > kStartWindowSize) {
+    set_state(peer, State::kStarting, request_packet_count_);
+  }
+}
+
+void WindowLimiter::record_completion(NicId peer, WallTime now) {
+  Connection& connection = connections_[peer];
+  if (--connection.write_count == 0) {
+    if (!connection.was_paused) {
+      connection.min_query_interval = Picoseconds{0};
+    }
+    connection.restart_time =
+        std::exchange(connection.was_paused, false) ? now : now + kRestartIdleTime;
+    if (connection.state != State::kOpen) {
+      set_state(peer, State::kOpen, kNoPacketLimit);
+    }
+  }
+}
+
+void WindowLimiter::record_acknowledgement(NicId peer) {
+  if (peer >= connections_.size()) {
+    return;
+  }
+  Connection& connection = connections_[peer];
+  const Picoseconds probe_round_trip = std::exchange(connection.probe_round_trip, Picoseconds{0});
+  if (connection.state == State::kStarting) {
+    set_state(peer, State::kOpen, kNoPacketLimit);
+  } else if (probe_round_trip != Picoseconds{0}) {
+    apply_limits(peer);
+  }
+}
+
+// The transport measures round trips only on data. A full queue that passes only small packets
+// would leave its timers short, and the queries and their replies would keep that queue full.
+void WindowLimiter::record_probe_round_trip(NicId peer, Picoseconds round_trip) {
+  if (peer < connections_.size() && connections_[peer].write_count != 0) {
+    connections_[peer].probe_round_trip = std::min(round_trip, max_pause_time_ / 4);
+    apply_limits(peer);
+  }
+}
+
+void WindowLimiter::handle_command(const FlowCommand& command, Picoseconds now) {
+  const NicId peer = command.peer;
+  if (peer >= connections_.size() || connections_[peer].write_count == 0) {
+    return;
+  }
+  Connection& connection = connections_[peer];
+  if (!std::exchange(connection.was_paused, true)) {
+    connection.min_query_interval = Picoseconds{0};
+  }
+  if (command.is_admitted) {
+    set_state(peer, State::kOpen, kNoPacketLimit);
+  } else if (command.pause_time == Picoseconds{0}) {
+    set_state(peer, State::kStarting, start_packet_count_);
+  } else {
+    connection.min_query_interval = std::clamp(command.pause_time / kMaxQueriesPerPause,
+                                               connection.min_query_interval, max_pause_time_ / 4);
+    set_state(peer, State::kPaused, 0);
+    connection.pause_end_time = now + std::min(command.pause_time, max_pause_time_);
+    pauses_.emplace(connection.pause_end_time, peer);
+  }
+}
+
+// One packet asks the receiver for another pause or an admission.
+void WindowLimiter::end_expired_pauses(Picoseconds now) {
+  while (get_next_deadline() <= now) {
+    set_state(pauses_.begin()->second, State::kStarting, 1);
+  }
+}
+
+void WindowLimiter::set_state(NicId peer, State state, std::uint32_t packet_limit) {
+  Connection& connection = connections_[peer];
+  if (std::exchange(connection.state, state) == State::kPaused) {
+    pauses_.erase({connection.pause_end_time, peer});
+  }
+  connection.packet_limit = packet_limit;
+  apply_limits(peer);
+}
+
+void WindowLimiter::apply_limits(NicId peer) {
+  const Connection& connection = connections_[peer];
+  const Picoseconds pause_interval =
+      connection.state == State::kOpen ? Picoseconds{0} : connection.min_query_interval;
+  endpoint_.limit_flow(
+      peer, {connection.packet_limit, std::max(pause_interval, connection.probe_round_trip)});
+}
+
+}  // namespace spray::udp

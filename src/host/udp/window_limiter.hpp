@@ -1,0 +1,63 @@
+#pragma once
+
+#include <set>
+#include <vector>
+
+#include "host/udp/admission_queue.hpp"
+#include "host/udp/protocol_clock.hpp"
+#include "transport/endpoint.hpp"
+
+namespace spray::udp {
+
+// The sender's half of flow control; see AdmissionQueue. A connection that may be one of thousands
+// starts with a small window, so that its receiver can pause it before the socket buffers overflow.
+class WindowLimiter {
+ public:
+  // `endpoint` must outlive the limiter.
+  WindowLimiter(transport::Endpoint& endpoint, const transport::TransportConfig& config);
+
+  // Follows each Endpoint::post_write of `size` bytes. The protocol's clock does not count idle
+  // time.
+  void record_post(NicId peer, std::uint64_t size, WallTime now);
+  void record_completion(NicId peer, WallTime now);
+  // `peer` has reported that data arrived. A pause would have come first.
+  void record_acknowledgement(NicId peer);
+  // A probe has returned from `peer`. Until data is acknowledged, no query precedes `round_trip`.
+  void record_probe_round_trip(NicId peer, Picoseconds round_trip);
+  [[nodiscard]] Picoseconds get_probe_round_trip(NicId peer) const {
+    return peer < connections_.size() ? connections_[peer].probe_round_trip : Picoseconds{0};
+  }
+  void handle_command(const FlowCommand& command, Picoseconds now);
+
+  void end_expired_pauses(Picoseconds now);
+  [[nodiscard]] Picoseconds get_next_deadline() const {
+    return pauses_.empty() ? kNever : pauses_.begin()->first;
+  }
+
+ private:
+  enum class State : std::uint8_t { kOpen, kStarting, kPaused };
+
+  struct Connection {
+    State state = State::kOpen;
+    std::uint32_t write_count = 0;  // Outstanding.
+    WallTime restart_time;          // From then on, a post on the idle connection starts small.
+    std::uint32_t packet_limit = UINT32_MAX;
+    Picoseconds probe_round_trip{0};  // The latest since the last ACK of data.
+    Picoseconds pause_end_time{0};
+    Picoseconds min_query_interval{0};  // From the longest pause of its latest writes.
+    std::uint64_t start_size = 0;       // Bytes posted since it last started small.
+    bool was_paused = false;            // Since it was last idle.
+  };
+
+  void set_state(NicId peer, State state, std::uint32_t packet_limit);
+  void apply_limits(NicId peer);
+
+  transport::Endpoint& endpoint_;
+  std::uint32_t start_packet_count_;
+  std::uint32_t request_packet_count_;
+  Picoseconds max_pause_time_;
+  std::vector<Connection> connections_;             // By peer.
+  std::set<std::pair<Picoseconds, NicId>> pauses_;  // By end time.
+};
+
+}  // namespace spray::udp

@@ -1,1 +1,0 @@
-spray_add_library(metrics spray_fabric spray_workload)

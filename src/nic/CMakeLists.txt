@@ -1,1 +1,0 @@
-spray_add_library(nic spray_workload spray_metrics)

@@ -1,0 +1,1 @@
+spray_add_library(engine spray_fabric spray_nic spray_analysis Threads::Threads)

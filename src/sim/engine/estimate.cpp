@@ -1,0 +1,403 @@
+#include "sim/engine/estimate.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <functional>
+#include <tuple>
+#include <vector>
+
+#include "analysis/metrics/chain_recorder.hpp"
+#include "analysis/metrics/write_rows.hpp"
+#include "analysis/suspects/evidence_collector.hpp"
+#include "scenario/block_dependencies.hpp"
+#include "scenario/limits.hpp"
+
+namespace spray::engine {
+namespace {
+
+// Bytes for each packet that a leaf sends and receives in one window: its share of the stripe
+// table, the outboxes and the queues, or of a thread's buffers.
+constexpr double kLeafBytesPerPacket = 115.0;
+constexpr double kFaultBytesPerPacket = 35.0;  // Records of losses.
+// A NIC with several peers meets standing queues. A fault deepens them, and splits stripes.
+constexpr double kQueueBytesPerPacket = 50.0;
+constexpr double kFaultQueueBytesPerPacket = 150.0;
+constexpr double kEntropyQueueFactor = 3.5;       // A stripe's members take unrelated paths.
+constexpr double kPayloadBytesPerPacket = 400.0;  // An attachment for each packet.
+// For each further stripe that short writes add in a round trip, at both ends.
+constexpr double kBytesPerShortStripe = 460.0;
+// For each packet that a leaf sends and receives in HardwareConfig::get_max_round_trip_delay.
+constexpr double kHardwareBytesPerPacket = 65.0;
+// The burst of losses, queries and short stripes until routes are retired, for a loss rate of 1.
+constexpr double kLossBurstBytesPerPacket = 1200.0;
+constexpr double kMaxBurstLossRate = 0.5;
+constexpr int kBurstRoundTripCount = 10;
+// Unavoidable losses split stripes for good. This grows with the square root of their rate.
+constexpr double kSplitBytesPerPacket = 1500.0;
+constexpr double kMaxSplitLossRate = 0.2;
+// The evidence for suspects.csv, whose samples are bounded.
+constexpr double kEvidenceBytesPerLoss = 200.0;
+constexpr double kMaxLeafEvidenceSize = 15 << 20;
+constexpr double kMaxEvidenceSize = 60 << 20;
+// The delivery log samples retransmissions at the rate of the planned stripes.
+constexpr double kBytesPerLoggedRetransmission =
+    sizeof(metrics::StripeDeparture) + sizeof(metrics::StripeReceipt);
+constexpr double kBytesPerAnalyzedRetransmission = 160.0;
+constexpr double kRetransmissionsPerLoss = 1.5;
+constexpr double kMaxLoggedLossRate = 1.6;
+constexpr double kThreadBytesPerPacket = 60.0;
+constexpr double kBytesPerRow = 200.0;          // Of writes.csv: the record, then its text.
+constexpr double kBytesPerWatchedBin = 60.0;    // Of throughput.csv, held for a step.
+constexpr double kBytesPerIncastWrite = 450.0;  // Its record, and the copies that judge it.
+constexpr double kBytesPerCompetingWrite = 1.5 * sizeof(metrics::CompetingWrite);
+constexpr double kBytesPerLeafBin = 32.0;
+constexpr double kBytesPerTotalBin = 200.0;  // The report keeps those of five steps.
+// The results, and then their tree and text for summary.json.
+constexpr double kBytesPerStep = 2500.0;
+constexpr double kBytesPerCriticalPath = 1450.0;
+constexpr double kBytesPerCriticalBlock = 1250.0;
+constexpr double kBytesPerStepAndBlock = 50.0;
+constexpr double kBytesPerFault = 2500.0;
+// What the heap keeps of a control run's summary, which is written and then parsed.
+constexpr double kControlSummaryShare = 0.2;
+constexpr double kBytesPerPort = 24.0;
+constexpr std::uint64_t kLeafBaseSize = 16 << 10;
+constexpr std::uint64_t kThreadBaseSize = 3 << 19;  // Most heaps have a partly used huge page.
+constexpr std::uint64_t kProcessBaseSize = 12 << 20;
+constexpr std::uint64_t kModelBytesPerNic = 32;
+constexpr std::uint64_t kModelBytesPerNicAndBlock = 60;  // The output has its own plan.
+
+// The packets that the NICs of `leaf` send and receive in `duration`, at most.
+double estimate_packet_count(const Model& model, std::uint32_t leaf, Picoseconds duration) {
+  const FabricConfig& config = model.scenario.fabric;
+  const double port_count = config.nic_ports == NicPorts::kAllPlanes ? config.plane_count : 1;
+  const double line_rate_count =
+      port_count * (1.0 + static_cast<double>(duration.count()) /
+                              static_cast<double>(model.network.full_packet_duration.count()));
+  const workload::TrafficPlan& plan = model.environment.plan;
+  double packet_count = 0.0;
+  for (const NicId& nic : model.topology.get_leaf_nics(leaf)) {
+    packet_count += std::min(line_rate_count, plan.compute_outgoing_load({&nic, 1}).packet_count) +
+                    std::min(line_rate_count, plan.compute_incoming_load({&nic, 1}).packet_count);
+  }
+  return packet_count;
+}
+
+double estimate_window_packet_count(const Model& model, std::uint32_t leaf) {
+  return estimate_packet_count(model, leaf, get_window_duration(model.scenario.fabric));
+}
+
+// Of the packets that longer cables and the NICs' latency keep in flight.
+double estimate_hardware_memory_size(const Model& model, std::uint32_t leaf) {
+  const Picoseconds delay = model.scenario.hardware.get_max_round_trip_delay();
+  return delay == Picoseconds{0}
+             ? 0.0
+             : kHardwareBytesPerPacket * estimate_packet_count(model, leaf, delay);
+}
+
+// The writes of one block that a NIC posts within a round trip.
+struct PostBurst {
+  const TrafficBlock* block;
+  double write_count;
+  double mean_wire_size;
+  double connection_count;
+
+  // From the end of the predecessors, or from the step's start if there are none.
+  [[nodiscard]] Picoseconds get_start() const { return block->start + block->compute.min; }
+};
+
+// Sorted by predecessors, and then by start.
+std::vector<PostBurst> list_post_bursts(const Model& model, NicId nic) {
+  const Scenario& scenario = model.scenario;
+  const std::chrono::duration<double> round_trip = scenario.fabric.get_unloaded_round_trip();
+  std::vector<PostBurst> bursts;
+  for (const workload::TrafficPlan::Segment& segment : model.environment.plan.get_segments(nic)) {
+    const TrafficBlock& block = scenario.traffic[segment.traffic_block];
+    // Each row of a list has its own start.
+    if (block.round_count > 1 || block.overlaps || block.pattern == TrafficPattern::kList ||
+        segment.outgoing_end == segment.outgoing_begin) {
+      continue;
+    }
+    const workload::TrafficLoad load =
+        model.environment.plan.compute_load(segment, workload::EdgeDirection::kOutgoing);
+    const auto total_count = static_cast<double>(load.write_count);
+    const double count =
+        block.window == 0 ? total_count : std::min<double>(total_count, block.window);
+    const auto duration = block.jitter + block.compute.max - block.compute.min +
+                          count * scenario.hardware.post_interval.max;
+    bursts.push_back({&block, count / std::max(duration / round_trip, 1.0),
+                      (load.payload_bytes + kHeaderSize * load.packet_count) / total_count,
+                      static_cast<double>(load.connection_count)});
+  }
+  std::ranges::sort(bursts, {}, [](const PostBurst& burst) {
+    return std::make_tuple(std::cref(burst.block->predecessors), burst.get_start());
+  });
+  return bursts;
+}
+
+// The most writes that `nic` has in flight: at most `flight_size` wire bytes, and `window_count`
+// writes on each connection.
+double count_writes_in_flight(const Model& model, NicId nic, double flight_size,
+                              double window_count) {
+  const Picoseconds round_trip = model.scenario.fabric.get_unloaded_round_trip();
+  std::vector<PostBurst> bursts = list_post_bursts(model, nic);
+  double max_count = 0.0;
+  for (auto first = bursts.begin(); first != bursts.end();) {
+    const auto last = std::find_if(first, bursts.end(), [&](const PostBurst& burst) {
+      return burst.block->predecessors != first->block->predecessors ||
+             burst.get_start() > first->get_start() + round_trip;
+    });
+    std::ranges::sort(first, last, {}, &PostBurst::mean_wire_size);
+    double count = 0.0;
+    double connection_count = 0.0;  // Blocks can share their connections.
+    for (double remaining_size = flight_size; first != last; ++first) {
+      const double burst_count =
+          std::min({first->write_count, first->connection_count * window_count,
+                    remaining_size / first->mean_wire_size});
+      count += burst_count;
+      remaining_size -= burst_count * first->mean_wire_size;
+      connection_count = std::max(connection_count, first->connection_count);
+    }
+    max_count = std::max(max_count, std::min(count, connection_count * window_count));
+  }
+  const std::chrono::duration<double> post_interval = model.scenario.hardware.post_interval.max;
+  return max_count / std::max(max_count * post_interval / round_trip, 1.0);
+}
+
+// Each write has a stripe of its own, however short it is. The other terms assume full stripes.
+double estimate_short_stripe_size(const Model& model, std::uint32_t leaf) {
+  const FabricConfig& config = model.scenario.fabric;
+  const double port_count = config.nic_ports == NicPorts::kAllPlanes ? config.plane_count : 1;
+  const double flight_size = port_count * config.link_rate.get_bytes_per_picosecond() *
+                             static_cast<double>(config.get_unloaded_round_trip().count());
+  const double full_packet_count = flight_size / (model.scenario.transport.mtu + kHeaderSize);
+  const double full_stripe_count =
+      full_packet_count / std::min<double>(port_count, transport::kMaxStripeSize);
+  double stripe_count = 0.0;
+  for (const NicId nic : model.topology.get_leaf_nics(leaf)) {
+    // A connection's window counts packets, whatever their size.
+    const double count =
+        count_writes_in_flight(model, nic, flight_size, model.environment.profile.max_window);
+    stripe_count += std::max(count - full_stripe_count, 0.0);
+  }
+  return kBytesPerShortStripe * stripe_count;
+}
+
+// The time in which `peak_rate` gives `integral`.
+Picoseconds compute_loss_duration(double peak_rate, double integral) {
+  return integral < peak_rate * static_cast<double>(kMaxRunTime.count())
+             ? Picoseconds{static_cast<std::int64_t>(integral / peak_rate)}
+             : kMaxRunTime;
+}
+
+// The share of a lasting loss's effects that one of `duration` has.
+double compute_lasting_share(const Model& model, std::chrono::duration<double> duration) {
+  return std::min(
+      1.0, duration / (kBurstRoundTripCount * model.scenario.fabric.get_unloaded_round_trip()));
+}
+
+double estimate_split_bytes_per_packet(const Model& model) {
+  const LossRates& rates = model.loss_rates;
+  const Picoseconds duration = compute_loss_duration(rates.unavoidable, rates.unavoidable_integral);
+  return kSplitBytesPerPacket * std::sqrt(std::min(rates.unavoidable, kMaxSplitLossRate)) *
+         compute_lasting_share(model, duration);
+}
+
+double estimate_bytes_per_packet(const Model& model, std::uint32_t leaf) {
+  const std::span<const NicId> nics = model.topology.get_leaf_nics(leaf);
+  const bool has_faults = !model.scenario.faults.empty();
+  double size = kLeafBytesPerPacket + (has_faults ? kFaultBytesPerPacket : 0.0) +
+                (model.scenario.job.payload == PayloadMode::kBytes ? kPayloadBytesPerPacket : 0.0);
+  if (model.environment.plan.compute_outgoing_load(nics).connection_count > nics.size()) {
+    size += (kQueueBytesPerPacket + (has_faults ? kFaultQueueBytesPerPacket : 0.0)) *
+            (model.network.has_entropy_labels ? kEntropyQueueFactor : 1.0);
+  }
+  return size + kLossBurstBytesPerPacket * std::min(model.loss_rates.mean, kMaxBurstLossRate) +
+         estimate_split_bytes_per_packet(model);
+}
+
+// The planned packets of all steps that the NICs of `leaf` receive during lasting random losses.
+double estimate_exposed_packet_count(const Model& model, std::uint32_t leaf) {
+  const LossRates& rates = model.loss_rates;
+  if (rates.weighted == 0.0) {
+    return 0.0;
+  }
+  const double step_count =
+      std::min<double>(rates.weighted_step_sum / rates.weighted, model.scenario.job.step_count);
+  const Picoseconds duration = compute_loss_duration(rates.weighted, rates.weighted_integral);
+  const auto step_duration = std::chrono::duration_cast<Picoseconds>(duration / step_count);
+  // Each packet counts at its sender and at its receiver.
+  return compute_lasting_share(model, duration) * step_count *
+         estimate_packet_count(model, leaf, step_duration) / 2;
+}
+
+double estimate_evidence_size(const Model& model, std::uint32_t leaf) {
+  const double loss_count = model.loss_rates.weighted * estimate_exposed_packet_count(model, leaf);
+  return std::min({kEvidenceBytesPerLoss * loss_count, kMaxLeafEvidenceSize,
+                   kMaxEvidenceSize / model.topology.get_leaf_count()});
+}
+
+// Of the writes that the P4 verdict keeps for a step.
+double estimate_incast_size(const Model& model, std::uint32_t leaf) {
+  const workload::TrafficPlan& plan = model.environment.plan;
+  double receiver_write_count = 0.0;
+  double leaf_write_count = 0.0;
+  double sender_write_count = 0.0;
+  for (const NicId nic : model.topology.get_leaf_nics(leaf)) {
+    const bool is_receiver = std::ranges::any_of(plan.get_segments(nic), [&](const auto& segment) {
+      const TrafficBlock& block = plan.get_config(segment.traffic_block);
+      return block.pattern == TrafficPattern::kIncast && block.receiver == nic;
+    });
+    receiver_write_count += is_receiver ? plan.get_incoming_count(nic) : 0;
+    leaf_write_count += plan.get_incoming_count(nic);
+    sender_write_count += plan.is_incast_sender(nic) ? plan.get_outgoing_count(nic) : 0;
+  }
+  const double competing_count =
+      sender_write_count + (receiver_write_count > 0.0 ? leaf_write_count : 0.0);
+  return kBytesPerIncastWrite * receiver_write_count +
+         (model.scenario.traffic.size() > 1 ? kBytesPerCompetingWrite * competing_count : 0.0);
+}
+
+// The output bins of one step in which `nic` places a packet.
+double estimate_bin_count(const Model& model, NicId nic) {
+  const FabricConfig& config = model.scenario.fabric;
+  const workload::TrafficPlan& plan = model.environment.plan;
+  const workload::TrafficLoad load = plan.compute_incoming_load({&nic, 1});
+  const double port_count = config.nic_ports == NicPorts::kAllPlanes ? config.plane_count : 1;
+  const double oversubscription = std::max(1.0, 1.0 * config.nics_per_leaf / config.spine_count);
+  const auto busy_time =
+      load.packet_count * oversubscription / port_count * model.network.full_packet_duration;
+  // A write that waits for another may have a bin of its own.
+  const auto gap_count =
+      static_cast<double>(metrics::has_critical_path(plan) ? load.write_count : 1);
+  return std::min(load.packet_count, busy_time / model.scenario.output.bin + gap_count);
+}
+
+double estimate_throughput_size(const Model& model, std::uint32_t leaf) {
+  const OutputConfig& output = model.scenario.output;
+  double watched_count = 0.0;
+  double max_count = 0.0;
+  for (const NicId nic : model.topology.get_leaf_nics(leaf)) {
+    const double count = estimate_bin_count(model, nic);
+    max_count = std::max(max_count, count);
+    if (output.watches_all_nics || std::ranges::binary_search(output.watched_nics, nic)) {
+      watched_count += count;
+    }
+  }
+  return kBytesPerWatchedBin * watched_count + kBytesPerLeafBin * max_count;
+}
+
+// A critical path has an entry for each block of a chain of `after` keys.
+double estimate_critical_path_size(std::span<const TrafficBlock> blocks) {
+  std::vector<std::uint32_t> chain_lengths(blocks.size(), 1);
+  for (const std::uint32_t index : sort_blocks_topologically(blocks)) {
+    for (const std::uint32_t predecessor : blocks[index].predecessors) {
+      chain_lengths[index] = std::max(chain_lengths[index], chain_lengths[predecessor] + 1);
+    }
+  }
+  return kBytesPerCriticalPath + kBytesPerCriticalBlock * std::ranges::max(chain_lengths);
+}
+
+// Each retransmission of a random loss is a stripe of its own, and may be lost again.
+double estimate_delivery_log_size(const Model& model) {
+  const std::uint32_t leaf_count = model.topology.get_leaf_count();
+  double packet_count = 0.0;
+  for (std::uint32_t leaf = 0; leaf < leaf_count; ++leaf) {
+    packet_count += estimate_exposed_packet_count(model, leaf);
+  }
+  const double logged_count =
+      kRetransmissionsPerLoss * packet_count *
+      std::expm1(std::min(model.loss_rates.weighted, kMaxLoggedLossRate)) /
+      static_cast<double>(metrics::compute_logging_period(model.scenario, model.environment.plan));
+  return kBytesPerLoggedRetransmission *
+             std::min(logged_count, 1.0 * leaf_count * metrics::kMaxLoggedStripeCount) +
+         kBytesPerAnalyzedRetransmission *
+             std::min<double>(logged_count, metrics::kMaxAnalyzedStripeCount);
+}
+
+// Of the results of the steps and the faults.
+double estimate_summary_size(const Model& model) {
+  const Scenario& scenario = model.scenario;
+  const double step_size = kBytesPerStep +
+                           kBytesPerStepAndBlock * static_cast<double>(scenario.traffic.size()) +
+                           (metrics::has_critical_path(model.environment.plan)
+                                ? estimate_critical_path_size(scenario.traffic)
+                                : 0.0);
+  return step_size * scenario.job.step_count +
+         kBytesPerFault * static_cast<double>(scenario.faults.size());
+}
+
+// Of what the process that writes the output keeps until the run's end.
+double estimate_result_size(const Model& model) {
+  const Scenario& scenario = model.scenario;
+  double bin_count = 0.0;
+  for (NicId nic = 0; nic < scenario.fabric.get_nic_count(); ++nic) {
+    bin_count = std::max(bin_count, estimate_bin_count(model, nic));
+  }
+  return estimate_summary_size(model) + kBytesPerTotalBin * bin_count +
+         estimate_delivery_log_size(model);
+}
+
+}  // namespace
+
+double estimate_leaf_load(const Model& model, std::uint32_t leaf) {
+  const std::span<const NicId> nics = model.topology.get_leaf_nics(leaf);
+  const workload::TrafficPlan& plan = model.environment.plan;
+  return plan.compute_outgoing_load(nics).packet_count +
+         plan.compute_incoming_load(nics).packet_count;
+}
+
+std::uint64_t estimate_leaf_memory_size(const Model& model, std::uint32_t leaf) {
+  const FabricConfig& config = model.scenario.fabric;
+  const double port_count = 2.0 * config.plane_count * (config.nics_per_leaf + config.spine_count);
+  const workload::TrafficPlan& plan = model.environment.plan;
+  const double row_count =
+      static_cast<double>(
+          plan.compute_incoming_load(model.topology.get_leaf_nics(leaf)).write_count) *
+      metrics::compute_write_share(model.scenario, plan);
+  // The vector of records grows by doubling.
+  const std::uint64_t chain_size = metrics::has_critical_path(plan)
+                                       ? plan.get_awaited_write_count() * 3 / 2 *
+                                             sizeof(metrics::ChainRecord) /
+                                             model.topology.get_leaf_count()
+                                       : 0;
+  return kLeafBaseSize + chain_size + static_cast<std::uint64_t>(kBytesPerRow * row_count) +
+         nic::estimate_memory_size(model.environment, model.topology.get_leaf_nics(leaf)) +
+         static_cast<std::uint64_t>(
+             kBytesPerPort * port_count + estimate_incast_size(model, leaf) +
+             estimate_short_stripe_size(model, leaf) + estimate_evidence_size(model, leaf) +
+             estimate_hardware_memory_size(model, leaf) + estimate_throughput_size(model, leaf) +
+             estimate_bytes_per_packet(model, leaf) * estimate_window_packet_count(model, leaf));
+}
+
+std::uint64_t estimate_model_memory_size(const Model& model) {
+  std::uint64_t row_count = 0;
+  for (const TrafficBlock& block : model.scenario.traffic) {
+    row_count += block.listed_writes.size();
+  }
+  return kProcessBaseSize + 2 * row_count * (sizeof(ListedWrite) + sizeof(workload::PeerEdge)) +
+         model.scenario.fabric.get_nic_count() *
+             (kModelBytesPerNic + kModelBytesPerNicAndBlock * model.scenario.traffic.size());
+}
+
+std::uint64_t estimate_thread_memory_size(const Model& model) {
+  return kThreadBaseSize +
+         static_cast<std::uint64_t>(kThreadBytesPerPacket * estimate_window_packet_count(model, 0));
+}
+
+std::uint64_t estimate_control_memory_size(const Model& model) {
+  return static_cast<std::uint64_t>(kControlSummaryShare * estimate_summary_size(model));
+}
+
+std::uint64_t estimate_memory_size(const Model& model, std::uint32_t thread_count) {
+  const std::uint32_t leaf_count = model.topology.get_leaf_count();
+  std::uint64_t size = estimate_model_memory_size(model) +
+                       static_cast<std::uint64_t>(estimate_result_size(model)) +
+                       std::min(thread_count, leaf_count) * estimate_thread_memory_size(model);
+  for (std::uint32_t leaf = 0; leaf < leaf_count; ++leaf) {
+    size += estimate_leaf_memory_size(model, leaf);
+  }
+  return size;
+}
+
+}  // namespace spray::engine

@@ -1,0 +1,376 @@
+#include "sim/engine/leaf.hpp"
+
+#include <algorithm>
+#include <bit>
+#include <utility>
+
+namespace spray::engine {
+namespace {
+
+using fabric::Hop;
+using fabric::Packet;
+using metrics::PortTier;
+
+// How far ahead a batch is loaded.
+constexpr std::size_t kStripeLookahead = 12;
+constexpr std::size_t kPacketLookahead = 80;
+constexpr std::size_t kBatchGroupSize = 16;
+
+constexpr std::size_t kMaxIdleMessageCount = 1024;
+
+constexpr std::array<Hop, metrics::kPortTierCount> kTierHops = {Hop::kLeafToSpine,
+                                                                Hop::kSpineToLeaf, Hop::kLeafToNic};
+
+// A total order, so that the recorder sees the same sequence on every partition.
+bool is_earlier_loss(const fabric::LossNotice& left, const fabric::LossNotice& right) {
+  using Words = std::array<std::uint64_t, sizeof(fabric::LossNotice) / sizeof(std::uint64_t)>;
+  return std::pair(left.loss_time, std::bit_cast<Words>(left)) <
+         std::pair(right.loss_time, std::bit_cast<Words>(right));
+}
+
+// Each batch is in other pages, whose TLB misses overlap only in a burst. Covers the first group of
+// `batches`, and the descriptors of the second.
+void prefetch_batch_pages(std::span<const Batch* const> batches) {
+  for (const Batch* batch : batches.first(std::min(batches.size(), 2 * kBatchGroupSize + 2))) {
+    prefetch_object(*batch);
+  }
+  for (const Batch* batch : batches.first(std::min(batches.size(), kBatchGroupSize + 2))) {
+    prefetch_line(batch->stripes.data());
+    prefetch_line(batch->packets.data());
+  }
+}
+
+metrics::LinkId make_link_id(const fabric::Link& link) {
+  return fabric::is_nic_hop(link.hop) ? metrics::make_nic_link(link.plane, link.peer)
+                                      : metrics::make_fabric_link(link.plane, link.leaf, link.peer);
+}
+
+}  // namespace
+
+Leaf::Leaf(const Model& model, std::uint32_t leaf)
+    : model_(&model),
+      window_duration_(get_window_duration(model.scenario.fabric)),
+      horizon_offsets_(),
+      recorder_(model.scenario, model.network, model.environment.plan,
+                model.environment.bounds_cache, leaf),
+      nics_(model.environment, leaf, recorder_),
+      links_(model.network, leaf),
+      nic_stage_(links_, nics_, recorder_, window_duration_ / 2) {
+  const Picoseconds hop_delay = model.network.get_hop_delay(Hop::kNicToLeaf);
+  horizon_offsets_ = {window_duration_ + hop_delay, 2 * hop_delay,
+                      window_duration_ / 2 + hop_delay};
+  for (std::size_t tier = 0; tier < kTierCount; ++tier) {
+    for (std::uint32_t plane = 0; plane < model.scenario.fabric.plane_count; ++plane) {
+      ports_[tier].emplace_back(model.network, kTierHops[tier], plane, leaf);
+    }
+  }
+}
+
+void Leaf::receive_batches(std::span<const Batch* const> batches, Workspace& workspace) {
+  links_.stripes.prefetch_table_pages();
+  const auto prefetch_head = [](auto elements, std::size_t count) {
+    prefetch_elements(elements.first(std::min(elements.size(), count)));
+  };
+  for (std::size_t index = 0; index < batches.size(); ++index) {
+    if (index % kBatchGroupSize == 0) {
+      prefetch_batch_pages(batches.subspan(index));
+    }
+    if (index + 2 < batches.size()) {
+      prefetch_head(batches[index + 2]->stripes, kStripeLookahead);
+    }
+    const Batch& batch = *batches[index];
+    receive_stripes(batch, workspace);
+    if (index + 2 < batches.size()) {
+      prefetch_head(batches[index + 2]->packets, kPacketLookahead);
+    }
+    receive_packets(batch, workspace);
+    loss_notices_.insert(loss_notices_.end(), batch.loss_notices.begin(), batch.loss_notices.end());
+    if (!batch.messages.empty()) {
+      workspace.message_batches.push_back(&batch);
+    }
+  }
+  finish_streaming();
+}
+
+void Leaf::receive_stripes(const Batch& batch, Workspace& workspace) {
+  workspace.stripe_indices.resize(batch.stripes.size());
+  std::uint32_t* const indices = workspace.stripe_indices.begin();
+  for (std::size_t index = 0; index < batch.stripes.size(); ++index) {
+    prefetch_line(&batch.stripes[std::min(index + kStripeLookahead, batch.stripes.size() - 1)]);
+    const transport::Stripe& stripe = batch.stripes[index];
+    indices[index] = links_.stripes.add_inbound_stripe(
+        stripe, model_->network.locate_nic(stripe.header.destination).port);
+  }
+  for (fabric::Attachment& attachment : batch.attachments) {
+    links_.stripes.add_attachment(indices[attachment.stripe]) = std::move(attachment);
+  }
+}
+
+void Leaf::receive_packets(const Batch& batch, Workspace& workspace) {
+  const std::uint32_t* const indices = workspace.stripe_indices.begin();
+  const Packet* const end = batch.packets.data() + batch.packets.size();
+  for (const Packet& packet : batch.packets) {
+    prefetch_line(std::min(&packet + kPacketLookahead, end));
+    const std::uint32_t stripe = indices[packet.stripe];
+    Packet& arrival = workspace.remote_packets[packet.plane].append_element();
+    arrival = packet;
+    arrival.stripe = stripe;
+  }
+}
+
+void Leaf::finish_receiving(bool runs_window, Workspace& workspace) {
+  if (!runs_window) {
+    std::vector<fabric::SwitchPorts>& spines = get_ports(PortTier::kSpine);
+    for (std::size_t plane = 0; plane < spines.size(); ++plane) {
+      spines[plane].hold_packets(workspace.remote_packets[plane]);
+      workspace.remote_packets[plane].clear();
+    }
+  }
+  if (workspace.message_batches.empty()) {
+    return;
+  }
+  std::ranges::sort(workspace.message_batches, {}, &Batch::source_leaf);
+  workspace.messages.clear();
+  for (const Batch* batch : workspace.message_batches) {
+    workspace.messages.insert(workspace.messages.end(), batch->messages.begin(),
+                              batch->messages.end());
+  }
+  workspace.message_batches.clear();
+  // Notices belong to the window after their posts, even if the leaf is saved before that runs.
+  if (const auto notice =
+          std::ranges::find(workspace.messages, nic::kPostNotice, &nic::LeafMessage::trigger_id);
+      notice != workspace.messages.end()) {
+    const Picoseconds start_time = (notice->time / window_duration_ + 1) * window_duration_;
+    recorder_.get_pace_tracker().begin_window(start_time, start_time + window_duration_);
+  }
+  if (nics_.handle_messages(workspace.messages)) {
+    nic_stage_.refresh_deadlines();
+  }
+  if (!runs_window) {
+    recorder_.get_pace_tracker().end_window();
+  }
+}
+
+void Leaf::start_step(std::uint32_t step, Picoseconds start_time) {
+  recorder_.begin_step(step, start_time);
+  nics_.start_step(step, start_time);
+  nic_stage_.refresh_deadlines();
+}
+
+// Each stage runs as far as its input is complete: one hop delay beyond the stage before it. Two
+// NICs of one leaf are only half a window apart, so the downlinks and the NICs run twice.
+void Leaf::run_window(Picoseconds start_time, const fabric::WindowFaults& faults,
+                      Workspace& workspace) {
+  recorder_.get_pace_tracker().begin_window(start_time, start_time + window_duration_);
+  select_faults(faults, workspace);
+  release_deferred_packets(workspace);
+  fabric::StripeTable& stripes = links_.stripes;
+  stripes.begin_sweep_if_due();
+  const auto get_horizon = [&](PortTier tier) {
+    return start_time + horizon_offsets_[static_cast<std::size_t>(tier)];
+  };
+  std::vector<fabric::SwitchPorts>& spines = get_ports(PortTier::kSpine);
+  std::vector<fabric::SwitchPorts>& downlinks = get_ports(PortTier::kLeafDownlink);
+  std::vector<fabric::SwitchPorts>& uplinks = get_ports(PortTier::kLeafUplink);
+  const std::size_t plane_count = spines.size();
+  const Picoseconds half_window = window_duration_ / 2;
+  // New arrivals come after the stage's last horizon, by up to a window, a serialization delay and
+  // the hardware's delays.
+  const Picoseconds arrival_duration = window_duration_ + model_->network.full_packet_duration +
+                                       model_->scenario.fabric.switch_latency +
+                                       model_->scenario.hardware.get_max_hop_delay();
+  PrefetchQueue& prefetch_queue = workspace.ports.prefetch_queue;
+  const auto run_ports = [&](std::vector<fabric::SwitchPorts>& tier, std::size_t plane,
+                             Picoseconds horizon, Picoseconds period,
+                             fabric::Buffer<Packet>& arrivals,
+                             std::span<fabric::Buffer<Packet>> outputs) {
+    if (!tier[plane].is_idle_until(horizon, arrivals)) {
+      tier[plane].run_until(horizon, {horizon - period, arrival_duration}, arrivals, outputs,
+                            links_, workspace.ports);
+    }
+    prefetch_queue.clear();
+  };
+  const auto queue_next_plane = [&](std::vector<fabric::SwitchPorts>& tier, std::size_t plane,
+                                    const fabric::PlaneBuffers& arrivals) {
+    if (plane + 1 < plane_count) {
+      tier[plane + 1].queue_state(prefetch_queue);
+      if (arrivals[plane + 1].size() >= fabric::kMinVectorPacketCount) {
+        prefetch_queue.add_elements(arrivals[plane + 1]);
+      }
+    }
+  };
+
+  for (std::size_t plane = 0; plane < plane_count; ++plane) {
+    fabric::Buffer<Packet>& packets = workspace.remote_packets[plane];
+    downlinks[plane].queue_state(prefetch_queue);
+    run_ports(spines, plane, get_horizon(PortTier::kSpine), window_duration_, packets,
+              {&packets, 1});
+    spines[plane].mark_stripes(stripes);
+    queue_next_plane(spines, plane, workspace.remote_packets);
+    run_ports(downlinks, plane, get_horizon(PortTier::kLeafDownlink) - half_window, half_window,
+              packets, workspace.nic_arrivals);
+  }
+  deliver_loss_notices(start_time);
+  nic_stage_.run_interval(start_time, start_time + half_window, workspace);
+
+  for (std::size_t plane = 0; plane < plane_count; ++plane) {
+    queue_next_plane(downlinks, plane, workspace.local_packets);
+    run_ports(downlinks, plane, get_horizon(PortTier::kLeafDownlink), half_window,
+              workspace.local_packets[plane], workspace.nic_arrivals);
+    downlinks[plane].mark_stripes(stripes);
+  }
+  nic_stage_.run_interval(start_time + half_window, start_time + window_duration_, workspace);
+  nic_stage_.mark_stripes();
+
+  for (std::size_t plane = 0; plane < plane_count; ++plane) {
+    if (fabric::Buffer<Packet>& local = workspace.local_packets[plane]; !local.empty()) {
+      stripes.mark_packets(local);
+      downlinks[plane].hold_packets(local);
+      local.clear();
+    }
+    fabric::Buffer<Packet>& packets = workspace.remote_packets[plane];
+    if (plane == 0) {
+      workspace.batch_builder.queue_state(prefetch_queue);
+    }
+    queue_next_plane(uplinks, plane, workspace.remote_packets);
+    run_ports(uplinks, plane, get_horizon(PortTier::kLeafUplink), window_duration_, packets,
+              {&packets, 1});
+    uplinks[plane].mark_stripes(stripes);
+    workspace.batch_builder.add_packets(packets, stripes);
+  }
+  workspace.batch_builder.add_packets(workspace.delayed_packets, stripes);
+  links_.mark_deferred_packets();
+  record_fault_events();
+  recorder_.get_pace_tracker().end_window();
+}
+
+void Leaf::select_faults(const fabric::WindowFaults& faults, Workspace& workspace) {
+  const fabric::FaultSchedule& schedule = model_->network.faults;
+  const auto select_own_faults = [&](fabric::FaultSpan candidates, fabric::FaultList& result) {
+    result.clear();
+    std::ranges::copy_if(candidates, std::back_inserter(result), [&](std::uint32_t index) {
+      return schedule.affects_leaf(schedule.get_faults()[index], links_.leaf);
+    });
+    return fabric::FaultSpan(result);
+  };
+  links_.window_faults = {.active = select_own_faults(faults.active, workspace.active_faults),
+                          .measured = select_own_faults(faults.measured, workspace.measured_faults),
+                          .end = faults.end};
+  nic_stage_.begin_window();
+}
+
+void Leaf::release_deferred_packets(Workspace& workspace) {
+  links_.release_deferred_packets([&](const Packet& packet, fabric::Stage stage) {
+    if (stage == fabric::Stage::kSpine) {
+      workspace.delayed_packets.push_back(packet);
+    } else if (stage == fabric::Stage::kNic) {
+      workspace.nic_arrivals[packet.port / fabric::kNicBlockSize].push_back(packet);
+    } else {
+      get_ports(stage == fabric::Stage::kUplink ? PortTier::kLeafUplink
+                                                : PortTier::kLeafDownlink)[packet.plane]
+          .hold_packets({&packet, 1});
+    }
+  });
+}
+
+void Leaf::deliver_loss_notices(Picoseconds end) {
+  const auto due_notices = std::ranges::partition(
+      loss_notices_, [&](const fabric::LossNotice& notice) { return notice.loss_time >= end; });
+  std::ranges::sort(due_notices, is_earlier_loss);
+  for (const fabric::LossNotice& notice : due_notices) {
+    nics_.get_nic(model_->topology.get_location(notice.header.destination).index)
+        .handle_loss(notice.header, notice.member_index, notice.fault_index, notice.loss_time);
+  }
+  loss_notices_.erase(due_notices.begin(), due_notices.end());
+}
+
+void Leaf::record_fault_events() {
+  for (const fabric::LossEvent& loss : links_.losses) {
+    recorder_.record_fault_loss(loss.notice.fault_index, make_link_id(loss.link),
+                                loss.notice.header.source, loss.notice.loss_time);
+  }
+  for (const fabric::Crossing& crossing : links_.crossings) {
+    recorder_.record_fault_crossing(crossing.fault_index, crossing.source, crossing.time);
+  }
+  links_.crossings.clear();
+}
+
+metrics::ResultChunk Leaf::end_step(Picoseconds next_start_time) {
+  // The step's last writes have filled the outboxes. The rows reuse the one that no leaf reads.
+  outboxes_[outbox_index_ ^ 1].release_storage();
+  nics_.finish_step();
+  for (std::size_t tier = 0; tier < kTierCount; ++tier) {
+    for (std::uint32_t plane = 0; plane < ports_[tier].size(); ++plane) {
+      const fabric::PortCounters counters = ports_[tier][plane].take_counters();
+      if (counters != fabric::PortCounters{}) {
+        recorder_.record_ports(plane, static_cast<PortTier>(tier),
+                               {.trimmed_packets = counters.trimmed_packets,
+                                .dropped_data_packets = counters.dropped_data_packets,
+                                .dropped_headers = counters.dropped_headers,
+                                .dropped_control_packets = counters.dropped_control_packets,
+                                .peak_queue_size = counters.peak_queue_size});
+      }
+    }
+  }
+  return recorder_.end_step(next_start_time);
+}
+
+std::span<const Batch> Leaf::emit_batches(Workspace& workspace) {
+  outbox_index_ ^= 1;
+  const std::span<const Batch> batches =
+      workspace.batch_builder.build_batches(links_, nics_.get_outbox(), outboxes_[outbox_index_]);
+  links_.losses.clear();
+  nics_.get_outbox().clear();
+  // All writes of a step can complete within a few windows; the next leaf reuses the memory.
+  if (nics_.get_outbox().capacity() > kMaxIdleMessageCount) {
+    nics_.get_outbox().shrink_to_fit();
+  }
+  links_.stripes.finish_sweep();
+  return batches;
+}
+
+RoundStatus Leaf::get_status() const {
+  Picoseconds next_event_time = nic_stage_.get_next_event_time();
+  // An event at `time` is due in the first window whose start plus `offset` is beyond it.
+  const auto add_event = [&](Picoseconds time, Picoseconds offset) {
+    if (time != kNever) {
+      next_event_time = std::min(next_event_time, time - offset + window_duration_);
+    }
+  };
+  for (std::size_t tier = 0; tier < kTierCount; ++tier) {
+    for (const fabric::SwitchPorts& ports : ports_[tier]) {
+      add_event(ports.get_next_event_time(), horizon_offsets_[tier]);
+    }
+  }
+  add_event(links_.get_next_deferred_time(), get_lookahead(model_->scenario));
+  for (const fabric::LossNotice& notice : loss_notices_) {
+    add_event(notice.loss_time, Picoseconds{0});
+  }
+  const nic::StepProgress& progress = nics_.get_progress();
+  return {.next_event_time = next_event_time,
+          .committed_time = nic_stage_.get_committed_time(),
+          .last_completion_time = progress.last_completion_time,
+          .open_count = progress.open_count,
+          .blocked_count = progress.blocked_count,
+          .packets = links_.counts,
+          .drain_sample = recorder_.get_pace_tracker().get_drain_sample()};
+}
+
+template <typename Archive>
+void Leaf::visit_members(Archive& archive) {
+  archive(recorder_, nics_, links_, nic_stage_, loss_notices_);
+  for (std::vector<fabric::SwitchPorts>& tier : ports_) {
+    for (fabric::SwitchPorts& ports : tier) {
+      archive(ports);
+    }
+  }
+}
+
+void Leaf::visit_state(ArchiveWriter& archive) { visit_members(archive); }
+
+void Leaf::visit_state(ArchiveReader& archive) {
+  visit_members(archive);
+  refresh_deadlines();
+}
+
+}  // namespace spray::engine

@@ -1,0 +1,98 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "analysis/metrics/leaf_recorder.hpp"
+#include "base/archive.hpp"
+#include "sim/engine/model.hpp"
+#include "sim/engine/nic_stage.hpp"
+#include "sim/engine/round.hpp"
+#include "sim/engine/workspace.hpp"
+#include "sim/nic/leaf_nics.hpp"
+
+namespace spray::engine {
+
+// Everything that one leaf index owns: its NICs, its leaf switch in each plane, and the spine ports
+// that point at it. Its members refer to each other.
+//
+// A round is: receive_batches, finish_receiving, the call that the
+// command names, and emit_batches, all with the same workspace.
+class Leaf {
+ public:
+  // `model` must outlive the leaf.
+  Leaf(const Model& model, std::uint32_t leaf);
+  Leaf(const Leaf&) = delete;
+  Leaf& operator=(const Leaf&) = delete;
+
+  // `batches` must stay valid until finish_receiving returns.
+  void receive_batches(std::span<const Batch* const> batches, Workspace& workspace);
+  // `runs_window` says whether run_window follows.
+  void finish_receiving(bool runs_window, Workspace& workspace);
+
+  void start_step(std::uint32_t step, Picoseconds start_time);
+  // `faults` are those of all leaves.
+  void run_window(Picoseconds start_time, const fabric::WindowFaults& faults, Workspace& workspace);
+  void cancel_blocked_writes() { nics_.cancel_blocked_writes(); }
+  [[nodiscard]] metrics::ResultChunk end_step(Picoseconds next_start_time);
+
+  // Between two rounds. `nic_index` is NicLocation::index.
+  [[nodiscard]] nic::SimulatedNic& get_nic(std::uint32_t nic_index) {
+    return nics_.get_nic(nic_index);
+  }
+  void refresh_deadlines() { nic_stage_.refresh_deadlines(); }
+  // Also for a leaf that skips the next round.
+  void record_drain_sample(const metrics::DrainSample& sample) {
+    recorder_.get_pace_tracker().record_drain_sample(sample);
+  }
+
+  // The data of the batches stays valid until the call after the next.
+  [[nodiscard]] std::span<const Batch> emit_batches(Workspace& workspace);
+
+  // Does not account for the batches that were emitted.
+  [[nodiscard]] RoundStatus get_status() const;
+
+  // Call after the model has gained faults.
+  void invalidate_signals() { nic_stage_.invalidate_signals(); }
+
+  [[nodiscard]] std::vector<std::string> describe_open_writes(std::size_t limit) const {
+    return nics_.describe_open_writes(limit);
+  }
+
+  void visit_state(ArchiveWriter& archive);
+  void visit_state(ArchiveReader& archive);
+
+ private:
+  static constexpr std::size_t kTierCount = metrics::kPortTierCount;
+
+  template <typename Archive>
+  void visit_members(Archive& archive);
+
+  [[nodiscard]] std::vector<fabric::SwitchPorts>& get_ports(metrics::PortTier tier) {
+    return ports_[static_cast<std::size_t>(tier)];
+  }
+  void receive_stripes(const Batch& batch, Workspace& workspace);
+  void receive_packets(const Batch& batch, Workspace& workspace);
+  void select_faults(const fabric::WindowFaults& faults, Workspace& workspace);
+  void release_deferred_packets(Workspace& workspace);
+  void deliver_loss_notices(Picoseconds end);
+  void record_fault_events();
+
+  const Model* model_;
+  Picoseconds window_duration_;
+  // How far after a window's start the last run of each tier ends.
+  std::array<Picoseconds, kTierCount> horizon_offsets_;
+  metrics::LeafRecorder recorder_;
+  nic::LeafNics nics_;
+  fabric::LeafLinks links_;
+  NicStage nic_stage_;
+  std::array<std::vector<fabric::SwitchPorts>, kTierCount> ports_;  // By tier, then plane.
+  std::vector<fabric::LossNotice> loss_notices_;                    // Not yet delivered.
+  std::array<Outbox, 2> outboxes_;
+  std::size_t outbox_index_ = 0;
+};
+
+}  // namespace spray::engine

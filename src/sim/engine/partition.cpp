@@ -1,0 +1,343 @@
+#include "sim/engine/partition.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <chrono>
+#include <limits>
+#include <mutex>
+#include <utility>
+
+#include "base/error.hpp"
+#include "sim/engine/leaf.hpp"
+#include "sim/engine/thread_pool.hpp"
+
+namespace spray::engine {
+namespace {
+
+constexpr std::uint32_t kNotOwned = std::numeric_limits<std::uint32_t>::max();
+constexpr std::uint32_t kLeafStateVersion = 7;
+
+// A round that is expected to take less than this is not worth waking other threads for.
+constexpr std::chrono::microseconds kMinParallelDuration{20};
+
+// The batches that one thread has emitted for the partition's leaves in one round.
+struct Mailbox {
+  std::vector<std::vector<Batch>> batches;  // By slot.
+  std::vector<std::uint32_t> used_slots;
+
+  void add_batch(std::uint32_t slot, const Batch& batch) {
+    if (batches[slot].empty()) {
+      used_slots.push_back(slot);
+    }
+    batches[slot].push_back(batch);
+  }
+};
+
+struct alignas(64) ThreadState {
+  ThreadState(const fabric::Network& network, std::size_t slot_count) : workspace(network) {
+    for (Mailbox& mailbox : mailboxes) {
+      mailbox.batches.resize(slot_count);
+    }
+  }
+
+  Workspace workspace;
+  std::array<Mailbox, 2> mailboxes;  // By the parity of the round that reads them.
+  std::vector<Batch> remote_batches;
+  bool has_emitted = false;  // Any batch, in this round.
+};
+
+// One leaf of the partition.
+struct alignas(64) Slot {
+  std::unique_ptr<Leaf> leaf;
+  RoundStatus status;
+  std::chrono::nanoseconds duration{0};  // Of the leaf's last round.
+};
+
+}  // namespace
+
+struct Partition::Implementation {
+  Implementation(const Model& shared_model, std::span<const std::uint32_t> leaves,
+                 std::uint32_t thread_count);
+
+  [[nodiscard]] std::uint32_t get_slot_index(std::uint32_t leaf) const {
+    SPRAY_CHECK(leaf < slot_indices.size() && slot_indices[leaf] != kNotOwned);
+    return slot_indices[leaf];
+  }
+  [[nodiscard]] std::uint32_t get_home_thread(std::size_t slot) const {
+    return static_cast<std::uint32_t>(slot * threads.size() / slots.size());
+  }
+
+  void prepare_window(Picoseconds start_time);
+  // Queues the leaves that have work in the round; returns whether to run them in parallel.
+  bool queue_leaves(const RoundCommand& command);
+  void receive_batches(std::uint32_t slot, bool runs_window, Workspace& workspace);
+  void run_leaf(std::uint32_t slot, ThreadState& thread, const RoundCommand& command,
+                const OutboundHandler& handle_outbound);
+
+  const Model* model;
+  std::vector<std::uint32_t> slot_indices;  // By leaf.
+  std::vector<Slot> slots;                  // In ascending leaf order.
+  std::vector<ThreadState> threads;
+  std::vector<std::uint8_t> has_inbound;  // By slot.
+  std::vector<std::uint32_t> queued_slots;
+  std::vector<metrics::ResultChunk> results;  // By slot.
+  std::size_t parity = 0;
+  std::size_t fault_count;
+  fabric::FaultList active_faults;
+  fabric::FaultList measured_faults;
+  fabric::WindowFaults window_faults{};
+  std::mutex save_mutex;  // Guards the first thread's workspace in save_leaf.
+  ThreadPool pool;
+};
+
+Partition::Implementation::Implementation(const Model& shared_model,
+                                          std::span<const std::uint32_t> leaves,
+                                          std::uint32_t thread_count)
+    : model(&shared_model),
+      slot_indices(model->topology.get_leaf_count(), kNotOwned),
+      slots(leaves.size()),
+      has_inbound(leaves.size()),
+      fault_count(model->scenario.faults.size()),
+      pool(static_cast<std::uint32_t>(
+          std::max<std::size_t>(1, std::min<std::size_t>(thread_count, leaves.size())))) {
+  threads.reserve(pool.get_thread_count());
+  for (std::uint32_t thread = 0; thread < pool.get_thread_count(); ++thread) {
+    threads.emplace_back(model->network, slots.size());
+  }
+  std::vector<std::uint32_t> sorted_leaves(leaves.begin(), leaves.end());
+  std::ranges::sort(sorted_leaves);
+  for (std::uint32_t slot = 0; slot < slots.size(); ++slot) {
+    SPRAY_CHECK(slot_indices.at(sorted_leaves[slot]) == kNotOwned);
+    slot_indices[sorted_leaves[slot]] = slot;
+    pool.add_task(slot, get_home_thread(slot));
+  }
+  pool.run_tasks(
+      [&](std::uint32_t slot, std::uint32_t /*thread*/) {
+        slots[slot].leaf = std::make_unique<Leaf>(*model, sorted_leaves[slot]);
+        slots[slot].status = slots[slot].leaf->get_status();
+      },
+      /*is_parallel=*/true);
+}
+
+void Partition::Implementation::prepare_window(Picoseconds start_time) {
+  const fabric::FaultSchedule& schedule = model->network.faults;
+  const Picoseconds end = start_time + get_lookahead(model->scenario);
+  active_faults =
+      schedule.find_active_faults(start_time - get_window_duration(model->scenario.fabric), end);
+  measured_faults =
+      schedule.find_active_faults(start_time - get_window_duration(model->scenario.fabric) -
+                                      metrics::FaultTotals::kReuseHorizon,
+                                  end + metrics::FaultTotals::kBaselineDuration);
+  window_faults = {.active = active_faults, .measured = measured_faults, .end = end};
+}
+
+bool Partition::Implementation::queue_leaves(const RoundCommand& command) {
+  for (ThreadState& thread : threads) {
+    for (const std::uint32_t slot : thread.mailboxes[parity].used_slots) {
+      has_inbound[slot] = 1;
+    }
+    thread.mailboxes[parity].used_slots.clear();
+  }
+  const bool is_waiting = command.kind == RoundKind::kWait;
+  const bool skips_idle_leaves = is_waiting || command.kind == RoundKind::kRunWindow;
+  const Picoseconds end =
+      is_waiting ? Picoseconds::min() : command.time + get_window_duration(model->scenario.fabric);
+  std::chrono::nanoseconds expected_duration{0};
+  queued_slots.clear();
+  for (std::uint32_t slot = 0; slot < slots.size(); ++slot) {
+    if (std::exchange(has_inbound[slot], 0) != 0 || !skips_idle_leaves ||
+        slots[slot].status.next_event_time < end) {
+      queued_slots.push_back(slot);
+      expected_duration += slots[slot].duration;
+    }
+  }
+  // A leaf that takes far longer than the others must start first.
+  const auto long_slots = std::ranges::partition(queued_slots, [&](std::uint32_t slot) {
+    return slots[slot].duration * queued_slots.size() < expected_duration * 5 / 4;
+  });
+  std::ranges::sort(long_slots, {}, [&](std::uint32_t slot) { return slots[slot].duration; });
+  std::ranges::reverse(queued_slots);
+  for (const std::uint32_t slot : queued_slots) {
+    pool.add_task(slot, get_home_thread(slot));
+  }
+  return !skips_idle_leaves || expected_duration >= kMinParallelDuration;
+}
+
+void Partition::Implementation::receive_batches(std::uint32_t slot, bool runs_window,
+                                                Workspace& workspace) {
+  Leaf& leaf = *slots[slot].leaf;
+  workspace.inbound_batches.clear();
+  for (ThreadState& sender : threads) {
+    for (const Batch& batch : sender.mailboxes[parity].batches[slot]) {
+      workspace.inbound_batches.push_back(&batch);
+    }
+  }
+  leaf.receive_batches(workspace.inbound_batches, workspace);
+  leaf.finish_receiving(runs_window, workspace);
+  for (ThreadState& sender : threads) {
+    if (std::vector<Batch>& batches = sender.mailboxes[parity].batches[slot]; !batches.empty()) {
+      batches.clear();
+    }
+  }
+}
+
+void Partition::Implementation::run_leaf(std::uint32_t slot, ThreadState& thread,
+                                         const RoundCommand& command,
+                                         const OutboundHandler& handle_outbound) {
+  const auto start_time = std::chrono::steady_clock::now();
+  Leaf& leaf = *slots[slot].leaf;
+  receive_batches(slot, command.kind == RoundKind::kRunWindow, thread.workspace);
+  switch (command.kind) {
+    case RoundKind::kStartStep:
+      leaf.start_step(command.step, command.time);
+      break;
+    case RoundKind::kRunWindow:
+      leaf.run_window(command.time, window_faults, thread.workspace);
+      break;
+    case RoundKind::kCancelBlocked:
+      leaf.cancel_blocked_writes();
+      break;
+    case RoundKind::kWait:
+      break;
+    default:
+      SPRAY_CHECK(command.kind == RoundKind::kEndStep);
+      results[slot] = leaf.end_step(command.time);
+  }
+
+  const std::span<const Batch> batches = leaf.emit_batches(thread.workspace);
+  thread.remote_batches.clear();
+  for (const Batch& batch : batches) {
+    if (const std::uint32_t destination = slot_indices[batch.destination_leaf];
+        destination != kNotOwned) {
+      thread.mailboxes[parity ^ 1].add_batch(destination, batch);
+    } else {
+      thread.remote_batches.push_back(batch);
+    }
+  }
+  if (!thread.remote_batches.empty()) {
+    handle_outbound(thread.remote_batches);
+  }
+  thread.has_emitted |= !batches.empty();
+  slots[slot].status = leaf.get_status();
+  slots[slot].duration = std::chrono::steady_clock::now() - start_time;
+}
+
+Partition::Partition(const Model& model, std::span<const std::uint32_t> leaves,
+                     std::uint32_t thread_count)
+    : implementation_(std::make_unique<Implementation>(model, leaves, thread_count)) {}
+
+// One thread takes seconds to free the tables of a large run.
+Partition::~Partition() {
+  Implementation& self = *implementation_;
+  for (std::uint32_t slot = 0; slot < self.slots.size(); ++slot) {
+    self.pool.add_task(slot, self.get_home_thread(slot));
+  }
+  self.pool.run_tasks(
+      [&](std::uint32_t slot, std::uint32_t /*thread*/) { self.slots[slot].leaf.reset(); },
+      /*is_parallel=*/true);
+}
+
+RoundStatus Partition::run_round(const RoundCommand& command,
+                                 const OutboundHandler& handle_outbound) {
+  Implementation& self = *implementation_;
+  if (self.fault_count != self.model->scenario.faults.size()) {
+    self.fault_count = self.model->scenario.faults.size();
+    for (Slot& slot : self.slots) {
+      slot.leaf->invalidate_signals();
+      slot.status = slot.leaf->get_status();
+    }
+  }
+  if (command.drain_sample.time != Picoseconds{0}) {
+    for (Slot& slot : self.slots) {
+      slot.leaf->record_drain_sample(command.drain_sample);
+    }
+  }
+  if (command.kind == RoundKind::kRunWindow) {
+    self.prepare_window(command.time);
+  } else if (command.kind == RoundKind::kEndStep) {
+    self.results.resize(self.slots.size());
+  }
+  const bool is_parallel = self.queue_leaves(command);
+  self.pool.run_tasks(
+      [&](std::uint32_t slot, std::uint32_t thread) {
+        self.run_leaf(slot, self.threads[thread], command, handle_outbound);
+      },
+      is_parallel);
+  self.parity ^= 1;
+
+  RoundStatus status;
+  for (const Slot& slot : self.slots) {
+    status.merge(slot.status);
+  }
+  for (ThreadState& thread : self.threads) {
+    if (std::exchange(thread.has_emitted, false)) {
+      status.next_event_time = Picoseconds{0};
+    }
+  }
+  return status;
+}
+
+void Partition::add_inbound(const Batch& batch) {
+  Implementation& self = *implementation_;
+  self.threads.front().mailboxes[self.parity].add_batch(self.get_slot_index(batch.destination_leaf),
+                                                        batch);
+}
+
+nic::ClientEndpoint& Partition::handle_client_input(const nic::ClientInput& input,
+                                                    std::uint64_t epoch, Picoseconds now) {
+  Implementation& self = *implementation_;
+  const NicLocation& location = self.model->topology.get_location(input.nic);
+  Slot& slot = self.slots[self.get_slot_index(location.leaf)];
+  nic::SimulatedNic& nic = slot.leaf->get_nic(location.index);
+  nic.handle_client_input(input, epoch, now);
+  slot.leaf->refresh_deadlines();
+  slot.status = slot.leaf->get_status();
+  return nic.ensure_client_endpoint();
+}
+
+std::vector<metrics::ResultChunk> Partition::take_results() {
+  return std::exchange(implementation_->results, {});
+}
+
+void Partition::save_leaf(std::uint32_t leaf, ArchiveWriter& archive) {
+  Implementation& self = *implementation_;
+  const std::uint32_t slot = self.get_slot_index(leaf);
+  {
+    const std::lock_guard lock(self.save_mutex);
+    self.receive_batches(slot, /*runs_window=*/false, self.threads.front().workspace);
+  }
+  std::uint32_t version = kLeafStateVersion;
+  archive(version, leaf, self.fault_count, *self.slots[slot].leaf);
+}
+
+void Partition::restore_leaf(std::uint32_t leaf, ArchiveReader& archive) {
+  Slot& slot = implementation_->slots[implementation_->get_slot_index(leaf)];
+  std::uint32_t version = 0;
+  std::uint32_t saved_leaf = 0;
+  archive(version, saved_leaf);
+  if (version != kLeafStateVersion || saved_leaf != leaf) {
+    throw RunError(
+        fmt::format("expected the state of leaf {} in version {}, got leaf {} in version {}", leaf,
+                    kLeafStateVersion, saved_leaf, version));
+  }
+  std::size_t fault_count = 0;
+  archive(fault_count, *slot.leaf);
+  // A needless invalidation would give a replay other statuses than the original's.
+  if (fault_count != implementation_->model->scenario.faults.size()) {
+    slot.leaf->invalidate_signals();
+  }
+  slot.status = slot.leaf->get_status();
+}
+
+std::vector<std::string> Partition::describe_open_writes(std::size_t limit) const {
+  std::vector<std::string> descriptions;
+  for (const Slot& slot : implementation_->slots) {
+    std::ranges::move(slot.leaf->describe_open_writes(limit - descriptions.size()),
+                      std::back_inserter(descriptions));
+  }
+  return descriptions;
+}
+
+}  // namespace spray::engine

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "analysis/metrics/result_chunk.hpp"
+#include "base/archive.hpp"
+#include "sim/engine/model.hpp"
+#include "sim/engine/round.hpp"
+#include "sim/nic/client_endpoint.hpp"
+
+namespace spray::engine {
+
+// Takes the batches of one leaf for leaves outside the partition, sorted by destination, as soon as
+// that leaf has finished the round. Called on any of the partition's threads, concurrently. The
+// data that the batches refer to stays valid until the next call to run_round returns.
+using OutboundHandler = std::function<void(std::span<const Batch>)>;
+
+// Simulates any subset of the leaf indices on a pool of threads. Not thread-safe. After an
+// exception the partition can only be destroyed.
+class Partition {
+ public:
+  // Creates `leaves` in their state at time 0. `model` must outlive the partition. The calling
+  // thread is one of the `thread_count`.
+  Partition(const Model& model, std::span<const std::uint32_t> leaves, std::uint32_t thread_count);
+  Partition(const Partition&) = delete;
+  Partition& operator=(const Partition&) = delete;
+  ~Partition();
+
+  // Executes `command` and returns the merged status of this partition's leaves. Batches between
+  // those leaves are delivered internally. Throws RunError if a self-check fails.
+  RoundStatus run_round(const RoundCommand& command, const OutboundHandler& handle_outbound = {});
+
+  // Takes a batch that another partition emitted in the last round. Add all of them, in any order,
+  // before the next run_round or save_leaf. The data that `batch` refers to must stay valid until
+  // the next run_round returns.
+  void add_inbound(const Batch& batch);
+
+  // Applies the commands of an attached client, whose NIC this partition owns, before a round that
+  // starts at `now`. The result lives as long as the partition.
+  nic::ClientEndpoint& handle_client_input(const nic::ClientInput& input, std::uint64_t epoch,
+                                           Picoseconds now);
+
+  // The results of the last kEndStep round: one chunk for each leaf, in ascending leaf order.
+  [[nodiscard]] std::vector<metrics::ResultChunk> take_results();
+
+  // Appends the whole state of `leaf` between two rounds, inbound batches included, but not the
+  // results that take_results returns. The state does not depend on the rest of the partition.
+  // This and restore_leaf may run concurrently for different leaves.
+  void save_leaf(std::uint32_t leaf, ArchiveWriter& archive);
+  // Replaces the state of `leaf`, before the partition's first round, with one that the same build
+  // saved. The model may have gained faults since, as Model::add_fault allows.
+  void restore_leaf(std::uint32_t leaf, ArchiveReader& archive);
+
+  // One line for each of up to `limit` writes that are not complete.
+  [[nodiscard]] std::vector<std::string> describe_open_writes(std::size_t limit) const;
+
+ private:
+  struct Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace spray::engine

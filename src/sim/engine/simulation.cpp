@@ -1,0 +1,60 @@
+#include "sim/engine/simulation.hpp"
+
+#include <fmt/format.h>
+
+#include <numeric>
+#include <utility>
+#include <vector>
+
+#include "base/error.hpp"
+#include "base/machine.hpp"
+#include "base/memory_guard.hpp"
+#include "sim/engine/partition.hpp"
+#include "sim/engine/step_controller.hpp"
+
+namespace spray::engine {
+
+RunOutcome run_simulation(const Model& model, const RunOptions& options) {
+  std::vector<std::uint32_t> leaves(model.topology.get_leaf_count());
+  std::iota(leaves.begin(), leaves.end(), 0);
+  Partition partition(model, leaves, options.thread_count);
+  StepController controller(model.scenario);
+  // The admission has just checked, and a short run needs no more.
+  auto memory_check_time = std::chrono::steady_clock::now() + std::chrono::milliseconds{10};
+  for (RoundCommand command = controller.plan_round(); command.kind != RoundKind::kFinished;
+       command = controller.plan_round()) {
+    if (command.kind == RoundKind::kStuck) {
+      throw RunError(
+          format_stuck_message(command, partition.describe_open_writes(kMaxStuckWriteCount)));
+    }
+    if (options.interrupt_flag != nullptr && *options.interrupt_flag) {
+      return RunOutcome::kInterrupted;
+    }
+    if (const auto now = std::chrono::steady_clock::now(); now >= memory_check_time) {
+      memory_check_time =
+          now + check_memory_reserve(get_available_memory_size(/*counts_swap=*/true));
+    }
+    const RoundStatus status = partition.run_round(command);
+    controller.handle_status(status);
+    for (metrics::ResultChunk& chunk : partition.take_results()) {
+      options.handle_result(std::move(chunk));
+    }
+    if (options.handle_progress) {
+      options.handle_progress({.step = command.step,
+                               .time = controller.get_time(),
+                               .open_write_count = status.open_count,
+                               .packets = status.packets});
+    }
+  }
+  return RunOutcome::kFinished;
+}
+
+std::string format_stuck_message(const RoundCommand& command,
+                                 std::span<const std::string> open_writes) {
+  return fmt::format("step {} cannot progress after {} ns; its open writes include:\n  {}",
+                     command.step,
+                     std::chrono::duration_cast<std::chrono::nanoseconds>(command.time).count(),
+                     fmt::join(open_writes, "\n  "));
+}
+
+}  // namespace spray::engine

@@ -1,0 +1,135 @@
+#include "sim/engine/thread_pool.hpp"
+
+#include <fmt/format.h>
+
+#include <chrono>
+#include <system_error>
+#include <utility>
+
+#include "base/machine.hpp"
+
+namespace spray::engine {
+namespace {
+
+// The threads of a window finish about this close, and a virtual core that has slept wakes slowly.
+constexpr std::chrono::microseconds kSpinDuration{2000};
+
+}  // namespace
+
+ThreadPool::ThreadPool(std::uint32_t thread_count)
+    : thread_count_(thread_count),
+      has_spare_cores_(thread_count <= get_usable_core_count()),
+      queues_(thread_count) {
+  // The destructor does not run after an exception, but that of workers_ joins the threads.
+  try {
+    for (std::uint32_t thread = 1; thread < thread_count; ++thread) {
+      workers_.emplace_back([this, thread] { run_worker(thread); });
+    }
+  } catch (const std::system_error& error) {
+    stop_workers();
+    throw std::system_error(error.code(),
+                            fmt::format("cannot start thread {} of {}; pass a lower --threads",
+                                        workers_.size() + 2, thread_count));
+  } catch (...) {
+    stop_workers();
+    throw;
+  }
+}
+
+ThreadPool::~ThreadPool() { stop_workers(); }
+
+void ThreadPool::stop_workers() {
+  is_stopping_ = true;
+  ++started_batch_count_;
+  started_batch_count_.notify_all();
+}
+
+void ThreadPool::add_task(std::uint32_t task, std::uint32_t home_thread) {
+  queues_[home_thread].tasks.push_back(task);
+}
+
+void ThreadPool::run_tasks(const TaskFunction& function, bool is_parallel) {
+  std::uint32_t task_count = 0;
+  for (const TaskQueue& queue : queues_) {
+    task_count += static_cast<std::uint32_t>(queue.tasks.size());
+  }
+  if (task_count == 0) {
+    return;
+  }
+  const std::uint32_t finished_count = finished_batch_count_;
+  function_ = &function;
+  unfinished_task_count_ = task_count;
+  for (TaskQueue& queue : queues_) {
+    if (!queue.tasks.empty()) {
+      queue.remaining_count = static_cast<std::int64_t>(queue.tasks.size());
+    }
+  }
+  if (is_parallel && task_count > 1) {
+    ++started_batch_count_;
+    started_batch_count_.notify_all();
+  }
+  drain_queues(0);
+  wait_for_change(finished_batch_count_, finished_count);
+  for (TaskQueue& queue : queues_) {
+    queue.tasks.clear();
+  }
+  if (has_error_.exchange(false)) {
+    std::rethrow_exception(std::exchange(error_, nullptr));
+  }
+}
+
+void ThreadPool::run_worker(std::uint32_t thread) {
+  for (std::uint32_t batch_count = 0;;) {
+    wait_for_change(started_batch_count_, batch_count);
+    batch_count = started_batch_count_;
+    if (is_stopping_) {
+      return;
+    }
+    drain_queues(thread);
+  }
+}
+
+void ThreadPool::drain_queues(std::uint32_t thread) {
+  std::uint32_t task_count = 0;
+  for (std::uint32_t offset = 0; offset < thread_count_; ++offset) {
+    TaskQueue& queue = queues_[(thread + offset) % thread_count_];
+    while (queue.remaining_count > 0) {
+      const std::int64_t remaining_count = queue.remaining_count--;
+      if (remaining_count <= 0) {
+        break;
+      }
+      try {
+        if (!has_error_) {
+          (*function_)(queue.tasks.end()[-remaining_count], thread);
+        }
+      } catch (...) {
+        if (!has_error_.exchange(true)) {
+          error_ = std::current_exception();
+        }
+      }
+      ++task_count;
+    }
+  }
+  if (task_count != 0 && unfinished_task_count_.fetch_sub(task_count) == task_count) {
+    ++finished_batch_count_;
+    finished_batch_count_.notify_one();
+  }
+}
+
+void ThreadPool::wait_for_change(const std::atomic<std::uint32_t>& value,
+                                 std::uint32_t old_value) const {
+  if (has_spare_cores_ && value == old_value) {
+    const auto deadline = std::chrono::steady_clock::now() + kSpinDuration;
+    while (value == old_value && std::chrono::steady_clock::now() < deadline) {
+#if defined(__x86_64__)
+      // Leaves the core to its other hardware thread; reading the clock does not.
+      for (int count = 0; count < 16 && value == old_value; ++count) {
+        __builtin_ia32_pause();
+      }
+#endif
+    }
+  }
+  value.wait(old_value);
+}
+
+}  // namespace spray::engine

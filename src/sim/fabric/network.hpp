@@ -1,0 +1,102 @@
+#pragma once
+
+#include <cstdint>
+#include <mutex>
+#include <vector>
+
+#include "base/hash.hpp"
+#include "base/instruction_set.hpp"
+#include "base/topology.hpp"
+#include "scenario/scenario.hpp"
+#include "sim/fabric/ecn_marker.hpp"
+#include "sim/fabric/fault_schedule.hpp"
+#include "sim/fabric/hardware_delays.hpp"
+#include "sim/fabric/trace.hpp"
+
+namespace spray::fabric {
+
+// The rules of the fabric that do not depend on any queue: constants, faults and routing. Shared by
+// all threads.
+class Network {
+ public:
+  // `fabric_topology` must outlive the network.
+  Network(const Scenario& scenario, const Topology& fabric_topology, TraceOptions trace_options);
+
+  // As Topology::get_location, without its cache miss where NICs attach in id order.
+  [[nodiscard]] NicLocation locate_nic(NicId nic) const {
+    if (config.nic_ports != NicPorts::kAllPlanes || config.cabling != Cabling::kSequential) {
+      return topology.get_location(nic);
+    }
+    const std::uint32_t port = nic % config.nics_per_leaf;
+    return {.leaf = nic / config.nics_per_leaf,
+            .index = port,
+            .port = port,
+            .plane_mask = topology.get_location(0).plane_mask};
+  }
+
+  // The salt of the stripes that NIC `source` sends at `time`.
+  [[nodiscard]] std::uint64_t draw_salt(NicId source, Picoseconds time) const {
+    return mix_bits(seed_ * (2 * std::uint64_t{source} + 1) + time.count()) & kSaltMask;
+  }
+
+  // What a leaf hashes to route an entropy label.
+  [[nodiscard]] std::uint64_t hash_flow(const transport::PacketHeader& header,
+                                        std::uint32_t label) const {
+    return hash_values(seed_ + label, std::uint64_t{header.source} << 32 | header.destination);
+  }
+
+  // The uplink that `leaf` picks in `plane` at `time`. A flow keeps its uplink unless that one is
+  // signalled down and another is not. `candidate_faults` must include every fault that signals an
+  // uplink of that switch down at `time`.
+  [[nodiscard]] std::uint32_t select_uplink(std::uint64_t flow_hash, std::uint32_t leaf,
+                                            std::uint32_t plane, FaultSpan candidate_faults,
+                                            Picoseconds time) const {
+    const std::uint64_t hash = mix_bits(flow_hash + plane);
+    return candidate_faults.empty() ? reduce_to_range(hash, config.spine_count)
+                                    : select_live_uplink(hash, leaf, plane, candidate_faults, time);
+  }
+
+  [[nodiscard]] bool is_traced(const transport::PacketHeader& header) const {
+    return trace_.observer && std::minmax(header.source, header.destination) ==
+                                  std::minmax(trace_.source, trace_.destination);
+  }
+  void report_hop(const HopEvent& event) const;
+
+  // From the end of a transmission on `hop` to the packet's arrival at the next port or NIC, with
+  // the shortest cable.
+  [[nodiscard]] Picoseconds get_hop_delay(Hop hop) const {
+    return config.link_delay + (hop == Hop::kLeafToNic ? Picoseconds{0} : config.switch_latency);
+  }
+
+  // The same for `link`, with its own cable.
+  [[nodiscard]] Picoseconds get_link_delay(const Link& link) const {
+    if (hardware.get_cable_spread(link.hop) == Picoseconds{0}) {
+      return get_hop_delay(link.hop);
+    }
+    const std::uint32_t port = is_nic_hop(link.hop) ? locate_nic(link.peer).port : link.peer;
+    return get_hop_delay(link.hop) +
+           hardware.get_cables(link.hop, link.plane, link.leaf).draw_delay(port);
+  }
+
+  const Topology& topology;
+  const FabricConfig config;
+  const std::uint32_t mtu;
+  const bool has_entropy_labels;
+  const Picoseconds full_packet_duration;
+  const Picoseconds header_duration;
+  const HardwareDelays hardware;
+  const EcnMarker ecn;
+  FaultSchedule faults;
+  InstructionSet instruction_set = detect_instruction_set();  // No effect on results.
+
+ private:
+  [[nodiscard]] std::uint32_t select_live_uplink(std::uint64_t hash, std::uint32_t leaf,
+                                                 std::uint32_t plane, FaultSpan candidate_faults,
+                                                 Picoseconds time) const;
+
+  std::uint64_t seed_;
+  TraceOptions trace_;
+  mutable std::mutex trace_mutex_;
+};
+
+}  // namespace spray::fabric

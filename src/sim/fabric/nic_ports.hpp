@@ -1,0 +1,234 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cstdint>
+#include <vector>
+
+#include "base/error.hpp"
+#include "sim/fabric/buffer.hpp"
+#include "sim/fabric/leaf_links.hpp"
+
+namespace spray::fabric {
+
+// The inputs of one stage, by plane.
+using PlaneBuffers = std::array<Buffer<Packet>, kMaxPlaneCount>;
+
+// What a NIC tells its ports about one stripe, beyond the header.
+struct SendRequest {
+  const transport::Stripe* stripe;
+  const transport::MemberLabels* member_labels;  // Null if all members have the header's label.
+  std::uint32_t nic_index;                       // NicLocation::index of the sender.
+  Picoseconds now;
+  bool has_real_payload;
+
+  // Of the member on `plane`.
+  [[nodiscard]] std::uint32_t get_label(std::uint32_t plane) const {
+    const PlaneMask lower_planes = stripe->header.plane_mask & ((PlaneMask{1} << plane) - 1);
+    return member_labels == nullptr
+               ? stripe->header.label
+               : (*member_labels)[static_cast<std::size_t>(std::popcount(lower_planes))];
+  }
+};
+
+// The ports of the NICs of one leaf index. Each is an unbounded FIFO, so a packet's departure is
+// known when it is sent. A data stripe keeps its position in the FIFOs while it is fetched.
+class NicPortGroup {
+ public:
+  NicPortGroup(const Network& network, std::uint32_t leaf);
+
+  // Call whenever `links.window_faults` has changed.
+  void begin_window(const LeafLinks& links);
+
+  // Sends each member to `uplinks` or, inside the leaf, to `downlinks`. `nic` provides
+  // read_payload, handle_port_backlog and get_endpoint.
+  template <typename Nic>
+  void send_stripe(const SendRequest& request, Nic& nic, LeafLinks& links, PlaneBuffers& uplinks,
+                   PlaneBuffers& downlinks) {
+    const transport::PacketHeader& header = request.stripe->header;
+    const OutgoingStripe stripe = add_stripe(request, links);
+    PlaneBuffers& outputs = stripe.is_local ? downlinks : uplinks;
+    PlaneMask planes = send_on_healthy_links(request, stripe, links, outputs);
+    for (; planes != 0; planes &= planes - 1) {
+      const auto plane = static_cast<std::uint32_t>(std::countr_zero(planes));
+      Packet packet = stripe.make_packet(plane);
+      if (request.has_real_payload) {
+        const auto payload = nic.read_payload(*request.stripe, get_member_index(header, plane));
+        PayloadBytes& bytes = links.stripes.ensure_attachment(packet).payload;
+        nic.is_immutable(payload) ? bytes.borrow_bytes(payload) : bytes.copy_bytes(payload);
+      }
+      const bool is_traced = (packet.flags & PacketFlags::kTraced) != 0;
+      const double window = is_traced ? nic.get_endpoint().get_window(header.destination) : 0.0;
+      if (transmit_member(packet, request, window, stripe, links, outputs[plane])) {
+        // The next fetch overlaps the backlog, so that the port does not run empty.
+        nic.handle_port_backlog(plane, get_idle_times(request.nic_index)[plane] -
+                                           links.network->hardware.get_config().nic_latency.max);
+      }
+    }
+  }
+
+  void prefetch_ports(std::uint32_t nic_index) const {
+    prefetch_bytes(&idle_times_[std::size_t{nic_index} * plane_count_],
+                   plane_count_ * sizeof(Picoseconds));
+    prefetch_line(get_cable_delays(nic_index));
+  }
+
+  // No link state at a later time has been read.
+  [[nodiscard]] Picoseconds get_committed_time() const { return committed_time_; }
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(committed_time_, idle_times_, fetch_end_times_);
+  }
+
+ private:
+  using CableDelay = std::chrono::duration<std::int32_t, std::pico>;
+
+  struct OutgoingStripe {
+    Packet prototype;        // Its key is the salt.
+    Picoseconds ready_time;  // No member starts earlier.
+    PlaneMask full_size_planes;
+    bool is_local;
+
+    [[nodiscard]] Packet make_packet(std::uint32_t plane) const {
+      Packet packet = prototype;
+      packet.plane = static_cast<std::uint8_t>(plane);
+      packet.flags |=
+          (full_size_planes >> plane & 1) != 0 ? PacketFlags::kFullSize : std::uint8_t{0};
+      return packet;
+    }
+  };
+
+  [[nodiscard]] Picoseconds* get_idle_times(std::uint32_t nic_index) {
+    return &idle_times_[std::size_t{nic_index} * plane_count_];
+  }
+  [[nodiscard]] const CableDelay* get_cable_delays(std::uint32_t nic_index) const {
+    return &cable_delays_[std::size_t{nic_index} * cable_stride_];
+  }
+  // Returns when the NIC has the stripe's payload.
+  Picoseconds fetch_stripe(const SendRequest& request, const HardwareDelays& hardware);
+  OutgoingStripe add_stripe(const SendRequest& request, LeafLinks& links);
+  // Sends the full-size and header-size members that need no more than a FIFO. Returns the planes
+  // of the others.
+  PlaneMask send_on_healthy_links(const SendRequest& request, const OutgoingStripe& stripe,
+                                  const LeafLinks& links, PlaneBuffers& outputs);
+  // Sends any member. Returns whether the port runs below the nominal rate.
+  bool transmit_member(const Packet& packet, const SendRequest& request, double window,
+                       const OutgoingStripe& stripe, LeafLinks& links, Buffer<Packet>& output);
+
+  std::uint32_t plane_count_;
+  std::uint32_t cable_stride_;  // 0 if all cables are equal, so that the NICs share one cache line.
+  bool has_faults_ = false;
+  Picoseconds committed_time_{0};
+  std::vector<Picoseconds> idle_times_;       // By NIC index, then plane.
+  std::vector<CableDelay> cable_delays_;      // The same.
+  std::vector<Picoseconds> fetch_end_times_;  // By NIC index. Empty without a NIC latency.
+  std::vector<PlaneMask> faulty_planes_;  // By NIC index: the links with a fault in this window.
+  std::array<FaultList, kMaxPlaneCount> plane_faults_;
+  FaultList link_faults_;
+};
+
+inline Picoseconds NicPortGroup::fetch_stripe(const SendRequest& request,
+                                              const HardwareDelays& hardware) {
+  const transport::PacketHeader& header = request.stripe->header;
+  if (fetch_end_times_.empty() || !transport::is_data_class(header)) {
+    return request.now;
+  }
+  Picoseconds& end_time = fetch_end_times_[request.nic_index];
+  end_time =
+      select_max_time(end_time, request.now + hardware.draw_fetch_latency(header, request.now));
+  return end_time;
+}
+
+[[gnu::always_inline]] inline NicPortGroup::OutgoingStripe NicPortGroup::add_stripe(
+    const SendRequest& request, LeafLinks& links) {
+  const transport::PacketHeader& header = request.stripe->header;
+  const Network& network = *links.network;
+  const NicLocation destination = network.locate_nic(header.destination);
+  const bool is_local = destination.leaf == links.leaf;
+  SPRAY_CHECK(
+      (header.plane_mask & ~destination.plane_mask) == 0 &&
+      (header.label < network.config.spine_count || is_local || network.has_entropy_labels));
+  const auto member_count = static_cast<std::uint32_t>(std::popcount(header.plane_mask));
+  links.counts.sent += member_count;
+
+  const bool is_traced = network.is_traced(header);
+  PlaneMask full_size_planes = 0;
+  if (header.kind == transport::PacketKind::kData && !is_traced) {
+    const bool has_short_member =
+        transport::get_payload_size(header, member_count - 1, network.mtu) != network.mtu;
+    full_size_planes =
+        header.plane_mask ^ (has_short_member ? std::bit_floor(header.plane_mask) : 0);
+  }
+  const unsigned control_class =
+      transport::is_low_priority(header) ? PacketFlags::kTrimmed : PacketFlags::kControl;
+  const unsigned flags = (transport::is_data_class(header) ? 0 : control_class) |
+                         (is_traced ? PacketFlags::kTraced : 0);
+  return {
+      .prototype = {.key = network.draw_salt(header.source, request.now),
+                    .stripe = links.stripes.add_stripe(
+                        *request.stripe, is_local ? destination.port : destination.leaf),
+                    .plane = 0,
+                    .flags = static_cast<std::uint8_t>(flags),
+                    .port = static_cast<std::uint16_t>(is_local ? destination.port : header.label)},
+      .ready_time = fetch_stripe(request, network.hardware),
+      .full_size_planes = full_size_planes,
+      .is_local = is_local};
+}
+
+[[gnu::always_inline]] inline PlaneMask NicPortGroup::send_on_healthy_links(
+    const SendRequest& request, const OutgoingStripe& stripe, const LeafLinks& links,
+    PlaneBuffers& outputs) {
+  const transport::PacketHeader& header = request.stripe->header;
+  const Network& network = *links.network;
+  const bool is_control = stripe.prototype.flags == PacketFlags::kControl;
+  const PlaneMask healthy_planes =
+      (is_control ? header.plane_mask : stripe.full_size_planes) &
+      ~(request.has_real_payload ? header.plane_mask : faulty_planes_[request.nic_index]);
+  PlaneMask other_planes = header.plane_mask ^ healthy_planes;
+
+  const Picoseconds ready_time = stripe.ready_time;
+  const Picoseconds duration = is_control ? network.header_duration : network.full_packet_duration;
+  const Picoseconds hop_delay = network.get_hop_delay(Hop::kNicToLeaf);
+  const Picoseconds max_end_time =
+      links.window_faults.end - hop_delay - network.hardware.get_cable_spread(Hop::kNicToLeaf);
+  const OrderKey key_offset = make_order_key(hop_delay, stripe.prototype.key);
+  const bool is_hashed = network.has_entropy_labels && !stripe.is_local;
+  Picoseconds* const idle_times = get_idle_times(request.nic_index);
+  const CableDelay* const cable_delays = get_cable_delays(request.nic_index);
+  Packet prototype = stripe.prototype;
+  prototype.flags = is_control ? PacketFlags::kControl : PacketFlags::kFullSize;
+  const auto send_member = [&](std::uint32_t plane, auto select_port) {
+    const Picoseconds end_time = select_max_time(ready_time, idle_times[plane]) + duration;
+    if (end_time >= max_end_time) [[unlikely]] {
+      other_planes |= PlaneMask{1} << plane;
+      return;
+    }
+    idle_times[plane] = end_time;
+    Packet packet = prototype;
+    const Picoseconds delayed_end_time = end_time + cable_delays[plane];
+    packet.port = select_port(delayed_end_time + hop_delay);
+    store_words({make_order_key(delayed_end_time, 0) + key_offset,
+                 std::bit_cast<PacketWords>(packet).fields +
+                     (std::uint64_t{plane} << get_field_shift(offsetof(Packet, plane)))},
+                outputs[plane].append_element());
+  };
+  if (is_hashed) {
+    for (PlaneMask planes = healthy_planes; planes != 0; planes &= planes - 1) {
+      const auto plane = static_cast<std::uint32_t>(std::countr_zero(planes));
+      send_member(plane, [&](Picoseconds arrival_time) {
+        return static_cast<std::uint16_t>(
+            network.select_uplink(network.hash_flow(header, request.get_label(plane)), links.leaf,
+                                  plane, links.window_faults.active, arrival_time));
+      });
+    }
+  } else {
+    visit_planes(healthy_planes, [&](std::uint32_t plane) {
+      send_member(plane, [&](Picoseconds /*arrival_time*/) { return prototype.port; });
+    });
+  }
+  return other_planes;
+}
+
+}  // namespace spray::fabric

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <span>
+
+#include "sim/fabric/packet.hpp"
+
+namespace spray::fabric {
+
+// Below the distance of a lane's sentinels, with room for the slowest transmission and a window.
+inline constexpr std::chrono::seconds kMaxQueueingDelay{60};
+
+// All that a switch egress port keeps between runs, apart from its packets.
+struct Port {
+  Picoseconds idle_time{0};
+  // Bytes of trimmed headers sent while the first packet of the data class has been waiting.
+  std::uint64_t trimmed_size = 0;
+};
+
+// The two lanes of one port (PortLanes). Each is followed by a sentinel, even if it is empty.
+struct PortArrivals {
+  std::span<const Packet> full_size;
+  std::span<const Packet> other;
+};
+
+// What full buffers did to packets, since the last call of SwitchPorts::take_counters.
+struct PortCounters {
+  std::uint64_t trimmed_packets = 0;
+  std::uint64_t dropped_data_packets = 0;
+  std::uint64_t dropped_headers = 0;
+  std::uint64_t dropped_control_packets = 0;
+  std::uint64_t peak_queue_size = 0;  // Bytes in one port's data class, since the start of the run.
+
+  bool operator==(const PortCounters&) const = default;
+};
+
+}  // namespace spray::fabric

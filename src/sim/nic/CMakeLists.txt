@@ -1,0 +1,1 @@
+spray_add_library(nic spray_workload spray_analysis)

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "base/hash.hpp"
+#include "sim/nic/environment.hpp"
+#include "transport/endpoint.hpp"
+
+namespace spray::nic {
+
+// How far the clock of NIC `id` is ahead of the simulated time.
+inline Picoseconds draw_clock_offset(const Scenario& scenario, NicId id) {
+  return DurationRange{.max = scenario.hardware.clock_offset}.draw_duration(
+      hash_values(scenario.seed, 0x636c6f636b, id));
+}
+
+// A transport endpoint that runs on its NIC's own clock, for a driver that uses the simulated time.
+// The inheritance is private, so that no time crosses the interface without its conversion.
+template <typename Endpoint>
+class ClockedEndpoint : private Endpoint {
+ public:
+  ClockedEndpoint(const Environment& environment, NicId id)
+      : Endpoint(environment.profile, id),
+        clock_offset_(draw_clock_offset(*environment.scenario, id)) {}
+
+  // These neither take nor return a time.
+  using Endpoint::get_counters;
+  using Endpoint::get_member_labels;
+  using Endpoint::get_memory_size;
+  using Endpoint::get_unacknowledged_count;
+  using Endpoint::get_window;
+  using Endpoint::has_completion;
+  using Endpoint::has_path_event;
+  using Endpoint::has_route_observation;
+  using Endpoint::is_placed;
+  using Endpoint::poll_completion;
+  using Endpoint::poll_route_observation;
+  using Endpoint::prefetch_packet_state;
+  using Endpoint::prefetch_state;
+  using Endpoint::register_region;
+  using Endpoint::reserve_connections;
+  using Endpoint::reset;
+  using Endpoint::revoke_region;
+  using Endpoint::set_boot_count;
+  using Endpoint::visit_state;
+
+  std::uint32_t post_write(const transport::WriteRequest& request, Picoseconds now) {
+    return Endpoint::post_write(request, now + clock_offset_);
+  }
+
+  [[nodiscard, gnu::always_inline]] std::optional<transport::Placement> handle_packet(
+      const transport::PacketHeader& header, transport::Member member, Picoseconds now) {
+    return Endpoint::handle_packet(header, member, now + clock_offset_);
+  }
+
+  [[nodiscard, gnu::always_inline]] transport::PlainResult try_place_member(
+      const transport::PacketHeader& header, transport::Member member, Picoseconds now,
+      std::uint64_t& address) {
+    return Endpoint::try_place_member(header, member, now + clock_offset_, address);
+  }
+
+  void handle_link_signal(std::uint32_t plane, bool is_up, Picoseconds now) {
+    Endpoint::handle_link_signal(plane, is_up, now + clock_offset_);
+  }
+
+  void handle_port_backlog(std::uint32_t plane, Picoseconds idle_time) {
+    Endpoint::handle_port_backlog(plane, idle_time + clock_offset_);
+  }
+
+  [[nodiscard]] bool poll_stripe(Picoseconds now, transport::Stripe& stripe) {
+    return Endpoint::poll_stripe(now + clock_offset_, stripe);
+  }
+
+  [[nodiscard]] std::optional<transport::PathEvent> poll_path_event() {
+    std::optional<transport::PathEvent> event = Endpoint::poll_path_event();
+    if (event.has_value()) {
+      event->time -= clock_offset_;
+    }
+    return event;
+  }
+
+  [[nodiscard]] Picoseconds get_next_deadline() const {
+    const Picoseconds deadline = Endpoint::get_next_deadline();
+    return deadline == kNever ? kNever : deadline - clock_offset_;
+  }
+
+ private:
+  Picoseconds clock_offset_;
+};
+
+}  // namespace spray::nic

@@ -1,0 +1,61 @@
+#include "sim/nic/environment.hpp"
+
+#include "sim/nic/leaf_nics.hpp"
+
+namespace spray::nic {
+namespace {
+
+// The constants are measured: hash tables, schedulers and records of packets in flight.
+std::uint64_t estimate_transport_memory_size(const workload::TrafficLoad& outgoing,
+                                             const workload::TrafficLoad& incoming) {
+  constexpr std::uint64_t kSendConnectionOverhead = 54;
+  constexpr std::uint64_t kQueuedWriteOverhead = 16;
+  constexpr std::uint64_t kReceiveConnectionSize = 44;
+  return outgoing.connection_count * (sizeof(transport::SendConnection) + kSendConnectionOverhead) +
+         outgoing.write_count * (sizeof(transport::QueuedWrite) + kQueuedWriteOverhead) +
+         incoming.connection_count * kReceiveConnectionSize;
+}
+
+}  // namespace
+
+Environment::Environment(const Scenario& run_scenario, const Topology& run_topology)
+    : scenario(&run_scenario),
+      topology(&run_topology),
+      profile(run_scenario.transport, run_topology, run_scenario.seed),
+      plan(run_scenario, run_topology),
+      triggers(run_scenario, run_topology),
+      host_schedule(run_scenario) {}
+
+std::uint64_t estimate_memory_size(const Environment& environment, std::span<const NicId> nics) {
+  const workload::TrafficLoad outgoing = environment.plan.compute_outgoing_load(nics);
+  const workload::TrafficLoad incoming = environment.plan.compute_incoming_load(nics);
+  std::uint64_t size =
+      nics.size() * sizeof(SimulatedNic) +
+      incoming.write_count * (sizeof(workload::ReceiverHalf) + sizeof(Picoseconds)) +
+      estimate_transport_memory_size(outgoing, incoming);
+  if (environment.profile.recycles_labels) {
+    size += outgoing.connection_count * sizeof(transport::LabelCache);
+  }
+  if (environment.profile.balances_labels) {
+    size += outgoing.connection_count *
+            transport::LabelBalancer::get_connection_size(environment.profile);
+  }
+  for (const NicId nic : nics) {
+    size += BlockProgress::estimate_memory_size(environment.plan, nic) +
+            metrics::TransferTimer::estimate_memory_size(environment.plan, nic) +
+            SendLedger::estimate_memory_size(environment.plan.compute_outgoing_load({&nic, 1}));
+  }
+  if (environment.scenario->job.payload == PayloadMode::kBytes) {
+    size += incoming.write_count * sizeof(workload::PagedBuffer);
+    // A fault makes stripes of odd sizes, after which every second connection has an open page.
+    if (!environment.scenario->faults.empty()) {
+      size +=
+          std::min(static_cast<std::uint64_t>(incoming.payload_bytes),
+                   incoming.connection_count / 2 *
+                       workload::PagedBuffer::get_page_size(environment.scenario->transport.mtu));
+    }
+  }
+  return size;
+}
+
+}  // namespace spray::nic

@@ -1,0 +1,458 @@
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+
+#include "analysis/metrics/link_id.hpp"
+#include "base/error.hpp"
+#include "sim/nic/client_endpoint.hpp"
+#include "sim/nic/clocked_endpoint.hpp"
+#include "sim/nic/corruption.hpp"
+#include "sim/nic/send_ledger.hpp"
+#include "sim/workload/simulated_memory.hpp"
+#include "sim/workload/source_memory.hpp"
+#include "transport/prefetch_level.hpp"
+#include "transport/receiver.hpp"
+
+namespace spray::nic {
+
+// Whether the fabric must carry the bytes of read_payload with each member of `stripe`.
+inline bool has_real_payload(const transport::Stripe& stripe) {
+  return stripe.header.kind == transport::PacketKind::kData &&
+         (stripe.source_address & workload::kRealPayloadBit) != 0;
+}
+
+// Distinct sources of the writes to `nic`.
+std::uint32_t count_sources(const workload::TrafficPlan& plan, NicId nic);
+
+// One NIC and its share of a host: a transport endpoint, the application that posts the planned
+// writes, the memory that checks them, and the host's crashes and pauses.
+//
+// The driver passes times that never decrease, and calls poll_stripe until it returns false
+// whenever get_next_deadline() is not later than the current time. Any call can change the
+// deadline. A failed self-check throws RunError. The template parameters let tests substitute a
+// defective transport.
+template <typename Endpoint, typename Recorder>
+class BasicSimulatedNic {
+ public:
+  // `leaf` and `recorder` must outlive the NIC.
+  BasicSimulatedNic(LeafState& leaf, Recorder& recorder, NicId id)
+      : recorder_(&recorder),
+        environment_(leaf.environment),
+        id_(id),
+        index_(environment_->topology->get_location(id).index),
+        mtu_(environment_->profile.config.mtu),
+        memory_(*environment_->scenario, environment_->plan, id),
+        ledger_(leaf, id),
+        endpoint_(*environment_, id) {
+    start_endpoint(Picoseconds{0});
+    update_host_deadline();
+  }
+
+  // `payload` holds the real bytes, if the stripe has them and the packet is not trimmed.
+  [[gnu::always_inline]] void handle_packet(const transport::Stripe& stripe,
+                                            transport::Member member, Picoseconds now,
+                                            std::span<const std::byte> payload = {}) {
+    receive_packet(stripe.header, member,
+                   {.source_address = get_member_address(stripe, member.index),
+                    .bytes = payload,
+                    .is_corrupt = false},
+                   now);
+  }
+
+  // Whether the host is running, and has no transition before `time`.
+  [[nodiscard]] bool is_running_until(Picoseconds time) const {
+    return host_state_ == workload::HostState::kRunning && host_deadline_ >= time;
+  }
+
+  // A shortcut of handle_packet on a running host, for an intact synthetic payload of one MTU.
+  [[nodiscard, gnu::always_inline]] transport::PlainResult try_place_member(
+      const transport::Stripe& stripe, transport::Member member, Picoseconds now) {
+    transport::Placement placement{.address = 0, .size = get_mtu()};
+    const transport::PlainResult result =
+        endpoint_.try_place_member(stripe.header, member, now, placement.address);
+    if (result == transport::PlainResult::kRefused) [[unlikely]] {
+      return result;
+    }
+    recorder_->get_evidence_collector().record_arrival(index_, stripe.header, member,
+                                                       /*is_data=*/true, now);
+    if (memory_.place_synthetic_payload(placement, get_member_address(stripe, member.index), now))
+        [[likely]] {
+      recorder_->record_placement(index_, stripe.header, member.index, placement.size, now);
+    }
+    return result;
+  }
+
+  // As handle_packet, with bit `flipped_bit` of the wire bytes inverted.
+  void handle_corrupt_packet(const transport::Stripe& stripe, transport::Member member,
+                             std::uint32_t flipped_bit, Picoseconds now,
+                             std::span<const std::byte> payload = {}) {
+    if (transport::is_data_class(stripe.header) && !has_real_payload(stripe) &&
+        (member.marks & transport::PacketMarks::kTrimmed) == 0) {
+      payload = read_payload(stripe, member.index);
+    }
+    if (const auto packet =
+            corrupt_packet(stripe.header, member, payload, flipped_bit, get_mtu())) {
+      receive_packet(packet->header, packet->member,
+                     {.source_address = get_member_address(stripe, member.index),
+                      .bytes = has_real_payload(stripe) ? std::span(packet->payload)
+                                                        : std::span<const std::byte>(),
+                      .is_corrupt = packet->has_corrupt_payload},
+                     now);
+    }
+  }
+
+  // Takes note of a data packet to this NIC that a fault destroyed. For measurement only.
+  void handle_loss(const transport::PacketHeader& header, std::uint32_t member_index,
+                   std::uint32_t fault_index, Picoseconds loss_time) {
+    if (!is_client_packet(header) && !endpoint_.is_placed(header, member_index)) {
+      recorder_->record_missing_packet(index_, header, member_index, fault_index, loss_time);
+    }
+  }
+
+  void handle_link_signal(std::uint32_t plane, bool is_up, Picoseconds now) {
+    const bool is_running = update_host_state(now);
+    endpoint_.handle_link_signal(plane, is_up, now);
+    if (!is_up) {
+      recorder_->get_evidence_collector().record_port_event(id_, plane,
+                                                            metrics::EvidenceKind::kPortDown, now);
+    }
+    down_planes_ = (down_planes_ & ~(PlaneMask{1} << plane)) | PlaneMask{is_up ? 0U : 1U} << plane;
+    if (client_ != nullptr) {
+      client_->handle_link_signal(plane, is_up, now);
+    }
+    if (is_running) {
+      drain_completions(now);
+    }
+  }
+
+  void handle_port_backlog(std::uint32_t plane, Picoseconds idle_time) {
+    endpoint_.handle_port_backlog(plane, idle_time);
+    recorder_->get_evidence_collector().record_port_event(
+        id_, plane, metrics::EvidenceKind::kPortSlow, idle_time);
+    if (client_ != nullptr) {
+      client_->handle_port_backlog(plane, idle_time);
+    }
+  }
+
+  // Between two windows; `now` is the start of the next one.
+  void handle_client_input(const ClientInput& input, std::uint64_t epoch, Picoseconds now) {
+    ensure_client_endpoint().handle_input(input, epoch,
+                                          host_state_ == workload::HostState::kCrashed, now);
+  }
+
+  [[gnu::noinline]] ClientEndpoint& ensure_client_endpoint() {
+    if (client_ == nullptr) {
+      client_ = std::make_unique<ClientEndpoint>(*environment_, id_, down_planes_);
+    }
+    return *client_;
+  }
+
+  // Posts the writes that are due, runs timers, and fills `stripe` if there is one to send now.
+  [[nodiscard]] bool poll_stripe(Picoseconds now, transport::Stripe& stripe) {
+    const bool is_running = update_host_state(now);
+    // A write that a timer fails can release the next write of its window.
+    do {
+      if (now >= ledger_.get_next_post_time()) [[unlikely]] {
+        post_due_writes(now);
+      }
+      if (!is_running) [[unlikely]] {
+        return false;
+      }
+      const std::uint64_t sent_count = endpoint_.get_counters().data_packets;
+      const bool has_stripe =
+          client_ == nullptr ? endpoint_.poll_stripe(now, stripe) : poll_shared_ports(now, stripe);
+      if (const std::uint64_t new_count = endpoint_.get_counters().data_packets - sent_count;
+          new_count != 0) {
+        record_first_transmission(stripe.header, static_cast<std::uint32_t>(new_count));
+      }
+      drain_completions(now);
+      drain_observations(now);
+      if (has_stripe) {
+        if (transport::is_data_class(stripe.header) && !is_client_packet(stripe.header)) {
+          recorder_->get_evidence_collector().record_sent_data(index_, stripe.header, now);
+        }
+        return true;
+      }
+    } while (now >= ledger_.get_next_post_time());
+    if (endpoint_.has_path_event()) [[unlikely]] {
+      drain_path_events();
+    }
+    return false;
+  }
+
+  // The labels of the members of `stripe`, which the latest poll_stripe returned. Null if all have
+  // the label of its header.
+  [[nodiscard]] const transport::MemberLabels* find_member_labels(
+      const transport::Stripe& stripe) const {
+    if (!environment_->profile.balances_labels || !transport::is_data_class(stripe.header)) {
+      return nullptr;
+    }
+    return is_client_packet(stripe.header) ? &client_->get_member_labels()
+                                           : &endpoint_.get_member_labels();
+  }
+
+  // The payload of one member of a stripe that this NIC sends. Unless it is immutable, copy it
+  // before the next call.
+  [[nodiscard]] std::span<const std::byte> read_payload(const transport::Stripe& stripe,
+                                                        std::uint32_t member_index) const {
+    const std::uint64_t address = get_member_address(stripe, member_index);
+    const std::uint32_t size = transport::get_payload_size(stripe.header, member_index, get_mtu());
+    return is_client_packet(stripe.header) ? client_->read_payload(address, size)
+                                           : workload::read_source_memory(address, size);
+  }
+
+  // The earliest timer of the NIC's endpoints. kNever while the host is paused or crashed.
+  [[nodiscard]] Picoseconds get_transport_deadline() const {
+    if (host_state_ != workload::HostState::kRunning) [[unlikely]] {
+      return kNever;
+    }
+    if (client_ != nullptr) [[unlikely]] {
+      return std::min(endpoint_.get_next_deadline(), client_->get_next_deadline());
+    }
+    return endpoint_.get_next_deadline();
+  }
+
+  // Whether `payload`, from read_payload, stays unchanged for the life of the process.
+  [[nodiscard]] bool is_immutable(std::span<const std::byte> payload) const {
+    return workload::is_in_source_memory(payload.data());
+  }
+
+  // kNever if the NIC is idle. A value in the past means now.
+  [[nodiscard]] Picoseconds get_next_deadline() const {
+    if (host_state_ == workload::HostState::kPaused) [[unlikely]] {
+      return host_deadline_;
+    }
+    return std::min({host_deadline_, ledger_.get_next_post_time(), get_transport_deadline()});
+  }
+
+  // Starts loading the state that a packet with `header` will touch. No effect on results.
+  void prefetch_state(const transport::PacketHeader& header) const {
+    endpoint_.prefetch_packet_state(transport::PrefetchLevel::kRecords, header);
+    if (header.kind == transport::PacketKind::kData) {
+      memory_.prefetch_buffer(header.data.remote_offset);
+    }
+  }
+
+  [[nodiscard]] const ClockedEndpoint<Endpoint>& get_endpoint() const { return endpoint_; }
+  [[nodiscard]] workload::SimulatedMemory& get_memory() { return memory_; }
+  [[nodiscard]] SendLedger& get_ledger() { return ledger_; }
+  [[nodiscard]] const SendLedger& get_ledger() const { return ledger_; }
+
+  // Gives the recorder the endpoint's totals and remaining path events.
+  void record_endpoint() {
+    drain_path_events();
+    recorder_->record_endpoint(index_, endpoint_.get_counters(), endpoint_.get_memory_size());
+  }
+
+  // Call after Environment::host_schedule gained faults that start in the future.
+  void update_host_deadline() {
+    const auto transitions = environment_->host_schedule.get_transitions(id_);
+    host_deadline_ =
+        transition_count_ < transitions.size() ? transitions[transition_count_].time : kNever;
+  }
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    bool has_client_endpoint = client_ != nullptr;
+    archive(transition_count_, host_state_, down_planes_, memory_, ledger_, endpoint_,
+            has_client_endpoint);
+    if (has_client_endpoint) {
+      archive(ensure_client_endpoint());
+    }
+    update_host_deadline();
+  }
+
+ private:
+  [[nodiscard]] std::uint32_t get_mtu() const { return mtu_; }
+
+  [[nodiscard]] std::uint64_t get_member_address(const transport::Stripe& stripe,
+                                                 std::uint32_t member_index) const {
+    return stripe.source_address + std::uint64_t{member_index} * get_mtu();
+  }
+
+  [[gnu::noinline]] bool poll_shared_ports(Picoseconds now, transport::Stripe& stripe) {
+    return client_->poll_shared_ports(endpoint_, now, stripe);
+  }
+
+  void record_first_transmission(const transport::PacketHeader& header,
+                                 std::uint32_t member_count) {
+    recorder_->get_pace_tracker().record_transmission(
+        index_, header.destination,
+        member_count * kHeaderSize + (member_count - 1) * get_mtu() +
+            transport::get_payload_size(header, member_count - 1, get_mtu()),
+        member_count);
+  }
+
+  void start_endpoint(Picoseconds now) {
+    if (memory_.get_region_size() != 0) {
+      SPRAY_CHECK(endpoint_.register_region(environment_->host_schedule.get_memory_key(id_, now), 0,
+                                            memory_.get_region_size(),
+                                            transport::RegionLifetime::kUntilReset));
+    }
+    endpoint_.reserve_connections(ledger_.get_peer_count(), count_sources(environment_->plan, id_));
+  }
+
+  // Returns whether the host is running at `now`.
+  bool update_host_state(Picoseconds now) {
+    while (now >= host_deadline_)
+      [[unlikely]] { apply_host_transition(); }
+    return host_state_ == workload::HostState::kRunning;
+  }
+
+  [[gnu::noinline]] void apply_host_transition() {
+    const workload::HostTransition& transition =
+        environment_->host_schedule.get_transitions(id_)[transition_count_++];
+    const bool was_crashed = host_state_ == workload::HostState::kCrashed;
+    const bool is_crashed = transition.state == workload::HostState::kCrashed;
+    if (is_crashed && !was_crashed) {
+      record_endpoint();
+      endpoint_.reset();
+      ledger_.fail_posted_writes(transition.time);
+      if (client_ != nullptr) {
+        client_->handle_host_crash();
+      }
+    } else if (was_crashed && !is_crashed) {
+      start_endpoint(transition.time);
+      if (client_ != nullptr) {
+        client_->handle_host_restart(transition.time);
+      }
+    }
+    host_state_ = transition.state;
+    update_host_deadline();
+    if (host_state_ == workload::HostState::kRunning) {
+      drain_completions(transition.time);
+    }
+  }
+
+  [[gnu::noinline]] void post_due_writes(Picoseconds now) {
+    while (now >= ledger_.get_next_post_time() && host_state_ != workload::HostState::kPaused) {
+      const workload::PlannedWrite write = ledger_.pop_scheduled_write();
+      if (host_state_ == workload::HostState::kCrashed) {
+        ledger_.record_post(write, std::nullopt, now);
+      } else {
+        if (recorder_->record_post(index_, write, now)) {
+          ledger_.emit_post_notice(write, now);
+        }
+        ledger_.record_post(write, endpoint_.post_write(ledger_.make_request(write, now), now),
+                            now);
+        drain_completions(now);
+      }
+    }
+  }
+
+  [[gnu::always_inline]] void receive_packet(const transport::PacketHeader& header,
+                                             transport::Member member,
+                                             const workload::Payload& payload, Picoseconds now) {
+    if (!update_host_state(now)) [[unlikely]] {
+      drop_packet(header, member, now);
+      return;
+    }
+    if (is_client_packet(header)) [[unlikely]] {
+      ensure_client_endpoint().handle_packet(header, member, payload.bytes, now);
+      return;
+    }
+    const bool is_data = transport::is_data_class(header);
+    recorder_->get_evidence_collector().record_arrival(index_, header, member, is_data, now);
+    if ((member.marks & transport::PacketMarks::kTrimmed) != 0 && is_data) [[unlikely]] {
+      recorder_->record_trimmed_header(index_);
+    }
+    const std::uint64_t duplicate_count = endpoint_.get_counters().spurious_packets;
+    const std::optional<transport::Placement> placement =
+        endpoint_.handle_packet(header, member, now);
+    if (placement.has_value()) {
+      SPRAY_CHECK((member.marks & transport::PacketMarks::kTrimmed) == 0);
+      if (memory_.place_payload(*placement, payload, now)) [[likely]] {
+        recorder_->record_placement(index_, header, member.index, placement->size, now);
+        if (endpoint_.has_completion()) [[unlikely]] {
+          recorder_->record_final_packet(header, member, now);
+        }
+      }
+    } else if (header.kind == transport::PacketKind::kData) [[unlikely]] {
+      recorder_->record_unplaced_packet(header, member, now);
+      if ((member.marks & transport::PacketMarks::kCorruptPayload) != 0) {
+        recorder_->get_evidence_collector().record_discarded_packet(
+            header, member.plane, metrics::EvidenceKind::kCorrupt, now);
+      } else if (endpoint_.get_counters().spurious_packets != duplicate_count) {
+        recorder_->get_evidence_collector().record_discarded_packet(
+            header, member.plane, metrics::EvidenceKind::kDuplicate, now);
+      }
+    } else {
+      recorder_->get_pace_tracker().record_acknowledgement(index_,
+                                                           endpoint_.get_unacknowledged_count());
+    }
+    drain_observations(now);
+    drain_completions(now);
+  }
+
+  // The host is paused or crashed.
+  [[gnu::noinline]] void drop_packet(const transport::PacketHeader& header,
+                                     transport::Member member, Picoseconds now) {
+    if (header.kind == transport::PacketKind::kData &&
+        (member.marks & transport::PacketMarks::kTrimmed) == 0) {
+      const std::uint32_t fault_index =
+          environment_->host_schedule.get_transitions(id_)[transition_count_ - 1].fault_index;
+      recorder_->record_fault_loss(fault_index, metrics::make_nic_link(member.plane, id_),
+                                   header.source, now);
+      handle_loss(header, member.index, fault_index, now);
+    }
+  }
+
+  void drain_completions(Picoseconds now) {
+    while (endpoint_.has_completion())
+      [[unlikely]] { handle_next_completion(now); }
+  }
+
+  [[gnu::noinline]] void handle_next_completion(Picoseconds now) {
+    const std::optional<transport::Completion> completion = endpoint_.poll_completion();
+    if (!completion.has_value()) {
+      return;
+    }
+    if (completion->kind == transport::CompletionKind::kSend) {
+      ledger_.handle_send_completion(*completion, now);
+      recorder_->record_completion(index_, static_cast<std::uint32_t>(completion->context), now);
+    } else if (memory_.deliver_write(completion->immediate, completion->peer, completion->size,
+                                     now)) {
+      recorder_->record_delivery(index_, completion->immediate);
+      ledger_.handle_delivery(completion->immediate, now);
+    }
+  }
+
+  [[gnu::always_inline]] void drain_observations(Picoseconds now) {
+    if (endpoint_.has_route_observation()) [[unlikely]] {
+      record_observations(now);
+    }
+  }
+
+  [[gnu::noinline]] void record_observations(Picoseconds now) {
+    while (const auto observation = endpoint_.poll_route_observation()) {
+      recorder_->get_evidence_collector().record_observation(index_, *observation, now);
+    }
+  }
+
+  void drain_path_events() {
+    while (const std::optional<transport::PathEvent> event = endpoint_.poll_path_event()) {
+      recorder_->record_path_event(id_, *event);
+    }
+  }
+
+  Picoseconds host_deadline_ = kNever;      // Of the next transition.
+  std::unique_ptr<ClientEndpoint> client_;  // Only under `spray serve`.
+  Recorder* recorder_;
+  const Environment* environment_;
+  NicId id_;
+  std::uint32_t index_;  // In the leaf.
+  std::uint32_t mtu_;
+  std::uint32_t transition_count_ = 0;  // Host transitions applied.
+  workload::HostState host_state_ = workload::HostState::kRunning;
+  PlaneMask down_planes_ = 0;  // As signalled.
+  workload::SimulatedMemory memory_;
+  SendLedger ledger_;
+  ClockedEndpoint<Endpoint> endpoint_;
+};
+
+}  // namespace spray::nic

@@ -1,0 +1,224 @@
+#include "sim/workload/peer_layout.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+
+#include "base/error.hpp"
+#include "base/hash.hpp"
+
+namespace spray::workload {
+namespace {
+
+// Fisher-Yates with stateless draws; the result of std::shuffle depends on the standard library.
+void shuffle_values(std::vector<std::uint32_t>& values, std::uint64_t seed) {
+  for (auto count = static_cast<std::uint32_t>(values.size()); count > 1; --count) {
+    std::swap(values[count - 1], values[reduce_to_range(hash_values(seed, count), count)]);
+  }
+}
+
+// Orders the block's hosts so that each run of `group_size` hosts is a group.
+std::vector<std::uint32_t> order_hosts(const TrafficBlock& block, std::uint32_t group_size,
+                                       std::uint64_t seed) {
+  const std::uint32_t host_count = block.hosts.get_host_count();
+  std::vector<std::uint32_t> hosts = block.hosts.list_hosts();
+  if (block.placement == HostPlacement::kRandom) {
+    shuffle_values(hosts, seed);
+    // The transport serves peers in id order, which is then the order of their records in memory.
+    for (std::uint32_t begin = 0; block.pattern == TrafficPattern::kAllToAll && begin < host_count;
+         begin += group_size) {
+      std::ranges::sort(std::span(hosts).subspan(begin, std::min(group_size, host_count - begin)));
+    }
+  } else if (block.placement == HostPlacement::kStrided) {
+    const std::vector<std::uint32_t> sorted_hosts = hosts;
+    auto host = sorted_hosts.begin();
+    const std::uint64_t span_size =
+        block.stride == 0 ? host_count : std::uint64_t{block.stride} * group_size;
+    for (std::uint64_t begin = 0; begin < host_count; begin += span_size) {
+      const std::uint64_t end = std::min<std::uint64_t>(begin + span_size, host_count);
+      for (std::uint32_t rank = 0; rank < group_size; ++rank) {
+        for (std::uint64_t position = begin + rank; position < end; position += group_size) {
+          hosts[position] = *host++;
+        }
+      }
+    }
+  }
+  for (std::uint32_t begin = 0; block.is_reversed && begin < host_count; begin += group_size) {
+    std::ranges::reverse(std::span(hosts).subspan(begin, std::min(group_size, host_count - begin)));
+  }
+  return hosts;
+}
+
+// The block's NICs, split into sets whose members can reach each other.
+std::map<PlaneMask, std::vector<NicId>> group_nics_by_planes(const TrafficBlock& block,
+                                                             const Topology& topology) {
+  const std::uint32_t nics_per_host = topology.get_config().nics_per_host;
+  std::map<PlaneMask, std::vector<NicId>> sets;
+  for (const std::uint32_t host : block.hosts.list_hosts()) {
+    for (NicId nic = host * nics_per_host; nic < (host + 1) * nics_per_host; ++nic) {
+      sets[topology.get_location(nic).plane_mask].push_back(nic);
+    }
+  }
+  return sets;
+}
+
+std::vector<PeerEdge> draw_permutation(const TrafficBlock& block, const Topology& topology,
+                                       std::uint64_t seed) {
+  if (block.hosts.get_host_count() < 2) {
+    throw InputError("a permutation needs at least 2 hosts");
+  }
+  const std::uint32_t nics_per_host = topology.get_config().nics_per_host;
+  const auto is_same_host = [&](NicId a, NicId b) {
+    return a / nics_per_host == b / nics_per_host;
+  };
+  std::vector<PeerEdge> edges;
+  for (const auto& [plane_mask, sources] : group_nics_by_planes(block, topology)) {
+    const auto count = static_cast<std::uint32_t>(sources.size());
+    std::vector<NicId> destinations = sources;
+    shuffle_values(destinations, hash_values(seed, plane_mask));
+    // Every host has equally many NICs in the set, so a valid partner for the swap always exists.
+    for (std::uint32_t index = 0; index < count; ++index) {
+      for (std::uint32_t attempt = 0; is_same_host(sources[index], destinations[index]);
+           ++attempt) {
+        const std::uint32_t partner =
+            reduce_to_range(hash_values(seed, sources[index], attempt), count);
+        if (!is_same_host(sources[partner], destinations[index])) {
+          std::swap(destinations[index], destinations[partner]);
+        }
+      }
+    }
+    for (std::uint32_t index = 0; index < count; ++index) {
+      edges.push_back({.source = sources[index], .destination = destinations[index]});
+    }
+  }
+  return edges;
+}
+
+std::vector<PeerEdge> draw_incast(const TrafficBlock& block, const Topology& topology,
+                                  std::uint64_t seed) {
+  const std::uint32_t nics_per_host = topology.get_config().nics_per_host;
+  std::vector<NicId> senders =
+      group_nics_by_planes(block, topology)[topology.get_location(block.receiver).plane_mask];
+  std::erase_if(senders,
+                [&](NicId nic) { return nic / nics_per_host == block.receiver / nics_per_host; });
+  if (senders.size() < block.sender_count) {
+    throw InputError(
+        fmt::format("incast has senders = {}, but only {} NICs of other hosts reach receiver = {}",
+                    block.sender_count, senders.size(), block.receiver));
+  }
+  shuffle_values(senders, seed);
+  std::vector<PeerEdge> edges;
+  edges.reserve(block.sender_count);
+  for (const NicId sender : std::span(senders).first(block.sender_count)) {
+    edges.push_back({.source = sender, .destination = block.receiver});
+  }
+  return edges;
+}
+
+}  // namespace
+
+PeerLayout::PeerLayout(const TrafficBlock& block, const Topology& topology, std::uint64_t seed)
+    : is_ring_(block.is_ring()), nics_per_host_(topology.get_config().nics_per_host) {
+  std::vector<PeerEdge> edges;
+  switch (block.pattern) {
+    case TrafficPattern::kAllToAll:
+    case TrafficPattern::kRing:
+    case TrafficPattern::kAllReduce:
+    case TrafficPattern::kAllGather:
+    case TrafficPattern::kReduceScatter:
+      group_size_ = block.get_full_group_size();
+      hosts_ = order_hosts(block, group_size_, seed);
+      for (const std::uint32_t host : hosts_) {
+        for (std::uint32_t index = 0; index < nics_per_host_; ++index) {
+          members_.push_back(host * nics_per_host_ + index);
+        }
+      }
+      return;
+    case TrafficPattern::kPermutation:
+      edges = draw_permutation(block, topology, seed);
+      break;
+    case TrafficPattern::kIncast:
+      edges = draw_incast(block, topology, seed);
+      break;
+    case TrafficPattern::kList:
+      edges.reserve(block.listed_writes.size());
+      for (const ListedWrite& row : block.listed_writes) {
+        edges.push_back({.source = row.source,
+                         .destination = row.destination,
+                         .position = static_cast<std::uint32_t>(edges.size()),
+                         .size = row.size,
+                         .start = row.start});
+      }
+      break;
+  }
+  index_edges(std::move(edges), topology.get_config().get_nic_count());
+}
+
+void PeerLayout::index_edges(std::vector<PeerEdge> edges, std::uint32_t nic_count) {
+  std::vector<std::uint32_t> outgoing_counts(nic_count);
+  std::vector<std::uint32_t> incoming_counts(nic_count);
+  for (PeerEdge& edge : edges) {
+    edge.outgoing_index = outgoing_counts[edge.source]++;
+    edge.incoming_index = incoming_counts[edge.destination]++;
+  }
+
+  outgoing_.offsets.push_back(0);
+  incoming_.offsets.push_back(0);
+  std::vector<std::uint32_t> member_indexes(nic_count);
+  for (NicId nic = 0; nic < nic_count; ++nic) {
+    if (outgoing_counts[nic] != 0 || incoming_counts[nic] != 0) {
+      member_indexes[nic] = static_cast<std::uint32_t>(members_.size());
+      members_.push_back(nic);
+      outgoing_.offsets.push_back(outgoing_.offsets.back() + outgoing_counts[nic]);
+      incoming_.offsets.push_back(incoming_.offsets.back() + incoming_counts[nic]);
+    }
+  }
+
+  incoming_.edges.resize(edges.size());
+  for (const PeerEdge& edge : edges) {
+    incoming_.edges[incoming_.offsets[member_indexes[edge.destination]] + edge.incoming_index] =
+        edge;
+  }
+  if (!std::ranges::is_sorted(edges, {}, &PeerEdge::source)) {
+    std::ranges::stable_sort(edges, {}, &PeerEdge::source);
+  }
+  outgoing_.edges = std::move(edges);
+}
+
+HostGroup PeerLayout::get_group(std::uint32_t position) const {
+  const std::uint32_t begin = position - position % group_size_;
+  return {.begin = begin, .size = std::min(group_size_, get_host_count() - begin)};
+}
+
+std::uint32_t PeerLayout::get_edge_count(std::uint32_t member, EdgeDirection direction) const {
+  if (has_groups()) {
+    const std::uint32_t peer_count = get_group(member / nics_per_host_).size - 1;
+    return is_ring_ ? std::min(peer_count, 1U) : peer_count;
+  }
+  const Adjacency& adjacency = get_adjacency(direction);
+  return adjacency.offsets[member + 1] - adjacency.offsets[member];
+}
+
+PeerEdge PeerLayout::get_edge(std::uint32_t member, EdgeDirection direction,
+                              std::uint32_t index) const {
+  if (!has_groups()) {
+    const Adjacency& adjacency = get_adjacency(direction);
+    return adjacency.edges[adjacency.offsets[member] + index];
+  }
+  // Edge k goes from rank r to rank r + 1 + k, so it has the same index at both ends.
+  const bool is_outgoing = direction == EdgeDirection::kOutgoing;
+  const std::uint32_t position = member / nics_per_host_;
+  const HostGroup group = get_group(position);
+  const std::uint32_t distance = is_outgoing ? index + 1 : group.size - index - 1;
+  const std::uint32_t peer_position =
+      position + distance - (position + distance >= group.begin + group.size ? group.size : 0);
+  const NicId peer = hosts_[peer_position] * nics_per_host_ + member % nics_per_host_;
+  return {.source = is_outgoing ? members_[member] : peer,
+          .destination = is_outgoing ? peer : members_[member],
+          .outgoing_index = index,
+          .incoming_index = index,
+          .position = is_outgoing ? peer_position : position};
+}
+
+}  // namespace spray::workload

@@ -1,0 +1,364 @@
+#include "sim/workload/traffic_plan.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <numeric>
+
+#include "base/error.hpp"
+#include "base/hash.hpp"
+#include "scenario/block_dependencies.hpp"
+#include "sim/workload/address.hpp"
+
+namespace spray::workload {
+namespace {
+
+enum class DrawPurpose : std::uint32_t {
+  kPeers = 0x7261'0001,
+  kSizes,
+  kJitter,
+  kCompute,
+  kPostInterval
+};
+
+std::uint32_t add_write_count(std::uint32_t begin, std::uint64_t edge_count,
+                              std::uint64_t writes_per_edge, NicId nic) {
+  const std::uint64_t end = begin + edge_count * writes_per_edge;
+  if (end > kMaxWritesPerNic) {
+    throw InputError(fmt::format("NIC {} has more than {} writes a step in one direction", nic,
+                                 kMaxWritesPerNic));
+  }
+  return static_cast<std::uint32_t>(end);
+}
+
+}  // namespace
+
+std::string format_write(std::uint32_t step, const PlannedWrite& write) {
+  return fmt::format(
+      "the write of {} bytes from NIC {} to NIC {} (step {}, traffic block {}, round {}, write {})",
+      write.size, write.source, write.destination, step, write.traffic_block, write.round,
+      write.repetition);
+}
+
+void throw_write_violation(std::uint32_t step, const PlannedWrite& write, std::string_view problem,
+                           Picoseconds now) {
+  throw RunError(fmt::format("self-check failed at {} ps for {}: {}", now.count(),
+                             format_write(step, write), problem));
+}
+
+TrafficLoad& TrafficLoad::operator+=(const TrafficLoad& other) {
+  write_count += other.write_count;
+  connection_count += other.connection_count;
+  payload_bytes += other.payload_bytes;
+  packet_count += other.packet_count;
+  return *this;
+}
+
+TrafficPlan::TrafficPlan(const Scenario& scenario, const Topology& topology)
+    : scenario_(&scenario), successors_(list_successors(scenario.traffic)) {
+  for (const TrafficBlock& block : scenario.traffic) {
+    has_block_progress_ = has_block_progress_ || block.window != 0 || !block.predecessors.empty();
+    const std::uint64_t seed = hash_values(scenario.seed, blocks_.size());
+    PeerLayout layout(block, topology, hash_values(seed, DrawPurpose::kPeers));
+    WriteSizes sizes(block, layout, hash_values(seed, DrawPurpose::kSizes));
+    // A product past the limit saturates, and index_segments refuses it.
+    const std::uint64_t writes_per_edge = std::min<std::uint64_t>(
+        std::uint64_t{block.write_count} * block.round_count, kMaxWritesPerNic + 1);
+    blocks_.push_back({.layout = std::move(layout),
+                       .sizes = std::move(sizes),
+                       .jitter_seed = hash_values(seed, DrawPurpose::kJitter),
+                       .compute_seed = hash_values(seed, DrawPurpose::kCompute),
+                       .writes_per_edge = block.is_collective()
+                                              ? 0
+                                              : static_cast<std::uint32_t>(writes_per_edge)});
+  }
+  index_segments(scenario.fabric.get_nic_count());
+  packet_count_ = compute_total_load().packet_count;
+  for (NicId nic = 0; nic < scenario.fabric.get_nic_count(); ++nic) {
+    write_count_ += get_outgoing_count(nic);
+    incast_senders_.push_back(std::ranges::any_of(get_segments(nic), [&](const Segment& segment) {
+      return get_config(segment.traffic_block).pattern == TrafficPattern::kIncast &&
+             segment.outgoing_end != segment.outgoing_begin;
+    }));
+  }
+  for (const Segment& segment : segments_) {
+    if (get_config(segment.traffic_block).has_internal_dependencies()) {
+      awaited_write_count_ += segment.outgoing_end - segment.outgoing_begin;
+    } else if (!successors_[segment.traffic_block].empty()) {
+      ++awaited_write_count_;
+    }
+  }
+}
+
+void TrafficPlan::index_segments(std::uint32_t nic_count) {
+  segment_offsets_.resize(nic_count + 1);
+  for (const Block& block : blocks_) {
+    for (const NicId nic : block.layout.get_members()) {
+      ++segment_offsets_[nic + 1];
+    }
+  }
+  std::partial_sum(segment_offsets_.begin(), segment_offsets_.end(), segment_offsets_.begin());
+  segments_.resize(segment_offsets_.back());
+
+  std::vector<std::uint32_t> next_indexes = segment_offsets_;
+  for (std::uint32_t block_index = 0; block_index < blocks_.size(); ++block_index) {
+    Block& block = blocks_[block_index];
+    const std::span<const NicId> members = block.layout.get_members();
+    Segment first{};
+    for (std::uint32_t member = 0; member < members.size(); ++member) {
+      const NicId nic = members[member];
+      const std::uint32_t index = next_indexes[nic]++;
+      const Segment previous = index == segment_offsets_[nic] ? Segment{} : segments_[index - 1];
+      const auto compute_end = [&](std::uint32_t begin, EdgeDirection direction) {
+        return add_write_count(begin, block.layout.get_edge_count(member, direction),
+                               get_writes_per_edge(block_index, member), nic);
+      };
+      segments_[index] = {
+          .traffic_block = block_index,
+          .member = member,
+          .outgoing_begin = previous.outgoing_end,
+          .outgoing_end = compute_end(previous.outgoing_end, EdgeDirection::kOutgoing),
+          .incoming_begin = previous.incoming_end,
+          .incoming_end = compute_end(previous.incoming_end, EdgeDirection::kIncoming)};
+      first = member == 0 ? segments_[index] : first;
+      block.is_aligned = block.is_aligned &&
+                         segments_[index].outgoing_begin == first.outgoing_begin &&
+                         segments_[index].incoming_begin == first.incoming_begin;
+    }
+  }
+}
+
+std::span<const TrafficPlan::Segment> TrafficPlan::get_segments(NicId nic) const {
+  return std::span(segments_).subspan(segment_offsets_[nic],
+                                      segment_offsets_[nic + 1] - segment_offsets_[nic]);
+}
+
+const TrafficPlan::Segment* TrafficPlan::find_segment(NicId nic,
+                                                      std::uint32_t traffic_block) const {
+  const std::span<const Segment> segments = get_segments(nic);
+  const auto match = std::ranges::lower_bound(segments, traffic_block, {}, &Segment::traffic_block);
+  return match != segments.end() && match->traffic_block == traffic_block ? &*match : nullptr;
+}
+
+const TrafficPlan::Segment& TrafficPlan::get_segment(NicId nic, std::uint32_t traffic_block) const {
+  const std::span<const Segment> segments = get_segments(nic);
+  return *std::ranges::lower_bound(segments, traffic_block, {}, &Segment::traffic_block);
+}
+
+Picoseconds TrafficPlan::draw_compute_time(std::uint32_t step, NicId nic,
+                                           std::uint32_t traffic_block) const {
+  const std::uint32_t host = nic / scenario_->fabric.nics_per_host;
+  return get_config(traffic_block)
+      .compute.draw_duration(hash_values(blocks_[traffic_block].compute_seed, step, host));
+}
+
+Picoseconds TrafficPlan::draw_post_interval(std::uint32_t step, NicId nic,
+                                            std::uint32_t outgoing_index) const {
+  const DurationRange& range = scenario_->hardware.post_interval;
+  return range.min == range.max
+             ? range.min
+             : range.draw_duration(hash_values(scenario_->seed, DrawPurpose::kPostInterval, step,
+                                               nic, outgoing_index));
+}
+
+std::uint32_t TrafficPlan::get_outgoing_count(NicId nic) const {
+  const std::span<const Segment> segments = get_segments(nic);
+  return segments.empty() ? 0 : segments.back().outgoing_end;
+}
+
+std::uint32_t TrafficPlan::get_incoming_count(NicId nic) const {
+  const std::span<const Segment> segments = get_segments(nic);
+  return segments.empty() ? 0 : segments.back().incoming_end;
+}
+
+PlannedWrite TrafficPlan::get_outgoing_write(std::uint32_t step, NicId nic,
+                                             std::uint32_t outgoing_index) const {
+  const std::span<const Segment> segments = get_segments(nic);
+  const Segment& segment =
+      *std::ranges::upper_bound(segments, outgoing_index, {}, &Segment::outgoing_end);
+  return describe_write(step, segment, EdgeDirection::kOutgoing,
+                        outgoing_index - segment.outgoing_begin);
+}
+
+PlannedWrite TrafficPlan::get_incoming_write(std::uint32_t step, NicId nic,
+                                             std::uint32_t incoming_index) const {
+  const std::span<const Segment> segments = get_segments(nic);
+  const Segment& segment =
+      *std::ranges::upper_bound(segments, incoming_index, {}, &Segment::incoming_end);
+  return describe_write(step, segment, EdgeDirection::kIncoming,
+                        incoming_index - segment.incoming_begin);
+}
+
+std::uint32_t TrafficPlan::get_writes_per_edge(std::uint32_t traffic_block,
+                                               std::uint32_t member) const {
+  const Block& block = blocks_[traffic_block];
+  if (block.writes_per_edge != 0) {
+    return block.writes_per_edge;
+  }
+  return get_config(traffic_block)
+      .count_collective_rounds(
+          block.layout.get_group(member / scenario_->fabric.nics_per_host).size);
+}
+
+std::uint32_t TrafficPlan::get_round_count(const PlannedWrite& write) const {
+  const TrafficBlock& config = get_config(write.traffic_block);
+  return config.is_collective()
+             ? get_writes_per_edge(write.traffic_block,
+                                   get_segment(write.destination, write.traffic_block).member)
+             : config.round_count;
+}
+
+PlannedWrite TrafficPlan::get_next_round_write(std::uint32_t step,
+                                               const PlannedWrite& received) const {
+  return describe_write(
+      step, get_segment(received.destination, received.traffic_block), EdgeDirection::kOutgoing,
+      (received.round + 1) * scenario_->traffic[received.traffic_block].write_count);
+}
+
+void TrafficPlan::list_writes(std::uint32_t step, const Segment& segment, EdgeDirection direction,
+                              std::vector<PlannedWrite>& writes) const {
+  writes.resize(direction == EdgeDirection::kOutgoing
+                    ? segment.outgoing_end - segment.outgoing_begin
+                    : segment.incoming_end - segment.incoming_begin);
+  for (std::uint32_t index = 0; index < writes.size(); ++index) {
+    writes[index] = describe_write(step, segment, direction, index);
+  }
+}
+
+PlannedWrite TrafficPlan::describe_write(std::uint32_t step, const Segment& segment,
+                                         EdgeDirection direction, std::uint32_t index) const {
+  const std::uint32_t block_index = segment.traffic_block;
+  const TrafficBlock& config = scenario_->traffic[block_index];
+  const Block& block = blocks_[block_index];
+  const std::uint32_t writes_per_edge = get_writes_per_edge(block_index, segment.member);
+  const PeerEdge edge = block.layout.get_edge(segment.member, direction, index / writes_per_edge);
+  const std::uint32_t ordinal = index % writes_per_edge;
+  const bool is_list = config.pattern == TrafficPattern::kList;
+
+  Picoseconds start = config.start + edge.start;
+  if (config.jitter.count() != 0) {
+    const std::uint32_t host = edge.source / scenario_->fabric.nics_per_host;
+    start += Picoseconds{static_cast<std::int64_t>(hash_values(block.jitter_seed, step, host) %
+                                                   (config.jitter.count() + 1))};
+  }
+  if (!config.compute.is_zero()) {
+    start += draw_compute_time(step, edge.source, block_index);
+  }
+  const auto get_end_segment = [&](NicId nic, EdgeDirection own_direction) -> const Segment& {
+    return block.is_aligned || direction == own_direction ? segment : get_segment(nic, block_index);
+  };
+  return {
+      .source = edge.source,
+      .destination = edge.destination,
+      .size = is_list ? edge.size : block.sizes.draw_size(step, block.layout, edge, ordinal),
+      .start = start,
+      .traffic_block = block_index,
+      .round = ordinal / config.write_count,
+      .repetition = ordinal % config.write_count,
+      .outgoing_index = get_end_segment(edge.source, EdgeDirection::kOutgoing).outgoing_begin +
+                        edge.outgoing_index * writes_per_edge + ordinal,
+      .incoming_index = get_end_segment(edge.destination, EdgeDirection::kIncoming).incoming_begin +
+                        edge.incoming_index * writes_per_edge + ordinal,
+      .row = config.trigger_count == 0 ? nullptr : &config.listed_writes[edge.position]};
+}
+
+transport::AllToAllHint TrafficPlan::get_all_to_all_hint(const PlannedWrite& write) const {
+  // Writes that differ by more drift out of step.
+  constexpr std::uint64_t kSizesPerSpread = 16;
+  const TrafficBlock& config = get_config(write.traffic_block);
+  if (config.pattern != TrafficPattern::kAllToAll || config.window != 0 || config.skew != 0 ||
+      kSizesPerSpread * (config.max_size - config.min_size) > config.max_size) {
+    return {};
+  }
+  const PeerLayout& layout = blocks_[write.traffic_block].layout;
+  const std::uint32_t host_size = scenario_->fabric.nics_per_host;
+  const Segment& segment = *find_segment(write.source, write.traffic_block);
+  const HostGroup group = layout.get_group(segment.member / host_size);
+  const std::uint32_t rank = segment.member / host_size - group.begin;
+  const std::uint32_t edge_index = (write.outgoing_index - segment.outgoing_begin) /
+                                   blocks_[write.traffic_block].writes_per_edge;
+  return {.group_size = group.size,
+          .rank = rank,
+          .peer_rank = (rank + 1 + edge_index) % group.size,
+          .root = layout.get_members()[segment.member - rank * host_size]};
+}
+
+TrafficLoad TrafficPlan::compute_load(const Segment& segment, EdgeDirection direction) const {
+  const TrafficBlock& config = scenario_->traffic[segment.traffic_block];
+  const Block& block = blocks_[segment.traffic_block];
+  const std::uint32_t mtu = scenario_->transport.mtu;
+  const std::uint32_t edge_count = block.layout.get_edge_count(segment.member, direction);
+  const std::uint32_t writes_per_edge = get_writes_per_edge(segment.traffic_block, segment.member);
+  TrafficLoad load{.write_count = std::uint64_t{edge_count} * writes_per_edge,
+                   .connection_count = edge_count};
+  if (config.is_collective() && edge_count != 0) {
+    const std::uint64_t chunk_size = describe_write(0, segment, direction, 0).size;
+    load.payload_bytes = static_cast<double>(load.write_count * chunk_size);
+    load.packet_count = static_cast<double>(load.write_count * count_packets(chunk_size, mtu));
+    return load;
+  }
+  if (config.pattern != TrafficPattern::kList) {
+    const auto write_count = static_cast<double>(load.write_count);
+    load.payload_bytes = write_count * block.sizes.get_mean_size();
+    load.packet_count = write_count * block.sizes.compute_mean_packet_count(mtu);
+    return load;
+  }
+  // Rows are sorted by source and destination, so the rows of one connection are adjacent.
+  PeerEdge previous;
+  for (std::uint32_t index = 0; index < edge_count; ++index) {
+    const PeerEdge edge = block.layout.get_edge(segment.member, direction, index);
+    load.payload_bytes += static_cast<double>(edge.size) * writes_per_edge;
+    load.packet_count += static_cast<double>(count_packets(edge.size, mtu)) * writes_per_edge;
+    if (previous.source == edge.source && previous.destination == edge.destination) {
+      --load.connection_count;
+    }
+    previous = edge;
+  }
+  return load;
+}
+
+TrafficLoad TrafficPlan::compute_load(std::span<const NicId> nics, EdgeDirection direction) const {
+  TrafficLoad load;
+  for (const NicId nic : nics) {
+    for (const Segment& segment : get_segments(nic)) {
+      load += compute_load(segment, direction);
+    }
+  }
+  return load;
+}
+
+TrafficLoad TrafficPlan::compute_outgoing_load(std::span<const NicId> nics) const {
+  return compute_load(nics, EdgeDirection::kOutgoing);
+}
+
+TrafficLoad TrafficPlan::compute_incoming_load(std::span<const NicId> nics) const {
+  return compute_load(nics, EdgeDirection::kIncoming);
+}
+
+TrafficLoad TrafficPlan::compute_total_load() const {
+  TrafficLoad load;
+  for (const Segment& segment : segments_) {
+    load += compute_load(segment, EdgeDirection::kOutgoing);
+  }
+  return load;
+}
+
+bool TrafficPlan::has_traffic_between_leaves(const Topology& topology) const {
+  const auto find_locality = [&] {
+    for (NicId nic = 0; nic < scenario_->fabric.get_nic_count(); ++nic) {
+      for (std::uint32_t index = 0; index < get_outgoing_count(nic); ++index) {
+        const NicId peer = get_outgoing_write(0, nic, index).destination;
+        if (topology.get_location(peer).leaf != topology.get_location(nic).leaf) {
+          return Locality::kBetweenLeaves;
+        }
+      }
+    }
+    return Locality::kWithinLeaves;
+  };
+  if (*locality_ == Locality::kUnknown) {
+    *locality_ = find_locality();
+  }
+  return *locality_ == Locality::kBetweenLeaves;
+}
+
+}  // namespace spray::workload

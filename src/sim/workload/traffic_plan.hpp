@@ -1,0 +1,192 @@
+#pragma once
+
+#include <algorithm>
+#include <atomic>
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/topology.hpp"
+#include "scenario/scenario.hpp"
+#include "sim/workload/peer_layout.hpp"
+#include "sim/workload/write_sizes.hpp"
+#include "transport/work.hpp"
+
+namespace spray::workload {
+
+// One write of one step. Only `size` and `start` depend on the step.
+struct PlannedWrite {
+  NicId source;
+  NicId destination;
+  std::uint64_t size;
+  // A lower bound of the post time as an offset in the step, with jitter and compute. Dependencies,
+  // windows and the post interval can delay the post.
+  Picoseconds start;
+  std::uint32_t traffic_block;
+  std::uint32_t round;           // A ring round above 0 also waits for the previous round.
+  std::uint32_t repetition;      // Below TrafficBlock::write_count.
+  std::uint32_t outgoing_index;  // Among the writes of `source`.
+  std::uint32_t incoming_index;  // Among the writes to `destination`.
+  const ListedWrite* row;        // Null unless the block is a list with triggers.
+};
+
+// Such as "the write of 4096 bytes from NIC 3 to NIC 9 (step 0, traffic block 1, round 0, write
+// 0)".
+std::string format_write(std::uint32_t step, const PlannedWrite& write);
+
+// Throws the RunError of a failed self-check on `write`.
+[[noreturn]] void throw_write_violation(std::uint32_t step, const PlannedWrite& write,
+                                        std::string_view problem, Picoseconds now);
+
+// The load of one step. Where sizes are drawn or skewed, bytes and packets are expectations.
+struct TrafficLoad {
+  std::uint64_t write_count = 0;
+  std::uint64_t connection_count = 0;  // An upper bound: traffic blocks can share a connection.
+  double payload_bytes = 0.0;
+  double packet_count = 0.0;
+
+  TrafficLoad& operator+=(const TrafficLoad& other);
+};
+
+// The writes of a scenario, as pure functions of (seed, step, NIC). Immutable and thread-safe. Its
+// memory is proportional to the NICs of each traffic block and the list rows, not to the writes.
+class TrafficPlan {
+ public:
+  // The part of one NIC in one traffic block.
+  struct Segment {
+    std::uint32_t traffic_block;
+    std::uint32_t member;  // In the block's PeerLayout.
+    std::uint32_t outgoing_begin;
+    std::uint32_t outgoing_end;
+    std::uint32_t incoming_begin;
+    std::uint32_t incoming_end;
+
+    // In both directions.
+    [[nodiscard]] std::uint32_t get_write_count() const {
+      return outgoing_end - outgoing_begin + incoming_end - incoming_begin;
+    }
+  };
+
+  // `scenario` and `topology` must outlive the plan. Throws InputError if a pattern cannot be drawn
+  // or a NIC has more than kMaxWritesPerNic writes in one direction.
+  TrafficPlan(const Scenario& scenario, const Topology& topology);
+
+  // Of one step.
+  [[nodiscard]] std::uint64_t get_write_count() const { return write_count_; }
+  [[nodiscard]] double get_packet_count() const { return packet_count_; }
+  // Of those, the writes that can release another: all in a block with internal dependencies, and
+  // each NIC's last in any other block with a successor.
+  [[nodiscard]] std::uint64_t get_awaited_write_count() const { return awaited_write_count_; }
+  [[nodiscard]] std::uint32_t get_outgoing_count(NicId nic) const;
+  [[nodiscard]] std::uint32_t get_incoming_count(NicId nic) const;
+
+  // Writes that become ready at the same instant are posted in `outgoing_index` order.
+  [[nodiscard]] PlannedWrite get_outgoing_write(std::uint32_t step, NicId nic,
+                                                std::uint32_t outgoing_index) const;
+  [[nodiscard]] PlannedWrite get_incoming_write(std::uint32_t step, NicId nic,
+                                                std::uint32_t incoming_index) const;
+
+  // Of the ring that `write` belongs to; 1 for any other pattern.
+  [[nodiscard]] std::uint32_t get_round_count(const PlannedWrite& write) const;
+
+  // The first write of the ring round after `received`, at the NIC that received it. Requires that
+  // the ring has such a round.
+  [[nodiscard]] PlannedWrite get_next_round_write(std::uint32_t step,
+                                                  const PlannedWrite& received) const;
+
+  // Sets `writes` to those of `segment` in one direction, in index order.
+  void list_writes(std::uint32_t step, const Segment& segment, EdgeDirection direction,
+                   std::vector<PlannedWrite>& writes) const;
+
+  // The NICs that take part in the block, by Segment::member.
+  [[nodiscard]] std::span<const NicId> get_members(std::uint32_t traffic_block) const {
+    return blocks_[traffic_block].layout.get_members();
+  }
+  // Ordered by traffic block.
+  [[nodiscard]] std::span<const Segment> get_segments(NicId nic) const;
+  // Null if `nic` is not a member of the block.
+  [[nodiscard]] const Segment* find_segment(NicId nic, std::uint32_t traffic_block) const;
+  // Requires that `nic` is a member of the block.
+  [[nodiscard]] const Segment& get_segment(NicId nic, std::uint32_t traffic_block) const;
+
+  [[nodiscard]] const TrafficBlock& get_config(std::uint32_t traffic_block) const {
+    return scenario_->traffic[traffic_block];
+  }
+  // The blocks whose `after` names `traffic_block`.
+  [[nodiscard]] std::span<const std::uint32_t> get_successors(std::uint32_t traffic_block) const {
+    return successors_[traffic_block];
+  }
+  // Whether writes of the block wait for other writes, or are waited for.
+  [[nodiscard]] bool is_in_dependency_chain(std::uint32_t traffic_block) const {
+    const TrafficBlock& block = get_config(traffic_block);
+    return block.has_internal_dependencies() || !block.predecessors.empty() ||
+           !successors_[traffic_block].empty();
+  }
+  [[nodiscard]] bool is_incast_sender(NicId nic) const { return incast_senders_[nic]; }
+  // Whether any block has `after` or `window`.
+  [[nodiscard]] bool has_block_progress() const { return has_block_progress_; }
+
+  // Whether any write has its ends on two leaves of `topology`, which must be the plan's. The first
+  // call can scan all writes. Thread-safe.
+  [[nodiscard]] bool has_traffic_between_leaves(const Topology& topology) const;
+
+  // PlannedWrite::start, given that the predecessors of the block end at offset `ready_time`.
+  [[nodiscard]] Picoseconds get_start(const PlannedWrite& write, Picoseconds ready_time) const {
+    return write.start +
+           std::max(ready_time - get_config(write.traffic_block).start, Picoseconds{0});
+  }
+  // How long the host of `nic` computes before it posts the block.
+  [[nodiscard]] Picoseconds draw_compute_time(std::uint32_t step, NicId nic,
+                                              std::uint32_t traffic_block) const;
+  // The minimum time from the post of a write to the NIC's next post.
+  [[nodiscard]] Picoseconds draw_post_interval(std::uint32_t step, NicId nic,
+                                               std::uint32_t outgoing_index) const;
+
+  // What a collective library would tell the transport about `write`.
+  [[nodiscard]] transport::AllToAllHint get_all_to_all_hint(const PlannedWrite& write) const;
+
+  // These do not enumerate the writes of a pattern.
+  [[nodiscard]] TrafficLoad compute_load(const Segment& segment, EdgeDirection direction) const;
+  [[nodiscard]] TrafficLoad compute_outgoing_load(std::span<const NicId> nics) const;
+  [[nodiscard]] TrafficLoad compute_incoming_load(std::span<const NicId> nics) const;
+  [[nodiscard]] TrafficLoad compute_total_load() const;
+
+ private:
+  struct Block {
+    PeerLayout layout;
+    WriteSizes sizes;
+    std::uint64_t jitter_seed;
+    std::uint64_t compute_seed;
+    std::uint32_t writes_per_edge;  // 0 for a collective, where it depends on the group.
+    // Whether all members have the same first indexes, so that no peer's segment has to be read.
+    bool is_aligned = true;
+  };
+
+  [[nodiscard]] std::uint32_t get_writes_per_edge(std::uint32_t traffic_block,
+                                                  std::uint32_t member) const;
+  [[nodiscard]] PlannedWrite describe_write(std::uint32_t step, const Segment& segment,
+                                            EdgeDirection direction, std::uint32_t index) const;
+  [[nodiscard]] TrafficLoad compute_load(std::span<const NicId> nics,
+                                         EdgeDirection direction) const;
+  void index_segments(std::uint32_t nic_count);
+
+  enum class Locality : std::uint8_t { kUnknown, kWithinLeaves, kBetweenLeaves };
+
+  const Scenario* scenario_;
+  std::shared_ptr<std::atomic<Locality>> locality_ =
+      std::make_shared<std::atomic<Locality>>(Locality::kUnknown);
+  std::uint64_t write_count_ = 0;
+  std::uint64_t awaited_write_count_ = 0;
+  double packet_count_ = 0.0;
+  bool has_block_progress_ = false;
+  std::vector<Block> blocks_;
+  std::vector<std::vector<std::uint32_t>> successors_;  // By traffic block.
+  std::vector<std::uint32_t> segment_offsets_;          // By NIC, into `segments_`.
+  std::vector<Segment> segments_;
+  std::vector<bool> incast_senders_;  // By NIC.
+};
+
+}  // namespace spray::workload
