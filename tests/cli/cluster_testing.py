@@ -37,6 +37,8 @@ class SprayProcess:
             stdout=subprocess.DEVNULL,
             stderr=subprocess.PIPE,
             text=True,
+            # The kernel sends SIGHUP to a newly orphaned process group that has a stopped member.
+            process_group=0,
         )
         self.log = ""
         self._sent_signals: set[int] = set()
