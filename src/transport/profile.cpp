@@ -104,6 +104,7 @@ Profile::Profile(const TransportConfig& transport_config, const HostNetwork& net
   reorder_margin = 4 * ack_delay;
   loss_deadline = 2 * network.max_scheduling_delay;
   timeout_threshold = loss_deadline;
+  max_backoff = 50 * network.max_scheduling_delay;
   target_delay = network.max_scheduling_delay / 5;
 
   send_ahead_time = drain_time;

@@ -85,6 +85,7 @@ struct Profile {
   Picoseconds reorder_margin{};       // Added to the longest delays seen, before a member is lost.
   Picoseconds loss_deadline{};        // No packet that is still queued can be acknowledged later.
   Picoseconds timeout_threshold{};    // Later loss detections count in Counters::timeouts.
+  Picoseconds max_backoff = kNever;   // Between two probes or queries, whatever the timeout.
   std::int64_t stall_timeout_count = 2;    // Timeouts without progress that fail a connection.
   std::uint32_t arrival_offset_shift = 0;  // The longest ACK delay fits in ArrivalOffsets.
   std::uint32_t sequence_range = 0;  // Unacknowledged packets of a connection; a power of two.

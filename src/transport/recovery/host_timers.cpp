@@ -53,7 +53,8 @@ LossRecovery::TimeoutResult LossRecovery::handle_host_timeout(const Context& con
   const Picoseconds query_timeout = std::max(stripes_.get_expiry_age(), min_interval);
   const Picoseconds loss_timeout = std::max(rtt_.get_loss_timeout(profile), min_interval);
   const Picoseconds interval =
-      std::min(std::max(age, query_timeout), std::max(loss_timeout, profile.config.timeout / 16));
+      std::min(std::max(age, query_timeout),
+               std::max(loss_timeout, std::min(profile.config.timeout / 16, profile.max_backoff)));
   const Picoseconds silent_time = now - context.connection.liveness.last_answer_time;
   const Picoseconds previous_interval =
       std::min(interval, std::max(age / 2, query_timeout)) + (now - std::min(stripe.due_time, now));

@@ -265,7 +265,8 @@ Picoseconds SilenceProber::draw_probe_time(NicContext& nic, const ConnectionLive
       std::max({std::min(bounded_backoff, remaining_time / 2),
                 std::min(2 * queueing_delay, remaining_time / 4),
                 compute_min_probe_interval(profile, timers_.get_size() + 1, remaining_time)});
-  const Picoseconds probe_time = now + std::min(draw_interval(nic, interval), remaining_time);
+  const Picoseconds probe_time =
+      now + std::min(draw_interval(nic, std::min(interval, profile.max_backoff)), remaining_time);
   if (!profile.has_control_priority || silence.first_probe_time != kNever ||
       now < probe_loss_end_time_ || liveness.get_stall_time(liveness.last_answer_time) <= timeout) {
     return probe_time;
