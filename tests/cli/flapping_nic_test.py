@@ -3,6 +3,7 @@
 import unittest
 
 from cli_testing import CliTestCase
+from incast_testing import IncastTestCase
 
 SCENARIO = """
 hardware = { preset = "typical" }
@@ -98,7 +99,7 @@ class SlowFlappingNicTest(CliTestCase):
             self.compute_digest("job.toml", f"--seed={seed}")
 
 
-class KnownIssueFlappingNicTest(CliTestCase):
+class KnownIssueFlappingNicTest(IncastTestCase):
     @unittest.expectedFailure
     def test_up_time_of_one_percent_and_below_a_round_trip_causes_no_error(self) -> None:
         self.write_file("job.toml", SHORT_UP_TIME_SCENARIO.replace("27us", "29700ns"))
@@ -127,9 +128,8 @@ port_buffer = "8MiB"
 
     @unittest.expectedFailure
     def test_incast_into_a_flapping_nic_behind_deep_buffers_holds_p4(self) -> None:
-        self.write_file(
-            "job.toml",
-            """traffic = [{ pattern = "incast", size = 44121, senders = 7 }]
+        scenario = """
+traffic = [{ pattern = "incast", size = 44121, senders = 7 }]
 fault = [{ target = "nic", nic = 0, kind = "flap", period = "243us", down_time = "218700ns", at = "3us", duration = "3ms" }]
 [fabric]
 hosts = 8
@@ -139,11 +139,7 @@ planes = 2
 link_delay = "3us"
 port_buffer = "8MiB"
 trimming = false
-""",
-        )
-        verdicts: list[str] = []
-        self.addCleanup(lambda: self.assertEqual(len(verdicts), 4))
+"""
+        # The fair-share time has two outages. A stall may last as long as the p99.
         for seed in (1, 2, 3, 4):
-            self.compute_digest("job.toml", f"--seed={seed}")
-            verdicts.append(self.read_summary("last")["promises"][3]["verdict"])
-        self.assertNotIn("broken", verdicts)
+            self.assert_within_limits(f"seed = {seed}{scenario}", [475], max_stall_us=[3 * 475])

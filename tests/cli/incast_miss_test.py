@@ -1,8 +1,8 @@
-"""Incasts whose P4 verdict was, or still is, rightly `broken`."""
+"""Incasts that missed, or still miss, the limits of P4."""
 
 import unittest
 
-from cli_testing import CliTestCase
+from incast_testing import IncastTestCase
 
 DEEP_BUFFER_WITHOUT_TRIMMING = """seed = 34
 fabric.hosts = 65
@@ -21,18 +21,9 @@ fault = [{{ target = "nic", nic = 0, kind = "degrade", rate = "{}" }}]
 """
 
 
-class IncastTestCase(CliTestCase):
-    def assert_promise_holds(self, scenario: str) -> None:
-        self.write_file("job.toml", scenario)
-        # An expected failure would hide a run that fails. A cleanup's failure counts.
-        self.addCleanup(lambda: self.assertEqual(self.read_summary("last")["writes"]["failed"], 0))
-        self.compute_digest("job.toml")
-        self.assertEqual(self.read_summary("last")["promises"][3]["verdict"], "held")
-
-
 class DegradedPlaneIncastTest(IncastTestCase):
     def test_late_probe_reply_does_not_pin_the_slow_link(self) -> None:
-        self.assert_promise_holds(
+        self.assert_within_limits(
             """seed = 44
 fabric = { hosts = 65, planes = 2 }
 hardware = { preset = "typical" }
@@ -45,11 +36,13 @@ plane = 1
 kind = "degrade"
 rate = "100Mbps"
 at = "0us"
-"""
+""",
+            fair_share_us=[739, 739],
+            max_stall_us=[6815, 6815],
         )
 
     def test_late_probe_reply_does_not_set_min_rtt(self) -> None:
-        self.assert_promise_holds(
+        self.assert_within_limits(
             """seed = 180
 fabric = { hosts = 65, planes = 2 }
 hardware = { preset = "typical" }
@@ -61,11 +54,13 @@ plane = 1
 kind = "delay"
 extra_delay = "2ms"
 at = "20us"
-"""
+""",
+            fair_share_us=[117.5, 117.5],
+            max_stall_us=[1377, 3414],
         )
 
     def test_late_ack_of_lost_packet_does_not_stretch_timers(self) -> None:
-        self.assert_promise_holds(
+        self.assert_within_limits(
             """seed = 97
 fabric = { hosts = 65, trimming = false, planes = 2 }
 transport = { path_label = "entropy" }
@@ -77,11 +72,13 @@ plane = 1
 kind = "delay"
 extra_delay = "200us"
 at = "20us"
-"""
+""",
+            fair_share_us=[1437, 1437],
+            max_stall_us=[3414, 3414],
         )
 
     def test_second_query_ignores_the_advertised_planes(self) -> None:
-        self.assert_promise_holds(
+        self.assert_within_limits(
             """seed = 125
 fabric = { hosts = 65, planes = 2 }
 transport = { path_label = "entropy" }
@@ -93,11 +90,13 @@ plane = 1
 kind = "delay"
 extra_delay = "200us"
 at = "20us"
-"""
+""",
+            fair_share_us=[102, 102],
+            max_stall_us=[3268, 3268],
         )
 
     def test_stale_headers_do_not_lower_the_next_grants(self) -> None:
-        self.assert_promise_holds(
+        self.assert_within_limits(
             """seed = 137
 fabric = { hosts = 65, planes = 8 }
 job = { steps = 2 }
@@ -109,7 +108,8 @@ plane = 1
 kind = "degrade"
 rate = "100Mbps"
 at = "200us"
-"""
+""",
+            fair_share_us=[1381, 1410],
         )
 
 
@@ -164,10 +164,18 @@ traffic = [{ pattern = "incast", size = 168859 }]
 
 class DegradedReceiverTest(IncastTestCase):
     def test_queue_on_every_route_raises_the_timers(self) -> None:
-        self.assert_promise_holds(DEGRADED_RECEIVER.format("[8, 20000]", "1Gbps"))
+        self.assert_within_limits(
+            DEGRADED_RECEIVER.format("[8, 20000]", "1Gbps"),
+            fair_share_us=[7954],
+            max_stall_us=[1164],
+        )
 
     def test_short_writes_do_not_overrun_the_receiver(self) -> None:
-        self.assert_promise_holds(DEGRADED_RECEIVER.format("1000", "400Mbps"))
+        self.assert_within_limits(
+            DEGRADED_RECEIVER.format("1000", "400Mbps"),
+            fair_share_us=[7908],
+            max_stall_us=[1414],
+        )
 
     def test_lone_write_behind_deep_buffers_succeeds(self) -> None:
         self.write_file(
@@ -194,7 +202,7 @@ fault = [{ target = "nic", nic = 0, kind = "degrade", rate = "100Mbps", at = "10
         self.assertEqual(self.read_summary("last")["writes"]["failed"], 0)
 
     def test_slow_plane_is_used_at_once_after_the_other_fails(self) -> None:
-        self.assert_promise_holds(
+        self.assert_within_limits(
             """fabric = { hosts = 8, nics_per_host = 1, planes = 2 }
 job = { steps = 2 }
 traffic = [{ pattern = "incast", senders = 1, size = 300000 }]
@@ -202,39 +210,44 @@ fault = [
   { target = "nic-link", nic = 0, plane = 1, kind = "delay", extra_delay = "10ms" },
   { target = "nic-link", nic = 0, plane = 0, kind = "down", silent = true, at = "77us" },
 ]
-"""
+""",
+            fair_share_us=[28.4, 10028],
+            max_stall_us=[1000, 11000],
         )
 
 
-class IncastVerdictTest(IncastTestCase):
-    def test_fair_share_counts_the_links_of_the_senders_leaf(self) -> None:
+class SharedLeafIncastTest(IncastTestCase):
+    def test_incasts_share_the_links_of_the_senders_leaf(self) -> None:
         blocks = (
             f'{{ pattern="incast", senders=8, size=1000000, receiver={nic}, hosts="0-7,{nic}" }}'
             for nic in range(8, 56, 8)
         )
-        self.assert_promise_holds(
+        self.assert_within_limits(
             "fabric = { hosts = 56, nics_per_host = 1, nics_per_leaf = 8, spines = 1 }\n"
-            f"traffic = [{', '.join(blocks)}]"
+            f"traffic = [{', '.join(blocks)}]",
+            fair_share_us=[496],
         )
 
-    def test_fair_share_counts_the_links_of_the_receivers_leaf(self) -> None:
+    def test_incasts_share_the_links_of_the_receivers_leaf(self) -> None:
         blocks = (
             f'{{ pattern="incast", senders=8, size=1000000, receiver={nic}, '
             f'hosts="{nic},{8 * nic + 8}-{8 * nic + 15}" }}'
             for nic in range(6)
         )
-        self.assert_promise_holds(
+        self.assert_within_limits(
             "fabric = { hosts = 64, nics_per_host = 1, nics_per_leaf = 8, spines = 1 }\n"
-            f"traffic = [{', '.join(blocks)}]"
+            f"traffic = [{', '.join(blocks)}]",
+            fair_share_us=[496],
         )
 
 
 class OverlappingWriteTest(IncastTestCase):
-    def test_fair_share_allows_a_round_trip_for_each_write(self) -> None:
-        self.assert_promise_holds(
+    def test_writes_to_one_buffer_take_a_round_trip_each(self) -> None:
+        self.assert_within_limits(
             """fabric = { hosts = 4 }
 traffic = [{ pattern = "incast", senders = 8, size = 4096, writes = 64, overlap = true }]
-"""
+""",
+            fair_share_us=[258],
         )
 
 
@@ -250,25 +263,28 @@ traffic = [{ pattern = "incast", senders = 1, size = 8, writes = 20000 }]
 
 class SlowDegradedReceiverTest(IncastTestCase):
     def test_incast_whose_acks_take_slow_links(self) -> None:
-        self.assert_promise_holds(
+        self.assert_within_limits(
             """fabric = { hosts = 65 }
 traffic = [{ pattern = "incast", size = 4096 }]
 fault = [{ target = "nic", nic = 0, kind = "degrade", rate = "100Mbps", direction = "up" }]
-"""
+""",
+            fair_share_us=[337],
         )
 
     def test_long_write_into_one_slow_port(self) -> None:
-        self.assert_promise_holds(
+        self.assert_within_limits(
             """fabric = { hosts = 8, nics_per_host = 1, planes = 1 }
 traffic = [{ pattern = "incast", senders = 1, size = 12000000 }]
 fault = [{ target = "nic", nic = 0, kind = "degrade", rate = "1Gbps" }]
-"""
+""",
+            fair_share_us=[97509],
+            max_stall_us=[2649],
         )
 
 
 class SlowImpairedPlaneIncastTest(IncastTestCase):
     def test_first_reply_after_a_pause_does_not_pin_the_slow_link(self) -> None:
-        self.assert_promise_holds(
+        self.assert_within_limits(
             """seed = 3
 fabric = { hosts = 64, nics_per_host = 1, nics_per_leaf = 16, planes = 4 }
 job = { steps = 2, step_period = "1ms" }
@@ -277,11 +293,13 @@ fault = [
   { target = "host", host = 0, kind = "pause", at = "1020us", duration = "17349us" },
   { target = "nic-link", nic = 0, at = "4us", kind = "degrade", rate = "10Mbps" },
 ]
-"""
+""",
+            fair_share_us=[457, 17807],
+            max_stall_us=[1000, 18349],
         )
 
     def test_first_reply_after_an_outage_does_not_delay_later_steps(self) -> None:
-        self.assert_promise_holds(
+        self.assert_within_limits(
             """job = { steps = 4, step_period = "1ms" }
 traffic = [{ pattern = "incast", senders = 120, size = 153822 }]
 fault = [
@@ -295,11 +313,13 @@ nics_per_leaf = 8
 planes = 4
 link_rate = "200Gbps"
 port_buffer = "32KiB"
-"""
+""",
+            fair_share_us=[223, 51166, 258, 258],
+            max_stall_us=[1000, 51908, 1000, 1000],
         )
 
     def test_repaired_delay_does_not_slow_a_later_failover(self) -> None:
-        self.assert_promise_holds(
+        self.assert_within_limits(
             """fabric = { hosts = 65 }
 job = { steps = 6, step_period = "2ms" }
 traffic = [{ pattern = "incast", size = "16KiB" }]
@@ -307,11 +327,13 @@ fault = [
   { target = "nic", nic = 0, duration = "1ms", kind = "delay", extra_delay = "800us" },
   { target = "plane", plane = 3, kind = "down", silent = true, at = "6001us" },
 ]
-"""
+""",
+            fair_share_us=[1000, 94.5, 94.5, 106.6, 106.6, 106.6],
+            max_stall_us=[1990, 1000, 1000, 1000, 1000, 1000],
         )
 
     def test_uneven_writes_beside_a_slow_plane_with_deep_buffers(self) -> None:
-        self.assert_promise_holds(
+        self.assert_within_limits(
             """job = { steps = 2 }
 traffic = [{ pattern = "incast", senders = 21, size = [62500, 1000000], jitter = "5us" }]
 fault = [{ target = "plane", kind = "degrade", rate = "5Gbps", at = "1us" }]
@@ -324,14 +346,15 @@ planes = 4
 link_rate = "50Gbps"
 link_delay = "2us"
 port_buffer = "4MiB"
-"""
+""",
+            fair_share_us=[419, 475],
         )
 
 
 class SlowKnownIssueIncastTest(IncastTestCase):
     @unittest.expectedFailure
     def test_tiny_writes_beside_a_dead_link_of_the_receiver(self) -> None:
-        self.assert_promise_holds(
+        self.assert_within_limits(
             """seed = 277
 fabric = { hosts = 65, link_rate = "400Gbps", port_buffer = "8MiB" }
 job = { steps = 3, step_period = "1us" }
@@ -344,7 +367,8 @@ kind = "down"
 direction = "down"
 silent = true
 at = "1us"
-"""
+""",
+            fair_share_us=[8.5, 8.5, 8.5],
         )
 
     @unittest.expectedFailure

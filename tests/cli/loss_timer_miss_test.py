@@ -2,7 +2,7 @@
 
 import unittest
 
-from cli_testing import CliTestCase
+from incast_testing import IncastTestCase
 
 SLOW_NIC_WITH_OUTAGE = """
 seed = 234
@@ -44,7 +44,7 @@ fault = [{ target = "nic", nic = 0, kind = "degrade", rate = "1Gbps", duration =
 """
 
 
-class KnownIssueLossTimerTest(CliTestCase):
+class KnownIssueLossTimerTest(IncastTestCase):
     def run_scenario(self, scenario: str) -> None:
         self.write_file("job.toml", scenario)
         # An expected failure would hide a run that fails. A cleanup's failure counts.
@@ -63,5 +63,4 @@ class KnownIssueLossTimerTest(CliTestCase):
 
     @unittest.expectedFailure
     def test_incast_holds_when_its_slow_receiver_is_repaired(self) -> None:
-        self.run_scenario(BRIEFLY_SLOW_RECEIVER)
-        self.assertEqual(self.read_summary("last")["promises"][3]["verdict"], "held")
+        self.assert_within_limits(BRIEFLY_SLOW_RECEIVER, fair_share_us=[1084, 94.5, 94.5])
